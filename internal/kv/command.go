@@ -1,0 +1,160 @@
+package kv
+
+import "encoding/binary"
+
+// A Command is a request in a general shape that many Redis commands share. It acts on all of its
+// keys at one instant, and a write does nothing unless its condition holds for every one of them.
+//
+//	SET k v NX PX 500    {Verb: Set, If: IfAbsent, Expiry: After, N: 500}
+//	MDELIFEQ 2 a b v     {Verb: Delete, If: IfEqual, Expect: v}
+//	GETDEL k             {Verb: Delete, Previous: true}
+//	PERSIST k            {Verb: Expire, If: IfExpiring, Expiry: Never}
+type Command struct {
+	Verb     Verb
+	Keys     [][]byte // any number for Get, Exists, Set and Delete; none for Scan and Count; else one
+	Values   [][]byte // for Set: one for each key
+	If       Condition
+	Expect   []byte // for IfEqual and IfDiffers
+	Previous bool   // a write's reply also holds the values that it found, applied or not
+	Expiry   Expiry // for Set and Expire
+	N        int64  // Set and Expire: see Expiry. Incr: the amount. Scan: about how many keys to return
+	Cursor   uint64 // for Scan: 0, or the Int of the last reply
+	Token    Token  // if not zero, a repeat of this write gets the first reply and does nothing
+}
+
+// A Verb is what a command does. The comments say what its Reply holds.
+// Verbs, conditions and expiries are stored in the log: never renumber them.
+type Verb uint8
+
+const (
+	Get    Verb = iota + 1 // a value for each key
+	Exists                 // Int: how many of the keys exist
+	TTL                    // Int: milliseconds left; -1 without an expiry; -2 if absent
+	Length                 // Int: the value's length; 0 if absent
+	Scan                   // keys as values; Int: the next cursor, below 1<<CursorBits, or 0 at the end
+	Count                  // Int: how many keys the group has
+
+	Set    // Int: 1 if the condition held, else 0
+	Delete // Int: how many keys went
+	Incr   // Int: the new value
+	Expire // Int: 1 if the key exists and the condition held, else 0
+)
+
+// CursorBits is the width of a Scan cursor; the bits above are free to name the group.
+const CursorBits = 48
+
+// A Condition is what a write requires of each of its keys.
+type Condition uint8
+
+const (
+	Always Condition = iota
+	IfAbsent
+	IfPresent
+	IfEqual      // present, with the value Expect
+	IfDiffers    // absent, or with a value other than Expect
+	IfLasting    // present, without an expiry (EXPIRE NX)
+	IfExpiring   // present, with an expiry (EXPIRE XX)
+	IfExtends    // the new expiry is later; no expiry counts as the latest (EXPIRE GT, or XX GT)
+	IfShortens   // the new expiry is sooner (EXPIRE LT)
+	IfShortensXX // both IfExpiring and IfShortens (EXPIRE XX LT)
+)
+
+// An Expiry says when the keys that a command writes will go. One in the past removes them.
+type Expiry uint8
+
+const (
+	Never Expiry = iota
+	Keep         // each key keeps the expiry that it has
+	After        // N milliseconds from now
+	At           // at Unix millisecond N, by the leader's wall clock as it is now
+)
+
+// A Token is a UUIDv7: it begins with the time at which it was made.
+type Token [16]byte
+
+func (t Token) unixMilli() int64 { return int64(binary.BigEndian.Uint64(t[:]) >> 16) }
+
+// An Op is one encoded Command, as it sits in the log:
+//
+//	verb, condition, expiry, flags, [token], n, cursor, expect, key count, (key, [value])...
+//
+// Numbers are varints, and strings follow their length.
+type Op []byte
+
+const (
+	opHeaderBytes = 4
+
+	flagPrevious = 1 << 0
+	flagToken    = 1 << 1
+)
+
+// Writes reports whether op must go through the log.
+func (op Op) Writes() bool { return len(op) > 0 && Verb(op[0]) >= Set }
+
+// Grows reports whether op can add a key or lengthen a value.
+func (op Op) Grows() bool { return len(op) > 0 && (Verb(op[0]) == Set || Verb(op[0]) == Incr) }
+
+// Append appends the encoding of c to op, which then shares no memory with c.
+func (c *Command) Append(op Op) Op {
+	var flags byte
+	if c.Previous {
+		flags |= flagPrevious
+	}
+	if c.Token != (Token{}) {
+		flags |= flagToken
+	}
+	op = append(op, byte(c.Verb), byte(c.If), byte(c.Expiry), flags)
+	if flags&flagToken != 0 {
+		op = append(op, c.Token[:]...)
+	}
+	op = binary.AppendVarint(op, c.N)
+	op = binary.AppendUvarint(op, c.Cursor)
+	op = appendBytes(op, c.Expect)
+	op = binary.AppendUvarint(op, uint64(len(c.Keys)))
+	for i, key := range c.Keys {
+		op = appendBytes(op, key)
+		if c.Verb == Set {
+			op = appendBytes(op, c.Values[i])
+		}
+	}
+	return op
+}
+
+// Decode sets c from op and reports whether op is well formed.
+// It reuses c's slices, and their elements point into op.
+func (c *Command) Decode(op Op) bool {
+	if len(op) < opHeaderBytes {
+		return false
+	}
+	flags := op[3]
+	*c = Command{
+		Verb: Verb(op[0]), If: Condition(op[1]), Expiry: Expiry(op[2]), Previous: flags&flagPrevious != 0,
+		Keys: c.Keys[:0], Values: c.Values[:0],
+	}
+	d := decoder{rest: op[opHeaderBytes:]}
+	if flags&flagToken != 0 {
+		copy(c.Token[:], d.take(uint64(len(c.Token))))
+	}
+	c.N = d.varint()
+	c.Cursor = d.uvarint()
+	c.Expect = d.bytes()
+	for n := d.uvarint(); n > 0 && !d.failed; n-- {
+		c.Keys = append(c.Keys, d.bytes())
+		if c.Verb == Set {
+			c.Values = append(c.Values, d.bytes())
+		}
+	}
+	return d.done() && flags <= flagPrevious|flagToken && c.If <= IfShortensXX && c.Expiry <= At && c.hasItsKeys()
+}
+
+func (c *Command) hasItsKeys() bool {
+	switch c.Verb {
+	case Scan, Count:
+		return len(c.Keys) == 0
+	case TTL, Length, Incr, Expire:
+		return len(c.Keys) == 1
+	case Get, Exists, Set, Delete:
+		return len(c.Keys) > 0
+	}
+	return false
+}

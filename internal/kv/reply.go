@@ -1,0 +1,70 @@
+package kv
+
+// A Reply is a command's result, in no protocol's terms; each Verb says which parts it fills.
+// It owns its bytes. Reusing one avoids allocation, and overwrites the values that it held.
+type Reply struct {
+	Err Error // if not OK, the rest is empty
+	Int int64
+
+	data  []byte
+	spans []span
+}
+
+// A span is a value's place in Reply.data. An absent value starts at -1.
+type span struct{ start, end int }
+
+// ReplyBytesMax bounds the values of one reply, and so the time for which one read holds up all others.
+const ReplyBytesMax = 16 << 20
+
+// Len returns the number of values.
+func (r *Reply) Len() int { return len(r.spans) }
+
+// Value returns the i'th value, and false if its key was absent.
+func (r *Reply) Value(i int) (value []byte, present bool) {
+	s := r.spans[i]
+	if s.start < 0 {
+		return nil, false
+	}
+	return r.data[s.start:s.end:s.end], true
+}
+
+// Reset empties r and keeps its memory.
+func (r *Reply) Reset() { *r = Reply{data: r.data[:0], spans: r.spans[:0]} }
+
+// Add appends a copy of value, or an absent value.
+func (r *Reply) Add(value []byte, present bool) {
+	s := span{start: -1}
+	if present {
+		s = span{len(r.data), len(r.data) + len(value)}
+		r.data = append(r.data, value...)
+	}
+	r.spans = append(r.spans, s)
+}
+
+// An Error says why a command had no effect. Errors are stored in retry records: never renumber them.
+type Error uint8
+
+const (
+	OK Error = iota
+	Malformed
+	NotInteger
+	Overflow
+	ReplyTooLarge
+	TokenReused
+	TokenTooNew
+	TokenTooOld // the one error that leaves open whether an earlier attempt took effect
+)
+
+// String returns the line that a client gets, with Redis's wording where Redis has the error.
+func (e Error) String() string {
+	return [...]string{
+		OK:            "OK",
+		Malformed:     "ERR malformed operation",
+		NotInteger:    "ERR value is not an integer or out of range",
+		Overflow:      "ERR increment or decrement would overflow",
+		ReplyTooLarge: "ERR the reply would exceed 16 MiB; ask for fewer keys at a time",
+		TokenReused:   "ERR this token was used with other arguments; make a new token for each write",
+		TokenTooNew:   "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
+		TokenTooOld:   "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's clock",
+	}[e]
+}
