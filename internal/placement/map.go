@@ -1,0 +1,124 @@
+// Package placement says where data lives: keys hash to slots, slots belong to
+// groups, and a group's replicas sit on the nodes of one cell.
+//
+// A cell is five to nine nodes. Because no group crosses cells, a node has
+// about four busy peers however large the cluster is, so its batches stay full.
+//
+// The package is pure: no I/O, no clock, and equal inputs give equal maps.
+package placement
+
+import "slices"
+
+// NodeID numbers a node within its cluster, from 1. It is never reused. 0 is none.
+type NodeID uint16
+
+// GroupID numbers a Raft group. Data groups are 1..N.
+type GroupID uint16
+
+// Meta is the group that holds the map. It has no slots.
+const Meta GroupID = 0
+
+const (
+	// Replicas is the size of a group in a cluster that has that many nodes.
+	Replicas = 5
+	// GroupsMax bounds the number of data groups, so each has several slots.
+	GroupsMax = 4096
+)
+
+// A Map is the cluster as it should be. Each group moves itself towards it;
+// only a group's own log says where it really is. A Map is immutable once
+// shared: change a copy made by Next.
+type Map struct {
+	Cluster string  `json:"cluster"` // drawn at random when the cluster is founded
+	Version uint64  `json:"version"` // 1 at founding
+	Nodes   []Node  `json:"nodes"`   // in order of ID, without gaps; see Map.Node
+	Groups  []Group `json:"groups"`  // indexed by GroupID
+}
+
+// A Node is one server process and its directory.
+type Node struct {
+	ID    NodeID `json:"id"`
+	Name  string `json:"name"`
+	Zone  string `json:"zone,omitempty"`
+	Cell  int    `json:"cell"`
+	State State  `json:"state,omitempty"`
+	// Addrs are the addresses last recorded. A View has the current ones.
+	Addrs
+	// Nonce names the one process that may create this node's first replicas.
+	// Only version 1 has it.
+	Nonce string `json:"nonce,omitempty"`
+}
+
+// Addrs are the host:port pairs that a node advertises.
+type Addrs struct {
+	Client string `json:"client"`
+	Peer   string `json:"peer"`
+	HTTP   string `json:"http,omitempty"`
+}
+
+// State is where a node is in its life.
+type State string
+
+const (
+	Active  State = ""        // holds replicas, or is about to
+	Leaving State = "leaving" // its replicas are moving away
+	Removed State = "removed" // kept only so that its ID is not reused
+)
+
+// A Group is where one Raft group should be.
+type Group struct {
+	Members []NodeID `json:"members"` // where its replicas should be, ascending
+	Leader  NodeID   `json:"leader"`  // the member that should lead while it is fit
+	// Former lists the members before a move, until the move is seen to be over.
+	Former []NodeID `json:"former,omitempty"`
+}
+
+// Has reports whether the group should have a replica on the node.
+func (g *Group) Has(id NodeID) bool { return slices.Contains(g.Members, id) }
+
+// Moving reports whether the group may not have reached its members yet.
+func (g *Group) Moving() bool { return len(g.Former) > 0 }
+
+// Node returns the node with the ID, or nil if this version has none.
+func (m *Map) Node(id NodeID) *Node {
+	if id == 0 || int(id) > len(m.Nodes) {
+		return nil
+	}
+	return &m.Nodes[id-1]
+}
+
+// Named returns the node that goes by the name, or nil. A removed node gives
+// up its name.
+func (m *Map) Named(name string) *Node {
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; n.Name == name && n.State != Removed {
+			return n
+		}
+	}
+	return nil
+}
+
+// DataGroups is the number of groups that have slots.
+func (m *Map) DataGroups() int { return len(m.Groups) - 1 }
+
+// GroupOf returns the group that owns the slot.
+func (m *Map) GroupOf(slot uint16) GroupID {
+	return GroupID(1 + int(slot)*m.DataGroups()/Slots)
+}
+
+// SlotsOf returns the range of slots that a data group owns, both ends included.
+func (m *Map) SlotsOf(g GroupID) (first, last uint16) {
+	n := m.DataGroups()
+	start := func(g int) int { return ((g-1)*Slots + n - 1) / n }
+	return uint16(start(int(g))), uint16(start(int(g)+1) - 1)
+}
+
+// Next returns a copy with the next version, for the caller to change. Lists
+// of members are shared with m: replace them, never write to them.
+func (m *Map) Next() *Map {
+	next := &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups)}
+	for i := range next.Nodes {
+		next.Nodes[i].Nonce = ""
+	}
+	return next
+}

@@ -1,0 +1,33 @@
+package placement
+
+import "testing"
+
+func TestSlot(t *testing.T) {
+	for key, want := range map[string]uint16{
+		"123456789": 0x31c3, "foo": 12182, "{foo}:seat:4": 12182, "a{foo}{bar}": 12182, "": 0,
+	} {
+		if got := Slot([]byte(key)); got != want {
+			t.Errorf("Slot(%q) = %d, want %d", key, got, want)
+		}
+	}
+	if Slot([]byte("{}foo")) == Slot(nil) {
+		t.Error("an empty tag was used")
+	}
+}
+
+func TestGroupsTileTheSlots(t *testing.T) {
+	for _, groups := range []int{1, 7, 60, 4095, GroupsMax} {
+		m := &Map{Groups: make([]Group, groups+1)}
+		next := 0
+		for g := GroupID(1); int(g) <= groups; g++ {
+			first, last := m.SlotsOf(g)
+			if int(first) != next || m.GroupOf(first) != g || m.GroupOf(last) != g {
+				t.Fatalf("of %d groups, group %d has slots %d-%d", groups, g, first, last)
+			}
+			next = int(last) + 1
+		}
+		if next != Slots {
+			t.Fatalf("%d groups cover %d slots", groups, next)
+		}
+	}
+}

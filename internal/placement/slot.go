@@ -1,0 +1,34 @@
+package placement
+
+import "bytes"
+
+// Slots is the number of hash slots, fixed by the Redis Cluster protocol.
+const Slots = 16384
+
+// Slot returns the key's slot. If the key has a non-empty {tag}, only the tag
+// is hashed, which is how a party's seats come to share a group.
+func Slot(key []byte) uint16 {
+	if open := bytes.IndexByte(key, '{'); open >= 0 {
+		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
+			key = key[open+1 : open+1+n]
+		}
+	}
+	var crc uint16
+	for _, b := range key {
+		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+	}
+	return crc % Slots
+}
+
+// crcTable is for CRC-16/XMODEM.
+var crcTable = func() (table [256]uint16) {
+	const polynomial = 0x1021
+	for i := range table {
+		crc := uint16(i) << 8
+		for range 8 {
+			crc = crc<<1 ^ polynomial*(crc>>15)
+		}
+		table[i] = crc
+	}
+	return table
+}()

@@ -1,0 +1,40 @@
+package placement
+
+// A View is what one process knows of the cluster now: the map, and hints
+// that may be stale. It is immutable; a newer one replaces it whole.
+type View struct {
+	Map     *Map
+	Self    NodeID
+	Leaders []NodeID   // by GroupID: the last known leader, never 0
+	Peers   []Presence // in step with Map.Nodes
+}
+
+// Presence is what was last heard of a node.
+type Presence struct {
+	Addrs
+	Down bool
+}
+
+// NewView returns the view of a node that knows only the map.
+func NewView(m *Map, self NodeID) *View {
+	v := &View{m, self, make([]NodeID, len(m.Groups)), make([]Presence, len(m.Nodes))}
+	for g := range m.Groups {
+		v.Leaders[g] = m.Groups[g].Leader
+	}
+	for i, n := range m.Nodes {
+		v.Peers[i] = Presence{Addrs: n.Addrs, Down: n.State == Removed}
+	}
+	return v
+}
+
+// Peer returns what is known of the node. One that joined after this view was
+// made has no addresses and counts as down.
+func (v *View) Peer(id NodeID) Presence {
+	if v.Map.Node(id) == nil {
+		return Presence{Down: true}
+	}
+	return v.Peers[id-1]
+}
+
+// ClientAddr returns the host:port on which the node serves clients, or "".
+func (v *View) ClientAddr(id NodeID) string { return v.Peer(id).Client }
