@@ -1,0 +1,89 @@
+package history
+
+import (
+	"strconv"
+	"unicode/utf8"
+)
+
+// MarshalJSON returns op as one line of a history, without the newline.
+func (op Op) MarshalJSON() ([]byte, error) { return op.appendJSON(nil), nil }
+
+func (op *Op) appendJSON(b []byte) []byte {
+	b = strconv.AppendInt(append(b, `{"client":`...), int64(op.Client), 10)
+	b = appendString(append(b, `,"op":`...), op.Kind.String())
+	b = appendStrings(append(b, `,"keys":`...), op.Keys)
+	if op.Kind == Set {
+		b = appendStrings(append(b, `,"values":`...), op.Values)
+	}
+	if op.If != Always {
+		b = appendString(append(b, `,"if":`...), op.If.String())
+	}
+	if op.If == IfEquals || op.If == IfDiffers {
+		b = appendString(append(b, `,"expect":`...), op.Expect)
+	}
+	if op.Kind == Incr {
+		b = strconv.AppendInt(append(b, `,"by":`...), op.By, 10)
+	}
+	if op.TTL > 0 {
+		b = strconv.AppendInt(append(b, `,"ttl_ms":`...), max(op.TTL.Milliseconds(), 1), 10)
+	}
+	if op.KeepTTL {
+		b = append(b, `,"keep_ttl":true`...)
+	}
+	b = strconv.AppendInt(append(b, `,"call":`...), op.Call, 10)
+	if op.Answered() || op.Return != 0 {
+		b = strconv.AppendInt(append(b, `,"return":`...), op.Return, 10)
+	}
+	b = appendString(append(b, `,"outcome":`...), op.Outcome.String())
+	if len(op.Saw) > 0 {
+		b = append(b, `,"saw":[`...)
+		for _, v := range op.Saw {
+			if v.Present {
+				b = append(appendString(b, v.Text), ',')
+			} else {
+				b = append(b, "null,"...)
+			}
+		}
+		b[len(b)-1] = ']'
+	}
+	return append(b, '}')
+}
+
+func appendStrings(b []byte, texts []string) []byte {
+	b = append(b, '[')
+	for i, text := range texts {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendString(b, text)
+	}
+	return append(b, ']')
+}
+
+// appendString differs from encoding/json in that no two strings come out the same.
+func appendString(b []byte, s string) []byte {
+	const hex = "0123456789abcdef"
+	b = append(b, '"')
+	copied := 0
+	for i := 0; i < len(s); i++ {
+		c := s[i]
+		if c >= ' ' && c < utf8.RuneSelf && c != '"' && c != '\\' {
+			continue
+		}
+		if _, size := utf8.DecodeRuneInString(s[i:]); size > 1 {
+			i += size - 1
+			continue
+		}
+		b = append(b, s[copied:i]...)
+		copied = i + 1
+		switch {
+		case c < ' ':
+			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		case c >= utf8.RuneSelf:
+			b = append(b, '\\', 'u', 'd', 'c', hex[c>>4], hex[c&15])
+		default:
+			b = append(b, '\\', c)
+		}
+	}
+	return append(append(b, s[copied:]...), '"')
+}

@@ -1,0 +1,110 @@
+package history
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	blockBytes = 1 << 20
+	// queuedBlocksMax lets the disk stall for about a second at 300,000 operations a second.
+	queuedBlocksMax = 64
+)
+
+// A Writer records operations from any number of goroutines. It compresses and writes in the
+// background, and makes callers wait, rather than lose anything, when that falls behind.
+type Writer struct {
+	mu    sync.Mutex
+	block []byte // nil once closed
+
+	full, spare chan []byte
+	done        chan struct{}
+	err         error // of the background goroutine; read after done
+	closers     []io.Closer
+}
+
+// Create starts a history in a file, compressed if path ends in ".zst".
+func Create(path string) (*Writer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	if !strings.HasSuffix(path, ".zst") {
+		return newWriter(file, file), nil
+	}
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return newWriter(compressor, compressor, file), nil
+}
+
+// NewWriter starts an uncompressed history on out. Close does not close out.
+func NewWriter(out io.Writer) *Writer { return newWriter(out) }
+
+func newWriter(out io.Writer, closers ...io.Closer) *Writer {
+	w := &Writer{
+		block:   []byte{},
+		full:    make(chan []byte, queuedBlocksMax),
+		spare:   make(chan []byte, queuedBlocksMax+2),
+		done:    make(chan struct{}),
+		closers: closers,
+	}
+	go func() {
+		defer close(w.done)
+		for block := range w.full {
+			if w.err == nil {
+				_, w.err = out.Write(block)
+			}
+			w.spare <- block[:0]
+		}
+	}()
+	return w
+}
+
+// Write records op, and keeps no reference to it. Errors are reported by Close.
+// It panics after Close: a history with an operation missing can give a wrong verdict.
+func (w *Writer) Write(op *Op) {
+	var scratch [1024]byte
+	line := append(op.appendJSON(scratch[:0]), '\n')
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.block == nil {
+		panic("history: Write after Close")
+	}
+	if len(w.block)+len(line) > blockBytes {
+		w.full <- w.block
+		select {
+		case w.block = <-w.spare:
+		default:
+			w.block = slices.Grow([]byte{}, blockBytes)
+		}
+	}
+	w.block = append(w.block, line...)
+}
+
+// Close writes what is left and returns the first error. It may be called again.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.block == nil {
+		return w.err
+	}
+	w.full <- w.block
+	w.block = nil
+	close(w.full)
+	<-w.done
+	for _, closer := range w.closers {
+		if err := closer.Close(); w.err == nil {
+			w.err = err
+		}
+	}
+	return w.err
+}
