@@ -1,0 +1,62 @@
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+)
+
+// A Dialer opens connections to client ports. The zero Dialer uses neither TLS
+// nor a password.
+type Dialer struct {
+	TLS                *tls.Config
+	Username, Password string
+}
+
+// A Conn sends one node one command at a time, which is all that tools and
+// tests need. Programs use package client.
+type Conn struct {
+	net.Conn
+	Replies *Reader
+}
+
+// A ServerError is an error reply.
+type ServerError string
+
+func (e ServerError) Error() string { return string(e) }
+
+// Dial connects to addr and, given a password, authenticates.
+func (d Dialer) Dial(ctx context.Context, addr string) (*Conn, error) {
+	dial := new(net.Dialer).DialContext
+	if d.TLS != nil {
+		dial = (&tls.Dialer{Config: d.TLS}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{socket, NewReader(socket)}
+	if d.Password != "" {
+		if _, err := c.Do(ctx, "AUTH", d.Username, d.Password); err != nil {
+			c.Close()
+			return nil, fmt.Errorf("%s: %w", addr, err)
+		}
+	}
+	return c, nil
+}
+
+// Do sends a command and returns its reply. After any error but a ServerError,
+// and once ctx has ended during a call, c is of no further use.
+func (c *Conn) Do(ctx context.Context, args ...string) (Value, error) {
+	defer context.AfterFunc(ctx, func() { c.SetDeadline(time.Unix(1, 0)) })()
+	if _, err := c.Write(AppendCommand(nil, args...)); err != nil {
+		return Value{}, err
+	}
+	v, err := c.Replies.Read()
+	if v.Kind == Error {
+		return v, ServerError(v.Text)
+	}
+	return v, err
+}

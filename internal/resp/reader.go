@@ -1,0 +1,106 @@
+package resp
+
+import (
+	"bufio"
+	"errors"
+	"io"
+)
+
+// A Kind is the type of a reply, named by its first byte on the wire.
+type Kind byte
+
+const (
+	Status Kind = '+'
+	Error  Kind = '-'
+	Int    Kind = ':'
+	Bulk   Kind = '$' // also RESP3's verbatim text
+	Array  Kind = '*'
+	Map    Kind = '%'
+	Null   Kind = '_' // also RESP2's null string and null array
+)
+
+// A Value is one reply.
+type Value struct {
+	Kind  Kind
+	Text  string  // of a Status, Error or Bulk
+	Int   int64   // of an Int
+	Items []Value // of an Array; of a Map, its keys and values alternately
+}
+
+const (
+	replyBulkBytesMax = 64 << 20
+	replyDepthMax     = 16
+
+	errReply ProtocolError = "the reply is not RESP; is this a client port, and does it want TLS?"
+)
+
+// A Reader reads replies, in either version.
+type Reader struct{ in *bufio.Reader }
+
+// NewReader returns a Reader that buffers r.
+func NewReader(r io.Reader) *Reader { return &Reader{bufio.NewReaderSize(r, 16<<10)} }
+
+// Read returns the next reply. An error reply is a Value, not an error.
+func (r *Reader) Read() (Value, error) { return r.read(0) }
+
+func (r *Reader) read(depth int) (Value, error) {
+	line, err := r.in.ReadSlice('\n')
+	if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+		return Value{}, err
+	}
+	if err != nil || len(line) < 3 || line[len(line)-2] != '\r' || depth > replyDepthMax {
+		return Value{}, errReply
+	}
+	kind, line := Kind(line[0]), line[1:len(line)-2]
+	switch kind {
+	case Status, Error:
+		return Value{Kind: kind, Text: string(line)}, nil
+	case Null:
+		return Value{Kind: Null}, nil
+	}
+
+	n, ok := ParseInt(line)
+	switch {
+	case ok && kind == Int:
+		return Value{Kind: Int, Int: n}, nil
+	case ok && n == -1 && (kind == Bulk || kind == Array):
+		return Value{Kind: Null}, nil
+	case !ok || n < 0 || n > replyBulkBytesMax:
+		return Value{}, errReply
+	case kind == Bulk:
+		return r.readBulk(int(n), 0)
+	case kind == '=' && n >= 4:
+		return r.readBulk(int(n), len("txt:"))
+	case kind == Map:
+		n *= 2
+	case kind != Array:
+		return Value{}, errReply
+	}
+	v := Value{Kind: kind, Items: make([]Value, 0, min(n, 64))}
+	for range n {
+		item, err := r.read(depth + 1)
+		if err != nil {
+			return Value{}, err
+		}
+		v.Items = append(v.Items, item)
+	}
+	return v, nil
+}
+
+func (r *Reader) readBulk(size, skip int) (Value, error) {
+	var b []byte
+	var err error
+	if size+2 <= r.in.Size() {
+		b, err = r.in.Peek(size + 2)
+		r.in.Discard(len(b))
+	} else if b, err = io.ReadAll(io.LimitReader(r.in, int64(size+2))); err == nil && len(b) < size+2 {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return Value{}, err
+	}
+	if string(b[size:]) != "\r\n" {
+		return Value{}, errReply
+	}
+	return Value{Kind: Bulk, Text: string(b[skip:size])}, nil
+}

@@ -1,0 +1,130 @@
+package resp
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var commands = []struct {
+	in   string
+	want []string
+	err  error
+}{
+	{in: "*2\r\n$3\r\nGET\r\n$0\r\n\r\n", want: []string{"GET", ""}},
+	{in: "*1\r\n$4\r\n\r\n\x00*\r\n", want: []string{"\r\n\x00*"}},
+	{in: "*0\r\n"},
+	{in: "*-1\r\n"},
+	{in: "\r\n"},
+	{in: "  get\t k \n", want: []string{"get", "k"}},
+	{in: `set "a b\n\x41\"" 'it\'s\n' ""` + "\r\n", want: []string{"set", "a b\nA\"", `it's\n`, ""}},
+	{in: "get \"k\r\n", err: errQuotes},
+	{in: "get \"k\"x\r\n", err: errQuotes},
+	{in: "*x\r\n", err: errArrayLength},
+	{in: "*" + strings.Repeat("1", 30), err: errArrayLength},
+	{in: "*4097\r\n", err: errArguments},
+	{in: strings.Repeat("a ", ArgumentsMax+1) + "\n", err: errArguments},
+	{in: "*1\r\n:1\r\n", err: errNotBulk},
+	{in: "*1\r\n$-1\r\n", err: errBulkLength},
+	{in: "*1\r\n$1\r\nab\r\n", err: errBulkEnd},
+	{in: "*1\r\n$8388608\r\n", err: errCommandLength},
+	{in: "*1\r\n$9223372036854775807\r\n", err: errCommandLength},
+	{in: strings.Repeat("a", inlineBytesMax), err: errInlineLength},
+}
+
+func texts(args [][]byte) (s []string) {
+	for _, arg := range args {
+		s = append(s, string(arg))
+	}
+	return s
+}
+
+func TestParseCommand(t *testing.T) {
+	for _, c := range commands {
+		args, n, err := ParseCommand([]byte(c.in), nil)
+		if err != c.err || err == nil && (n != len(c.in) || !slices.Equal(texts(args), c.want)) {
+			t.Errorf("%.40q: got %q, %d, %v; want %q, %v", c.in, args, n, err, c.want, c.err)
+		}
+	}
+}
+
+// However the network cuts a stream, it must give the same commands.
+func FuzzParseCommand(f *testing.F) {
+	for _, c := range commands {
+		f.Add([]byte(c.in[:min(len(c.in), 64)]+"PING\r\n"), uint(3))
+	}
+	f.Fuzz(func(t *testing.T, in []byte, cut uint) {
+		before := bytes.Clone(in)
+		args, n, err := ParseCommand(in, nil)
+		if !bytes.Equal(in, before) {
+			t.Fatal("the input was changed")
+		}
+		cut %= uint(len(in) + 1)
+		early, earlyN, earlyErr := ParseCommand(in[:cut:cut], nil)
+		switch {
+		case earlyErr != nil && earlyErr != err:
+			t.Fatalf("a prefix gave %v, the whole %v", earlyErr, err)
+		case earlyN > 0 && (earlyN != n || !slices.Equal(texts(early), texts(args))):
+			t.Fatalf("a prefix gave %q, the whole %q", early, args)
+		case earlyN == 0 && n > 0 && int(cut) >= n:
+			t.Fatal("a complete command was not parsed")
+		}
+		if n > 0 {
+			again, _, err := ParseCommand(AppendCommand(nil, texts(args)...), nil)
+			if err != nil || !slices.Equal(texts(again), texts(args)) {
+				t.Fatalf("%q came back as %q, %v", args, again, err)
+			}
+		}
+	})
+}
+
+func FuzzParseInt(f *testing.F) {
+	for _, s := range []string{"", "0", "-0", "01", "+1", "-", "1 ", "9223372036854775807", "9223372036854775808",
+		"-9223372036854775808", "-9223372036854775809", "18446744073709551617"} {
+		f.Add(s)
+	}
+	f.Fuzz(func(t *testing.T, s string) {
+		want, err := strconv.ParseInt(s, 10, 64)
+		valid := err == nil && strconv.FormatInt(want, 10) == s
+		if got, ok := ParseInt([]byte(s)); ok != valid || ok && got != want {
+			t.Fatalf("ParseInt(%q) = %d, %v", s, got, ok)
+		}
+	})
+}
+
+func TestRepliesRoundTrip(t *testing.T) {
+	long := strings.Repeat("x", 100_000)
+	for version, kind := range map[Version]Kind{V2: Array, V3: Map} {
+		b := version.AppendMap(nil, 3)
+		b = AppendError(AppendStatus(b, "OK"), "ERR a\r\n+b")
+		b = AppendBulk(AppendInt(b, -7), long)
+		b = version.AppendText(version.AppendNull(b), "a\nb")
+		want := Value{Kind: kind, Items: []Value{
+			{Kind: Status, Text: "OK"}, {Kind: Error, Text: "ERR a  +b"},
+			{Kind: Int, Int: -7}, {Kind: Bulk, Text: long},
+			{Kind: Null}, {Kind: Bulk, Text: "a\nb"},
+		}}
+		if got, err := NewReader(bytes.NewReader(b)).Read(); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("RESP%d: got %.20v, %v", version, got, err)
+		}
+	}
+}
+
+// A reply that was cut short must never pass for a whole one.
+func FuzzReader(f *testing.F) {
+	f.Add([]byte("*3\r\n$1\r\na\r\n%1\r\n:1\r\n_\r\n=5\r\ntxt:a\r\n"))
+	f.Fuzz(func(t *testing.T, in []byte) {
+		source := bytes.NewReader(in)
+		r := NewReader(source)
+		if _, err := r.Read(); err != nil {
+			return
+		}
+		used := len(in) - source.Len() - r.in.Buffered()
+		if v, err := NewReader(bytes.NewReader(in[:used-1])).Read(); err == nil {
+			t.Fatalf("%q was read as %v", in[:used-1], v)
+		}
+	})
+}
