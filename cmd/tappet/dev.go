@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+func init() {
+	var config lab.Config
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster on this machine until interrupted",
+		Long: `Starts a cluster on loopback, one process a node, and stays in the foreground.
+On a directory that it has used before, it resumes with the data that is there.
+
+Once every group serves, it writes DIR/nodes.json, with each node's addresses, process id
+and command line. Kill any node and start it again by hand: dev does not interfere.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch {
+			case config.Nodes < 1 || config.Nodes > 1000:
+				return exitError{2, errors.New("--nodes must be from 1 to 1000")}
+			case config.Groups < 1 || config.Groups > placement.GroupsMax:
+				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
+			case config.Port < 1 || config.Port+config.Nodes-1 > 65535:
+				return exitError{2, errors.New("--port must leave room for one port a node, from 1 to 65535")}
+			}
+			// A flag left out means whatever the directory already holds.
+			if !cmd.Flags().Changed("nodes") {
+				config.Nodes = 0
+			}
+			if !cmd.Flags().Changed("groups") {
+				config.Groups = 0
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Starting the cluster in %s ...\n", config.Dir)
+			return lab.Dev(cmd.Context(), config, func(c *lab.Cluster) {
+				for _, n := range c.Nodes {
+					fmt.Printf("  %-4s %s   status page http://%s   pid %d\n", n.Name, n.Addr, n.HTTP, n.PID())
+				}
+				_, port, _ := net.SplitHostPort(c.Nodes[0].Addr)
+				fmt.Printf("Every group serves. Hold a seat for ten minutes:\n\n"+
+					"  redis-cli -c -p %s SET '{train:12}:seat:4' ann NX PX 600000\n\n"+
+					"Logs are beside %s. Ctrl-C stops the nodes.\n", port, filepath.Join(config.Dir, lab.NodesFile))
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Dir, "dir", "tappet-dev", "directory for the nodes' data and logs")
+	flags.IntVar(&config.Nodes, "nodes", 5, "number of nodes")
+	flags.IntVar(&config.Groups, "groups", 60, "number of Raft groups")
+	flags.IntVar(&config.Port, "port", 7001, "first client port")
+	root.AddCommand(cmd)
+}

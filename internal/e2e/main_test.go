@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab"
+)
+
+// binary is the tappet command, built once for all tests.
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "tappet-e2e-")
+	if err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "tappet")
+	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/tappet").CombinedOutput(); err != nil {
+		fmt.Printf("building tappet: %v\n%s", err, out)
+		os.RemoveAll(dir)
+		os.Exit(1)
+	}
+	m.Run()
+}
+
+// startCluster returns a serving cluster that ends with the test.
+// The test fails if a node exits by itself; see Forgive for one that should.
+func startCluster(t *testing.T, config lab.Config) *lab.Cluster {
+	t.Helper()
+	config.Binary = binary
+	c, err := lab.Start(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := c.Crashed(); err != nil {
+			t.Error(err)
+		} else if t.Failed() {
+			for _, n := range c.Nodes {
+				t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail(15))
+			}
+		}
+		c.Close()
+	})
+	return c
+}
+
+// requireTool skips the test if an outside program is missing, except in CI, where it fails.
+func requireTool(t *testing.T, name string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		missing(t, err)
+	}
+}
+
+func missing(t *testing.T, err error) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatal(err)
+	}
+	t.Skip(err)
+}

@@ -1,0 +1,264 @@
+// Package lab runs a cluster of real processes on this machine, and lets its owner kill, pause,
+// wipe and measure them. The commands dev, bench and torture, and the end-to-end tests, stand on it.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+const (
+	// With a chosen client port, a node's other ports are these far above it, if they are free.
+	httpPortOffset, peerPortOffset = 1000, 2000
+	// seedsMax is the number of nodes whose addresses every node is started with.
+	seedsMax = 5
+)
+
+// Config describes a cluster. The zero value is five nodes and 60 groups that leave no trace.
+type Config struct {
+	Binary string // the tappet command; default: this process's own
+	Dir    string // default: a temporary directory that Close removes
+	Nodes  int    // default 5
+	Groups int    // default 60
+	Port   int    // the first client port; default: any that are free
+
+	Flags   []string    // added to every node's `tappet serve`
+	Prepare func(*Node) // may change a node's Argv and Env before its first start
+
+	// lasting is for a cluster that a later process will resume: its witnesses stay where
+	// `tappet serve` puts them, instead of in a directory that Close removes.
+	lasting bool
+	founded bool // Dir already holds the cluster
+}
+
+// A Node is one `tappet serve`.
+type Node struct {
+	Process
+	Addr, Peer, HTTP string // host:port for clients, for other nodes and for monitoring
+	WitnessDir       string // empty under Dev
+}
+
+// Wipe kills the node and empties its disk.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.Dir)
+}
+
+// Reboot kills the node and drops its witness, as a restart of the machine would.
+// The node stays down until Start.
+func (n *Node) Reboot() error {
+	n.Kill()
+	if err := os.RemoveAll(n.WitnessDir); err != nil {
+		return err
+	}
+	return os.MkdirAll(n.WitnessDir, 0o700)
+}
+
+// A Cluster is a set of nodes on loopback.
+type Cluster struct {
+	Dir   string
+	Nodes []*Node // Add appends to it
+
+	config    Config
+	witnesses string
+	temporary []string // directories that Close removes
+}
+
+// Start starts a cluster, founds it, and returns once every group serves.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	config.Nodes = cmp.Or(config.Nodes, 5)
+	config.Groups = cmp.Or(config.Groups, 60)
+	c := &Cluster{Dir: config.Dir, config: config}
+	if err := c.start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	if err := c.settle(); err != nil {
+		return err
+	}
+	for range c.config.Nodes {
+		if _, err := c.plan(); err != nil {
+			return err
+		}
+	}
+	for _, n := range c.Nodes {
+		if err := c.launch(n); err != nil {
+			return err
+		}
+	}
+	if !c.config.founded {
+		if err := c.waitListening(ctx, c.Nodes); err != nil {
+			return err
+		}
+		args := append([]string{"init", "--groups", strconv.Itoa(c.config.Groups)}, c.Addrs()...)
+		if _, err := c.Tappet(ctx, args...); err != nil {
+			return err
+		}
+		if err := writeJSON(filepath.Join(c.Dir, shapeFile), shape{c.config.Nodes, c.config.Groups}); err != nil {
+			return err
+		}
+	}
+	return c.WaitServing(ctx)
+}
+
+// settle finds the binary and makes the directories.
+func (c *Cluster) settle() (err error) {
+	if c.config.Binary == "" {
+		if c.config.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if c.Dir == "" {
+		if c.Dir, err = c.makeTemporary(""); err != nil {
+			return err
+		}
+	}
+	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
+		return err
+	}
+	if !c.config.lasting {
+		if c.witnesses, err = c.makeTemporary("/dev/shm"); err != nil {
+			if c.witnesses, err = c.makeTemporary(""); err != nil {
+				return err
+			}
+		}
+	}
+	return os.MkdirAll(c.Dir, 0o755)
+}
+
+func (c *Cluster) makeTemporary(parent string) (string, error) {
+	dir, err := os.MkdirTemp(parent, "tappet-lab-")
+	if err == nil {
+		c.temporary = append(c.temporary, dir)
+	}
+	return dir, err
+}
+
+// plan appends a node with its name, directories and addresses.
+func (c *Cluster) plan() (n *Node, err error) {
+	name := "n" + strconv.Itoa(len(c.Nodes)+1)
+	n = &Node{Process: Process{Name: name, Dir: filepath.Join(c.Dir, name), Log: filepath.Join(c.Dir, name+".log")}}
+	if c.witnesses != "" {
+		n.WitnessDir = filepath.Join(c.witnesses, name)
+		if err := os.Mkdir(n.WitnessDir, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	var httpPort, peerPort int
+	if c.config.Port == 0 {
+		if n.Addr, err = FreeAddr(0); err != nil {
+			return nil, err
+		}
+	} else {
+		port := c.config.Port + len(c.Nodes)
+		n.Addr, httpPort, peerPort = loopback(port), port+httpPortOffset, port+peerPortOffset
+		if err := free(n.Addr); err != nil {
+			return nil, fmt.Errorf("%s needs port %d; end what uses it, or choose another first port: %w", name, port, err)
+		}
+	}
+	if n.HTTP, err = FreeAddr(httpPort); err != nil {
+		return nil, err
+	}
+	if n.Peer, err = FreeAddr(peerPort); err != nil {
+		return nil, err
+	}
+	c.Nodes = append(c.Nodes, n)
+	return n, nil
+}
+
+func (c *Cluster) launch(n *Node) error {
+	var seeds []string
+	for _, seed := range c.Nodes[:min(len(c.Nodes), seedsMax)] {
+		seeds = append(seeds, seed.Peer)
+	}
+	n.Argv = []string{c.config.Binary, "serve", "--name", n.Name, "--dir", n.Dir,
+		"--listen", n.Addr, "--peer", n.Peer, "--http", n.HTTP, "--join", strings.Join(seeds, ",")}
+	if n.WitnessDir != "" {
+		n.Argv = append(n.Argv, "--witness-dir", n.WitnessDir)
+	}
+	n.Argv = append(n.Argv, c.config.Flags...)
+	if c.config.Prepare != nil {
+		c.config.Prepare(n)
+	}
+	return n.Start()
+}
+
+// Add starts one more node, which joins by itself, and returns once it listens.
+func (c *Cluster) Add(ctx context.Context) (*Node, error) {
+	n, err := c.plan()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.launch(n); err != nil {
+		return nil, err
+	}
+	return n, c.waitListening(ctx, []*Node{n})
+}
+
+// Tappet runs the cluster's binary with the arguments, and returns what it printed.
+func (c *Cluster) Tappet(ctx context.Context, args ...string) ([]byte, error) {
+	var complaint strings.Builder
+	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		return out, fmt.Errorf("tappet %s: %w: %s", args[0], err, strings.TrimSpace(complaint.String()))
+	}
+	return out, nil
+}
+
+// Addrs returns every node's client address.
+func (c *Cluster) Addrs() []string {
+	addrs := make([]string, len(c.Nodes))
+	for i, n := range c.Nodes {
+		addrs[i] = n.Addr
+	}
+	return addrs
+}
+
+// Usage returns what each node has cost.
+func (c *Cluster) Usage() []Usage {
+	usage := make([]Usage, len(c.Nodes))
+	for i, n := range c.Nodes {
+		usage[i] = n.Usage()
+	}
+	return usage
+}
+
+// Crashed returns an error if any node has ended by itself.
+func (c *Cluster) Crashed() error {
+	var errs []error
+	for _, n := range c.Nodes {
+		errs = append(errs, n.Crashed())
+	}
+	return errors.Join(errs...)
+}
+
+// Each does something to every node at the same moment, as in c.Each((*Node).Kill).
+func (c *Cluster) Each(do func(*Node)) {
+	var all sync.WaitGroup
+	for _, n := range c.Nodes {
+		all.Go(func() { do(n) })
+	}
+	all.Wait()
+}
+
+// Close kills the nodes that still run, and removes what the cluster made in temporary places.
+func (c *Cluster) Close() {
+	c.Each((*Node).Kill)
+	for _, dir := range c.temporary {
+		_ = os.RemoveAll(dir) // nothing more can be done about it
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package lab
+
+import "syscall"
+
+// Only Linux can tie a child to its parent. Elsewhere they share a process group, and so Ctrl-C.
+func childAttributes() *syscall.SysProcAttr { return nil }
