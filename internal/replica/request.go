@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// Deadline is how long a request may wait. It is long enough to sit out an
+// election, and shorter than the timeouts of stock clients.
+const Deadline = 2 * time.Second
+
+// A Request is one client operation on its way through a group.
+type Request struct {
+	Group placement.GroupID
+	Slot  uint16
+	// Session names the connection. One session's requests on one slot take
+	// effect in the order in which they were submitted.
+	Session uint64
+	Op      kv.Op
+	Caller  Caller
+
+	Outcome Outcome
+	Leader  placement.NodeID // for Moved; 0 if this node has no replica of the group
+	Reply   kv.Reply         // for Done
+
+	deadline time.Duration
+	term     uint64 // a write: the term in which it was proposed
+	serial   uint64 // a write: its number in that term. A read: the round that confirms it
+	next     *Request
+	behind   queue // a write: the reads that must see it
+}
+
+// A Caller waits for requests.
+type Caller interface {
+	// Answered is called exactly once for each request, on the node's loop, so
+	// it must never block. From then on the request is the caller's again.
+	Answered(*Request)
+}
+
+// An Outcome says what became of a request. All but Done and Uncertain promise
+// that it was not applied and never will be.
+type Outcome uint8
+
+const (
+	Done        Outcome = iota + 1
+	Moved               // another node leads the group
+	Unavailable         // no leader could be confirmed by the deadline
+	Busy                // worth sending again
+	Full                // the memory limit is reached
+	Uncertain           // it may have been applied, or may yet be
+)
+
+// Answer ends the request.
+func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
+	req.Outcome, req.Leader = outcome, leader
+	req.Caller.Answered(req)
+}
+
+// A queue holds requests, first in first out. A request is in one at a time.
+type queue struct {
+	head, tail *Request
+}
+
+func (q *queue) push(req *Request) {
+	if q.head == nil {
+		q.head = req
+	} else {
+		q.tail.next = req
+	}
+	q.tail = req
+}
+
+func (q *queue) pop() *Request {
+	req := q.head
+	q.head, req.next = req.next, nil
+	return req
+}
+
+func (q *queue) overdue(now time.Duration) bool { return q.head != nil && q.head.deadline <= now }
