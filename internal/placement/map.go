@@ -40,7 +40,7 @@ type Node struct {
 	ID    NodeID `json:"id"`
 	Name  string `json:"name"`
 	Zone  string `json:"zone,omitempty"`
-	Cell  int    `json:"cell"`
+	Cell  int    `json:"cell"` // from 1; 0 while it has none
 	State State  `json:"state,omitempty"`
 	// Addrs are the addresses last recorded. A View has the current ones.
 	Addrs
@@ -121,4 +121,29 @@ func (m *Map) Next() *Map {
 		next.Nodes[i].Nonce = ""
 	}
 	return next
+}
+
+// active returns the nodes that should hold replicas.
+func (m *Map) active() (ids []NodeID) {
+	for _, n := range m.Nodes {
+		if n.State == Active {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// inZone counts those of the nodes that are in the same zone as id.
+func (m *Map) inZone(nodes []NodeID, id NodeID) (n int) {
+	for _, other := range nodes {
+		if m.Node(other).Zone == m.Node(id).Zone {
+			n++
+		}
+	}
+	return n
+}
+
+// without returns a copy of the nodes that lacks the given ones.
+func without(nodes []NodeID, drop ...NodeID) []NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id NodeID) bool { return slices.Contains(drop, id) })
 }

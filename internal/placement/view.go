@@ -30,7 +30,7 @@ func NewView(m *Map, self NodeID) *View {
 // Peer returns what is known of the node. One that joined after this view was
 // made has no addresses and counts as down.
 func (v *View) Peer(id NodeID) Presence {
-	if v.Map.Node(id) == nil {
+	if id == 0 || int(id) > len(v.Peers) {
 		return Presence{Down: true}
 	}
 	return v.Peers[id-1]
@@ -38,3 +38,15 @@ func (v *View) Peer(id NodeID) Presence {
 
 // ClientAddr returns the host:port on which the node serves clients, or "".
 func (v *View) ClientAddr(id NodeID) string { return v.Peer(id).Client }
+
+// downs counts those of the nodes that are down.
+func (v *View) downs(nodes ...NodeID) (n int) {
+	for _, id := range nodes {
+		if v.Peer(id).Down {
+			n++
+		}
+	}
+	return n
+}
+
+func (v *View) majorityUp(nodes []NodeID) bool { return 2*v.downs(nodes...) < len(nodes) }

@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// ArrangeCells puts every active node in a cell, making as many cells of five
+// as there are nodes for and mixing zones within each. Changing a node's cell
+// means moving all its replicas, so nodes stay where they are if they can.
+func (m *Map) ArrangeCells() {
+	active := m.active()
+	cells := m.cells()
+	spare := without(active, slices.Concat(cells...)...)
+	want := max(1, len(active)/Replicas)
+	slices.SortStableFunc(cells, func(a, b []NodeID) int { return len(b) - len(a) })
+	for len(cells) > want {
+		spare = append(spare, cells[len(cells)-1]...)
+		cells = cells[:len(cells)-1]
+	}
+	cells = append(cells, make([][]NodeID, want-len(cells))...)
+
+	for c := range cells {
+		for len(cells[c]) < min(Replicas, len(active)) {
+			from := &spare
+			if len(spare) == 0 {
+				from = &cells[slices.IndexFunc(cells, func(cell []NodeID) bool { return len(cell) > Replicas })]
+			}
+			id := slices.MinFunc(*from, func(a, b NodeID) int { return m.inZone(cells[c], a) - m.inZone(cells[c], b) })
+			*from, cells[c] = without(*from, id), append(cells[c], id)
+		}
+	}
+	for _, id := range spare {
+		best := 0
+		for c := range cells {
+			if cmp.Or(m.inZone(cells[c], id)-m.inZone(cells[best], id), len(cells[c])-len(cells[best])) < 0 {
+				best = c
+			}
+		}
+		cells[best] = append(cells[best], id)
+	}
+	for m.mixZones(cells) {
+	}
+
+	// Cells have no identity beyond their nodes, so number them by those.
+	slices.SortFunc(cells, func(a, b []NodeID) int { return cmp.Compare(slices.Min(a), slices.Min(b)) })
+	for c, cell := range cells {
+		for _, id := range cell {
+			m.Node(id).Cell = c + 1
+		}
+	}
+}
+
+// mixZones swaps nodes between cells wherever that leaves fewer pairs of nodes
+// sharing both a cell and a zone, and reports whether it swapped any.
+func (m *Map) mixZones(cells [][]NodeID) (swapped bool) {
+	for c, one := range cells {
+		for _, other := range cells[:c] {
+			for i := range one {
+				for j := range other {
+					a, b := one[i], other[j]
+					if m.inZone(one, a)+m.inZone(other, b)-2 > m.inZone(other, a)+m.inZone(one, b) {
+						one[i], other[j], swapped = b, a, true
+					}
+				}
+			}
+		}
+	}
+	return swapped
+}
+
+// cells returns the active nodes of each cell that has any.
+func (m *Map) cells() (cells [][]NodeID) {
+	byNumber := map[int][]NodeID{}
+	for _, n := range m.Nodes {
+		if n.State == Active && n.Cell != 0 {
+			byNumber[n.Cell] = append(byNumber[n.Cell], n.ID)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
+		cells = append(cells, byNumber[number])
+	}
+	return cells
+}
+
+// Newcomers counts the nodes that wait for a cell.
+func (m *Map) Newcomers() (n int) {
+	for _, node := range m.Nodes {
+		if node.State == Active && node.Cell == 0 {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,152 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A layout says, one group at a time, where groups would be better off: all in
+// one cell, in as many zones as it has, and shared evenly among cells and
+// nodes. Each suggestion improves on the map as it then is, so however few of
+// them are taken at a time, they come to an end.
+type layout struct {
+	m    *Map
+	v    *View      // for who is down
+	cell [][]NodeID // by GroupID: the cell that it belongs in
+	held []int      // by NodeID: replicas of data groups
+}
+
+func newLayout(m *Map, v *View) *layout {
+	l := &layout{m, v, make([][]NodeID, len(m.Groups)), make([]int, len(m.Nodes)+1)}
+	cells := m.cells()
+	for c, groups := range m.shareOut(cells) {
+		for _, g := range groups {
+			l.cell[g] = cells[c]
+			l.count(g, +1)
+		}
+	}
+	return l
+}
+
+// suggest returns the best members for the group, ascending. Its present ones
+// stay unless there is something to gain.
+func (l *layout) suggest(g GroupID) []NodeID {
+	cell, now := l.cell[g], l.m.Groups[g].Members
+	// cost is what it takes to seat a node beside those already chosen.
+	var members []NodeID
+	cost := func(id NodeID) []int {
+		down, held := l.v.downs(id), 2*l.held[id]
+		if slices.Contains(now, id) {
+			// A member that is down keeps its place until an operator removes it.
+			// One that holds just one more than another is not worth a move.
+			down, held = 0, held-3
+			if g == Meta {
+				held = -1
+			}
+		}
+		return []int{down, l.m.inZone(members, id), held}
+	}
+	for len(members) < min(Replicas, len(cell)) {
+		members = append(members, slices.MinFunc(without(cell, members...), func(a, b NodeID) int {
+			return slices.Compare(cost(a), cost(b))
+		}))
+	}
+	slices.Sort(members)
+	return members
+}
+
+// set changes the group's members in the map.
+func (l *layout) set(g GroupID, members []NodeID) {
+	l.count(g, -1)
+	l.m.Groups[g].Members = members
+	l.count(g, +1)
+}
+
+func (l *layout) count(g GroupID, change int) {
+	if g != Meta {
+		for _, id := range l.m.Groups[g].Members {
+			l.held[id] += change
+		}
+	}
+}
+
+// finish takes every suggestion at once, until there are none.
+func (m *Map) finish(v *View) {
+	l := newLayout(m, v)
+	for changed := true; changed; {
+		changed = false
+		for g := range GroupID(len(m.Groups)) {
+			if members := l.suggest(g); !slices.Equal(members, m.Groups[g].Members) {
+				l.set(g, members)
+				changed = true
+			}
+		}
+	}
+}
+
+// shareOut returns the groups of each cell. A group belongs where most of its
+// replicas are, until a cell has more than its size calls for.
+func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
+	const none = -1
+	cellOf := slices.Repeat([]int{none}, len(m.Nodes)+1)
+	for c, cell := range cells {
+		for _, id := range cell {
+			cellOf[id] = c
+		}
+	}
+	home := func(g GroupID) int {
+		best, most := none, 0
+		for _, id := range m.Groups[g].Members {
+			if c := cellOf[id]; c != none {
+				if n := len(cells[c]) - len(without(cells[c], m.Groups[g].Members...)); n > most {
+					best, most = c, n
+				}
+			}
+		}
+		return best
+	}
+	shares := make([][]GroupID, len(cells))
+	// fuller compares groups a node in two cells, with half a group more or less in each.
+	fuller := func(c, halvesC, d, halvesD int) bool {
+		return (2*len(shares[c])+halvesC)*len(cells[d]) > (2*len(shares[d])+halvesD)*len(cells[c])
+	}
+	extremes := func() (emptiest, fullest int) {
+		for c := range cells {
+			if fuller(emptiest, 1, c, 1) {
+				emptiest = c
+			}
+			if fuller(c, -1, fullest, -1) {
+				fullest = c
+			}
+		}
+		return emptiest, fullest
+	}
+
+	var homeless []GroupID
+	for g := GroupID(1); int(g) < len(m.Groups); g++ {
+		if c := home(g); c != none {
+			shares[c] = append(shares[c], g)
+		} else {
+			homeless = append(homeless, g)
+		}
+	}
+	for _, g := range homeless {
+		c, _ := extremes()
+		shares[c] = append(shares[c], g)
+	}
+	for to, from := extremes(); fuller(from, -1, to, 1); to, from = extremes() {
+		// Taking turns by leader keeps the leaders of those that stay even.
+		led := map[NodeID]int{}
+		for _, g := range shares[from] {
+			led[m.Groups[g].Leader]++
+		}
+		g := slices.MaxFunc(shares[from], func(a, b GroupID) int {
+			return cmp.Or(len(m.Groups[b].Former)-len(m.Groups[a].Former), led[m.Groups[a].Leader]-led[m.Groups[b].Leader])
+		})
+		shares[from] = slices.DeleteFunc(shares[from], func(h GroupID) bool { return h == g })
+		shares[to] = append(shares[to], g)
+	}
+	c := max(0, home(Meta))
+	shares[c] = append(shares[c], Meta)
+	return shares
+}

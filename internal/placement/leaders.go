@@ -1,0 +1,73 @@
+package placement
+
+import "slices"
+
+const (
+	// idleLoad is what leading a group weighs with no traffic, in operations a
+	// second. Below it, leaders are in effect spread by count.
+	idleLoad = 100
+	// unevenPercent is how much lighter than the busiest of its cell a node
+	// must be to take a leadership from it. Every handover stalls a group for
+	// a moment, so small differences are left alone.
+	unevenPercent = 25
+)
+
+// appointLeaders gives each group whose leader is not a member the member that
+// leads the fewest.
+func (m *Map) appointLeaders() {
+	led := make([]int, len(m.Nodes)+1)
+	for _, g := range m.Groups[1:] {
+		if g.Has(g.Leader) {
+			led[g.Leader]++
+		}
+	}
+	for i := range m.Groups {
+		g := &m.Groups[(i+1)%len(m.Groups)] // Meta last: it must not skew the rest
+		if !g.Has(g.Leader) {
+			g.Leader = slices.MinFunc(g.Members, func(a, b NodeID) int { return led[a] - led[b] })
+			led[g.Leader]++
+		}
+	}
+}
+
+// BalanceLeaders takes one leadership from the busiest node of each cell whose
+// load is clearly uneven, and reports whether it took any. A cell with a node
+// down in v is left alone, since its leaders are not where the map says.
+func (m *Map) BalanceLeaders(v *View, seen []Sighting) (changed bool) {
+	load := make([]int, len(m.Nodes)+1)
+	leads := make([][]GroupID, len(m.Nodes)+1)
+	for g := GroupID(1); int(g) < len(m.Groups); g++ {
+		leader := m.Groups[g].Leader
+		load[leader] += idleLoad + seen[g].Load
+		leads[leader] = append(leads[leader], g)
+	}
+	for _, cell := range m.cells() {
+		if v.downs(cell...) > 0 {
+			continue
+		}
+		// The busiest node may have nothing to give, if one hot group is all it leads.
+		slices.SortStableFunc(cell, func(a, b NodeID) int { return load[b] - load[a] })
+		for _, from := range cell {
+			var best *Group
+			var bestTo NodeID
+			bestGain := 0
+			for _, g := range leads[from] {
+				weight := idleLoad + seen[g].Load
+				for _, to := range m.Groups[g].Members {
+					gap := load[from] - load[to]
+					uneven := 100*gap > unevenPercent*load[from]
+					lasts := 2*gap >= 3*weight // or the next round would move it back
+					matters := seen[g].Load >= idleLoad || len(leads[from]) > len(leads[to])+1
+					if gain := weight * (gap - weight); uneven && lasts && matters && gain > bestGain && !m.Groups[g].Moving() {
+						best, bestTo, bestGain = &m.Groups[g], to, gain
+					}
+				}
+			}
+			if best != nil {
+				best.Leader, changed = bestTo, true
+				break
+			}
+		}
+	}
+	return changed
+}

@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Found returns version 1 of the map of a cluster with the given number of
+// data groups. Nodes get their IDs in the order given, from 1.
+func Found(cluster string, nodes []Node, groups int) (*Map, error) {
+	if len(nodes) == 0 {
+		return nil, errors.New("a cluster needs at least one node")
+	}
+	if groups < 1 || groups > GroupsMax {
+		return nil, fmt.Errorf("the number of groups must be from 1 to %d, not %d", GroupsMax, groups)
+	}
+	m := &Map{Cluster: cluster, Version: 1, Groups: make([]Group, groups+1)}
+	for _, n := range nodes {
+		if err := m.Add(n); err != nil {
+			return nil, err
+		}
+	}
+	m.ArrangeCells()
+	m.finish(NewView(m, 0))
+	m.appointLeaders()
+	return m, nil
+}
+
+// Add gives the node the next ID. It gets no replicas until it has a cell.
+func (m *Map) Add(n Node) error {
+	if m.Named(n.Name) != nil {
+		return fmt.Errorf("two nodes are named %q; give each its own --name", n.Name)
+	}
+	if len(m.Nodes) == math.MaxUint16-1 {
+		return errors.New("the cluster has used up its node numbers")
+	}
+	n.ID, n.Cell, n.State = NodeID(len(m.Nodes)+1), 0, Active
+	m.Nodes = append(m.Nodes, n)
+	return nil
+}
+
+// Retire marks the named node as leaving, unless one of its groups would be
+// left without a majority of nodes that are up in v.
+func (m *Map) Retire(name string, v *View) error {
+	n := m.Named(name)
+	if n == nil {
+		return fmt.Errorf("no node is named %q; 'tappet status' lists them", name)
+	}
+	if n.State == Leaving {
+		return nil
+	}
+	if len(m.active()) == 1 {
+		return fmt.Errorf("%s is the last node", name)
+	}
+	after := m.Next()
+	after.Node(n.ID).State = Leaving
+	after.ArrangeCells()
+	after.finish(v)
+	for g := range m.Groups {
+		now, members := m.Groups[g].Members, after.Groups[g].Members
+		switch {
+		case slices.Contains(now, n.ID) && !v.majorityUp(now):
+			return fmt.Errorf("group %d has lost its majority, and cannot change members without one; bring its nodes back first", g)
+		case !slices.Equal(now, members) && !v.majorityUp(members):
+			return fmt.Errorf("removing %s would cost group %d its majority; first add a node, or bring back or remove those that are down", name, g)
+		}
+	}
+	m.Nodes = after.Nodes
+	return nil
+}
+
+// Holding counts the groups that have, or may still have, a replica on the node.
+func (m *Map) Holding(id NodeID) (groups int) {
+	for _, g := range m.Groups {
+		if g.Has(id) || slices.Contains(g.Former, id) {
+			groups++
+		}
+	}
+	return groups
+}

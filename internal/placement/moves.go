@@ -1,0 +1,85 @@
+package placement
+
+import "slices"
+
+// movesPerNodeMax bounds the groups that one node sends or receives at a time,
+// so that copying them leaves room for serving.
+const movesPerNodeMax = 2
+
+// A Sighting is what a group's leader last said of it.
+type Sighting struct {
+	// Voters are its members, ascending; none while they are changing.
+	Voters []NodeID
+	// Load is in operations a second.
+	Load int
+}
+
+// FinishMoves notes the groups that were seen at their members, and removes
+// the leaving nodes that hold nothing any more.
+func (m *Map) FinishMoves(seen []Sighting) {
+	for g := range m.Groups {
+		if slices.Equal(seen[g].Voters, m.Groups[g].Members) {
+			m.Groups[g].Former = nil
+		}
+	}
+	for i, n := range m.Nodes {
+		if n.State == Leaving && m.Holding(n.ID) == 0 {
+			m.Nodes[i] = Node{ID: n.ID, Name: n.Name, State: Removed}
+		}
+	}
+}
+
+// StartMoves sends some groups to where they should be. It starts no move onto
+// a node that is down in v, or that needs a majority which is not up.
+func (m *Map) StartMoves(v *View) {
+	busy := make([]int, len(m.Nodes)+1)
+	occupy := func(g Group) {
+		// A move that waits for a node to come back must not hold up the others.
+		if arriving := without(g.Members, g.Former...); v.downs(arriving...) == 0 {
+			for _, id := range append(arriving, g.Former...) {
+				busy[id]++
+			}
+		}
+	}
+	for _, g := range m.Groups {
+		if g.Moving() {
+			occupy(g)
+		}
+	}
+	leaving := func(id NodeID) bool { return m.Node(id).State != Active }
+	full := func(id NodeID) bool { return busy[id] >= movesPerNodeMax }
+
+	l := newLayout(m, v)
+	for id := range GroupID(len(m.Groups)) {
+		g, members := &m.Groups[id], l.suggest(id)
+		arriving := without(members, g.Members...)
+		if slices.Equal(g.Members, members) || v.downs(arriving...) > 0 || !v.majorityUp(members) {
+			continue
+		}
+		if g.Moving() {
+			// Only losing a member is reason to change course.
+			if slices.ContainsFunc(g.Members, leaving) {
+				g.Former = append(without(g.Former, g.Members...), g.Members...)
+				l.set(id, members)
+			}
+		} else if v.majorityUp(g.Members) && !slices.ContainsFunc(append(arriving, g.Members...), full) {
+			g.Former = g.Members
+			l.set(id, members)
+			occupy(*g)
+		}
+	}
+	m.appointLeaders()
+}
+
+// Unsettled counts the groups that are moving or have yet to.
+func (v *View) Unsettled() (groups int) {
+	after := v.Map.Next()
+	after.ArrangeCells()
+	after.finish(v)
+	for g, now := range v.Map.Groups {
+		if now.Moving() || !slices.Equal(now.Members, after.Groups[g].Members) {
+			groups++
+		}
+	}
+	return groups
+}
