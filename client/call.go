@@ -1,0 +1,230 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// A Call is a command in progress. It belongs to the client from Go until
+// Finished is called, and may then be used again, which saves allocating.
+type Call struct {
+	Command
+
+	// Caller names who is asking, in a recorded history. Unless it is 0, one
+	// caller's calls to a node share a connection.
+	Caller int
+
+	// Deadline is when to give up. If zero, Options.Timeout applies.
+	Deadline time.Time
+
+	// Finished is called once, with Result filled in, on a goroutine of the client
+	// or within Go. It may start calls, but must not block.
+	Finished func(*Call)
+
+	Result
+
+	// At any moment a call is in one place: a link's queue, the resting list, or
+	// the hands of one goroutine. Whoever holds it there owns these fields.
+	ctx      context.Context // only under Do
+	request  request
+	slot     uint16
+	deadline time.Time
+	setbacks int       // attempts that ended without an answer to the command
+	restTill time.Time // while resting
+	maybe    bool      // some attempt may have been applied
+	cause    error     // of the last setback
+	turn     *turn     // only under Session.Go
+
+	// raw marks a question of the client's own to one node. It is never retried.
+	raw func(*reply, error)
+}
+
+func (c *Client) begin(call *Call, now time.Time) (err error) {
+	call.Result = Result{Saw: call.Saw[:0]}
+	call.setbacks, call.maybe, call.cause = 0, false, nil
+	if call.deadline = call.Deadline; call.deadline.IsZero() {
+		call.deadline = now.Add(c.options.Timeout)
+	}
+	if c.addPending() > c.options.PendingMax {
+		return ErrOverloaded
+	}
+	if call.slot, err = call.check(); err == nil {
+		call.encode(&call.request)
+	}
+	return err
+}
+
+func (c *Client) addPending() int {
+	n := c.pending.Add(1)
+	if n == 1 {
+		signal(c.busy)
+	}
+	return int(n)
+}
+
+// over returns why the call must end now, if it must.
+func (c *Client) over(call *Call, now time.Time) error {
+	switch {
+	case now.After(call.deadline):
+		return context.DeadlineExceeded
+	case c.closed.Load():
+		return ErrClosed
+	case call.ctx != nil:
+		return call.ctx.Err()
+	}
+	return nil
+}
+
+// dispatch queues the next attempt with the node that is thought to lead the call's slot.
+func (c *Client) dispatch(call *Call, now time.Time) {
+	if err := c.over(call, now); err != nil {
+		c.fail(call, err)
+		return
+	}
+	if call.raw != nil { // withdrawn from a broken link
+		c.fail(call, errors.New("no routes"))
+		return
+	}
+	c.routes.leader(call.slot).linkFor(call).queue(call)
+}
+
+// answered acts on a node's reply.
+func (c *Client) answered(call *Call, from *node, r *reply) {
+	if call.raw != nil {
+		call.raw(r, nil)
+		c.pending.Add(-1)
+		return
+	}
+	if r.kind != '-' {
+		if err := call.read(&call.Command, r); err != nil {
+			call.maybe = true
+			c.fail(call, err)
+			return
+		}
+		c.budget.earn()
+		call.Outcome = Done
+		c.end(call)
+		return
+	}
+	cause := errors.New(r.text)
+	switch code, detail, _ := strings.Cut(r.text, " "); code {
+	case "MOVED":
+		c.routes.moved(from, call.slot, detail)
+	case "CLUSTERDOWN", "LOADING":
+		c.routes.doubt(from)
+	case "UNCERTAIN":
+		call.maybe = true
+		c.routes.doubt(from)
+	case "TRYAGAIN":
+		// A write in doubt is worth settling whatever the load.
+		if !(call.maybe && call.writes()) && !c.budget.spend() {
+			c.fail(call, fmt.Errorf("%w: %w", ErrOverloaded, cause))
+			return
+		}
+		call.setbacks = max(call.setbacks, promptRetriesMax)
+	case "ERR", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM":
+		c.fail(call, cause)
+		return
+	default: // nothing is promised about a code we do not know
+		call.maybe = true
+		c.fail(call, cause)
+		return
+	}
+	c.retry(call, cause)
+}
+
+const (
+	promptRetriesMax = 2 // enough to follow a lost connection and then a redirection
+	backoffMin       = 10 * time.Millisecond
+	backoffMax       = 160 * time.Millisecond
+)
+
+// retry makes another attempt, at once or after a rest that grows with each setback.
+func (c *Client) retry(call *Call, cause error) {
+	if call.raw != nil {
+		c.fail(call, cause)
+		return
+	}
+	now := time.Now()
+	call.cause = cause
+	if call.setbacks++; call.setbacks <= promptRetriesMax {
+		c.dispatch(call, now)
+		return
+	}
+	backoff := min(backoffMin<<min(call.setbacks-promptRetriesMax-1, 8), backoffMax)
+	call.restTill = now.Add(backoff/2 + rand.N(backoff/2))
+	c.mu.Lock()
+	c.resting = append(c.resting, call)
+	c.mu.Unlock()
+}
+
+// fail ends a call that has no answer. It is not done only if no attempt can have been applied.
+func (c *Client) fail(call *Call, cause error) {
+	if call.cause != nil {
+		cause = fmt.Errorf("%w, after: %w", cause, call.cause)
+	}
+	switch {
+	case call.raw != nil:
+		call.raw(nil, cause)
+		c.pending.Add(-1)
+		return
+	case call.maybe && call.writes():
+		call.Outcome, call.Err = Unknown, fmt.Errorf("%w: %w", ErrUnknown, cause)
+	default:
+		call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
+	}
+	c.end(call)
+}
+
+func (c *Client) end(call *Call) {
+	if c.options.Record != nil {
+		c.record(call)
+	}
+	var freed []*Call
+	if call.turn != nil {
+		freed = call.turn.end(call)
+	}
+	if call.Finished != nil {
+		call.Finished(call)
+	}
+	for _, next := range freed {
+		c.dispatch(next, time.Now())
+	}
+	c.pending.Add(-1)
+}
+
+// retryBudget keeps retries from adding to an overload. Once the savings are
+// spent, only one refused call is retried for every ten that were done.
+type retryBudget struct{ debt atomic.Int64 }
+
+const (
+	retryCost       = 10
+	retriesSavedMax = 50_000 // covers the backlog of a failover at the peak
+)
+
+func (b *retryBudget) earn() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+func (b *retryBudget) spend() bool {
+	if b.debt.Load() >= retriesSavedMax*retryCost {
+		return false
+	}
+	b.debt.Add(retryCost)
+	return true
+}
+
+// signal leaves a wake-up in a channel of capacity one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,213 @@
+// Package client is the Go client of Tappet.
+//
+// It sends each command to the node that leads the command's keys, pipelines
+// the calls of all goroutines over shared connections, and retries until the
+// deadline. Every write carries a token, so however often it is sent it takes
+// effect once or not at all. A call ends in one of three ways:
+//
+//	held, err := c.Hold(ctx, "ann", 10*time.Minute, "{train:12}:seat:4")
+//	switch {
+//	case err == nil: // done: held says whether the seat was free
+//	case errors.Is(err, client.ErrNotDone): // certainly had no effect
+//	case errors.Is(err, client.ErrUnknown): // may have taken effect, or may yet
+//	}
+//
+// A write is never sent again once its call has ended. [Client.Go] starts a call
+// without waiting for it, and a [Session] keeps such calls in order.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// Options configure a Client. Only Addrs is needed.
+type Options struct {
+	// Addrs are the client addresses of some nodes. The rest are discovered.
+	Addrs []string
+
+	Username, Password string
+	TLS                *tls.Config
+
+	// Dial opens a connection to a node, before TLS. The default is TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+
+	// ConnsPerNode is how many connections calls to one node are spread over.
+	// Each is opened when first needed. The default is 1.
+	ConnsPerNode int
+
+	// Timeout bounds a call that has no deadline of its own. The default is 10 s.
+	Timeout time.Duration
+
+	// AttemptTimeout is how long a connection may owe a reply before it is
+	// replaced. The default, 3 s, outlasts a node's own deadline. Failover does
+	// not wait for it.
+	AttemptTimeout time.Duration
+
+	// PendingMax bounds the calls in progress; more are not done. The default is 1,048,576.
+	PendingMax int
+
+	// Record, if set, is given every call that has ended, from several goroutines
+	// at once. The operation is only valid until Record returns. Its times count
+	// from Epoch, which clients that share a history must share, and which defaults
+	// to when Dial was called.
+	Record func(*history.Op)
+	Epoch  time.Time
+}
+
+func (o *Options) setDefaults() {
+	o.ConnsPerNode = max(o.ConnsPerNode, 1)
+	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
+	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 3*time.Second)
+	o.PendingMax = cmp.Or(o.PendingMax, 1<<20)
+	if o.Epoch.IsZero() {
+		o.Epoch = time.Now()
+	}
+	if o.Dial == nil {
+		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+}
+
+// Causes of a call's error, other than what a node or the network said.
+var (
+	ErrClosed     = errors.New("the client is closed")
+	ErrOverloaded = errors.New("too much load: slow down")
+)
+
+// A Client talks to one cluster. It is safe for any number of goroutines.
+type Client struct {
+	options Options
+	routes  routes
+	budget  retryBudget
+	pending atomic.Int64  // calls begun and not yet ended
+	busy    chan struct{} // wakes the patrol when pending leaves zero
+
+	ctx        context.Context // ends with Close
+	stop       context.CancelFunc
+	closed     atomic.Bool
+	patrolDone chan struct{}
+
+	mu      sync.Mutex
+	links   []*link // only ever appended to
+	resting []*Call // backing off before another attempt
+}
+
+// Dial returns a client once some node has told it who leads what. It keeps
+// trying until ctx ends or Options.Timeout has passed.
+func Dial(ctx context.Context, options Options) (*Client, error) {
+	if len(options.Addrs) == 0 {
+		return nil, errors.New("client: Options.Addrs needs the address of at least one node")
+	}
+	options.setDefaults()
+	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.routes.init(c)
+	go c.patrol()
+
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	if err := c.routes.discover(ctx); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
+	}
+	return c, nil
+}
+
+// Close ends every call in progress, as not done or unknown, and returns once they have ended.
+func (c *Client) Close() {
+	c.closed.Store(true)
+	c.stop()
+	<-c.patrolDone
+}
+
+// Do carries out a command. It returns within some milliseconds of ctx's end.
+func (c *Client) Do(ctx context.Context, command Command) Result {
+	done := make(chan struct{})
+	call := &Call{Command: command, Finished: func(*Call) { close(done) }, ctx: ctx}
+	call.Deadline, _ = ctx.Deadline()
+	c.Go(call)
+	<-done
+	return call.Result
+}
+
+// Go starts a call and returns at once. Calls that overlap may take effect in
+// any order; see [Session].
+func (c *Client) Go(call *Call) {
+	now := time.Now()
+	if err := c.begin(call, now); err != nil {
+		c.fail(call, err)
+		return
+	}
+	c.dispatch(call, now)
+}
+
+// Get reads a key.
+func (c *Client) Get(ctx context.Context, key string) (value string, found bool, err error) {
+	saw, err := c.GetAll(ctx, key)
+	if err != nil {
+		return "", false, err
+	}
+	return saw[0].Data, saw[0].Found, nil
+}
+
+// GetAll reads several keys at one instant.
+func (c *Client) GetAll(ctx context.Context, keys ...string) ([]Value, error) {
+	r := c.Do(ctx, Command{Kind: Get, Keys: keys})
+	return r.Saw, r.Err
+}
+
+// Set writes a key, to last for ttl, or for ever if that is 0.
+func (c *Client) Set(ctx context.Context, key, value string, ttl time.Duration) error {
+	return c.Do(ctx, Command{Kind: Set, Keys: []string{key}, Values: []string{value}, TTL: ttl}).Err
+}
+
+// Del removes keys and returns how many there were.
+func (c *Client) Del(ctx context.Context, keys ...string) (int64, error) {
+	r := c.Do(ctx, Command{Kind: Del, Keys: keys})
+	return r.N, r.Err
+}
+
+// Incr adds one to a counter and returns the sum.
+func (c *Client) Incr(ctx context.Context, key string) (int64, error) {
+	r := c.Do(ctx, Command{Kind: Incr, Keys: []string{key}})
+	return r.N, r.Err
+}
+
+// Hold sets every key to owner for ttl if all are absent, and reports whether they were.
+func (c *Client) Hold(ctx context.Context, owner string, ttl time.Duration, keys ...string) (bool, error) {
+	return c.try(ctx, Command{Kind: Set, Keys: keys, Values: repeat(owner, keys), If: IfAbsent, TTL: ttl})
+}
+
+// Extend makes a hold last for ttl from now if owner still has every key, and reports whether it has.
+func (c *Client) Extend(ctx context.Context, owner string, ttl time.Duration, keys ...string) (bool, error) {
+	return c.try(ctx, Command{Kind: Set, Keys: keys, Values: repeat(owner, keys), If: IfEquals, Expect: owner, TTL: ttl})
+}
+
+// Confirm makes a hold permanent if owner still has every key, and reports whether it has.
+func (c *Client) Confirm(ctx context.Context, owner string, keys ...string) (bool, error) {
+	return c.Extend(ctx, owner, 0, keys...)
+}
+
+// Release removes the keys if owner has every one, and reports whether it had.
+func (c *Client) Release(ctx context.Context, owner string, keys ...string) (bool, error) {
+	return c.try(ctx, Command{Kind: Del, Keys: keys, If: IfEquals, Expect: owner})
+}
+
+func (c *Client) try(ctx context.Context, command Command) (bool, error) {
+	r := c.Do(ctx, command)
+	return r.Outcome == Done && !r.Refused, r.Err
+}
+
+func repeat(value string, keys []string) []string { return slices.Repeat([]string{value}, len(keys)) }

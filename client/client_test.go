@@ -1,0 +1,264 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+var (
+	write = Command{Kind: Set, Keys: []string{"k"}, Values: []string{"v"}}
+	read  = Command{Kind: Get, Keys: []string{"k"}}
+)
+
+func TestOutcomes(t *testing.T) {
+	for _, tc := range []struct {
+		name    string
+		command Command
+		answers []string
+		want    Outcome
+	}{
+		{"answered", write, []string{"+OK"}, Done},
+		{"answered after setbacks", write, []string{hangUp, "-UNCERTAIN x", "-TRYAGAIN x", "-CLUSTERDOWN x", "+OK"}, Done},
+		{"answered on a new connection", write, []string{goSilent, "+OK"}, Done},
+		{"always turned away", write, []string{"-CLUSTERDOWN x"}, NotDone},
+		{"rejected", write, []string{"-OOM x"}, NotDone},
+		{"never answered", write, []string{goSilent}, Unknown},
+		{"turned away after a lost reply", write, []string{hangUp, "-CLUSTERDOWN x"}, Unknown},
+		{"rejected after an uncertain attempt", write, []string{"-UNCERTAIN x", "-OOM x"}, Unknown},
+		{"an error with no promise", write, []string{"-NOVEL x"}, Unknown},
+		{"a reply that does not fit", write, []string{"*0"}, Unknown},
+		{"a read is never unknown", read, []string{goSilent}, NotDone},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			f := startFake(t, 1, inTurn(tc.answers...))
+			var recorded []history.Outcome
+			c := f.dial(t, Options{
+				Timeout: 2 * time.Second, AttemptTimeout: 500 * time.Millisecond,
+				Record: func(op *history.Op) { recorded = append(recorded, op.Outcome) },
+			})
+			r := c.Do(t.Context(), tc.command)
+			if r.Outcome != tc.want || (r.Err == nil) != (tc.want == Done) ||
+				errors.Is(r.Err, ErrNotDone) != (tc.want == NotDone) || errors.Is(r.Err, ErrUnknown) != (tc.want == Unknown) {
+				t.Errorf("got %v (%v), want %v", r.Outcome, r.Err, tc.want)
+			}
+			if !slices.Equal(recorded, []history.Outcome{recordedOutcomes[tc.want]}) {
+				t.Errorf("recorded %v", recorded)
+			}
+			if distinct := slices.Compact(f.commands()); len(distinct) != 1 {
+				t.Errorf("attempts differ, so they could each apply: %q", distinct)
+			}
+		})
+	}
+}
+
+func TestWhatIsSent(t *testing.T) {
+	party := []string{"{t}1", "{t}2"}
+	tokens := map[string]bool{}
+	for want, command := range map[string]Command{
+		"MGET {t}1 {t}2":                 {Kind: Get, Keys: party},
+		"SET k v IFNE w KEEPTTL":         {Kind: Set, Keys: write.Keys, Values: write.Values, If: IfDiffers, Expect: "w", KeepTTL: true},
+		"MSETEX 2 {t}1 a {t}2 b NX PX 2": {Kind: Set, Keys: party, Values: []string{"a", "b"}, If: IfAbsent, TTL: 1001 * time.Microsecond},
+		"MDELIFEQ 2 {t}1 {t}2 a":         {Kind: Del, Keys: party, If: IfEquals, Expect: "a"},
+		"INCRBY k 1":                     {Kind: Incr, Keys: write.Keys},
+		"PERSIST k":                      {Kind: Expire, Keys: write.Keys},
+	} {
+		f := startFake(t, 1, inTurn("-ERR x"))
+		f.dial(t, Options{}).Do(t.Context(), command)
+		got := f.commands()[0]
+		if command.writes() {
+			token := strings.Fields(got)[2]
+			if id, err := uuid.Parse(token); err != nil || id.Version() != 7 || tokens[token] {
+				t.Errorf("%q is not a fresh UUIDv7", token)
+			}
+			tokens[token] = true
+			want = fmt.Sprint("ONCE ", command.Keys[0], " ", token, " ", want)
+		}
+		if got != want {
+			t.Errorf("sent %q, want %q", got, want)
+		}
+	}
+}
+
+func TestBadCommandsAreNotSent(t *testing.T) {
+	f := startFake(t, 1, inTurn("+OK"))
+	c := f.dial(t, Options{})
+	for _, command := range []Command{
+		{},
+		{Kind: Get, Keys: []string{"a", "b"}},
+		{Kind: Set, Keys: []string{"a"}},
+		{Kind: Del, Keys: []string{"a"}, If: IfAbsent},
+		{Kind: Expire, Keys: []string{"a"}, TTL: -time.Second},
+	} {
+		if r := c.Do(t.Context(), command); r.Outcome != NotDone || r.Attempts != 0 {
+			t.Errorf("%+v: %+v", command, r)
+		}
+	}
+}
+
+// The attempt timeout is longer than the call, so only asking another node can save it.
+func TestLeavesALeaderThatFails(t *testing.T) {
+	for _, failure := range []string{goSilent, hangUp, "-CLUSTERDOWN x", "moved"} {
+		t.Run(failure, func(t *testing.T) {
+			var f *fakeCluster
+			f = startFake(t, 3, func(node int, _ string) string {
+				switch {
+				case node == 2:
+					return "+OK"
+				case failure == "moved":
+					return "-MOVED 7629 " + f.addrs[2]
+				case failure == hangUp:
+					f.ports[0].Close()
+				}
+				f.leader.Store(2)
+				return failure
+			})
+			if r := f.dial(t, Options{AttemptTimeout: time.Hour}).Do(t.Context(), write); r.Outcome != Done {
+				t.Fatal(r.Err)
+			}
+		})
+	}
+}
+
+func TestASlowLeaderIsNotSentTheWriteAgain(t *testing.T) {
+	f := startFake(t, 3, func(int, string) string { time.Sleep(4 * stallAfter); return "+OK" })
+	if r := f.dial(t, Options{}).Do(t.Context(), write); r.Outcome != Done || r.Attempts != 1 {
+		t.Fatalf("%+v", r)
+	}
+}
+
+func TestALateReplyGoesToNoOtherCall(t *testing.T) {
+	release := make(chan struct{})
+	f := startFake(t, 1, func(_ int, command string) string { <-release; return "$5\r\n" + command })
+	c := f.dial(t, Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, _, err := c.Get(ctx, "a"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
+	}
+	close(release)
+	if got, _, err := c.Get(t.Context(), "b"); got != "GET b" {
+		t.Fatalf("got %q, %v", got, err)
+	}
+}
+
+func TestASessionKeepsItsOrderThroughRetries(t *testing.T) {
+	var n atomic.Int32
+	f := startFake(t, 1, func(int, string) string { return []string{"+OK", "-TRYAGAIN x", hangUp}[n.Add(1)%3] })
+	s := f.dial(t, Options{}).Session()
+	var wg sync.WaitGroup
+	for i := range 10 {
+		wg.Add(1)
+		s.Go(&Call{Command: Command{Kind: Set, Keys: write.Keys, Values: []string{fmt.Sprint(i)}}, Finished: func(*Call) { wg.Done() }})
+	}
+	wg.Wait()
+	var order []string
+	for _, command := range f.commands() {
+		order = append(order, command[len(command)-1:])
+	}
+	if len(order) != 30 || !slices.IsSorted(order) || len(s.last) != 0 {
+		t.Fatalf("sent %v, and remembers %d keys", order, len(s.last))
+	}
+}
+
+func TestOverloadIsNotAnsweredWithAStorm(t *testing.T) {
+	c := startFake(t, 1, inTurn("-TRYAGAIN x")).dial(t, Options{Timeout: time.Minute})
+	const calls, saved = 1000, 100
+	c.budget.debt.Store((retriesSavedMax - saved) * retryCost)
+	var wg sync.WaitGroup
+	var attempts atomic.Int64
+	for range calls {
+		wg.Add(1)
+		c.Go(&Call{Command: write, Finished: func(call *Call) {
+			if attempts.Add(int64(call.Attempts)); !errors.Is(call.Err, ErrOverloaded) || call.Outcome != NotDone {
+				t.Error(call.Err)
+			}
+			wg.Done()
+		}})
+	}
+	if wg.Wait(); attempts.Load() != calls+saved {
+		t.Fatalf("%d attempts", attempts.Load())
+	}
+}
+
+func TestCancelAndCloseEndCalls(t *testing.T) {
+	sent := make(chan struct{}, 2)
+	c := startFake(t, 1, func(int, string) string { sent <- struct{}{}; return goSilent }).dial(t, Options{Timeout: time.Hour})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { <-sent; cancel(); <-sent; c.Close() }()
+	if r := c.Do(ctx, write); r.Outcome != Unknown || !errors.Is(r.Err, context.Canceled) {
+		t.Errorf("cancelled: %+v", r)
+	}
+	if r := c.Do(t.Context(), write); r.Outcome != Unknown || !errors.Is(r.Err, ErrClosed) {
+		t.Errorf("closed meanwhile: %+v", r)
+	}
+	if r := c.Do(t.Context(), write); r.Outcome != NotDone || !errors.Is(r.Err, ErrClosed) {
+		t.Errorf("closed before: %+v", r)
+	}
+}
+
+func TestConnectsOnlyWhereItMust(t *testing.T) {
+	f := startFake(t, 50, inTurn("+OK"))
+	var dialled atomic.Int32
+	c := f.dial(t, Options{Dial: func(_ context.Context, addr string) (net.Conn, error) {
+		dialled.Add(1)
+		return net.Dial("tcp", addr)
+	}})
+	if c.Do(t.Context(), write); dialled.Load() > 10 {
+		t.Fatalf("%d connections for one call", dialled.Load())
+	}
+}
+
+func TestDialSaysWhatIsWrong(t *testing.T) {
+	f := startFake(t, 1, inTurn("-WRONGPASS no"))
+	if _, err := Dial(t.Context(), Options{Addrs: f.addrs, Password: "x"}); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {
+		t.Errorf("wrong password: %v", err)
+	}
+	f.ports[0].Close()
+	if _, err := Dial(t.Context(), Options{Addrs: f.addrs, Timeout: time.Second}); err == nil || !strings.Contains(err.Error(), "refused") {
+		t.Errorf("nobody there: %v", err)
+	}
+}
+
+// BenchmarkGo measures the client alone, against a node that answers without looking.
+func BenchmarkGo(b *testing.B) {
+	f := startFake(b, 1, nil)
+	var probe request
+	write.encode(&probe)
+	size := len(probe.appendTo(nil))
+	var discovered atomic.Bool
+	c := f.dial(b, Options{Dial: func(_ context.Context, addr string) (net.Conn, error) {
+		if !discovered.Load() {
+			return net.Dial("tcp", addr)
+		}
+		near, far := net.Pipe()
+		go func() {
+			in, oks := make([]byte, 2*batchBytesMax), []byte(strings.Repeat("+OK\r\n", batchBytesMax))
+			for n, err := far.Read(in); err == nil; n, err = far.Read(in) {
+				far.Write(oks[:n/size*5])
+			}
+		}()
+		return near, nil
+	}})
+	discovered.Store(true)
+	free := make(chan *Call, 1000)
+	for range cap(free) {
+		free <- &Call{Command: write, Finished: func(call *Call) { free <- call }}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		c.Go(<-free)
+	}
+}

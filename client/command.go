@@ -1,0 +1,205 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// Kind says what a command does.
+type Kind uint8
+
+// The kinds of command.
+const (
+	Get        Kind = iota // read Keys into Result.Saw
+	Set                    // write Values to Keys
+	Del                    // remove Keys; Result.N counts them, or is 1 if a condition held
+	Incr                   // add By to one key; Result.N is the sum
+	Expire                 // give one key a new TTL, or with none make it permanent
+	TimeToLive             // Result.N is one key's milliseconds left: -1 if permanent, -2 if absent
+)
+
+// Condition is what must hold of every key for a write to happen.
+type Condition uint8
+
+// The conditions. Set takes all of them (IfDiffers for one key only), and Del takes IfEquals.
+const (
+	Always Condition = iota
+	IfAbsent
+	IfPresent
+	IfEquals
+	IfDiffers
+)
+
+// A Command acts on all of its keys at one instant. They must share a slot,
+// which keys with the same tag do: {train:12}:seat:4 and {train:12}:seat:5.
+type Command struct {
+	Kind    Kind
+	Keys    []string
+	Values  []string // for Set, one for each key
+	If      Condition
+	Expect  string        // what IfEquals and IfDiffers compare with
+	TTL     time.Duration // for Set and Expire, rounded up to a millisecond; 0 is for ever
+	KeepTTL bool          // for Set: leave each key's expiry as it is
+	By      int64         // for Incr; 0 means 1
+}
+
+func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
+
+func (c *Command) ttlMillis() int64 { return int64((c.TTL + time.Millisecond - 1) / time.Millisecond) }
+
+func (c *Command) increment() int64 {
+	if c.By == 0 {
+		return 1
+	}
+	return c.By
+}
+
+// check returns the command's slot, or what is wrong with the command.
+func (c *Command) check() (slot uint16, err error) {
+	switch {
+	case c.Kind > TimeToLive || c.If > IfDiffers:
+		return 0, errors.New("no such kind of command or condition")
+	case len(c.Keys) == 0:
+		return 0, errors.New("a command needs a key")
+	case len(c.Keys) > 1 && c.Kind >= Incr:
+		return 0, errors.New("Incr, Expire and TimeToLive take one key")
+	case c.Kind == Set && len(c.Values) != len(c.Keys):
+		return 0, fmt.Errorf("%d keys need as many values, not %d", len(c.Keys), len(c.Values))
+	case c.If != Always && c.Kind != Set && (c.Kind != Del || c.If != IfEquals):
+		return 0, errors.New("only Set takes every condition, and Del takes IfEquals")
+	case c.TTL < 0 || c.TTL > 0 && c.KeepTTL:
+		return 0, errors.New("a TTL must be positive, and cannot go with KeepTTL")
+	}
+	slot = placement.Slot([]byte(c.Keys[0]))
+	for _, key := range c.Keys[1:] {
+		if placement.Slot([]byte(key)) != slot {
+			return 0, fmt.Errorf("keys %q and %q are in different slots: give them the same {tag}", c.Keys[0], key)
+		}
+	}
+	return slot, nil
+}
+
+var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFEQ", IfDiffers: "IFNE"}
+
+// encode writes the command, and with a write a fresh token. Every attempt
+// sends these same bytes, which is what makes a retry apply once.
+func (c *Command) encode(r *request) {
+	r.reset()
+	if c.writes() {
+		r.word("ONCE", c.Keys[0])
+		r.token(uuid.Must(uuid.NewV7()))
+	}
+	switch {
+	case c.Kind == Get && len(c.Keys) == 1:
+		r.word("GET", c.Keys[0])
+	case c.Kind == Get:
+		r.word("MGET")
+		r.word(c.Keys...)
+	case c.Kind == Set:
+		c.encodeSet(r)
+	case c.Kind == Del && c.If == IfEquals:
+		r.word("MDELIFEQ")
+		r.number(int64(len(c.Keys)))
+		r.word(c.Keys...)
+		r.word(c.Expect)
+	case c.Kind == Del:
+		r.word("DEL")
+		r.word(c.Keys...)
+	case c.Kind == Incr:
+		r.word("INCRBY", c.Keys[0])
+		r.number(c.increment())
+	case c.Kind == Expire && c.TTL == 0:
+		r.word("PERSIST", c.Keys[0])
+	case c.Kind == Expire:
+		r.word("PEXPIRE", c.Keys[0])
+		r.number(c.ttlMillis())
+	case c.Kind == TimeToLive:
+		r.word("PTTL", c.Keys[0])
+	}
+}
+
+func (c *Command) encodeSet(r *request) {
+	if len(c.Keys) == 1 {
+		r.word("SET")
+	} else {
+		r.word("MSETEX")
+		r.number(int64(len(c.Keys)))
+	}
+	for i, key := range c.Keys {
+		r.word(key, c.Values[i])
+	}
+	if c.If != Always {
+		r.word(conditionWords[c.If])
+	}
+	if c.If == IfEquals || c.If == IfDiffers {
+		r.word(c.Expect)
+	}
+	if c.TTL > 0 {
+		r.word("PX")
+		r.number(c.ttlMillis())
+	}
+	if c.KeepTTL {
+		r.word("KEEPTTL")
+	}
+}
+
+// Outcome says whether a command took effect. The zero value claims nothing.
+type Outcome uint8
+
+// The three outcomes.
+const (
+	Unknown Outcome = iota // a write that took effect once, may yet, or never will
+	Done                   // carried out, exactly once; see Result.Refused
+	NotDone                // certainly had no effect, and never will
+)
+
+func (o Outcome) String() string { return [...]string{"unknown", "done", "not done"}[o] }
+
+// Every error of a call wraps exactly one of these, beside its cause.
+var (
+	ErrNotDone = errors.New("not done")
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// A Value is what a key held.
+type Value struct {
+	Data  string
+	Found bool
+}
+
+// Result is how a call ended.
+type Result struct {
+	Outcome  Outcome
+	Err      error     // nil exactly when Outcome is Done
+	Refused  bool      // Done, but the condition was false, or Expire found no key, so nothing changed
+	Saw      []Value   // for Get, one for each key
+	N        int64     // see Kind
+	Attempts int       // how often the command was sent
+	Sent     time.Time // when it first was
+}
+
+// read fills in the result from a reply that is not an error.
+func (r *Result) read(c *Command, from *reply) error {
+	switch {
+	case c.Kind == Get && from.kind == '$' && len(c.Keys) == 1:
+		r.Saw = append(r.Saw, Value{from.text, !from.null})
+	case c.Kind == Get && from.kind == '*' && len(from.items) == len(c.Keys):
+		for _, item := range from.items {
+			r.Saw = append(r.Saw, Value{item.text, !item.null})
+		}
+	case c.Kind == Set && (from.kind == '+' || from.null):
+		r.Refused = from.null
+	case c.Kind != Get && from.kind == ':':
+		r.N = from.number
+		r.Refused = r.N == 0 && (c.If != Always || c.Kind == Expire && c.TTL > 0)
+	default:
+		return errors.New("the reply " + strconv.QuoteRune(rune(from.kind)) + " does not fit the command")
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// fakeCluster is nodes that answer as a script says. One of them leads every slot.
+// The client meets real nodes in internal/e2e.
+type fakeCluster struct {
+	addrs  []string
+	ports  []net.Listener
+	leader atomic.Int32
+	script func(node int, command string) string
+
+	mu   sync.Mutex
+	seen []string // every command other than CLUSTER SLOTS
+}
+
+// Answers of a script, beside RESP.
+const (
+	hangUp   = "hang up"
+	goSilent = "go silent"
+)
+
+func startFake(t testing.TB, nodes int, script func(node int, command string) string) *fakeCluster {
+	f := &fakeCluster{script: script}
+	for range nodes {
+		port, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { port.Close() })
+		f.ports, f.addrs = append(f.ports, port), append(f.addrs, port.Addr().String())
+	}
+	for node, port := range f.ports {
+		go func() {
+			for {
+				conn, err := port.Accept()
+				if err != nil {
+					return
+				}
+				go f.serve(node, conn)
+			}
+		}()
+	}
+	return f
+}
+
+func (f *fakeCluster) serve(node int, conn net.Conn) {
+	defer conn.Close()
+	from, silent := bufio.NewReader(conn), false
+	for r := new(reply); r.read(from, 0) == nil; {
+		var words []string
+		for _, item := range r.items {
+			words = append(words, item.text)
+		}
+		command := strings.Join(words, " ")
+		if command == "CLUSTER SLOTS" {
+			_, port, _ := net.SplitHostPort(f.addrs[f.leader.Load()])
+			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:%s\r\n", port)
+			continue
+		}
+		f.mu.Lock()
+		f.seen = append(f.seen, command)
+		f.mu.Unlock()
+		switch answer := f.script(node, command); {
+		case answer == hangUp:
+			return
+		case answer == goSilent || silent:
+			silent = true
+		default:
+			fmt.Fprint(conn, answer, "\r\n")
+		}
+	}
+}
+
+func (f *fakeCluster) commands() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return append([]string(nil), f.seen...)
+}
+
+func (f *fakeCluster) dial(t testing.TB, options Options) *Client {
+	options.Addrs = f.addrs
+	c, err := Dial(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+// inTurn is a script that gives these answers, and then repeats the last.
+func inTurn(answers ...string) func(int, string) string {
+	var n atomic.Int32
+	return func(int, string) string { return answers[min(int(n.Add(1)), len(answers))-1] }
+}

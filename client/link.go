@@ -1,0 +1,262 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	batchBytesMax   = 128 << 10
+	readBufferBytes = 16 << 10
+	redialPause     = 50 * time.Millisecond
+	idleMax         = time.Minute // after which a connection is closed
+)
+
+// A link is a queue of calls for one node, and the connection that serves it
+// while there is work. Whatever gathers during one write goes out in the next.
+type link struct {
+	node *node
+	wake chan struct{}
+
+	mu      sync.Mutex
+	running bool     // a goroutine is dialling or writing
+	conn    net.Conn // nil between connections
+	broken  error    // why there is no connection, if it is not for want of work
+	unsent  fifo[*Call]
+	sent    fifo[attempt] // replies come in this order
+
+	dialledAt time.Time // when the latest connection was begun
+	replies   int       // since the patrol last came by
+	heardAt   time.Time // when the patrol last found some
+}
+
+// An attempt is a command on the wire. A call that is withdrawn leaves its
+// attempt behind, without the call, to use up the reply.
+type attempt struct {
+	call *Call
+	at   time.Time
+}
+
+func (l *link) queue(call *Call) {
+	l.mu.Lock()
+	first, start := l.unsent.len() == 0, !l.running
+	l.unsent.push(call)
+	l.running = true
+	l.mu.Unlock()
+	if start {
+		go l.run()
+	} else if first {
+		signal(l.wake)
+	}
+}
+
+// run connects again and again for as long as calls wait. They stay queued
+// meanwhile, and the patrol takes away those that are over or belong elsewhere.
+func (l *link) run() {
+	c := l.node.client
+	for {
+		l.mu.Lock()
+		if l.unsent.len() == 0 {
+			l.running = false
+			l.mu.Unlock()
+			return
+		}
+		l.dialledAt = time.Now()
+		l.mu.Unlock()
+
+		conn, from, err := c.connect(l.node.addr)
+		if err == nil {
+			l.serve(conn, from)
+			continue
+		}
+		l.mu.Lock()
+		l.broken = err
+		l.mu.Unlock()
+		c.routes.doubt(l.node)
+		time.Sleep(redialPause)
+	}
+}
+
+// errDenied marks a failure to connect that trying again will not mend.
+var errDenied = errors.New("access denied")
+
+func (c *Client) connect(addr string) (net.Conn, *bufio.Reader, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, max(c.options.AttemptTimeout, time.Second))
+	defer cancel()
+	raw, err := c.options.Dial(ctx, addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	disarm := context.AfterFunc(ctx, func() { raw.Close() })
+	conn := raw
+	if config := c.options.TLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(addr)
+		}
+		secure := tls.Client(raw, config)
+		conn, err = secure, secure.Handshake()
+	}
+	from := bufio.NewReaderSize(conn, readBufferBytes)
+	if err == nil && c.options.Password != "" {
+		err = c.authenticate(conn, from)
+	}
+	if !disarm() {
+		err = fmt.Errorf("connecting to %s: %w", addr, ctx.Err())
+	}
+	if err != nil {
+		raw.Close()
+		return nil, nil, err
+	}
+	return conn, from, nil
+}
+
+func (c *Client) authenticate(conn net.Conn, from *bufio.Reader) error {
+	var auth request
+	auth.word("AUTH", cmp.Or(c.options.Username, "default"), c.options.Password)
+	if _, err := conn.Write(auth.appendTo(nil)); err != nil {
+		return err
+	}
+	var r reply
+	if err := r.read(from, 0); err != nil {
+		return err
+	}
+	if r.kind == '-' {
+		return fmt.Errorf("%w: %s", errDenied, r.text)
+	}
+	return nil
+}
+
+// serve uses one connection until it ends, and then retries what it left unanswered.
+func (l *link) serve(conn net.Conn, from *bufio.Reader) {
+	c := l.node.client
+	l.mu.Lock()
+	l.conn, l.broken = conn, nil
+	l.mu.Unlock()
+
+	var cause error
+	readDone := make(chan struct{})
+	go func() {
+		defer close(readDone)
+		cause = l.read(from)
+		conn.Close()
+	}()
+	l.write(conn, readDone)
+	conn.Close()
+	<-readDone
+
+	l.mu.Lock()
+	lost := l.sent
+	l.conn, l.sent = nil, fifo[attempt]{}
+	l.mu.Unlock()
+	if lost.len() == 0 {
+		return
+	}
+	c.routes.doubt(l.node)
+	cause = fmt.Errorf("connection to %s lost: %w", l.node.addr, cause)
+	for _, a := range lost.all() {
+		if a.call != nil {
+			a.call.maybe = true
+			c.retry(a.call, cause)
+		}
+	}
+}
+
+func (l *link) write(conn net.Conn, readDone <-chan struct{}) {
+	idle := time.NewTicker(idleMax)
+	defer idle.Stop()
+	var batch []byte
+	for used := false; ; {
+		if batch = l.takeBatch(batch[:0]); len(batch) > 0 {
+			if _, err := conn.Write(batch); err != nil {
+				return
+			}
+			used = true
+			continue
+		}
+		select {
+		case <-l.wake:
+		case <-idle.C:
+			if !used {
+				return
+			}
+			used = false
+		case <-readDone:
+			return
+		case <-l.node.client.ctx.Done():
+			return
+		}
+	}
+}
+
+// takeBatch moves calls from unsent to sent, and returns their bytes.
+func (l *link) takeBatch(batch []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unsent.len() == 0 {
+		return batch
+	}
+	now := time.Now()
+	for l.unsent.len() > 0 && len(batch) < batchBytesMax {
+		call := l.unsent.pop()
+		if call.Attempts++; call.Attempts == 1 {
+			call.Sent = now
+		}
+		batch = call.request.appendTo(batch)
+		l.sent.push(attempt{call, now})
+	}
+	return batch
+}
+
+func (l *link) read(from *bufio.Reader) error {
+	var r reply
+	for {
+		if err := r.read(from, 0); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		if l.sent.len() == 0 {
+			l.mu.Unlock()
+			return fmt.Errorf("a reply to no request: %s", r.text)
+		}
+		call := l.sent.pop().call
+		l.replies++
+		l.mu.Unlock()
+		if call != nil {
+			l.node.client.answered(call, l.node, &r)
+		}
+	}
+}
+
+// fifo is a queue that stops allocating once it has grown.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (q *fifo[T]) len() int { return len(q.items) - q.head }
+func (q *fifo[T]) all() []T { return q.items[q.head:] }
+
+func (q *fifo[T]) push(item T) {
+	if q.head > 0 && q.head >= q.len() {
+		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
+	}
+	q.items = append(q.items, item)
+}
+
+func (q *fifo[T]) pop() T {
+	q.head++
+	return q.items[q.head-1]
+}
+
+func (q *fifo[T]) deleteFunc(del func(T) bool) {
+	q.items = q.items[:q.head+len(slices.DeleteFunc(q.all(), del))]
+}

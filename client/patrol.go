@@ -1,0 +1,115 @@
+package client
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	patrolInterval = 10 * time.Millisecond
+
+	// A node that has owed a reply for this long may be dead, paused or cut off
+	// from its peers. Suspicion is cheap: nothing is sent again unless another
+	// node says that someone else leads.
+	stallAfter = 150 * time.Millisecond
+)
+
+// patrol does all that depends on time, so that no call needs a timer. It
+// sleeps while there are no calls, and ends when the last has ended after Close.
+func (c *Client) patrol() {
+	defer close(c.patrolDone)
+	for {
+		if c.pending.Load() == 0 {
+			select {
+			case <-c.busy:
+			case <-c.ctx.Done():
+				if c.pending.Load() == 0 {
+					return
+				}
+			}
+		}
+		time.Sleep(patrolInterval)
+		now := time.Now()
+
+		var due []*Call
+		c.mu.Lock()
+		links := c.links
+		c.resting = slices.DeleteFunc(c.resting, func(call *Call) bool {
+			if now.Before(call.restTill) && c.over(call, now) == nil {
+				return false
+			}
+			due = append(due, call)
+			return true
+		})
+		c.mu.Unlock()
+
+		for _, l := range links {
+			due = l.inspect(now, due)
+		}
+		for _, call := range due {
+			c.dispatch(call, now)
+		}
+		c.routes.refresh(now)
+	}
+}
+
+// inspect withdraws the calls that are over and, if the link is in trouble,
+// those that another node now leads. It appends them to withdrawn.
+func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
+	c := l.node.client
+	l.mu.Lock()
+	if l.replies > 0 {
+		l.replies, l.heardAt = 0, now
+	}
+	if l.sent.len() == 0 && l.unsent.len() == 0 {
+		l.mu.Unlock()
+		return withdrawn
+	}
+	trouble := l.trouble(now)
+	var hungUp net.Conn
+	if l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > c.options.AttemptTimeout && now.Sub(l.heardAt) > c.options.AttemptTimeout {
+		hungUp = l.conn
+	}
+	withdraw := func(call *Call) bool {
+		elsewhere := trouble != nil && call.raw == nil && c.routes.leader(call.slot) != l.node
+		if !elsewhere && c.over(call, now) == nil && (call.raw == nil || l.broken == nil) {
+			return false
+		}
+		if trouble != nil {
+			call.cause = trouble
+		}
+		withdrawn = append(withdrawn, call)
+		return true
+	}
+	for i, a := range l.sent.all() {
+		if a.call != nil && withdraw(a.call) {
+			a.call.maybe = true
+			l.sent.all()[i].call = nil
+		}
+	}
+	l.unsent.deleteFunc(withdraw)
+	l.mu.Unlock()
+
+	if trouble != nil {
+		c.routes.doubt(l.node)
+	}
+	if hungUp != nil {
+		go hungUp.Close() // closing TLS writes, and so may block
+	}
+	return withdrawn
+}
+
+// trouble returns what is wrong with a link that has work, if anything is.
+func (l *link) trouble(now time.Time) error {
+	switch {
+	case l.broken != nil:
+		return l.broken
+	case l.conn == nil && now.Sub(l.dialledAt) > stallAfter:
+		return fmt.Errorf("%s is slow to connect", l.node.addr)
+	case l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > stallAfter:
+		return fmt.Errorf("%s is slow to answer", l.node.addr)
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+const (
+	// A node stays in doubt this long after it last gave cause.
+	doubtLasts = 250 * time.Millisecond
+
+	// If the node that was asked for routes is silent this long, another is asked too.
+	askPatience = 50 * time.Millisecond
+
+	// The pause after an answer. A large cluster's is long, so it is asked for less often.
+	askPauseMin      = 20 * time.Millisecond
+	askPausePerRange = 20 * time.Microsecond
+)
+
+// A node is one server, as far as the client knows it.
+type node struct {
+	client    *Client
+	addr      string
+	links     []atomic.Pointer[link] // made when first needed; the last is for routes, so that no held command delays them
+	doubtedAt atomic.Pointer[time.Time]
+	asking    atomic.Bool
+}
+
+func (n *node) linkFor(call *Call) *link {
+	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-1)))
+}
+
+func (n *node) link(i int) *link {
+	if l := n.links[i].Load(); l != nil {
+		return l
+	}
+	c := n.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l := (&link{node: n, wake: make(chan struct{}, 1)}); n.links[i].CompareAndSwap(nil, l) {
+		c.links = append(c.links, l)
+	}
+	return n.links[i].Load()
+}
+
+func (n *node) inDoubt(now time.Time) bool {
+	at := n.doubtedAt.Load()
+	return at != nil && now.Sub(*at) < doubtLasts
+}
+
+// routes is the client's guess at who leads each slot. A wrong guess costs
+// time, never a right answer.
+//
+// While any node is in doubt, the others are asked who leads. Only the slots of
+// nodes in doubt are then changed, so that one node's stale view cannot take
+// traffic away from a leader that is serving it.
+type routes struct {
+	client     *Client
+	leaders    [placement.Slots]atomic.Pointer[node]
+	discovered atomic.Bool // until then, only discover asks
+	doubted    atomic.Bool // some node has given cause since the last question
+
+	mu      sync.Mutex
+	byAddr  map[string]*node
+	nodes   []*node
+	nextAsk time.Time
+}
+
+func (r *routes) init(c *Client) {
+	r.client, r.byAddr = c, map[string]*node{}
+	for _, addr := range c.options.Addrs {
+		r.node(addr)
+	}
+}
+
+func (r *routes) leader(slot uint16) *node { return r.leaders[slot].Load() }
+
+// node needs r.mu.
+func (r *routes) node(addr string) *node {
+	n := r.byAddr[addr]
+	if n == nil {
+		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1)}
+		r.byAddr[addr], r.nodes = n, append(r.nodes, n)
+	}
+	return n
+}
+
+func (r *routes) doubt(n *node) {
+	now := time.Now()
+	n.doubtedAt.Store(&now)
+	r.doubted.Store(true)
+}
+
+// moved follows a redirection, whose detail is "slot host:port". The rest of
+// the group's slots have moved too, so it also casts doubt on the sender.
+func (r *routes) moved(from *node, slot uint16, detail string) {
+	r.doubt(from)
+	_, addr, _ := strings.Cut(detail, " ")
+	colon := strings.LastIndexByte(addr, ':')
+	if colon < 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.leaders[slot].CompareAndSwap(from, r.node(from.neighbour(addr[:colon], addr[colon+1:])))
+}
+
+// neighbour returns the address that n means by a host and port. No host means n's own.
+func (n *node) neighbour(host, port string) string {
+	if host == "" {
+		host, _, _ = net.SplitHostPort(n.addr)
+	}
+	return net.JoinHostPort(strings.Trim(host, "[]"), port)
+}
+
+// discover asks the seeds until one has named a leader for every slot.
+func (r *routes) discover(ctx context.Context) error {
+	answers := make(chan error, len(r.client.options.Addrs))
+	pace := time.NewTicker(askPatience)
+	defer pace.Stop()
+	last := errors.New("no node answered")
+	for {
+		r.ask(time.Now(), func(err error) {
+			select {
+			case answers <- err:
+			default:
+			}
+		})
+		select {
+		case last = <-answers:
+			if last == nil || errors.Is(last, errDenied) {
+				r.discovered.Store(true)
+				return last
+			}
+			<-pace.C
+		case <-pace.C:
+		case <-ctx.Done():
+			return fmt.Errorf("%w, after: %v", ctx.Err(), last)
+		}
+	}
+}
+
+// refresh asks for routes if there is reason to, and it is not too soon.
+func (r *routes) refresh(now time.Time) {
+	r.mu.Lock()
+	due := !now.Before(r.nextAsk) && !r.client.closed.Load()
+	r.mu.Unlock()
+	if due && r.discovered.Load() && r.doubted.Swap(false) {
+		r.ask(now, func(error) {})
+	}
+}
+
+// ask puts the question to a random node, if possible one that is not in doubt.
+func (r *routes) ask(now time.Time, then func(error)) {
+	r.mu.Lock()
+	var n *node
+	for _, i := range rand.Perm(len(r.nodes)) {
+		if other := r.nodes[i]; !other.asking.Load() && (n == nil || n.inDoubt(now)) {
+			n = other
+		}
+	}
+	r.nextAsk = now.Add(askPatience)
+	r.mu.Unlock()
+	if n == nil || n.asking.Swap(true) {
+		return
+	}
+	question := &Call{deadline: now.Add(max(r.client.options.AttemptTimeout, time.Second))}
+	question.request.word("CLUSTER", "SLOTS")
+	question.raw = func(answer *reply, err error) {
+		if err == nil {
+			err = r.learn(n, now, answer)
+		}
+		n.asking.Store(false)
+		then(err)
+	}
+	r.client.addPending()
+	n.link(len(n.links) - 1).queue(question)
+}
+
+// learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.
+func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
+	if answer.kind == '-' {
+		if strings.HasPrefix(answer.text, "NOAUTH") || strings.HasPrefix(answer.text, "NOPERM") {
+			return fmt.Errorf("%w: %s", errDenied, answer.text)
+		}
+		return errors.New(answer.text)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nextAsk = time.Now().Add(max(askPauseMin, time.Duration(len(answer.items))*askPausePerRange))
+
+	for _, item := range answer.items {
+		if len(item.items) < 3 || len(item.items[2].items) < 2 {
+			continue
+		}
+		host, port := item.items[2].items[0].text, item.items[2].items[1].number
+		leader := r.node(from.neighbour(host, strconv.FormatInt(port, 10)))
+		for slot := max(item.items[0].number, 0); slot <= min(item.items[1].number, placement.Slots-1); slot++ {
+			if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
+				r.leaders[slot].Store(leader)
+			}
+		}
+	}
+	for slot := range r.leaders {
+		if r.leaders[slot].Load() == nil {
+			return fmt.Errorf("%s knows no leader for slot %d: has `tappet init` been run?", from.addr, slot)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"bufio"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/google/uuid"
+)
+
+// A request is one command in RESP, built without allocating once it has grown.
+type request struct {
+	words int
+	body  []byte
+}
+
+func (r *request) reset() { r.words, r.body = 0, r.body[:0] }
+
+func (r *request) word(words ...string) {
+	for _, w := range words {
+		r.words++
+		r.body = append(append(appendHeader(r.body, '$', len(w)), w...), "\r\n"...)
+	}
+}
+
+func (r *request) number(n int64) {
+	var digits [20]byte
+	r.word(string(strconv.AppendInt(digits[:0], n, 10)))
+}
+
+func (r *request) token(id uuid.UUID) {
+	r.words++
+	r.body = appendHeader(r.body, '$', 36)
+	for _, part := range [][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
+		r.body = append(hex.AppendEncode(r.body, part), '-')
+	}
+	r.body = append(hex.AppendEncode(r.body, id[10:]), "\r\n"...)
+}
+
+func (r *request) appendTo(b []byte) []byte { return append(appendHeader(b, '*', r.words), r.body...) }
+
+func appendHeader(b []byte, kind byte, n int) []byte {
+	return append(strconv.AppendInt(append(b, kind), int64(n), 10), "\r\n"...)
+}
+
+// A reply is one RESP2 value.
+type reply struct {
+	kind   byte // + - : $ *
+	null   bool
+	number int64
+	text   string
+	items  []reply
+}
+
+const (
+	replyLengthMax = 1 << 29 // bytes of a string, or items of an array
+	replyDepthMax  = 8
+)
+
+// read replaces r with the next reply, reusing its memory.
+func (r *reply) read(from *bufio.Reader, depth int) error {
+	line, err := from.ReadSlice('\n')
+	if err != nil {
+		return err
+	}
+	if len(line) < 3 || depth > replyDepthMax {
+		return notRESP(line)
+	}
+	*r = reply{kind: line[0], items: r.items[:0]}
+	rest := line[1 : len(line)-2]
+	switch r.kind {
+	case '+':
+		return nil
+	case '-':
+		r.text = string(rest)
+		return nil
+	}
+	if r.number, err = strconv.ParseInt(string(rest), 10, 64); err != nil {
+		return notRESP(line)
+	}
+	switch {
+	case r.kind == ':':
+	case r.kind != '$' && r.kind != '*' || r.number > replyLengthMax:
+		return notRESP(line)
+	case r.number < 0:
+		r.null = true
+	case r.kind == '$':
+		r.text, err = readString(from, int(r.number))
+	default:
+		for i := 0; i < int(r.number) && err == nil; i++ {
+			r.items = append(r.items, reply{})
+			err = r.items[i].read(from, depth+1)
+		}
+	}
+	return err
+}
+
+func readString(from *bufio.Reader, length int) (string, error) {
+	var text strings.Builder
+	text.Grow(min(length, 1<<20))
+	for text.Len() < length {
+		part, err := from.Peek(min(length-text.Len(), from.Size()))
+		if err != nil {
+			return "", err
+		}
+		text.Write(part)
+		_, _ = from.Discard(len(part)) // cannot fail: they are in the buffer
+	}
+	_, err := from.Discard(len("\r\n"))
+	return text.String(), err
+}
+
+func notRESP(line []byte) error { return fmt.Errorf("not a Tappet node: it answered %.40q", line) }
