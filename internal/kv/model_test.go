@@ -1,0 +1,230 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// model is the state machine written as plainly as possible, with times in whole milliseconds.
+type model struct {
+	now, wall int64
+	values    map[string]string
+	expiries  map[string]int64
+}
+
+func (m *model) advance(now, wall int64) {
+	m.now, m.wall = now, wall
+	for key, at := range m.expiries {
+		if at <= now {
+			delete(m.values, key)
+			delete(m.expiries, key)
+		}
+	}
+}
+
+func (m *model) run(c Command) (r Reply) {
+	if c.Verb == Get || c.Previous {
+		for _, key := range c.Keys {
+			value, present := m.values[string(key)]
+			r.Add([]byte(value), present)
+		}
+	}
+	proposed := map[Expiry]int64{Never: never, Keep: never, After: m.now + c.N, At: m.now + c.N - m.wall}[c.Expiry]
+	for _, key := range c.Keys {
+		value, present := m.values[string(key)]
+		at, expiring := m.expiries[string(key)]
+		if !map[Condition]bool{
+			Always: true, IfAbsent: !present, IfPresent: present,
+			IfEqual: present && value == string(c.Expect), IfDiffers: !present || value != string(c.Expect),
+			IfLasting: present && !expiring, IfExpiring: expiring, IfExtends: expiring && proposed > at,
+			IfShortens: present && proposed < cmp.Or(at, never), IfShortensXX: expiring && proposed < at,
+		}[c.If] {
+			return r
+		}
+	}
+	for i, k := range c.Keys {
+		key := string(k)
+		value, present := m.values[key]
+		switch {
+		case c.Verb == Exists && present:
+			r.Int++
+		case c.Verb == Length:
+			r.Int = int64(len(value))
+		case c.Verb == TTL && !present:
+			r.Int = -2
+		case c.Verb == TTL:
+			r.Int = cmp.Or(m.expiries[key], m.now-1) - m.now
+		case c.Verb == Delete && present:
+			delete(m.values, key)
+			delete(m.expiries, key)
+			r.Int++
+		case c.Verb == Incr:
+			n, ok := new(big.Int).SetString(value, 10)
+			if !present {
+				n = new(big.Int)
+			} else if !ok || !n.IsInt64() || n.String() != value {
+				return Reply{Err: NotInteger}
+			}
+			if !n.Add(n, big.NewInt(c.N)).IsInt64() {
+				return Reply{Err: Overflow}
+			}
+			m.values[key], r.Int = n.String(), n.Int64()
+		case c.Verb == Set, c.Verb == Expire && present:
+			if r.Int = 1; c.Verb == Set {
+				m.values[key] = string(c.Values[i])
+			}
+			if c.Expiry == Never {
+				delete(m.expiries, key)
+			} else if c.Expiry != Keep {
+				m.expiries[key] = proposed
+			}
+		}
+	}
+	if c.Verb == Count {
+		r.Int = int64(len(m.values))
+	}
+	m.advance(m.now, m.wall)
+	return r
+}
+
+func drawCommand(t *rapid.T, wall int64) Command {
+	values := rapid.SampledFrom([]string{"", "ann", "bob", "7", "07", "-0", "+1", "9223372036854775807", strings.Repeat("x", 9000)})
+	c := Command{Verb: rapid.SampledFrom([]Verb{Get, Exists, TTL, Length, Count, Set, Set, Set, Delete, Incr, Expire}).Draw(t, "verb")}
+	keys := 1
+	switch c.Verb {
+	case Count:
+		keys = 0
+	case Get, Exists, Set, Delete:
+		keys = rapid.IntRange(1, 3).Draw(t, "keys")
+	}
+	for range keys {
+		c.Keys = append(c.Keys, []byte(rapid.SampledFrom([]string{"", "a", "b", "c", "seat 1", "seat 2"}).Draw(t, "key")))
+		c.Values = append(c.Values, []byte(values.Draw(t, "value")))
+	}
+	if c.Verb >= Set {
+		c.Previous = rapid.Bool().Draw(t, "previous")
+		if rapid.Bool().Draw(t, "conditional") {
+			c.If, c.Expect = Condition(rapid.IntRange(1, int(IfShortensXX)).Draw(t, "if")), []byte(values.Draw(t, "expect"))
+		}
+		c.Expiry, c.N = Expiry(rapid.IntRange(0, int(At)).Draw(t, "expiry")), rapid.Int64Range(-2, 40).Draw(t, "n")
+		if c.Expiry == At {
+			c.N += wall
+		}
+		if c.Verb == Incr {
+			c.N = rapid.SampledFrom([]int64{1, -1, math.MinInt64, math.MaxInt64}).Draw(t, "amount")
+		}
+	}
+	return c
+}
+
+// Two replicas, of which one is often rebuilt from its snapshot, answer as the model does.
+func TestAgreesWithModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := model{values: map[string]string{}, expiries: map[string]int64{}}
+		steady, restored := New(), New()
+		both := func(c Command) {
+			want := m.run(c)
+			for _, s := range []*State{steady, restored} {
+				if got := do(s, c); got != show(&want) {
+					t.Fatalf("got %.200s, want %.200s", got, show(&want))
+				}
+			}
+		}
+		command := func(t *rapid.T) { both(drawCommand(t, m.wall)) }
+		t.Repeat(map[string]func(*rapid.T){
+			"command": command, "another command": command, "a third command": command,
+			"crowd": func(t *rapid.T) { // enough keys that sweeping falls behind
+				c := Command{Verb: Set, Expiry: After, N: rapid.Int64Range(1, 40).Draw(t, "ttl")}
+				for i := range rapid.SampledFrom([]int{50, 2000}).Draw(t, "size") {
+					c.Keys, c.Values = append(c.Keys, fmt.Append(nil, "seat ", i)), append(c.Values, []byte("eve"))
+				}
+				both(c)
+			},
+			"advance": func(t *rapid.T) {
+				m.advance(m.now+rapid.Int64Range(0, 20).Draw(t, "ms"), rapid.Int64Range(0, 1000).Draw(t, "wall"))
+				stamp := Stamp{Log: time.Duration(m.now) * time.Millisecond, Wall: m.wall}
+				steady.Advance(stamp)
+				restored.Advance(stamp)
+			},
+			"restore": func(t *rapid.T) { restored = reload(t, restored) },
+			"scan": func(t *rapid.T) {
+				count := rapid.Int64Range(0, 300).Draw(t, "count")
+				got := scanAll(steady, count, func() {})
+				if !slices.Equal(got, scanAll(restored, count, func() {})) {
+					t.Fatal("replicas scan differently")
+				}
+				if slices.Sort(got); !slices.Equal(got, slices.Sorted(maps.Keys(m.values))) {
+					t.Fatalf("scanned %d keys of %d", len(got), len(m.values))
+				}
+			},
+			"": func(t *rapid.T) {
+				if steady.Digest() != restored.Digest() {
+					t.Fatal("digests differ")
+				}
+			},
+		})
+	})
+}
+
+// do runs a command and shows its reply.
+func do(s *State, c Command) string {
+	var r Reply
+	if op := c.Append(nil); op.Writes() {
+		s.Apply(op, &r)
+	} else {
+		s.Read(op, s.Now(), &r)
+	}
+	return show(&r)
+}
+
+func show(r *Reply) string {
+	if r.Err != OK {
+		return r.Err.String()
+	}
+	text := fmt.Sprint(r.Int)
+	for i := range r.Len() {
+		if value, present := r.Value(i); present {
+			text += " '" + string(value) + "'"
+		} else {
+			text += " nil"
+		}
+	}
+	return text
+}
+
+func snapshot(f *Frozen) []byte {
+	var b bytes.Buffer
+	_, _ = f.WriteTo(&b)
+	return b.Bytes()
+}
+
+func reload(t rapid.TB, s *State) *State {
+	loaded, err := Load(bytes.NewReader(snapshot(s.Freeze())))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return loaded
+}
+
+func scanAll(s *State, count int64, between func()) (keys []string) {
+	for r := (Reply{}); ; between() {
+		s.Read((&Command{Verb: Scan, Cursor: uint64(r.Int), N: count}).Append(nil), 0, &r)
+		for i := range r.Len() {
+			key, _ := r.Value(i)
+			keys = append(keys, string(key))
+		}
+		if r.Int == 0 {
+			return keys
+		}
+	}
+}

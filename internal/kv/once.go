@@ -1,0 +1,99 @@
+package kv
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A token never runs twice, whatever any clock does, because of two rules:
+//
+//   - its record is kept until the token is older than the watermark;
+//   - a token older than the watermark never runs, and the watermark only rises.
+//
+// Clocks only decide how soon memory comes back and which unseen tokens are turned away.
+
+// retryWindowMillis is how far an unseen token may be from the majority's clocks, either way,
+// and the least log time for which a reply is kept.
+const retryWindowMillis = 30_000
+
+// rank orders tokens by age: new records land on the last page, and old ones leave from the first.
+func (t *Token) rank() uint64 { return binary.BigEndian.Uint64(t[:]) }
+
+func (s *State) writeOnce(op Op, c *Command, r *Reply) {
+	made, rank := c.Token.unixMilli(), c.Token.rank()
+	fingerprint := xxhash.Sum64(op)
+
+	// A forgotten record may still be in memory here and not on another replica, so it must not count.
+	if kept, expiry, found := s.retries.get(rank, c.Token[:]); found && !s.forgotten(rank, expiry) {
+		if first, _ := decodeRetry(kept, r); first != fingerprint {
+			r.Reset()
+			r.Err = TokenReused
+		}
+		return
+	}
+	switch {
+	case made < max(s.watermark, s.Agreed-retryWindowMillis):
+		r.Err = TokenTooOld
+	case made-retryWindowMillis > s.Agreed:
+		r.Err = TokenTooNew
+	default:
+		s.write(c, r)
+		s.newestToken = max(s.newestToken, made)
+		s.buffer = appendRetry(s.buffer[:0], fingerprint, r)
+		s.retries.put(rank, c.Token[:], s.buffer, millisUp(s.Log)+retryWindowMillis)
+	}
+}
+
+// raiseWatermark follows the majority's clocks, but only just past the newest token that ran, since
+// there is nothing later to forget. So if those clocks leap a year and come back, so does service.
+func (c *clocks) raiseWatermark() {
+	c.watermark = max(c.watermark, min(c.Agreed-retryWindowMillis, c.newestToken+1))
+}
+
+func (c *clocks) forgotten(rank uint64, expiry int64) bool {
+	return int64(rank>>16) < c.watermark && c.expired(expiry)
+}
+
+// canForgetPage reports whether all of the oldest page of retry records is forgotten.
+func (s *State) canForgetPage() bool {
+	if s.retries.records == 0 {
+		return false
+	}
+	for _, e := range slices.Backward(s.retries.pages[0].entries) {
+		if !s.forgotten(e.rank, e.expiry) {
+			return false
+		}
+	}
+	return true
+}
+
+// appendRetry encodes a retry record: the op's fingerprint, the error, the number, then each
+// value after its length plus one, or 0 if absent.
+func appendRetry(to []byte, fingerprint uint64, r *Reply) []byte {
+	to = binary.LittleEndian.AppendUint64(to, fingerprint)
+	to = binary.AppendVarint(append(to, byte(r.Err)), r.Int)
+	for i := range r.Len() {
+		if value, present := r.Value(i); present {
+			to = append(binary.AppendUvarint(to, uint64(len(value))+1), value...)
+		} else {
+			to = append(to, 0)
+		}
+	}
+	return to
+}
+
+func decodeRetry(record []byte, r *Reply) (fingerprint uint64, ok bool) {
+	d := decoder{rest: record}
+	header := d.take(9)
+	if d.failed {
+		return 0, false
+	}
+	r.Err, r.Int = Error(header[8]), d.varint()
+	for len(d.rest) > 0 {
+		n := d.uvarint()
+		r.Add(d.take(max(n, 1)-1), n > 0)
+	}
+	return binary.LittleEndian.Uint64(header), d.done() && r.Err <= TokenTooOld
+}

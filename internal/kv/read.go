@@ -1,0 +1,80 @@
+package kv
+
+import "time"
+
+// A Scan returns no more than about this much, whatever it asks for.
+const (
+	scanKeysMax  = 1000
+	scanBytesMax = 1 << 20
+)
+
+// Read answers a command that does not write. The leader's log time, now, only makes a TTL more
+// exact: a key is gone when a committed entry says so, and not before.
+func (s *State) Read(op Op, now time.Duration, r *Reply) {
+	r.Reset()
+	c := &s.command
+	if !c.Decode(op) || op.Writes() {
+		r.Err = Malformed
+		return
+	}
+	switch c.Verb {
+	case Get:
+		s.addValues(c.Keys, r)
+	case Exists:
+		for _, key := range c.Keys {
+			if _, _, present := s.lookup(key); present {
+				r.Int++
+			}
+		}
+	case TTL:
+		r.Int = s.millisLeft(c.Keys[0], max(now, s.Log))
+	case Length:
+		value, _, _ := s.lookup(c.Keys[0])
+		r.Int = int64(len(value))
+	case Scan:
+		s.scan(c.Cursor, int(min(max(c.N, 1), scanKeysMax)), r)
+	case Count:
+		r.Int = int64(s.keys.records - s.keys.schedule.expired(0, s.Log.Milliseconds()))
+	}
+}
+
+func (s *State) addValues(keys [][]byte, r *Reply) {
+	for _, key := range keys {
+		value, _, present := s.lookup(key)
+		if len(r.data)+len(value) > ReplyBytesMax {
+			r.Reset()
+			r.Err = ReplyTooLarge
+			return
+		}
+		r.Add(value, present)
+	}
+}
+
+func (s *State) millisLeft(key []byte, now time.Duration) int64 {
+	switch _, expiry, present := s.lookup(key); {
+	case !present:
+		return -2
+	case expiry == never:
+		return -1
+	default:
+		return max(expiry-millisUp(now), 0)
+	}
+}
+
+// scan returns keys in order of rank. The cursor is a rank and says nothing of pages, so a key that
+// is present throughout a scan is returned exactly once, whichever replicas answer.
+func (s *State) scan(cursor uint64, count int, r *Reply) {
+	var last uint64
+	for record := range s.keys.from(cursor) {
+		if s.expired(record.expiry) {
+			continue
+		}
+		// A cursor cannot point between keys of one rank.
+		if full := r.Len() >= count || len(r.data) >= scanBytesMax; full && record.rank != last {
+			r.Int = int64(record.rank)
+			return
+		}
+		r.Add(record.key, true)
+		last = record.rank
+	}
+}

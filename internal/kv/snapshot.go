@@ -1,0 +1,169 @@
+package kv
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A snapshot is its version, the clocks, the keys and the retry records. Each of the last two is a
+// series of (size, expiry, key length, key, value) in table order, closed by a size of zero. It leaves
+// out what has expired and says nothing of pages, so equal states have equal snapshots.
+const snapshotVersion = 1
+
+// A Frozen is a state as it was at one instant. It is safe for concurrent use.
+type Frozen struct {
+	clocks
+	keys, retries []contents
+}
+
+// Freeze returns the state as it is now. It copies no data: a page is copied when it next changes.
+func (s *State) Freeze() *Frozen {
+	return &Frozen{s.clocks, s.keys.view(true), s.retries.view(true)}
+}
+
+// Digest hashes all that could affect a reply. Replicas that applied the same entries have the
+// same digest. It reads the whole state, so it is for tests and audits.
+func (s *State) Digest() uint64 {
+	hash := xxhash.New()
+	_, _ = (&Frozen{s.clocks, s.keys.view(false), s.retries.view(false)}).WriteTo(hash) // a hash never fails
+	return hash.Sum64()
+}
+
+// WriteTo writes a snapshot, with no checksum.
+func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
+	buffer := []byte{snapshotVersion}
+	flush := func() {
+		if err == nil {
+			var n int
+			n, err = w.Write(buffer)
+			written += int64(n)
+		}
+		buffer = buffer[:0]
+	}
+	writeTable := func(pages []contents, gone func(entry) bool) {
+		for _, page := range pages {
+			for _, e := range page.entries {
+				if !gone(e) {
+					buffer = binary.AppendUvarint(buffer, uint64(e.size))
+					buffer = binary.AppendUvarint(buffer, uint64(e.expiry+1)&math.MaxInt64) // never is 0
+					buffer = append(buffer, page.data[e.offset:e.offset+e.size]...)
+				}
+			}
+			if len(buffer) >= 64<<10 {
+				flush()
+			}
+		}
+		buffer = append(buffer, 0)
+	}
+	for _, clock := range f.fields() {
+		buffer = binary.AppendUvarint(buffer, uint64(*clock))
+	}
+	writeTable(f.keys, func(e entry) bool { return f.expired(e.expiry) })
+	writeTable(f.retries, func(e entry) bool { return f.forgotten(e.rank, e.expiry) })
+	flush()
+	return written, err
+}
+
+func (c *clocks) fields() [5]*int64 {
+	return [...]*int64{(*int64)(&c.Log), &c.Wall, &c.Agreed, &c.watermark, &c.newestToken}
+}
+
+// Load reads a snapshot, to the end of r.
+func Load(r io.Reader) (*State, error) {
+	s := New()
+	in := snapshotReader{in: bufio.NewReader(r)}
+	if version := in.number(); in.err == nil && version != snapshotVersion {
+		return nil, fmt.Errorf("snapshot has format %d, and this program reads format %d", version, snapshotVersion)
+	}
+	for _, clock := range s.fields() {
+		*clock = int64(in.number())
+	}
+	in.require(s.Log >= 0 && s.Log < math.MaxInt64-time.Minute)
+	for key, value, expiry := in.record(); key != nil; key, value, expiry = in.record() {
+		s.keys.put(rankOf(key), key, value, expiry)
+	}
+	for key, value, expiry := in.record(); key != nil; key, value, expiry = in.record() {
+		s.unheard.Reset()
+		if _, ok := decodeRetry(value, &s.unheard); in.require(ok && len(key) == len(Token{})) {
+			s.retries.put((*Token)(key).rank(), key, value, expiry)
+		}
+	}
+	if in.err != nil {
+		return nil, fmt.Errorf("reading snapshot: %w", in.err)
+	}
+	// The caller's reader may only report a bad checksum at its end.
+	if _, err := in.in.ReadByte(); err != io.EOF {
+		return nil, fmt.Errorf("reading the end of snapshot: %w", errors.Join(errDamaged, err))
+	}
+	s.keys.splits, s.retries.splits = 0, 0
+	return s, nil
+}
+
+var errDamaged = errors.New("damaged")
+
+// A snapshotReader yields zeros after its first error.
+type snapshotReader struct {
+	in    *bufio.Reader
+	large bytes.Buffer
+	err   error
+}
+
+func (r *snapshotReader) fail(err error) {
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+func (r *snapshotReader) require(ok bool) bool {
+	if !ok {
+		r.fail(errDamaged)
+	}
+	return r.err == nil
+}
+
+func (r *snapshotReader) number() uint64 {
+	n, err := binary.ReadUvarint(r.in)
+	if r.fail(err); r.err != nil {
+		return 0
+	}
+	return n
+}
+
+// record returns the next record, valid until the next call, or a nil key at the end of a series.
+func (r *snapshotReader) record() (key, value []byte, expiry int64) {
+	size := r.number()
+	if size == 0 || !r.require(size <= math.MaxInt32) {
+		return nil, nil, 0
+	}
+	expiry = int64((r.number() - 1) & math.MaxInt64)
+	d := decoder{rest: r.take(int(size))}
+	if key = d.bytes(); !r.require(!d.failed) {
+		return nil, nil, 0
+	}
+	return key, d.rest, expiry
+}
+
+func (r *snapshotReader) take(n int) []byte {
+	if n <= r.in.Size() {
+		b, err := r.in.Peek(n)
+		r.fail(err)
+		_, _ = r.in.Discard(len(b)) // already buffered
+		return b
+	}
+	// Grows with what arrives, so that a damaged size cannot claim memory.
+	r.large.Reset()
+	_, err := io.CopyN(&r.large, r.in, int64(n))
+	r.fail(err)
+	return r.large.Bytes()
+}

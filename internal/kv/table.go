@@ -1,0 +1,241 @@
+package kv
+
+import (
+	"bytes"
+	"container/heap"
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// A table is a sorted run of small pages: a B+tree of height two. Its user gives each key a rank,
+// and records are in order of rank, then key. Evenly spread ranks make a lookup about as quick as
+// a hash table's. Unlike a hash table's, its worst case is logarithmic whatever keys an attacker
+// picks, it never rehashes, and its order is the same on every replica.
+//
+// The zero value is empty. A table stores expiries but does not act on them unless told to.
+type table struct {
+	pages    []*page  // in order; none is empty, and the first starts at rank 0
+	lows     []uint64 // pages[i].low, side by side for the cache's sake
+	schedule schedule
+
+	records  int
+	expiring int   // records that have an expiry
+	bytes    int64 // of the records and their entries
+	splits   int   // since the last call of allowance
+	scratch  []byte
+}
+
+// A record is a view into a table, valid until the table changes.
+type record struct {
+	rank       uint64
+	key, value []byte
+	expiry     int64
+}
+
+// pageOf returns the index of the page whose range holds (rank, key).
+func (t *table) pageOf(rank uint64, key []byte) int {
+	at := 0
+	for n := len(t.lows); n > 1; n -= n / 2 {
+		mid := at + n/2
+		if low := t.lows[mid]; low < rank || low == rank && bytes.Compare(t.pages[mid].lowKey, key) <= 0 {
+			at = mid
+		}
+	}
+	return at
+}
+
+// seek returns the page and the entry at which (rank, key) is or belongs. The table is not empty.
+func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
+	at = t.pageOf(rank, key)
+	p := t.pages[at]
+	guess := len(p.entries)
+	if at+1 < len(t.lows) && rank < t.lows[at+1] {
+		hi, lo := bits.Mul64(rank-p.low, uint64(guess))
+		share, _ := bits.Div64(hi, lo, t.lows[at+1]-p.low)
+		guess = int(share)
+	}
+	i, found = p.search(rank, key, guess)
+	return at, i, found
+}
+
+func (t *table) get(rank uint64, key []byte) (value []byte, expiry int64, found bool) {
+	if t.records == 0 {
+		return nil, 0, false
+	}
+	at, i, found := t.seek(rank, key)
+	if !found {
+		return nil, 0, false
+	}
+	p := t.pages[at]
+	_, value = p.record(p.entries[i])
+	return value, p.entries[i].expiry, true
+}
+
+// put adds or replaces a record. Neither key nor value may point into the table.
+func (t *table) put(rank uint64, key, value []byte, expiry int64) {
+	if t.records == 0 {
+		t.attach(0, &page{soonest: never})
+	}
+	at, i, found := t.seek(rank, key)
+	p := t.pages[at]
+	p.thaw()
+	if found {
+		t.count(p.entries[i], -1)
+	} else {
+		p.insert(i, rank)
+	}
+	p.store(i, key, value, &t.scratch)
+	p.entries[i].expiry = expiry
+	t.count(p.entries[i], +1)
+	if expiry < p.soonest {
+		p.soonest = expiry
+		heap.Fix(&t.schedule, p.schedule)
+	}
+	t.balance(at)
+}
+
+func (t *table) remove(rank uint64, key []byte) {
+	if t.records == 0 {
+		return
+	}
+	at, i, found := t.seek(rank, key)
+	if !found {
+		return
+	}
+	p := t.pages[at]
+	p.thaw()
+	t.count(p.entries[i], -1)
+	p.live -= int(p.entries[i].size)
+	p.entries = slices.Delete(p.entries, i, i+1)
+	t.join(at)
+}
+
+// sweep removes the records of p that expire by the given time.
+func (t *table) sweep(p *page, by int64) {
+	p.thaw()
+	kept := p.entries[:0]
+	for _, e := range p.entries {
+		if e.expiry <= by {
+			t.count(e, -1)
+		} else {
+			kept = append(kept, e)
+		}
+	}
+	p.entries = kept
+	t.recount(p)
+	t.join(t.pageOf(p.low, p.lowKey))
+}
+
+// allowance returns how many pages to sweep now: few enough to cause no stall, and more than
+// were added since the last call, so that sweeping keeps up with any rate of writes.
+func (t *table) allowance() int {
+	pages := 8 + 2*t.splits
+	t.splits = 0
+	return pages
+}
+
+// from yields the records of at least the given rank, in order.
+func (t *table) from(rank uint64) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		if t.records == 0 {
+			return
+		}
+		at, i, _ := t.seek(rank, nil)
+		for _, p := range t.pages[at:] {
+			for _, e := range p.entries[i:] {
+				if key, value := p.record(e); !yield(record{e.rank, key, value, e.expiry}) {
+					return
+				}
+			}
+			i = 0
+		}
+	}
+}
+
+// view returns every page's contents. If frozen, they will never change.
+func (t *table) view(frozen bool) []contents {
+	all := make([]contents, len(t.pages))
+	for i, p := range t.pages {
+		all[i] = p.contents
+		p.frozen = p.frozen || frozen
+	}
+	return all
+}
+
+func (t *table) count(e entry, sign int) {
+	t.records += sign
+	t.bytes += int64(sign) * (entryBytes + int64(e.size))
+	if e.expiry != never {
+		t.expiring += sign
+	}
+}
+
+func (t *table) recount(p *page) {
+	p.recount()
+	heap.Fix(&t.schedule, p.schedule)
+}
+
+// balance halves a page until its parts are within bounds, and gives back memory that it wastes.
+func (t *table) balance(at int) {
+	left := t.pages[at]
+	if !fills(len(left.entries), left.live) {
+		if left.wasteful() {
+			left.reallocate(0)
+		}
+		return
+	}
+	// The right half keeps the memory: records that arrive in order will fill it again.
+	right, half := &page{contents: left.contents}, len(left.entries)/2
+	left.entries = left.entries[:half]
+	t.recount(left)
+	left.reallocate(0)
+	right.entries = slices.Delete(right.entries, 0, half)
+	right.recount()
+
+	right.low = right.entries[0].rank
+	if left.entries[half-1].rank == right.low {
+		key, _ := right.record(right.entries[0])
+		right.lowKey = bytes.Clone(key)
+	}
+	t.attach(at+1, right)
+	t.splits++
+	t.balance(at + 1)
+	t.balance(at)
+}
+
+// join follows a removal: it drops a page that is empty, and folds a small one into the one before.
+func (t *table) join(at int) {
+	p := t.pages[at]
+	if len(p.entries) == 0 {
+		t.detach(at)
+		return
+	}
+	if at > 0 && !fills(4*len(p.entries), 4*p.live) {
+		if left := t.pages[at-1]; !fills(2*len(left.entries), 2*left.live) {
+			left.reallocate(p.live)
+			p.packInto(left.data)
+			left.contents = contents{append(left.entries, p.entries...), p.data}
+			t.recount(left)
+			t.detach(at)
+			at--
+		}
+	}
+	t.balance(at)
+}
+
+func (t *table) attach(at int, p *page) {
+	t.pages = slices.Insert(t.pages, at, p)
+	t.lows = slices.Insert(t.lows, at, p.low)
+	heap.Push(&t.schedule, p)
+}
+
+// detach drops a page, whose range passes to a neighbour.
+func (t *table) detach(at int) {
+	heap.Remove(&t.schedule, t.pages[at].schedule)
+	t.pages = slices.Delete(t.pages, at, at+1)
+	t.lows = slices.Delete(t.lows, at, at+1)
+	if at == 0 && len(t.pages) > 0 {
+		t.lows[0], t.pages[0].low, t.pages[0].lowKey = 0, 0, nil
+	}
+}

@@ -1,0 +1,88 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// The table must work, in bounded pages, however badly ranks are spread: that is the defence
+// against keys picked to collide.
+func TestTableUnderChurn(t *testing.T) {
+	ranks := map[string]func(id int) uint64{
+		"even":      func(id int) uint64 { return uint64(id) * 0x9e3779b97f4a7c15 },
+		"ascending": func(id int) uint64 { return uint64(id) },
+		"clumped":   func(id int) uint64 { return uint64(id%7) << 61 },
+		"all equal": func(int) uint64 { return 0 },
+	}
+	for name, rank := range ranks {
+		t.Run(name, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, 2))
+			var table table
+			want := map[int]record{}
+			var frozen *Frozen
+			var frozenBytes []byte
+			for step := range 120_000 {
+				id := random.IntN(3000)
+				key := fmt.Append(nil, id)
+				if filling := step/20_000%2 == 0; random.IntN(20) > 0 == filling {
+					size := random.IntN(100)
+					if random.IntN(300) == 0 {
+						size = random.IntN(3 * pageBytesMax)
+					}
+					r := record{rank(id), key, bytes.Repeat([]byte{byte(step)}, size), 1 + random.Int64N(1000)}
+					table.put(r.rank, key, r.value, r.expiry)
+					want[id] = r
+				} else {
+					table.remove(rank(id), key)
+					delete(want, id)
+				}
+				if step%1000 != 0 {
+					continue
+				}
+				for table.schedule.soonest() <= 100 {
+					table.sweep(table.schedule[0], 100)
+				}
+				for id, r := range want {
+					value, expiry, found := table.get(r.rank, r.key)
+					if r.expiry <= 100 && !found {
+						delete(want, id)
+					} else if r.expiry <= 100 || expiry != r.expiry || !bytes.Equal(value, r.value) {
+						t.Fatalf("step %d: key %d is wrong", step, id)
+					}
+				}
+				checkShape(t, &table, len(want))
+				if frozen != nil && !bytes.Equal(snapshot(frozen), frozenBytes) {
+					t.Fatalf("step %d: frozen pages changed", step)
+				}
+				frozen = &Frozen{keys: table.view(true)}
+				frozenBytes = snapshot(frozen)
+			}
+		})
+	}
+}
+
+func checkShape(t *testing.T, table *table, records int) {
+	t.Helper()
+	var last record
+	var size int64
+	for r := range table.from(0) {
+		if last.key != nil && cmp.Or(cmp.Compare(last.rank, r.rank), bytes.Compare(last.key, r.key)) >= 0 {
+			t.Fatalf("%s is before %s", last.key, r.key)
+		}
+		last, size = r, size+int64(entryBytes+recordSize(r.key, r.value))
+	}
+	if table.records != records || table.expiring != records || table.bytes != size {
+		t.Fatalf("counted %d records, %d expiring, %d bytes; want %d and %d bytes", table.records, table.expiring, table.bytes, records, size)
+	}
+	for i, p := range table.pages {
+		exact := *p
+		exact.recount()
+		if len(p.entries) == 0 || fills(len(p.entries), p.live) || p.wasteful() || p.live != exact.live ||
+			p.soonest > exact.soonest || p.soonest < table.schedule.soonest() || table.schedule[p.schedule] != p || table.lows[i] != p.low {
+			t.Fatalf("page %d is out of shape: %d entries, %d of %d bytes", i, len(p.entries), p.live, cap(p.data))
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package kv
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+)
+
+// Apply runs a committed write. The reply r may be nil.
+func (s *State) Apply(op Op, r *Reply) {
+	if r == nil {
+		r = &s.unheard // a retry record needs the reply on every replica
+	}
+	r.Reset()
+	switch c := &s.command; {
+	case !c.Decode(op) || !op.Writes():
+		r.Err = Malformed
+	case c.Token == Token{}:
+		s.write(c, r)
+	default:
+		s.writeOnce(op, c, r)
+	}
+	if cap(s.buffer)+cap(s.unheard.data) > pageBytesMax {
+		s.buffer, s.unheard = nil, Reply{} // one large value must not stay with every group
+	}
+}
+
+// write settles all that can refuse a command before it changes anything.
+func (s *State) write(c *Command, r *Reply) {
+	if c.Previous {
+		if s.addValues(c.Keys, r); r.Err != OK {
+			return
+		}
+	}
+	expiry := s.expiryOf(c)
+	if c.If != Always {
+		for _, key := range c.Keys {
+			if !s.holds(c, key, expiry) {
+				return
+			}
+		}
+	}
+	switch c.Verb {
+	case Set:
+		for i, key := range c.Keys {
+			if c.Expiry == Keep {
+				_, expiry, _ = s.lookup(key)
+			}
+			s.set(key, c.Values[i], expiry)
+		}
+		r.Int = 1
+	case Delete:
+		for _, key := range c.Keys {
+			if _, _, present := s.lookup(key); present {
+				s.keys.remove(rankOf(key), key)
+				r.Int++
+			}
+		}
+	case Incr:
+		if r.Int, r.Err = s.add(c.Keys[0], c.N); r.Err != OK {
+			*r = Reply{Err: r.Err}
+		}
+	case Expire:
+		if value, current, present := s.lookup(c.Keys[0]); present {
+			if c.Expiry == Keep {
+				expiry = current
+			}
+			s.buffer = append(s.buffer[:0], value...)
+			s.set(c.Keys[0], s.buffer, expiry)
+			r.Int = 1
+		}
+	}
+}
+
+func (s *State) set(key, value []byte, expiry int64) {
+	if s.expired(expiry) {
+		s.keys.remove(rankOf(key), key)
+	} else {
+		s.keys.put(rankOf(key), key, value, expiry)
+	}
+}
+
+// holds reports whether key meets the condition of c, which would give it the proposed expiry.
+func (s *State) holds(c *Command, key []byte, proposed int64) bool {
+	value, expiry, present := s.lookup(key)
+	switch c.If {
+	case IfAbsent:
+		return !present
+	case IfEqual:
+		return present && bytes.Equal(value, c.Expect)
+	case IfDiffers:
+		return !present || !bytes.Equal(value, c.Expect)
+	case IfLasting:
+		return present && expiry == never
+	case IfExpiring:
+		return expiry != never
+	case IfExtends:
+		return proposed > expiry
+	case IfShortens:
+		return present && proposed < expiry
+	case IfShortensXX:
+		return expiry != never && proposed < expiry
+	}
+	return present
+}
+
+// expiryOf puts a command's expiry in log time. This is the only use of the leader's wall clock,
+// so no later step of it can move the end of a hold.
+func (s *State) expiryOf(c *Command) int64 {
+	millis := c.N
+	switch c.Expiry {
+	case Never, Keep:
+		return never
+	case At:
+		millis = max(c.N, 0) - max(s.Wall, 0)
+	}
+	if millis <= 0 {
+		return 0
+	}
+	now := millisUp(s.Log)
+	return now + min(millis, never-1-now)
+}
+
+// add is INCRBY. Like Redis, it takes for a number only what it would have written itself.
+func (s *State) add(key []byte, amount int64) (int64, Error) {
+	var n int64
+	value, expiry, present := s.lookup(key)
+	if present {
+		const digitsMax = len("-9223372036854775808")
+		n, _ = strconv.ParseInt(string(value[:min(len(value), digitsMax)]), 10, 64)
+		if s.buffer = strconv.AppendInt(s.buffer[:0], n, 10); !bytes.Equal(s.buffer, value) {
+			return 0, NotInteger
+		}
+	}
+	if amount > 0 && n > math.MaxInt64-amount || amount < 0 && n < math.MinInt64-amount {
+		return 0, Overflow
+	}
+	s.buffer = strconv.AppendInt(s.buffer[:0], n+amount, 10)
+	s.set(key, s.buffer, expiry)
+	return n + amount, OK
+}
