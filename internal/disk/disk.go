@@ -1,0 +1,204 @@
+// Package disk keeps a node's replicas in a directory, and decides at each
+// start how far that directory can be believed.
+//
+//	identity          format version, cluster, node, and a random id
+//	0000…01.log …     the write-ahead log of all groups
+//	7-1234.snapshot   group 7's state at index 1234
+//
+// The log alone says what counts: a snapshot file that it does not name is
+// garbage. Every call blocks until it is done, so the simulator runs them as they are.
+package disk
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// formatVersion covers the log's frames and records and the snapshots' framing.
+const formatVersion = 1
+
+// ErrFatal marks an error after which the process must end.
+var ErrFatal = errors.New("cannot go on")
+
+var errOld = errors.New("older than what this node has already acknowledged")
+
+// Config says whose disk it is and where.
+type Config struct {
+	FS         wal.FS
+	Dir        string
+	WitnessDir string
+	Boot       string // names this boot of the machine
+	Cluster    string
+	Node       placement.NodeID
+	// Sole means that no other node has a copy, so damage is an error, and not
+	// a reason to start over.
+	Sole         bool
+	SegmentBytes int64
+	Loaders      int // snapshots read at once
+	Random       func() uint64
+	Log          *slog.Logger
+}
+
+// A Disk's Append and Release are for one goroutine; the rest, for any.
+type Disk struct {
+	Config
+	log     *wal.Log
+	witness *witness
+	saves   atomic.Uint64
+}
+
+type identity struct {
+	Format  int              `json:"format"`
+	Cluster string           `json:"cluster"`
+	Node    placement.NodeID `json:"node"`
+	ID      string           `json:"id"`
+}
+
+// Open returns the disk and the replicas on it. Those that no witness vouches
+// for are marked suspect. A directory that is damaged or known to be old is set
+// aside whole, and the node starts empty.
+func Open(c Config) (*Disk, []*replica.Stored, error) {
+	d, replicas, err := open(c)
+	if !errors.Is(err, wire.ErrDamaged) && !errors.Is(err, errOld) {
+		return d, replicas, err
+	}
+	if c.Sole {
+		return nil, nil, fmt.Errorf("%w; no other node has this data, so nothing was changed: restore a backup", err)
+	}
+	aside := fmt.Sprintf("%s.set-aside-%08x", c.Dir, uint32(c.Random()))
+	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others, and the old files can then be deleted",
+		"reason", err, "old_files", aside)
+	if err := c.FS.Rename(c.Dir, aside); err != nil {
+		return nil, nil, err
+	}
+	return open(c)
+}
+
+func open(c Config) (_ *Disk, _ []*replica.Stored, err error) {
+	d := &Disk{Config: c}
+	defer func() {
+		if err != nil {
+			d.Close()
+		}
+	}()
+	id, err := d.identify()
+	if err != nil {
+		return nil, nil, err
+	}
+	if d.witness, err = openWitness(&c, id); err != nil {
+		return nil, nil, fmt.Errorf("the witness directory must be writable: %w", err)
+	}
+	witnessed, err := d.witness.read()
+	if err != nil {
+		return nil, nil, err
+	}
+
+	recovery, vouched := replica.Recovery{}, false
+	d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: id, SegmentBytes: c.SegmentBytes}, func(m wal.Mark, records []byte) error {
+		vouched = vouched || m == witnessed
+		return recovery.Replay(m.Batch, records)
+	})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !vouched && witnessed.Batch != 0:
+		return nil, nil, fmt.Errorf("the log in %s is %w", c.Dir, errOld)
+	case !vouched:
+		// The doubt goes on disk before the witness vouches for the disk again.
+		doubt := replica.DoubtRecord()
+		err = errors.Join(recovery.Replay(d.LastBatch()+1, doubt), d.Append(d.LastBatch()+1, doubt))
+	default:
+		err = d.witness.write(d.log.Last())
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	replicas, err := d.loadSnapshots(recovery.Replicas())
+	return d, replicas, err
+}
+
+// identify returns the directory's id, after making the directory if it is new.
+func (d *Disk) identify() (string, error) {
+	if err := d.FS.MkdirAll(d.Dir); err != nil {
+		return "", err
+	}
+	names, err := d.FS.List(d.Dir)
+	if err != nil {
+		return "", err
+	}
+	empty := true
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".tmp") {
+			empty = false
+		} else if err := d.FS.Remove(filepath.Join(d.Dir, name)); err != nil {
+			return "", err
+		}
+	}
+
+	const label = "identity"
+	name := filepath.Join(d.Dir, label)
+	who := identity{formatVersion, d.Cluster, d.Node, fmt.Sprintf("%016x", d.Random())}
+	if empty {
+		text, _ := json.Marshal(who)
+		err := wal.WriteFile(d.FS, name, "", func(w io.Writer) error { return wire.WriteChecked(w, label, bytes.NewReader(text)) })
+		return who.ID, errors.Join(err, d.FS.SyncDir(filepath.Dir(d.Dir)))
+	}
+	err = wal.ReadFile(d.FS, name, func(r *io.SectionReader) error { return json.NewDecoder(wire.ReadChecked(r, label)).Decode(&who) })
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return "", fmt.Errorf("%w: %s is missing", wire.ErrDamaged, name)
+	case err != nil:
+		return "", fmt.Errorf("%s: %w", name, err)
+	case who.Format != formatVersion:
+		return "", fmt.Errorf("%s is in format %d, and this program reads only format %d: run the version that wrote it", d.Dir, who.Format, formatVersion)
+	case who.Cluster != d.Cluster || who.Node != d.Node:
+		return "", fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
+			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)
+	}
+	return who.ID, nil
+}
+
+// LastBatch is the newest durable batch.
+func (d *Disk) LastBatch() uint64 { return d.log.Last().Batch }
+
+// Append makes the records durable as the given batch. After an error that is
+// not ErrFatal it may be called again, with the same records and perhaps more.
+func (d *Disk) Append(batch uint64, records []byte) error {
+	err := d.log.Append(batch, records)
+	if err == nil {
+		// A witness left behind the log would later vouch for a rollback.
+		err = d.witness.write(d.log.Last())
+	} else if !errors.Is(err, wal.ErrSync) {
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFatal, err)
+	}
+	return nil
+}
+
+// Release lets go of the log before the batch.
+func (d *Disk) Release(batch uint64) { d.log.Release(batch) }
+
+// Close closes the open files. Everything that matters has been synced.
+func (d *Disk) Close() {
+	if d.log != nil {
+		_ = d.log.Close()
+	}
+	if d.witness != nil {
+		_ = d.witness.file.Close()
+	}
+}

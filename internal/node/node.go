@@ -1,0 +1,249 @@
+// Package node runs an engine against the real disk, network and clock.
+//
+// One goroutine, the loop, owns the engine. Everything else (client
+// connections, peers' streams, the log's writer, snapshots) leaves its input in
+// the inbox, and the loop takes all that has gathered as one turn.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/peer"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/wal"
+)
+
+const (
+	defaultLogBytes = 64 << 20
+	statusInterval  = 50 * time.Millisecond
+	waitLogInterval = 5 * time.Second
+)
+
+// A Clock reads a node's monotonic and wall clocks.
+type Clock func() engine.Time
+
+var started = time.Now()
+
+// RealClock is the machine's.
+func RealClock() engine.Time {
+	now := time.Now()
+	return engine.Time{Monotonic: now.Sub(started), Wall: now.UnixMilli()}
+}
+
+// Config describes a node that knows its cluster.
+type Config struct {
+	Dir        string // the caller has locked it
+	WitnessDir string // "" for a folder on the memory file system
+	Self       placement.NodeID
+	Map        *placement.Map
+	// Found is true only in the process that was asked to found the cluster.
+	Found bool
+
+	Listener net.Listener
+	Dial     func(context.Context, placement.NodeID) (net.Conn, error)
+	FS       wal.FS // nil for the real one
+	Clock    Clock  // nil for the real one
+
+	LogBytesMin    int64 // see engine.Config; 0 for the default
+	MemoryBytesMax int64
+	Log            *slog.Logger
+}
+
+// A Node's methods may be called from any goroutine.
+type Node struct {
+	config    Config
+	engine    *engine.Engine
+	disk      *disk.Disk
+	transport *peer.Transport
+	inbox     inbox
+	appender  appender
+	status    atomic.Pointer[engine.Status]
+
+	ctx     context.Context // ends with Run
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// Open reads the node's disk. Nothing is sent or answered before Run.
+func Open(c Config) (*Node, error) {
+	if c.FS == nil {
+		c.FS = wal.OS{}
+	}
+	if c.Clock == nil {
+		c.Clock = RealClock
+	}
+	if c.WitnessDir == "" {
+		c.WitnessDir = defaultWitnessDir()
+	}
+	if c.LogBytesMin == 0 {
+		c.LogBytesMin = defaultLogBytes
+	}
+	d, stored, err := disk.Open(disk.Config{
+		FS: c.FS, Dir: filepath.Join(c.Dir, "store"), WitnessDir: c.WitnessDir, Boot: bootID(),
+		Cluster: c.Map.Cluster, Node: c.Self, Sole: len(c.Map.Nodes) == 1,
+		SegmentBytes: c.LogBytesMin / 4, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: c, disk: d}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.inbox.init()
+	n.appender.wake = make(chan struct{}, 1)
+	n.transport = &peer.Transport{Self: c.Self, Dial: c.Dial, Handler: arrivals{n}, Log: c.Log}
+	n.engine = engine.New(engine.Config{
+		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found,
+		LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
+	}, c.Clock())
+	n.status.Store(n.engine.Status())
+	return n, nil
+}
+
+func defaultWitnessDir() string {
+	dir := "/dev/shm"
+	if _, err := os.Stat(dir); err != nil {
+		dir = os.TempDir()
+	}
+	return filepath.Join(dir, "tappet-"+strconv.Itoa(os.Getuid()))
+}
+
+// bootID is empty where the system has none; the witness must then be on a memory file system.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}
+
+// Run serves until ctx ends, or until the disk fails in a way that leaves its contents unknown.
+func (n *Node) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { n.stop(nil) })()
+	n.workers.Go(func() { n.transport.Serve(n.ctx, n.config.Listener) })
+	n.workers.Go(n.appendLoop)
+	n.workers.Go(n.logWaits)
+	n.loop()
+	for _, req := range n.inbox.close() {
+		req.Answer(replica.Busy, 0)
+	}
+	n.engine.Close()
+	n.transport.Wait()
+	n.workers.Wait()
+	n.disk.Close()
+	if err := context.Cause(n.ctx); err != context.Canceled {
+		return err
+	}
+	return nil
+}
+
+func (n *Node) loop() {
+	var turn inputs
+	var statusDue time.Duration
+	e, timer := n.engine, time.NewTimer(0)
+	for tickDue := e.NextTick(); ; {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.inbox.wake:
+		case <-timer.C:
+			tickDue = -1
+		}
+		n.inbox.swap(&turn)
+		now := n.config.Clock()
+		e.Begin(now)
+		n.feed(&turn)
+		e.Flush()
+
+		if now.Monotonic >= statusDue {
+			n.status.Store(e.Status())
+			statusDue = now.Monotonic + statusInterval
+		}
+		if tickDue != e.NextTick() {
+			tickDue = e.NextTick()
+			timer.Reset(tickDue - now.Monotonic)
+		}
+	}
+}
+
+func (n *Node) feed(turn *inputs) {
+	start := 0
+	for _, f := range turn.frames {
+		if err := n.engine.Receive(f.from, turn.frameBytes[start:f.end]); err != nil {
+			n.config.Log.Warn("dropped a peer's frame", "from", f.from, "reason", err)
+		}
+		start = f.end
+	}
+	for _, event := range turn.events {
+		event(n.engine)
+	}
+	for _, req := range turn.requests {
+		n.engine.Submit(req)
+	}
+}
+
+// logWaits tells the operator what the node is waiting for, for as long as it does.
+func (n *Node) logWaits() {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-time.After(waitLogInterval):
+		}
+		waiting := map[string]int{}
+		for _, g := range n.Status().Groups {
+			waiting[g.Waiting]++
+		}
+		delete(waiting, "")
+		for reason, groups := range waiting {
+			n.config.Log.Warn("waiting "+reason, "groups", groups)
+		}
+	}
+}
+
+// Submit hands requests to their groups, in order. One that finds no room is
+// answered at once, on the caller's goroutine.
+func (n *Node) Submit(requests ...*replica.Request) {
+	if !n.inbox.addRequests(requests) {
+		for _, req := range requests {
+			req.Answer(replica.Busy, 0)
+		}
+	}
+}
+
+// SetMap tells the node where groups should now be.
+func (n *Node) SetMap(m *placement.Map) { n.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
+
+// Vouch takes an operator's word that this node's disk has forgotten nothing.
+func (n *Node) Vouch() { n.inbox.addEvent((*engine.Engine).Vouch) }
+
+// Status returns a recent description, which must not be changed.
+func (n *Node) Status() *engine.Status { return n.status.Load() }
+
+// Drain hands over the groups that the node leads. It returns when that is
+// done, when nobody is there to take them, or when ctx ends.
+func (n *Node) Drain(ctx context.Context) {
+	n.inbox.addEvent((*engine.Engine).Drain)
+	couldHandOver := func(g replica.Status) bool {
+		return g.Leader == n.config.Self && slices.ContainsFunc(g.Followers, func(f replica.Follower) bool { return f.Live })
+	}
+	for slices.ContainsFunc(n.Status().Groups, couldHandOver) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.ctx.Done():
+			return
+		case <-time.After(statusInterval):
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// Followers keep their own election timer instead of the library's random one.
+// They stand in an agreed order, so votes are rarely split; they need not wait
+// out a timeout when the leader's connection closes; and a seed replays exactly.
+const (
+	staggerTicks = 2  // between one follower's turn to stand and the next one's
+	retryTicks   = 15 // to twice this, between attempts
+	unfitTicks   = 25 // an unfit node stands only if nobody else has by then
+)
+
+type election struct {
+	quietTicks  int    // since the leader was last heard
+	campaignIn  int    // ticks; counts down while there is no leader
+	candidacies uint   // terms that it has stood in since it last knew a leader
+	settledTerm uint64 // the term at the last call of setLeader
+}
+
+func (r *Replica) tickElection() {
+	r.quietTicks++
+	if r.leader != 0 {
+		if r.quietTicks >= electionTicks {
+			r.forgetLeader()
+		}
+		return
+	}
+	if r.campaignIn--; r.campaignIn <= 0 {
+		r.postponeCampaign()
+		if !r.belowFloor() {
+			must(r.raft.Campaign())
+		}
+	}
+}
+
+// Lost tells the replica that a node's connection has closed, as it does when
+// the process dies. If that is wrong, the others will ignore its pre-vote.
+func (r *Replica) Lost(node placement.NodeID) {
+	if r.lead == nil && r.leader.Node() == node && !r.silent() {
+		r.forgetLeader()
+	}
+}
+
+func (r *Replica) forgetLeader() {
+	must(r.raft.ForgetLeader())
+	r.process()
+}
+
+// postponeCampaign gives an election in progress time to finish, and more after
+// each one that did not: the disks or the network may be slow.
+func (r *Replica) postponeCampaign() {
+	r.campaignIn = (retryTicks + int(r.host.Random()%retryTicks)) << min(r.candidacies/2, 2)
+}
+
+// turnToStand is how many ticks this replica waits once it has no leader.
+func (r *Replica) turnToStand() int {
+	order := func(id ID) uint64 {
+		if id.Node() == r.wanted.Leader {
+			return 0
+		}
+		return 1 + r.shuffled(id)>>1
+	}
+	ticks := staggerTicks
+	for _, id := range r.config.Voters {
+		if r.host.Health(id.Node()).Fit && order(id) < order(r.id) {
+			ticks += staggerTicks
+		}
+	}
+	if !r.host.Health(r.host.Self()).Fit {
+		ticks += unfitTicks
+	}
+	return ticks
+}
+
+// shuffled orders nodes the same way on every replica, and differently for each
+// group, so that a failed node's groups are shared out among the rest.
+func (r *Replica) shuffled(id ID) uint64 {
+	x := (uint64(r.group)<<nodeBits | uint64(id.Node())) * 0x9E3779B97F4A7C15
+	return (x ^ x>>29) * 0xBF58476D1CE4E5B9
+}
+
+// setLeader is called whenever the leader, the role or the term has changed.
+func (r *Replica) setLeader(leader ID) {
+	had := r.leader
+	r.leader = leader
+	if r.lead != nil && (leader != r.id || r.lead.term != r.term) {
+		r.logger().Debug("no longer leads")
+		r.stepDown()
+	}
+	switch {
+	case leader == r.id && r.lead == nil:
+		r.logger().Debug("leads")
+		r.lead = &leadership{term: r.term}
+		r.trackFollowers()
+	case leader == 0 && r.vote != 0 && r.term != r.settledTerm:
+		// It has just voted, for itself or for another.
+		if r.vote == r.id {
+			r.candidacies++
+		}
+		r.postponeCampaign()
+	case leader == 0 && (had != 0 || r.campaignIn == 0):
+		r.campaignIn = r.turnToStand()
+	}
+	if leader != 0 {
+		r.candidacies, r.quietTicks = 0, 0
+	}
+	r.settledTerm = r.term
+}
+
+// heard notes a message of the current term or a later one.
+func (r *Replica) heard(m *Message) {
+	switch m.Kind {
+	case Append, Heartbeat, Install:
+		r.quietTicks = 0
+	case AppendReply, HeartbeatReply:
+		if f := r.follower(m.From); f != nil {
+			f.quietTicks = 0
+		}
+	}
+}
+
+// admit applies the rules that Tappet adds to Raft's. It reports whether the
+// library may see the message.
+func (r *Replica) admit(m *Message) bool {
+	switch m.Kind {
+	case PreVote:
+		// Granting from the candidate's own term keeps the bound that fences
+		// rest on: nobody stands in term T+1 until a majority has T on disk.
+		if r.leader == 0 {
+			r.raiseTerm(m.Term - 1)
+		}
+		return !m.position().behind(r.floor)
+	case PreVoteReply:
+		return m.Reject || m.Term == r.term+1 // the library would count a grant for an older term
+	case Vote:
+		return !m.position().behind(r.floor)
+	case TimeoutNow:
+		return !r.belowFloor()
+	case Heartbeat:
+		if m.Term >= r.term && m.Commit > r.log.last().Index {
+			r.logger().Error("the leader has an acknowledgement that this disk has forgotten; rejoining under a new id")
+			r.suspect = true
+			r.writeStanding()
+			return false
+		}
+	case Install:
+		return m.State != nil && slices.Contains(m.Config.members(), r.id)
+	}
+	return true
+}
+
+// raiseTerm moves the replica to a later term, with no vote and no leader.
+func (r *Replica) raiseTerm(term uint64) {
+	if term > r.term {
+		// The library has no call for this, but adopts the term of any message.
+		must(r.raft.Step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term}))
+		r.process()
+	}
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+type entry struct {
+	term uint64
+	kind pb.EntryType
+	data []byte
+}
+
+const (
+	entryBytesOverhead = 40
+	chunkBytesMax      = 32 << 10
+)
+
+func (e entry) size() int64 { return int64(len(e.data)) + entryBytesOverhead }
+
+// A log is the recent end of a group's Raft log, in memory. The disk is read
+// only at a restart.
+type log struct {
+	base    Position // of the entry before entries[0]
+	entries []entry
+	bytes   int64
+	chunk   []byte // entries share allocations, which spares the garbage collector
+}
+
+func (l *log) last() Position {
+	if n := len(l.entries); n > 0 {
+		return Position{l.entries[n-1].term, l.base.Index + uint64(n)}
+	}
+	return l.base
+}
+
+// append copies the entries in, in place of any from the same index on.
+func (l *log) append(entries []*pb.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	first := entries[0].GetIndex()
+	if first <= l.base.Index || first > l.last().Index+1 {
+		return fmt.Errorf("entry %d does not fit a log of (%d, %d]", first, l.base.Index, l.last().Index)
+	}
+	kept := first - l.base.Index - 1
+	for _, e := range l.entries[kept:] {
+		l.bytes -= e.size()
+	}
+	l.entries = l.entries[:kept]
+	for _, e := range entries {
+		if len(e.Data) > cap(l.chunk)-len(l.chunk) {
+			l.chunk = make([]byte, 0, max(len(e.Data), int(min(l.bytes, chunkBytesMax))))
+		}
+		l.chunk = append(l.chunk, e.Data...)
+		added := entry{e.GetTerm(), e.GetType(), l.chunk[len(l.chunk)-len(e.Data):]}
+		l.entries, l.bytes = append(l.entries, added), l.bytes+added.size()
+	}
+	return nil
+}
+
+// trim forgets the oldest entries, none past the index, until the rest fit.
+func (l *log) trim(index uint64, bytesMax int64) {
+	for l.bytes > bytesMax && l.base.Index < index {
+		l.base, l.bytes = Position{l.entries[0].term, l.base.Index + 1}, l.bytes-l.entries[0].size()
+		l.entries[0] = entry{}
+		l.entries = l.entries[1:]
+	}
+}
+
+// slice returns the entries of [lo, hi), or as many as fit, but at least one.
+func (l *log) slice(lo, hi, bytesMax uint64) []*pb.Entry {
+	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
+	n := 0
+	for bytes := uint64(0); n < len(entries); n++ {
+		if bytes += uint64(entries[n].size()); bytes > bytesMax && n > 0 {
+			break
+		}
+	}
+	return raftEntries(lo, n, func(i int) entry { return entries[i] })
+}
+
+// raftEntries returns n entries as the library wants them, in two allocations.
+func raftEntries(first uint64, n int, at func(i int) entry) []*pb.Entry {
+	if n == 0 {
+		return nil
+	}
+	boxes := make([]struct {
+		pb.Entry
+		term, index uint64
+		kind        pb.EntryType
+	}, n)
+	entries := make([]*pb.Entry, n)
+	for i := range boxes {
+		box, e := &boxes[i], at(i)
+		box.term, box.index, box.kind = e.term, first+uint64(i), e.kind
+		box.Term, box.Index, box.Type, box.Data = &box.term, &box.index, &box.kind, e.data
+		entries[i] = &box.Entry
+	}
+	return entries
+}
+
+// storage shows a replica to the library.
+type storage struct{ *Replica }
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return &pb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, s.config.confState(), nil
+}
+
+func (s storage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.log.last().Index, nil }
+
+func (s storage) Entries(lo, hi, bytesMax uint64) ([]*pb.Entry, error) {
+	if lo <= s.log.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	return s.log.slice(lo, hi, bytesMax), nil
+}
+
+func (s storage) Term(index uint64) (uint64, error) {
+	switch l := &s.log; {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index == l.base.Index:
+		return l.base.Term, nil
+	case index > l.last().Index:
+		return 0, raft.ErrUnavailable
+	default:
+		return l.entries[index-l.base.Index-1].term, nil
+	}
+}
+
+// Snapshot promises the state as it is now. The message that follows is sent
+// before anything more is applied; see Replica.process.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	if !s.host.CanSendSnapshot() {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return raftSnapshot(s.applied, &s.config), nil
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Kind says what a message is for. Kinds are on the wire: never renumber them.
+type Kind uint8
+
+// Raft's own messages, with the library's fields.
+const (
+	Append Kind = iota + 1
+	AppendReply
+	Heartbeat
+	HeartbeatReply
+	PreVote
+	PreVoteReply
+	Vote
+	VoteReply
+	TimeoutNow
+	Install // a snapshot at (LogTerm, Index) with its Config; the state travels beside the message
+)
+
+// Tappet's messages.
+const (
+	Confirm      Kind = iota + 32 // "is Term still the newest?" Index is the round
+	ConfirmReply                  // "it is"
+	Ask                           // "what do you know?" Hint is a nonce; Term, if set, is a fence to pass first
+	Report                        // the answer: Term, the log's end (LogTerm, Index), applied (Commit), Config, Leader
+	Join                          // "make From a member"
+)
+
+var raftTypes = [...]pb.MessageType{
+	Append: pb.MsgApp, AppendReply: pb.MsgAppResp,
+	Heartbeat: pb.MsgHeartbeat, HeartbeatReply: pb.MsgHeartbeatResp,
+	PreVote: pb.MsgPreVote, PreVoteReply: pb.MsgPreVoteResp,
+	Vote: pb.MsgVote, VoteReply: pb.MsgVoteResp,
+	TimeoutNow: pb.MsgTimeoutNow, Install: pb.MsgSnap,
+}
+
+// transferContext marks a vote that the leader itself asked for; the library
+// grants one even while it knows that leader.
+var transferContext = []byte("CampaignTransfer")
+
+// A Message goes from one replica of a group to another.
+type Message struct {
+	Kind     Kind
+	Group    placement.GroupID
+	From, To ID
+	Term     uint64
+	LogTerm  uint64
+	Index    uint64
+	Commit   uint64
+	Hint     uint64
+	Reject   bool
+	Transfer bool
+	Entries  []*pb.Entry
+	Config   Config
+	Leader   ID
+
+	State *kv.State // for Install, set by the receiving node
+}
+
+func (m *Message) position() Position { return Position{m.LogTerm, m.Index} }
+
+// Append appends the encoding of m to b.
+func (m *Message) Append(b []byte) []byte {
+	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), m.Term, m.Index)
+	if m.Kind == Confirm || m.Kind == ConfirmReply {
+		return b
+	}
+	b = wire.AppendUints(b, m.LogTerm, m.Commit, m.Hint, wire.Bit(m.Reject), wire.Bit(m.Transfer))
+	switch m.Kind {
+	case Append:
+		b = appendEntries(b, m.Entries)
+	case Install, Report:
+		b = wire.AppendUints(m.Config.append(b), uint64(m.Leader))
+	}
+	return b
+}
+
+// Decode sets m to the next message of d. Its entries point into d's input.
+func (m *Message) Decode(d *wire.Decoder) error {
+	*m = Message{
+		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: ID(d.Uint()), To: ID(d.Uint()),
+		Term: d.Uint(), Index: d.Uint(),
+	}
+	if m.Kind == Confirm || m.Kind == ConfirmReply {
+		return d.Err()
+	}
+	m.LogTerm, m.Commit, m.Hint, m.Reject, m.Transfer = d.Uint(), d.Uint(), d.Uint(), d.Bool(), d.Bool()
+	switch m.Kind {
+	case Append:
+		m.Entries = decodeEntries(d, m.Index+1)
+	case Install, Report:
+		m.Config, m.Leader = decodeConfig(d), ID(d.Uint())
+	}
+	// The library takes a message without a term for one of its own.
+	if ofRaft := m.Kind >= Append && m.Kind <= Install; ofRaft && m.Term == 0 || !ofRaft && (m.Kind < Ask || m.Kind > Join) {
+		d.Fail()
+	}
+	return d.Err()
+}
+
+// toRaft returns m as the library wants it, in one allocation.
+func (m *Message) toRaft() *pb.Message {
+	box := &struct {
+		pb.Message
+		kind                                         pb.MessageType
+		reject                                       bool
+		from, to, term, logTerm, index, commit, hint uint64
+	}{
+		kind: raftTypes[m.Kind], reject: m.Reject, from: uint64(m.From), to: uint64(m.To),
+		term: m.Term, logTerm: m.LogTerm, index: m.Index, commit: m.Commit, hint: m.Hint,
+	}
+	out := &box.Message
+	out.Type, out.Reject, out.From, out.To = &box.kind, &box.reject, &box.from, &box.to
+	out.Term, out.LogTerm, out.Index, out.Commit, out.RejectHint = &box.term, &box.logTerm, &box.index, &box.commit, &box.hint
+	out.Entries = m.Entries
+	if m.Transfer {
+		out.Context = transferContext
+	}
+	if m.Kind == Install {
+		out.Snapshot = raftSnapshot(m.position(), &m.Config)
+	}
+	return out
+}
+
+func fromRaft(m *pb.Message) Message {
+	return Message{
+		Kind: Kind(slices.Index(raftTypes[:], m.GetType())), To: ID(m.GetTo()),
+		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(), Hint: m.GetRejectHint(),
+		Reject: m.GetReject(), Transfer: len(m.Context) > 0, Entries: m.Entries,
+	}
+}
+
+func raftSnapshot(at Position, c *Config) *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: c.confState()}}
+}
+
+func appendEntries(b []byte, entries []*pb.Entry) []byte {
+	b = wire.AppendUints(b, uint64(len(entries)))
+	for _, e := range entries {
+		b = wire.AppendBytes(wire.AppendUints(b, e.GetTerm(), uint64(e.GetType())), e.Data)
+	}
+	return b
+}
+
+func decodeEntries(d *wire.Decoder, first uint64) []*pb.Entry {
+	return raftEntries(first, d.Count(), func(int) entry {
+		return entry{term: d.Uint(), kind: pb.EntryType(d.Uint()), data: d.Bytes()}
+	})
+}

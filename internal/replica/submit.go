@@ -1,0 +1,127 @@
+package replica
+
+import "github.com/harrowgate/tappet/internal/placement"
+
+const requestsMax = 1 << 16 // unanswered, in one group
+
+// requests are those that a replica holds, besides the ones in its leadership.
+type requests struct {
+	waiting  queue // for a leader that can serve them
+	proposed queue // writes in the log; they outlast the leadership that proposed them
+	bounced  queue // certainly not applied; they wait only to learn where to go
+	// lastWrites has each stream's latest unanswered write. A read that
+	// follows it must see it.
+	lastWrites map[stream]*Request
+	unanswered int
+	counts     Counts
+}
+
+// Counts only rise, for as long as the process lives.
+type Counts struct {
+	Ops    uint64 `json:"ops"`    // requests served
+	Reads  uint64 `json:"reads"`  // of which reads
+	Rounds uint64 `json:"rounds"` // rounds of confirmation begun for them
+}
+
+// A stream is the requests whose order must be kept.
+type stream struct{ session, slot uint64 }
+
+func streamOf(req *Request) stream { return stream{req.Session, uint64(req.Slot)} }
+
+// Submit takes in a request, which is answered within Deadline.
+func (r *Replica) Submit(req *Request) {
+	if r.unanswered == requestsMax {
+		req.Answer(Busy, 0)
+		return
+	}
+	r.unanswered++
+	req.deadline = r.host.Now() + Deadline
+	if r.waiting.head == nil && r.serving() {
+		r.serve(req)
+	} else {
+		r.waiting.push(req)
+	}
+}
+
+// serving reports whether the replica can take requests: it leads, and has
+// applied an entry of its own term, and so everything committed before it.
+func (r *Replica) serving() bool { return r.lead != nil && r.lead.current && r.lead.successor == 0 }
+
+func (r *Replica) serve(req *Request) {
+	if req.Op.Writes() {
+		r.addWrite(req)
+	} else if write := r.lastWrites[streamOf(req)]; write != nil {
+		write.behind.push(req)
+	} else {
+		r.read(req)
+	}
+}
+
+// dispatchWaiting serves or redirects the requests that had nowhere to go.
+func (r *Replica) dispatchWaiting() {
+	switch leader := r.leaderNode(); {
+	case r.serving():
+		r.answerAll(&r.bounced, Busy) // running one now could put it after a later one of its stream
+		for r.waiting.head != nil {
+			r.serve(r.waiting.pop())
+		}
+	case leader != 0 && leader != r.host.Self():
+		r.answerAll(&r.bounced, Moved)
+		r.answerAll(&r.waiting, Moved)
+	}
+}
+
+func (r *Replica) leaderNode() placement.NodeID {
+	if r.silent() || r.leader == 0 {
+		return r.rumoured.Node()
+	}
+	return r.leader.Node()
+}
+
+func (r *Replica) expireRequests() {
+	now := r.host.Now()
+	for r.proposed.overdue(now) {
+		r.endWrite(r.proposed.pop(), Uncertain)
+	}
+	expire := func(q *queue) {
+		for q.overdue(now) {
+			r.answer(q.pop(), Unavailable)
+		}
+	}
+	expire(&r.waiting)
+	expire(&r.bounced)
+	if r.lead != nil {
+		expire(&r.lead.unconfirmed)
+	}
+}
+
+// giveUpOnWrites is for when the entries that would have settled them will never be seen.
+func (r *Replica) giveUpOnWrites() {
+	for r.proposed.head != nil {
+		r.endWrite(r.proposed.pop(), Uncertain)
+	}
+}
+
+// Close answers every request that the replica still holds.
+func (r *Replica) Close() {
+	if r.lead != nil {
+		r.stepDown()
+	}
+	r.giveUpOnWrites()
+	r.answerAll(&r.bounced, Busy)
+	r.answerAll(&r.waiting, Busy)
+}
+
+func (r *Replica) answerAll(q *queue, outcome Outcome) {
+	for q.head != nil {
+		r.answer(q.pop(), outcome)
+	}
+}
+
+func (r *Replica) answer(req *Request, outcome Outcome) {
+	r.unanswered--
+	if outcome == Done {
+		r.counts.Ops++
+	}
+	req.Answer(outcome, r.leaderNode())
+}

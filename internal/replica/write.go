@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+const entryBytesMax = 256 << 10
+
+// addWrite puts a write in the entry that this turn will propose.
+//
+// An entry is a stamp, the serial number of its first write, and the writes.
+// The serial numbers let the proposer find who waits for each.
+func (r *Replica) addWrite(req *Request) {
+	l := r.lead
+	r.beginEntry()
+	l.entry = wire.AppendBytes(l.entry, req.Op)
+	req.term, req.serial = r.term, l.serial
+	l.serial++
+	l.unproposed.push(req)
+	r.lastWrites[streamOf(req)] = req
+	if len(l.entry) >= entryBytesMax {
+		r.propose()
+	}
+}
+
+func (r *Replica) beginEntry() {
+	if l := r.lead; len(l.entry) == 0 {
+		// The clock that a majority has reached: no minority can move it far.
+		agreed := r.config.reached(func(id ID) uint64 { return uint64(max(0, r.host.Health(id.Node()).Wall)) })
+		l.entry = wire.AppendUints(l.entry, uint64(r.logTime()), uint64(r.host.Health(r.host.Self()).Wall), agreed, l.serial)
+	}
+}
+
+// logTime carries on from the last stamp of earlier leaders, by this one's
+// monotonic clock. It never runs ahead of real time, and stands still while
+// there is no leader: a hold can end late, but not early.
+func (r *Replica) logTime() time.Duration { return r.host.Now() + r.lead.clockOffset }
+
+// proposeTime lets time pass in the log when no write does so.
+func (r *Replica) proposeTime() {
+	if due, ok := r.state.Due(); ok && due <= r.logTime() && r.log.last() == r.applied && r.serving() {
+		r.beginEntry()
+	}
+}
+
+func (r *Replica) propose() {
+	l := r.lead
+	if l == nil || len(l.entry) == 0 {
+		return
+	}
+	err := r.raft.Propose(l.entry) // copies it
+	l.entry = reusable(l.entry)
+	for l.unproposed.head != nil {
+		if req := l.unproposed.pop(); err == nil {
+			r.proposed.push(req)
+		} else {
+			r.endWrite(req, Busy)
+		}
+	}
+}
+
+func (r *Replica) apply(e *pb.Entry) {
+	r.applied = Position{e.GetTerm(), e.GetIndex()}
+	// Terms never fall along the log: a write of an earlier term has missed its chance.
+	for r.proposed.head != nil && r.proposed.head.term < r.applied.Term {
+		r.endWrite(r.proposed.pop(), Moved)
+	}
+	switch {
+	case e.GetType() == pb.EntryConfChangeV2:
+		change := &pb.ConfChangeV2{}
+		must(proto.Unmarshal(e.Data, change))
+		r.config = configOf(r.raft.ApplyConfChange(change))
+		r.trackFollowers()
+	case len(e.Data) > 0:
+		r.applyWrites(e.Data)
+	}
+	if l := r.lead; l != nil && !l.current && r.applied.Term == l.term {
+		l.current, l.clockOffset = true, r.state.Now()-r.host.Now()
+	}
+}
+
+func (r *Replica) applyWrites(entry []byte) {
+	d := wire.NewDecoder(entry)
+	r.state.Advance(kv.Stamp{Log: time.Duration(d.Uint()), Wall: int64(d.Uint()), Agreed: int64(d.Uint())})
+	for serial := d.Uint(); d.More(); serial++ {
+		op := kv.Op(d.Bytes())
+		if req := r.proposed.head; req != nil && req.term == r.applied.Term && req.serial == serial {
+			r.state.Apply(op, &req.Reply)
+			r.endWrite(r.proposed.pop(), Done)
+		} else {
+			r.state.Apply(op, nil)
+		}
+	}
+}
+
+// endWrite answers a write, and lets the reads behind it go on.
+func (r *Replica) endWrite(req *Request, outcome Outcome) {
+	if s := streamOf(req); r.lastWrites[s] == req {
+		delete(r.lastWrites, s)
+	}
+	behind, readable := req.behind, outcome == Done && r.lead != nil && r.lead.term == req.term
+	req.behind = queue{}
+	if outcome == Moved {
+		r.bounced.push(req)
+	} else {
+		r.answer(req, outcome)
+	}
+	for behind.head != nil {
+		if read := behind.pop(); readable {
+			r.read(read)
+		} else {
+			r.bounced.push(read)
+		}
+	}
+}

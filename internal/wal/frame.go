@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"encoding/binary"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A frame is what one sync makes durable. It starts on a sector boundary, so a
+// torn write cannot reach back into the frame before.
+//
+//	0  checksum of the rest of the header, salted with the log's id and the segment's number
+//	4  checksum of the data
+//	8  the previous frame's first four bytes
+//	12 length of the data
+//	16 batch
+//	24 data, padded to the next sector
+//
+// The salt makes strangers of the frames left in a reused file, and of a
+// client's value that imitates one.
+const (
+	headerBytes = 24
+	sectorBytes = 512
+)
+
+// A Mark identifies one frame and, through the chain of checksums, all before it.
+type Mark struct {
+	Batch uint64
+	Sum   uint32
+}
+
+type frame struct {
+	Mark
+	previous uint32
+	data     []byte
+}
+
+func frameBytes(dataBytes int) int {
+	return (headerBytes + dataBytes + sectorBytes - 1) / sectorBytes * sectorBytes
+}
+
+func salt(id string, segment uint64) uint32 {
+	return wire.Checksum(0, binary.LittleEndian.AppendUint64([]byte(id), segment))
+}
+
+// encode fills in f.Sum and appends the frame to b.
+func (f *frame) encode(b []byte, salt uint32) []byte {
+	le := binary.LittleEndian
+	start := len(b)
+	b = le.AppendUint32(le.AppendUint32(b, 0), wire.Checksum(0, f.data))
+	b = le.AppendUint64(le.AppendUint32(le.AppendUint32(b, f.previous), uint32(len(f.data))), f.Batch)
+	f.Sum = wire.Checksum(salt, b[start+4:])
+	le.PutUint32(b[start:], f.Sum)
+	b = append(b, f.data...)
+	return append(b, make([]byte, start+frameBytes(len(f.data))-len(b))...)
+}
+
+// decodeFrame reports whether b begins with a whole, intact frame.
+func decodeFrame(b []byte, salt uint32) (f frame, ok bool) {
+	le := binary.LittleEndian
+	if len(b) < headerBytes || le.Uint32(b) != wire.Checksum(salt, b[4:headerBytes]) {
+		return f, false
+	}
+	size := uint64(le.Uint32(b[12:]))
+	if size > uint64(len(b)-headerBytes) {
+		return f, false
+	}
+	f = frame{Mark{le.Uint64(b[16:]), le.Uint32(b)}, le.Uint32(b[8:]), b[headerBytes:][:size]}
+	return f, f.Batch != 0 && le.Uint32(b[4:]) == wire.Checksum(0, f.data)
+}

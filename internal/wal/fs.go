@@ -1,0 +1,113 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// FS is the file system, as far as a node uses it. The simulator's loses and
+// tears what was not synced. Missing files are reported as fs.ErrNotExist.
+type FS interface {
+	// Open opens a file for reading and writing; with create, it makes one that is missing.
+	Open(name string, create bool) (File, error)
+	// List returns the names in a directory, sorted.
+	List(dir string) ([]string, error)
+	MkdirAll(dir string) error
+	Rename(from, to string) error
+	Remove(name string) error
+	// SyncDir makes the directory's creations, renamings and removals durable.
+	SyncDir(dir string) error
+}
+
+// A File is an open file. What is written is durable only after Sync.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Sync() error
+}
+
+// OS is the real file system.
+type OS struct{}
+
+type osFile struct{ *os.File }
+
+func (OS) Open(name string, create bool) (File, error) {
+	flags := os.O_RDWR
+	if create {
+		flags |= os.O_CREATE
+	}
+	f, err := os.OpenFile(name, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (OS) List(dir string) (names []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return names, err
+}
+
+func (OS) MkdirAll(dir string) error    { return os.MkdirAll(dir, 0o700) }
+func (OS) Rename(from, to string) error { return os.Rename(from, to) }
+func (OS) Remove(name string) error     { return os.Remove(name) }
+
+func (OS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// WriteFile makes a durable file of what write produces. A crash leaves all of
+// it or none, but for a leftover whose name ends in .tmp. Concurrent writers
+// need different tags.
+func WriteFile(fs FS, name, tag string, write func(io.Writer) error) error {
+	temporary := name + tag + ".tmp"
+	_ = fs.Remove(temporary) // there is seldom one
+	f, err := fs.Open(temporary, true)
+	if err != nil {
+		return err
+	}
+	if err = write(io.NewOffsetWriter(f, 0)); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fs.Rename(temporary, name)
+	}
+	if err != nil {
+		_ = fs.Remove(temporary)
+		return err
+	}
+	return fs.SyncDir(filepath.Dir(name))
+}
+
+// ReadFile passes a file's contents to read.
+func ReadFile(fs FS, name string, read func(*io.SectionReader) error) error {
+	f, err := fs.Open(name, false)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	return read(io.NewSectionReader(f, 0, size))
+}
