@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/harrowgate/tappet/client"
 )
 
 const (
@@ -30,8 +32,9 @@ type Config struct {
 	Groups int    // default 60
 	Port   int    // the first client port; default: any that are free
 
-	Flags   []string    // added to every node's `tappet serve`
-	Prepare func(*Node) // may change a node's Argv and Env before its first start
+	Flags   []string       // added to every node's `tappet serve`
+	Prepare func(*Node)    // may change a node's Argv and Env before its first start
+	Client  client.Options // how to connect, if Flags ask for TLS or a password
 
 	// lasting is for a cluster that a later process will resume: its witnesses stay where
 	// `tappet serve` puts them, instead of in a directory that Close removes.

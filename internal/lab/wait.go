@@ -7,8 +7,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/placement"
 )
 
 const (
@@ -26,6 +32,37 @@ func (c *Cluster) WaitServing(ctx context.Context) error {
 		if err := n.Await(ctx, n.ready); err != nil {
 			return err
 		}
+	}
+	return c.readEveryGroup(ctx)
+}
+
+func (c *Cluster) readEveryGroup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, waitMax)
+	defer cancel()
+	options := c.config.Client
+	options.Addrs = c.Addrs()
+	store, err := client.Dial(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	// Groups own runs of slots of equal length, so a key in each half of a run reaches them all.
+	stride := placement.Slots / c.config.Groups / 2
+	asked := map[int]bool{}
+	var reads errgroup.Group
+	reads.SetLimit(256)
+	for i := 0; len(asked) < (placement.Slots+stride-1)/stride; i++ {
+		key := "probe:" + strconv.Itoa(i)
+		if stretch := int(placement.Slot([]byte(key))) / stride; !asked[stretch] {
+			asked[stretch] = true
+			reads.Go(func() error {
+				_, _, err := store.Get(ctx, key)
+				return err
+			})
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return errors.Join(fmt.Errorf("not every group serves: %w", err), c.Crashed())
 	}
 	return nil
 }

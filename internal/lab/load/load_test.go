@@ -1,0 +1,224 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/history"
+)
+
+// memory is a store in a map, which can be given a flaw.
+type memory struct {
+	mu      sync.Mutex
+	values  map[string]string
+	expires map[string]time.Time
+	flaw    func(*client.Call) // may change a call before it is carried out
+}
+
+func (m *memory) Go(call *client.Call) {
+	defer call.Finished(call)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	call.Result = client.Result{Outcome: client.Done}
+	if m.flaw != nil {
+		if m.flaw(call); call.Outcome != client.Done {
+			return
+		}
+	}
+	for _, key := range call.Keys {
+		if at, ok := m.expires[key]; ok && time.Now().After(at) {
+			delete(m.values, key)
+		}
+		value, found := m.values[key]
+		call.Saw = append(call.Saw, client.Value{Data: value, Found: found})
+		if call.If == client.IfAbsent && found || call.If == client.IfEquals && value != call.Expect {
+			call.Refused = true
+		}
+	}
+	if call.Kind == client.Get || call.Refused {
+		return
+	}
+	for i, key := range call.Keys {
+		delete(m.expires, key)
+		if delete(m.values, key); call.Kind == client.Set {
+			m.values[key] = call.Values[i]
+		}
+		if call.TTL > 0 {
+			m.expires[key] = time.Now().Add(call.TTL)
+		}
+	}
+}
+
+func smallPlan() Plan {
+	plan := Peak()
+	plan.Seats, plan.Rate, plan.Clients, plan.Party, plan.CoachReads = 1000, 20_000, 100, 4, 0.02
+	plan.Warmup, plan.Duration, plan.Hold = 0, 300*time.Millisecond, 50*time.Millisecond
+	return plan
+}
+
+func drive(t *testing.T, plan Plan, flaw func(*client.Call)) *Run {
+	t.Helper()
+	store := &memory{values: map[string]string{}, expires: map[string]time.Time{}}
+	run, err := Prepare(t.Context(), plan, store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.flaw = flaw
+	run.Drive(t.Context(), time.Now())
+	store.flaw = nil
+	if _, err := run.Sweep(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return run
+}
+
+func TestTheLoadHasItsPlannedShape(t *testing.T) {
+	run := drive(t, smallPlan(), nil)
+	report := run.Report()
+	if n := report.Answered(); n < 5700 || n > 6300 || report.Failed() != 0 {
+		t.Errorf("%d answered and %d failed, want about 6000 and none", n, report.Failed())
+	}
+	if share := float64(report.Reads.Count()) / float64(report.Answered()); math.Abs(share-0.7) > 0.03 {
+		t.Errorf("%.2f of the requests were reads", share)
+	}
+	if writes := report.Writes.Count(); report.Changed*3 < writes || report.Changed == writes {
+		t.Errorf("%d of %d writes changed something, want at least a third but not all", report.Changed, writes)
+	}
+	done, parties := map[action]bool{}, 0
+	for _, r := range run.table {
+		done[r.action] = done[r.action] || r.outcome == history.OK
+		if r.action == hold && r.outcome == history.OK && r.seats > 1 {
+			parties++
+		}
+	}
+	for a := readSeat; a <= release; a++ {
+		if !done[a] {
+			t.Errorf("action %d never succeeded", a)
+		}
+	}
+	if parties == 0 {
+		t.Error("no party was seated")
+	}
+	if err := run.Audit(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheAuditFindsASeatSoldTwice(t *testing.T) {
+	for _, ignored := range []client.Condition{client.IfAbsent, client.IfEquals} {
+		plan := smallPlan()
+		plan.LostReplies = 0.05 // so that some customers act on old news
+		run := drive(t, plan, func(call *client.Call) {
+			if call.If == ignored {
+				call.If = client.Always
+			}
+		})
+		if run.Audit() == nil {
+			t.Errorf("passed a store that ignores condition %d", ignored)
+		}
+	}
+}
+
+func TestAStallCountsAgainstEveryRequestDueInIt(t *testing.T) {
+	plan := smallPlan()
+	plan.Rate, plan.Clients, plan.Duration = 2000, 1, 3*time.Second
+	var once sync.Once
+	run := drive(t, plan, func(*client.Call) { once.Do(func() { time.Sleep(600 * time.Millisecond) }) })
+	// Only one request was sent during the stall, but a fifth of all were due in it.
+	if p90 := run.Report().All().P(90); p90 < 250 {
+		t.Errorf("p90 is %v, want about 300 ms", p90)
+	}
+	if recovery := run.Recovery(0); recovery < 600 {
+		t.Errorf("recovered after %v, within the stall", recovery)
+	}
+}
+
+func TestFailuresAreInfinitelySlowEvenAfterAMerge(t *testing.T) {
+	calls := 0
+	failing := drive(t, smallPlan(), func(call *client.Call) {
+		if calls++; calls%64 == 0 {
+			call.Outcome, call.Err = client.NotDone, errors.New("no")
+		}
+	}).Report()
+	if all := failing.All(); all.P(99) != Never || all.P(98) == Never || failing.FirstError != "no" {
+		t.Fatalf("with 1.6%% failed: p98 %v, p99 %v, error %q", all.P(98), all.P(99), failing.FirstError)
+	}
+	data, err := json.Marshal(failing)
+	var merged Report
+	if err != nil || json.Unmarshal(data, &merged) != nil {
+		t.Fatal("the report did not survive JSON:", err)
+	}
+	merged.Merge(drive(t, smallPlan(), nil).Report())
+	if all := merged.All(); all.P(99.9) != Never || all.P(99) == Never || all.Count() != 2*failing.All().Count() {
+		t.Errorf("with 0.8%% of %d failed: p99 %v, p99.9 %v", all.Count(), all.P(99), all.P(99.9))
+	}
+}
+
+func TestPartsShareOutAPlanByKey(t *testing.T) {
+	requests := func(part, parts int) map[string]int {
+		plan := smallPlan()
+		plan.Party, plan.OnSales, plan.Part, plan.Parts = 1, 2, part, parts
+		run := &Run{plan: plan}
+		run.seats = newSeats(&run.plan)
+		run.schedule()
+		byKey := map[string]int{}
+		for _, r := range run.table {
+			_, key, _ := strings.Cut(run.seats.key(r.seat), ":")
+			byKey[key]++
+		}
+		return byKey
+	}
+	whole := requests(0, 1)
+	for part := range 3 {
+		for key, n := range requests(part, 3) {
+			if whole[key] != n {
+				t.Fatalf("part %d has %d requests for %s, of the %d left", part, n, key, whole[key])
+			}
+			delete(whole, key)
+		}
+	}
+	if len(whole) > 0 {
+		t.Errorf("%d keys belong to no part", len(whole))
+	}
+}
+
+func TestPopularityFollowsZipf(t *testing.T) {
+	const ranks, draws = 1000, 1_000_000
+	for _, skew := range []float64{0, 0.8, 1, 1.2} {
+		z, random, counts, total := newZipf(ranks, skew), rand.New(rand.NewPCG(1, 1)), [ranks]float64{}, 0.0
+		for range draws {
+			counts[z.rank(random)]++
+		}
+		for rank := range ranks {
+			total += math.Pow(float64(rank+1), -skew)
+		}
+		for _, rank := range []int{0, 1, 9, 99} {
+			if want := draws * math.Pow(float64(rank+1), -skew) / total; math.Abs(counts[rank]/want-1) > 0.12 {
+				t.Errorf("skew %v: rank %d drawn %v times, want about %.0f", skew, rank, counts[rank], want)
+			}
+		}
+	}
+}
+
+func TestARunCutShortReportsOnlyWhatWasDue(t *testing.T) {
+	plan := smallPlan()
+	plan.Rate, plan.Duration = 1000, time.Hour/10
+	run, err := Prepare(t.Context(), plan, &memory{values: map[string]string{}, expires: map[string]time.Time{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	run.Drive(ctx, time.Now())
+	if report := run.Report(); report.Failed() > 0 || report.Elapsed > time.Minute {
+		t.Errorf("%d failed in %v", report.Failed(), report.Elapsed)
+	}
+}

@@ -1,0 +1,100 @@
+// Package load is the booking load: customers who read, hold, extend, buy and give back seats.
+//
+// It is open loop. Every request is given the time at which it is due before the run starts, and
+// its wait counts from then, so a store that stalls cannot slow the clock by which it is judged.
+//
+// A run only fills in a table of requests that is allocated beforehand and holds no pointers.
+// Percentiles, the audit and the history are all worked out from that table afterwards, which
+// keeps the generator's own garbage, page faults and disk writes out of the waits.
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// A Plan says what load to make. Equal plans make the same requests due at the same times.
+type Plan struct {
+	Seed     uint64
+	Warmup   time.Duration // of load before the measured time; in the history, but in no figure
+	Duration time.Duration
+
+	// OnSales is the number of on-sales at once. Each has the seats, rate and clients below.
+	OnSales int
+	Seats   int
+	Rate    float64 // requests a second
+	Clients int     // each has at most one request in progress; a request waits for a free one
+
+	Skew       float64       // Zipf exponent of the seats' popularity; 0 is uniform
+	MoveEvery  time.Duration // how often other seats become the popular ones; 0 is never
+	Reads      float64       // share of requests
+	CoachReads float64       // share of reads that ask for a whole coach
+	Party      int           // a booking is for 1 to this many seats side by side
+	ValueBytes int
+	Hold       time.Duration // how long a hold lasts
+	Timeout    time.Duration // for a free client, and again for the answer
+
+	OneGroup    bool    // all keys share a slot
+	HotRate     float64 // further requests a second, all for one seat, and reported apart
+	HotReads    float64 // share of those
+	SurgeRate   float64 // replaces Rate for the middle third of the run; 0 is no surge
+	LostReplies float64 // share of replies that are thrown away unread
+
+	// PreloadEnds, if set, makes the preloaded seats holds that all end then, instead of sales.
+	PreloadEnds time.Time
+
+	// Several processes share a plan by each taking one Part, from 0, of its coaches. No key is
+	// then driven from two clocks, so each history can be checked alone.
+	Part, Parts int
+}
+
+// Peak is the busiest hour of one on-sale.
+func Peak() Plan {
+	return Plan{
+		Seed: 1, Warmup: 2 * time.Second, Duration: 30 * time.Second,
+		OnSales: 1, Seats: 2_000_000, Rate: 150_000, Clients: 40_000,
+		Skew: 1, Reads: 0.7, Party: 1, ValueBytes: 64,
+		Hold: 5 * time.Second, Timeout: 5 * time.Second,
+		HotReads: 52.0 / 60, Parts: 1,
+	}
+}
+
+// Validate returns what is wrong with the plan, if anything.
+func (p *Plan) Validate() error {
+	share := func(x float64) bool { return x >= 0 && x <= 1 }
+	switch {
+	case p.OnSales < 1 || p.Seats < 1 || p.Clients < 1:
+		return errors.New("there must be at least one on-sale, one seat and one client")
+	case !(p.Rate >= 0 && p.HotRate >= 0 && p.SurgeRate >= 0 && p.Rate+p.HotRate > 0):
+		return errors.New("the rate must be above 0")
+	case p.Duration <= 0 || p.Timeout <= 0 || p.Hold < time.Millisecond || p.Warmup < 0 || p.MoveEvery < 0:
+		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
+	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies):
+		return errors.New("a share must be from 0 to 1, such as 0.7")
+	case !(p.Skew >= 0 && p.Skew <= 5):
+		return errors.New("the skew must be from 0 (uniform) to 5")
+	case p.Party < 1 || p.Party > coachSeats:
+		return fmt.Errorf("a party must be from 1 to %d seats, which is a coach", coachSeats)
+	case p.ValueBytes < valueBytesMin:
+		return fmt.Errorf("values must be at least %d bytes, to be unique", valueBytesMin)
+	case p.Part < 0 || p.Part >= p.Parts:
+		return fmt.Errorf("there is no part %d of %d: parts count from 0", p.Part, p.Parts)
+	case float64(p.OnSales)*float64(p.Seats) > coachesMax*coachSeats/2:
+		return fmt.Errorf("there may be at most %d seats in all", coachesMax*coachSeats/2)
+	case p.requests()*(1+p.CoachReads*coachSeats) > math.MaxInt32:
+		return errors.New("that is too many requests for one process to keep: shorten the run, or use more processes")
+	}
+	return nil
+}
+
+// Third returns the time, from the start, of the end of the nth third of the run.
+// Whatever disturbs a run does so at Third(1), and is undone at Third(2).
+func (p *Plan) Third(n int) time.Duration { return p.Duration * time.Duration(n) / 3 }
+
+// requests estimates the length of this part's schedule.
+func (p *Plan) requests() float64 {
+	perSale := p.Rate*(p.Warmup+p.Duration).Seconds() + max(0, p.SurgeRate-p.Rate)*p.Third(1).Seconds()
+	return perSale*float64(p.OnSales)/float64(p.Parts) + p.HotRate*(p.Warmup+p.Duration).Seconds()
+}

@@ -1,0 +1,169 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/history"
+)
+
+// A Store is what takes the load: a *client.Client, or another store's client made to look like one.
+type Store interface {
+	// Go starts the call without waiting, and calls its Finished by about its Deadline.
+	Go(*client.Call)
+}
+
+const (
+	// pacerRateMax is the requests a second left to one goroutine, which keeps it mostly asleep.
+	pacerRateMax = 100_000
+	// napMin lets a few requests fall due together, and napMax keeps a slow run interruptible.
+	napMin, napMax = 50 * time.Microsecond, 20 * time.Millisecond
+)
+
+var errNoFreeClient = errors.New("every client was still waiting for an earlier answer")
+
+// A Run is a plan being carried out: Prepare, Drive and Sweep, in that order, and then questions.
+type Run struct {
+	plan  Plan
+	store Store
+	seats *seats
+	epoch time.Time
+
+	table    []request // the preload, and then the load in the order due
+	preloads int
+	seen     []booking       // by reads of coaches
+	beliefs  []atomic.Uint32 // by seat: the booking last heard of
+	pacers   []chan *customer
+	swept    []sweptCoach
+
+	start   time.Duration // of the measured time, from the epoch
+	elapsed time.Duration // of the measured time: the plan's duration, unless it was cut short
+
+	progress   struct{ answered, failed, slowest atomic.Int64 }
+	retried    atomic.Int64
+	firstError atomic.Pointer[error]
+}
+
+// Prepare draws up the schedule, and books every seat under keys that no earlier run has used.
+func Prepare(ctx context.Context, plan Plan, store Store) (*Run, error) {
+	if err := plan.Validate(); err != nil {
+		return nil, err
+	}
+	run := &Run{plan: plan, store: store, epoch: time.Now()}
+	run.seats = newSeats(&run.plan)
+	run.beliefs = make([]atomic.Uint32, run.seats.hot()+1)
+	run.schedule()
+	run.hireCustomers()
+	if err := run.preload(ctx); err != nil {
+		return nil, err
+	}
+	return run, nil
+}
+
+func (run *Run) hireCustomers() {
+	plan := &run.plan
+	customers := make([]customer, max(1, plan.Clients*plan.OnSales/plan.Parts))
+	rate := max(plan.Rate, plan.SurgeRate)*float64(plan.OnSales)/float64(plan.Parts) + plan.HotRate
+	run.pacers = make([]chan *customer, min(1+int(rate/pacerRateMax), len(customers)))
+	for i := range run.pacers {
+		run.pacers[i] = make(chan *customer, (len(customers)-i+len(run.pacers)-1)/len(run.pacers))
+	}
+	for i := range customers {
+		c := &customers[i]
+		c.run, c.idle, c.Caller, c.Finished = run, run.pacers[i%len(run.pacers)], i+1, c.finished
+		c.idle <- c
+	}
+}
+
+// Epoch is the moment from which the history's times count.
+func (run *Run) Epoch() time.Time { return run.epoch }
+
+func (run *Run) now() time.Duration { return time.Since(run.epoch) }
+
+// Drive makes the load, and returns when the last request has ended. The measured time begins at
+// start, so call it at least the plan's warm-up earlier. When ctx ends, the run is cut short.
+func (run *Run) Drive(ctx context.Context, start time.Time) {
+	run.start = start.Sub(run.epoch)
+	var pacers sync.WaitGroup
+	stoppedAt := make([]time.Duration, len(run.pacers))
+	for i := range run.pacers {
+		pacers.Go(func() { stoppedAt[i] = run.pace(ctx, i) })
+	}
+	pacers.Wait()
+	run.elapsed = run.plan.Duration
+	for _, at := range stoppedAt {
+		run.elapsed = max(0, min(run.elapsed, at))
+	}
+}
+
+// pace sends every nth request when it is due, and returns how far into the run it got.
+func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
+	idle := run.pacers[pacer]
+	defer func() {
+		for range cap(idle) {
+			<-idle
+		}
+	}()
+	for i := run.preloads + pacer; i < len(run.table); i += len(run.pacers) {
+		r := &run.table[i]
+		due := run.start + r.due
+		for wait := due - run.now(); wait > 0 && ctx.Err() == nil; wait = due - run.now() {
+			nap(min(max(wait, napMin), napMax))
+		}
+		if ctx.Err() != nil {
+			return r.due
+		}
+		c := <-idle
+		if now := run.now(); now-due <= run.plan.Timeout {
+			c.send(booking(i+1), now)
+		} else {
+			r.call, r.returned, r.outcome = now, now, history.Failed
+			run.count(r, errNoFreeClient)
+			idle <- c
+		}
+	}
+	return run.plan.Duration
+}
+
+// nap sleeps in the kernel. The runtime's timers fire up to a millisecond late on an idle process,
+// which would count as the store's wait, and would hand it its requests in ready-made batches.
+func nap(d time.Duration) {
+	timeout := unix.NsecToTimeval(int64(d))
+	_, _ = unix.Select(0, nil, nil, nil, &timeout) // the caller looks at the clock again
+}
+
+func (run *Run) count(r *request, err error) {
+	if !r.answered() {
+		run.progress.failed.Add(1)
+		if err != nil && run.firstError.Load() == nil {
+			first := err
+			run.firstError.CompareAndSwap(nil, &first)
+		}
+		return
+	}
+	run.progress.answered.Add(1)
+	if wait := int64(run.wait(r)); wait > run.progress.slowest.Load() {
+		run.progress.slowest.Store(wait)
+	}
+}
+
+// wait is the time from when the request was due until it ended.
+func (run *Run) wait(r *request) time.Duration { return r.returned - run.start - r.due }
+
+// Progress is a rough account of a stretch of a run, for someone who is watching.
+type Progress struct {
+	Answered, Failed int64
+	Slowest          time.Duration
+}
+
+// Progress returns what has happened since it was last called. It may be called during Drive.
+func (run *Run) Progress() Progress {
+	p := &run.progress
+	return Progress{p.answered.Swap(0), p.failed.Swap(0), time.Duration(p.slowest.Swap(0))}
+}

@@ -1,0 +1,107 @@
+package load
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	coachSeats = 64
+	coachesMax = 10_000_000 // a key has seven digits for its coach
+)
+
+// seats names the seats of one part of a plan. They are numbered from 0, in coaches that share a
+// slot. The hot seat, which belongs to part 0, has the last coach to itself.
+type seats struct {
+	plan     *Plan
+	count    uint32 // without the hot seat
+	keys     string // all of one width, end to end: one object for the collector, not millions
+	keyBytes int
+}
+
+func newSeats(plan *Plan) *seats {
+	s := &seats{plan: plan}
+	all := plan.OnSales * plan.Seats
+	for coach := plan.Part; coach*coachSeats < all; coach += plan.Parts {
+		s.count += uint32(min(coachSeats, all-coach*coachSeats))
+	}
+	// A history starts with its keys absent, so each run has its own. The prefix is outside the
+	// tag, so that equal plans still load the same groups.
+	prefix, format := strings.ToLower(rand.Text()[:6]), "%s:{%07d}:"
+	if plan.OneGroup {
+		format = "%s:{0}:%07d:"
+	}
+	var keys strings.Builder
+	for coach := range int(s.hot()/coachSeats) + 1 {
+		stem := fmt.Sprintf(format, prefix, coach*plan.Parts+plan.Part)
+		s.keyBytes = len(stem) + 2
+		for place := range byte(coachSeats) {
+			keys.WriteString(stem)
+			keys.Write([]byte{'0' + place/10, '0' + place%10})
+		}
+	}
+	s.keys = keys.String()
+	return s
+}
+
+func (s *seats) hot() uint32 { return (s.count + coachSeats - 1) / coachSeats * coachSeats }
+
+// own translates a seat of the whole plan, and reports whether it belongs to this part.
+func (s *seats) own(seat int) (uint32, bool) {
+	coach := seat / coachSeats
+	return uint32(coach/s.plan.Parts*coachSeats + seat%coachSeats), coach%s.plan.Parts == s.plan.Part
+}
+
+// coach returns the seats of the seat's coach, from first up to but excluding end.
+func (s *seats) coach(seat uint32) (first, end uint32) {
+	if seat == s.hot() {
+		return seat, seat + 1
+	}
+	first = seat - seat%coachSeats
+	return first, min(first+coachSeats, s.count)
+}
+
+func (s *seats) key(seat uint32) string { return s.keys[int(seat)*s.keyBytes:][:s.keyBytes] }
+
+func (s *seats) appendKeys(keys []string, r *request) []string {
+	for seat := r.seat; seat < r.end(); seat++ {
+		keys = append(keys, s.key(seat))
+	}
+	return keys
+}
+
+// A booking is the value that one request wrote, named by the request's place in the table, from 1.
+type booking uint32
+
+const (
+	free    booking = 0
+	garbled booking = 1<<32 - 1 // a value that no request wrote
+
+	valueBytesMin = 8
+)
+
+// String is the booking's name in a history. It can stand for the value there, which keeps
+// histories small, because every value read is compared in full with the one that was written.
+func (b booking) String() string {
+	if b == garbled {
+		return "garbled"
+	}
+	return "b" + strconv.FormatUint(uint64(b), 10)
+}
+
+// appendValue appends the booking's number, and then filler that depends on it.
+func (b booking) appendValue(to []byte, size int) []byte {
+	end := len(to) + size
+	var word [8]byte
+	binary.BigEndian.PutUint32(word[:], uint32(b))
+	to = hex.AppendEncode(to, word[:4])
+	for x := uint64(b); len(to) < end; {
+		x = (x^x>>29)*0xbf58476d1ce4e5b9 + 1
+		to = binary.LittleEndian.AppendUint64(to, x&0x1f1f1f1f1f1f1f1f|0x4040404040404040)
+	}
+	return to[:end]
+}
