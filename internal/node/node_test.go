@@ -1,0 +1,191 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+const groups = 4
+
+// A cluster is five nodes in this process, on real sockets and files.
+type cluster struct {
+	*testing.T
+	dir   string
+	m     *placement.Map
+	addrs sync.Map
+	nodes [6]*node.Node
+	stops [6]func()
+}
+
+func newCluster(t *testing.T) *cluster {
+	var nodes []placement.Node
+	for i := range 5 {
+		nodes = append(nodes, placement.Node{Name: fmt.Sprint("n", i)})
+	}
+	m, err := placement.Found("test", nodes, groups)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &cluster{T: t, dir: t.TempDir(), m: m}
+	for _, n := range m.Nodes {
+		c.start(n.ID, true)
+	}
+	return c
+}
+
+func (c *cluster) path(kind string, id placement.NodeID) string {
+	return filepath.Join(c.dir, fmt.Sprint(kind, id))
+}
+
+func (c *cluster) start(id placement.NodeID, found bool) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.addrs.Store(id, l.Addr().String())
+	n, err := node.Open(node.Config{
+		Dir: c.path("data", id), WitnessDir: c.path("witness", id), Self: id, Map: c.m, Found: found, Listener: l,
+		Dial: func(ctx context.Context, to placement.NodeID) (net.Conn, error) {
+			addr, _ := c.addrs.Load(to)
+			return new(net.Dialer).DialContext(ctx, "tcp", fmt.Sprint(addr))
+		},
+		LogBytesMin: 64 << 10, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id),
+	})
+	if err != nil {
+		c.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- n.Run(ctx) }()
+	c.nodes[id], c.stops[id] = n, sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			c.Error(err)
+		}
+	})
+	c.Cleanup(c.stops[id])
+}
+
+type waiter chan struct{}
+
+func (w waiter) Answered(*replica.Request) { w <- struct{}{} }
+
+// do tries node after node until one has done the command.
+func (c *cluster) do(group int, command kv.Command) *kv.Reply {
+	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
+		w := make(waiter, 1)
+		req := &replica.Request{Group: placement.GroupID(group), Op: command.Append(nil), Caller: w}
+		c.nodes[1+i%5].Submit(req)
+		if <-w; req.Outcome == replica.Done {
+			return &req.Reply
+		}
+		time.Sleep(time.Duration(i/5) * time.Millisecond)
+	}
+	c.Fatalf("group %d does not serve", group)
+	return nil
+}
+
+func key(i int) [][]byte { return [][]byte{fmt.Appendf(nil, "seat:%d", i)} }
+func value(i int) string { return strings.Repeat(fmt.Sprint(i), 200) }
+
+func (c *cluster) write(from, to int) {
+	for i := from; i < to; i++ {
+		c.do(1+i%groups, kv.Command{Verb: kv.Set, Keys: key(i), Values: [][]byte{[]byte(value(i))}})
+	}
+}
+
+func (c *cluster) verify(to int) {
+	for i := range to {
+		if got, _ := c.do(1+i%groups, kv.Command{Verb: kv.Get, Keys: key(i)}).Value(0); string(got) != value(i) {
+			c.Fatalf("key %d is %q", i, got)
+		}
+	}
+}
+
+func (c *cluster) await(id placement.NodeID, what string, holds func(replica.Status) bool) {
+	fails := func(s replica.Status) bool { return !holds(s) }
+	for end := time.Now().Add(30 * time.Second); slices.ContainsFunc(c.nodes[id].Status().Groups, fails); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			c.Fatalf("node %d never %s: %+v", id, what, c.nodes[id].Status())
+		}
+	}
+}
+
+func (c *cluster) remove(kind string, id placement.NodeID) {
+	if err := os.RemoveAll(c.path(kind, id)); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func votes(s replica.Status) bool { return s.Voting && s.Settled && s.Leader != 0 }
+
+func TestWipedNodesCatchUpAndThenCarryTheMajority(t *testing.T) {
+	c := newCluster(t)
+	c.write(0, 400)
+	for _, id := range []placement.NodeID{1, 2} {
+		c.stops[id]()
+		c.remove("data", id)
+		c.start(id, false)
+	}
+	c.await(1, "votes", votes)
+	c.await(2, "votes", votes)
+	c.stops[3]()
+	c.stops[4]()
+	c.verify(400)
+}
+
+func TestLogStaysBoundedAndSurvivesARebootOfAll(t *testing.T) {
+	c := newCluster(t)
+	for range 6 {
+		c.write(0, 200)
+	}
+	for _, n := range c.m.Nodes {
+		c.stops[n.ID]()
+		c.remove("witness", n.ID)
+	}
+	if _, err := os.Stat(filepath.Join(c.path("data", 1), "store", "0000000000000001.log")); err == nil {
+		t.Error("the first segment was never released")
+	}
+	for _, id := range []placement.NodeID{1, 2, 3} {
+		c.start(id, false)
+	}
+	time.Sleep(time.Second) // time enough to go wrong
+	c.await(1, "names the way out", func(s replica.Status) bool { return !s.Voting && strings.Contains(s.Waiting, "tappet node vouch") })
+	c.start(4, false)
+	c.verify(200)
+}
+
+func TestVouchEndsTheWait(t *testing.T) {
+	c := newCluster(t)
+	c.write(0, 20)
+	for _, id := range []placement.NodeID{3, 4, 5} {
+		c.stops[id]()
+	}
+	c.remove("witness", 3)
+	c.start(3, false)
+	c.nodes[3].Vouch()
+	c.verify(20)
+}
+
+func TestDrainHandsEveryGroupOver(t *testing.T) {
+	c := newCluster(t)
+	c.write(0, 20)
+	leader := c.m.Groups[1].Leader
+	c.await(leader, "leads group 1", func(s replica.Status) bool { return s.Group != 1 || s.Serving })
+	c.nodes[leader].Drain(t.Context())
+	c.await(leader, "follows", func(s replica.Status) bool { return s.Leader != leader && s.Leader != 0 })
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+func someEntries() []*pb.Entry {
+	return raftEntries(2, 2, func(i int) entry { return entry{term: 3, data: []byte{byte(i)}} })
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	config := Config{Voters: []ID{1, 2}, Outgoing: []ID{1, 3}, Learners: []ID{4}}
+	for _, m := range []Message{
+		{Kind: Append, Group: 7, From: 1, To: 2, Term: 3, Index: 1, Commit: 1, Entries: someEntries()},
+		{Kind: Confirm, Term: 3, Index: 9},
+		{Kind: Report, Hint: 5, Config: config, Leader: 2},
+	} {
+		f.Add(m.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var first, second Message
+		if d := wire.NewDecoder(input); first.Decode(&d) != nil {
+			return
+		}
+		encoded := first.Append(nil)
+		if d := wire.NewDecoder(encoded); second.Decode(&d) != nil || d.More() || !bytes.Equal(second.Append(nil), encoded) {
+			t.Fatalf("%+v came back as %+v", first, second)
+		}
+	})
+}
+
+func FuzzReplay(f *testing.F) {
+	base := (&Config{Voters: []ID{1}}).append(wire.AppendUints(nil, recordBase, 7, 1, 1))
+	base = appendEntries(wire.AppendUints(base, 1, 0, 0, 0, 3, 1, 2, 2), someEntries())
+	if rec := (Recovery{}); rec.Replay(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
+		f.Fatal("the seed is not a valid record")
+	}
+	f.Add(append(base, DoubtRecord()...))
+	f.Fuzz(func(t *testing.T, records []byte) {
+		rec := Recovery{}
+		if rec.Replay(1, records) != nil {
+			return
+		}
+		for _, s := range rec.Replicas() {
+			if s.commit < s.snapshot.Index || s.commit > s.log.last().Index {
+				t.Fatalf("group %d has commit %d outside its log", s.Group, s.commit)
+			}
+		}
+	})
+}
