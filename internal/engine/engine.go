@@ -56,6 +56,9 @@ type Config struct {
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so; any other joins empty.
 	Found bool
+	// Leases lets leaders answer reads without asking, at the price of an
+	// assumption about clocks: see replica.DriftMax.
+	Leases bool
 	// LogBytesMin is the least that the write-ahead log grows by between two
 	// snapshots of a group.
 	LogBytesMin    int64

@@ -22,16 +22,17 @@ const (
 type header struct {
 	fit      bool
 	hearsYou bool
+	leases   bool
 	wall     int64
 	syncTime time.Duration // the best of its recent syncs
 }
 
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), uint64(h.wall), uint64(h.syncTime))
+	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), uint64(h.syncTime))
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{d.Bool(), d.Bool(), int64(d.Uint()), time.Duration(d.Uint())}
+	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), time.Duration(d.Uint())}
 }
 
 type peer struct {
@@ -158,10 +159,10 @@ func (e *Engine) unfitness() string {
 
 func (h host) Health(node placement.NodeID) replica.Health {
 	if node == h.Self() {
-		return replica.Health{Fit: h.fit, Wall: h.now.Wall}
+		return replica.Health{Fit: h.fit, Leases: h.Leases, Wall: h.now.Wall}
 	}
 	p := h.peer(node)
-	health := replica.Health{Fit: p.linked() && p.fit}
+	health := replica.Health{Fit: p.linked() && p.fit, Leases: p.leases}
 	health.Steady = health.Fit && p.fitTicks >= steadyTicks
 	if p.wall != 0 {
 		health.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
@@ -179,7 +180,7 @@ func (h host) Send(m *replica.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.now.Wall, e.bestSyncTime()}.append(p.frame)
+		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.bestSyncTime()}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

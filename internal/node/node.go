@@ -58,6 +58,7 @@ type Config struct {
 	FS       wal.FS // nil for the real one
 	Clock    Clock  // nil for the real one
 
+	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default
 	MemoryBytesMax int64
 	Log            *slog.Logger
@@ -106,7 +107,7 @@ func Open(c Config) (*Node, error) {
 	n.appender.wake = make(chan struct{}, 1)
 	n.transport = &peer.Transport{Self: c.Self, Dial: c.Dial, Handler: arrivals{n}, Log: c.Log}
 	n.engine = engine.New(engine.Config{
-		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found,
+		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found, Leases: c.Leases,
 		LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	n.status.Store(n.engine.Status())

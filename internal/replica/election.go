@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -18,10 +19,11 @@ const (
 )
 
 type election struct {
-	quietTicks  int    // since the leader was last heard
-	campaignIn  int    // ticks; counts down while there is no leader
-	candidacies uint   // terms that it has stood in since it last knew a leader
-	settledTerm uint64 // the term at the last call of setLeader
+	promisedUntil time.Duration // see lease.go
+	quietTicks    int           // since the leader was last heard
+	campaignIn    int           // ticks; counts down while there is no leader
+	candidacies   uint          // terms that it has stood in since it last knew a leader
+	settledTerm   uint64        // the term at the last call of setLeader
 }
 
 func (r *Replica) tickElection() {
@@ -30,6 +32,9 @@ func (r *Replica) tickElection() {
 		if r.quietTicks >= electionTicks {
 			r.forgetLeader()
 		}
+		return
+	}
+	if r.promised() {
 		return
 	}
 	if r.campaignIn--; r.campaignIn <= 0 {
@@ -97,7 +102,7 @@ func (r *Replica) setLeader(leader ID) {
 	switch {
 	case leader == r.id && r.lead == nil:
 		r.logger().Debug("leads")
-		r.lead = &leadership{term: r.term}
+		r.lead = &leadership{term: r.term, leases: r.host.Health(r.host.Self()).Leases}
 		r.trackFollowers()
 	case leader == 0 && r.vote != 0 && r.term != r.settledTerm:
 		// It has just voted, for itself or for another.
@@ -129,6 +134,9 @@ func (r *Replica) heard(m *Message) {
 // admit applies the rules that Tappet adds to Raft's. It reports whether the
 // library may see the message.
 func (r *Replica) admit(m *Message) bool {
+	if elects := m.Kind == PreVote || m.Kind == PreVoteReply || m.Kind == Vote; elects && !m.Transfer && r.promised() {
+		return false
+	}
 	switch m.Kind {
 	case PreVote:
 		// Granting from the candidate's own term keeps the bound that fences

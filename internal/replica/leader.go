@@ -25,6 +25,8 @@ type leadership struct {
 
 	round       uint64 // the latest round of confirmation begun
 	unconfirmed queue
+	leases      bool
+	leasedUntil time.Duration
 
 	ticks      int
 	successor  ID  // set while it hands over; new requests wait
@@ -35,6 +37,7 @@ type follower struct {
 	id         ID
 	votes      bool
 	round      uint64 // the latest that it confirmed
+	promised   uint64 // the latest that it confirmed with a promise; see lease.go
 	quietTicks int
 	// A learner that has the log up to goal has caught up.
 	goal uint64
@@ -68,6 +71,7 @@ func (r *Replica) trackFollowers() {
 		}
 	}
 	r.lead.followers = followers
+	r.renewLease()
 }
 
 func (r *Replica) live(id ID) bool {
@@ -91,8 +95,8 @@ func (r *Replica) tickLeader() {
 	for i := range l.followers {
 		l.followers[i].quietTicks++
 	}
-	if l.unconfirmed.head != nil && l.ticks%heartbeatTicks == 0 {
-		r.askToConfirm() // the question may have been lost
+	if l.ticks%heartbeatTicks == 0 && (l.leases || l.unconfirmed.head != nil) {
+		r.startRound() // to renew the lease, or in case the last was lost
 	}
 	if l.successor != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
 		l.successor = 0 // it did not take over in time
@@ -130,6 +134,7 @@ func (r *Replica) handOver() bool {
 		return false
 	}
 	l.handOverAt = l.ticks + electionTicks + handOverRestTicks
+	r.forfeitLease()
 	r.raft.TransferLeader(uint64(l.successor))
 	return true
 }

@@ -11,17 +11,29 @@ package replica
 func (r *Replica) read(req *Request) {
 	l := r.lead
 	r.state.Read(req.Op, r.logTime(), &req.Reply)
+	if r.leased() {
+		r.counts.Reads++
+		r.answer(req, Done)
+		return
+	}
 	req.serial = l.round + 1 // replies to a round already begun may predate this read
 	l.unconfirmed.push(req)
 }
 
-func (r *Replica) startRound() {
+func (r *Replica) confirmReads() {
 	if l := r.lead; l != nil && l.unconfirmed.head != nil && l.unconfirmed.tail.serial > l.round {
-		l.round++
-		r.counts.Rounds++
-		r.askToConfirm()
-		r.answerConfirmed()
+		r.startRound()
 	}
+}
+
+func (r *Replica) startRound() {
+	l := r.lead
+	if l.round++; l.leases {
+		l.round = max(l.round, uint64(r.host.Now())) // so that a reply says when its round began
+	}
+	r.counts.Rounds++
+	r.askToConfirm()
+	r.answerConfirmed()
 }
 
 func (r *Replica) askToConfirm() {
@@ -35,6 +47,7 @@ func (r *Replica) askToConfirm() {
 // onConfirm needs no disk: a vote in a later term raises r.term before it is sent.
 func (r *Replica) onConfirm(m *Message) {
 	if r.term <= m.Term {
+		r.promise()
 		r.send(Message{Kind: ConfirmReply, To: m.From, Term: m.Term, Index: m.Index})
 	}
 }
@@ -42,7 +55,10 @@ func (r *Replica) onConfirm(m *Message) {
 // A replica leads a term only once, so a term and a round name one question.
 func (r *Replica) onConfirmReply(m *Message) {
 	if f := r.follower(m.From); f != nil && m.Term == r.lead.term && m.Index > f.round && m.Index <= r.lead.round {
-		f.round = m.Index
+		if f.round = m.Index; r.lead.leases && r.host.Health(f.id.Node()).Leases {
+			f.promised = m.Index
+			r.renewLease()
+		}
 		r.answerConfirmed()
 	}
 }

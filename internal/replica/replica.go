@@ -68,6 +68,7 @@ type Host interface {
 type Health struct {
 	Fit    bool  // messages get through, its disk keeps up, and it is not shutting down
 	Steady bool  // it has been fit for a while
+	Leases bool  // it reads by lease, and keeps the promises that leases need
 	Wall   int64 // its wall clock in Unix milliseconds; 0 if never heard
 }
 
@@ -108,6 +109,7 @@ type heldMessage struct {
 func New(host Host, s *Stored, wanted placement.Group) *Replica {
 	r := &Replica{host: host, group: s.Group, wanted: wanted, kept: s.kept, state: s.State, applied: s.snapshot}
 	r.lastWrites = map[stream]*Request{}
+	r.promise()
 	if r.id != 0 {
 		if r.baseBatch == 0 {
 			r.writeBase(r.snapshot, &r.config)
@@ -219,7 +221,7 @@ func (r *Replica) Flush() {
 	}
 	r.propose()
 	r.process()
-	r.startRound()
+	r.confirmReads()
 	r.answerAsks()
 }
 
