@@ -1,0 +1,203 @@
+package server
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// A call is one command on its way to a reply.
+type call struct {
+	replica.Request
+	conn    *conn
+	next    *call
+	shape   shape
+	version resp.Version // as it was when the command came
+	done    bool
+	alone   bool   // the connection runs nothing else meanwhile
+	text    []byte // the whole reply, if its shape is verbatim
+
+	bytes      int // counted in conn.callBytes
+	replyBytes int // counted in conn.replyBytes and loop.replyBytes
+}
+
+// A shape says how a command shows its kv.Reply.
+type shape uint8
+
+const (
+	verbatim shape = iota
+	asValue
+	asValues
+	asInt
+	asFlag    // 1 for any number but 0
+	asSeconds // of milliseconds
+	asOK      // or null if the condition was false
+	asType
+)
+
+// A reply's size is not known until it has been made, so a few bytes of GETs
+// could ask for gigabytes. Large replies beyond these limits are thrown away.
+const (
+	smallBytesMax     = 1 << 10
+	connReplyBytesMax = 2 * kv.ReplyBytesMax
+	loopReplyBytesMax = 4 * connReplyBytesMax
+)
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+func (c *conn) newCall(shape shape) *call {
+	k := callPool.Get().(*call)
+	k.conn, k.shape, k.version = c, shape, c.version
+	return k
+}
+
+// say queues a reply that needs nothing of the store. It copies it.
+func (c *conn) say(reply []byte) {
+	k := c.newCall(verbatim)
+	k.text, k.done = append(k.text, reply...), true
+	c.push(k)
+	c.loop.touch(c)
+}
+
+func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why)) }
+
+// Answered runs on the store's goroutine.
+func (k *call) Answered(*replica.Request) {
+	c := k.conn
+	if size := k.measureReply(); size > smallBytesMax {
+		k.replyBytes = size
+		if conn, loop := c.replyBytes.Add(int64(size)), c.loop.replyBytes.Add(int64(size)); conn > connReplyBytesMax || loop > loopReplyBytesMax {
+			k.dropReply()
+			k.shape, k.text = verbatim, resp.AppendError(k.text, errRepliesFull[k.Op.Writes()])
+		}
+	}
+	c.loop.post(func(in *inbox) { in.answered = append(in.answered, k) })
+}
+
+var errRepliesFull = map[bool]string{
+	false: "TRYAGAIN too many large replies are waiting; pipeline fewer at a time",
+	true:  "UNCERTAIN too many large replies are waiting, and this one was lost; pipeline fewer at a time",
+}
+
+func (k *call) measureReply() (bytes int) {
+	const perValue = 16
+	for i := range k.Reply.Len() {
+		value, _ := k.Reply.Value(i)
+		bytes += perValue + len(value)
+	}
+	return bytes
+}
+
+func (k *call) dropReply() {
+	k.conn.replyBytes.Add(-int64(k.replyBytes))
+	k.conn.loop.replyBytes.Add(-int64(k.replyBytes))
+	k.Reply, k.replyBytes = kv.Reply{}, 0
+}
+
+// release recycles the call, and those of its buffers that are small.
+func (k *call) release() {
+	if k.replyBytes > 0 {
+		k.dropReply()
+	}
+	k.Reply.Reset()
+	*k = call{Request: replica.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
+	callPool.Put(k)
+}
+
+func emptied(b []byte) []byte {
+	if cap(b) > smallBytesMax {
+		return nil
+	}
+	return b[:0]
+}
+
+func (k *call) appendReply(b []byte) []byte {
+	if k.shape == verbatim {
+		return append(b, k.text...)
+	}
+	if why := k.conn.loop.server.failure(&k.Request); why != "" {
+		return resp.AppendError(b, why)
+	}
+	n := k.Reply.Int
+	switch k.shape {
+	case asValue:
+		return k.appendValue(b, 0)
+	case asValues:
+		b = resp.AppendArray(b, k.Reply.Len())
+		for i := range k.Reply.Len() {
+			b = k.appendValue(b, i)
+		}
+		return b
+	case asOK:
+		if n == 0 {
+			return k.version.AppendNull(b)
+		}
+		return append(b, ok...)
+	case asType:
+		if n == 0 {
+			return resp.AppendStatus(b, "none")
+		}
+		return resp.AppendStatus(b, "string")
+	case asFlag:
+		n = min(n, 1)
+	case asSeconds:
+		if n > 0 {
+			n = (n + 500) / 1000
+		}
+	}
+	return resp.AppendInt(b, n)
+}
+
+func (k *call) appendValue(b []byte, i int) []byte {
+	if value, present := k.Reply.Value(i); present {
+		return resp.AppendBulk(b, value)
+	}
+	return k.version.AppendNull(b)
+}
+
+// failure returns the error for an answered request, or "". Clients resend on
+// every code but UNCERTAIN, so that is the one for any outcome not listed.
+func (s *Server) failure(r *replica.Request) string {
+	switch {
+	case r.Outcome == replica.Done && r.Reply.Err == kv.OK:
+		return ""
+	case r.Outcome == replica.Done:
+		return r.Reply.Err.String()
+	case r.Outcome == replica.Moved:
+		view := s.member.Load().view()
+		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
+			s.moved.Add(1)
+			return fmt.Sprintf("MOVED %d %s", r.Slot, addr)
+		}
+	}
+	s.failed.Add(1)
+	switch r.Outcome {
+	case replica.Unavailable, replica.Moved:
+		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
+	case replica.Busy:
+		return "TRYAGAIN the node is busy; nothing was done"
+	case replica.Full:
+		return "OOM the node is at its memory limit; reads and deletes still work"
+	}
+	return "UNCERTAIN the write may or may not take effect; resend it with the same ONCE token, or read the key"
+}
+
+// whomToAsk returns the best guess at a group's leader that is not this node, or 0.
+func whomToAsk(view *placement.View, r *replica.Request) placement.NodeID {
+	if r.Leader != 0 && r.Leader != view.Self {
+		return r.Leader
+	}
+	if id := view.Leaders[r.Group]; id != view.Self {
+		return id
+	}
+	for _, id := range view.Map.Groups[r.Group].Members {
+		if id != view.Self && !view.Peer(id).Down {
+			return id
+		}
+	}
+	return 0
+}

@@ -1,0 +1,339 @@
+package server
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/security"
+)
+
+// What clients may make a node hold. A connection at one of these limits is not
+// read until it has room again.
+const (
+	// One group's election holds up a connection's replies for up to 2 s, and
+	// its commands for other groups should go on meanwhile.
+	connCallsMax = 32 << 10
+	loopCallsMax = 128 << 10
+	connCallsMin = 16 // allowed even when the loop is at its limit
+
+	connCallBytesMax   = 8 << 20
+	connUnsentBytesMax = 16 << 20
+
+	// Past this much in buffers and calls, a loop closes its largest connections.
+	loopHeldBytesMax = 128 << 20
+	// Before it has authenticated, a client may send, or leave unread, only this much.
+	strangerBytesMax = 4 << 10
+)
+
+type phase uint8
+
+const (
+	serving   phase = iota
+	finishing       // takes no more commands, but owes replies
+	lingering       // owes nothing; closing while input still arrives would reset the last replies away
+	closed
+)
+
+// A conn is one client's connection.
+type conn struct {
+	loop     *loop
+	socket   socket
+	stream   io.ReadWriter // the socket, or TLS over it
+	stranger *list.Element // nil once recognized
+	watched  readiness
+	phase    phase
+	touched  bool
+	ended    bool // the client will send no more
+	paused   bool // in starts with a command for which there was no room
+	movedAt  int  // the tick at which the client last made progress, or began to owe some
+
+	in         []byte // read and not yet taken
+	head, tail *call  // taken and not yet replied to, oldest first
+	calls      int
+	callBytes  int
+	replyBytes atomic.Int64
+	heldBytes  int
+
+	session uint64
+	version resp.Version
+	name    string
+	login   security.Login
+	role    security.Role
+	inMulti bool
+}
+
+func (c *conn) start() {
+	c.movedAt = c.loop.ticks
+	if c.loop.server.config.Users == nil {
+		c.role = security.Admin
+	}
+	c.receive() // TLS may have read past its handshake
+}
+
+func (c *conn) ready(is readiness) {
+	if is&writable != 0 {
+		sent, err := c.socket.drain()
+		if err != nil {
+			c.close()
+			return
+		}
+		if sent > 0 {
+			c.movedAt = c.loop.ticks
+		}
+		c.loop.touch(c)
+	}
+	switch {
+	case is&(readable|broken) != 0 && c.watched&readable != 0:
+		c.receive()
+	case is&broken != 0:
+		c.close()
+	}
+}
+
+func (c *conn) receive() {
+	c.loop.touch(c)
+	c.socket.allowance = readBytesMax
+	for {
+		n, err := c.stream.Read(c.loop.in)
+		if n > 0 && c.phase == serving {
+			c.take(c.loop.in[:n])
+		}
+		if err != nil {
+			if !errors.Is(err, unix.EAGAIN) {
+				c.ended = true
+			}
+			return
+		}
+	}
+}
+
+// take runs as many commands as there is room for, and keeps the rest of the input.
+func (c *conn) take(arrived []byte) {
+	l := c.loop
+	in := arrived
+	if len(c.in) > 0 {
+		c.in = append(c.in, arrived...)
+		in = c.in
+	} else {
+		c.progress()
+	}
+	rest := in
+	for c.paused = false; len(rest) > 0 && c.phase == serving; {
+		args, n, err := resp.ParseCommand(rest, l.args)
+		l.args = args
+		if err != nil {
+			c.fail("ERR " + err.Error())
+		} else if c.role == security.Nobody && (n > strangerBytesMax || n == 0 && len(rest) > strangerBytesMax) {
+			c.fail(errNoAuth)
+		} else if n == 0 {
+			break
+		} else if len(args) > 0 && !(c.hasRoom() && c.run(args)) {
+			c.paused = true
+			break
+		}
+		rest = rest[n:]
+	}
+	switch {
+	case len(rest) == 0 || c.phase != serving:
+		c.in = nil
+	case len(rest) < len(in):
+		c.progress()
+		fallthrough
+	case len(c.in) == 0:
+		c.in = append(c.in[:0], rest...)
+	}
+}
+
+// progress notes progress in sending commands, which counts for nothing while
+// the client has to authenticate or to read.
+func (c *conn) progress() {
+	if c.role != security.Nobody && len(c.socket.unsent) == 0 {
+		c.movedAt = c.loop.ticks
+	}
+}
+
+// hasRoom is false only while the connection has calls or a backlog, whose
+// progress will settle it again.
+func (c *conn) hasRoom() bool {
+	switch {
+	case c.tail != nil && c.tail.alone:
+		return false
+	case c.role == security.Nobody:
+		return c.calls < connCallsMin && len(c.socket.unsent) < strangerBytesMax
+	}
+	crowded := c.loop.calls >= loopCallsMax || c.loop.heldBytes >= loopHeldBytesMax/2
+	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) &&
+		c.callBytes < connCallBytesMax && len(c.socket.unsent) < connUnsentBytesMax
+}
+
+// settle ends the connection's part in a turn.
+func (c *conn) settle() {
+	if c.phase == closed {
+		return
+	}
+	if c.reply() != nil {
+		c.close()
+		return
+	}
+	if c.paused && c.hasRoom() {
+		before := c.calls
+		if c.take(nil); c.calls > before {
+			c.loop.touch(c)
+		}
+	}
+	if c.ended && !c.paused {
+		c.finish()
+	}
+	if c.phase != serving && c.head == nil && len(c.socket.unsent) == 0 {
+		if c.ended {
+			c.close()
+			return
+		}
+		c.linger()
+	}
+
+	watched := broken
+	if !c.paused && !c.ended {
+		watched |= readable
+	}
+	if len(c.socket.unsent) > 0 {
+		watched |= writable
+	}
+	if watched != c.watched && c.loop.poller.watch(c.socket.fd, c.watched, watched) != nil {
+		c.close()
+		return
+	}
+	c.watched = watched
+	c.hold(cap(c.in) + cap(c.socket.unsent) + c.callBytes)
+	c.loop.shed()
+}
+
+// reply writes the replies that are ready and have none before them that is not.
+func (c *conn) reply() error {
+	l := c.loop
+	for c.canReply() {
+		out := l.out[:0]
+		for c.canReply() && len(out) < writeBytesMax {
+			k := c.pop()
+			out = k.appendReply(out)
+			k.release()
+		}
+		if cap(out) <= 4*writeBytesMax {
+			l.out = out
+		}
+		c.progress()
+		if _, err := c.stream.Write(out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) canReply() bool {
+	return c.head != nil && c.head.done && len(c.socket.unsent) < connUnsentBytesMax
+}
+
+func (c *conn) hold(bytes int) {
+	c.loop.heldBytes += bytes - c.heldBytes
+	c.heldBytes = bytes
+}
+
+// checkProgress ends a connection whose client has kept it waiting too long.
+// One that is merely idle may stay for ever.
+func (c *conn) checkProgress() {
+	if c.loop.ticks-c.movedAt <= patienceTicks {
+		return
+	}
+	switch unread := len(c.socket.unsent) > 0; {
+	case c.phase == lingering, c.phase == finishing && unread:
+		c.close()
+	case c.phase == finishing: // waits for the store
+	case unread:
+		c.fail("ERR closing a connection whose replies were not read; later commands were not run")
+	case c.role == security.Nobody:
+		c.fail(errNoAuth)
+	case len(c.in) > 0 && !c.paused:
+		c.fail("ERR closing a connection that was too slow to finish its command")
+	}
+}
+
+// fail ends the connection with an error, after the replies that it is owed.
+func (c *conn) fail(why string) {
+	c.loop.warn(c, why)
+	c.refuse(why)
+	c.finish()
+}
+
+func (c *conn) finish() {
+	if c.phase == serving {
+		c.phase, c.paused, c.in, c.movedAt = finishing, false, nil, c.loop.ticks
+		c.loop.touch(c)
+	}
+}
+
+func (c *conn) linger() {
+	if c.phase == finishing {
+		c.phase, c.movedAt = lingering, c.loop.ticks
+		if secure, ok := c.stream.(*tls.Conn); ok {
+			secure.CloseWrite()
+		}
+		c.socket.closeWrite()
+	}
+}
+
+func (c *conn) close() {
+	l := c.loop
+	c.phase, c.in = closed, nil
+	for c.head != nil {
+		// The store still has the calls that are not done: see answered.
+		if k := c.pop(); k.done {
+			k.release()
+		}
+	}
+	c.hold(0)
+	delete(l.conns, c.socket.fd)
+	l.population.Add(-1)
+	l.server.door.leave(c.stranger)
+	if c.watched != unwatched {
+		l.poller.watch(c.socket.fd, c.watched, unwatched)
+	}
+	c.socket.release()
+}
+
+func (c *conn) push(k *call) {
+	if c.tail == nil {
+		c.head = k
+	} else {
+		c.tail.next = k
+	}
+	c.tail = k
+	k.bytes += len(k.Op) + len(k.text)
+	c.calls++
+	c.loop.calls++
+	c.callBytes += k.bytes
+}
+
+func (c *conn) pop() *call {
+	k := c.head
+	if c.head, k.next = k.next, nil; c.head == nil {
+		c.tail = nil
+	}
+	c.calls--
+	c.loop.calls--
+	c.callBytes -= k.bytes
+	return k
+}
+
+func (c *conn) answered(k *call) {
+	if k.done = true; c.phase == closed {
+		k.release()
+	} else if k == c.head {
+		c.loop.touch(c)
+	}
+}

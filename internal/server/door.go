@@ -1,0 +1,136 @@
+package server
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+const (
+	connectionsDefault = 1 << 16
+	// Clients must never take the descriptors that the log and the peers need.
+	filesReserved = 2048
+	// A TLS handshake costs a goroutine and buffers, before anyone is known.
+	tlsStrangersMax = 8192
+)
+
+// The door counts connections. One is a stranger until it has sent a command
+// as someone who is allowed to. When there is no room, the oldest stranger
+// gives way, so a flood of idle connections locks nobody out.
+type door struct {
+	connectionsMax, strangersMax int
+
+	mu          sync.Mutex
+	connections int
+	strangers   list.List // of *socket, oldest first
+}
+
+func (d *door) init(config Config) error {
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	open := int(min(files.Cur, 1<<30))
+	d.connectionsMax = min(cmp.Or(config.ConnectionsMax, connectionsDefault), open-min(open/2, filesReserved))
+	d.strangersMax = d.connectionsMax
+	if config.TLS != nil {
+		d.strangersMax = tlsStrangersMax
+	}
+	return nil
+}
+
+// enter returns the socket's place among the strangers, or nil if there is no room.
+func (d *door) enter(s *socket) *list.Element {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.connections >= d.connectionsMax || d.strangers.Len() >= d.strangersMax {
+		oldest := d.strangers.Front()
+		if oldest == nil {
+			return nil
+		}
+		d.strangers.Remove(oldest).(*socket).interrupt()
+	}
+	d.connections++
+	return d.strangers.PushBack(s)
+}
+
+func (d *door) recognize(stranger *list.Element) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.strangers.Remove(stranger)
+}
+
+// leave must come before the socket is closed, or a descriptor that has been
+// reused could be interrupted.
+func (d *door) leave(stranger *list.Element) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.connections--
+	if stranger != nil {
+		d.strangers.Remove(stranger)
+	}
+}
+
+func (d *door) population() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.connections
+}
+
+// admit takes a new client as far as a loop.
+func (s *Server) admit(ctx context.Context, client net.Conn) {
+	c := &conn{socket: socket{Conn: client, fd: -1}, version: resp.V2, session: s.sessions.Add(1)}
+	c.stream = &c.socket
+	if c.stranger = s.door.enter(&c.socket); c.stranger == nil {
+		s.turnAway(client, "ERR max number of clients reached")
+		return
+	}
+	if s.config.TLS == nil {
+		s.handOver(c)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, patienceTicks*s.config.tick)
+		defer cancel()
+		secure := tls.Server(&c.socket, s.config.TLS)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			var advice string
+			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+				advice = "ERR this port requires TLS"
+			}
+			s.door.leave(c.stranger)
+			s.turnAway(client, advice)
+			return
+		}
+		c.stream = secure
+		s.handOver(c)
+	}()
+}
+
+func (s *Server) handOver(c *conn) {
+	s.door.mu.Lock() // against socket.interrupt
+	err := c.socket.detach()
+	s.door.mu.Unlock()
+	if err != nil || !s.pickLoop().adopt(c) {
+		s.door.leave(c.stranger)
+		c.socket.release()
+	}
+}
+
+func (s *Server) turnAway(client net.Conn, why string) {
+	s.dropped.Add(1)
+	if why != "" {
+		client.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
+		client.Write(resp.AppendError(nil, why))
+	}
+	client.Close()
+}

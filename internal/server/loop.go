@@ -1,0 +1,228 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/security"
+)
+
+// readiness is what a poller awaits or reports. epoll uses poll's bits.
+type readiness uint32
+
+const (
+	unwatched readiness = 0
+	readable  readiness = unix.POLLIN
+	writable  readiness = unix.POLLOUT
+	broken    readiness = unix.POLLERR | unix.POLLHUP
+)
+
+const (
+	readBytesMax  = 64 << 10 // from one connection in one turn
+	writeBytesMax = 256 << 10
+)
+
+// A loop is one goroutine and the connections that it alone touches. In each
+// turn it reads what has arrived, submits it all at once, and then writes each
+// connection's finished replies at once.
+type loop struct {
+	server     *Server
+	poller     *poller
+	population atomic.Int64
+	replyBytes atomic.Int64 // in large replies that wait for their turn
+
+	mu    sync.Mutex
+	inbox inbox
+	woken bool // the poller has been woken for this inbox
+
+	spare     inbox
+	conns     map[int]*conn // by descriptor
+	touched   []*conn       // those with something to settle in this turn
+	batch     []*replica.Request
+	calls     int // taken and not yet replied to
+	heldBytes int
+	commands  uint64 // taken in this turn
+	ticks     int
+	warnedAt  int
+	stopping  bool
+	users     *security.Users
+
+	// Scratch space, which spares every connection its own.
+	in, out []byte
+	args    [][]byte
+	command kv.Command
+}
+
+// An inbox is what other goroutines leave for a loop.
+type inbox struct {
+	answered       []*call
+	arrived        []*conn
+	tick, stopping bool
+}
+
+func newLoop(s *Server) (*loop, error) {
+	p, err := newPoller()
+	return &loop{server: s, poller: p, conns: map[int]*conn{}, in: make([]byte, readBytesMax), warnedAt: -1}, err
+}
+
+// post changes the inbox, from any goroutine.
+func (l *loop) post(change func(*inbox)) {
+	l.mu.Lock()
+	change(&l.inbox)
+	asleep := !l.woken
+	l.woken = true
+	l.mu.Unlock()
+	if asleep {
+		l.poller.wake()
+	}
+}
+
+// adopt gives the loop a connection, unless it is stopping.
+func (l *loop) adopt(c *conn) (ok bool) {
+	c.loop = l
+	l.post(func(in *inbox) {
+		if ok = !in.stopping; ok {
+			in.arrived = append(in.arrived, c)
+			l.population.Add(1)
+		}
+	})
+	return ok
+}
+
+func (l *loop) run(ctx context.Context) {
+	defer l.poller.close()
+	done := make(chan struct{})
+	defer close(done)
+	go l.keepTime(ctx, done)
+
+	for report := l.report; !l.stopping || len(l.conns) > 0; {
+		l.poller.wait(report)
+		l.submit()
+		l.openInbox()
+		// Settling frees room, with which a connection may take more commands and be touched again.
+		for i := 0; i < len(l.touched); i++ {
+			c := l.touched[i]
+			l.touched[i], c.touched = nil, false
+			c.settle()
+		}
+		l.touched = l.touched[:0]
+		l.submit()
+		l.server.commands.Add(l.commands)
+		l.commands = 0
+	}
+}
+
+func (l *loop) keepTime(ctx context.Context, done <-chan struct{}) {
+	ticker := time.NewTicker(l.server.config.tick)
+	defer ticker.Stop()
+	for stop := ctx.Done(); ; {
+		select {
+		case <-ticker.C:
+			l.post(func(in *inbox) { in.tick = true })
+		case <-stop:
+			stop = nil
+			ticker.Reset(tickStopping)
+			l.post(func(in *inbox) { in.stopping = true })
+		case <-done:
+			return
+		}
+	}
+}
+
+func (l *loop) report(fd int, is readiness) {
+	if c := l.conns[fd]; c != nil {
+		c.ready(is)
+	}
+}
+
+func (l *loop) touch(c *conn) {
+	if !c.touched {
+		c.touched = true
+		l.touched = append(l.touched, c)
+	}
+}
+
+func (l *loop) submit() {
+	if len(l.batch) > 0 {
+		l.server.member.Load().store.Submit(l.batch...)
+		clear(l.batch)
+		l.batch = l.batch[:0]
+	}
+}
+
+func (l *loop) openInbox() {
+	l.mu.Lock()
+	in := l.inbox
+	l.inbox, l.woken = l.spare, false
+	l.inbox.stopping = in.stopping
+	l.mu.Unlock()
+
+	for _, k := range in.answered {
+		k.conn.answered(k)
+	}
+	for _, c := range in.arrived {
+		l.conns[c.socket.fd] = c
+		c.start()
+	}
+	if in.stopping && !l.stopping {
+		l.stopping, l.ticks = true, 0
+		for _, c := range l.conns {
+			c.finish()
+			c.movedAt = 0
+		}
+	}
+	if in.tick {
+		l.tick()
+	}
+	clear(in.answered)
+	clear(in.arrived)
+	l.spare = inbox{answered: in.answered[:0], arrived: in.arrived[:0]}
+}
+
+func (l *loop) tick() {
+	l.ticks++
+	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
+	before := l.users
+	if users := l.server.config.Users; users != nil {
+		l.users = users()
+	}
+	for _, c := range l.conns {
+		if overdue {
+			c.close()
+			continue
+		}
+		if l.users != before {
+			c.role = l.users.RoleOf(c.login) // a user who was removed loses open connections' rights too
+		}
+		c.checkProgress()
+	}
+}
+
+// shed closes the connections that hold the most memory, until the loop is within its budget.
+func (l *loop) shed() {
+	for l.heldBytes > loopHeldBytesMax {
+		var largest *conn
+		for _, c := range l.conns {
+			if largest == nil || c.heldBytes > largest.heldBytes {
+				largest = c
+			}
+		}
+		l.warn(largest, "clients' buffers are full, and this one held the most")
+		largest.close()
+	}
+}
+
+// warn logs at most one dropped client a tick, or a flood would fill the disk.
+func (l *loop) warn(c *conn, why string) {
+	total := l.server.dropped.Add(1)
+	if l.warnedAt != l.ticks {
+		l.warnedAt = l.ticks
+		l.server.config.Log.Warn("dropping a client", "client", c.socket.RemoteAddr(), "why", why, "dropped", total)
+	}
+}

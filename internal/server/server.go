@@ -1,0 +1,158 @@
+// Package server speaks to clients. It turns their commands into operations,
+// hands those to the node, and writes the replies in the order asked.
+//
+// A few event loops own all the connections, so that an idle one costs neither
+// a goroutine nor a buffer, and so that everything that has arrived, from every
+// client, reaches the node in one batch:
+//
+//	door -> loop -> conn -> command -> call -> Store
+//	         ^                                   |
+//	         +------------- Answered ------------+
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/security"
+)
+
+// Config is what a Server needs from the process around it. Every field may be zero.
+type Config struct {
+	// Admin maps each lower-case verb of `TAPPET verb [argument]` to its work.
+	Admin map[string]AdminFunc
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	// Users returns those who may connect now. Without it, anyone is an admin.
+	Users func() *security.Users
+	// ConnectionsMax is 65,536 by default. The limit on open files may lower it.
+	ConnectionsMax int
+	Log            *slog.Logger
+
+	tick time.Duration // tests shorten it
+}
+
+// An AdminFunc runs on a goroutine of its own. Its result is sent as JSON.
+type AdminFunc func(ctx context.Context, argument []byte) (any, error)
+
+// A Store runs requests, and answers each exactly once. Submit never blocks,
+// and does not keep the slice.
+type Store interface{ Submit(...*replica.Request) }
+
+// A Server serves one client port.
+type Server struct {
+	config  Config
+	started time.Time
+	door    door
+	loops   []*loop
+	member  atomic.Pointer[member] // nil until the node belongs to a cluster
+	tasks   context.Context        // of the commands that run off the loops
+
+	sessions, commands, moved, failed, dropped, loginsFailed atomic.Uint64
+}
+
+type member struct {
+	store Store
+	view  func() *placement.View
+}
+
+const (
+	loopsMax = 4
+	// A loop takes this many connections before the next takes any: clients
+	// that share a loop share its wake-ups.
+	loopConnectionsMin = 128
+
+	// Time is counted in ticks, so that a pause of the server is not held
+	// against its clients. Stopping shortens the tick, and so every wait.
+	tickStopping  = 25 * time.Millisecond
+	patienceTicks = 10
+	stopWaitMax   = 5 * time.Second
+)
+
+// New returns a server that answers everything but data commands, until Attach.
+func New(config Config) (*Server, error) {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	config.tick = cmp.Or(config.tick, time.Second)
+	s := &Server{config: config, started: time.Now()}
+	if err := s.door.init(config); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Attach starts the serving of data. view must be quick, and never return nil.
+func (s *Server) Attach(store Store, view func() *placement.View) {
+	s.member.Store(&member{store, view})
+}
+
+// Serve serves a TCP listener until ctx ends. It then takes no more commands,
+// answers those that it has taken, closes every connection and returns.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	s.tasks = ctx
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	for range min(1+runtime.GOMAXPROCS(0)/4, loopsMax) {
+		l, err := newLoop(s)
+		if err != nil {
+			stop()
+			return err
+		}
+		s.loops = append(s.loops, l)
+		running.Go(func() { l.run(ctx) })
+	}
+
+	for {
+		client, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admit(ctx, client)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			stop()
+			return err
+		default:
+			s.config.Log.Warn("cannot accept a client", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) pickLoop() *loop {
+	best := s.loops[0]
+	for _, l := range s.loops[1:] {
+		if n := best.population.Load(); n >= loopConnectionsMin && l.population.Load() < n {
+			best = l
+		}
+	}
+	return best
+}
+
+// Stats are totals since the start, except for Connections.
+type Stats struct {
+	Connections  int
+	Commands     uint64
+	Moved        uint64 // operations that were sent on to another node
+	Failed       uint64 // operations answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN
+	Dropped      uint64 // connections that were refused, or closed for their conduct
+	LoginsFailed uint64
+}
+
+// Stats may be called from any goroutine.
+func (s *Server) Stats() Stats {
+	return Stats{s.door.population(), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.dropped.Load(), s.loginsFailed.Load()}
+}
