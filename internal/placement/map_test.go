@@ -31,3 +31,22 @@ func TestGroupsTileTheSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestDecodeRefusesDamage(t *testing.T) {
+	m := found(t, 7, 3, 12)
+	encoded := m.Encode()
+	for i := range encoded {
+		encoded[i] ^= 1
+		if got, err := Decode(encoded); err == nil && !got.SamePlaces(m) {
+			t.Fatalf("a flipped bit in byte %d changed the map", i)
+		}
+		encoded[i] ^= 1
+	}
+	if got, err := Decode(encoded); err != nil || !got.SamePlaces(m) {
+		t.Fatal(got, err)
+	}
+	m.Groups[3].Former = []NodeID{8}
+	if _, err := Decode(m.Encode()); err == nil {
+		t.Error("a map with an unknown node was accepted")
+	}
+}

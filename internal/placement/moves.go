@@ -9,9 +9,9 @@ const movesPerNodeMax = 2
 // A Sighting is what a group's leader last said of it.
 type Sighting struct {
 	// Voters are its members, ascending; none while they are changing.
-	Voters []NodeID
+	Voters []NodeID `json:"voters,omitempty"`
 	// Load is in operations a second.
-	Load int
+	Load int `json:"load,omitempty"`
 }
 
 // FinishMoves notes the groups that were seen at their members, and removes

@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -60,7 +59,7 @@ func settle(t *testing.T, m *Map, down ...NodeID) (_ *Map, replicasMoved int) {
 				}
 			}
 		}
-		if reflect.DeepEqual(m.Groups, next.Groups) && slices.Equal(m.Nodes, next.Nodes) {
+		if m.SamePlaces(next) {
 			return m, replicasMoved
 		}
 		m = next

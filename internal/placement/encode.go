@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// plainBytesMax bounds a map once inflated. One of 1,000 nodes takes about 250 KB.
+const plainBytesMax = 64 << 20
+
+// Encode returns the map as it is stored and sent: JSON, compressed with gzip.
+func (m *Map) Encode() []byte {
+	var b bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&b, gzip.BestSpeed) // a valid level
+	_ = json.NewEncoder(w).Encode(m)                // plain data, into memory
+	_ = w.Close()
+	return b.Bytes()
+}
+
+// Decode is the inverse of Encode. It returns only maps that are safe to use.
+func Decode(b []byte) (*Map, error) {
+	m := new(Map)
+	if err := m.decode(b); err != nil {
+		return nil, fmt.Errorf("unusable cluster map: %w", err)
+	}
+	return m, nil
+}
+
+func (m *Map) decode(b []byte) error {
+	r, err := gzip.NewReader(bytes.NewReader(b))
+	if err != nil {
+		return err
+	}
+	plain, err := io.ReadAll(io.LimitReader(r, plainBytesMax))
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(plain, m); err != nil {
+		return err
+	}
+	if m.Cluster == "" || m.DataGroups() < 1 || m.DataGroups() > GroupsMax || len(m.cells()) == 0 {
+		return errors.New("it lacks a cluster id, groups or nodes")
+	}
+	for i, n := range m.Nodes {
+		if int(n.ID) != i+1 {
+			return fmt.Errorf("node %d is out of order", n.ID)
+		}
+	}
+	unknown := func(id NodeID) bool { return m.Node(id) == nil }
+	for id, g := range m.Groups {
+		if !g.Has(g.Leader) || slices.ContainsFunc(g.Members, unknown) || slices.ContainsFunc(g.Former, unknown) {
+			return fmt.Errorf("group %d names a node that it does not have", id)
+		}
+	}
+	return nil
+}
+
+// SamePlaces reports whether the maps differ in nothing but their versions.
+func (m *Map) SamePlaces(other *Map) bool {
+	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
+		return a.Leader == b.Leader && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
+	})
+}
