@@ -79,6 +79,9 @@ func (g *Group) Has(id NodeID) bool { return slices.Contains(g.Members, id) }
 // Moving reports whether the group may not have reached its members yet.
 func (g *Group) Moving() bool { return len(g.Former) > 0 }
 
+// Holders returns the nodes that have, or may still have, a replica.
+func (g *Group) Holders() []NodeID { return append(without(g.Former, g.Members...), g.Members...) }
+
 // Node returns the node with the ID, or nil if this version has none.
 func (m *Map) Node(id NodeID) *Node {
 	if id == 0 || int(id) > len(m.Nodes) {

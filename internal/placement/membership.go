@@ -70,13 +70,3 @@ func (m *Map) Retire(name string, v *View) error {
 	m.Nodes = after.Nodes
 	return nil
 }
-
-// Holding counts the groups that have, or may still have, a replica on the node.
-func (m *Map) Holding(id NodeID) (groups int) {
-	for _, g := range m.Groups {
-		if g.Has(id) || slices.Contains(g.Former, id) {
-			groups++
-		}
-	}
-	return groups
-}

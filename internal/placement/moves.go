@@ -23,7 +23,7 @@ func (m *Map) FinishMoves(seen []Sighting) {
 		}
 	}
 	for i, n := range m.Nodes {
-		if n.State == Leaving && m.Holding(n.ID) == 0 {
+		if n.State == Leaving && !slices.ContainsFunc(m.Groups, func(g Group) bool { return slices.Contains(g.Holders(), n.ID) }) {
 			m.Nodes[i] = Node{ID: n.ID, Name: n.Name, State: Removed}
 		}
 	}
@@ -59,7 +59,7 @@ func (m *Map) StartMoves(v *View) {
 		if g.Moving() {
 			// Only losing a member is reason to change course.
 			if slices.ContainsFunc(g.Members, leaving) {
-				g.Former = append(without(g.Former, g.Members...), g.Members...)
+				g.Former = g.Holders()
 				l.set(id, members)
 			}
 		} else if v.majorityUp(g.Members) && !slices.ContainsFunc(append(arriving, g.Members...), full) {
@@ -78,6 +78,16 @@ func (v *View) Unsettled() (groups int) {
 	after.finish(v)
 	for g, now := range v.Map.Groups {
 		if now.Moving() || !slices.Equal(now.Members, after.Groups[g].Members) {
+			groups++
+		}
+	}
+	return groups
+}
+
+// Moving counts the groups that are on their way.
+func (m *Map) Moving() (groups int) {
+	for _, g := range m.Groups {
+		if g.Moving() {
 			groups++
 		}
 	}

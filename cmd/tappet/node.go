@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+func init() {
+	remove := &cobra.Command{
+		Use:   "remove ADDRESS NAME",
+		Short: "Move every replica off a node, live or dead, and drop it from the cluster",
+		Long: `Asks the cluster, through the client address of any member, to remove the named node, and
+waits until it has. It refuses if that would leave a group without a majority of live nodes.
+
+The cluster carries on with the work if this command is interrupted, or if nodes fail. Run it
+again to go on watching. A node that is alive ends itself once it is removed.
+
+To replace a node, first start the new one with --join.`,
+		Args: needs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			left, err := operator().Remove(cmd.Context(), args[0], args[1])
+			if err != nil {
+				return err
+			}
+			fmt.Printf("Removed %s; %d nodes are left.\n", args[1], left)
+			if left < placement.Replicas {
+				fmt.Printf("Groups now have only %d replicas, and survive the loss of %d. They grow back as nodes join.\n", left, (left-1)/2)
+			}
+			return nil
+		},
+	}
+	vouch := &cobra.Command{
+		Use:   "vouch ADDRESS",
+		Short: "Tell a waiting node that its disk is current",
+		Long: `After a reboot, a node takes no part until enough of the others show that its disk was not
+rolled back. When they cannot, this gives your word instead.
+
+Use it only if the disk was not restored from a backup or a snapshot, and loses nothing that
+was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.`,
+		Args: needs(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := operator().Vouch(cmd.Context(), args[0])
+			if err == nil {
+				fmt.Printf("%s now trusts its disk. See 'tappet status %[1]s' for anything that still waits.\n", args[0])
+			}
+			return err
+		},
+	}
+	cmd := &cobra.Command{Use: "node", Short: "Remove a node, or vouch for its disk"}
+	cmd.AddCommand(remove, vouch)
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/daemon"
+)
+
+func init() {
+	var config daemon.Config
+	var logLevel slog.Level
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Runs one node until it is interrupted, when it first hands over the groups that it leads.
+
+A node with an empty directory never founds a cluster. It waits for 'tappet init', or joins
+the cluster of a node named by --join. One that has lost its disk needs only the same flags:
+the others know it by its name, and copy its data back.`,
+		Example: "  tappet serve --dir /var/lib/tappet --name a1 --zone a --listen :7001 --peer :9001 --http :8001 --join a2:9001",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.Dir == "" {
+				return exitError{2, errors.New("--dir is needed: the directory in which the node keeps its data")}
+			}
+			if config.LogBytesMin < 0 || config.MemoryBytesMax < 0 {
+				return exitError{2, errors.New("--log-bytes and --memory-bytes cannot be negative")}
+			}
+			for _, seed := range config.Join {
+				if _, _, err := net.SplitHostPort(seed); err != nil {
+					return exitError{2, fmt.Errorf("--join takes the HOST:PORT of other nodes' --peer: %w", err)}
+				}
+			}
+			config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
+			return daemon.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Dir, "dir", "", "directory for the node's data")
+	flags.StringVar(&config.Name, "name", "", "name by which the cluster knows the node (default: its first peer address)")
+	flags.StringVar(&config.Zone, "zone", "", "zone or rack; a group's replicas are spread over zones")
+	flags.StringSliceVar(&config.Join, "join", nil, "peer addresses of any members of the cluster")
+	flags.StringVar(&config.Listen.Client, "listen", "127.0.0.1:7001", "address for clients")
+	flags.StringVar(&config.Listen.Peer, "peer", "127.0.0.1:9001", "address for other nodes")
+	flags.StringVar(&config.Listen.HTTP, "http", "127.0.0.1:8001", "address for monitoring")
+	flags.StringVar(&config.AdvertiseHost, "advertise", "", "host by which others reach the node (default: the one listened on, or the machine's name)")
+	flags.StringVar(&config.Advertise.Client, "advertise-client", "", "HOST[:PORT] by which clients reach the node, if that differs")
+	flags.StringVar(&config.Advertise.Peer, "advertise-peer", "", "HOST[:PORT] by which other nodes reach the node, if that differs")
+	flags.StringVar(&config.Advertise.HTTP, "advertise-http", "", "HOST[:PORT] by which browsers reach the node, if that differs")
+	flags.StringVar(&config.WitnessDir, "witness-dir", "", "directory on a memory file system, for proof that the disk was not rolled back (default: in /dev/shm)")
+	flags.Int64Var(&config.MemoryBytesMax, "memory-bytes", 0, "live data above which writes that add more are refused (default: no limit)")
+	flags.Int64Var(&config.LogBytesMin, "log-bytes", 0, "least log to keep before replacing it with snapshots (default 64 MiB)")
+	flags.BoolVar(&config.Leases, "leases", false, "serve reads under a lease, which trusts the clocks' rates, instead of asking a majority")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	root.AddCommand(cmd)
+}

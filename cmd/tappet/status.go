@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+func init() {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status [ADDRESS]",
+		Short: "Show the nodes and groups, with leaders and lag",
+		Long: `Shows the cluster of the node with this client address (default 127.0.0.1:7001).
+Lag is in log entries. Group 0 holds the cluster's map, and no keys.`,
+		Args: needs(0, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := operator().Status(cmd.Context(), append(args, "127.0.0.1:7001")[0])
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(os.Stdout).Encode(s)
+			}
+			printStatus(os.Stdout, s)
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	root.AddCommand(cmd)
+}
+
+// printStatus ends with what matters most, as that is what stays on the screen.
+func printStatus(out io.Writer, s *admin.Status) {
+	name := map[placement.NodeID]string{}
+	for _, n := range s.Nodes {
+		name[n.ID] = n.Name
+	}
+	names := func(ids []placement.NodeID) string {
+		var list []string
+		for _, id := range ids {
+			list = append(list, cmp.Or(name[id], fmt.Sprint("#", id)))
+		}
+		return strings.Join(list, ",")
+	}
+	up, led := 0, 0
+
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "GROUP\tSLOTS\tLEADER\tTERM\tLIVE\tLAG\tKEYS\tOPS/S\tMEMBERS")
+	for _, g := range s.Groups {
+		members := names(g.Members)
+		if g.Moving {
+			members = names(g.Voters) + " -> " + members
+		}
+		if g.Live > 0 && g.ID != placement.Meta {
+			led++
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d/%d\t%d\t%d\t%d\t%s\n", g.ID, cmp.Or(g.Slots, "(map)"), cmp.Or(name[g.Leader], "none"),
+			g.Term, g.Live, cmp.Or(len(g.Voters), len(g.Members)), g.Lag, g.Keys, g.Load, members)
+	}
+	fmt.Fprintln(table, "\nNODE\tADDRESS\tZONE\tCELL\tSTATE\tREPLICAS\tLEADS\tLAG\tMB\tOPS/S")
+	for _, n := range s.Nodes {
+		state := "down"
+		if n.Up {
+			state, up = "up", up+1
+		}
+		if n.State == placement.Leaving {
+			state += ",leaving"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%.1f\t%d\n",
+			n.Name, n.Client, cmp.Or(n.Zone, "-"), n.Cell, state, n.Replicas, n.Leads, n.Lag, float64(n.Bytes)/1e6, n.Load)
+	}
+	table.Flush()
+
+	fmt.Fprintln(out)
+	for _, n := range s.Nodes {
+		if n.Error != "" {
+			fmt.Fprintf(out, "%s: %s\n", n.Name, n.Error)
+		}
+		for _, reason := range slices.Sorted(maps.Keys(n.Waiting)) {
+			fmt.Fprintf(out, "%s waits, in %d groups, %s\n", n.Name, len(n.Waiting[reason]), reason)
+		}
+	}
+	if s.Unsettled > 0 {
+		fmt.Fprintf(out, "%d groups have yet to finish moving.\n", s.Unsettled)
+	}
+	fmt.Fprintf(out, "Cluster %s, map version %d: %d of %d nodes are up, and %d of %d groups serve.\n",
+		s.Cluster, s.Version, up, len(s.Nodes), led, len(s.Groups)-1)
+}

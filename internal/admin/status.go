@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+// detailTimeout keeps one node that hangs from holding up the whole picture.
+const detailTimeout = 2 * time.Second
+
+// Status is one node's overview, filled in with what each node says of itself.
+type Status struct {
+	Cluster   string        `json:"cluster"`
+	Version   uint64        `json:"version"`
+	Unsettled int           `json:"unsettled"` // groups that are moving, or have yet to
+	Nodes     []NodeStatus  `json:"nodes"`
+	Groups    []GroupStatus `json:"groups"`
+}
+
+// NodeStatus is a node.
+type NodeStatus struct {
+	cluster.NodeOverview
+	Lag   uint64 `json:"lag"`   // the most committed entries that any of its replicas lacks
+	Bytes int64  `json:"bytes"` // of live data, in all its replicas
+	// Waiting lists the groups in which it takes no part yet, by what they wait for.
+	Waiting map[string][]placement.GroupID `json:"waiting,omitempty"`
+	Error   string                         `json:"error,omitempty"` // why it could not be asked
+}
+
+// GroupStatus is a group. The details are its leader's, and zero without one.
+type GroupStatus struct {
+	cluster.GroupOverview
+	Voters   []placement.NodeID `json:"voters"`
+	Learners []placement.NodeID `json:"learners,omitempty"`
+	Live     int                `json:"live"` // voters that the leader hears from, itself included
+	Commit   uint64             `json:"commit"`
+	Lag      uint64             `json:"lag"` // of the follower furthest behind, in entries
+	Keys     int                `json:"keys"`
+	Bytes    int64              `json:"bytes"`
+}
+
+// Status asks the node at addr about the cluster, and then every node about itself.
+func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
+	o, err := a.Overview(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	s := &Status{o.Cluster, o.Version, o.Unsettled, make([]NodeStatus, len(o.Nodes)), make([]GroupStatus, len(o.Groups))}
+	for i, g := range o.Groups {
+		s.Groups[i].GroupOverview = g
+	}
+	held := make([][]replica.Status, len(o.Nodes))
+	_ = each(len(o.Nodes), func(i int) error {
+		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+		defer cancel()
+		s.Nodes[i].NodeOverview = o.Nodes[i]
+		if err := a.call(ctx, o.Nodes[i].Client, "replicas", nil, &held[i]); err != nil {
+			s.Nodes[i].Error = err.Error()
+		}
+		return nil
+	})
+
+	lag := map[placement.NodeID]uint64{}
+	for i, replicas := range held {
+		n := &s.Nodes[i]
+		for _, r := range replicas {
+			n.Bytes += r.Bytes
+			if r.Waiting != "" {
+				if n.Waiting == nil {
+					n.Waiting = map[string][]placement.GroupID{}
+				}
+				n.Waiting[r.Waiting] = append(n.Waiting[r.Waiting], r.Group)
+			}
+			if int(r.Group) < len(s.Groups) && r.Serving && r.Term >= s.Groups[r.Group].Term {
+				s.Groups[r.Group].ledBy(n.ID, r, lag)
+			}
+		}
+	}
+	for i := range s.Nodes {
+		s.Nodes[i].Lag = lag[s.Nodes[i].ID]
+	}
+	return s, ctx.Err()
+}
+
+func (g *GroupStatus) ledBy(leader placement.NodeID, r replica.Status, nodeLag map[placement.NodeID]uint64) {
+	g.Leader, g.Term, g.Voters, g.Learners = leader, r.Term, r.Voters, r.Learners
+	g.Commit, g.Keys, g.Bytes, g.Live, g.Lag = r.Commit, r.Keys, r.Bytes, 1, 0
+	for _, f := range r.Followers {
+		g.Lag, nodeLag[f.Node] = max(g.Lag, f.Lag), max(nodeLag[f.Node], f.Lag)
+		if f.Live && !slices.Contains(r.Learners, f.Node) {
+			g.Live++
+		}
+	}
+}

@@ -1,0 +1,269 @@
+// Package cluster makes a process a member of a cluster and keeps it informed.
+//
+// It gets the node its identity (member.go, record.go), guards the peer port
+// (port.go), turns gossip into a view for routing (view.go), and, on the node
+// that leads the meta group, keeps the map up to date (controller.go). None of
+// this is on the path of a request.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/wal"
+)
+
+const joinEvery = 500 * time.Millisecond
+
+// Config describes the process.
+type Config struct {
+	FS  wal.FS
+	Dir string
+	// Name is how the cluster knows the node again when its disk is gone.
+	// Default: the one in Dir, or else the peer address.
+	Name  string
+	Zone  string
+	Addrs placement.Addrs // as advertised
+	Seeds []string        // peer addresses of any members
+	// HasData says that Dir holds replicas. Such a node neither founds nor
+	// joins anew, even if it has lost the record of who it is.
+	HasData bool
+
+	Listener net.Listener // the peer port
+	Dial     func(ctx context.Context, addr string) (net.Conn, error)
+	Log      *slog.Logger
+}
+
+// A Store is the node's replicas.
+type Store interface {
+	Submit(...*replica.Request)
+	SetMap(*placement.Map)
+	Status() *engine.Status
+	Vouch()
+}
+
+// An Admission is a node's place in a cluster.
+type Admission struct {
+	Self placement.NodeID
+	Map  *placement.Map
+	// Found is true only in a process that the founder itself saw to be empty.
+	// Its replicas have promised nothing yet, so they may begin as voters.
+	Found bool
+}
+
+// A Member is this process as the cluster knows it. Open it, start Serve, wait
+// for Admission, open the store, and Run.
+type Member struct {
+	config Config
+	// nonce exists only in this process's memory, and only if it started empty.
+	// No later process can have it, so none can found the same replicas again.
+	nonce string
+
+	admitting sync.Mutex
+	admitted  chan struct{} // closed once the next two are set
+	admission Admission
+	gossip    *gossip.Gossip
+	caller    chan string // the address of a member that has asked for this node by name
+
+	running chan struct{} // closed once the next two are set
+	store   Store
+	ledger  *ledger
+
+	view    atomic.Pointer[placement.View]
+	streams *streams
+}
+
+// Open reads from the directory which cluster the node belongs to, if any.
+func Open(config Config) (*Member, error) {
+	m := &Member{
+		config: config, streams: newStreams(config.Listener.Addr()),
+		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
+	}
+	self, saved, err := readRecord(config.FS, config.Dir)
+	if errors.Is(err, errDamaged) {
+		config.Log.Warn("the record of this node's identity is damaged; it will be fetched again from the other nodes", "reason", err)
+		m.config.HasData = true
+	} else if err != nil {
+		return nil, err
+	}
+	if saved == nil {
+		m.config.Name = cmp.Or(config.Name, config.Addrs.Peer)
+		if !m.config.HasData {
+			m.nonce = rand.Text()
+		}
+		return m, nil
+	}
+	me := saved.Node(self)
+	m.config.Name = me.Name
+	switch {
+	case me.State == placement.Removed:
+		return nil, m.errRemoved()
+	case config.Name != "" && config.Name != me.Name:
+		return nil, fmt.Errorf("%s belongs to the node %q, not to %q; correct --dir or --name", config.Dir, me.Name, config.Name)
+	case config.Zone != "" && config.Zone != me.Zone:
+		return nil, fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, config.Zone)
+	}
+	m.enter(Admission{Self: self, Map: saved})
+	return m, nil
+}
+
+func (m *Member) errRemoved() error {
+	return fmt.Errorf("%s was removed from its cluster; to use this machine again, delete %s", m.config.Name, m.config.Dir)
+}
+
+// Admission waits until the node belongs to a cluster: by its directory, by
+// founding, by joining through a seed, or by being called for by name.
+func (m *Member) Admission(ctx context.Context) (Admission, error) {
+	if !closed(m.admitted) {
+		m.config.Log.Info("waiting for 'tappet init', or to be let into a cluster", "name", m.config.Name, "join", m.config.Seeds)
+	}
+	seeds := slices.DeleteFunc(slices.Clone(m.config.Seeds), func(seed string) bool { return seed == m.config.Addrs.Peer })
+	told := map[string]bool{}
+	for try, next := 0, time.After(0); !closed(m.admitted); {
+		var addr string
+		select {
+		case <-ctx.Done():
+			return Admission{}, ctx.Err()
+		case <-m.admitted:
+			continue
+		case addr = <-m.caller:
+		case <-next:
+			if len(seeds) == 0 {
+				continue
+			}
+			addr, try, next = seeds[try%len(seeds)], try+1, time.After(joinEvery)
+		}
+		if err := m.join(ctx, addr); err != nil && !told[err.Error()] && len(told) < 20 {
+			told[err.Error()] = true
+			m.config.Log.Info("cannot join yet", "through", addr, "reason", err)
+		}
+	}
+	return m.admission, nil
+}
+
+func (m *Member) join(ctx context.Context, addr string) error {
+	me := &placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}
+	answer, err := m.ask(ctx, addr, hello{Purpose: forChange, Change: change{Join: me, Returning: m.config.HasData}})
+	if err != nil {
+		return err
+	}
+	return m.admit(answer.Map)
+}
+
+// admit takes the place that the map has under this node's name.
+func (m *Member) admit(encoded []byte) error {
+	offered, err := placement.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	m.admitting.Lock()
+	defer m.admitting.Unlock()
+	if closed(m.admitted) {
+		if ours := m.admission.Map.Cluster; ours != offered.Cluster {
+			return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, ours)
+		}
+		return nil
+	}
+	me := offered.Named(m.config.Name)
+	if me == nil {
+		return fmt.Errorf("cluster %s has no node named %q", offered.Cluster, m.config.Name)
+	}
+	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
+		return err
+	}
+	m.enter(Admission{me.ID, offered, offered.Version == 1 && m.nonce != "" && me.Nonce == m.nonce})
+	return nil
+}
+
+func (m *Member) enter(a Admission) {
+	m.config.Log.Info("member of a cluster", "cluster", a.Map.Cluster, "name", m.config.Name, "id", a.Self, "founding", a.Found)
+	m.admission = a
+	m.gossip = gossip.New(gossip.Config{
+		Self: a.Self, Addrs: m.config.Addrs, Map: a.Map, Seeds: m.config.Seeds, Dial: m.dialGossip, Log: m.config.Log,
+	})
+	m.view.Store(placement.NewView(a.Map, a.Self))
+	close(m.admitted)
+}
+
+// Run keeps the store and the view in step with the cluster, until ctx ends or
+// the node is removed.
+func (m *Member) Run(ctx context.Context, store Store) error {
+	m.store, m.ledger = store, &ledger{store: store, gossip: m.gossip}
+	close(m.running)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
+	tasks.Go(func() error { m.watch(ctx); return nil })
+	tasks.Go(func() error { m.control(ctx); return nil })
+	tasks.Go(func() error { return m.followMap(ctx) })
+	return tasks.Wait()
+}
+
+// started returns nil once Run has begun, and until then the reason why not.
+func (m *Member) started() error {
+	switch {
+	case !closed(m.admitted):
+		return errNoCluster
+	case !closed(m.running):
+		return errStarting
+	}
+	return nil
+}
+
+// followMap hands each new map to the store, but only once it is saved: after
+// a restart the store must not be given an older one than it has acted on.
+func (m *Member) followMap(ctx context.Context) error {
+	saved, self := m.admission.Map, m.admission.Self
+	for pause := watchEvery; sleep(ctx, pause); {
+		latest := m.View().Map
+		if latest == saved {
+			continue
+		}
+		if err := writeRecord(m.config.FS, m.config.Dir, self, latest); err != nil {
+			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)
+			pause = time.Second
+			continue
+		}
+		if latest.Node(self).State == placement.Removed {
+			// Stay a moment, for this node may be the only one to have the news.
+			sleep(ctx, 2*time.Second)
+			return m.errRemoved()
+		}
+		m.store.SetMap(latest)
+		saved, pause = latest, watchEvery
+	}
+	return nil
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,238 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// Every connection to the peer port opens with a hello and its answer. So one
+// port, and one TLS configuration, serve all that nodes say to each other, and
+// nothing gets past it from another cluster or meant for another node.
+const (
+	protocol       = 1
+	helloTimeout   = 5 * time.Second
+	helloBytesMax  = 16 << 10
+	answerBytesMax = 16 << 20
+)
+
+type purpose string
+
+const (
+	forRaft   purpose = "raft"
+	forGossip purpose = "gossip"
+	forChange purpose = "change" // one request and its answer
+)
+
+type hello struct {
+	Protocol int              `json:"protocol"`
+	Purpose  purpose          `json:"purpose"`
+	Cluster  string           `json:"cluster,omitempty"` // none from a node that asks to join
+	From     placement.NodeID `json:"from,omitempty"`
+	FromAddr string           `json:"from_addr"`
+	To       placement.NodeID `json:"to,omitempty"` // 0: any member
+	ToName   string           `json:"to_name,omitempty"`
+	Change   change           `json:"change,omitzero"`
+}
+
+type answer struct {
+	Error string           `json:"error,omitempty"`
+	Node  placement.NodeID `json:"node,omitempty"`
+	Map   []byte           `json:"map,omitempty"` // after a change
+}
+
+var (
+	errNoCluster = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
+	errStarting  = errors.New("the node is still reading its disk")
+)
+
+// Serve answers the peer port until ctx ends.
+func (m *Member) Serve(ctx context.Context) error {
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	context.AfterFunc(ctx, func() { m.config.Listener.Close() })
+	for {
+		conn, err := m.config.Listener.Accept()
+		switch {
+		case err == nil:
+			conns.Go(func() { m.greet(ctx, conn) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of file descriptors, which passes
+			m.config.Log.Warn("cannot accept on the peer port", "reason", err)
+			sleep(ctx, 100*time.Millisecond)
+		}
+	}
+}
+
+func (m *Member) greet(ctx context.Context, conn net.Conn) {
+	var h hello
+	err := within(ctx, conn, func(ctx context.Context) error {
+		if err := gossip.ReadFrame(conn, &h, helloBytesMax); err != nil {
+			return err
+		}
+		a, err := m.consider(ctx, &h)
+		if err != nil {
+			a.Error = err.Error()
+		}
+		return errors.Join(err, gossip.WriteFrame(conn, a))
+	})
+	switch {
+	case err != nil:
+		m.config.Log.Debug("turned a peer away", "from", conn.RemoteAddr(), "reason", err)
+		conn.Close()
+	case h.Purpose == forRaft:
+		m.streams.deliver(ctx, conn)
+	case h.Purpose == forGossip:
+		m.gossip.Serve(ctx, conn, h.From)
+	default:
+		conn.Close()
+	}
+}
+
+func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
+	if h.Protocol != protocol {
+		return answer{}, fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
+	}
+	if !closed(m.admitted) {
+		if h.ToName == m.config.Name {
+			// A cluster misses a node of this name: this one, before it lost its disk.
+			select {
+			case m.caller <- h.FromAddr:
+			default:
+			}
+		}
+		return answer{}, errNoCluster
+	}
+	self, ours := m.admission.Self, m.admission.Map.Cluster
+	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Join != nil
+	switch {
+	case h.Cluster != ours && !newcomer:
+		return answer{}, fmt.Errorf("the node belongs to cluster %s, not %s", ours, h.Cluster)
+	case h.To != 0 && h.To != self || h.From == self:
+		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
+	case h.Purpose == forChange:
+		changed, err := m.request(ctx, h.Change)
+		if err != nil {
+			return answer{}, err
+		}
+		return answer{Node: self, Map: changed.Encode()}, nil
+	case !closed(m.running):
+		return answer{}, errStarting
+	}
+	return answer{Node: self}, nil
+}
+
+// dial connects to a peer port and says hello. The caller closes the connection.
+func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answer, error) {
+	h.Protocol, h.FromAddr = protocol, m.config.Addrs.Peer
+	if v := m.View(); v != nil {
+		h.Cluster, h.From = v.Map.Cluster, v.Self
+		if to := v.Map.Node(h.To); to != nil {
+			h.ToName = to.Name
+		}
+	}
+	// A short wait, or the end of a split would go unnoticed while TCP backs off.
+	connecting, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	conn, err := m.config.Dial(connecting, addr)
+	if err != nil {
+		return nil, answer{}, err
+	}
+	var a answer
+	err = within(ctx, conn, func(context.Context) error {
+		if err := gossip.WriteFrame(conn, h); err != nil {
+			return err
+		}
+		return gossip.ReadFrame(conn, &a, answerBytesMax)
+	})
+	if err == nil && a.Error != "" {
+		err = errors.New(a.Error)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, a, err
+	}
+	return conn, a, nil
+}
+
+// within runs the opening of a connection, which is closed if that takes too long.
+func within(ctx context.Context, conn net.Conn, open func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	spare := context.AfterFunc(ctx, func() { conn.Close() })
+	err := open(ctx)
+	if !spare() {
+		return fmt.Errorf("no answer from %s: %w", conn.RemoteAddr(), ctx.Err())
+	}
+	return err
+}
+
+func (m *Member) ask(ctx context.Context, addr string, h hello) (answer, error) {
+	conn, a, err := m.dial(ctx, addr, h)
+	if err == nil {
+		conn.Close()
+	}
+	return a, err
+}
+
+func (m *Member) dialGossip(ctx context.Context, addr string, want placement.NodeID) (net.Conn, placement.NodeID, error) {
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forGossip, To: want})
+	return conn, a.Node, err
+}
+
+// DialStream connects the store to another node's, wherever that now listens.
+func (m *Member) DialStream(ctx context.Context, to placement.NodeID) (net.Conn, error) {
+	addr := m.View().Peer(to).Peer
+	if addr == "" {
+		return nil, fmt.Errorf("node %d has no known address", to)
+	}
+	conn, _, err := m.dial(ctx, addr, hello{Purpose: forRaft, To: to})
+	return conn, err
+}
+
+// Streams is where the connections made by other nodes' DialStream arrive.
+func (m *Member) Streams() net.Listener { return m.streams }
+
+type streams struct {
+	addr  net.Addr
+	conns chan net.Conn
+	open  context.Context
+	close context.CancelFunc
+}
+
+func newStreams(addr net.Addr) *streams {
+	s := &streams{addr: addr, conns: make(chan net.Conn)}
+	s.open, s.close = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *streams) deliver(ctx context.Context, conn net.Conn) {
+	select {
+	case s.conns <- conn:
+		return
+	case <-s.open.Done():
+	case <-ctx.Done():
+	}
+	conn.Close()
+}
+
+func (s *streams) Accept() (net.Conn, error) {
+	select {
+	case conn := <-s.conns:
+		return conn, nil
+	case <-s.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (s *streams) Close() error   { s.close(); return nil }
+func (s *streams) Addr() net.Addr { return s.addr }

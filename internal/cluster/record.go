@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/wal"
+)
+
+// The record says who the node is, and holds the last map that it knew:
+//
+//	CRC-32 of the rest (4 bytes), format (1), NodeID (2), the encoded map
+//
+// All of it can be had again from the other nodes.
+const (
+	recordFile        = "member"
+	recordFormat      = 1
+	recordHeaderBytes = 7
+)
+
+var errDamaged = errors.New("damaged")
+
+// readRecord returns no map, and no error, if there is no record.
+func readRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, error) {
+	path := filepath.Join(dir, recordFile)
+	var b []byte
+	err := wal.ReadFile(disk, path, func(r *io.SectionReader) (err error) {
+		b, err = io.ReadAll(r)
+		return err
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, nil, nil
+	case err != nil:
+		return 0, nil, err
+	case len(b) < recordHeaderBytes || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[4:]):
+		return 0, nil, fmt.Errorf("%s is %w: wrong checksum", path, errDamaged)
+	case b[4] != recordFormat:
+		return 0, nil, fmt.Errorf("%s has format %d, and this Tappet reads %d; run the version that wrote it", path, b[4], recordFormat)
+	}
+	self := placement.NodeID(binary.BigEndian.Uint16(b[5:]))
+	m, err := placement.Decode(b[recordHeaderBytes:])
+	if err != nil || m.Node(self) == nil {
+		return 0, nil, fmt.Errorf("%s is %w: no map with node %d", path, errDamaged, self)
+	}
+	return self, m, nil
+}
+
+// writeRecord replaces the record, so that a crash leaves the old one or the new.
+func writeRecord(disk wal.FS, dir string, self placement.NodeID, m *placement.Map) error {
+	b := binary.BigEndian.AppendUint16([]byte{0, 0, 0, 0, recordFormat}, uint16(self))
+	b = append(b, m.Encode()...)
+	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[4:]))
+
+	return wal.WriteFile(disk, filepath.Join(dir, recordFile), "", func(w io.Writer) error {
+		_, err := w.Write(b)
+		return err
+	})
+}

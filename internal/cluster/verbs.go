@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// This file is what a member answers to `TAPPET <verb> [json]` on its client
+// port. Package admin is the other end.
+
+// Identity is the answer to "identify".
+type Identity struct {
+	placement.Node        // with a Nonce only if the node may found a cluster
+	Cluster        string `json:"cluster,omitempty"`
+}
+
+// Overview is the answer to "overview": the cluster, as far as one node has heard.
+type Overview struct {
+	Cluster string `json:"cluster"`
+	Version uint64 `json:"version"` // of the map
+	// Unsettled counts the groups that are moving, or have yet to.
+	Unsettled int             `json:"unsettled"`
+	Nodes     []NodeOverview  `json:"nodes"`
+	Groups    []GroupOverview `json:"groups"` // by GroupID
+}
+
+// A NodeOverview is a node that has not been removed.
+type NodeOverview struct {
+	placement.Node
+	Up       bool `json:"up"`
+	Replicas int  `json:"replicas"` // by the map, moves included
+	Leads    int  `json:"leads"`    // data groups
+	Load     int  `json:"load"`     // of those, in operations a second
+}
+
+// A GroupOverview is a group.
+type GroupOverview struct {
+	ID      placement.GroupID  `json:"id"`
+	Slots   string             `json:"slots,omitempty"`
+	Leader  placement.NodeID   `json:"leader"` // 0 if no node that is up claims it
+	Term    uint64             `json:"term"`
+	Members []placement.NodeID `json:"members"`
+	Moving  bool               `json:"moving,omitempty"`
+	Load    int                `json:"load"`
+}
+
+type verb = func(ctx context.Context, arg []byte) (any, error)
+
+// Verbs returns the administrative commands.
+func (m *Member) Verbs() map[string]verb {
+	running := func(do verb) verb {
+		return func(ctx context.Context, arg []byte) (any, error) {
+			if err := m.started(); err != nil {
+				return nil, err
+			}
+			return do(ctx, arg)
+		}
+	}
+	return map[string]verb{
+		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
+		"found":    withArg(func(_ context.Context, encoded []byte) error { return m.admit(encoded) }),
+		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
+		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
+		"remove": running(withArg(func(ctx context.Context, name string) error {
+			_, err := m.request(ctx, change{Remove: name})
+			return err
+		})),
+		"vouch": running(func(context.Context, []byte) (any, error) {
+			m.config.Log.Warn("an operator vouches that this disk is current")
+			m.store.Vouch()
+			return nil, nil
+		}),
+	}
+}
+
+func withArg[T any](do func(context.Context, T) error) verb {
+	return func(ctx context.Context, raw []byte) (any, error) {
+		var arg T
+		if err := json.Unmarshal(raw, &arg); err != nil {
+			return nil, fmt.Errorf("bad argument: %w", err)
+		}
+		return nil, do(ctx, arg)
+	}
+}
+
+func (m *Member) identity() Identity {
+	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}}
+	if v := m.View(); v != nil {
+		id.ID, id.Cluster = v.Self, v.Map.Cluster
+	} else {
+		id.Nonce = m.nonce
+	}
+	return id
+}
+
+// Overview describes the cluster, or returns nil before the node belongs to one.
+func (m *Member) Overview() *Overview {
+	v := m.View()
+	if v == nil {
+		return nil
+	}
+	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Unsettled: v.Unsettled()}
+	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
+	for id, l := range leadsIn(m.gossip.News()) {
+		planned := v.Map.Groups[id]
+		g := GroupOverview{ID: placement.GroupID(id), Term: l.Term, Members: planned.Members, Moving: planned.Moving()}
+		if !v.Peer(l.node).Down {
+			g.Leader, g.Load = l.node, l.Load
+		}
+		if g.ID != placement.Meta {
+			first, last := v.Map.SlotsOf(g.ID)
+			g.Slots = fmt.Sprint(first, "-", last)
+			nodes[g.Leader].Leads++
+			nodes[g.Leader].Load += g.Load
+		}
+		for _, id := range planned.Holders() {
+			nodes[id].Replicas++
+		}
+		o.Groups = append(o.Groups, g)
+	}
+	for _, planned := range v.Map.Nodes {
+		if n, p := nodes[planned.ID], v.Peer(planned.ID); planned.State != placement.Removed {
+			n.Node, n.Up = planned, !p.Down
+			n.Addrs, n.Nonce = p.Addrs, ""
+			o.Nodes = append(o.Nodes, n)
+		}
+	}
+	return o
+}

@@ -1,0 +1,164 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+const (
+	watchEvery = 100 * time.Millisecond
+	// A group's load is measured over loadWindow, and told to the cluster only
+	// when it has changed by both of these, so steady traffic makes no gossip.
+	loadWindow        = 5 * time.Second
+	loadChangePercent = 15
+	loadChangeMin     = 100 // operations a second
+)
+
+// View returns what the node knows of the cluster, or nil before it belongs to
+// one. The pointer stays the same for as long as the content does.
+func (m *Member) View() *placement.View { return m.view.Load() }
+
+// watch tells the cluster what this node leads, and keeps the view fresh.
+func (m *Member) watch(ctx context.Context) {
+	var news *gossip.News
+	var heard []lead
+	var leaders []placement.NodeID // as the local replicas saw them
+	meters := map[placement.GroupID]*meter{}
+	for {
+		replicas := m.store.Status().Groups
+		seen := make([]placement.NodeID, len(replicas))
+		for i, r := range replicas {
+			seen[i] = r.Leader
+		}
+		// Work that grows with the cluster is done only when there is news.
+		if latest := m.gossip.News(); latest != news || !slices.Equal(seen, leaders) {
+			news, heard, leaders = latest, leadsIn(latest), seen
+			m.view.Store(nextView(m.View(), news, heard, replicas))
+		}
+		m.gossip.Report(claims(replicas, meters, heard))
+		if !sleep(ctx, watchEvery) {
+			return
+		}
+	}
+}
+
+// A lead is the best claim to a group; the zero value if there is none.
+type lead struct {
+	node placement.NodeID
+	gossip.Claim
+}
+
+// leadsIn returns the lead of each group, by GroupID.
+func leadsIn(news *gossip.News) []lead {
+	leads := make([]lead, len(news.Map.Groups))
+	for node, r := range news.Reports {
+		for _, c := range r.Leads {
+			if int(c.Group) < len(leads) && c.Term > leads[c.Group].Term {
+				leads[c.Group] = lead{node, c}
+			}
+		}
+	}
+	return leads
+}
+
+// A meter measures the load of a group while this node leads it.
+type meter struct {
+	since time.Time
+	ops   uint64
+	load  int
+}
+
+func claims(replicas []replica.Status, meters map[placement.GroupID]*meter, heard []lead) (claims []gossip.Claim) {
+	for _, r := range replicas {
+		if !r.Serving {
+			delete(meters, r.Group)
+			continue
+		}
+		m := meters[r.Group]
+		if m == nil || r.Ops < m.ops {
+			// Until there is a measurement, the last leader's will do.
+			m = &meter{time.Now(), r.Ops, heard[r.Group].Load}
+			meters[r.Group] = m
+		} else if elapsed := time.Since(m.since); elapsed >= loadWindow {
+			load := int(float64(r.Ops-m.ops) / elapsed.Seconds())
+			if change := max(load-m.load, m.load-load); change > max(loadChangeMin, m.load*loadChangePercent/100) {
+				m.load = load
+			}
+			m.since, m.ops = time.Now(), r.Ops
+		}
+		c := gossip.Claim{Group: r.Group, Term: r.Term, Sighting: placement.Sighting{Load: m.load}}
+		if r.Settled {
+			c.Voters = slices.Sorted(slices.Values(r.Voters))
+		}
+		claims = append(claims, c)
+	}
+	return claims
+}
+
+// nextView returns the view that follows from the news, which may be last.
+func nextView(last *placement.View, news *gossip.News, heard []lead, replicas []replica.Status) *placement.View {
+	v := &placement.View{
+		Map: news.Map, Self: last.Self,
+		Leaders: slices.Clone(last.Leaders), Peers: make([]placement.Presence, len(news.Map.Nodes)),
+	}
+	for i, n := range v.Map.Nodes {
+		v.Peers[i] = placement.Presence{Addrs: news.Addrs(n.ID), Down: !news.Up[n.ID] || n.State == placement.Removed}
+	}
+	for g, l := range heard {
+		if l.node != 0 {
+			v.Leaders[g] = l.node
+		}
+	}
+	for _, r := range replicas {
+		if r.Leader != 0 && r.Term >= heard[r.Group].Term {
+			v.Leaders[r.Group] = r.Leader
+		}
+	}
+	// In place of a leader that is down, any live member will do: it holds a
+	// request through the election, and then redirects it.
+	up := func(id placement.NodeID) bool { return !v.Peer(id).Down }
+	for g, group := range v.Map.Groups {
+		if !up(v.Leaders[g]) {
+			v.Leaders[g] = group.Leader
+			if i := slices.IndexFunc(group.Members, up); i >= 0 && !up(group.Leader) {
+				v.Leaders[g] = group.Members[i]
+			}
+		}
+	}
+	if v.Map == last.Map && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) {
+		return last
+	}
+	return v
+}
+
+// Ready returns nil if each of the node's groups has a leader that serves, and
+// counts this node's vote. Otherwise it says what is missing. While all nodes
+// are ready, any one of them can be stopped.
+func (m *Member) Ready() error {
+	if err := m.started(); err != nil {
+		return err
+	}
+	news, self := m.gossip.News(), m.admission.Self
+	heard := leadsIn(news)
+	held := map[placement.GroupID]replica.Status{}
+	for _, r := range m.store.Status().Groups {
+		held[r.Group] = r
+	}
+	for id, g := range news.Map.Groups {
+		r := held[placement.GroupID(id)]
+		switch {
+		case !g.Has(self) || g.Moving():
+		case r.Waiting != "":
+			return fmt.Errorf("group %d waits %s", id, r.Waiting)
+		case !r.Voting || r.Leader == 0 || r.Leader != heard[id].node:
+			return fmt.Errorf("group %d has no leader", id)
+		}
+	}
+	return nil
+}

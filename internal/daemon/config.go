@@ -1,0 +1,93 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/wal"
+)
+
+// Config is what `tappet serve` is told.
+type Config struct {
+	Dir, WitnessDir string
+	Name, Zone      string
+	Join            []string // peer addresses of any members
+
+	Listen placement.Addrs // port 0 picks a free one
+	// Advertise is how others reach each port. A host alone keeps the port
+	// listened on. Default: AdvertiseHost, or else the host listened on, or
+	// else, if that is all of them, this machine's name.
+	Advertise     placement.Addrs
+	AdvertiseHost string
+
+	Leases                      bool
+	LogBytesMin, MemoryBytesMax int64
+	Log                         *slog.Logger
+}
+
+// A world is the process's only way to its peers, its disk and its clocks.
+type world struct {
+	peers net.Listener
+	dial  func(ctx context.Context, addr string) (net.Conn, error)
+	fs    wal.FS
+	clock node.Clock
+}
+
+func realWorld(peers net.Listener) world {
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	return world{peers, dial, wal.OS{}, node.RealClock}
+}
+
+// ports are a process's listeners, and the addresses that it gives out for them.
+type ports struct {
+	client, peer, http net.Listener
+	advertised         placement.Addrs
+}
+
+func (c *Config) listen() (*ports, error) {
+	p := new(ports)
+	var errs [3]error
+	p.client, p.advertised.Client, errs[0] = c.open("--listen", c.Listen.Client, c.Advertise.Client)
+	p.peer, p.advertised.Peer, errs[1] = c.open("--peer", c.Listen.Peer, c.Advertise.Peer)
+	p.http, p.advertised.HTTP, errs[2] = c.open("--http", c.Listen.HTTP, c.Advertise.HTTP)
+	if err := errors.Join(errs[:]...); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (c *Config) open(flag, addr, advertise string) (_ net.Listener, advertised string, _ error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, "", fmt.Errorf("%w; give %s a free HOST:PORT of this machine", err, flag)
+	}
+	if _, _, err := net.SplitHostPort(advertise); err == nil {
+		return listener, advertise, nil
+	}
+	host, _, _ := net.SplitHostPort(addr)
+	if host = cmp.Or(advertise, c.AdvertiseHost, host); host == "" || net.ParseIP(host).IsUnspecified() {
+		if host, err = os.Hostname(); err != nil {
+			return listener, "", fmt.Errorf("%w; say with --advertise how others reach this machine", err)
+		}
+	}
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	return listener, net.JoinHostPort(host, port), nil
+}
+
+func (p *ports) close() {
+	for _, l := range []net.Listener{p.client, p.peer, p.http} {
+		if l != nil {
+			l.Close()
+		}
+	}
+}

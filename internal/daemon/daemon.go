@@ -1,0 +1,145 @@
+// Package daemon wires one `tappet serve` process together:
+//
+//	client port -> server -> node <- cluster <- peer port
+//	HTTP port   -> what they say of themselves
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/server"
+)
+
+const (
+	drainMax = 3 * time.Second
+	// redirectFor is how long a node that has handed over its groups stays, to
+	// tell its clients where they went.
+	redirectFor = 300 * time.Millisecond
+)
+
+type daemon struct {
+	config Config
+	world  world
+	member *cluster.Member
+	server *server.Server
+
+	node     atomic.Pointer[node.Node] // nil until the process belongs to a cluster and has read its disk
+	stopping atomic.Bool
+}
+
+// Run serves until ctx ends, and then stops politely. It returns an error if
+// the node cannot start, cannot trust its disk, or is removed from its cluster.
+func Run(ctx context.Context, config Config) error {
+	lock, err := lockDir(config.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	ports, err := config.listen()
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+
+	d := &daemon{config: config, world: realWorld(ports.peer)}
+	stored, _ := d.world.fs.List(filepath.Join(config.Dir, "store")) // if it cannot be read, node.Open says so
+	d.member, err = cluster.Open(cluster.Config{
+		FS: d.world.fs, Dir: config.Dir, Name: config.Name, Zone: config.Zone, Addrs: ports.advertised, Seeds: config.Join,
+		HasData: len(stored) > 0, Listener: d.world.peers, Dial: d.world.dial, Log: config.Log,
+	})
+	if err != nil {
+		return err
+	}
+	verbs := map[string]server.AdminFunc{}
+	for name, do := range d.member.Verbs() {
+		verbs[name] = do
+	}
+	if d.server, err = server.New(server.Config{Admin: verbs, Log: config.Log}); err != nil {
+		return err
+	}
+	config.Log.Info("listening", "client", ports.advertised.Client, "peer", ports.advertised.Peer, "http", ports.advertised.HTTP)
+	return d.run(ctx, ports)
+}
+
+func lockDir(dir string) (*flock.Flock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("%w; give --dir a directory that this user can write to", err)
+	}
+	lock := flock.New(filepath.Join(dir, "lock"))
+	locked, err := lock.TryLock()
+	if err == nil && !locked {
+		err = fmt.Errorf("another process is using %s; stop it, or give this node its own --dir", dir)
+	}
+	return lock, err
+}
+
+// run starts every part, and ends them in order: first the leaderships, then
+// the clients, then the rest. If a part fails, all end at once.
+func (d *daemon) run(ctx context.Context, ports *ports) error {
+	alive, end := context.WithCancel(context.Background())
+	defer end()
+	parts, alive := errgroup.WithContext(alive)
+	serving, dismissClients := context.WithCancel(alive)
+	defer dismissClients()
+
+	parts.Go(func() error { return d.member.Serve(alive) })
+	parts.Go(func() error { return d.serveHTTP(alive, ports.http) })
+	parts.Go(func() error { return d.runNode(alive, parts) })
+	parts.Go(func() error {
+		defer end()
+		return d.server.Serve(serving, ports.client)
+	})
+
+	select {
+	case <-alive.Done():
+	case <-ctx.Done():
+		d.config.Log.Info("stopping")
+		d.stopping.Store(true)
+		if n := d.node.Load(); n != nil {
+			draining, cancel := context.WithTimeout(alive, drainMax)
+			defer cancel()
+			n.Drain(draining)
+			time.Sleep(redirectFor)
+		}
+		dismissClients()
+	}
+	return parts.Wait()
+}
+
+func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
+	admission, err := d.member.Admission(ctx)
+	if err != nil {
+		return nil // stopped while still waiting
+	}
+	c := d.config
+	n, err := node.Open(node.Config{
+		Dir: c.Dir, WitnessDir: c.WitnessDir, Self: admission.Self, Map: admission.Map, Found: admission.Found,
+		Listener: d.member.Streams(), Dial: d.member.DialStream, FS: d.world.fs, Clock: d.world.clock,
+		Leases: c.Leases, LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Log: c.Log,
+	})
+	if err != nil {
+		return err
+	}
+	d.node.Store(n)
+	d.server.Attach(n, d.member.View)
+	parts.Go(func() error { return d.member.Run(ctx, n) })
+	return n.Run(ctx)
+}
+
+func (d *daemon) ready() error {
+	if d.stopping.Load() {
+		return errors.New("the node is stopping")
+	}
+	return d.member.Ready()
+}
