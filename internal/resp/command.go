@@ -139,7 +139,7 @@ func parseInline(in []byte, args [][]byte) ([][]byte, int, error) {
 		if line[0] == '"' || line[0] == '\'' {
 			var closed bool
 			word, line, closed = unquote(line)
-			if !closed || len(line) > 0 && bytes.IndexAny(line[:1], spaces) < 0 {
+			if !closed || len(line) > 0 && !bytes.ContainsAny(line[:1], spaces) {
 				return args, 0, errQuotes
 			}
 		} else if n := bytes.IndexAny(line, spaces); n >= 0 {

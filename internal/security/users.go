@@ -1,5 +1,3 @@
-// Package security keeps out whoever does not belong: it makes, stores and
-// reloads a cluster's certificates, gossip key and users.
 package security
 
 import (

@@ -217,7 +217,7 @@ func BenchmarkPipeline(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; i < b.N; i += depth {
 				u.Write(batch)
-				if _, err := io.ReadFull(u, replies); err != nil {
+				if _, err := io.ReadFull(u.Conn, replies); err != nil {
 					b.Fatal(err)
 				}
 			}

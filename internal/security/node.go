@@ -1,0 +1,189 @@
+// Package security keeps out whoever does not belong: it makes, reads and
+// reloads a cluster's certificates and users. A set of credentials is laid out so:
+//
+//	ca.crt, ca.key                          the authority; needed only to renew
+//	node/{ca.crt, node.pem, users}          for every node
+//	logins/NAME/{ca.crt, username, password}  for one user's programs
+package security
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	authorityFile = "ca.crt"
+	// A node's certificate and key share a file, so that a reload never sees one without the other.
+	identityFile = "node.pem"
+	usersFile    = "users"
+
+	// peerName is in the certificate of every node, and of nothing else that the
+	// authority signs. Peers check it instead of host names, which change.
+	peerName = "node.tappet.invalid"
+
+	reloadEvery  = time.Second
+	expiryNotice = 30 * 24 * time.Hour
+)
+
+// Node is a node's credentials, as its directory last held them whole.
+type Node struct {
+	dir     string
+	current atomic.Pointer[loaded]
+}
+
+type loaded struct {
+	files                    [][]byte
+	users                    *Users
+	expires                  time.Time
+	forClients, forPeers, to *tls.Config
+}
+
+// OpenNode reads a node's directory.
+func OpenNode(dir string) (*Node, error) {
+	n := &Node{dir: dir}
+	if _, err := n.reload(); err != nil {
+		return nil, fmt.Errorf("credentials in %s: %w; give the directory 'node' that 'tappet credentials new' makes", dir, err)
+	}
+	return n, nil
+}
+
+// Watch takes up changes to the files until ctx ends. Open connections keep
+// the certificate with which they began.
+func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
+	var complaint string
+	var warned time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reloadEvery):
+		}
+		changed, err := n.reload()
+		if changed {
+			log.Info("reloaded the credentials", "expires", n.Expires())
+		} else if err != nil && err.Error() != complaint {
+			log.Error("cannot reload the credentials; keeping those in use", "dir", n.dir, "reason", err)
+		}
+		complaint = fmt.Sprint(err)
+		if time.Until(n.Expires()) < expiryNotice && time.Since(warned) > time.Hour {
+			log.Warn("the certificate must be renewed, with 'tappet credentials renew'", "expires", n.Expires())
+			warned = time.Now()
+		}
+	}
+}
+
+func (n *Node) reload() (changed bool, err error) {
+	files, err := readFiles(n.dir, authorityFile, identityFile, usersFile)
+	if err != nil {
+		return false, err
+	}
+	if old := n.current.Load(); old != nil && slices.EqualFunc(old.files, files, bytes.Equal) {
+		return false, nil
+	}
+	next, err := load(files)
+	if err != nil {
+		return false, err
+	}
+	n.current.Store(next)
+	return true, nil
+}
+
+func load(files [][]byte) (*loaded, error) {
+	authority, err := parseAuthority(files[0])
+	if err != nil {
+		return nil, err
+	}
+	identity, err := tls.X509KeyPair(files[1], files[1])
+	if err == nil {
+		err = verify(identity, authority)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", identityFile, err)
+	}
+	users := new(Users)
+	if err := users.UnmarshalText(files[2]); err != nil {
+		return nil, fmt.Errorf("%s: %w", usersFile, err)
+	}
+	if len(users.byName) == 0 { // as it is halfway through a copy
+		return nil, fmt.Errorf("%s: there are none", usersFile)
+	}
+
+	forClients := &tls.Config{
+		Certificates: []tls.Certificate{identity}, MinVersion: tls.VersionTLS12,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, // a record is a system call
+	}
+	to := forClients.Clone()
+	to.MinVersion, to.RootCAs, to.ServerName = tls.VersionTLS13, authority, peerName
+	forPeers := to.Clone()
+	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAndVerifyClientCert
+	forPeers.VerifyConnection = func(s tls.ConnectionState) error { return s.PeerCertificates[0].VerifyHostname(peerName) }
+	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, to}, nil
+}
+
+// verify refuses a certificate that peers would refuse.
+func verify(identity tls.Certificate, authority *x509.CertPool) error {
+	options := x509.VerifyOptions{DNSName: peerName, Roots: authority, Intermediates: x509.NewCertPool()}
+	for _, der := range identity.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	for _, use := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{use}
+		if _, err := identity.Leaf.Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Users returns the users now. The pointer changes when the files do.
+func (n *Node) Users() *Users { return n.current.Load().users }
+
+// Expires returns the end of the certificate in use.
+func (n *Node) Expires() time.Time { return n.current.Load().expires }
+
+// ForClients is for a port whose callers prove themselves with a password.
+func (n *Node) ForClients() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.current.Load().forClients, nil }}
+}
+
+// ForPeers is for a port that only this cluster's nodes may enter.
+func (n *Node) ForPeers() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.current.Load().forPeers, nil }}
+}
+
+// ToPeer secures a connection to a peer port. The handshake comes with its first use.
+func (n *Node) ToPeer(conn net.Conn) net.Conn { return tls.Client(conn, n.current.Load().to) }
+
+func parseAuthority(pem []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(pem) {
+		return nil, errors.New(authorityFile + " holds no certificate")
+	}
+	return pool, nil
+}
+
+func readFiles(dir string, names ...string) ([][]byte, error) {
+	files := make([][]byte, len(names))
+	for i, name := range names {
+		var err error
+		if files[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}

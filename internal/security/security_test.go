@@ -1,0 +1,146 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newSet(t *testing.T) (Set, *Node) {
+	s := Set(filepath.Join(t.TempDir(), "credentials"))
+	must(t, s.Create("*.db.example.com", "10.0.0.7"))
+	n, err := OpenNode(s.NodeDir())
+	must(t, err)
+	return s, n
+}
+
+// shake returns what each side made of a handshake.
+func shake(t *testing.T, server *tls.Config, client func(net.Conn) net.Conn) (serverErr, clientErr error) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", server)
+	must(t, err)
+	defer listener.Close()
+	raw, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer raw.Close()
+	accepted, err := listener.Accept()
+	must(t, err)
+	defer accepted.Close()
+	result := make(chan error)
+	go func() { result <- client(raw).(*tls.Conn).Handshake() }()
+	return accepted.(*tls.Conn).Handshake(), <-result
+}
+
+func as(config *tls.Config) func(net.Conn) net.Conn {
+	return func(c net.Conn) net.Conn { return tls.Client(c, config) }
+}
+
+func TestOnlyNodesArePeers(t *testing.T) {
+	s, ours := newSet(t)
+	_, foreign := newSet(t)
+	must(t, errors.Join(shake(t, ours.ForPeers(), ours.ToPeer)))
+
+	authority, err := tls.LoadX509KeyPair(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
+	must(t, err)
+	signed := func(name string, expires time.Duration) *tls.Certificate {
+		certificate, key, err := issue(&x509.Certificate{DNSNames: []string{name}, NotAfter: time.Now().Add(expires)}, &authority)
+		must(t, err)
+		pair, err := tls.X509KeyPair(certificate, key)
+		must(t, err)
+		return &pair
+	}
+	for name, certificate := range map[string]*tls.Certificate{
+		"no certificate":        {},
+		"another cluster's":     &foreign.current.Load().to.Certificates[0],
+		"ours, but not a node":  signed("laptop.example.com", time.Hour),
+		"a node's, but expired": signed(peerName, -time.Hour),
+	} {
+		err, _ := shake(t, ours.ForPeers(), as(&tls.Config{InsecureSkipVerify: true,
+			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }}))
+		if err == nil {
+			t.Errorf("%s was let in", name)
+		}
+		if _, err = shake(t, &tls.Config{Certificates: []tls.Certificate{*certificate}}, ours.ToPeer); err == nil {
+			t.Errorf("%s was taken for a peer", name)
+		}
+	}
+}
+
+func TestRenewalKeepsTheHostsAndIsTakenUp(t *testing.T) {
+	s, n := newSet(t)
+	login, err := OpenClient(s.LoginDir("app"))
+	must(t, err)
+	port := n.ForClients()
+	reachable := func(host string) bool {
+		_, err := shake(t, port, as(&tls.Config{RootCAs: login.TLS.RootCAs, ServerName: host}))
+		return err == nil
+	}
+	must(t, s.Renew("new.example.com"))
+	if reachable("new.example.com") {
+		t.Error("the host was known before the reload")
+	}
+	_, err = n.reload()
+	must(t, err)
+	for _, host := range []string{"new.example.com", "n1.db.example.com", "10.0.0.7", "localhost"} {
+		if !reachable(host) {
+			t.Errorf("%s is not in the certificate", host)
+		}
+	}
+}
+
+func TestBadFilesLeaveTheCredentialsInUse(t *testing.T) {
+	other, _ := newSet(t)
+	foreign, err := os.ReadFile(filepath.Join(other.NodeDir(), identityFile))
+	must(t, err)
+	for _, bad := range [][2]string{
+		{identityFile, string(foreign)}, {identityFile, ""}, {authorityFile, "x"},
+		{usersFile, ""}, {usersFile, "ann admin hunter2"}, {usersFile, "ann hunter2 x"}, {usersFile, "hunter2"},
+	} {
+		s, n := newSet(t)
+		before := n.current.Load()
+		must(t, write(s.NodeDir(), bad[0], []byte(bad[1])))
+		if _, err := n.reload(); err == nil || strings.Contains(err.Error(), "hunter2") || n.current.Load() != before {
+			t.Errorf("%s holding %.20q gave %v", bad[0], bad[1], err)
+		}
+	}
+}
+
+func TestUsers(t *testing.T) {
+	s, n := newSet(t)
+	for name, role := range map[string]Role{"admin": Admin, "app": ReadWrite, "reader": ReadOnly} {
+		c, err := OpenClient(s.LoginDir(name))
+		must(t, err)
+		for login, want := range map[Login]Role{
+			NewLogin(c.Username, c.Password): role, NewLogin(name, ""): Nobody, NewLogin("", c.Password): Nobody, {name: "eve"}: Nobody,
+		} {
+			if got := n.Users().RoleOf(login); got != want {
+				t.Errorf("%s is %s, not %s", login.name, got, want)
+			}
+		}
+		if strings.Contains(string(n.current.Load().files[2]), c.Password) {
+			t.Error("nodes hold a password")
+		}
+	}
+	if s.Create() == nil || s.AddUser("../x", Admin) == nil || s.Renew("host:7001") == nil {
+		t.Error("bad input was accepted")
+	}
+	filepath.WalkDir(string(s), func(path string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("others can see %s", path)
+		}
+		return nil
+	})
+}
