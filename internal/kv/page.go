@@ -55,7 +55,7 @@ func (c *contents) search(rank uint64, key []byte, guess int) (i int, found bool
 		other, _ := c.record(e)
 		return bytes.Compare(other, key)
 	}
-	for i = guess; i > 0 && c.entries[i-1].rank >= rank; {
+	for i = guess; i > 0 && compare(c.entries[i-1]) >= 0; {
 		i--
 	}
 	for ; i < len(c.entries); i++ {

@@ -1,0 +1,127 @@
+package kv
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+const (
+	today      = int64(1_800_000_000_000)
+	yearMillis = 365 * 24 * 3600 * 1000
+)
+
+func tokenAt(unixMilli int64, serial uint64) (t Token) {
+	binary.BigEndian.PutUint64(t[:], uint64(unixMilli)<<16|0x7000|serial*2654435761&0xfff)
+	binary.BigEndian.PutUint64(t[8:], serial)
+	return t
+}
+
+func keys(names ...string) (all [][]byte) {
+	for _, name := range names {
+		all = append(all, []byte(name))
+	}
+	return all
+}
+
+func expect(t *testing.T, s *State, c Command, want any) {
+	t.Helper()
+	if e, ok := want.(Error); ok {
+		want = e.String()
+	}
+	if got := do(s, c); got != want {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func increment(token Token) Command { return Command{Verb: Incr, Keys: keys("n"), N: 1, Token: token} }
+
+func TestRepeatGetsFirstReply(t *testing.T) {
+	s := New()
+	s.Advance(Stamp{Agreed: today})
+	hold := func(who string, serial uint64) Command {
+		return Command{Verb: Set, Keys: keys("seat"), Values: keys(who), If: IfAbsent, Previous: true, Token: tokenAt(today, serial)}
+	}
+	s.Apply(new(hold("ann", 1)).Append(nil), nil) // as a follower applies it
+	expect(t, s, hold("bob", 2), "0 'ann'")
+	expect(t, s, Command{Verb: Delete, Keys: keys("seat")}, "1")
+
+	s = reload(t, s)
+	expect(t, s, hold("ann", 1), "1 nil")
+	expect(t, s, hold("bob", 2), "0 'ann'")
+	expect(t, s, hold("eve", 2), TokenReused)
+	expect(t, s, Command{Verb: Get, Keys: keys("seat")}, "0 nil")
+}
+
+func TestUnseenTokenMustBeNearTheClocks(t *testing.T) {
+	s := New()
+	s.Advance(Stamp{Agreed: today})
+	s.Advance(Stamp{Wall: today + yearMillis}) // one leader's clock counts for nothing
+	expect(t, s, increment(tokenAt(today-30_001, 1)), TokenTooOld)
+	expect(t, s, increment(tokenAt(today+30_001, 2)), TokenTooNew)
+	expect(t, s, increment(tokenAt(today-30_000, 3)), "1")
+	expect(t, s, increment(tokenAt(today+30_000, 4)), "2")
+}
+
+func TestClocksLeapAndComeBack(t *testing.T) {
+	s, first := New(), increment(tokenAt(today, 1))
+	s.Advance(Stamp{Agreed: today})
+	expect(t, s, first, "1")
+
+	s.Advance(Stamp{Log: 30*time.Second - 1, Agreed: today + yearMillis})
+	expect(t, s, first, "1")
+	s.Advance(Stamp{Log: 30 * time.Second, Agreed: today + yearMillis})
+	expect(t, s, first, TokenTooOld)
+
+	s.Advance(Stamp{Log: 31 * time.Second, Agreed: today + 1000})
+	expect(t, reload(t, s), first, TokenTooOld)
+	expect(t, s, increment(tokenAt(today+1000, 2)), "2")
+}
+
+func TestTokenNeverRunsTwiceWhateverClocksDo(t *testing.T) {
+	offsets := rapid.SampledFrom([]int64{0, 1, -1, 20_000, -20_000, 30_000, -30_000, 31_000, -31_000, yearMillis, -yearMillis})
+	rapid.Check(t, func(t *rapid.T) {
+		steady, restored, stamp := New(), New(), Stamp{Agreed: today}
+		tokens := []Token{tokenAt(today, 0)}
+		replies, ranAt := map[Token]string{}, map[Token]time.Duration{}
+		send := func(t *rapid.T, token Token) {
+			got := do(steady, increment(token))
+			if other := do(restored, increment(token)); got != other {
+				t.Fatalf("replicas answer %q and %q", got, other)
+			}
+			first, ran := replies[token]
+			switch {
+			case ran && got != first && (got != TokenTooOld.String() || stamp.Log-ranAt[token] < 30*time.Second):
+				t.Fatalf("first %q, then %q", first, got)
+			case !ran && got != TokenTooOld.String() && got != TokenTooNew.String():
+				replies[token], ranAt[token] = got, stamp.Log
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(t *rapid.T) {
+				made := stamp.Agreed + offsets.Draw(t, "skew")
+				for range rapid.SampledFrom([]int{1, 700}).Draw(t, "count") {
+					tokens = append(tokens, tokenAt(made, uint64(len(tokens))))
+					send(t, tokens[len(tokens)-1])
+				}
+			},
+			"resend": func(t *rapid.T) {
+				for i := rapid.IntRange(0, 20).Draw(t, "from"); i < len(tokens); i += 21 {
+					send(t, tokens[i])
+				}
+			},
+			"advance": func(t *rapid.T) {
+				stamp.Log += time.Duration(rapid.IntRange(0, 31).Draw(t, "seconds")) * time.Second
+				stamp.Agreed = today + offsets.Draw(t, "step")
+				steady.Advance(stamp)
+				restored.Advance(stamp)
+			},
+			"restore": func(t *rapid.T) { restored = reload(t, restored) },
+		})
+		if steady.Digest() != restored.Digest() {
+			t.Fatal("digests differ")
+		}
+	})
+}
