@@ -39,7 +39,8 @@ func (m *model) run(c Command) (r Reply) {
 			r.Add([]byte(value), present)
 		}
 	}
-	proposed := map[Expiry]int64{Never: never, Keep: never, After: m.now + c.N, At: m.now + c.N - m.wall}[c.Expiry]
+	millis := min(max(c.N, -1<<62), 1<<62) // so that the sums below cannot overflow
+	proposed := map[Expiry]int64{Never: never, Keep: never, After: m.now + millis, At: m.now + millis - m.wall}[c.Expiry]
 	for _, key := range c.Keys {
 		value, present := m.values[string(key)]
 		at, expiring := m.expiries[string(key)]
