@@ -10,8 +10,8 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// clockRateError is by how much a server's clock may run fast, and so a hold end early.
-const clockRateError = 0.001
+// ClockRateError is by how much a server's clock may run fast, and so a hold end early.
+const ClockRateError = 0.001
 
 // Audit returns an error if a seat was sold twice. It shares nothing with the checker and makes no
 // search. A booking certainly has its seats from when it was acknowledged until it could have
@@ -34,7 +34,7 @@ func (run *Run) Audit() error {
 		}
 		until := time.Duration(math.MaxInt64)
 		if ttl := run.ttl(r); ttl > 0 {
-			until = r.call + time.Duration(float64(ttl)*(1-clockRateError))
+			until = r.call + time.Duration(float64(ttl)*(1-ClockRateError))
 		}
 		if next := successors[b]; next != free {
 			until = min(until, run.request(next).call)

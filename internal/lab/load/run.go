@@ -23,7 +23,7 @@ const (
 	// pacerRateMax is the requests a second left to one goroutine, which keeps it mostly asleep.
 	pacerRateMax = 100_000
 	// napMin lets a few requests fall due together, and napMax keeps a slow run interruptible.
-	napMin, napMax = 50 * time.Microsecond, 20 * time.Millisecond
+	napMin, napMax = 100 * time.Microsecond, 20 * time.Millisecond
 )
 
 var errNoFreeClient = errors.New("every client was still waiting for an earlier answer")

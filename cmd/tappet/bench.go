@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/bench"
+	"github.com/harrowgate/tappet/internal/lab/load"
+)
+
+type benchFlags struct {
+	options                 bench.Options
+	cluster                 lab.Config
+	startAt                 int64
+	nothing, worker, asJSON bool
+}
+
+func init() {
+	f := &benchFlags{options: bench.Options{Job: bench.Job{Plan: load.Peak()}, Progress: os.Stderr}}
+	cmd := &cobra.Command{
+		Use:   "bench [ADDR...]",
+		Short: "Measure a cluster under the booking load, and check what it answered",
+		Long: `Runs an on-sale against the cluster with the given client addresses, or against one that it
+starts. The default is the peak: 2M seats, 40,000 clients, 150,000 requests a second.
+
+The load is open loop: a wait counts from when the request was due, and a request that fails
+or times out counts as never answered. Afterwards bench reads every seat back, audits that none
+was sold twice, and checks the history. The seats stay behind, under keys of their own.
+
+Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags; 3 inconclusive.`,
+		Example: `  tappet bench                                  the peak, on five nodes that it starts
+  tappet bench --rate 10000 --seats 100000      on a laptop
+  tappet bench --event kill                     and lose the busiest node
+  tappet bench --connections 8000 --processes 4 over 40,000 connections
+  tappet bench --on-sales 10 --part 3 --parts 20 --start-at 1800000000 --json db1:7001 > 3.json
+  tappet bench merge *.json                     from 20 machines at once`,
+		Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, addrs []string) error { return f.run(cmd.Context(), addrs) },
+	}
+	cmd.Flags().SortFlags = false
+	planFlags(cmd.Flags(), &f.options.Plan)
+	f.register(cmd.Flags())
+	cmd.PersistentFlags().BoolVar(&f.asJSON, "json", false, "report as JSON, with every second")
+	cmd.AddCommand(&cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Merge the JSON reports of generators that ran together",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			result, err := bench.MergeFiles(paths)
+			if err != nil {
+				return exitError{2, err}
+			}
+			return f.print(result)
+		},
+	})
+	root.AddCommand(cmd)
+}
+
+func planFlags(flags *pflag.FlagSet, p *load.Plan) {
+	flags.DurationVar(&p.Duration, "duration", p.Duration, "how long to measure")
+	flags.DurationVar(&p.Warmup, "warmup", p.Warmup, "load before that")
+	flags.Float64Var(&p.Rate, "rate", p.Rate, "requests a second")
+	flags.IntVar(&p.Seats, "seats", p.Seats, "seats, all booked before the run")
+	flags.IntVar(&p.Clients, "clients", p.Clients, "clients, each with one request at a time")
+	flags.IntVar(&p.OnSales, "on-sales", p.OnSales, "on-sales at once, each with that rate and as many seats and clients")
+	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides which requests are due when")
+	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of the seats' popularity; 0 is uniform")
+	flags.DurationVar(&p.MoveEvery, "move-every", 0, "how often other seats become the popular ones")
+	flags.Float64Var(&p.Reads, "reads", p.Reads, "share of requests that are reads")
+	flags.Float64Var(&p.CoachReads, "coach-reads", 0, "share of reads that ask for a whole coach of 64 seats")
+	flags.IntVar(&p.Party, "party", p.Party, "a booking is for 1 to this many seats")
+	flags.IntVar(&p.ValueBytes, "value-bytes", p.ValueBytes, "size of a value")
+	flags.DurationVar(&p.Hold, "hold", p.Hold, "how long a hold lasts")
+	flags.DurationVar(&p.Timeout, "timeout", p.Timeout, "when a request is given up")
+	flags.BoolVar(&p.OneGroup, "one-group", false, "put every seat in one group")
+	flags.Float64Var(&p.HotRate, "hot-rate", 0, "further requests a second for one hot seat, reported apart")
+	flags.Float64Var(&p.HotReads, "hot-reads", p.HotReads, "share of those that are reads")
+	flags.Float64Var(&p.SurgeRate, "surge-rate", 0, "requests a second during the middle third of the run")
+	flags.Float64Var(&p.LostReplies, "lost-replies", 0, "share of replies to throw away, leaving their outcome unknown")
+	flags.IntVar(&p.Parts, "parts", p.Parts, "number of machines that share this load, each with seats of its own")
+	flags.IntVar(&p.Part, "part", 0, "which of them this is, from 0")
+}
+
+func (f *benchFlags) register(flags *pflag.FlagSet) {
+	o := &f.options
+	flags.Int64Var(&f.startAt, "start-at", 0, "Unix time, in seconds, at which all of them start to measure")
+	flags.StringVar((*string)(&o.Event), "event", "", fmt.Sprintf("what happens a third of the way through: one of %v", bench.Events))
+	flags.StringVar(&o.Driver, "driver", bench.OwnDriver, "client library: "+bench.OwnDriver+" or "+bench.StockDriver)
+	flags.IntVar(&o.Connections, "connections", 2, "connections to each node")
+	flags.IntVar(&o.Processes, "processes", 1, "processes that share the load and the connections")
+	flags.StringVar(&o.History, "history", "", "keep the history in this file, compressed if it ends in .zst")
+	flags.BoolVar(&o.Check, "check", true, "audit the run and check its history")
+	flags.IntVar(&f.cluster.Nodes, "nodes", 5, "nodes of the cluster that bench starts")
+	flags.IntVar(&f.cluster.Groups, "groups", 60, "its groups")
+	flags.StringVar(&f.cluster.Dir, "dir", "", "an empty directory for its data and logs, which are then kept (default: temporary)")
+	flags.StringArrayVar(&f.cluster.Flags, "serve-flag", nil, "a flag for its nodes, as in --serve-flag=--name=value; may be repeated")
+	flags.BoolVar(&f.nothing, "against-nothing", false, "measure the generator itself, against a target that does nothing")
+	flags.BoolVar(&f.worker, "worker", false, "")
+	_ = flags.MarkHidden("worker") // it exists
+}
+
+func (f *benchFlags) run(ctx context.Context, addrs []string) error {
+	access := operator().Dialer
+	if f.worker {
+		return bench.Work(ctx, bench.Tappet(access), os.Stdin, os.Stdout)
+	}
+	o := &f.options
+	if err := o.Validate(); err != nil {
+		return exitError{2, err}
+	}
+	if f.nothing && (len(addrs) > 0 || o.Driver != bench.OwnDriver) {
+		return exitError{2, errors.New("--against-nothing takes no address and no other driver")}
+	}
+	if f.startAt != 0 {
+		o.StartAt = time.Unix(f.startAt, 0)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	o.WorkerArgv = append(append([]string{self}, os.Args[1:]...), "--worker")
+
+	var target *bench.Target
+	switch {
+	case f.nothing:
+		o.Check = false
+		if target, err = bench.Nothing(ctx, o.Plan.ValueBytes); err != nil {
+			return err
+		}
+	case len(addrs) > 0:
+		target = bench.Remote(addrs, access, o.Plan.Part == 0)
+	default:
+		fmt.Fprintf(os.Stderr, "starting %d nodes with %d groups\n", f.cluster.Nodes, f.cluster.Groups)
+		c, err := lab.Start(ctx, f.cluster)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		target = bench.Local(c, access)
+	}
+	result, err := bench.Run(ctx, target, *o)
+	if err != nil {
+		return err
+	}
+	return f.print(result)
+}
+
+func (f *benchFlags) print(result *bench.Result) error {
+	if !f.asJSON {
+		fmt.Print("\n", result)
+	} else if err := result.WriteJSON(os.Stdout); err != nil {
+		return err
+	}
+	if status := result.ExitStatus(); status != 0 {
+		return exitError{status: status}
+	}
+	return nil
+}

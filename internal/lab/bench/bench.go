@@ -1,0 +1,173 @@
+// Package bench measures a store under the booking load: it runs the generators, meters the
+// servers, makes one thing happen in mid-run, and has the history checked.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/lab/load"
+)
+
+// A Job is the work of one generator.
+type Job struct {
+	Plan        load.Plan `json:"plan"`
+	Addrs       []string  `json:"addrs"`
+	Driver      string    `json:"driver"`      // which client library carries the load
+	Connections int       `json:"connections"` // to each node
+	Event       Event     `json:"event,omitempty"`
+	Check       bool      `json:"check"`             // sweep, audit and check afterwards
+	History     string    `json:"history,omitempty"` // a file in which to keep it
+}
+
+// Options describe a whole measurement.
+type Options struct {
+	Job
+	// Processes, if above 1, shares the job among that many processes, each started with
+	// WorkerArgv, which must lead to Work. One process cannot hold 40,000 connections.
+	Processes  int
+	WorkerArgv []string
+	// StartAt is when the measured time begins, for generators on several machines.
+	// The default is as soon as possible.
+	StartAt  time.Time
+	Progress io.Writer
+}
+
+// Validate returns what is wrong with the options, if anything.
+func (o *Options) Validate() error {
+	if o.Connections < 1 || o.Processes < 1 || o.Processes > o.Connections {
+		return errors.New("there must be at least one process, and for each a connection to every node")
+	}
+	return errors.Join(o.Plan.Validate(), o.Event.validate())
+}
+
+// preloadTimeMax is allowed for a preload whose holds must know when the run starts.
+const preloadTimeMax = 20 * time.Second
+
+// Run measures the target. If ctx ends during the load, it reports on the part that was done.
+func Run(ctx context.Context, target *Target, options Options) (*Result, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if options.Event.needsProcesses() && target.cluster == nil {
+		return nil, fmt.Errorf("the event %q needs a cluster that bench starts itself", options.Event)
+	}
+	plan := &options.Plan
+	options.Addrs = target.Addrs
+	if options.Event == Expiry {
+		if options.StartAt.IsZero() {
+			options.StartAt = time.Now().Add(preloadTimeMax + plan.Warmup)
+		}
+		plan.PreloadEnds = options.StartAt.Add(plan.Third(1))
+	}
+	show := newDisplay(options.Progress, options.Processes)
+	show.say("preloading %d seats", plan.Seats*plan.OnSales/plan.Parts)
+
+	group, ctx := errgroup.WithContext(ctx)
+	gate := newGate(options.Processes)
+	results := make([]*Result, options.Processes)
+	for i := range results {
+		group.Go(func() (err error) {
+			hooks := hooks{ready: func() (time.Time, error) { return gate.wait(ctx) }, progress: show.add, say: show.say}
+			if options.Processes == 1 {
+				results[i], err = generate(ctx, options.Job, target.Connect, hooks)
+			} else {
+				results[i], err = generateInWorker(ctx, options.share(i), options.WorkerArgv, hooks)
+			}
+			return err
+		})
+	}
+	result := &Result{Job: options.Job}
+	group.Go(func() error {
+		start, err := gate.open(ctx, options.StartAt, plan.Warmup)
+		if err != nil {
+			return err
+		}
+		result.Start, start = start, monotonic(start)
+		group.Go(func() error { return options.Event.happen(ctx, target.cluster, plan, start, show.say) })
+		result.Servers = meter(ctx, target, start, plan.Duration)
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, errors.Join(err, target.crashed())
+	}
+	for _, part := range results {
+		result.Merge(part)
+	}
+	if err := target.crashed(); err != nil {
+		result.Problems = append(result.Problems, err.Error())
+	}
+	return result, nil
+}
+
+// share returns the ith process's part of the job.
+func (o *Options) share(i int) Job {
+	job := o.Job
+	job.Plan.Part, job.Plan.Parts = o.Plan.Part+i*o.Plan.Parts, o.Plan.Parts*o.Processes
+	job.Connections = (o.Connections + i) / o.Processes
+	if job.History != "" {
+		job.History = numbered(job.History, job.Plan.Part)
+	}
+	return job
+}
+
+// A gate holds the generators until all have preloaded, and tells them when to start.
+type gate struct {
+	arrivals chan struct{}
+	opened   chan struct{}
+	start    time.Time
+}
+
+func newGate(generators int) *gate {
+	return &gate{arrivals: make(chan struct{}, generators), opened: make(chan struct{})}
+}
+
+func (g *gate) wait(ctx context.Context) (time.Time, error) {
+	g.arrivals <- struct{}{}
+	select {
+	case <-g.opened:
+		return g.start, nil
+	case <-ctx.Done():
+		return time.Time{}, ctx.Err()
+	}
+}
+
+func (g *gate) open(ctx context.Context, start time.Time, warmup time.Duration) (time.Time, error) {
+	for range cap(g.arrivals) {
+		select {
+		case <-g.arrivals:
+		case <-ctx.Done():
+			return start, ctx.Err()
+		}
+	}
+	soonest := time.Now().Add(warmup + 50*time.Millisecond)
+	if start.IsZero() {
+		start = soonest
+	} else if start.Before(soonest) {
+		return start, fmt.Errorf("the preload ended %v too late for the start: start later, or with fewer seats", soonest.Sub(start).Round(time.Millisecond))
+	}
+	g.start = start
+	close(g.opened)
+	return start, nil
+}
+
+// monotonic returns the same moment, so that no later step of the wall clock moves it.
+func monotonic(at time.Time) time.Time {
+	now := time.Now()
+	return now.Add(at.Sub(now))
+}
+
+// sleepUntil reports whether the time came before ctx ended.
+func sleepUntil(ctx context.Context, at time.Time) bool {
+	select {
+	case <-time.After(time.Until(at)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

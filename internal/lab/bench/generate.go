@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/load"
+)
+
+// hooks are how a generator talks to whoever runs the measurement.
+type hooks struct {
+	ready    func() (start time.Time, err error)
+	progress func(second int, p load.Progress)
+	say      func(format string, args ...any)
+}
+
+// generate does a job in this process.
+func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Result, error) {
+	dialer := &tracker{}
+	store, err := connect(ctx, job, dialer.dial)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	run, err := load.Prepare(ctx, job.Plan, store)
+	if err != nil {
+		return nil, err
+	}
+	restore := settleHeap()
+	start, err := hooks.ready()
+	if err != nil {
+		restore()
+		return nil, err
+	}
+
+	start = monotonic(start)
+	result := &Result{Job: job}
+	var watchers sync.WaitGroup
+	watchers.Go(func() { result.GeneratorCPU = watch(ctx, run, start, job.Plan.Duration, hooks) })
+	if job.Event == Reconnect {
+		watchers.Go(func() {
+			if sleepUntil(ctx, start.Add(job.Plan.Third(1))) {
+				dialer.closeAll()
+			}
+		})
+	}
+	run.Drive(ctx, start)
+	watchers.Wait()
+	restore()
+
+	result.Report = *run.Report()
+	if at, disturbed := job.disturbance(); disturbed {
+		recovery := run.Recovery(at)
+		result.Recovery = &recovery
+	}
+	if job.Check || job.History != "" {
+		return result, result.verify(ctx, run, hooks)
+	}
+	return result, nil
+}
+
+// watch reports progress each second, and returns the CPU time that the measured time took here.
+func watch(ctx context.Context, run *load.Run, start time.Time, duration time.Duration, hooks hooks) time.Duration {
+	sleepUntil(ctx, start)
+	run.Progress() // of the warm-up
+	before := lab.UsageOf(os.Getpid()).CPU
+	for at := time.Second; at <= duration && sleepUntil(ctx, start.Add(at)); at += time.Second {
+		hooks.progress(int(at/time.Second), run.Progress())
+	}
+	sleepUntil(ctx, start.Add(duration))
+	return lab.UsageOf(os.Getpid()).CPU - before
+}
+
+// garbageBytes is how much garbage may gather between collections during a run.
+const garbageBytes = 256 << 20
+
+// settleHeap makes the run's garbage go round in memory that has been touched before. Left alone,
+// the heap would grow by the size of the table of requests, a page fault at a time.
+func settleHeap() (restore func()) {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	was := debug.SetGCPercent(int(max(1, 100*garbageBytes/stats.HeapAlloc)))
+	room := make([]byte, garbageBytes)
+	for i := 0; i < len(room); i += 4096 {
+		room[i] = 1
+	}
+	runtime.GC()
+	return func() { debug.SetGCPercent(was) }
+}
+
+// verify reads every seat back, audits the run, and has its history checked.
+func (r *Result) verify(ctx context.Context, run *load.Run, hooks hooks) error {
+	hooks.say("reading every seat back, and auditing")
+	taken, sweepErr := run.Sweep(ctx)
+	if sweepErr != nil && ctx.Err() == nil {
+		r.Problems = append(r.Problems, sweepErr.Error())
+	}
+	r.SeatsTaken = taken
+	auditErr := run.Audit()
+	if auditErr != nil {
+		r.SoldTwice = auditErr.Error()
+	}
+
+	if r.Job.History == "" {
+		return nil
+	}
+	hooks.say("writing the history")
+	return writeHistory(run, r.Job.History)
+}
+
+func writeHistory(run *load.Run, path string) error {
+	out, err := history.Create(path)
+	if err != nil {
+		return err
+	}
+	run.Record(out.Write)
+	return out.Close()
+}
+
+// numbered turns run.jsonl.zst into run-2.jsonl.zst.
+func numbered(path string, n int) string {
+	dir, name := filepath.Split(path)
+	stem, _, _ := strings.Cut(name, ".")
+	return fmt.Sprintf("%s%s-%d%s", dir, stem, n, name[len(stem):])
+}

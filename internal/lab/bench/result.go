@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/load"
+)
+
+// A Result is all that a measurement found.
+type Result struct {
+	Job        Job       `json:"job"`
+	Start      time.Time `json:"start"`
+	Generators int       `json:"generators"`
+
+	Report       load.Report   `json:"load"`
+	Recovery     *load.Millis  `json:"recovery_ms,omitempty"` // from the event, or the end of the surge
+	Servers      Servers       `json:"servers"`
+	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
+
+	// These mean something only if Job.Check is set.
+	SeatsTaken int    `json:"seats_taken"`
+	SoldTwice  string `json:"sold_twice,omitempty"`
+	Checked    int64  `json:"checked"`            // operations
+	Findings   string `json:"findings,omitempty"` // the checker's, unless the history is valid
+
+	Problems []string `json:"problems,omitempty"` // such as a server that crashed
+}
+
+// Merge adds the result of generators that ran at the same time on other keys. Their histories
+// are valid together exactly if each is valid alone.
+func (r *Result) Merge(other *Result) {
+	r.Generators += max(other.Generators, 1)
+	r.Report.Merge(&other.Report)
+	if other.Recovery != nil && (r.Recovery == nil || *other.Recovery > *r.Recovery) {
+		r.Recovery = other.Recovery
+	}
+	steal := max(r.Servers.Steal, other.Servers.Steal)
+	if other.Servers.Count > r.Servers.Count { // all see the same servers
+		r.Servers = other.Servers
+	}
+	r.Servers.Steal = steal
+	r.GeneratorCPU += other.GeneratorCPU
+	r.SeatsTaken += other.SeatsTaken
+	r.SoldTwice = cmp.Or(r.SoldTwice, other.SoldTwice)
+	r.Checked += other.Checked
+	r.Findings += other.Findings
+	r.Problems = append(r.Problems, other.Problems...)
+}
+
+// MergeFiles merges results that WriteJSON wrote, on generators that had the same start.
+func MergeFiles(paths []string) (*Result, error) {
+	merged := &Result{}
+	for i, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		var part Result
+		if err := json.Unmarshal(data, &part); err != nil || part.Generators == 0 {
+			return nil, fmt.Errorf("%s is not the output of 'tappet bench --json': %v", path, cmp.Or(err, io.ErrUnexpectedEOF))
+		}
+		if i == 0 {
+			merged.Job, merged.Start = part.Job, part.Start
+		} else if !part.Start.Equal(merged.Start) {
+			return nil, fmt.Errorf("%s and %s did not run together: give every generator the same --start-at", paths[0], path)
+		}
+		merged.Job.Check = merged.Job.Check && part.Job.Check
+		merged.Merge(&part)
+	}
+	if parts := merged.Job.Plan.Parts; parts > 1 && parts != len(paths) {
+		merged.Problems = append(merged.Problems, fmt.Sprintf("the plan has %d parts, but %d were merged", parts, len(paths)))
+	}
+	return merged, nil
+}
+
+// Summary holds the figures that a reader wants first.
+type Summary struct {
+	Rate             float64     `json:"answered_per_second"`
+	Failed           int64       `json:"failed"`
+	WriteP99         load.Millis `json:"write_p99_ms"`
+	WriteP999        load.Millis `json:"write_p99.9_ms"`
+	WriteWorstSecond load.Millis `json:"write_worst_second_p99_ms"`
+	ReadP99          load.Millis `json:"read_p99_ms"`
+	ReadWorstSecond  load.Millis `json:"read_worst_second_p99_ms"`
+	Changed          float64     `json:"share_of_writes_that_changed_something"`
+	CPUMicros        float64     `json:"server_cpu_us_per_op"`
+	MemoryBytes      int64       `json:"server_memory_bytes_max"`
+	DiskBytes        int64       `json:"server_disk_bytes_max"`
+	Steal            float64     `json:"steal"`
+}
+
+// Summary works the figures out.
+func (r *Result) Summary() Summary {
+	l := &r.Report
+	s := Summary{
+		Rate: ratio(l.Answered()*int64(time.Second/time.Millisecond), l.Elapsed.Milliseconds()), Failed: l.Failed(),
+		WriteP99: l.Writes.P(99), WriteP999: l.Writes.P(99.9), ReadP99: l.Reads.P(99),
+		Changed:   ratio(l.Changed, l.Writes.Count()+l.HotSeat.Writes.Count()),
+		CPUMicros: ratio(r.Servers.CPU.Microseconds(), l.Answered()), Steal: r.Servers.Steal,
+	}
+	s.ReadWorstSecond, s.WriteWorstSecond = l.WorstSecond()
+	for _, sample := range r.Servers.Seconds {
+		s.MemoryBytes, s.DiskBytes = max(s.MemoryBytes, sample.MemoryBytes), max(s.DiskBytes, sample.DiskBytes)
+	}
+	return s
+}
+
+func ratio(a, b int64) float64 { return float64(a) / float64(max(b, 1)) }
+
+// ExitStatus is that of tappet check, with 1 also for a seat sold twice or a server that crashed.
+func (r *Result) ExitStatus() int {
+	switch {
+	case r.SoldTwice != "" || len(r.Problems) > 0:
+		return 1
+	}
+	return 0
+}
+
+// WriteJSON writes the summary and the whole result as one object.
+func (r *Result) WriteJSON(out io.Writer) error {
+	return json.NewEncoder(out).Encode(struct {
+		Summary Summary `json:"summary"`
+		*Result
+	}{r.Summary(), r})
+}
+
+// String is the report for people.
+func (r *Result) String() string {
+	var text strings.Builder
+	say := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	l, s := &r.Report, r.Summary()
+	r.writeWaits(&text, s)
+	say("\nanswered    %.0f a second for %v; %.0f%% of writes changed something", s.Rate, l.Elapsed.Round(time.Millisecond), 100*s.Changed)
+	if s.Failed > 0 {
+		say("failed      %d, %d of them of unknown outcome; 99%% known within %v", s.Failed, l.Unknown, l.Failures.P(99))
+	}
+	if s.Failed > 0 && l.FirstError != "" {
+		say("            first: %s", l.FirstError)
+	}
+	if r.Recovery != nil {
+		say("recovery    %v, from the %s until the backlog was answered", *r.Recovery, cmp.Or(r.Job.Event, "end of the surge"))
+	}
+	if r.Servers.Count > 0 {
+		say("servers     %.1f µs of CPU an operation over all %d; at most %d MB of memory and %d MB of disk each",
+			s.CPUMicros, r.Servers.Count, s.MemoryBytes/1e6, s.DiskBytes/1e6)
+	}
+	say("generator   %.1f µs of CPU an operation; sent 99%% within %v of when due; steal time %.1f%%",
+		ratio(r.GeneratorCPU.Microseconds(), l.Answered()), l.Lateness.P(99), 100*s.Steal)
+	if r.Job.Check {
+		say("audit       %s; %d seats taken at the end", cmp.Or(r.SoldTwice, "no seat was sold twice"), r.SeatsTaken)
+	}
+	say("history     not checked")
+	text.WriteString(r.Findings)
+	for _, problem := range r.Problems {
+		say("problem     %s", problem)
+	}
+	return text.String()
+}
+
+func (r *Result) writeWaits(out io.Writer, s Summary) {
+	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', tabwriter.AlignRight)
+	defer table.Flush()
+	fmt.Fprintln(table, "\trequests\tp50\tp99\tp99.9\tslowest\tworst second's p99\t")
+	row := func(name string, w load.Waits, worst any) {
+		if w.Count() > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%v\t%v\t%v\t\n", name, w.Count(), w.P(50), w.P(99), w.P(99.9), w.P(100), worst)
+		}
+	}
+	row("writes", r.Report.Writes, s.WriteWorstSecond)
+	row("reads", r.Report.Reads, s.ReadWorstSecond)
+	row("hot seat writes", r.Report.HotSeat.Writes, "")
+	row("hot seat reads", r.Report.HotSeat.Reads, "")
+}

@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"math/bits"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/redis/rueidis"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// A Dialect words a write for one kind of server: what comes before the first key, and what after.
+// It says whether the write may be sent twice. A reply of nil or 0 must mean that it was refused.
+type Dialect func(*client.Command) (before, after []string, repeatable bool)
+
+// stock carries the load over rueidis, a Redis Cluster client that knows nothing of Tappet.
+// As in a program that uses it, each request in progress is a goroutine.
+type stock struct {
+	rueidis.Client
+	dialect Dialect
+}
+
+// DialStock connects rueidis to anything that speaks Redis Cluster.
+func DialStock(job Job, dial Dial, access resp.Dialer, dialect Dialect) (Store, error) {
+	c, err := rueidis.NewClient(rueidis.ClientOption{
+		InitAddress: job.Addrs, Username: access.Username, Password: access.Password, TLSConfig: access.TLS,
+		DisableCache:      true,
+		ConnWriteTimeout:  3 * time.Second,
+		Dialer:            net.Dialer{Timeout: time.Second},
+		PipelineMultiplex: multiplex(job.Connections),
+		AlwaysPipelining:  true,
+		DialCtxFn: func(ctx context.Context, addr string, _ *net.Dialer, config *tls.Config) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			if err != nil || config == nil {
+				return conn, err
+			}
+			if config.ServerName == "" {
+				config = config.Clone()
+				config.ServerName, _, _ = net.SplitHostPort(addr)
+			}
+			return tls.Client(conn, config), nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return stock{c, dialect}, nil
+}
+
+// multiplex returns rueidis's way of saying up to so many connections a node: a power of two.
+func multiplex(connections int) int {
+	if connections == 1 {
+		return -1
+	}
+	return min(bits.Len(uint(connections))-1, rueidis.MaxPipelineMultiplex)
+}
+
+func (s stock) Go(call *client.Call) {
+	go func() {
+		ctx, cancel := context.WithDeadline(context.Background(), call.Deadline)
+		call.Result = client.Result{Saw: call.Saw[:0], Outcome: client.Done}
+		if call.Kind == client.Get {
+			if call.Err = s.read(ctx, call); call.Err != nil {
+				call.Outcome = client.NotDone
+			}
+		} else if call.Err = s.write(ctx, call); call.Err != nil {
+			call.Outcome = client.Unknown // even an error from the server may follow an attempt that was lost
+		}
+		cancel()
+		call.Finished(call)
+	}()
+}
+
+func (s stock) read(ctx context.Context, call *client.Call) (err error) {
+	values := make([]rueidis.RedisMessage, 1)
+	if len(call.Keys) == 1 {
+		values[0], err = s.Do(ctx, s.B().Get().Key(call.Keys[0]).Build()).ToMessage()
+	} else {
+		values, err = s.Do(ctx, s.B().Mget().Key(call.Keys...).Build()).ToArray()
+	}
+	if err != nil && !rueidis.IsRedisNil(err) {
+		return err
+	}
+	for _, value := range values {
+		text, absent := value.ToString()
+		call.Saw = append(call.Saw, client.Value{Data: text, Found: err == nil && absent == nil})
+	}
+	return nil
+}
+
+func (s stock) write(ctx context.Context, call *client.Call) error {
+	before, after, repeatable := s.dialect(&call.Command)
+	command := s.B().Arbitrary(before...).Keys(call.Keys[0]).Args(after...).Build()
+	if repeatable {
+		command = command.ToRetryable()
+	}
+	reply, err := s.Do(ctx, command).ToMessage()
+	if call.Refused = rueidis.IsRedisNil(err); call.Refused {
+		return nil
+	}
+	if err == nil && reply.IsInt64() {
+		n, _ := reply.AsInt64()
+		call.Refused = n == 0
+	}
+	return err
+}
+
+// tappetDialect puts a token on every write.
+func tappetDialect(c *client.Command) (before, after []string, repeatable bool) {
+	after = append(make([]string, 0, 8+2*len(c.Keys)), uuid.Must(uuid.NewV7()).String())
+	switch count := strconv.Itoa(len(c.Keys)); {
+	case c.Kind == client.Del:
+		after = append(append(append(after, "MDELIFEQ", count), c.Keys...), c.Expect)
+		return []string{"ONCE"}, after, true
+	case len(c.Keys) == 1:
+		after = append(after, "SET")
+	default:
+		after = append(after, "MSETEX", count)
+	}
+	for i, key := range c.Keys {
+		after = append(after, key, c.Values[i])
+	}
+	switch c.If {
+	case client.IfAbsent:
+		after = append(after, "NX")
+	case client.IfEquals:
+		after = append(after, "IFEQ", c.Expect)
+	}
+	if c.TTL > 0 {
+		after = append(after, "PX", strconv.FormatInt(c.TTL.Milliseconds(), 10))
+	}
+	return []string{"ONCE"}, after, true
+}

@@ -1,0 +1,177 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// A Target is a running store.
+type Target struct {
+	Addrs   []string
+	Connect Connect
+	// Usage returns, by name, what each server that can be reached has cost so far.
+	Usage func(context.Context) map[string]lab.Usage
+
+	cluster *lab.Cluster // if its processes are ours to harm
+}
+
+// Connect returns a client for the job, which opens its connections with dial.
+type Connect func(ctx context.Context, job Job, dial Dial) (Store, error)
+
+// Dial opens a TCP connection.
+type Dial = func(ctx context.Context, addr string) (net.Conn, error)
+
+// A Store is a client that can carry the load.
+type Store interface {
+	load.Store
+	Close()
+}
+
+// The drivers of a Tappet cluster.
+const (
+	OwnDriver   = "tappet"
+	StockDriver = "rueidis"
+)
+
+// Tappet returns the way to connect to a Tappet cluster with a job's driver.
+func Tappet(access resp.Dialer) Connect {
+	return func(ctx context.Context, job Job, dial Dial) (Store, error) {
+		switch job.Driver {
+		case OwnDriver:
+			return client.Dial(ctx, client.Options{
+				Addrs: job.Addrs, ConnsPerNode: job.Connections, Dial: dial,
+				TLS: access.TLS, Username: access.Username, Password: access.Password,
+			})
+		case StockDriver:
+			return DialStock(job, dial, access, tappetDialect)
+		}
+		return nil, fmt.Errorf("there is no driver %q: choose %s or %s", job.Driver, OwnDriver, StockDriver)
+	}
+}
+
+// Local is a cluster on this machine, metered from outside its processes.
+func Local(c *lab.Cluster, access resp.Dialer) *Target {
+	processes := make([]*lab.Process, len(c.Nodes))
+	for i, n := range c.Nodes {
+		processes[i] = &n.Process
+	}
+	return &Target{Addrs: c.Addrs(), Connect: Tappet(access), Usage: UsageOf(processes), cluster: c}
+}
+
+// UsageOf returns a Target's Usage for processes of ours.
+func UsageOf(processes []*lab.Process) func(context.Context) map[string]lab.Usage {
+	return func(context.Context) map[string]lab.Usage {
+		usage := map[string]lab.Usage{}
+		for _, p := range processes {
+			usage[p.Name] = p.Usage()
+		}
+		return usage
+	}
+}
+
+func (t *Target) crashed() error {
+	if t.cluster == nil {
+		return nil
+	}
+	return t.cluster.Crashed()
+}
+
+// Remote is a cluster that someone else runs. If metered, every node is asked each second what it
+// has cost: of many generators, let only one do so.
+func Remote(addrs []string, access resp.Dialer, metered bool) *Target {
+	var nodes []string
+	return &Target{Addrs: addrs, Connect: Tappet(access), Usage: func(ctx context.Context) map[string]lab.Usage {
+		for i := 0; metered && nodes == nil && i < len(addrs); i++ {
+			nodes = listNodes(ask(ctx, access, addrs[i], "CLUSTER", "NODES"))
+		}
+		usage := map[string]lab.Usage{}
+		var mu sync.Mutex
+		var asking sync.WaitGroup
+		for _, addr := range nodes {
+			asking.Go(func() {
+				if info := ask(ctx, access, addr, "INFO"); info != "" {
+					mu.Lock()
+					defer mu.Unlock()
+					usage[addr] = parseUsage(info)
+				}
+			})
+		}
+		asking.Wait()
+		return usage
+	}}
+}
+
+// ask returns a node's answer in text, or "" if it gives none promptly.
+func ask(ctx context.Context, access resp.Dialer, addr string, command ...string) string {
+	ctx, cancel := context.WithTimeout(ctx, 800*time.Millisecond)
+	defer cancel()
+	conn, err := access.Dial(ctx, addr)
+	if err != nil {
+		return ""
+	}
+	defer conn.Close()
+	reply, err := conn.Do(ctx, command...)
+	if err != nil {
+		return ""
+	}
+	return reply.Text
+}
+
+func listNodes(clusterNodes string) (addrs []string) {
+	for line := range strings.Lines(clusterNodes) {
+		if fields := strings.Fields(line); len(fields) > 1 {
+			addr, _, _ := strings.Cut(fields[1], "@")
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+func parseUsage(info string) (u lab.Usage) {
+	for line := range strings.Lines(info) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), ":")
+		switch value, _ := strconv.ParseFloat(text, 64); name {
+		case "used_cpu_user", "used_cpu_sys":
+			u.CPU += time.Duration(value * float64(time.Second))
+		case "used_memory_rss":
+			u.MemoryBytes = int64(value)
+		}
+	}
+	return u
+}
+
+// A tracker opens connections and remembers them, so that all can be dropped at once.
+type tracker struct {
+	mu    sync.Mutex
+	conns []net.Conn
+}
+
+func (t *tracker) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.conns = append(t.conns, conn)
+	}
+	return conn, err
+}
+
+func (t *tracker) closeAll() {
+	t.mu.Lock()
+	conns := t.conns
+	t.conns = nil
+	t.mu.Unlock()
+	for _, conn := range conns {
+		conn.Close()
+	}
+}
