@@ -11,11 +11,12 @@ import (
 
 	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // operator is how init, status and node reach a cluster.
 func operator() admin.Admin {
-	return admin.Admin{Progress: func(line string) { fmt.Fprintln(os.Stderr, line) }}
+	return admin.Admin{Dialer: resp.Dialer(login), Progress: func(line string) { fmt.Fprintln(os.Stderr, line) }}
 }
 
 // needs checks the number of arguments; most is -1 for no limit.

@@ -10,10 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/internal/daemon"
+	"github.com/harrowgate/tappet/internal/security"
 )
 
 func init() {
 	var config daemon.Config
+	var credentials string
 	var logLevel slog.Level
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -23,14 +25,17 @@ func init() {
 A node with an empty directory never founds a cluster. It waits for 'tappet init', or joins
 the cluster of a node named by --join. One that has lost its disk needs only the same flags:
 the others know it by its name, and copy its data back.`,
-		Example: "  tappet serve --dir /var/lib/tappet --name a1 --zone a --listen :7001 --peer :9001 --http :8001 --join a2:9001",
+		Example: "  tappet serve --dir /var/lib/tappet --credentials /etc/tappet/node --name a1 --zone a --listen :7001 --peer :9001 --http :8001 --join a2:9001",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if config.Dir == "" {
 				return exitError{2, errors.New("--dir is needed: the directory in which the node keeps its data")}
 			}
-			if config.LogBytesMin < 0 || config.MemoryBytesMax < 0 {
-				return exitError{2, errors.New("--log-bytes and --memory-bytes cannot be negative")}
+			if credentials != "" {
+				var err error
+				if config.Credentials, err = security.OpenNode(credentials); err != nil {
+					return exitError{2, err}
+				}
 			}
 			for _, seed := range config.Join {
 				if _, _, err := net.SplitHostPort(seed); err != nil {
@@ -50,13 +55,15 @@ the others know it by its name, and copy its data back.`,
 	flags.StringVar(&config.Listen.Client, "listen", "127.0.0.1:7001", "address for clients")
 	flags.StringVar(&config.Listen.Peer, "peer", "127.0.0.1:9001", "address for other nodes")
 	flags.StringVar(&config.Listen.HTTP, "http", "127.0.0.1:8001", "address for monitoring")
+	flags.StringVar(&credentials, "credentials", "", "the directory 'node' from 'tappet credentials new'; turns on TLS and passwords")
+	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without credentials: anyone who can connect is an admin")
 	flags.StringVar(&config.AdvertiseHost, "advertise", "", "host by which others reach the node (default: the one listened on, or the machine's name)")
 	flags.StringVar(&config.Advertise.Client, "advertise-client", "", "HOST[:PORT] by which clients reach the node, if that differs")
 	flags.StringVar(&config.Advertise.Peer, "advertise-peer", "", "HOST[:PORT] by which other nodes reach the node, if that differs")
 	flags.StringVar(&config.Advertise.HTTP, "advertise-http", "", "HOST[:PORT] by which browsers reach the node, if that differs")
 	flags.StringVar(&config.WitnessDir, "witness-dir", "", "directory on a memory file system, for proof that the disk was not rolled back (default: in /dev/shm)")
-	flags.Int64Var(&config.MemoryBytesMax, "memory-bytes", 0, "live data above which writes that add more are refused (default: no limit)")
-	flags.Int64Var(&config.LogBytesMin, "log-bytes", 0, "least log to keep before replacing it with snapshots (default 64 MiB)")
+	flags.Var((*size)(&config.MemoryBytesMax), "memory-bytes", "live data above which writes that add more are refused (default: no limit)")
+	flags.Var((*size)(&config.LogBytesMin), "log-bytes", "least log to keep before replacing it with snapshots (default 64 MiB)")
 	flags.BoolVar(&config.Leases, "leases", false, "serve reads under a lease, which trusts the clocks' rates, instead of asking a majority")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	root.AddCommand(cmd)

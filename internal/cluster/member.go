@@ -25,6 +25,7 @@ import (
 	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/security"
 	"github.com/harrowgate/tappet/internal/wal"
 )
 
@@ -86,12 +87,13 @@ type Member struct {
 
 	view    atomic.Pointer[placement.View]
 	streams *streams
+	lobby   security.Lobby
 }
 
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
-		config: config, streams: newStreams(config.Listener.Addr()),
+		config: config, streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)

@@ -20,6 +20,7 @@ const (
 	helloTimeout   = 5 * time.Second
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
+	lobbyMax       = 1024 // connections that have yet to say hello
 )
 
 type purpose string
@@ -61,6 +62,7 @@ func (m *Member) Serve(ctx context.Context) error {
 		conn, err := m.config.Listener.Accept()
 		switch {
 		case err == nil:
+			m.lobby.Enter(conn)
 			conns.Go(func() { m.greet(ctx, conn) })
 		case ctx.Err() != nil:
 			return nil
@@ -76,7 +78,8 @@ func (m *Member) Serve(ctx context.Context) error {
 func (m *Member) greet(ctx context.Context, conn net.Conn) {
 	var h hello
 	err := within(ctx, conn, func(ctx context.Context) error {
-		if err := gossip.ReadFrame(conn, &h, helloBytesMax); err != nil {
+		err := gossip.ReadFrame(conn, &h, helloBytesMax)
+		if m.lobby.Leave(conn); err != nil {
 			return err
 		}
 		a, err := m.consider(ctx, &h)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/security"
 	"github.com/harrowgate/tappet/internal/wal"
 )
 
@@ -26,6 +27,11 @@ type Config struct {
 	// else, if that is all of them, this machine's name.
 	Advertise     placement.Addrs
 	AdvertiseHost string
+
+	// Credentials turn on TLS and AUTH. Without them a node listens only on
+	// loopback, unless it is told that it may be Insecure.
+	Credentials *security.Node
+	Insecure    bool
 
 	Leases                      bool
 	LogBytesMin, MemoryBytesMax int64
@@ -67,7 +73,14 @@ func (c *Config) listen() (*ports, error) {
 }
 
 func (c *Config) open(flag, addr, advertise string) (_ net.Listener, advertised string, _ error) {
-	listener, err := net.Listen("tcp", addr)
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, "", fmt.Errorf("%w; give %s a HOST:PORT of this machine", err, flag)
+	}
+	if err := c.checkExposure(flag, resolved); err != nil {
+		return nil, "", err
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; give %s a free HOST:PORT of this machine", err, flag)
 	}

@@ -53,6 +53,11 @@ func Run(ctx context.Context, config Config) error {
 	defer ports.close()
 
 	d := &daemon{config: config, world: realWorld(ports.peer)}
+	clients := server.Config{Admin: map[string]server.AdminFunc{}, Log: config.Log}
+	if c := config.Credentials; c != nil {
+		d.world, clients.TLS, clients.Users = d.world.secure(c), c.ForClients(), c.Users
+		go c.Watch(ctx, config.Log)
+	}
 	stored, _ := d.world.fs.List(filepath.Join(config.Dir, "store")) // if it cannot be read, node.Open says so
 	d.member, err = cluster.Open(cluster.Config{
 		FS: d.world.fs, Dir: config.Dir, Name: config.Name, Zone: config.Zone, Addrs: ports.advertised, Seeds: config.Join,
@@ -61,11 +66,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	verbs := map[string]server.AdminFunc{}
 	for name, do := range d.member.Verbs() {
-		verbs[name] = do
+		clients.Admin[name] = do
 	}
-	if d.server, err = server.New(server.Config{Admin: verbs, Log: config.Log}); err != nil {
+	if d.server, err = server.New(clients); err != nil {
 		return err
 	}
 	config.Log.Info("listening", "client", ports.advertised.Client, "peer", ports.advertised.Peer, "http", ports.advertised.HTTP)

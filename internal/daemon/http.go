@@ -22,7 +22,7 @@ func (d *daemon) serveHTTP(ctx context.Context, listener net.Listener) error {
 
 	s := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute}
 	context.AfterFunc(ctx, func() { s.Close() })
-	if err := s.Serve(listener); ctx.Err() == nil {
+	if err := s.Serve(d.guardHTTP(s, listener)); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/security"
 )
 
 const (
@@ -32,9 +33,9 @@ type Config struct {
 	Groups int    // default 60
 	Port   int    // the first client port; default: any that are free
 
-	Flags   []string       // added to every node's `tappet serve`
-	Prepare func(*Node)    // may change a node's Argv and Env before its first start
-	Client  client.Options // how to connect, if Flags ask for TLS or a password
+	Flags   []string    // added to every node's `tappet serve`
+	Prepare func(*Node) // may change a node's Argv and Env before its first start
+	Secure  bool        // make credentials in Dir, and use TLS and passwords throughout
 
 	// lasting is for a cluster that a later process will resume: its witnesses stay where
 	// `tappet serve` puts them, instead of in a directory that Close removes.
@@ -70,6 +71,10 @@ type Cluster struct {
 	Dir   string
 	Nodes []*Node // Add appends to it
 
+	// If Config.Secure: the cluster's credentials, and its admin's login.
+	Credentials security.Set
+	Login       security.Client
+
 	config    Config
 	witnesses string
 	temporary []string // directories that Close removes
@@ -90,6 +95,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func (c *Cluster) start(ctx context.Context) error {
 	if err := c.settle(); err != nil {
 		return err
+	}
+	if c.config.Secure {
+		if err := c.secure(); err != nil {
+			return err
+		}
 	}
 	for range c.config.Nodes {
 		if _, err := c.plan(); err != nil {
@@ -139,6 +149,20 @@ func (c *Cluster) settle() (err error) {
 		}
 	}
 	return os.MkdirAll(c.Dir, 0o755)
+}
+
+func (c *Cluster) secure() (err error) {
+	c.Credentials = security.Set(filepath.Join(c.Dir, "credentials"))
+	if err := c.Credentials.Create(); err != nil {
+		return err
+	}
+	c.Login, err = security.OpenClient(c.Credentials.LoginDir("admin"))
+	return err
+}
+
+// ClientOptions say how to reach the cluster.
+func (c *Cluster) ClientOptions() client.Options {
+	return client.Options{Addrs: c.Addrs(), TLS: c.Login.TLS, Username: c.Login.Username, Password: c.Login.Password}
 }
 
 func (c *Cluster) makeTemporary(parent string) (string, error) {
@@ -191,6 +215,9 @@ func (c *Cluster) launch(n *Node) error {
 	if n.WitnessDir != "" {
 		n.Argv = append(n.Argv, "--witness-dir", n.WitnessDir)
 	}
+	if c.config.Secure {
+		n.Argv = append(n.Argv, "--credentials", c.Credentials.NodeDir())
+	}
 	n.Argv = append(n.Argv, c.config.Flags...)
 	if c.config.Prepare != nil {
 		c.config.Prepare(n)
@@ -212,6 +239,9 @@ func (c *Cluster) Add(ctx context.Context) (*Node, error) {
 
 // Tappet runs the cluster's binary with the arguments, and returns what it printed.
 func (c *Cluster) Tappet(ctx context.Context, args ...string) ([]byte, error) {
+	if c.config.Secure {
+		args = append(args, "--login", c.Credentials.LoginDir("admin"))
+	}
 	var complaint strings.Builder
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
 	cmd.Stderr = &complaint

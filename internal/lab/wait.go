@@ -39,9 +39,7 @@ func (c *Cluster) WaitServing(ctx context.Context) error {
 func (c *Cluster) readEveryGroup(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, waitMax)
 	defer cancel()
-	options := c.config.Client
-	options.Addrs = c.Addrs()
-	store, err := client.Dial(ctx, options)
+	store, err := client.Dial(ctx, c.ClientOptions())
 	if err != nil {
 		return err
 	}

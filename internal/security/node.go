@@ -161,13 +161,31 @@ func (n *Node) ForClients() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.current.Load().forClients, nil }}
 }
 
-// ForPeers is for a port that only this cluster's nodes may enter.
-func (n *Node) ForPeers() *tls.Config {
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.current.Load().forPeers, nil }}
+// FromPeers secures a port that only this cluster's nodes may enter. As with
+// ToPeer, a connection's handshake comes with its first use.
+func (n *Node) FromPeers(l net.Listener) net.Listener { return peerListener{l, n} }
+
+// ToPeer secures a connection to a peer port.
+func (n *Node) ToPeer(conn net.Conn) net.Conn { return peerConn{tls.Client(conn, n.current.Load().to)} }
+
+type peerListener struct {
+	net.Listener
+	node *Node
 }
 
-// ToPeer secures a connection to a peer port. The handshake comes with its first use.
-func (n *Node) ToPeer(conn net.Conn) net.Conn { return tls.Client(conn, n.current.Load().to) }
+func (l peerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return peerConn{tls.Server(conn, l.node.current.Load().forPeers)}, nil
+}
+
+// A peerConn closes without TLS's farewell, which can wait 5 s for a peer that
+// has hung. Nodes frame what they say, so they notice when it is cut short.
+type peerConn struct{ *tls.Conn }
+
+func (c peerConn) Close() error { return c.NetConn().Close() }
 
 func parseAuthority(pem []byte) (*x509.CertPool, error) {
 	pool := x509.NewCertPool()

@@ -29,19 +29,24 @@ func newSet(t *testing.T) (Set, *Node) {
 }
 
 // shake returns what each side made of a handshake.
-func shake(t *testing.T, server *tls.Config, client func(net.Conn) net.Conn) (serverErr, clientErr error) {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", server)
+func shake(t *testing.T, server func(net.Listener) net.Listener, client func(net.Conn) net.Conn) (serverErr, clientErr error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
 	raw, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	defer raw.Close()
-	accepted, err := listener.Accept()
+	accepted, err := server(listener).Accept()
 	must(t, err)
 	defer accepted.Close()
+	type shaker interface{ Handshake() error }
 	result := make(chan error)
-	go func() { result <- client(raw).(*tls.Conn).Handshake() }()
-	return accepted.(*tls.Conn).Handshake(), <-result
+	go func() { result <- client(raw).(shaker).Handshake() }()
+	return accepted.(shaker).Handshake(), <-result
+}
+
+func serving(config *tls.Config) func(net.Listener) net.Listener {
+	return func(l net.Listener) net.Listener { return tls.NewListener(l, config) }
 }
 
 func as(config *tls.Config) func(net.Conn) net.Conn {
@@ -51,7 +56,7 @@ func as(config *tls.Config) func(net.Conn) net.Conn {
 func TestOnlyNodesArePeers(t *testing.T) {
 	s, ours := newSet(t)
 	_, foreign := newSet(t)
-	must(t, errors.Join(shake(t, ours.ForPeers(), ours.ToPeer)))
+	must(t, errors.Join(shake(t, ours.FromPeers, ours.ToPeer)))
 
 	authority, err := tls.LoadX509KeyPair(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
 	must(t, err)
@@ -68,12 +73,12 @@ func TestOnlyNodesArePeers(t *testing.T) {
 		"ours, but not a node":  signed("laptop.example.com", time.Hour),
 		"a node's, but expired": signed(peerName, -time.Hour),
 	} {
-		err, _ := shake(t, ours.ForPeers(), as(&tls.Config{InsecureSkipVerify: true,
+		err, _ := shake(t, ours.FromPeers, as(&tls.Config{InsecureSkipVerify: true,
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }}))
 		if err == nil {
 			t.Errorf("%s was let in", name)
 		}
-		if _, err = shake(t, &tls.Config{Certificates: []tls.Certificate{*certificate}}, ours.ToPeer); err == nil {
+		if _, err = shake(t, serving(&tls.Config{Certificates: []tls.Certificate{*certificate}}), ours.ToPeer); err == nil {
 			t.Errorf("%s was taken for a peer", name)
 		}
 	}
@@ -83,7 +88,7 @@ func TestRenewalKeepsTheHostsAndIsTakenUp(t *testing.T) {
 	s, n := newSet(t)
 	login, err := OpenClient(s.LoginDir("app"))
 	must(t, err)
-	port := n.ForClients()
+	port := serving(n.ForClients())
 	reachable := func(host string) bool {
 		_, err := shake(t, port, as(&tls.Config{RootCAs: login.TLS.RootCAs, ServerName: host}))
 		return err == nil
