@@ -40,9 +40,9 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 	nodes := make([]placement.Node, len(addrs))
 	err := each(len(addrs), func(i int) error {
 		var id cluster.Identity
-		err := a.call(ctx, addrs[i], "identify", nil, &id)
+		err := a.Call(ctx, addrs[i], "identify", nil, &id)
 		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause(ctx); {
-			err = a.call(ctx, addrs[i], "identify", nil, &id)
+			err = a.Call(ctx, addrs[i], "identify", nil, &id)
 		}
 		switch nodes[i] = id.Node; {
 		case err != nil:
@@ -65,10 +65,10 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 	// The first node goes alone, to decide between two founders. From then on the
 	// map spreads by itself, so the others are told only to save time.
 	encoded := m.Encode()
-	if err := a.call(ctx, addrs[0], "found", encoded, nil); err != nil {
+	if err := a.Call(ctx, addrs[0], "found", encoded, nil); err != nil {
 		return nil, err
 	}
-	_ = each(len(addrs), func(i int) error { return a.call(ctx, addrs[i], "found", encoded, nil) })
+	_ = each(len(addrs), func(i int) error { return a.Call(ctx, addrs[i], "found", encoded, nil) })
 
 	return m, a.await(ctx, addrs, func(o *cluster.Overview) (string, bool) {
 		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
@@ -85,7 +85,7 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 	if err != nil {
 		return 0, err
 	}
-	if err := a.call(ctx, addr, "remove", name, nil); err != nil {
+	if err := a.Call(ctx, addr, "remove", name, nil); err != nil {
 		return 0, err
 	}
 	// Any node may die meanwhile, and the one that is removed ends itself.
@@ -117,13 +117,13 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 
 // Vouch tells the node that its disk is current, so that it stops waiting for proof.
 func (a Admin) Vouch(ctx context.Context, addr string) error {
-	return a.call(ctx, addr, "vouch", nil, nil)
+	return a.Call(ctx, addr, "vouch", nil, nil)
 }
 
 // Overview returns what one node has heard of the cluster.
 func (a Admin) Overview(ctx context.Context, addr string) (*cluster.Overview, error) {
 	o := new(cluster.Overview)
-	return o, a.call(ctx, addr, "overview", nil, o)
+	return o, a.Call(ctx, addr, "overview", nil, o)
 }
 
 // await watches the cluster, through whichever node answers, until it is done.
@@ -149,7 +149,8 @@ func (a Admin) await(ctx context.Context, addrs []string, judge func(*cluster.Ov
 	}
 }
 
-func (a Admin) call(ctx context.Context, addr, verb string, arg, result any) error {
+// Call sends one verb to one node, and decodes the answer into result unless that is nil.
+func (a Admin) Call(ctx context.Context, addr, verb string, arg, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	conn, err := a.Dialer.Dial(ctx, addr)

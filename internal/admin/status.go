@@ -59,7 +59,7 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 		defer cancel()
 		s.Nodes[i].NodeOverview = o.Nodes[i]
-		if err := a.call(ctx, o.Nodes[i].Client, "replicas", nil, &held[i]); err != nil {
+		if err := a.Call(ctx, o.Nodes[i].Client, "replicas", nil, &held[i]); err != nil {
 			s.Nodes[i].Error = err.Error()
 		}
 		return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/internal/backup"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/server"
@@ -69,6 +70,8 @@ func Run(ctx context.Context, config Config) error {
 	for name, do := range d.member.Verbs() {
 		clients.Admin[name] = do
 	}
+	backups := &backup.Agent{Store: d.store}
+	clients.Admin["backup"], clients.Admin["restore"] = backups.Backup, backups.Restore
 	if d.server, err = server.New(clients); err != nil {
 		return err
 	}
@@ -139,6 +142,14 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	d.server.Attach(n, d.member.View)
 	parts.Go(func() error { return d.member.Run(ctx, n) })
 	return n.Run(ctx)
+}
+
+// store returns nil until the node has read its disk.
+func (d *daemon) store() server.Store {
+	if n := d.node.Load(); n != nil {
+		return n
+	}
+	return nil
 }
 
 func (d *daemon) ready() error {

@@ -11,7 +11,7 @@ import "encoding/binary"
 //	PERSIST k            {Verb: Expire, If: IfExpiring, Expiry: Never}
 type Command struct {
 	Verb     Verb
-	Keys     [][]byte // any number for Get, Exists, Set and Delete; none for Scan and Count; else one
+	Keys     [][]byte // any number for Get, Exists, Set and Delete; one for TTL, Length, Incr and Expire
 	Values   [][]byte // for Set: one for each key
 	If       Condition
 	Expect   []byte // for IfEqual and IfDiffers
@@ -33,11 +33,13 @@ const (
 	Length                 // Int: the value's length; 0 if absent
 	Scan                   // keys as values; Int: the next cursor, below 1<<CursorBits, or 0 at the end
 	Count                  // Int: how many keys the group has
+	Freeze                 // Frozen: the whole state, for a backup
 
 	Set    // Int: 1 if the condition held, else 0
 	Delete // Int: how many keys went
 	Incr   // Int: the new value
 	Expire // Int: 1 if the key exists and the condition held, else 0
+	Fence  // from now on no token made before Unix millisecond N runs. Int: the log time in milliseconds
 )
 
 // CursorBits is the width of a Scan cursor; the bits above are free to name the group.
@@ -67,6 +69,7 @@ const (
 	Keep         // each key keeps the expiry that it has
 	After        // N milliseconds from now
 	At           // at Unix millisecond N, by the leader's wall clock as it is now
+	AtLog        // at millisecond N of log time, so that keys restored by separate ops still go together
 )
 
 // A Token is a UUIDv7: it begins with the time at which it was made.
@@ -144,12 +147,12 @@ func (c *Command) Decode(op Op) bool {
 			c.Values = append(c.Values, d.bytes())
 		}
 	}
-	return d.done() && flags <= flagPrevious|flagToken && c.If <= IfShortensXX && c.Expiry <= At && c.hasItsKeys()
+	return d.done() && flags <= flagPrevious|flagToken && c.If <= IfShortensXX && c.Expiry <= AtLog && c.hasItsKeys()
 }
 
 func (c *Command) hasItsKeys() bool {
 	switch c.Verb {
-	case Scan, Count:
+	case Scan, Count, Freeze, Fence:
 		return len(c.Keys) == 0
 	case TTL, Length, Incr, Expire:
 		return len(c.Keys) == 1

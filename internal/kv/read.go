@@ -35,6 +35,8 @@ func (s *State) Read(op Op, now time.Duration, r *Reply) {
 		s.scan(c.Cursor, int(min(max(c.N, 1), scanKeysMax)), r)
 	case Count:
 		r.Int = int64(s.keys.records - s.keys.schedule.expired(0, s.Log.Milliseconds()))
+	case Freeze:
+		r.Frozen = s.Freeze()
 	}
 }
 

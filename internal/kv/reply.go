@@ -3,8 +3,9 @@ package kv
 // A Reply is a command's result, in no protocol's terms; each Verb says which parts it fills.
 // It owns its bytes. Reusing one avoids allocation, and overwrites the values that it held.
 type Reply struct {
-	Err Error // if not OK, the rest is empty
-	Int int64
+	Err    Error // if not OK, the rest is empty
+	Int    int64
+	Frozen *Frozen
 
 	data  []byte
 	spans []span

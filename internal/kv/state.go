@@ -7,6 +7,7 @@
 package kv
 
 import (
+	"iter"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -104,6 +105,27 @@ func (s *State) lookup(key []byte) (value []byte, expiry int64, present bool) {
 		return nil, never, false
 	}
 	return value, expiry, true
+}
+
+// An Item is a key as All yields it. Its bytes are valid until the state changes.
+type Item struct {
+	Key, Value []byte
+	MillisLeft int64 // 0 without an expiry
+}
+
+// All yields every key, in Scan's order.
+func (s *State) All() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for r := range s.keys.from(0) {
+			item := Item{Key: r.key, Value: r.value}
+			if r.expiry != never {
+				item.MillisLeft = r.expiry - s.Log.Milliseconds()
+			}
+			if !s.expired(r.expiry) && !yield(item) {
+				return
+			}
+		}
+	}
 }
 
 // millisUp rounds a log time up, so that rounding never shortens a hold.

@@ -69,6 +69,8 @@ func (s *State) write(c *Command, r *Reply) {
 			s.set(c.Keys[0], s.buffer, expiry)
 			r.Int = 1
 		}
+	case Fence:
+		s.watermark, r.Int = max(s.watermark, c.N), millisUp(s.Log)
 	}
 }
 
@@ -111,6 +113,8 @@ func (s *State) expiryOf(c *Command) int64 {
 	switch c.Expiry {
 	case Never, Keep:
 		return never
+	case AtLog:
+		return c.N
 	case At:
 		millis = max(c.N, 0) - max(s.Wall, 0)
 	}

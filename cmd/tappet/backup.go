@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/backup"
+)
+
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use:   "backup ADDRESS DIRECTORY",
+		Short: "Copy a serving cluster's data into a new directory",
+		Long: `Copies the data of the cluster that has a node at this client address, while it serves.
+
+The backup holds every write that was acknowledged before it began. Each group is copied as it
+was at one instant, so no party is torn; different groups' instants differ by at most the time
+that the backup takes.`,
+		Args: needs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			m, err := backup.Take(cmd.Context(), operator(), args[0], args[1])
+			if err == nil {
+				fmt.Printf("Saved %s.\n", describeBackup(m))
+			}
+			return err
+		},
+	})
+}
+
+func describeBackup(m *backup.Manifest) string {
+	return fmt.Sprintf("%d keys of cluster %s, as of %s and the %v after",
+		m.Keys, m.Cluster, m.Started.Format("2006-01-02 15:04:05.000 MST"), m.Finished.Sub(m.Started).Round(time.Millisecond))
+}

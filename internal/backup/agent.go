@@ -1,0 +1,177 @@
+// Package backup copies a serving cluster's data to a directory, and from there into a new cluster.
+//
+// Both ride on ordinary requests. A backup is a read whose reply is a group's frozen state, so a
+// majority confirms it like any other. A restore is writes, so the new cluster may have any shape.
+//
+//	Take, Restore (the operator's machine) -> TAPPET backup|restore -> Agent (each group's leader)
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/server"
+)
+
+const (
+	// chunkBytes is small enough that sending one does not hold up the node's other clients.
+	chunkBytes = 256 << 10
+	// A transfer keeps old pages in memory, so there are few, and an abandoned one is dropped.
+	transfersMax    = 16
+	transferIdleMax = 10 * time.Second
+)
+
+// An Agent is a node's end of backups and restores.
+type Agent struct {
+	Store func() server.Store // nil while the node is starting
+
+	mu        sync.Mutex
+	transfers map[string]*transfer
+}
+
+// A transfer is a frozen group that is being read.
+type transfer struct {
+	snapshot *io.PipeReader
+	idle     *time.Timer
+}
+
+// A chunkRequest begins a transfer of the group, or goes on with one.
+type chunkRequest struct {
+	Group    placement.GroupID `json:"group"`
+	Transfer string            `json:"transfer,omitempty"`
+}
+
+type chunk struct {
+	Data     []byte `json:"data"`
+	Transfer string `json:"transfer,omitempty"` // empty in the last chunk
+}
+
+// Backup answers a chunkRequest with a chunk.
+func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
+	var req chunkRequest
+	err := json.Unmarshal(arg, &req)
+	if err == nil && req.Transfer == "" {
+		req.Transfer, err = a.begin(req.Group)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	t := a.transfers[req.Transfer]
+	a.mu.Unlock()
+	if t == nil {
+		return nil, errors.New("the transfer was dropped")
+	}
+	t.idle.Reset(transferIdleMax)
+	data := make([]byte, chunkBytes)
+	n, err := io.ReadFull(t.snapshot, data)
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		a.end(req.Transfer)
+		return chunk{Data: data[:n]}, nil
+	}
+	return chunk{data, req.Transfer}, err
+}
+
+func (a *Agent) begin(group placement.GroupID) (id string, _ error) {
+	requests, err := a.submit(group, (&kv.Command{Verb: kv.Freeze}).Append(nil))
+	if err != nil {
+		return "", err
+	}
+	if requests[0].Outcome != replica.Done {
+		return "", errNotServed(group)
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.transfers) >= transfersMax {
+		return "", errors.New("too many backups are under way")
+	}
+	if a.transfers == nil {
+		a.transfers = map[string]*transfer{}
+	}
+	id = rand.Text()
+	r, w := io.Pipe()
+	a.transfers[id] = &transfer{r, time.AfterFunc(transferIdleMax, func() { a.end(id) })}
+	go func() {
+		_, err := requests[0].Reply.Frozen.WriteTo(w)
+		w.CloseWithError(err)
+	}()
+	return id, nil
+}
+
+func (a *Agent) end(id string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t := a.transfers[id]; t != nil {
+		t.idle.Stop()
+		t.snapshot.Close()
+		delete(a.transfers, id)
+	}
+}
+
+// A batch is ops for one group.
+type batch struct {
+	Group placement.GroupID `json:"group"`
+	Ops   []kv.Op           `json:"ops"`
+}
+
+type batchResult struct {
+	Ints    []int64 `json:"ints"`              // of each op's reply
+	Refusal string  `json:"refusal,omitempty"` // why sending the batch again would not help
+}
+
+// Restore answers a batch with a batchResult.
+func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
+	var b batch
+	if err := json.Unmarshal(arg, &b); err != nil {
+		return nil, err
+	}
+	requests, err := a.submit(b.Group, b.Ops...)
+	var result batchResult
+	for _, req := range requests {
+		switch {
+		case req.Outcome == replica.Full:
+			return batchResult{Refusal: "the node is at its memory limit"}, nil
+		case req.Outcome != replica.Done:
+			return nil, errNotServed(b.Group)
+		case req.Reply.Err != kv.OK:
+			return batchResult{Refusal: req.Reply.Err.String()}, nil
+		}
+		result.Ints = append(result.Ints, req.Reply.Int)
+	}
+	return result, err
+}
+
+func errNotServed(group placement.GroupID) error {
+	return fmt.Errorf("this node cannot serve group %d now", group)
+}
+
+// submit returns once every op is answered, which a replica does by its deadline.
+func (a *Agent) submit(group placement.GroupID, ops ...kv.Op) ([]*replica.Request, error) {
+	store := a.Store()
+	if store == nil || group == placement.Meta {
+		return nil, errNotServed(group)
+	}
+	var unanswered waiter
+	unanswered.Add(len(ops))
+	requests := make([]*replica.Request, len(ops))
+	for i, op := range ops {
+		requests[i] = &replica.Request{Group: group, Op: op, Caller: &unanswered}
+	}
+	store.Submit(requests...)
+	unanswered.Wait()
+	return requests, nil
+}
+
+type waiter struct{ sync.WaitGroup }
+
+func (w *waiter) Answered(*replica.Request) { w.Done() }

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// A backup is a directory: a kv snapshot for each group, a manifest, and their checksums in the
+// format of sha256sum. The checksums are written last, so without them a backup is unfinished.
+const (
+	format       = 1
+	manifestName = "manifest.json"
+	sumsName     = "SHA256SUMS"
+)
+
+func fileOf(group placement.GroupID) string { return fmt.Sprintf("group-%04d", group) }
+
+// A Manifest describes a backup. Each group is as it was at one instant from Started to Finished.
+type Manifest struct {
+	Format   int       `json:"format"`
+	Cluster  string    `json:"cluster"`
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+	Groups   int       `json:"groups"`
+	Keys     int64     `json:"keys"`
+}
+
+// writeFile makes a file durable, and returns the checksum of what fill wrote.
+func writeFile(dir, name string, fill func(io.Writer) error) (sum string, _ error) {
+	f, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.New()
+	err = errors.Join(fill(io.MultiWriter(f, hash)), f.Sync(), f.Close())
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func syncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// seal finishes a backup, given the checksums of its groups' files in order.
+func seal(dir string, m *Manifest, groupSums []string) error {
+	manifestSum, err := writeFile(dir, manifestName, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
+	if err != nil {
+		return err
+	}
+	_, err = writeFile(dir, sumsName, func(w io.Writer) error {
+		lines := bufio.NewWriter(w)
+		fmt.Fprintf(lines, "%s  %s\n", manifestSum, manifestName)
+		for i, sum := range groupSums {
+			fmt.Fprintf(lines, "%s  %s\n", sum, fileOf(placement.GroupID(i+1)))
+		}
+		return lines.Flush()
+	})
+	return errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+// An archive is a finished backup.
+type archive struct {
+	Manifest
+	dir  string
+	sums map[string]string // by file name
+}
+
+func open(dir string) (*archive, error) {
+	text, err := os.ReadFile(filepath.Join(dir, sumsName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+	}
+	a := &archive{dir: dir, sums: map[string]string{}}
+	for line := range strings.Lines(string(text)) {
+		sum, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "  ")
+		a.sums[name] = sum
+	}
+	if err := a.read(manifestName, func(r io.Reader) error { return json.NewDecoder(r).Decode(&a.Manifest) }); err != nil {
+		return nil, err
+	}
+	if a.Format != format {
+		return nil, fmt.Errorf("%s has format %d, and this program reads format %d; use the version that made it", dir, a.Format, format)
+	}
+	return a, nil
+}
+
+// read succeeds only if all of the file matches its checksum.
+func (a *archive) read(name string, parse func(io.Reader) error) error {
+	f, err := os.Open(filepath.Join(a.dir, name))
+	if err != nil {
+		return fmt.Errorf("the backup is incomplete: %w", err)
+	}
+	defer f.Close()
+	hash := sha256.New()
+	parseErr := parse(bufio.NewReaderSize(io.TeeReader(f, hash), 64<<10))
+	if _, err := io.Copy(hash, f); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != a.sums[name] {
+		return fmt.Errorf("the backup is damaged: %s does not match its checksum; use another copy", f.Name())
+	}
+	if parseErr != nil {
+		return fmt.Errorf("%s: %w", f.Name(), parseErr)
+	}
+	return nil
+}
+
+func (a *archive) load(group placement.GroupID) (state *kv.State, err error) {
+	err = a.read(fileOf(group), func(r io.Reader) (err error) {
+		state, err = kv.Load(r)
+		return err
+	})
+	return state, err
+}
