@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// unevenFor is how long load must stay uneven before a leader is moved. It
 	// outlasts two measurements, as nodes do not all take theirs at once.
 	unevenFor = 2*loadWindow + time.Second
+
+	removeTimeout = 8 * time.Second
 )
 
 // A controller steers the map while its node leads the meta group. All that
@@ -88,6 +91,21 @@ type change struct {
 	Returning bool   `json:"returning,omitempty"`
 	Remove    string `json:"remove,omitempty"` // a name
 	Forwarded bool   `json:"forwarded,omitempty"`
+}
+
+// remove begins a node's removal, sitting out an election if the dead node led the meta group.
+func (m *Member) remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
+	defer cancel()
+	for {
+		_, err := m.request(ctx, change{Remove: name})
+		if err == nil || errors.As(err, new(refusal)) {
+			return err
+		}
+		if !sleep(ctx, busyRound) {
+			return fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)
+		}
+	}
 }
 
 // request carries out a change through any member, and returns a map that has it.

@@ -15,9 +15,12 @@ import (
 var (
 	mapKey = [][]byte{[]byte("map")}
 
-	errNoController = errors.New("the map cannot be changed just now, as group 0 has no settled leader; try again")
-	errForming      = errors.New("the cluster is still being founded; try again")
+	errNoController = errors.New("group 0, which holds the map, has no settled leader")
+	errForming      = errors.New("the cluster is still being founded")
 )
+
+// A refusal is an error that asking again would not change.
+type refusal struct{ error }
 
 // The ledger is the map as one value in the meta group. Changing it only by
 // compare-and-set makes the versions one line, even if two nodes both believe
@@ -56,8 +59,11 @@ func (l *ledger) update(ctx context.Context, edit func(next *placement.Map) erro
 		return nil, false, errForming
 	}
 	next := news.Map.Next()
-	if err := edit(next); err != nil || next.SamePlaces(news.Map) {
-		return news.Map, false, err
+	if err := edit(next); err != nil {
+		return nil, false, refusal{err}
+	}
+	if next.SamePlaces(news.Map) {
+		return news.Map, false, nil
 	}
 	set := kv.Command{Verb: kv.Set, Keys: mapKey, Values: [][]byte{next.Encode()}, If: kv.IfAbsent}
 	if present {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/gossip"
@@ -85,16 +86,18 @@ type Member struct {
 	store   Store
 	ledger  *ledger
 
-	view    atomic.Pointer[placement.View]
-	streams *streams
-	lobby   security.Lobby
+	view      atomic.Pointer[placement.View]
+	streams   *streams
+	lobby     security.Lobby
+	strangers rate.Sometimes // they try twice a second
 }
 
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
-		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
+		strangers: rate.Sometimes{Interval: time.Minute},
+		admitted:  make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
 	if errors.Is(err, errDamaged) {

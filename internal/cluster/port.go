@@ -43,9 +43,10 @@ type hello struct {
 }
 
 type answer struct {
-	Error string           `json:"error,omitempty"`
-	Node  placement.NodeID `json:"node,omitempty"`
-	Map   []byte           `json:"map,omitempty"` // after a change
+	Error   string           `json:"error,omitempty"`
+	Refused bool             `json:"refused,omitempty"` // the error is a refusal
+	Node    placement.NodeID `json:"node,omitempty"`
+	Map     []byte           `json:"map,omitempty"` // after a change
 }
 
 var (
@@ -84,7 +85,7 @@ func (m *Member) greet(ctx context.Context, conn net.Conn) {
 		}
 		a, err := m.consider(ctx, &h)
 		if err != nil {
-			a.Error = err.Error()
+			a.Error, a.Refused = err.Error(), errors.As(err, new(refusal))
 		}
 		return errors.Join(err, gossip.WriteFrame(conn, a))
 	})
@@ -119,7 +120,10 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Join != nil
 	switch {
 	case h.Cluster != ours && !newcomer:
-		return answer{}, fmt.Errorf("the node belongs to cluster %s, not %s", ours, h.Cluster)
+		m.strangers.Do(func() {
+			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
+		})
+		return answer{}, fmt.Errorf("the node belongs to another cluster, %s", ours)
 	case h.To != 0 && h.To != self || h.From == self:
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Purpose == forChange:
@@ -157,7 +161,9 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if err == nil && a.Error != "" {
+	if a.Refused {
+		err = refusal{errors.New(a.Error)}
+	} else if a.Error != "" {
 		err = errors.New(a.Error)
 	}
 	if err != nil {

@@ -64,10 +64,7 @@ func (m *Member) Verbs() map[string]verb {
 		"found":    withArg(func(_ context.Context, encoded []byte) error { return m.admit(encoded) }),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
-		"remove": running(withArg(func(ctx context.Context, name string) error {
-			_, err := m.request(ctx, change{Remove: name})
-			return err
-		})),
+		"remove":   running(withArg(m.remove)),
 		"vouch": running(func(context.Context, []byte) (any, error) {
 			m.config.Log.Warn("an operator vouches that this disk is current")
 			m.store.Vouch()
