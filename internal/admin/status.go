@@ -70,13 +70,16 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 		n := &s.Nodes[i]
 		for _, r := range replicas {
 			n.Bytes += r.Bytes
-			if r.Waiting != "" {
+			if int(r.Group) >= len(s.Groups) {
+				continue
+			}
+			if r.Waiting != "" && slices.Contains(s.Groups[r.Group].Members, n.ID) {
 				if n.Waiting == nil {
 					n.Waiting = map[string][]placement.GroupID{}
 				}
 				n.Waiting[r.Waiting] = append(n.Waiting[r.Waiting], r.Group)
 			}
-			if int(r.Group) < len(s.Groups) && r.Serving && r.Term >= s.Groups[r.Group].Term {
+			if r.Serving && r.Term >= s.Groups[r.Group].Term {
 				s.Groups[r.Group].ledBy(n.ID, r, lag)
 			}
 		}
