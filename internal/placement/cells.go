@@ -27,7 +27,14 @@ func (m *Map) ArrangeCells() {
 			if len(spare) == 0 {
 				from = &cells[slices.IndexFunc(cells, func(cell []NodeID) bool { return len(cell) > Replicas })]
 			}
-			id := slices.MinFunc(*from, func(a, b NodeID) int { return m.inZone(cells[c], a) - m.inZone(cells[c], b) })
+			// Of the zones that the cell lacks most, the one that has most to give.
+			offered := map[string]int{}
+			for _, id := range *from {
+				offered[m.Node(id).Zone]++
+			}
+			id := slices.MinFunc(*from, func(a, b NodeID) int {
+				return cmp.Or(m.inZone(cells[c], a)-m.inZone(cells[c], b), offered[m.Node(b).Zone]-offered[m.Node(a).Zone])
+			})
 			*from, cells[c] = without(*from, id), append(cells[c], id)
 		}
 	}

@@ -124,15 +124,17 @@ func TestFoundedMapIsEvenAndFinal(t *testing.T) {
 }
 
 func TestGrowingMovesOnlyWhatItMust(t *testing.T) {
-	m := found(t, 5, 3, 60).Next()
-	for i := range 10 {
-		m.Add(Node{Name: fmt.Sprint("new", i), Zone: fmt.Sprint("z", (i+2)%3)})
-	}
-	m, moved := settle(t, m)
-	checkShape(t, m)
-	checkSurvivesAZone(t, m)
-	if least, most := leaderRange(m); moved != 40*Replicas || least != 4 || most != 4 {
-		t.Errorf("moved %d replicas, and nodes lead from %d to %d groups", moved, least, most)
+	for seed := range uint64(20) {
+		m := found(t, 5, 3, 60).Next()
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(10) {
+			m.Add(Node{Name: fmt.Sprint("new", i), Zone: fmt.Sprint("z", (i+2)%3)})
+		}
+		m, moved := settle(t, m)
+		checkShape(t, m)
+		checkSurvivesAZone(t, m)
+		if least, most := leaderRange(m); moved != 40*Replicas || least != 4 || most != 4 {
+			t.Errorf("seed %d: moved %d replicas, and nodes lead from %d to %d groups", seed, moved, least, most)
+		}
 	}
 }
 
