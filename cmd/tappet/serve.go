@@ -66,5 +66,6 @@ the others know it by its name, and copy its data back.`,
 	flags.Var((*size)(&config.LogBytesMin), "log-bytes", "least log to keep before replacing it with snapshots (default 64 MiB)")
 	flags.BoolVar(&config.Leases, "leases", false, "serve reads under a lease, which trusts the clocks' rates, instead of asking a majority")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&config.FaultsFile, "unsafe-faults", "", "UNSAFE, for 'tappet torture' only: break the network, disk and clock as this file says")
 	root.AddCommand(cmd)
 }

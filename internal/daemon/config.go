@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 
+	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/security"
@@ -33,6 +34,9 @@ type Config struct {
 	Credentials *security.Node
 	Insecure    bool
 
+	// FaultsFile, if set, has the node misbehave as that file says. See package fault.
+	FaultsFile string
+
 	Leases                      bool
 	LogBytesMin, MemoryBytesMax int64
 	Log                         *slog.Logger
@@ -51,6 +55,16 @@ func realWorld(peers net.Listener) world {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}
 	return world{peers, dial, wal.OS{}, node.RealClock}
+}
+
+// misbehave is for tests of the store under faults, and for nothing else.
+func (w *world) misbehave(ctx context.Context, c *Config) error {
+	c.Log.Warn("UNSAFE: this node injects faults, and must hold no data that matters", "file", c.FaultsFile)
+	in, err := fault.Follow(ctx, c.FaultsFile)
+	if err == nil {
+		w.dial, w.fs, w.clock = in.Network(w.dial), in.Disk(w.fs, c.Dir), in.Clock(w.clock)
+	}
+	return err
 }
 
 // ports are a process's listeners, and the addresses that it gives out for them.

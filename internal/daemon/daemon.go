@@ -54,6 +54,11 @@ func Run(ctx context.Context, config Config) error {
 	defer ports.close()
 
 	d := &daemon{config: config, world: realWorld(ports.peer)}
+	if config.FaultsFile != "" {
+		if err := d.world.misbehave(ctx, &config); err != nil {
+			return err
+		}
+	}
 	clients := server.Config{Admin: map[string]server.AdminFunc{}, Log: config.Log}
 	if c := config.Credentials; c != nil {
 		d.world, clients.TLS, clients.Users = d.world.secure(c), c.ForClients(), c.Users

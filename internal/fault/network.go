@@ -1,0 +1,172 @@
+package fault
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	retransmitTime = 200 * time.Millisecond // Linux's least
+	heldBytesMax   = 4 << 20                // a socket's buffer
+)
+
+// A Dial opens a stream to a peer's address.
+type Dial = func(ctx context.Context, addr string) (net.Conn, error)
+
+// Network returns a Dial whose streams fare as TCP does on a bad network. What
+// is written is held up but not lost: if the connection lives, it all arrives, in
+// order, however stale. The other end learns of Close only after that.
+func (in *Injector) Network(real Dial) Dial {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		stream, err := real(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &conn{Conn: stream, in: in, to: addr}, nil
+	}
+}
+
+type conn struct {
+	net.Conn
+	in *Injector
+	to string
+
+	mu        sync.Mutex
+	held      []packet // while there are any, a goroutine delivers them
+	heldBytes int
+	deadline  time.Time // for writes
+	err       error
+}
+
+// A packet with no data is the end of the stream.
+type packet struct {
+	data []byte
+	due  time.Time
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	for err == nil && slices.Contains(c.in.current.Load().Cut, c.to) {
+		time.Sleep(pollInterval)
+		c.mu.Lock()
+		if c.err != nil {
+			n, err = 0, c.err
+		}
+		c.mu.Unlock()
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	s := c.in.current.Load()
+	if rand.Float64() < s.ResetRate {
+		c.in.feel(s, Dropped)
+		_, _ = c.Write(p[:len(p)/2]) // a torn frame; the error below covers it
+		c.Close()
+		return 0, syscall.ECONNRESET
+	}
+	var delay time.Duration
+	if s.Delay > 0 {
+		c.in.feel(s, Delayed)
+		delay = s.Delay/2 + rand.N(s.Delay/2+1)
+	}
+	if rand.Float64() < s.DropRate {
+		c.in.feel(s, Dropped)
+		delay += retransmitTime
+	}
+
+	c.mu.Lock()
+	if delay == 0 && len(c.held) == 0 && c.err == nil && !slices.Contains(s.Cut, c.to) {
+		err := c.Conn.SetWriteDeadline(c.deadline)
+		c.mu.Unlock()
+		if err != nil {
+			return 0, err
+		}
+		return c.Conn.Write(p)
+	}
+	defer c.mu.Unlock()
+	for c.heldBytes >= heldBytesMax && c.err == nil {
+		if !c.deadline.IsZero() && time.Now().After(c.deadline) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		c.mu.Unlock()
+		time.Sleep(pollInterval)
+		c.mu.Lock()
+	}
+	if c.err != nil || len(p) == 0 {
+		return 0, c.err
+	}
+	c.hold(packet{slices.Clone(p), time.Now().Add(delay)})
+	return len(p), nil
+}
+
+func (c *conn) hold(p packet) {
+	c.held, c.heldBytes = append(c.held, p), c.heldBytes+len(p.data)
+	if len(c.held) == 1 {
+		go c.deliver(p)
+	}
+}
+
+func (c *conn) deliver(p packet) {
+	for {
+		time.Sleep(time.Until(p.due))
+		for s := c.in.current.Load(); slices.Contains(s.Cut, c.to); s = c.in.current.Load() {
+			c.in.feel(s, Blocked)
+			<-s.over
+		}
+		if p.data == nil {
+			c.Conn.Close()
+			return
+		}
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(time.Minute)) // so that this goroutine ends
+		_, err := c.Conn.Write(p.data)
+
+		c.mu.Lock()
+		if c.err == nil {
+			c.err = err
+		}
+		if c.held, c.heldBytes = c.held[1:], c.heldBytes-len(p.data); len(c.held) == 0 {
+			c.mu.Unlock()
+			return
+		}
+		p = c.held[0]
+		c.mu.Unlock()
+	}
+}
+
+func (c *conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != net.ErrClosed {
+		c.err = net.ErrClosed
+		c.hold(packet{})
+	}
+	return c.Conn.SetDeadline(time.Unix(1, 0)) // wakes this end's reader and writer
+}
+
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = t
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	_ = c.SetWriteDeadline(t)
+	return c.SetReadDeadline(t)
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err == net.ErrClosed {
+		return c.err
+	}
+	return c.Conn.SetReadDeadline(t)
+}
