@@ -39,7 +39,10 @@ func (s *State) writeOnce(op Op, c *Command, r *Reply) {
 	case made-retryWindowMillis > s.Agreed:
 		r.Err = TokenTooNew
 	default:
+		budget := r.Budget
+		r.Budget = nil // the record must be whole, and the same on every replica
 		s.write(c, r)
+		r.Budget = budget
 		s.newestToken = max(s.newestToken, made)
 		s.buffer = appendRetry(s.buffer[:0], fingerprint, r)
 		s.retries.put(rank, c.Token[:], s.buffer, millisUp(s.Log)+retryWindowMillis)

@@ -41,9 +41,10 @@ func (s *State) Read(op Op, now time.Duration, r *Reply) {
 }
 
 func (s *State) addValues(keys [][]byte, r *Reply) {
+	total := 0
 	for _, key := range keys {
 		value, _, present := s.lookup(key)
-		if len(r.data)+len(value) > ReplyBytesMax {
+		if total += len(value); total > ReplyBytesMax {
 			r.Reset()
 			r.Err = ReplyTooLarge
 			return

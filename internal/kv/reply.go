@@ -7,12 +7,29 @@ type Reply struct {
 	Int    int64
 	Frozen *Frozen
 
+	// Budget, if set, must agree before a large reply takes in a value. When it does not, the
+	// values are Withheld. That changes nothing else: a write takes effect just the same.
+	Budget   Budget
+	Withheld bool
+
 	data  []byte
 	spans []span
 }
 
+// A Budget keeps a few bytes of requests from costing gigabytes of replies.
+type Budget interface{ Spend(bytes int) bool }
+
+// FreeReplyBytes is the size up to which a reply does not ask its Budget.
+const FreeReplyBytes = 1 << 10
+
+type noBudget struct{}
+
+func (noBudget) Spend(int) bool { return false }
+
 // A span is a value's place in Reply.data. An absent value starts at -1.
 type span struct{ start, end int }
+
+const spanBytes = 16
 
 // ReplyBytesMax bounds the values of one reply, and so the time for which one read holds up all others.
 const ReplyBytesMax = 16 << 20
@@ -29,11 +46,17 @@ func (r *Reply) Value(i int) (value []byte, present bool) {
 	return r.data[s.start:s.end:s.end], true
 }
 
-// Reset empties r and keeps its memory.
-func (r *Reply) Reset() { *r = Reply{data: r.data[:0], spans: r.spans[:0]} }
+// Reset empties r and keeps its memory and its Budget.
+func (r *Reply) Reset() { *r = Reply{Budget: r.Budget, data: r.data[:0], spans: r.spans[:0]} }
 
 // Add appends a copy of value, or an absent value.
 func (r *Reply) Add(value []byte, present bool) {
+	cost := spanBytes + len(value)
+	large := spanBytes*len(r.spans)+len(r.data)+cost > FreeReplyBytes
+	if r.Withheld || large && r.Budget != nil && !r.Budget.Spend(cost) {
+		r.Withheld = true
+		return
+	}
 	s := span{start: -1}
 	if present {
 		s = span{len(r.data), len(r.data) + len(value)}

@@ -10,6 +10,7 @@ import (
 func (s *State) Apply(op Op, r *Reply) {
 	if r == nil {
 		r = &s.unheard // a retry record needs the reply on every replica
+		r.Budget = noBudget{}
 	}
 	r.Reset()
 	switch c := &s.command; {

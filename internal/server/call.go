@@ -21,8 +21,8 @@ type call struct {
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
 
-	bytes      int // counted in conn.callBytes
-	replyBytes int // counted in conn.replyBytes and loop.replyBytes
+	bytes      int   // counted in conn.callBytes
+	replyBytes int64 // counted in conn.replyBytes and loop.replyBytes
 }
 
 // A shape says how a command shows its kv.Reply.
@@ -39,10 +39,9 @@ const (
 	asType
 )
 
-// A reply's size is not known until it has been made, so a few bytes of GETs
-// could ask for gigabytes. Large replies beyond these limits are thrown away.
+// A reply's size is not known when its command is taken, so the store asks
+// before it makes a large one. These bound those that have yet to be written.
 const (
-	smallBytesMax     = 1 << 10
 	connReplyBytesMax = 2 * kv.ReplyBytesMax
 	loopReplyBytesMax = 4 * connReplyBytesMax
 )
@@ -65,43 +64,34 @@ func (c *conn) say(reply []byte) {
 
 func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why)) }
 
-// Answered runs on the store's goroutine.
+// Spend and Answered run on the store's goroutine.
+
+func (k *call) Spend(bytes int) bool {
+	c, n := k.conn, int64(bytes)
+	if c.replyBytes.Load()+n > connReplyBytesMax || c.loop.replyBytes.Load()+n > loopReplyBytesMax {
+		return false
+	}
+	k.countReply(n)
+	return true
+}
+
 func (k *call) Answered(*replica.Request) {
-	c := k.conn
-	if size := k.measureReply(); size > smallBytesMax {
-		k.replyBytes = size
-		if conn, loop := c.replyBytes.Add(int64(size)), c.loop.replyBytes.Add(int64(size)); conn > connReplyBytesMax || loop > loopReplyBytesMax {
-			k.dropReply()
-			k.shape, k.text = verbatim, resp.AppendError(k.text, errRepliesFull[k.Op.Writes()])
-		}
-	}
-	c.loop.post(func(in *inbox) { in.answered = append(in.answered, k) })
+	k.conn.loop.post(func(in *inbox) { in.answered = append(in.answered, k) })
 }
 
-var errRepliesFull = map[bool]string{
-	false: "TRYAGAIN too many large replies are waiting; pipeline fewer at a time",
-	true:  "UNCERTAIN too many large replies are waiting, and this one was lost; pipeline fewer at a time",
-}
-
-func (k *call) measureReply() (bytes int) {
-	const perValue = 16
-	for i := range k.Reply.Len() {
-		value, _ := k.Reply.Value(i)
-		bytes += perValue + len(value)
-	}
-	return bytes
-}
-
-func (k *call) dropReply() {
-	k.conn.replyBytes.Add(-int64(k.replyBytes))
-	k.conn.loop.replyBytes.Add(-int64(k.replyBytes))
-	k.Reply, k.replyBytes = kv.Reply{}, 0
+func (k *call) countReply(bytes int64) {
+	k.replyBytes += bytes
+	k.conn.replyBytes.Add(bytes)
+	k.conn.loop.replyBytes.Add(bytes)
 }
 
 // release recycles the call, and those of its buffers that are small.
 func (k *call) release() {
 	if k.replyBytes > 0 {
-		k.dropReply()
+		k.countReply(-k.replyBytes)
+	}
+	if k.replyBytes > 0 || k.Op.Writes() && k.Reply.Len() > 0 { // a token's first reply grows unasked
+		k.Reply = kv.Reply{}
 	}
 	k.Reply.Reset()
 	*k = call{Request: replica.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
@@ -109,7 +99,7 @@ func (k *call) release() {
 }
 
 func emptied(b []byte) []byte {
-	if cap(b) > smallBytesMax {
+	if cap(b) > 1<<10 {
 		return nil
 	}
 	return b[:0]
@@ -163,10 +153,10 @@ func (k *call) appendValue(b []byte, i int) []byte {
 // every code but UNCERTAIN, so that is the one for any outcome not listed.
 func (s *Server) failure(r *replica.Request) string {
 	switch {
-	case r.Outcome == replica.Done && r.Reply.Err == kv.OK:
-		return ""
-	case r.Outcome == replica.Done:
+	case r.Outcome == replica.Done && r.Reply.Err != kv.OK:
 		return r.Reply.Err.String()
+	case r.Outcome == replica.Done && !r.Reply.Withheld:
+		return ""
 	case r.Outcome == replica.Moved:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
@@ -176,6 +166,11 @@ func (s *Server) failure(r *replica.Request) string {
 	}
 	s.failed.Add(1)
 	switch r.Outcome {
+	case replica.Done:
+		if r.Op.Writes() {
+			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
+		}
+		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
 	case replica.Unavailable, replica.Moved:
 		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
 	case replica.Busy:

@@ -201,7 +201,7 @@ func (c *conn) submit(cmd *command, args [][]byte) {
 	}
 	k := c.newCall(shape)
 	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
-	k.Op = op.Append(k.Op)
+	k.Op, k.Reply.Budget = op.Append(k.Op), k
 	c.push(k)
 	l.batch = append(l.batch, &k.Request)
 }

@@ -169,7 +169,8 @@ func (c *conn) hasRoom() bool {
 	}
 	crowded := c.loop.calls >= loopCallsMax || c.loop.heldBytes >= loopHeldBytesMax/2
 	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) &&
-		c.callBytes < connCallBytesMax && len(c.socket.unsent) < connUnsentBytesMax
+		c.callBytes < connCallBytesMax && c.replyBytes.Load() < connReplyBytesMax/2 &&
+		len(c.socket.unsent) < connUnsentBytesMax
 }
 
 // settle ends the connection's part in a turn.
