@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 type benchFlags struct {
@@ -100,6 +101,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&f.cluster.Nodes, "nodes", 5, "nodes of the cluster that bench starts")
 	flags.IntVar(&f.cluster.Groups, "groups", 60, "its groups")
 	flags.StringVar(&f.cluster.Dir, "dir", "", "an empty directory for its data and logs, which are then kept (default: temporary)")
+	flags.BoolVar(&f.cluster.Secure, "secure", false, "give it credentials: TLS and passwords throughout")
 	flags.StringArrayVar(&f.cluster.Flags, "serve-flag", nil, "a flag for its nodes, as in --serve-flag=--name=value; may be repeated")
 	flags.BoolVar(&f.nothing, "against-nothing", false, "measure the generator itself, against a target that does nothing")
 	flags.BoolVar(&f.worker, "worker", false, "")
@@ -143,6 +145,9 @@ func (f *benchFlags) run(ctx context.Context, addrs []string) error {
 			return err
 		}
 		defer c.Close()
+		if f.cluster.Secure {
+			access, o.WorkerArgv = resp.Dialer(c.Login), append(o.WorkerArgv, "--login", c.Credentials.LoginDir("admin"))
+		}
 		target = bench.Local(c, access)
 	}
 	result, err := bench.Run(ctx, target, *o)
