@@ -102,6 +102,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&f.cluster.Groups, "groups", 60, "its groups")
 	flags.StringVar(&f.cluster.Dir, "dir", "", "an empty directory for its data and logs, which are then kept (default: temporary)")
 	flags.BoolVar(&f.cluster.Secure, "secure", false, "give it credentials: TLS and passwords throughout")
+	flags.StringVar(&f.cluster.Binary, "binary", "", "the tappet that its nodes run, to measure another version (default: this one)")
 	flags.StringArrayVar(&f.cluster.Flags, "serve-flag", nil, "a flag for its nodes, as in --serve-flag=--name=value; may be repeated")
 	flags.BoolVar(&f.nothing, "against-nothing", false, "measure the generator itself, against a target that does nothing")
 	flags.BoolVar(&f.worker, "worker", false, "")
@@ -137,9 +138,10 @@ func (f *benchFlags) run(ctx context.Context, addrs []string) error {
 			return err
 		}
 	case len(addrs) > 0:
-		target = bench.Remote(addrs, access, o.Plan.Part == 0)
+		target = bench.Remote(ctx, addrs, access, o.Plan.Part == 0)
 	default:
 		fmt.Fprintf(os.Stderr, "starting %d nodes with %d groups\n", f.cluster.Nodes, f.cluster.Groups)
+		f.cluster.Prepare = o.Event.Prepare
 		c, err := lab.Start(ctx, f.cluster)
 		if err != nil {
 			return err

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+"golang.org/x/sync/errgroup"
+
+"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
@@ -23,14 +25,18 @@ const (
 	KillTwo   Event = "kill-two"
 	Pause     Event = "pause"
 	PauseTwo  Event = "pause-two"
+	Cut Event = "cut" // from the other nodes; clients still reach it
+SlowDisk Event = "slow-disk" // each sync takes slowSync longer
 	Stop      Event = "stop"      // politely
 	Restart   Event = "restart"   // every node is killed, and started again at once
 	Reconnect Event = "reconnect" // the generators drop all their connections
 	Expiry    Event = "expiry"    // the preloaded seats are holds, and all end
 )
 
+const slowSync = 100 * time.Millisecond
+
 // Events lists them all.
-var Events = []Event{Kill, KillTwo, Pause, PauseTwo, Stop, Restart, Reconnect, Expiry}
+var Events = []Event{Kill, KillTwo, Pause, PauseTwo, Cut, SlowDisk, Stop, Restart, Reconnect, Expiry}
 
 func (e Event) validate() error {
 	if e != "" && !slices.Contains(Events, e) {
@@ -49,6 +55,15 @@ func (j *Job) disturbance() (at time.Duration, disturbed bool) {
 	return j.Plan.Third(2), j.Plan.SurgeRate > 0
 }
 
+// Prepare is the lab.Config.Prepare of a cluster on which the event is to happen.
+func (e Event) Prepare(n *lab.Node) {
+	if e == Cut || e == SlowDisk {
+		n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n))
+	}
+}
+
+func faultsFile(n *lab.Node) string { return n.Dir + ".faults" }
+
 // happen does what the event does to the cluster's processes, and later undoes it.
 func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, start time.Time, say func(string, ...any)) error {
 	if !e.needsProcesses() || !sleepUntil(ctx, start) {
@@ -56,41 +71,65 @@ func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, star
 	}
 	const choosingTime = 100 * time.Millisecond
 	victims := busiest(ctx, c, start.Add(plan.Third(1)-choosingTime))
-	harm, undoAt := (*lab.Node).Kill, plan.Third(2)
 	switch e {
-	case Kill:
-		victims = victims[:1]
-	case KillTwo:
-		victims = victims[:min(2, len(victims))]
-	case Pause:
-		victims, harm = victims[:1], (*lab.Node).Pause
-	case PauseTwo:
-		victims, harm = victims[:min(2, len(victims))], (*lab.Node).Pause
-	case Stop:
-		victims, harm = victims[:1], (*lab.Node).Stop
 	case Restart:
-		undoAt = 0
+	case KillTwo, PauseTwo:
+		victims = victims[:min(2, len(victims))]
+	default:
+		victims = victims[:1]
 	}
 	if !sleepUntil(ctx, start.Add(plan.Third(1))) {
 		return nil
 	}
-	var harming sync.WaitGroup
+	var harming errgroup.Group
 	var names []string
 	for _, n := range victims {
-		harming.Go(func() { harm(n) })
+		harming.Go(func() error { return e.harm(c, n) })
 		names = append(names, n.Name)
 	}
 	say("%s: %s", e, strings.Join(names, ", "))
-	harming.Wait()
+	errs := []error{harming.Wait()}
 
-	sleepUntil(ctx, start.Add(undoAt))
+	if e != Restart {
+		sleepUntil(ctx, start.Add(plan.Third(2)))
+	}
 	say("back: %s", strings.Join(names, ", "))
-	var errs []error
 	for _, n := range victims {
 		n.Resume()
 		errs = append(errs, n.Start())
 	}
+	if e == Cut || e == SlowDisk {
+		for _, n := range c.Nodes {
+			errs = append(errs, fault.Impose(faultsFile(n), fault.Conditions{Serial: 2}))
+		}
+	}
 	return errors.Join(errs...)
+}
+
+func (e Event) harm(c *lab.Cluster, victim *lab.Node) error {
+	switch e {
+	case Kill, KillTwo, Restart:
+		victim.Kill()
+	case Pause, PauseTwo:
+		victim.Pause()
+	case Stop:
+		victim.Stop()
+	case SlowDisk:
+		return fault.Impose(faultsFile(victim), fault.Conditions{Serial: 1, SyncDelay: slowSync})
+	case Cut:
+		var others []string
+		for _, n := range c.Nodes {
+			if n == victim {
+				continue
+			}
+			others = append(others, n.Peer)
+			if err := fault.Impose(faultsFile(n), fault.Conditions{Serial: 1, Cut: []string{victim.Peer}}); err != nil {
+				return err
+			}
+		}
+		return fault.Impose(faultsFile(victim), fault.Conditions{Serial: 1, Cut: others})
+	}
+	return nil
 }
 
 // busiest returns the nodes in order of the CPU time that they use from now until the given time.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
+"github.com/harrowgate/tappet/internal/placement"
+"github.com/harrowgate/tappet/internal/replica"
 )
 
 // Servers is what the measured time cost the servers, and how the machine behaved.
@@ -13,6 +15,7 @@ type Servers struct {
 	CPU   time.Duration `json:"cpu_ns"` // of all together
 	// Steal is the share of the CPU time that this machine wanted which its host gave to others.
 	Steal   float64  `json:"steal"`
+	Raft *Raft `json:"raft,omitempty"`
 	Seconds []Sample `json:"seconds"`
 }
 
@@ -29,6 +32,7 @@ func meter(ctx context.Context, target *Target, start time.Time, duration time.D
 	}
 	busyBefore, stolenBefore := lab.MachineTime()
 	last := target.Usage(ctx)
+	groupsBefore := target.groups(ctx)
 	for at := time.Duration(0); at < duration && ctx.Err() == nil; {
 		at = min(at+time.Second, duration)
 		sleepUntil(ctx, start.Add(at))
@@ -46,9 +50,43 @@ func meter(ctx context.Context, target *Target, start time.Time, duration time.D
 		s.CPU += sample.CPU
 		s.Seconds = append(s.Seconds, sample)
 	}
-	s.Count = len(last)
+	s.Count, s.Raft = len(last), raftBetween(groupsBefore, target.groups(ctx))
 	if busy, stolen := lab.MachineTime(); busy > busyBefore {
 		s.Steal = (stolen - stolenBefore) / (busy - busyBefore + stolen - stolenBefore)
 	}
 	return s
+}
+
+// Raft is what Tappet's groups did, summed over all of them.
+type Raft struct {
+	Terms  int64 `json:"terms"` // begun, by an election or a handover
+	Reads  int64 `json:"reads"`
+	Rounds int64 `json:"rounds"` // that confirmed them
+}
+
+// raftBetween compares two accounts of each node's replicas.
+func raftBetween(before, after map[string][]replica.Status) *Raft {
+	if len(before) == 0 || len(after) == 0 {
+		return nil
+	}
+	type totals struct {
+		terms         map[placement.GroupID]uint64
+		reads, rounds int64
+	}
+	sum := func(nodes map[string][]replica.Status) totals {
+		t := totals{terms: map[placement.GroupID]uint64{}}
+		for _, replicas := range nodes {
+			for _, r := range replicas {
+				t.terms[r.Group] = max(t.terms[r.Group], r.Term)
+				t.reads, t.rounds = t.reads+int64(r.Reads), t.rounds+int64(r.Rounds)
+			}
+		}
+		return t
+	}
+	was, is := sum(before), sum(after)
+	raft := &Raft{Reads: max(0, is.reads-was.reads), Rounds: max(0, is.rounds-was.rounds)} // a restart resets these
+	for group, term := range is.terms {
+		raft.Terms += int64(term - min(term, was.terms[group]))
+	}
+	return raft
 }

@@ -100,10 +100,10 @@ type Summary struct {
 func (r *Result) Summary() Summary {
 	l := &r.Report
 	s := Summary{
-		Rate: ratio(l.Answered()*int64(time.Second/time.Millisecond), l.Elapsed.Milliseconds()), Failed: l.Failed(),
+		Rate: ratio(l.Answers()*int64(time.Second/time.Millisecond), l.Elapsed.Milliseconds()), Failed: l.Failed(),
 		WriteP99: l.Writes.P(99), WriteP999: l.Writes.P(99.9), ReadP99: l.Reads.P(99),
 		Changed:   ratio(l.Changed, l.Writes.Count()+l.HotSeat.Writes.Count()),
-		CPUMicros: ratio(r.Servers.CPU.Microseconds(), l.Answered()), Steal: r.Servers.Steal,
+		CPUMicros: ratio(r.Servers.CPU.Microseconds(), l.Answers()), Steal: r.Servers.Steal,
 	}
 	s.ReadWorstSecond, s.WriteWorstSecond = l.WorstSecond()
 	for _, sample := range r.Servers.Seconds {
@@ -151,8 +151,11 @@ func (r *Result) String() string {
 		say("servers     %.1f µs of CPU an operation over all %d; at most %d MB of memory and %d MB of disk each",
 			s.CPUMicros, r.Servers.Count, s.MemoryBytes/1e6, s.DiskBytes/1e6)
 	}
+	if raft := r.Servers.Raft; raft != nil {
+		say("raft        %d new terms; %.1f reads to a group's round of confirmation", raft.Terms, ratio(raft.Reads, raft.Rounds))
+	}
 	say("generator   %.1f µs of CPU an operation; sent 99%% within %v of when due; steal time %.1f%%",
-		ratio(r.GeneratorCPU.Microseconds(), l.Answered()), l.Lateness.P(99), 100*s.Steal)
+		ratio(r.GeneratorCPU.Microseconds(), l.Answers()), l.Lateness.P(99), 100*s.Steal)
 	if r.Job.Check {
 		say("audit       %s; %d seats taken at the end", cmp.Or(r.SoldTwice, "no seat was sold twice"), r.SeatsTaken)
 	}

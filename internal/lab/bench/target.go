@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+"encoding/json"
 	"fmt"
 	"net"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
+"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -22,6 +24,7 @@ type Target struct {
 	// Usage returns, by name, what each server that can be reached has cost so far.
 	Usage func(context.Context) map[string]lab.Usage
 
+nodes nodes // if it is Tappet
 	cluster *lab.Cluster // if its processes are ours to harm
 }
 
@@ -65,7 +68,7 @@ func Local(c *lab.Cluster, access resp.Dialer) *Target {
 	for i, n := range c.Nodes {
 		processes[i] = &n.Process
 	}
-	return &Target{Addrs: c.Addrs(), Connect: Tappet(access), Usage: UsageOf(processes), cluster: c}
+	return &Target{Addrs: c.Addrs(), Connect: Tappet(access), Usage: UsageOf(processes), nodes: nodes{c.Addrs(), access}, cluster: c}
 }
 
 // UsageOf returns a Target's Usage for processes of ours.
@@ -86,45 +89,62 @@ func (t *Target) crashed() error {
 	return t.cluster.Crashed()
 }
 
+// groups returns each node's replicas, if the target is Tappet.
+func (t *Target) groups(ctx context.Context) map[string][]replica.Status {
+	groups := map[string][]replica.Status{}
+	for addr, text := range t.nodes.ask(ctx, "TAPPET", "replicas") {
+		var replicas []replica.Status
+		if json.Unmarshal([]byte(text), &replicas) == nil {
+			groups[addr] = replicas
+		}
+	}
+	return groups
+}
+
 // Remote is a cluster that someone else runs. If metered, every node is asked each second what it
 // has cost: of many generators, let only one do so.
-func Remote(addrs []string, access resp.Dialer, metered bool) *Target {
-	var nodes []string
-	return &Target{Addrs: addrs, Connect: Tappet(access), Usage: func(ctx context.Context) map[string]lab.Usage {
-		for i := 0; metered && nodes == nil && i < len(addrs); i++ {
-			nodes = listNodes(ask(ctx, access, addrs[i], "CLUSTER", "NODES"))
-		}
+func Remote(ctx context.Context, addrs []string, access resp.Dialer, metered bool) *Target {
+	all := nodes{access: access}
+	for i := 0; metered && all.addrs == nil && i < len(addrs); i++ {
+		all.addrs = listNodes(nodes{addrs[i : i+1], access}.ask(ctx, "CLUSTER", "NODES")[addrs[i]])
+	}
+	return &Target{Addrs: addrs, Connect: Tappet(access), nodes: all, Usage: func(ctx context.Context) map[string]lab.Usage {
 		usage := map[string]lab.Usage{}
-		var mu sync.Mutex
-		var asking sync.WaitGroup
-		for _, addr := range nodes {
-			asking.Go(func() {
-				if info := ask(ctx, access, addr, "INFO"); info != "" {
-					mu.Lock()
-					defer mu.Unlock()
-					usage[addr] = parseUsage(info)
-				}
-			})
+		for addr, info := range all.ask(ctx, "INFO") {
+			usage[addr] = parseUsage(info)
 		}
-		asking.Wait()
 		return usage
 	}}
 }
 
-// ask returns a node's answer in text, or "" if it gives none promptly.
-func ask(ctx context.Context, access resp.Dialer, addr string, command ...string) string {
+type nodes struct {
+	addrs  []string
+	access resp.Dialer
+}
+
+// ask returns, by address, the answers of the nodes that give one promptly.
+func (n nodes) ask(ctx context.Context, command ...string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, 800*time.Millisecond)
 	defer cancel()
-	conn, err := access.Dial(ctx, addr)
-	if err != nil {
-		return ""
+	answers := map[string]string{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, addr := range n.addrs {
+		asking.Go(func() {
+			conn, err := n.access.Dial(ctx, addr)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if reply, err := conn.Do(ctx, command...); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[addr] = reply.Text
+			}
+		})
 	}
-	defer conn.Close()
-	reply, err := conn.Do(ctx, command...)
-	if err != nil {
-		return ""
-	}
-	return reply.Text
+	asking.Wait()
+	return answers
 }
 
 func listNodes(clusterNodes string) (addrs []string) {

@@ -75,6 +75,11 @@ func (run *Run) Report() *Report {
 	if err := run.firstError.Load(); err != nil {
 		report.FirstError = (*err).Error()
 	}
+	for i := run.preloads; i < len(run.table); i++ {
+		if at := run.table[i].returned - run.start; run.table[i].answered() && at >= 0 && at < run.elapsed {
+			report.Seconds[at/time.Second].Answers++
+		}
+	}
 	requests := run.measured(0, run.elapsed)
 	for i := range requests {
 		r := &requests[i]
@@ -88,8 +93,6 @@ func (run *Run) Report() *Report {
 		}
 		if !r.answered() {
 			report.Failures.add(wait, true)
-		} else if second := int((r.due + wait) / time.Second); second < len(report.Seconds) {
-			report.Seconds[second].Answers++
 		}
 		switch {
 		case r.outcome == history.Unknown:
@@ -124,6 +127,15 @@ func (r *Report) Merge(other *Report) {
 // Answered is the number of requests that got an answer, and Failed the number that did not.
 func (r *Report) Answered() int64 { return r.All().Answered() + r.HotSeat.All().Answered() }
 func (r *Report) Failed() int64   { return r.Failures.Count() }
+
+// Answers is the number of answers that came within the measured time. Under overload that is
+// fewer than Answered, since a backlog is worked off afterwards.
+func (r *Report) Answers() (n int64) {
+	for _, second := range r.Seconds {
+		n += second.Answers
+	}
+	return n
+}
 
 // WorstSecond returns the highest p99 of any one second, for reads and for writes.
 func (r *Report) WorstSecond() (reads, writes Millis) {
