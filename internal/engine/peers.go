@@ -35,6 +35,13 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), time.Duration(d.Uint())}
 }
 
+// Messages returns a decoder of the messages in a frame, for whoever watches the network.
+func Messages(frame []byte) wire.Decoder {
+	d := wire.NewDecoder(frame)
+	decodeHeader(&d)
+	return d
+}
+
 type peer struct {
 	header // the last one heard
 	id     placement.NodeID
@@ -51,6 +58,7 @@ func (p *peer) linked() bool { return p.quietTicks < quietTicksMax && p.hearsYou
 type peers struct {
 	known      []*peer // indexed by node
 	neighbours []*peer // those that share a group with this node
+	partners   []*peer // those of them that are to go on doing so; the rest may have left already
 	addressed  []*peer // this turn
 	fit        bool
 }
@@ -66,18 +74,22 @@ func (e *Engine) peer(id placement.NodeID) *peer {
 }
 
 func (e *Engine) findNeighbours() {
-	var nodes []placement.NodeID
+	var members, former []placement.NodeID
 	for _, h := range e.replicas {
 		g := &e.Map.Groups[h.Group()]
-		nodes = append(append(nodes, g.Members...), g.Former...)
+		members, former = append(members, g.Members...), append(former, g.Former...)
 	}
+	e.neighbours, e.partners = e.peersAmong(append(former, members...)), e.peersAmong(members)
+}
+
+func (e *Engine) peersAmong(nodes []placement.NodeID) (peers []*peer) {
 	slices.Sort(nodes)
-	e.neighbours = nil
 	for _, id := range slices.Compact(nodes) {
 		if id != e.Self {
-			e.neighbours = append(e.neighbours, e.peer(id))
+			peers = append(peers, e.peer(id))
 		}
 	}
+	return peers
 }
 
 // Receive takes in a peer's frame, which must stay untouched until Flush.
@@ -141,7 +153,7 @@ func (e *Engine) tickPeers() {
 // unfitness returns why others would make better leaders, or "".
 func (e *Engine) unfitness() string {
 	linked := 1
-	for _, p := range e.neighbours {
+	for _, p := range e.partners {
 		linked += int(wire.Bit(p.linked()))
 	}
 	switch {
@@ -151,7 +163,7 @@ func (e *Engine) unfitness() string {
 		return "its disk does not answer, or is full"
 	case e.diskCrawls():
 		return "its disk is much slower than its peers'"
-	case 2*linked <= 1+len(e.neighbours):
+	case 2*linked <= 1+len(e.partners):
 		return "it cannot reach most of its peers"
 	}
 	return ""

@@ -22,6 +22,9 @@ type leadership struct {
 	entry      []byte // to be proposed at the end of this turn
 	unproposed queue  // the writes in it
 	serial     uint64 // of the next write
+	// uncommittedBytes is kept here, not by the library: refusing a write that
+	// had been taken in would let later reads overtake the writes before it.
+	uncommittedBytes int
 
 	round       uint64 // the latest round of confirmation begun
 	unconfirmed queue

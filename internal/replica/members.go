@@ -99,5 +99,11 @@ func change(kind pb.ConfChangeType, id ID) *pb.ConfChangeSingle {
 }
 
 func (r *Replica) proposeChange(changes ...*pb.ConfChangeSingle) {
-	_ = r.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
+	c := &pb.ConfChangeV2{Changes: changes}
+	if first := changes[0]; first.GetType() == pb.ConfChangeAddNode || r.config.votes(ID(first.GetNodeId())) {
+		// Even one voter comes or goes by joint consensus. A suspect needs two
+		// witnesses in every majority, and neighbouring sets may share only one.
+		c.Transition = pb.ConfChangeTransitionJointImplicit.Enum()
+	}
+	_ = r.raft.ProposeConfChange(c) // if dropped, it is proposed again
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -68,6 +69,18 @@ type Message struct {
 }
 
 func (m *Message) position() Position { return Position{m.LogTerm, m.Index} }
+
+var kindNames = [...]string{
+	Append: "Append", AppendReply: "AppendReply", Heartbeat: "Heartbeat", HeartbeatReply: "HeartbeatReply",
+	PreVote: "PreVote", PreVoteReply: "PreVoteReply", Vote: "Vote", VoteReply: "VoteReply",
+	TimeoutNow: "TimeoutNow", Install: "Install",
+	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report", Join: "Join",
+}
+
+func (m *Message) String() string {
+	return fmt.Sprintf("group %d %v->%v %s term %d log %d/%d +%d commit %d reject %v leader %v %v",
+		m.Group, m.From, m.To, kindNames[m.Kind], m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.Leader, m.Config)
+}
 
 // Append appends the encoding of m to b.
 func (m *Message) Append(b []byte) []byte {

@@ -198,7 +198,7 @@ func (r *Replica) weighReports() {
 	}
 	var floor Position
 	for _, p := range r.reports {
-		if p.Term >= r.fence && floor.behind(p.position()) {
+		if p.Term >= r.fence && r.freshestConfig().votes(p.From) && floor.behind(p.position()) {
 			floor = p.position()
 		}
 	}
@@ -210,10 +210,16 @@ func (r *Replica) witnessesMissing() (missing int) {
 	reported := func(id ID) bool {
 		return slices.ContainsFunc(r.reports, func(p report) bool { return p.From == id && p.Term >= r.fence && p.Leader == 0 })
 	}
+	// An ID with an heir is in no majority that matters: the entry that let the
+	// heir in was committed without it, after all that it ever acknowledged.
+	succeeded := func(id ID) bool {
+		return slices.ContainsFunc(r.reports, func(p report) bool { return p.From != id && p.From.Node() == id.Node() })
+	}
 	config := r.freshestConfig()
 	for _, voters := range [][]ID{config.Voters, config.Outgoing} {
-		n := len(voters)
-		needed := min(n, n-(n/2+1)+2)
+		majority := len(voters)/2 + 1
+		voters = slices.DeleteFunc(slices.Clone(voters), succeeded)
+		needed := min(len(voters), max(0, len(voters)-majority)+2)
 		for _, id := range voters {
 			needed -= int(wire.Bit(reported(id)))
 		}

@@ -135,7 +135,6 @@ func (r *Replica) startRaft() {
 		MaxSizePerMsg:             messageBytesMax,
 		MaxInflightMsgs:           inflightMessagesMax,
 		MaxInflightBytes:          inflightBytesMax,
-		MaxUncommittedEntriesSize: uncommittedBytesMax,
 		Logger:                    quietLogger,
 	})
 	must(err)
@@ -332,6 +331,9 @@ func (r *Replica) releaseHeld() {
 func (r *Replica) sendRaft(m *pb.Message) { r.send(fromRaft(m)) }
 
 func (r *Replica) send(m Message) {
+	if m.To.Node() == r.host.Self() {
+		return // to its own former ID, which is gone for good
+	}
 	r.out = m
 	r.out.Group = r.group
 	if m.From == 0 {

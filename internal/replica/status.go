@@ -79,5 +79,8 @@ func (r *Replica) Group() placement.GroupID { return r.group }
 // Leads reports whether the replica believes that it is the leader.
 func (r *Replica) Leads() bool { return r.lead != nil }
 
+// Applied returns the position of the last entry that State holds.
+func (r *Replica) Applied() Position { return r.applied }
+
 // State returns what has been applied, which may be stale. It must not be changed.
 func (r *Replica) State() *kv.State { return r.state }

@@ -83,12 +83,20 @@ func (r *Replica) expireRequests() {
 	for r.proposed.overdue(now) {
 		r.endWrite(r.proposed.pop(), Uncertain)
 	}
+	for r.waiting.overdue(now) {
+		r.answer(r.waiting.pop(), Unavailable)
+	}
+	// Requests join these two after waiting elsewhere, so not in order of deadline.
 	expire := func(q *queue) {
-		for q.overdue(now) {
-			r.answer(q.pop(), Unavailable)
+		all := *q
+		for *q = (queue{}); all.head != nil; {
+			if all.overdue(now) {
+				r.answer(all.pop(), Unavailable)
+			} else {
+				q.push(all.pop())
+			}
 		}
 	}
-	expire(&r.waiting)
 	expire(&r.bounced)
 	if r.lead != nil {
 		expire(&r.lead.unconfirmed)

@@ -18,6 +18,10 @@ const entryBytesMax = 256 << 10
 // The serial numbers let the proposer find who waits for each.
 func (r *Replica) addWrite(req *Request) {
 	l := r.lead
+	if l.uncommittedBytes > uncommittedBytesMax {
+		r.answer(req, Busy)
+		return
+	}
 	r.beginEntry()
 	l.entry = wire.AppendBytes(l.entry, req.Op)
 	req.term, req.serial = r.term, l.serial
@@ -54,14 +58,11 @@ func (r *Replica) propose() {
 	if l == nil || len(l.entry) == 0 {
 		return
 	}
-	err := r.raft.Propose(l.entry) // copies it
+	must(r.raft.Propose(l.entry)) // copies it
+	l.uncommittedBytes += len(l.entry)
 	l.entry = reusable(l.entry)
 	for l.unproposed.head != nil {
-		if req := l.unproposed.pop(); err == nil {
-			r.proposed.push(req)
-		} else {
-			r.endWrite(req, Busy)
-		}
+		r.proposed.push(l.unproposed.pop())
 	}
 }
 
@@ -77,7 +78,11 @@ func (r *Replica) apply(e *pb.Entry) {
 		must(proto.Unmarshal(e.Data, change))
 		r.config = configOf(r.raft.ApplyConfChange(change))
 		r.trackFollowers()
+		r.writeEntries(nil) // or a restart could bring back voters that are gone
 	case len(e.Data) > 0:
+		if l := r.lead; l != nil && l.current {
+			l.uncommittedBytes -= len(e.Data)
+		}
 		r.applyWrites(e.Data)
 	}
 	if l := r.lead; l != nil && !l.current && r.applied.Term == l.term {
