@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
@@ -16,7 +17,8 @@ type call struct {
 	conn    *conn
 	next    *call
 	shape   shape
-	version resp.Version // as it was when the command came
+	version resp.Version  // as it was when the command came
+	taken   time.Duration // by the loop's clock
 	done    bool
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
@@ -50,7 +52,7 @@ var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (c *conn) newCall(shape shape) *call {
 	k := callPool.Get().(*call)
-	k.conn, k.shape, k.version = c, shape, c.version
+	k.conn, k.shape, k.version, k.taken = c, shape, c.version, c.loop.now
 	return k
 }
 

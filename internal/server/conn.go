@@ -116,6 +116,7 @@ func (c *conn) receive() {
 // take runs as many commands as there is room for, and keeps the rest of the input.
 func (c *conn) take(arrived []byte) {
 	l := c.loop
+	l.readClock()
 	in := arrived
 	if len(c.in) > 0 {
 		c.in = append(c.in, arrived...)
@@ -219,9 +220,11 @@ func (c *conn) settle() {
 func (c *conn) reply() error {
 	l := c.loop
 	for c.canReply() {
+		l.readClock()
 		out := l.out[:0]
 		for c.canReply() && len(out) < writeBytesMax {
 			k := c.pop()
+			l.observe(k)
 			out = k.appendReply(out)
 			k.release()
 		}

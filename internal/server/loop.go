@@ -53,6 +53,9 @@ type loop struct {
 	stopping  bool
 	users     *security.Users
 
+	now           time.Duration // as of the last readClock
+	reads, writes Waits         // of this turn
+
 	// Scratch space, which spares every connection its own.
 	in, out []byte
 	args    [][]byte
@@ -115,6 +118,7 @@ func (l *loop) run(ctx context.Context) {
 		l.submit()
 		l.server.commands.Add(l.commands)
 		l.commands = 0
+		l.publishWaits()
 	}
 }
 

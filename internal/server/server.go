@@ -59,6 +59,9 @@ type Server struct {
 	tasks   context.Context        // of the commands that run off the loops
 
 	sessions, commands, moved, failed, dropped, loginsFailed atomic.Uint64
+
+	waitsMu       sync.Mutex
+	reads, writes Waits
 }
 
 type member struct {
@@ -144,15 +147,19 @@ func (s *Server) pickLoop() *loop {
 
 // Stats are totals since the start, except for Connections.
 type Stats struct {
-	Connections  int
-	Commands     uint64
-	Moved        uint64 // operations that were sent on to another node
-	Failed       uint64 // operations answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN
-	Dropped      uint64 // connections that were refused, or closed for their conduct
-	LoginsFailed uint64
+	Connections   int
+	Commands      uint64
+	Moved         uint64 // operations that were sent on to another node
+	Failed        uint64 // operations answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN
+	Dropped       uint64 // connections that were refused, or closed for their conduct
+	LoginsFailed  uint64
+	Reads, Writes Waits // whatever their outcome
 }
 
 // Stats may be called from any goroutine.
 func (s *Server) Stats() Stats {
-	return Stats{s.door.population(), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.dropped.Load(), s.loginsFailed.Load()}
+	connections := s.door.population()
+	s.waitsMu.Lock()
+	defer s.waitsMu.Unlock()
+	return Stats{connections, s.commands.Load(), s.moved.Load(), s.failed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
 }

@@ -1,0 +1,145 @@
+package monitor
+
+import (
+	"bytes"
+	"cmp"
+	_ "embed"
+	"html/template"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+)
+
+//go:embed page.html
+var pageText string
+
+var pageTemplate = template.Must(template.New("").Funcs(template.FuncMap{
+	"count": func(n int) string { return figure(float64(n)) },
+	"size":  func(n int64) string { return humanize.Bytes(uint64(n)) },
+}).Parse(pageText))
+
+const (
+	// pageFreshFor bounds what any number of viewers can cost the node.
+	pageFreshFor = time.Second
+
+	// Past these, tables keep only what most needs attention, and tiles shrink to squares.
+	nodeRowsMax, groupRowsMax = 10, 5
+	labelledGroupsMax         = 120
+)
+
+func (m *Monitor) servePage(w http.ResponseWriter, _ *http.Request) {
+	html, err := m.render()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'; connect-src 'self'; img-src data:")
+	w.Write(html)
+}
+
+func (m *Monitor) render() ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.pageMade) > pageFreshFor {
+		var html bytes.Buffer
+		if err := pageTemplate.Execute(&html, newPage(m.sample(), &m.trend)); err != nil {
+			return nil, err
+		}
+		m.page, m.pageMade = html.Bytes(), time.Now()
+	}
+	return m.page, nil
+}
+
+// A page is what page.html shows.
+type page struct {
+	Sample
+	Name, Time string
+	Problems   []problem
+	Charts     []chart
+
+	NodesUp, GroupsServing, Load int
+
+	Nodes   []nodeRow   // those that are down, then the busiest
+	Cells   [][]nodeRow // all nodes, if Nodes leaves some out
+	Groups  []groupRow  // all that have keys
+	Busiest []groupRow
+	Compact bool
+}
+
+type nodeRow struct {
+	cluster.NodeOverview
+	Health health
+	Share  int // percent of the busiest one's load
+}
+
+type groupRow struct {
+	cluster.GroupOverview
+	Health     health
+	LeaderName string
+	Share      int
+}
+
+func newPage(s Sample, t *trend) *page {
+	c := takeCensus(&s.Cluster)
+	p := &page{
+		Sample: s, Name: c.nodes[s.Self].Name, Time: time.Now().UTC().Format("15:04:05 MST"),
+		Problems: problems(&s, c, t.latest()), Charts: t.charts(), NodesUp: len(c.nodes) - len(c.down), Load: c.load,
+	}
+	if s.Self != 0 {
+		p.addNodes()
+		p.addGroups(c)
+	}
+	return p
+}
+
+func (p *page) addNodes() {
+	most := slices.MaxFunc(p.Cluster.Nodes, func(a, b cluster.NodeOverview) int { return a.Load - b.Load }).Load
+	for _, n := range p.Cluster.Nodes {
+		row := nodeRow{n, whole, 100 * n.Load / max(most, 1)}
+		if !n.Up {
+			row.Health = stopped
+		}
+		p.Nodes = append(p.Nodes, row)
+	}
+	if len(p.Nodes) <= nodeRowsMax {
+		return
+	}
+	p.Cells = make([][]nodeRow, 1+slices.MaxFunc(p.Nodes, func(a, b nodeRow) int { return a.Cell - b.Cell }).Cell)
+	for _, n := range p.Nodes {
+		p.Cells[n.Cell] = append(p.Cells[n.Cell], n)
+	}
+	slices.SortStableFunc(p.Nodes, func(a, b nodeRow) int { return cmp.Or(cmp.Compare(bit(a.Up), bit(b.Up)), b.Load-a.Load) })
+	p.Nodes = p.Nodes[:nodeRowsMax]
+}
+
+func (p *page) addGroups(c *census) {
+	most := slices.MaxFunc(p.Cluster.Groups, func(a, b cluster.GroupOverview) int { return a.Load - b.Load }).Load
+	for _, g := range p.Cluster.Groups[1:] {
+		row := groupRow{g, c.health[g.ID], cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load / max(most, 1)}
+		if p.Groups = append(p.Groups, row); row.Health != stopped {
+			p.GroupsServing++
+		}
+	}
+	p.Compact = len(p.Groups) > labelledGroupsMax
+	p.Busiest = slices.Clone(p.Groups)
+	slices.SortStableFunc(p.Busiest, func(a, b groupRow) int { return b.Load - a.Load })
+	p.Busiest = p.Busiest[:min(len(p.Busiest), groupRowsMax)]
+}
+
+// figure writes a number for people: 3.5, 12,345, or a dash for none.
+func figure(v float64) string {
+	switch {
+	case math.IsNaN(v):
+		return "–"
+	case v < 10:
+		return humanize.Ftoa(math.Round(10*v) / 10)
+	}
+	return humanize.Comma(int64(math.Round(v)))
+}
