@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -247,4 +249,14 @@ func FuzzTranslate(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEveryCommandIsDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../docs/commands.md")
+	must(t, err)
+	for name := range commands {
+		if !regexp.MustCompile("`" + strings.ToUpper(name) + "[ `]").Match(page) {
+			t.Errorf("%s is not", name)
+		}
+	}
 }
