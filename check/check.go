@@ -1,0 +1,246 @@
+// Package check decides whether a history of a key-value store is linearizable: whether every
+// operation can be given one instant, between its call and its reply, at which it took effect.
+//
+// It needs nothing from the store, and trusts nothing, itself included. Valid is said only once a
+// separate replayer has verified a full order. Invalid comes with a few operations that contradict
+// each other. Everything else is Inconclusive.
+//
+//	input.go   files or operations, in chunks that are parsed in parallel
+//	spool.go   keys that share an operation form a group; groups are kept on disk until needed
+//	check.go   every group is settled alone, the hard ones last
+//	settle.go  search for an order and replay it, or else find a window that has none
+//	core.go    shrink that window to a core
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harrowgate/tappet/check/internal/search"
+	"github.com/harrowgate/tappet/history"
+)
+
+// DefaultMemoryBytesMax is the memory that a check plans for unless told otherwise.
+const DefaultMemoryBytesMax = 7 << 30
+
+// Options adjust a check. The zero value is ready to use.
+type Options struct {
+	// Timeout, if not zero, ends the check as the context does.
+	Timeout time.Duration
+	// MemoryBytesMax is what the check plans for. More of a history than fits goes to a temporary file.
+	MemoryBytesMax int64
+	// ClockError is how far any recorded time may be from the truth. It widens every interval.
+	ClockError time.Duration
+	// ClockRateError is the share, such as 0.001, by which the store may end an expiry early.
+	ClockRateError float64
+	// Format applies to Files.
+	Format Format
+	// Progress, if not nil, is called five times a second, from one goroutine.
+	Progress func(Progress)
+}
+
+// Progress is how far a stage of a check has come. Total is 0 if it is not known.
+type Progress struct {
+	Stage       string // "reading" counts bytes; "checking" and "shrinking" count operations
+	Done, Total int64
+}
+
+// Ops checks a history that is in memory. An operation's Line, if zero, is its index plus one.
+// An error means that the history is unusable: malformed or empty.
+func Ops(ctx context.Context, ops []history.Op, options Options) (Result, error) {
+	return run(ctx, opsInput(ops), options)
+}
+
+// Files checks one history that is spread over one or more files.
+// An error means that the history is unusable: unreadable, malformed, cut off or empty.
+func Files(ctx context.Context, paths []string, options Options) (Result, error) {
+	return run(ctx, &filesInput{paths: paths, format: options.Format}, options)
+}
+
+// A checker is one check under way.
+type checker struct {
+	Options
+	spool *spool
+
+	stage       atomic.Pointer[string]
+	done, total atomic.Int64
+
+	mu         sync.Mutex
+	refutation *refutation
+}
+
+func run(ctx context.Context, in input, options Options) (Result, error) {
+	if options.ClockError < 0 || !(options.ClockRateError >= 0 && options.ClockRateError < 1) {
+		return Result{}, errors.New("the clock error must not be negative, and the clock rate error must be from 0 to below 1")
+	}
+	c := &checker{Options: options}
+	c.MemoryBytesMax = cmp.Or(c.MemoryBytesMax, DefaultMemoryBytesMax)
+	if c.Timeout > 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("the time limit of %s passed", c.Timeout))
+		defer cancel()
+	}
+	c.begin("reading", in.size())
+	defer c.reportProgress()()
+
+	c.spool = newSpool(c.MemoryBytesMax / 8)
+	defer c.spool.close()
+	err := forEachChunk(ctx, in, &c.done, c.spool.add)
+	if ctx.Err() != nil {
+		return Result{Unfinished: []Unfinished{{Reason: whyEnded(ctx) + " while the history was being read"}}}, nil
+	} else if errors.Is(err, errSpool) {
+		return Result{Unfinished: []Unfinished{{Reason: err.Error()}}}, nil
+	} else if err != nil {
+		return Result{}, err
+	}
+	if c.spool.ops == 0 {
+		return Result{}, &history.Error{File: in.name(0), Line: 1, Err: errors.New("the history is empty")}
+	}
+
+	result := Result{Ops: c.spool.ops, Keys: len(c.spool.keys.names), Answered: c.spool.answered}
+	c.begin("checking", 0)
+	unsettled := c.settleAll(ctx, c.spool.groups())
+	if r := c.refutation; r != nil {
+		result.Verdict = Invalid
+		c.begin("shrinking", int64(len(r.core)))
+		c.explain(ctx, in, r, &result)
+		return result, nil
+	}
+	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 {
+		result.Verdict = Valid
+	}
+	return result, nil
+}
+
+const (
+	firstEffort  = 100_000
+	effortGrowth = 16
+	effortMax    = firstEffort * effortGrowth * effortGrowth // unless there is a time limit
+)
+
+// settleAll returns the groups that it could not show valid. Each pass gives those that are left
+// more effort, so that a hard group cannot hide an easy counterexample in another.
+func (c *checker) settleAll(ctx context.Context, groups []*group) (unsettled []*group) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, g := range groups {
+		c.total.Add(int64(g.ops))
+		if need := g.memoryBytes(); need > c.MemoryBytesMax {
+			g.gaveUp = fmt.Sprintf("it would take about %d MiB, over the memory limit", need>>20+1)
+		}
+	}
+	_, timed := ctx.Deadline()
+	for effort := firstEffort; ctx.Err() == nil; effort *= effortGrowth {
+		open := slices.DeleteFunc(slices.Clone(groups), func(g *group) bool { return g.gaveUp != "" })
+		if len(open) == 0 || effort > effortMax && !timed {
+			break
+		}
+		limits := search.Limits{Effort: effort, MemoryBytes: c.MemoryBytesMax / 4 / int64(min(len(open), runtime.GOMAXPROCS(0)))}
+		for batch, err := range c.spool.load(ctx, open) {
+			if err != nil {
+				for _, g := range open {
+					g.gaveUp = err.Error()
+				}
+				break
+			}
+			c.settleBatch(ctx, batch, limits, stop)
+		}
+		groups = slices.DeleteFunc(groups, func(g *group) bool { return g.valid })
+	}
+	return groups
+}
+
+// settleBatch spreads groups over the cores, as many at once as fit in memory.
+func (c *checker) settleBatch(ctx context.Context, batch []*group, limits search.Limits, stop func()) {
+	room := c.MemoryBytesMax / 2
+	memory := semaphore.NewWeighted(room)
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(len(batch), runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(batch)); i = next.Add(1) - 1 {
+				g := batch[i]
+				need := min(g.memoryBytes(), room)
+				if memory.Acquire(ctx, need) != nil {
+					return
+				}
+				refuted := c.settle(ctx, g, limits)
+				g.records = nil
+				memory.Release(need)
+				if g.valid {
+					c.done.Add(int64(g.ops))
+				} else if refuted != nil {
+					c.mu.Lock()
+					c.refutation = cmp.Or(c.refutation, refuted)
+					c.mu.Unlock()
+					stop()
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// describe gathers the keys of unsettled groups by reason.
+func (c *checker) describe(ctx context.Context, unsettled []*group) (list []Unfinished) {
+	at := map[string]int{}
+	for _, g := range unsettled {
+		reason := cmp.Or(g.gaveUp, whyEnded(ctx), "the search found neither an order nor a contradiction; with a time limit it goes on until then")
+		if _, listed := at[reason]; !listed {
+			at[reason] = len(list)
+			list = append(list, Unfinished{Reason: reason})
+		}
+		g.reason = at[reason]
+	}
+	for name, g := range c.spool.keysOf(unsettled) {
+		list[g.reason].Keys = append(list[g.reason].Keys, name)
+	}
+	for _, u := range list {
+		slices.Sort(u.Keys)
+	}
+	return list
+}
+
+func whyEnded(ctx context.Context) string {
+	switch cause := context.Cause(ctx); {
+	case cause == nil:
+		return ""
+	case errors.Is(ctx.Err(), context.Canceled):
+		return "the check was interrupted"
+	default:
+		return cause.Error()
+	}
+}
+
+func (c *checker) begin(stage string, total int64) {
+	c.done.Store(0)
+	c.total.Store(total)
+	c.stage.Store(&stage)
+}
+
+func (c *checker) reportProgress() (stop func()) {
+	if c.Progress == nil {
+		return func() {}
+	}
+	end := make(chan struct{})
+	go func() {
+		for tick := time.Tick(200 * time.Millisecond); ; {
+			select {
+			case <-tick:
+				c.Progress(Progress{*c.stage.Load(), c.done.Load(), c.total.Load()})
+			case <-end:
+				return
+			}
+		}
+	}()
+	return func() { end <- struct{}{} }
+}

@@ -1,0 +1,238 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harrowgate/tappet/check/internal/search"
+	"github.com/harrowgate/tappet/history"
+)
+
+// explain fills in the counterexample. The verdict stands however far it gets.
+func (c *checker) explain(ctx context.Context, in input, r *refutation, result *Result) {
+	result.Minimal = c.shrink(ctx, r)
+	result.CoreKeys = slices.Sorted(maps.Keys(r.keys))
+	result.StartsAbsent = slices.Contains(r.core, startsAbsent)
+	core := slices.DeleteFunc(r.core, func(i int) bool { return i == startsAbsent })
+
+	quote := func(ops []int) (quotes []Quote) {
+		slices.SortFunc(ops, func(a, b int) int { return cmp.Or(cmp.Compare(r.spans[a].from, r.spans[b].from), a-b) })
+		for _, i := range ops {
+			op := r.records.Op(i).Clone()
+			quotes = append(quotes, Quote{op, in.name(r.records.part), r.records.part})
+		}
+		return quotes
+	}
+	result.Core = quote(core)
+	if len(core) <= shownOpsMax {
+		result.Sources = quote(r.sources(core))
+	}
+	if in.canReread() {
+		restore(ctx, in, result.Core, result.Sources)
+	}
+}
+
+// shrink takes out of the core all that it can, and reports whether every operation that is left
+// was shown to be needed.
+//
+// An operation is not deleted but weakened: a write that leaves the core may still have happened.
+// Deleting it would leave its readers unexplained, a contradiction that was never in the history.
+func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
+	defer func() { _ = recover() }() // a bug here costs minimality, and the core so far is still right
+	limits := search.Limits{Effort: firstEffort, MemoryBytes: c.MemoryBytesMax / 4}
+	shrinkOps := func(keys map[string]bool) (sure bool) {
+		r.core, sure = minimize(ctx, r.core, func(core []int) search.Outcome {
+			outcome := r.solve(ctx, core, keys, limits)
+			if outcome == search.Impossible {
+				r.core, r.keys = core, keys
+				r.dropDistantWrites()
+				c.done.Store(c.total.Load() - int64(len(core)))
+			}
+			return outcome
+		})
+		return sure
+	}
+	shrinkKeys := func() {
+		keys := r.keys
+		if keys == nil {
+			keys = map[string]bool{}
+			for _, i := range r.core {
+				if i != startsAbsent {
+					maps.Copy(keys, setOf(r.records.Op(i).Keys...))
+				}
+			}
+			if r.solve(ctx, r.core, keys, limits) != search.Impossible {
+				return
+			}
+		}
+		needed, _ := minimize(ctx, slices.Sorted(maps.Keys(keys)), func(keys []string) search.Outcome {
+			return r.solve(ctx, r.core, setOf(keys...), limits)
+		})
+		r.keys = setOf(needed...)
+	}
+
+	// What comes first goes first. A write explains more to a person than a read of its value.
+	r.core = slices.Clone(r.core)
+	slices.SortStableFunc(r.core, func(a, b int) int { return r.worth(a) - r.worth(b) })
+	r.dropDistantWrites()
+	shrinkKeys()
+	shrinkOps(r.keys)
+	for ; !minimal && limits.Effort <= effortMax && ctx.Err() == nil; limits.Effort *= effortGrowth {
+		minimal = shrinkOps(nil)
+	}
+	limits.Effort = firstEffort
+	shrinkKeys()
+	return minimal
+}
+
+func (r *refutation) worth(i int) int {
+	switch {
+	case i == startsAbsent:
+		return 0
+	case r.spans[i].writes:
+		return 2
+	}
+	return 1
+}
+
+func (r *refutation) dropDistantWrites() {
+	from, to := r.window(r.core)
+	r.writes = slices.DeleteFunc(r.writes, func(i int) bool { return r.spans[i].from > to || r.spans[i].to < from })
+}
+
+// minimize removes halves, then quarters, and at last single items, so long as the rest is still
+// impossible. It reports whether each item that is left was shown to be needed.
+func minimize[T any](ctx context.Context, items []T, solve func([]T) search.Outcome) (_ []T, sure bool) {
+	for size := (len(items) + 1) / 2; size > 0; size = (min(size, len(items)) + 1) / 2 {
+		sure = true
+		for at := 0; at < len(items); {
+			if ctx.Err() != nil {
+				return items, false
+			}
+			rest := slices.Concat(items[:at], items[min(at+size, len(items)):])
+			outcome := search.Ordered
+			if len(rest) > 0 {
+				outcome = solve(rest)
+			}
+			if outcome == search.Impossible {
+				items = rest
+			} else {
+				at, sure = at+size, sure && outcome == search.Ordered
+			}
+		}
+		if size == 1 {
+			break
+		}
+	}
+	return items, sure
+}
+
+// sources returns, for each value that the core found or expected and did not write itself, the
+// latest write that could have put it there.
+func (r *refutation) sources(core []int) []int {
+	type fact struct{ key, value string }
+	wanted := map[fact]int64{} // by when
+	for _, i := range core {
+		op := r.records.Op(i)
+		for k, key := range op.Keys {
+			if v := found(op, k); v.Present && (r.keys == nil || r.keys[key]) {
+				wanted[fact{key, v.Text}] = op.Return
+			}
+		}
+	}
+	latest := map[fact]int{}
+	for i, s := range r.spans {
+		if !s.writes {
+			continue
+		}
+		op := r.records.Op(i)
+		for k, key := range op.Keys {
+			f := fact{key, wrote(op, k).Text}
+			by, isWanted := wanted[f]
+			if !isWanted || !wrote(op, k).Present {
+				continue
+			}
+			// A write that came too late is still worth showing if there is no other.
+			if best, any := latest[f]; !any || s.from <= by && (s.from > r.spans[best].from || r.spans[best].from > by) {
+				latest[f] = i
+			}
+		}
+	}
+	sources := slices.Compact(slices.Sorted(maps.Values(latest)))
+	return slices.DeleteFunc(sources, func(i int) bool { return slices.Contains(core, i) })
+}
+
+// found returns the value that op must have found in its k-th key, if that is one that is present.
+func found(op *history.Op, k int) history.Value {
+	switch {
+	case len(op.Saw) > 0 && op.Kind == history.Incr && op.Outcome == history.OK:
+		n, _ := strconv.ParseInt(op.Saw[k].Text, 10, 64)
+		return history.Some(strconv.FormatInt(n-op.By, 10))
+	case len(op.Saw) > 0:
+		return op.Saw[k]
+	case op.If == history.IfEquals && op.Outcome == history.OK:
+		return history.Some(op.Expect)
+	}
+	return history.Value{}
+}
+
+// wrote returns what op put in its k-th key, if that is known.
+func wrote(op *history.Op, k int) history.Value {
+	switch {
+	case op.Outcome == history.Refused:
+	case op.Kind == history.Set:
+		return history.Some(op.Values[k])
+	case op.Kind == history.Incr && len(op.Saw) > 0:
+		return op.Saw[k]
+	}
+	return history.Value{}
+}
+
+// restore replaces operations decoded from records, which lack their client and their long values,
+// with the originals.
+func restore(ctx context.Context, in input, lists ...[]Quote) {
+	type place struct {
+		part, line int
+		call       int64
+	}
+	quotes := map[place]*Quote{}
+	for _, list := range lists {
+		for i := range list {
+			quotes[place{list[i].part, list[i].Line, list[i].Call}] = &list[i]
+		}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var mu sync.Mutex
+	left := len(quotes)
+	_ = forEachChunk(ctx, in, new(atomic.Int64), func(c chunk) error {
+		needed := len(quotes) > shownOpsMax
+		for at := range quotes {
+			if needed = needed || at.part == c.part && c.mayHold(at.line); needed {
+				break
+			}
+		}
+		if !needed {
+			return nil
+		}
+		for op, err := range c.ops {
+			if err != nil {
+				return err
+			}
+			if q := quotes[place{c.part, op.Line, op.Call}]; q != nil {
+				mu.Lock()
+				q.Op = op.Clone()
+				if left--; left == 0 {
+					stop()
+				}
+				mu.Unlock()
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,173 @@
+package search
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// alternatives returns moves such that, if the order can be finished at all, it can be finished
+// starting with one of them or with tried.
+//
+// They are a stubborn set. A key is open if the goal waits for it, if an operation that could come
+// next on an open key waits for it, or if such an operation could come now and touches it. In any
+// order, whatever first touches an open key can be moved to the front, so other keys can wait.
+func (s *searcher) alternatives(tried move) []move {
+	s.visit++
+	var moves []move
+	var open []int32
+	openKey := func(k int32) {
+		if s.keyVisits[k] != s.visit {
+			s.keyVisits[k] = s.visit
+			open = append(open, k)
+		}
+	}
+	offer := func(m move) {
+		for _, k := range s.touched(make([]int32, 0, 8), m) {
+			openKey(k)
+		}
+		if m != tried && !s.wastesLastMove(m) && s.obstacle(m) == nil {
+			moves = append(moves, m)
+		}
+	}
+	consider := func(c *cell) bool {
+		s.work++
+		o := &s.ops[c.op]
+		if s.opVisits[c.op] == s.visit || o.either || !s.accepts(c, s.slots[c.key].value) {
+			return true
+		}
+		s.opVisits[c.op] = s.visit
+		if unmet := s.unmet(o); unmet != nil {
+			openKey(unmet.key)
+		} else {
+			offer(move{apply, c.op})
+		}
+		return true
+	}
+
+	goal := &s.ops[s.byReturn[s.goal]]
+	if unmet := s.unmet(goal); unmet != nil && !goal.either {
+		openKey(unmet.key)
+	} else {
+		for _, c := range s.cellsOf(goal) {
+			openKey(c.key)
+		}
+	}
+	for i := 0; i < len(open); i++ {
+		k := open[i]
+		moves = s.appendStarts(moves, k, tried)
+		if s.canExpire(k) && s.leaseMates(make([]int32, 0, 8), k)[0] == k {
+			offer(move{expire, k})
+		} else if s.canExpire(k) {
+			openKey(s.leaseMates(nil, k)[0])
+		}
+		for _, list := range s.listsAt(k) {
+			s.eachRequired(list, consider)
+			s.eachOptional(list, consider)
+		}
+	}
+	return s.withoutTwins(moves, tried)
+}
+
+// appendStarts offers what key k could have started with, if that is still to be chosen.
+func (s *searcher) appendStarts(moves []move, k int32, tried move) []move {
+	key, now := &s.keys[k], s.slots[k].value
+	if now != key.unchosen() && now != key.someNumber() {
+		return moves
+	}
+	for i := range s.values {
+		id, v := int32(i), &s.values[i]
+		possible := v.key == k && (v.tested != dawn || id == key.absent || id == key.junk())
+		if now == key.someNumber() {
+			possible = possible && v.numeric
+		} else if key.start != none {
+			possible = id == key.start
+		}
+		if m := (move{choose, id}); possible && m != tried {
+			moves = append(moves, m)
+		}
+	}
+	s.work += len(s.values) / 8
+	return moves
+}
+
+// wastesLastMove reports whether m would wipe out an optional write that nobody has seen.
+func (s *searcher) wastesLastMove(m move) bool {
+	if m.kind != apply || len(s.moveLog) == 0 || s.moveLog[len(s.moveLog)-1].kind != apply {
+		return false
+	}
+	last, next := &s.ops[s.moveLog[len(s.moveLog)-1].id], &s.ops[m.id]
+	c := &s.cells[next.first]
+	return !last.required && last.end-last.first == 1 && s.cells[last.first].key == c.key &&
+		c.test == anything && c.effect == put && next.lease != keepLease
+}
+
+// withoutTwins keeps, of writes that nothing can tell apart any more, the one that is least use
+// later, and sorts required writes to the front.
+func (s *searcher) withoutTwins(moves []move, tried move) []move {
+	rank := func(m move) (optional int, deadline int64) {
+		switch {
+		case m.kind != apply:
+			return 1, 0
+		case s.ops[m.id].required:
+			return 0, s.ops[m.id].hi
+		}
+		return 2, s.ops[m.id].hi
+	}
+	slices.SortStableFunc(moves, func(a, b move) int {
+		aOptional, aDeadline := rank(a)
+		bOptional, bDeadline := rank(b)
+		return cmp.Or(cmp.Compare(aOptional, bOptional), cmp.Compare(aDeadline, bDeadline))
+	})
+	var likeness []byte
+	earliest := map[string]int64{}
+	var triedLikeness string
+	if tried.kind == apply {
+		triedLikeness = string(s.appendLikeness(nil, &s.ops[tried.id]))
+	}
+	return slices.DeleteFunc(moves, func(m move) bool {
+		if m.kind != apply {
+			return false
+		}
+		o := &s.ops[m.id]
+		likeness = s.appendLikeness(likeness[:0], o)
+		if string(likeness) == triedLikeness && s.ops[tried.id].hi <= o.hi && (s.ops[tried.id].required || !o.required) {
+			return true
+		}
+		if deadline, seen := earliest[string(likeness)]; seen && deadline <= o.hi {
+			return true
+		}
+		earliest[string(likeness)] = o.hi
+		return false
+	})
+}
+
+// appendLikeness describes what o does from now on.
+func (s *searcher) appendLikeness(b []byte, o *op) []byte {
+	b = binary.AppendVarint(append(b, byte(o.lease)), o.by)
+	if o.lease == grantLease {
+		b = binary.AppendVarint(b, max(o.ripe, s.horizon()))
+	}
+	for ci := o.first; ci < o.end; ci++ {
+		c := &s.cells[ci]
+		b = append(b, byte(c.test), byte(c.effect))
+		for _, n := range [...]int32{c.key, c.want, s.result(c)} {
+			b = binary.LittleEndian.AppendUint32(b, uint32(n))
+		}
+	}
+	return b
+}
+
+// touched appends the keys that m reads or changes.
+func (s *state) touched(keys []int32, m move) []int32 {
+	switch m.kind {
+	case expire:
+		return s.leaseMates(keys, m.id)
+	case choose:
+		return append(keys, s.values[m.id].key)
+	}
+	for _, c := range s.cellsOf(&s.ops[m.id]) {
+		keys = append(keys, c.key)
+	}
+	return keys
+}

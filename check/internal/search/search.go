@@ -1,0 +1,238 @@
+package search
+
+import (
+	"context"
+	"iter"
+	"slices"
+)
+
+// Limits bound a search.
+type Limits struct {
+	// Effort is how much backtracking may pass without getting further, in steps of some 100 ns.
+	Effort int
+	// MemoryBytes is what the states remembered while backtracking may take.
+	MemoryBytes int64
+}
+
+// Outcome is how a search ended.
+type Outcome uint8
+
+const (
+	OutOfEffort Outcome = iota // or the context ended
+	OutOfMemory
+	Ordered
+	Impossible
+)
+
+// An Answer has an Order if the outcome is Ordered, and otherwise a Clue.
+type Answer struct {
+	Outcome Outcome
+	// Order yields an operation's id, or -1 and a key that expires at that point.
+	Order iter.Seq2[int, string]
+	Clue  Clue
+}
+
+// A Clue says where to look for the reason that no order was found. It proves nothing.
+type Clue struct {
+	Times []int64
+	Keys  []string
+}
+
+// Solve looks for an order. A Problem can be solved only once.
+func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
+	p.survey()
+	p.narrow()
+	if p.contradiction != nil {
+		return Answer{Outcome: Impossible, Clue: *p.contradiction}
+	}
+	s := &searcher{
+		state:     newState(p),
+		limits:    limits,
+		opVisits:  make([]uint32, len(p.ops)),
+		keyVisits: make([]uint32, len(p.keys)),
+	}
+	start := s.position
+	outcome := s.run(ctx, true)
+	if outcome != Ordered && s.jumped {
+		s.rewind(start)
+		outcome = s.run(ctx, false)
+	}
+	if outcome == Ordered {
+		return Answer{Outcome: Ordered, Order: s.order}
+	}
+	return Answer{Outcome: outcome, Clue: s.clue}
+}
+
+func (s *searcher) order(yield func(int, string) bool) {
+	for _, m := range s.moveLog {
+		if m.kind == apply && !yield(int(s.ops[m.id].id), "") || m.kind == expire && !yield(-1, s.keys[m.id].name) {
+			return
+		}
+	}
+}
+
+type searcher struct {
+	*state
+	limits Limits
+
+	path    []fork
+	visited map[hash]int32 // the latest entry for each state
+	entries []entry
+	uses    []use
+	used    int32 // the latest use on the path, or none
+
+	furthest int32 // goal
+	work     int   // since getting there
+	undone   int64 // forks given up, whose states are still remembered
+	jumped   bool
+	clue     Clue
+
+	visit               uint32 // marks what one walk over operations and keys has been to
+	opVisits, keyVisits []uint32
+	trouble             []int32
+}
+
+// A fork is a state on the path from which a write had to be chosen.
+type fork struct {
+	position
+	used     int32
+	entry    int32
+	current  move
+	expanded bool
+	rest     []move
+	touches  keySet // of current
+	blame    keySet // for the moves that failed
+}
+
+// An entry records that a state was reached with certain optional writes used up.
+type entry struct {
+	used, previous int32
+	blame          keySet
+}
+
+// A use is a link in a list of optional writes that were used up.
+type use struct {
+	op, previous int32
+	onPath       bool
+}
+
+// A keySet may hold more keys than were put in it.
+type keySet uint64
+
+func setOf(keys []int32) (set keySet) {
+	for _, k := range keys {
+		set |= 1 << (k % 64)
+	}
+	return set
+}
+
+const bytesPerState = 100
+
+// run searches from the present state. With jump, a dead end skips the forks on keys that seem to
+// have no part in it. That is a guess, so a run that jumped cannot prove that there is no order.
+func (s *searcher) run(ctx context.Context, jump bool) Outcome {
+	s.path, s.entries, s.uses, s.visited = nil, nil, nil, map[hash]int32{}
+	s.used, s.furthest, s.work, s.undone = none, none, 0, 0
+	for steps := 1; !s.finished(); steps++ {
+		if s.goal > s.furthest {
+			s.furthest, s.work = s.goal, 0
+		}
+		if s.work > s.limits.Effort || steps%256 == 0 && ctx.Err() != nil {
+			return OutOfEffort
+		}
+		if s.undone*bytesPerState > s.limits.MemoryBytes {
+			return OutOfMemory
+		}
+		blame, fresh := s.enter()
+		if fresh {
+			if m := s.suggest(); m.kind != noMove {
+				s.take(m)
+				continue
+			}
+			blame = setOf(s.trouble)
+			s.noteClue()
+		}
+		if !s.backtrack(blame, jump) {
+			return Impossible
+		}
+	}
+	return Ordered
+}
+
+// enter adds the present state to the path, unless it has been reached before with no more optional
+// writes used up than now.
+func (s *searcher) enter() (blame keySet, fresh bool) {
+	h := s.hash.toggle(-2, s.goal)
+	latest, seen := s.visited[h]
+	if !seen {
+		latest = none
+	}
+	for e := latest; e != none; e = s.entries[e].previous {
+		u := s.entries[e].used
+		for ; u != none && !s.uses[u].onPath && s.done[s.uses[u].op]; u = s.uses[u].previous {
+			s.work++
+		}
+		if u == none || s.uses[u].onPath {
+			return s.entries[e].blame | s.path[len(s.path)-1].touches, false
+		}
+		s.work++
+	}
+	s.visited[h] = int32(len(s.entries))
+	s.path = append(s.path, fork{position: s.position, used: s.used, entry: int32(len(s.entries))})
+	s.entries = append(s.entries, entry{used: s.used, previous: latest})
+	return 0, true
+}
+
+func (s *searcher) take(m move) {
+	f := &s.path[len(s.path)-1]
+	f.current, f.touches = m, setOf(s.touched(make([]int32, 0, 8), m))
+	if m.kind == apply && !s.ops[m.id].required {
+		s.uses = append(s.uses, use{op: m.id, previous: s.used, onPath: true})
+		s.used = int32(len(s.uses) - 1)
+	}
+	s.play(m)
+}
+
+// backtrack takes the next move that is left on the path, and reports whether there was one.
+func (s *searcher) backtrack(blame keySet, jump bool) bool {
+	for ; len(s.path) > 0; s.path = s.path[:len(s.path)-1] {
+		f := &s.path[len(s.path)-1]
+		s.work += 1 + int(s.moves-f.moves)
+		s.rewind(f.position)
+		for ; s.used != f.used; s.used = s.uses[s.used].previous {
+			s.uses[s.used].onPath = false
+		}
+		if jump && f.current.kind != noMove && f.touches&blame == 0 {
+			s.jumped = true
+		} else {
+			f.blame |= blame
+			if !f.expanded {
+				f.rest, f.expanded = s.alternatives(f.current), true
+			}
+			if len(f.rest) > 0 {
+				m := f.rest[0]
+				f.rest = f.rest[1:]
+				s.take(m)
+				return true
+			}
+			s.suggest()
+			blame = f.blame | setOf(s.trouble)
+		}
+		s.entries[f.entry].blame = blame
+		s.undone++
+	}
+	return false
+}
+
+// noteClue remembers the first dead end at the furthest point reached.
+func (s *searcher) noteClue() {
+	if len(s.clue.Times) > 0 && s.horizon() <= s.clue.Times[0] {
+		return
+	}
+	s.clue = Clue{Times: []int64{s.horizon()}}
+	for _, k := range s.trouble {
+		if name := s.keys[k].name; !slices.Contains(s.clue.Keys, name) {
+			s.clue.Keys = append(s.clue.Keys, name)
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package check_test
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// The oracle is the history format written once more, as a model for Porcupine. It shares no code with the
+// search or the replayer, and takes no shortcut. Keys are "a", "b" and "c".
+
+type world struct {
+	values [3]history.Value
+	leases [3]int // the line of the write that set the expiry
+}
+
+// An event is an operation, or the expiry of a lease.
+type event struct {
+	op       history.Op
+	optional bool
+	lease    int
+}
+
+func keyIndex(key string) int { return int(key[0] - 'a') }
+
+// next returns the world after e, and whether e got the answer that it should.
+func (w world) next(e event) (world, bool) {
+	if e.lease != 0 {
+		for k := range w.leases {
+			if w.leases[k] == e.lease {
+				w.values[k], w.leases[k] = history.Value{}, 0
+			}
+		}
+		return w, true
+	}
+	after, op := w.run(e.op)
+	return after, !e.op.Answered() || op.Outcome == e.op.Outcome && (len(e.op.Saw) == 0 || slices.Equal(op.Saw, e.op.Saw))
+}
+
+// run returns the world after op, and op with the answer that a correct store gives.
+func (w world) run(op history.Op) (world, history.Op) {
+	before := w
+	op.Outcome, op.Saw = history.OK, nil
+	for _, key := range op.Keys {
+		v := w.values[keyIndex(key)]
+		op.Saw = append(op.Saw, v)
+		equal := v.Present && v.Text == op.Expect
+		if ![...]bool{
+			history.Always: true, history.IfAbsent: !v.Present, history.IfPresent: v.Present,
+			history.IfEquals: equal, history.IfDiffers: !equal,
+		}[op.If] {
+			op.Outcome = history.Refused
+		}
+	}
+	if op.Outcome == history.Refused {
+		return before, op
+	}
+	lease := 0
+	if op.TTL > 0 {
+		lease = op.Line
+	}
+	for i, key := range op.Keys {
+		k := keyIndex(key)
+		switch v := before.values[k]; op.Kind {
+		case history.Set:
+			if w.values[k] = history.Some(op.Values[i]); !op.KeepTTL {
+				w.leases[k] = lease
+			}
+		case history.Del:
+			w.values[k], w.leases[k] = history.Value{}, 0
+		case history.Expire:
+			if v.Present {
+				w.leases[k] = lease
+			}
+		case history.Incr:
+			n, err := strconv.Atoi(v.Text)
+			if v.Present && err != nil {
+				op.Outcome, op.Saw = history.Failed, nil
+				return before, op
+			}
+			w.values[k] = history.Some(strconv.Itoa(n + int(op.By)))
+			op.Saw[i] = w.values[k]
+		}
+	}
+	return w, op
+}
+
+func (e *event) end() int64 {
+	if e.op.Answered() {
+		return e.op.Return
+	}
+	return math.MaxInt64
+}
+
+func withExpiries(events []event) []event {
+	for _, e := range events {
+		if e.op.TTL > 0 && e.op.Outcome != history.Refused {
+			events = append(events, event{op: history.Op{Call: e.op.Call + int64(e.op.TTL)}, lease: e.op.Line})
+		}
+	}
+	return events
+}
+
+func porcupineAccepts(ops []history.Op) bool {
+	var events []event
+	for _, op := range ops {
+		if op.Answered() || op.Outcome == history.Unknown && op.Kind != history.Get {
+			events = append(events, event{op: op})
+		}
+	}
+	var operations []porcupine.Operation
+	for _, e := range withExpiries(events) {
+		operations = append(operations, porcupine.Operation{Input: e, Call: e.op.Call, Return: e.end()})
+	}
+	// What never returns can come last of all, which is as good as never.
+	return porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return world{} },
+		Step: func(w, e, _ any) (bool, any) {
+			after, ok := w.(world).next(e.(event))
+			return ok, after
+		},
+	}, operations)
+}
+
+// someOrder tries every order of the events from every start. Unlike Porcupine, it lets the starts
+// share what they learn, which matters when there are thousands.
+func someOrder(starts []world, events []event) bool {
+	type state struct {
+		world
+		done uint64
+	}
+	seen := map[state]bool{}
+	var try func(state) bool
+	try = func(s state) bool {
+		if seen[s] {
+			return false
+		}
+		seen[s] = true
+		deadline := int64(math.MaxInt64)
+		for i := range events {
+			if s.done&(1<<i) == 0 {
+				deadline = min(deadline, events[i].end())
+			}
+		}
+		if deadline == math.MaxInt64 {
+			return true
+		}
+		for i, e := range events {
+			if s.done&(1<<i) != 0 || e.op.Call > deadline {
+				continue
+			}
+			if e.optional && e.end() == deadline && try(state{s.world, s.done | 1<<i}) {
+				return true
+			}
+			after, ok := s.next(e)
+			if ok && (e.op.Answered() || after != s.world) && try(state{after, s.done | 1<<i}) {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.ContainsFunc(starts, func(w world) bool { return try(state{world: w}) })
+}
+
+// coreHasOrder builds the problem that check.Result.Core describes.
+func coreHasOrder(ops []history.Op, lines []int, startsAbsent bool) bool {
+	from, to := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, line := range lines {
+		from, to = min(from, ops[line-1].Call), max(to, ops[line-1].Return)
+	}
+	var events []event
+	var expiring [3]bool
+	for _, op := range ops {
+		writes := op.Kind != history.Get && (op.Outcome == history.OK || op.Outcome == history.Unknown)
+		inCore := slices.Contains(lines, op.Line)
+		if inCore || writes && op.Call <= to && (startsAbsent || !op.Answered() || op.Return >= from) {
+			events = append(events, event{op: op, optional: !inCore})
+		}
+		for _, key := range op.Keys {
+			expiring[keyIndex(key)] = expiring[keyIndex(key)] || writes && op.TTL > 0
+		}
+	}
+	starts := []world{{}}
+	if startsAbsent {
+		return someOrder(starts, withExpiries(events))
+	}
+	for k := range expiring {
+		others := starts
+		for _, text := range startingValues(events, k) {
+			for _, w := range others {
+				if w.values[k] = history.Some(text); expiring[k] {
+					w.leases[k] = -1 - k
+				}
+				starts = append(starts, w)
+			}
+		}
+		if expiring[k] {
+			events = append(events, event{op: history.Op{Call: math.MinInt64}, lease: -1 - k})
+		}
+	}
+	return someOrder(starts, withExpiries(events))
+}
+
+// startingValues returns one of each kind of value that the events can tell apart in key k.
+func startingValues(events []event, k int) (texts []string) {
+	var sums []int
+	for _, e := range events {
+		for i, key := range e.op.Keys {
+			if keyIndex(key) != k {
+				continue
+			}
+			if texts = append(texts, "1000000"); e.op.Expect != "" {
+				texts = append(texts, e.op.Expect)
+			}
+			if len(e.op.Saw) > 0 && e.op.Saw[i].Present {
+				texts = append(texts, e.op.Saw[i].Text)
+			}
+			if e.op.Kind == history.Incr {
+				sums = append(sums, int(e.op.By))
+			}
+		}
+	}
+	for _, by := range sums {
+		for _, text := range texts {
+			if n, err := strconv.Atoi(text); err == nil && n != 1000000 {
+				texts = append(texts, strconv.Itoa(n-by))
+			}
+		}
+		slices.Sort(texts)
+		texts = slices.Compact(texts)
+	}
+	slices.Sort(texts)
+	return slices.Compact(texts)
+}

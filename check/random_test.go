@@ -1,0 +1,188 @@
+package check_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/history"
+)
+
+var (
+	historyCount = flag.Uint64("histories", 10_000, "how many random histories to compare with Porcupine")
+	firstSeed    = flag.Uint64("seed", 0, "the seed of the first of them")
+)
+
+// randomHistory runs a few operations against a correct store, and then usually garbles some.
+// Each seed draws its own mix of features, so that rare combinations get whole histories.
+func randomHistory(seed uint64) []history.Op {
+	r := rand.New(rand.NewPCG(seed, 0))
+	chance := func(p float64) bool { return r.Float64() < p }
+	pick := func(ps ...float64) float64 { return ps[r.IntN(len(ps))] }
+	kinds := [][]history.Kind{
+		{history.Get, history.Set},
+		{history.Get, history.Set, history.Set, history.Del},
+		{history.Get, history.Set, history.Set, history.Del, history.Expire},
+		{history.Get, history.Incr},
+		{history.Get, history.Set, history.Del, history.Incr, history.Expire},
+	}[r.IntN(5)]
+	keys := []string{"a", "b", "c"}[:int(pick(1, 1, 2, 2, 3))]
+	conditional, seats, expiring, shows := pick(0, 0.5, 1), chance(0.5), pick(0, 0, 0.3, 0.8), pick(0, 0.5, 1)
+	unknown, repeats, unevenSteps, width := pick(0, 0.1, 0.3), pick(0, 0, 0.3, 1), chance(0.3), 1+r.IntN(8)
+
+	var w world
+	var now int64
+	var ops []history.Op
+	texts := []string{"0", "1", "x"}
+	anyText := func() string { return texts[max(len(texts)-1-r.IntN(4), 0)] }
+	for line := range 2 + r.IntN(11) {
+		now += int64(r.IntN(3))
+		if lease := w.leases[r.IntN(len(keys))]; lease != 0 && ops[lease-1].Call+int64(ops[lease-1].TTL) <= now && chance(0.6) {
+			w, _ = w.next(event{lease: lease})
+		}
+		op := history.Op{Line: line + 1, Kind: kinds[r.IntN(len(kinds))], Call: now - int64(r.IntN(width)), Return: now + int64(r.IntN(width))}
+		for op.Keys == nil || len(keys) > 1 && len(op.Keys) < 3 && chance(0.4) {
+			op.Keys = append(op.Keys, keys[r.IntN(len(keys))])
+		}
+		if op.Kind != history.Get && chance(conditional) {
+			op.If = history.Condition(1 + r.IntN(4))
+			if seats {
+				op.If = []history.Condition{history.IfAbsent, history.IfEquals}[r.IntN(2)]
+			}
+			if op.If >= history.IfEquals {
+				op.Expect = cmp.Or(w.values[keyIndex(op.Keys[0])].Text, anyText())
+				if chance(0.3) {
+					op.Expect = anyText()
+				}
+			}
+		}
+		switch op.Kind {
+		case history.Set:
+			texts = append(texts, "v"+strconv.Itoa(line))
+			for range op.Keys {
+				op.Values = append(op.Values, texts[len(texts)-1])
+				if chance(repeats) {
+					op.Values[len(op.Values)-1] = cmp.Or(op.Expect, texts[r.IntN(3)])
+				}
+			}
+			op.KeepTTL = expiring > 0 && chance(0.2)
+		case history.Incr:
+			if op.By = 1; unevenSteps {
+				op.By = int64(pick(-1, 0, 1, 2, 2, 3))
+			}
+		}
+		if (op.Kind == history.Set && !op.KeepTTL || op.Kind == history.Expire) && chance(expiring) {
+			op.TTL = time.Duration(1 + r.IntN(8))
+		}
+
+		after, op := w.run(op)
+		if op.Kind == history.Incr && len(op.Saw) > 0 && op.Saw[0].Present {
+			texts = append(texts, op.Saw[0].Text)
+		}
+		if op.Kind != history.Get && !chance(shows) && (op.Kind != history.Incr || chance(0.2)) {
+			op.Saw = nil
+		}
+		if chance(unknown) {
+			op.Outcome, op.Saw, op.Return = history.Unknown, nil, op.Call
+		}
+		if op.Outcome != history.Unknown || chance(0.5) {
+			w = after
+		}
+		ops = append(ops, op)
+	}
+
+	for range r.IntN(4) {
+		switch op := &ops[r.IntN(len(ops))]; {
+		case !op.Answered():
+		case chance(0.3):
+			op.Call += int64(r.IntN(11) - 5)
+			op.Return = op.Call + int64(r.IntN(2))
+		case len(op.Saw) > 0 && chance(0.8):
+			op.Saw[r.IntN(len(op.Saw))] = []history.Value{{}, history.Some(texts[r.IntN(len(texts))])}[min(r.IntN(3), 1)]
+		case op.If != history.Always:
+			op.Outcome, op.Saw = history.OK+history.Refused-op.Outcome, nil
+		case op.TTL > 0:
+			op.TTL += 5
+		default:
+			op.Outcome = history.Failed
+		}
+	}
+	return ops
+}
+
+func TestAgreesWithPorcupine(t *testing.T) {
+	var next, invalid atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *historyCount && !t.Failed(); i = next.Add(1) - 1 {
+				ops := randomHistory(*firstSeed + i)
+				result, err := check.Ops(t.Context(), ops, check.Options{})
+				if err == nil {
+					err = judge(ops, result)
+				}
+				if err != nil {
+					t.Errorf("-seed %d: %v\n%s\n%s", *firstSeed+i, err, dump(ops), result)
+				}
+				if result.Verdict == check.Invalid {
+					invalid.Add(1)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d histories, %d of them invalid", *historyCount, invalid.Load())
+	if share := float64(invalid.Load()) / float64(*historyCount); *historyCount >= 1000 && !t.Failed() && (share < 0.2 || share > 0.8) {
+		t.Error("too few of one verdict to show much")
+	}
+}
+
+// judge returns an error unless the verdict is Porcupine's, and a core is invalid and minimal.
+func judge(ops []history.Op, result check.Result) error {
+	want := check.Invalid
+	if porcupineAccepts(ops) {
+		want = check.Valid
+	}
+	if result.Verdict != want {
+		return fmt.Errorf("Porcupine says %s", want)
+	} else if want == check.Valid {
+		return nil
+	}
+	var lines []int
+	for _, q := range result.Core {
+		lines = append(lines, q.Line)
+	}
+	switch {
+	case coreHasOrder(ops, lines, result.StartsAbsent):
+		return fmt.Errorf("the core %v has an order", lines)
+	case !result.Minimal:
+		return fmt.Errorf("the core %v was not shrunk to the end", lines)
+	case result.StartsAbsent && !coreHasOrder(ops, lines, false):
+		return fmt.Errorf("the core %v does not need keys to start absent", lines)
+	}
+	for i, line := range lines {
+		if len(lines) > 1 && !coreHasOrder(ops, slices.Concat(lines[:i], lines[i+1:]), result.StartsAbsent) {
+			return fmt.Errorf("the core %v does not need line %d", lines, line)
+		}
+	}
+	return nil
+}
+
+func dump(ops []history.Op) string {
+	var b strings.Builder
+	for _, op := range ops {
+		line, _ := op.MarshalJSON()
+		fmt.Fprintf(&b, "%2d %s %s\n", op.Line, line, op.TTL)
+	}
+	return b.String()
+}

@@ -1,0 +1,79 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// Verdict is the answer. Its zero value passes nothing.
+type Verdict uint8
+
+const (
+	Inconclusive Verdict = iota
+	Valid
+	Invalid
+)
+
+func (v Verdict) String() string { return [...]string{"inconclusive", "valid", "invalid"}[v] }
+
+// MarshalText returns the verdict's name.
+func (v Verdict) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// ExitStatus is what a command should end with. Status 2 is for unusable input.
+func (v Verdict) ExitStatus() int { return [...]int{3, 0, 1}[v] }
+
+// Result is a verdict and its grounds.
+type Result struct {
+	Verdict  Verdict `json:"verdict"`
+	Ops      int     `json:"ops"`
+	Answered int     `json:"answered"` // of Ops; a history in which nothing was answered is valid, and shows nothing
+	Keys     int     `json:"keys"`
+
+	// Core is the counterexample, in order of call. No order explains these operations, even if
+	//   - each key held anything at all before the first of them (unless StartsAbsent), and could
+	//     lose it at any time if the history ever gives that key an expiry; and
+	//   - every other write that overlaps them in time may or may not have taken effect, within its
+	//     own interval and subject to its condition and to what it saw.
+	// Any order of the whole history would be such an order, so there is none.
+	Core         []Quote `json:"core,omitempty"`
+	StartsAbsent bool    `json:"starts_absent,omitempty"` // the core also needs keys to start absent
+	// Minimal says that taking any one thing out of the core was shown to leave an order.
+	// It is false only if shrinking was cut short. There may be smaller cores elsewhere.
+	Minimal bool `json:"minimal,omitempty"`
+	// CoreKeys, if not empty, are the keys that show the contradiction by themselves.
+	CoreKeys []string `json:"core_keys,omitempty"`
+	// Sources are the writes of the values that the core found. They are for people, not part of the proof.
+	Sources []Quote `json:"sources,omitempty"`
+
+	// Unfinished says why the verdict is Inconclusive.
+	Unfinished []Unfinished `json:"unfinished,omitempty"`
+}
+
+// Unfinished is a reason, and the keys that were left undecided for it.
+type Unfinished struct {
+	Reason string   `json:"reason"`
+	Keys   []string `json:"keys,omitempty"`
+}
+
+// A Quote is an operation and where it stands in the input. If the input was a pipe, it has no
+// Client, and a value of over 20 bytes is its first 5 and a digest.
+type Quote struct {
+	history.Op
+	File string
+	part int
+}
+
+// MarshalJSON returns the operation's line with "file" and "line" added.
+func (q Quote) MarshalJSON() ([]byte, error) {
+	file, err := json.Marshal(q.File)
+	if err != nil {
+		return nil, err
+	}
+	op, err := q.Op.MarshalJSON()
+	if err != nil {
+		return nil, err
+	}
+	return fmt.Appendf(nil, `{"file":%s,"line":%d,%s`, file, q.Line, op[1:]), nil
+}

@@ -1,0 +1,286 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+var errSpool = errors.New("the temporary file failed (TMPDIR says where it goes)")
+
+// A spool holds a history as records, in memory up to a limit and in a temporary file beyond it.
+type spool struct {
+	bytesMax int64 // kept in memory, and loaded in one batch
+	keys     keyTable
+
+	mu            sync.Mutex
+	pages         []page
+	keptBytes     int64
+	file          *os.File
+	fileBytes     int64
+	ops, answered int
+	tallies       []tally  // by key, of the operations that name it first
+	leaders       []uint32 // by key: a union-find forest of the keys that share operations
+}
+
+// A page is the records of one chunk, each after its first key and its length.
+type page struct {
+	part, index int
+	data        []byte // nil if it is in the file
+	offset      int64
+	size        int
+}
+
+type tally struct{ ops, cells, bytes int }
+
+// A group is a set of keys that no operation links to any other key. A history is linearizable if
+// and only if each of its groups is.
+type group struct {
+	tally
+	leader  uint32
+	records *records // while loaded
+	valid   bool
+	gaveUp  string // why more effort would not help
+	reason  int    // in Result.Unfinished
+}
+
+// memoryBytes estimates what settling the group takes.
+func (g *group) memoryBytes() int64 { return int64(g.bytes + 200*g.ops + 50*g.cells) }
+
+func newSpool(bytesMax int64) *spool {
+	return &spool{bytesMax: bytesMax, keys: keyTable{seed: maphash.MakeSeed()}}
+}
+
+func (s *spool) close() {
+	if s.file != nil {
+		s.file.Close()
+	}
+}
+
+// A pageWriter is the scratch space for turning one chunk into a page.
+type pageWriter struct {
+	data, record []byte
+	keys         []uint32 // of every record, one after another
+	tallies      []tally  // of every record
+}
+
+var pageWriters = sync.Pool{New: func() any { return new(pageWriter) }}
+
+func (s *spool) add(c chunk) error {
+	w := pageWriters.Get().(*pageWriter)
+	defer pageWriters.Put(w)
+	w.data, w.keys, w.tallies = w.data[:0], w.keys[:0], w.tallies[:0]
+	var ops, answered int
+	var lastName string
+	for op, err := range c.ops {
+		if err != nil {
+			return err
+		}
+		if ops++; op.Answered() {
+			answered++
+		} else if op.Outcome == history.Failed || op.Kind == history.Get {
+			continue
+		}
+		first := len(w.keys)
+		for _, name := range op.Keys {
+			if len(w.keys) > 0 && name == lastName {
+				w.keys = append(w.keys, w.keys[len(w.keys)-1])
+			} else {
+				w.keys, lastName = append(w.keys, s.keys.number(name)), name
+			}
+		}
+		w.record = appendRecord(w.record[:0], op, c.part, w.keys[first:])
+		w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, uint64(w.keys[first])), uint64(len(w.record)))
+		w.data = append(w.data, w.record...)
+		w.tallies = append(w.tallies, tally{1, len(op.Keys), len(w.record)})
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ops, s.answered = s.ops+ops, s.answered+answered
+	for count := s.keys.count(); len(s.leaders) < count; {
+		s.leaders, s.tallies = append(s.leaders, uint32(len(s.leaders))), append(s.tallies, tally{})
+	}
+	keys := w.keys
+	for _, t := range w.tallies {
+		s.tallies[keys[0]].add(t)
+		for _, other := range keys[1:t.cells] {
+			s.leaders[s.leader(other)] = s.leader(keys[0])
+		}
+		keys = keys[t.cells:]
+	}
+	if err := s.keep(page{part: c.part, index: c.index, size: len(w.data)}, w.data); err != nil {
+		return fmt.Errorf("%w: %w", errSpool, err)
+	}
+	return nil
+}
+
+func (t *tally) add(more tally) {
+	*t = tally{t.ops + more.ops, t.cells + more.cells, t.bytes + more.bytes}
+}
+
+func (s *spool) leader(key uint32) uint32 {
+	for s.leaders[key] != key {
+		s.leaders[key] = s.leaders[s.leaders[key]]
+		key = s.leaders[key]
+	}
+	return key
+}
+
+func (s *spool) keep(p page, data []byte) (err error) {
+	if s.keptBytes+int64(p.size) <= s.bytesMax/2 || p.size == 0 {
+		p.data = append([]byte{}, data...)
+		s.keptBytes += int64(p.size)
+		s.pages = append(s.pages, p)
+		return nil
+	}
+	if s.file == nil {
+		if s.file, err = os.CreateTemp("", "tappet-check-"); err != nil {
+			return err
+		}
+		// With no name, the file goes away however the process ends.
+		if err := os.Remove(s.file.Name()); err != nil {
+			return err
+		}
+	}
+	p.offset = s.fileBytes
+	s.fileBytes += int64(p.size)
+	s.pages = append(s.pages, p)
+	_, err = s.file.WriteAt(data, p.offset)
+	return err
+}
+
+// groups ends the adding, and returns the groups, largest first.
+func (s *spool) groups() []*group {
+	slices.SortFunc(s.pages, func(a, b page) int { return cmp.Or(a.part-b.part, a.index-b.index) })
+	for key, t := range s.tallies {
+		if s.leaders[key] = s.leader(uint32(key)); s.leaders[key] != uint32(key) {
+			s.tallies[s.leaders[key]].add(t)
+		}
+	}
+	var groups []*group
+	for key, leader := range s.leaders {
+		if leader == uint32(key) {
+			groups = append(groups, &group{tally: s.tallies[key], leader: leader})
+		}
+	}
+	s.tallies = nil
+	slices.SortFunc(groups, func(a, b *group) int { return b.bytes - a.bytes })
+	return groups
+}
+
+// load yields groups in batches, with their records. Each batch takes one pass over the spool.
+func (s *spool) load(ctx context.Context, groups []*group) iter.Seq2[[]*group, error] {
+	return func(yield func([]*group, error) bool) {
+		for len(groups) > 0 && ctx.Err() == nil {
+			var count int
+			for bytes := int64(0); count < len(groups) && bytes < s.bytesMax; count++ {
+				g := groups[count]
+				g.records = &records{data: make([]byte, 0, g.bytes), starts: make([]int, 0, g.ops), names: s.keys.names}
+				bytes += int64(g.bytes + 8*g.ops + 300)
+			}
+			batch := groups[:count]
+			if err := s.fill(ctx, batch); err != nil {
+				yield(nil, fmt.Errorf("%w: %w", errSpool, err))
+				return
+			}
+			if ctx.Err() != nil || !yield(batch, nil) {
+				return
+			}
+			groups = groups[count:]
+		}
+	}
+}
+
+func (s *spool) fill(ctx context.Context, batch []*group) error {
+	byKey := s.byKey(batch)
+	var buffer []byte
+	for _, p := range s.pages {
+		if ctx.Err() != nil {
+			break
+		}
+		d := decoder(p.data)
+		if p.data == nil {
+			buffer = slices.Grow(buffer[:0], p.size)[:p.size]
+			if _, err := s.file.ReadAt(buffer, p.offset); err != nil {
+				return err
+			}
+			d = buffer
+		}
+		for len(d) > 0 {
+			g := byKey[d.number()]
+			if record := d.take(int(d.number())); g != nil {
+				r := g.records
+				r.starts, r.data = append(r.starts, len(r.data)), append(r.data, record...)
+			}
+		}
+	}
+	return nil
+}
+
+// byKey returns each key's group, or nil if it is not among these.
+func (s *spool) byKey(groups []*group) []*group {
+	byKey := make([]*group, len(s.leaders))
+	for _, g := range groups {
+		byKey[g.leader] = g
+	}
+	for key, leader := range s.leaders {
+		byKey[key] = byKey[leader]
+	}
+	return byKey
+}
+
+func (s *spool) keysOf(groups []*group) iter.Seq2[string, *group] {
+	return func(yield func(string, *group) bool) {
+		for key, g := range s.byKey(groups) {
+			if g != nil && !yield(s.keys.names[key], g) {
+				return
+			}
+		}
+	}
+}
+
+// A keyTable numbers keys for many goroutines at once.
+type keyTable struct {
+	seed   maphash.Seed
+	shards [256]struct {
+		sync.Mutex
+		numbers map[string]uint32
+	}
+	mu    sync.Mutex
+	names []string
+}
+
+func (t *keyTable) number(name string) uint32 {
+	shard := &t.shards[uint8(maphash.String(t.seed, name))]
+	shard.Lock()
+	defer shard.Unlock()
+	number, known := shard.numbers[name]
+	if !known {
+		if shard.numbers == nil {
+			shard.numbers = map[string]uint32{}
+		}
+		name = strings.Clone(name) // it points into a block of a megabyte
+		t.mu.Lock()
+		number, t.names = uint32(len(t.names)), append(t.names, name)
+		t.mu.Unlock()
+		shard.numbers[name] = number
+	}
+	return number
+}
+
+func (t *keyTable) count() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.names)
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/check"
+)
+
+func init() {
+	options := check.Options{MemoryBytesMax: check.DefaultMemoryBytesMax}
+	var asJSON bool
+	var page string
+	cmd := &cobra.Command{
+		Use:   "check FILE...",
+		Short: "Decide whether a recorded history is linearizable",
+		Long: `Checks one history of any key-value store, given in one or more files: JSON Lines, or a Jepsen
+register history, compressed with zstd or not. The answer is valid, a minimal counterexample,
+or inconclusive. A history that could not be checked to the end is never called valid.
+
+Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
+		Example: `  tappet check history.jsonl.zst
+  tappet check --html why.html etcd_000.log
+  tappet check --clock-error 2ms machine-*.jsonl`,
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if len(paths) == 0 {
+				return exitError{2, errors.New("name the files of a history; see 'tappet check --help'")}
+			}
+			debug.SetMemoryLimit(options.MemoryBytesMax)
+			options.Progress = showProgress()
+			result, err := check.Files(cmd.Context(), paths, options)
+			if err != nil {
+				return exitError{2, err}
+			}
+			if asJSON {
+				err = json.NewEncoder(os.Stdout).Encode(result)
+			} else {
+				_, err = fmt.Println(result)
+			}
+			if page != "" {
+				err = errors.Join(err, writePage(page, result))
+			}
+			if status := result.Verdict.ExitStatus(); status != 0 {
+				return exitError{status, err}
+			} else if err != nil {
+				return exitError{2, err}
+			}
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	flags.StringVar(&page, "html", "", "also write it to this file as a page, with a counterexample drawn as a timeline")
+	flags.StringVar((*string)(&options.Format), "format", "", "jsonl or jepsen (default: detected)")
+	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: until more effort seems useless)")
+	flags.Var((*size)(&options.MemoryBytesMax), "memory", "memory to plan for; the rest of a history waits in TMPDIR")
+	flags.Lookup("memory").DefValue = humanize.IBytes(check.DefaultMemoryBytesMax)
+	flags.DurationVar(&options.ClockError, "clock-error", 0, "how far a recorded time may be from the truth, if several machines recorded")
+	flags.Float64Var(&options.ClockRateError, "clock-rate-error", 0, "the share, such as 0.001, by which the store's clock may run fast and end an expiry early")
+	root.AddCommand(cmd)
+}
+
+// showProgress prints a line every two seconds, so a quick check prints none.
+func showProgress() func(check.Progress) {
+	start := time.Now()
+	shown := start
+	return func(p check.Progress) {
+		if time.Since(shown) < 2*time.Second {
+			return
+		}
+		shown = time.Now()
+		amount := humanize.Comma(p.Done) + " of " + humanize.Comma(p.Total) + " operations"
+		if p.Stage == "reading" {
+			amount = humanize.Bytes(uint64(p.Done))
+			if p.Total > 0 {
+				amount += " of " + humanize.Bytes(uint64(p.Total))
+			}
+		}
+		fmt.Fprintf(os.Stderr, "%4s  %s: %s\n", time.Since(start).Round(time.Second), p.Stage, amount)
+	}
+}
+
+func writePage(path string, result check.Result) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(result.WriteHTML(file), file.Close())
+}
