@@ -21,6 +21,16 @@ func (v Verdict) String() string { return [...]string{"inconclusive", "valid", "
 // MarshalText returns the verdict's name.
 func (v Verdict) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
 
+// UnmarshalText reads a verdict's name.
+func (v *Verdict) UnmarshalText(text []byte) error {
+	for *v = Invalid; v.String() != string(text); *v-- {
+		if *v == Inconclusive {
+			return fmt.Errorf("%q is not a verdict", text)
+		}
+	}
+	return nil
+}
+
 // ExitStatus is what a command should end with. Status 2 is for unusable input.
 func (v Verdict) ExitStatus() int { return [...]int{3, 0, 1}[v] }
 

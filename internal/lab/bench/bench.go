@@ -99,6 +99,9 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 	for _, part := range results {
 		result.Merge(part)
 	}
+	if result.Report.Answered() == 0 {
+		result.Problems = append(result.Problems, "no request was answered")
+	}
 	if err := target.crashed(); err != nil {
 		result.Problems = append(result.Problems, err.Error())
 	}

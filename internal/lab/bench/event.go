@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
@@ -25,8 +25,8 @@ const (
 	KillTwo   Event = "kill-two"
 	Pause     Event = "pause"
 	PauseTwo  Event = "pause-two"
-	Cut Event = "cut" // from the other nodes; clients still reach it
-SlowDisk Event = "slow-disk" // each sync takes slowSync longer
+	Cut       Event = "cut"       // from the other nodes; clients still reach it
+	SlowDisk  Event = "slow-disk" // each sync takes slowSync longer
 	Stop      Event = "stop"      // politely
 	Restart   Event = "restart"   // every node is killed, and started again at once
 	Reconnect Event = "reconnect" // the generators drop all their connections
@@ -34,6 +34,9 @@ SlowDisk Event = "slow-disk" // each sync takes slowSync longer
 )
 
 const slowSync = 100 * time.Millisecond
+
+// symptoms has the events that a node does to itself, and what it must then say it felt.
+var symptoms = map[Event]fault.Symptom{Cut: fault.Blocked, SlowDisk: fault.DiskSlowed}
 
 // Events lists them all.
 var Events = []Event{Kill, KillTwo, Pause, PauseTwo, Cut, SlowDisk, Stop, Restart, Reconnect, Expiry}
@@ -57,7 +60,7 @@ func (j *Job) disturbance() (at time.Duration, disturbed bool) {
 
 // Prepare is the lab.Config.Prepare of a cluster on which the event is to happen.
 func (e Event) Prepare(n *lab.Node) {
-	if e == Cut || e == SlowDisk {
+	if _, injected := symptoms[e]; injected {
 		n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n))
 	}
 }
@@ -93,12 +96,15 @@ func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, star
 	if e != Restart {
 		sleepUntil(ctx, start.Add(plan.Third(2)))
 	}
+	if symptom, injected := symptoms[e]; injected && ctx.Err() == nil && !fault.Felt(faultsFile(victims[0]), symptom, 1) {
+		errs = append(errs, fmt.Errorf("the event %s never touched %s, so the run shows nothing", e, names[0]))
+	}
 	say("back: %s", strings.Join(names, ", "))
 	for _, n := range victims {
 		n.Resume()
 		errs = append(errs, n.Start())
 	}
-	if e == Cut || e == SlowDisk {
+	if _, injected := symptoms[e]; injected {
 		for _, n := range c.Nodes {
 			errs = append(errs, fault.Impose(faultsFile(n), fault.Conditions{Serial: 2}))
 		}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
@@ -111,11 +113,27 @@ func (r *Result) verify(ctx context.Context, run *load.Run, hooks hooks) error {
 		r.SoldTwice = auditErr.Error()
 	}
 
-	if r.Job.History == "" {
-		return nil
+	path, scratch := r.Job.History, ""
+	if path == "" {
+		var err error
+		if scratch, err = os.MkdirTemp("", "tappet-bench-"); err != nil {
+			return err
+		}
+		path = filepath.Join(scratch, "history.jsonl.zst")
 	}
 	hooks.say("writing the history")
-	return writeHistory(run, r.Job.History)
+	err := writeHistory(run, path)
+	if err == nil && r.Job.Check {
+		hooks.say("checking the history")
+		err = r.check(ctx, path, hooks)
+	}
+	// Evidence is never thrown away.
+	if err == nil && scratch != "" && (auditErr != nil || r.Job.Check && r.Verdict != check.Valid && ctx.Err() == nil) {
+		r.Findings += fmt.Sprintf("The history is kept in %s.\n", path)
+	} else if scratch != "" {
+		err = errors.Join(err, os.RemoveAll(scratch))
+	}
+	return err
 }
 
 func writeHistory(run *load.Run, path string) error {
@@ -125,6 +143,25 @@ func writeHistory(run *load.Run, path string) error {
 	}
 	run.Record(out.Write)
 	return out.Close()
+}
+
+func (r *Result) check(ctx context.Context, path string, hooks hooks) error {
+	said := time.Now()
+	progress := func(p check.Progress) {
+		if time.Since(said) > 5*time.Second && p.Total > 0 {
+			said = time.Now()
+			hooks.say("  %s: %d%%", p.Stage, 100*p.Done/p.Total)
+		}
+	}
+	checked, err := check.Files(ctx, []string{path}, check.Options{ClockRateError: load.ClockRateError, Progress: progress})
+	if err != nil {
+		return err
+	}
+	r.Verdict, r.Checked = checked.Verdict, int64(checked.Ops)
+	if checked.Verdict != check.Valid {
+		r.Findings = strings.TrimSpace(checked.String()) + "\n"
+	}
+	return nil
 }
 
 // numbered turns run.jsonl.zst into run-2.jsonl.zst.

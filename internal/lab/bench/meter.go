@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
-"github.com/harrowgate/tappet/internal/placement"
-"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // Servers is what the measured time cost the servers, and how the machine behaved.
@@ -15,7 +15,7 @@ type Servers struct {
 	CPU   time.Duration `json:"cpu_ns"` // of all together
 	// Steal is the share of the CPU time that this machine wanted which its host gave to others.
 	Steal   float64  `json:"steal"`
-	Raft *Raft `json:"raft,omitempty"`
+	Raft    *Raft    `json:"raft,omitempty"`
 	Seconds []Sample `json:"seconds"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
@@ -25,10 +26,11 @@ type Result struct {
 	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
 
 	// These mean something only if Job.Check is set.
-	SeatsTaken int    `json:"seats_taken"`
-	SoldTwice  string `json:"sold_twice,omitempty"`
-	Checked    int64  `json:"checked"`            // operations
-	Findings   string `json:"findings,omitempty"` // the checker's, unless the history is valid
+	SeatsTaken int           `json:"seats_taken"`
+	SoldTwice  string        `json:"sold_twice,omitempty"`
+	Verdict    check.Verdict `json:"verdict"`
+	Checked    int64         `json:"checked"`            // operations
+	Findings   string        `json:"findings,omitempty"` // the checker's, unless the history is valid
 
 	Problems []string `json:"problems,omitempty"` // such as a server that crashed
 }
@@ -36,6 +38,9 @@ type Result struct {
 // Merge adds the result of generators that ran at the same time on other keys. Their histories
 // are valid together exactly if each is valid alone.
 func (r *Result) Merge(other *Result) {
+	if r.Generators == 0 || other.Verdict == check.Invalid || r.Verdict == check.Valid {
+		r.Verdict = other.Verdict
+	}
 	r.Generators += max(other.Generators, 1)
 	r.Report.Merge(&other.Report)
 	if other.Recovery != nil && (r.Recovery == nil || *other.Recovery > *r.Recovery) {
@@ -119,6 +124,8 @@ func (r *Result) ExitStatus() int {
 	switch {
 	case r.SoldTwice != "" || len(r.Problems) > 0:
 		return 1
+	case r.Job.Check:
+		return r.Verdict.ExitStatus()
 	}
 	return 0
 }
@@ -158,8 +165,10 @@ func (r *Result) String() string {
 		ratio(r.GeneratorCPU.Microseconds(), l.Answers()), l.Lateness.P(99), 100*s.Steal)
 	if r.Job.Check {
 		say("audit       %s; %d seats taken at the end", cmp.Or(r.SoldTwice, "no seat was sold twice"), r.SeatsTaken)
+		say("history     %v, %d operations", r.Verdict, r.Checked)
+	} else {
+		say("history     not checked")
 	}
-	say("history     not checked")
 	text.WriteString(r.Findings)
 	for _, problem := range r.Problems {
 		say("problem     %s", problem)

@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-"encoding/json"
+	"encoding/json"
 	"fmt"
 	"net"
 	"strconv"
@@ -13,7 +13,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
-"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -24,7 +24,7 @@ type Target struct {
 	// Usage returns, by name, what each server that can be reached has cost so far.
 	Usage func(context.Context) map[string]lab.Usage
 
-nodes nodes // if it is Tappet
+	nodes   nodes        // if it is Tappet
 	cluster *lab.Cluster // if its processes are ours to harm
 }
 

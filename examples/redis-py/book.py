@@ -1,0 +1,66 @@
+"""Books a seat for each name on standard input, with redis-py.
+
+    echo ann | python3 book.py 127.0.0.1:7001
+"""
+
+import logging
+import random
+import secrets
+import sys
+import time
+import uuid
+
+from redis.cluster import ClusterNode, RedisCluster
+
+logging.getLogger("redis").setLevel(logging.CRITICAL)  # or every retry prints a traceback
+
+
+class Store(RedisCluster):
+    RedisClusterRequestTTL = 2  # enough to follow a redirection; the default asks a lost leader five times
+
+
+def connect():
+    nodes = [ClusterNode(host, int(port)) for host, port in (a.rsplit(":", 1) for a in sys.argv[1:])]
+    random.shuffle(nodes)
+    # Within 5 s: by default, redis-py waits on a leader that has gone silent for 5 s, or for ever.
+    return Store(startup_nodes=nodes, socket_timeout=0.5, socket_connect_timeout=0.5)
+
+
+def uuid7():
+    """Python 3.14 has this as uuid.uuid7."""
+    millis = time.time_ns() // 1_000_000
+    return uuid.UUID(int=millis << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62))
+
+
+store = None
+
+
+def once(command, key, *args):
+    """Never twice: redis-py resends a write whose reply it missed. With one token on every attempt,
+    that is harmless, and so is this loop. If it gives up, the write may or may not have happened."""
+    global store
+    token, deadline = str(uuid7()), time.monotonic() + 10
+    while True:
+        try:
+            store = store or connect()
+            return store.execute_command("ONCE", key, token, command, key, *args)
+        except Exception:
+            if time.monotonic() > deadline:
+                raise
+            store = None  # redis-py 4.3 breaks when it looks for a new leader, so start afresh
+            time.sleep(0.05)
+
+
+def book(name):
+    number = once("INCR", "{train:12}:next")
+    seat = f"{{train:12}}:seat:{number}"
+    if not once("SET", seat, name, "NX", "PX", 600_000):
+        raise RuntimeError(f"could not hold {seat}")
+    # Take the payment here. The hold may end meanwhile, so the sale must check it.
+    if not once("SET", seat, name, "IFEQ", name):
+        raise RuntimeError(f"could not confirm {seat}")
+    return number
+
+
+for line in sys.stdin:
+    print(line.strip(), "has seat", book(line.strip()), flush=True)

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
+)
+
+func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
+	dir := t.TempDir()
+	dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, "dev.log"), Argv: []string{binary, "dev", "--dir", dir, "--port", freePorts(t, 5)}}
+	t.Cleanup(dev.Kill)
+	start := func() (nodes []lab.NodeRecord) {
+		succeed(t, dev.Start())
+		succeed(t, dev.Await(t.Context(), func(context.Context) error {
+			list, err := os.ReadFile(filepath.Join(dir, lab.NodesFile))
+			if err == nil {
+				succeed(t, json.Unmarshal(list, &nodes))
+				err = syscall.Kill(nodes[0].PID, 0) // or it is still the last run's list
+			}
+			return err
+		}))
+		return nodes
+	}
+	nodes := start()
+	store, err := client.Dial(t.Context(), client.Options{Addrs: []string{nodes[0].Addr}})
+	succeed(t, err)
+	defer store.Close()
+	succeed(t, store.Set(t.Context(), "seat", "ann", 0))
+	runRefused(t, "another 'tappet dev'", "dev", "--dir", dir)
+
+	succeed(t, syscall.Kill(nodes[1].PID, syscall.SIGKILL))
+	eventually(t, func() error { return listenOn(nodes[1].Addr) })
+	byHand := &lab.Process{Name: "n2", Log: filepath.Join(dir, "by-hand.log"), Argv: nodes[1].Argv}
+	succeed(t, byHand.Start())
+	t.Cleanup(byHand.Kill)
+	succeed(t, byHand.Await(t.Context(), func(ctx context.Context) error {
+		_, err := (&lab.Node{HTTP: nodes[1].HTTP}).Fetch(ctx, "/readyz")
+		return err
+	}))
+	byHand.Kill()
+
+	dev.Stop()
+	succeed(t, dev.Crashed())
+	for _, n := range nodes {
+		succeed(t, listenOn(n.Addr))
+	}
+	runRefused(t, "holds a cluster of 5 nodes", "dev", "--dir", dir, "--nodes", "3")
+	nodes = start()
+	if got, _, err := store.Get(t.Context(), "seat"); got != "ann" {
+		t.Errorf("after resuming, the seat holds %q (%v)", got, err)
+	}
+
+	dev.Kill()
+	for _, n := range nodes {
+		eventually(t, func() error { return listenOn(n.Addr) })
+	}
+}
+
+// listenOn succeeds if nobody else does.
+func listenOn(addr string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// freePorts returns the first of n free ports in a row.
+func freePorts(t *testing.T, n int) string {
+	for {
+		addr, err := lab.FreeAddr(0)
+		succeed(t, err)
+		first, free := netip.MustParseAddrPort(addr), 1
+		for free < n && listenOn(netip.AddrPortFrom(first.Addr(), first.Port()+uint16(free)).String()) == nil {
+			free++
+		}
+		if free == n {
+			return strconv.Itoa(int(first.Port()))
+		}
+	}
+}
