@@ -33,6 +33,11 @@ func (r *Replica) onJoin(id ID) {
 
 func (r *Replica) changeMembers() {
 	if r.config.joint() {
+		// The library proposes the way out by itself, but if a hand-over
+		// makes it drop that, it tries again only after the next entry.
+		if r.log.last() == r.applied {
+			r.proposeChange()
+		}
 		return
 	}
 	if len(r.config.Learners) == 0 {
@@ -98,9 +103,13 @@ func change(kind pb.ConfChangeType, id ID) *pb.ConfChangeSingle {
 	return &pb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))}
 }
 
+func (r *Replica) changesVoters(c *pb.ConfChangeSingle) bool {
+	return c.GetType() == pb.ConfChangeAddNode || r.config.votes(ID(c.GetNodeId()))
+}
+
 func (r *Replica) proposeChange(changes ...*pb.ConfChangeSingle) {
 	c := &pb.ConfChangeV2{Changes: changes}
-	if first := changes[0]; first.GetType() == pb.ConfChangeAddNode || r.config.votes(ID(first.GetNodeId())) {
+	if slices.ContainsFunc(changes, r.changesVoters) {
 		// Even one voter comes or goes by joint consensus. A suspect needs two
 		// witnesses in every majority, and neighbouring sets may share only one.
 		c.Transition = pb.ConfChangeTransitionJointImplicit.Enum()

@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// The audit watches from outside: it sees frames, answers, and each replica's
+// position and state. It catches a broken rule long before a client could.
+type audit struct {
+	ledgers     []ledger // by group
+	fingerprint uint64
+	marks       map[string]int
+}
+
+// A ledger is all that is known of one group.
+type ledger struct {
+	leaders   map[uint64]reign // by term
+	votes     map[ballot]replica.ID
+	entries   map[replica.Position]logEntry
+	committed map[uint64]uint64 // index to term
+	top       uint64            // the highest index applied anywhere
+	digests   map[uint64]uint64 // by index
+	servedAt  [2]time.Duration  // when it last answered a read, and a write
+}
+
+type reign struct {
+	id      replica.ID
+	process *process
+}
+
+type ballot struct {
+	voter replica.ID
+	term  uint64
+}
+
+type logEntry struct {
+	previousTerm uint64
+	kind         pb.EntryType
+	data         []byte
+}
+
+func newAudit(groups int) audit {
+	a := audit{marks: map[string]int{}}
+	for range groups {
+		a.ledgers = append(a.ledgers, ledger{
+			leaders: map[uint64]reign{}, votes: map[ballot]replica.ID{}, entries: map[replica.Position]logEntry{},
+			committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
+		})
+	}
+	return a
+}
+
+// witness adds something that happened now to the run's fingerprint.
+func (s *simulation) witness(b []byte) {
+	s.fingerprint = (s.fingerprint ^ uint64(s.now) ^ uint64(wire.Checksum(0, b))<<32) * 0x9E3779B97F4A7C15
+}
+
+func (s *simulation) auditMessage(from *process, m *replica.Message) {
+	if s.trace != nil {
+		s.note("  %v", m)
+	}
+	l := &s.ledgers[m.Group]
+	switch m.Kind {
+	case replica.Append, replica.Heartbeat, replica.Install, replica.Confirm, replica.TimeoutNow:
+		now := reign{m.From, from}
+		if first, ok := l.leaders[m.Term]; !ok {
+			l.leaders[m.Term] = now
+			s.marks["leader elected"]++
+		} else if first != now {
+			s.violated("two leaders in a term: group %d, term %d: %v, and now %v", m.Group, m.Term, first.id, m.From)
+		}
+	case replica.Vote:
+		s.auditVote(l, ballot{m.From, m.Term}, m.From)
+	case replica.VoteReply:
+		if !m.Reject {
+			s.auditVote(l, ballot{m.From, m.Term}, m.To)
+		}
+	case replica.Ask:
+		if m.Term != 0 {
+			s.marks["fence raised"]++
+		}
+	}
+	previousTerm := m.LogTerm
+	for _, e := range m.Entries {
+		at := replica.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if first, ok := l.entries[at]; !ok {
+			l.entries[at] = logEntry{previousTerm, e.GetType(), e.Data}
+		} else if first.previousTerm != previousTerm || !bytes.Equal(first.data, e.Data) {
+			s.violated("logs diverge: group %d has two entries at %+v", m.Group, at)
+		}
+		previousTerm = at.Term
+	}
+}
+
+func (s *simulation) auditVote(l *ledger, b ballot, candidate replica.ID) {
+	if first, ok := l.votes[b]; ok && first != candidate {
+		s.violated("two votes in a term: %v voted in term %d for %v, and now for %v", b.voter, b.term, first, candidate)
+	}
+	l.votes[b] = candidate
+}
+
+func (s *simulation) auditTurn(p *process) {
+	for g := range s.ledgers {
+		r := p.engine.Replica(placement.GroupID(g))
+		if r == nil || r.Applied() == p.applied[g] {
+			continue
+		}
+		l, at := &s.ledgers[g], r.Applied()
+		p.applied[g], l.top = at, max(l.top, at.Index)
+		s.auditCommitted(p, g, at)
+		if at.Index%4 == 0 { // a digest reads the whole state
+			digest := r.State().Digest()
+			if first, ok := l.digests[at.Index]; ok && first != digest {
+				s.violated("states diverge: group %d at index %d on %v", g, at.Index, p)
+			}
+			l.digests[at.Index] = digest
+		}
+	}
+	s.auditDeadlines(p)
+}
+
+// auditCommitted follows the chain of entries back from one that has been applied.
+func (s *simulation) auditCommitted(p *process, group int, at replica.Position) {
+	for l := &s.ledgers[group]; ; {
+		if term, ok := l.committed[at.Index]; ok {
+			if term != at.Term {
+				s.violated("a committed entry was lost: group %d, index %d had term %d, and %v applied term %d", group, at.Index, term, p, at.Term)
+			}
+			return
+		}
+		l.committed[at.Index] = at.Term
+		e, ok := l.entries[at]
+		if !ok {
+			return // a group of one sends nothing
+		}
+		if e.kind == pb.EntryConfChangeV2 {
+			s.marks["members changed"]++
+		} else {
+			s.auditWrites(e.data)
+		}
+		at = replica.Position{Term: e.previousTerm, Index: at.Index - 1}
+	}
+}
+
+// auditWrites counts each write's appearances in the committed log.
+func (s *simulation) auditWrites(entry []byte) {
+	const headerNumbers = 4
+	d := wire.NewDecoder(entry)
+	for range headerNumbers {
+		d.Uint()
+	}
+	for d.More() {
+		c := s.writes[string(d.Bytes())]
+		if c == nil {
+			s.violated("the log holds a write that no client sent")
+		}
+		c.committed++
+		s.auditRefusals(c)
+	}
+}
+
+func (s *simulation) auditRefusals(c *call) {
+	if c.committed > c.attempts-c.refusals {
+		s.violated("a refused write was committed: %v was sent %d times, refused %d and committed %d", c, c.attempts, c.refusals, c.committed)
+	}
+}
+
+// auditDeadlines judges by the node's own clock. One that has just been resumed gets a moment.
+func (s *simulation) auditDeadlines(p *process) {
+	const grace = 2 * replica.TickInterval
+	for len(p.outstanding) > 0 && p.outstanding[0].answered {
+		p.outstanding = p.outstanding[1:]
+	}
+	if len(p.outstanding) > 0 && s.now > p.resumedAt+grace {
+		if a := p.outstanding[0]; p.clock.read(s.now).Monotonic > a.submitted+replica.Deadline+grace {
+			s.violated("a request outlived its deadline: %v on %v", a.call, p)
+		}
+	}
+}
+
+// auditRecovery holds an untouched disk to what it said was synced.
+func (s *simulation) auditRecovery(m *machine, lastBatch uint64, replicas int) {
+	if !m.lost && lastBatch < m.syncedBatch {
+		s.violated("synced data was lost: %v had batch %d, and recovered only %d", m, m.syncedBatch, lastBatch)
+	}
+	m.syncedBatch = lastBatch
+	m.deceives = m.deceives && replicas > 0
+}
+
+func (s *simulation) auditComplaint(m *machine, text string) {
+	if !m.lost {
+		s.violated("%v distrusts a disk that nobody has touched:%s", m, text)
+	}
+	m.mark("saw that its disk was bad")
+}
+
+// auditService requires that no group has gone 5 s without answering a read, or a write.
+func (s *simulation) auditService(since time.Duration) {
+	for g, l := range s.ledgers {
+		if last := max(since, min(l.servedAt[0], l.servedAt[1])); s.now-last > 5*sec {
+			s.violated("a majority did not serve within 5 s: group %d, since %v\n%s", g, last, s.describe())
+		}
+	}
+}
+
+// finish ends every run, on a healed cluster: all that was acknowledged can be
+// read, every group takes writes, replicas agree, and the history is linearizable.
+func (s *simulation) finish() {
+	s.lulled = true
+	s.sweep()
+	if !s.within(10*sec, 7*ms, s.agreed) {
+		s.violated("replicas did not converge\n%s", s.describe())
+	}
+	result, err := check.Ops(context.Background(), s.history, check.Options{ClockRateError: s.drift})
+	if err != nil || result.Verdict != check.Valid {
+		s.violated("the history is not valid: %v %v", result, err)
+	}
+}
+
+// agreed reports whether each group's members are at one position, where they must have one state.
+func (s *simulation) agreed() bool {
+	for g, wanted := range s.plan.Groups {
+		var first *replica.Replica
+		for _, id := range wanted.Members {
+			r := s.machine(id).replica(g)
+			if r == nil || r.Applied().Index != s.ledgers[g].top {
+				return false
+			}
+			if first == nil {
+				first = r
+			} else if r.State().Digest() != first.State().Digest() {
+				s.violated("states diverge: group %d on n%d", g, id)
+			}
+		}
+	}
+	return true
+}
+
+// replica returns nil if the machine is down or has none of the group.
+func (m *machine) replica(group int) *replica.Replica {
+	if m.process == nil {
+		return nil
+	}
+	return m.process.engine.Replica(placement.GroupID(group))
+}
+
+func (s *simulation) describe() string {
+	var b strings.Builder
+	for g, wanted := range s.plan.Groups {
+		fmt.Fprintf(&b, "group %d should be %+v\n", g, wanted)
+		for _, m := range s.machines {
+			if r := m.replica(g); r != nil {
+				st := r.Status()
+				fmt.Fprintf(&b, "  %v %+v: term %d, leader %d, applied %d, voters %v, learners %v, voting %v %s\n",
+					m, m.health, st.Term, st.Leader, st.Applied, st.Voters, st.Learners, st.Voting, st.Waiting)
+			}
+		}
+	}
+	return b.String()
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+// The load is open: calls begin whether or not earlier ones have ended.
+type load struct {
+	lulled                    bool // no new calls, for now
+	lostReplies, lateRequests float64
+	latest                    map[string]string // what some client last learned of each key
+	holds                     map[string]hold   // by value
+}
+
+// A hold is a value that was written with an expiry, and never extended.
+type hold struct{ takenAt, overdueAt time.Duration }
+
+const (
+	callers    = 3
+	callGap    = 70 * ms // for each group
+	callLength = 3 * sec // a caller then gives up
+)
+
+func key(group int, name string) string { return "{" + strconv.Itoa(group) + "}" + name }
+
+func (s *simulation) startLoad() {
+	s.lostReplies, s.lateRequests = oneOf(s.dice, 0, 0.05), oneOf(s.dice, 0, 0.02)
+	for group := range s.groups {
+		hints := slices.Repeat([]*machine{s.machine(s.plan.Groups[group].Leader)}, callers)
+		var next func()
+		next = func() {
+			if !s.lulled {
+				s.callOnce(group, &hints[s.rand.IntN(callers)])
+			}
+			s.after(s.upTo(oneOf(s.dice, ms, 3*callGap, 3*callGap)), next)
+		}
+		next()
+	}
+}
+
+func (s *simulation) callOnce(group int, hint **machine) {
+	if s.chance(0.08) {
+		s.pipeline(group, *hint)
+		return
+	}
+	op := s.someOp(group)
+	c := s.newCall(group, op, op.Kind != history.Get && s.chance(0.8))
+	c.patience = oneOf(s.dice, 200*ms, 500*ms, replica.Deadline+200*ms)
+	c.retry, c.ended = s.followHints(c, hint, callLength), func() { s.learn(c) }
+	s.try(*hint, c)
+}
+
+// followHints retries where the last answer pointed, or else anywhere.
+func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) func(*attempt) *machine {
+	return func(last *attempt) *machine {
+		if c.answer == replica.Moved && last.Leader != 0 {
+			*hint = s.machine(last.Leader)
+		} else if *hint == last.to && (c.answer != 0 || s.chance(0.5)) {
+			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.group].Members...))
+		}
+		if s.now > time.Duration(c.Call)+limit {
+			return nil
+		}
+		return *hint
+	}
+}
+
+func (s *simulation) someOp(group int) history.Op {
+	seats := []string{key(group, "a"), key(group, "b"), key(group, "c")}
+	first := s.rand.IntN(len(seats))
+	party, value := seats[first:min(len(seats), first+oneOf(s.dice, 1, 1, 2, 3))], "v"+strconv.Itoa(s.calls)
+	values, holder := slices.Repeat([]string{value}, len(party)), s.latest[party[0]]
+	ttl := oneOf(s.dice, 100*ms, 700*ms, 2*sec)
+	note, counter := []string{key(group, "note")}, []string{key(group, "counter")}
+	switch s.rand.IntN(16) {
+	case 0, 1:
+		return history.Op{Kind: history.Set, Keys: party, Values: values, If: history.IfAbsent, TTL: ttl}
+	case 2:
+		return history.Op{Kind: history.Set, Keys: party, Values: values, If: history.IfEquals, Expect: holder, TTL: oneOf(s.dice, 0, ttl, ttl)}
+	case 3:
+		return history.Op{Kind: history.Del, Keys: party, If: history.IfEquals, Expect: holder}
+	case 4, 5:
+		return history.Op{Kind: history.Set, Keys: note, Values: values[:1]}
+	case 6:
+		return history.Op{Kind: history.Expire, Keys: note, If: history.IfPresent, TTL: ttl}
+	case 7, 8:
+		return history.Op{Kind: history.Incr, Keys: counter, By: 1}
+	case 9, 10, 11:
+		return history.Op{Kind: history.Get, Keys: oneOf(s.dice, note, counter)}
+	}
+	return history.Op{Kind: history.Get, Keys: oneOf(s.dice, party, seats)}
+}
+
+// learn remembers who holds what, and catches a hold that ends over 1 s late with
+// nothing wrong. The checker catches one that ends early.
+func (s *simulation) learn(c *call) {
+	if c.Outcome != history.OK {
+		return
+	}
+	for i, value := range c.Values {
+		if s.latest[c.Keys[i]] = value; c.TTL > 0 {
+			s.holds[value] = hold{time.Duration(c.Call), s.now + time.Duration(float64(c.TTL)/(1-s.drift)) + sec}
+		}
+	}
+	for i, saw := range c.Saw {
+		s.latest[c.Keys[i]] = saw.Text
+		if h, ok := s.holds[saw.Text]; ok && time.Duration(c.Call) > h.overdueAt && s.calmSince(h.takenAt) {
+			s.violated("a hold ended late: %v saw %s, overdue since %v", c, saw.Text, h.overdueAt)
+		}
+	}
+}
+
+// pipeline sends increments and reads of one counter without waiting.
+func (s *simulation) pipeline(group int, m *machine) {
+	kinds := make([]history.Kind, 2+s.rand.IntN(4))
+	for i := range kinds {
+		kinds[i] = oneOf(s.dice, history.Get, history.Incr)
+	}
+	s.try(m, s.pipelined(group, kinds...)...)
+}
+
+// pipelined returns calls whose answers must show the counter in the order sent.
+func (s *simulation) pipelined(group int, kinds ...history.Kind) (calls []*call) {
+	inOrder := func() {
+		seen := 0
+		for _, c := range calls {
+			if c.Outcome != history.OK {
+				continue
+			}
+			n, _ := strconv.Atoi(c.Saw[0].Text)
+			if n-int(c.By) < seen {
+				s.violated("pipelined calls took effect out of order: %v saw %d after %d", c, n, seen)
+			}
+			seen = n
+		}
+	}
+	for _, kind := range kinds {
+		op := history.Op{Kind: kind, Keys: []string{key(group, "piped")}}
+		if kind == history.Incr {
+			op.By = 1
+		}
+		c := s.newCall(group, op, false)
+		c.patience, c.ended = callLength, inOrder
+		calls = append(calls, c)
+	}
+	return calls
+}
+
+// sweep writes once to every group, and reads every key that has been named.
+func (s *simulation) sweep() {
+	s.lostReplies, s.lateRequests = 0, 0
+	insist := func(group int, op history.Op) {
+		c, hint := s.newCall(group, op, op.Kind != history.Get), s.machine(s.plan.Groups[group].Leader)
+		c.patience, c.retry = 500*ms, s.followHints(c, &hint, 5*sec)
+		c.ended = func() {
+			if c.Outcome != history.OK {
+				s.violated("a healed cluster did not serve %v\n%s", c, s.describe())
+			}
+		}
+		s.try(hint, c)
+	}
+	for group := range s.groups {
+		insist(group, history.Op{Kind: history.Incr, Keys: []string{key(group, "counter")}, By: 1})
+		for _, name := range []string{"a", "b", "c", "note", "piped"} {
+			insist(group, history.Op{Kind: history.Get, Keys: []string{key(group, name)}})
+		}
+	}
+	s.within(time.Minute, 20*ms, func() bool { return s.pending == 0 })
+}

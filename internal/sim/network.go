@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+const machinesMax = 16
+
+// A link carries frames one way between two machines. Its zero value is sound.
+type link struct {
+	cut             bool
+	loss, duplicate float64
+	delay           time.Duration
+	straggle        float64 // the share of frames that are seconds late
+	lastArrival     time.Duration
+}
+
+type network struct {
+	links [machinesMax + 1][machinesMax + 1]link
+	// tap sees each message as it is sent. If it returns true, the frame is held back.
+	tap     func(*replica.Message) (hold bool)
+	held    []func()
+	message replica.Message
+}
+
+func (s *simulation) link(from, to *machine) *link { return &s.links[from.id][to.id] }
+
+func (s *simulation) send(from *process, to *machine, frame []byte) {
+	s.witness(frame)
+	hold := false
+	for d := engine.Messages(frame); d.More(); {
+		if err := s.message.Decode(&d); err != nil {
+			s.violated("%v sent a bad frame: %v", from, err)
+		}
+		s.auditMessage(from, &s.message)
+		hold = s.tap != nil && s.tap(&s.message) || hold
+	}
+	arrive := func(p *process) {
+		p.input(func() {
+			if err := p.engine.Receive(from.id, frame); err != nil {
+				s.violated("%v refused a frame from %v: %v", to, from, err)
+			}
+		})
+	}
+	if hold {
+		s.held = append(s.held, func() { s.arrive(to, arrive) })
+	} else {
+		s.carry(from.machine, to, arrive)
+	}
+}
+
+// carry takes something over a link, to whichever process is there when it arrives.
+func (s *simulation) carry(from, to *machine, arrive func(*process)) {
+	l := s.link(from, to)
+	if l.cut || l.loss > 0 && s.chance(l.loss) {
+		s.marks["frame lost"]++
+		return
+	}
+	deliver := func() { s.arrive(to, arrive) }
+	if l.duplicate > 0 && s.chance(l.duplicate) {
+		s.marks["frame repeated"]++
+		s.after(s.upTo(oneOf(s.dice, 10*ms, sec, 5*sec)), deliver)
+	}
+	if l.straggle > 0 && s.chance(l.straggle) {
+		s.marks["frame overtaken"]++
+		s.after(s.upTo(oneOf(s.dice, 50*ms, sec, 5*sec)), deliver)
+		return
+	}
+	l.lastArrival = max(l.lastArrival, s.now+s.about(s.hop+l.delay))
+	s.after(l.lastArrival-s.now, deliver)
+}
+
+func (s *simulation) arrive(to *machine, arrive func(*process)) {
+	if to.process != nil {
+		arrive(to.process)
+	}
+}
+
+// hangUp tells a peer that a machine's connection has closed.
+func (s *simulation) hangUp(m, peer *machine) {
+	if peer != m {
+		s.carry(m, peer, func(p *process) { p.input(func() { p.engine.Lost(m.id) }) })
+	}
+}
+
+// cut stops all that any of the senders sends to any of the receivers.
+func (s *simulation) cut(senders, receivers []*machine) {
+	s.note("cut %v -> %v", senders, receivers)
+	for _, from := range senders {
+		for _, to := range receivers {
+			s.link(from, to).cut = true
+		}
+	}
+}
+
+// split cuts the machines off from the rest, both ways.
+func (s *simulation) split(side ...*machine) {
+	s.cut(side, s.allBut(side...))
+	s.cut(s.allBut(side...), side)
+}
+
+// reconnect mends every link, and lets go of the frames held back.
+func (s *simulation) reconnect() {
+	s.note("reconnected")
+	s.links = network{}.links
+	s.release()
+}
+
+func (s *simulation) release() {
+	held := s.held
+	s.tap, s.held = nil, nil
+	for _, deliver := range held {
+		deliver()
+	}
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+// Ways to stop a majority from serving, or to make a minority serve.
+
+// Redis-Raft 21 had no leader now and then, with nothing wrong.
+func TestHealthyClusterFailsNothing(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.startLoad()
+		c.lostReplies, c.lateRequests = 0, 0
+		c.wait(40 * sec)
+		for _, op := range c.history {
+			c.expect(op.Answered(), "a healthy cluster did not serve %+v", op)
+		}
+		c.expect(c.marks["leader elected"] == 1, "a healthy cluster held an election")
+	})
+}
+
+func TestSplit(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.split(c.n1, c.n2)
+		refused := []*call{c.begin(c.n1, reading), c.begin(c.n1, setting("minority")), c.begin(c.n2, reading), c.begin(c.n2, setting("too"))}
+		c.set(c.elected(c.n3, c.n4, c.n5), "majority")
+		for _, call := range refused {
+			c.expect(c.end(call).answer != 0 && !call.Answered(), "the minority did not refuse %v", call)
+		}
+		c.refuses(c.n1, reading)
+	})
+}
+
+func TestOneWayAndPartialSplits(t *testing.T) {
+	for name, cut := range map[string]func(c stage){
+		"deaf leader": func(c stage) { c.cut(c.machines, c.machines[:1]) },
+		"mute leader": func(c stage) { c.cut(c.machines[:1], c.machines) },
+		"leader reaches one": func(c stage) {
+			c.cut(c.machines[:1], c.machines[2:])
+			c.cut(c.machines[2:], c.machines[:1])
+		},
+		"all reach only n2": func(c stage) { c.cut(c.allBut(c.n2), c.allBut(c.n2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, five, func(c stage) {
+				cut(c)
+				leader := c.elected(c.n2, c.n3, c.n4, c.n5)
+				c.wait(10 * sec)
+				c.set(leader, "still the same leader")
+			})
+		})
+	}
+}
+
+func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.split(c.n5)
+		c.wait(10 * sec)
+		c.reconnect()
+		c.hangUp(c.n1, c.n4) // a connection closes, though nobody has died
+		c.wait(3 * sec)
+		c.expect(c.status(c.n1).Serving && c.marks["leader elected"] == 1, "the leader was disturbed")
+	})
+}
+
+// The library lets a leader whose disk is stuck lead for ever.
+func TestLeaderWithABadDiskGivesWay(t *testing.T) {
+	for name, harm := range map[string]func(*machine){
+		"hung": func(m *machine) { m.diskHangs = true },
+		"full": func(m *machine) { m.fs.full = true },
+		"slow": func(m *machine) { m.syncTime = 40 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, five, func(c stage) {
+				c.startLoad()
+				c.wait(2 * sec)
+				harm(c.n1)
+				c.set(c.elected(c.n2, c.n3, c.n4, c.n5), "elsewhere")
+			})
+		})
+	}
+}
+
+// Redis-Raft 17: a leader that was cut off removed the others, and went on alone.
+func TestCutOffLeaderCannotRemoveTheOthers(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.split(c.n1)
+		c.move(c.n1)
+		c.refuses(c.n1, setting("alone"))
+		c.move(c.machines...)
+		c.refuses(c.n1, setting("still alone"))
+	})
+}
+
+// The nodes that a group has left stop speaking to it, while the map still names them.
+func TestMoveEndsThoughMostFormerMembersHaveGone(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.move(c.n1, c.n2)
+		c.awaitSettled()
+		c.wait(5 * sec)
+		c.move(c.n2)
+		c.elected(c.n2)
+	})
+}
+
+// The library leaves a joint configuration by itself, but not during a hand-over,
+// and tries again only when it next applies an entry.
+func TestIdleGroupFinishesAChangeAfterAFailedHandOver(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.wait(2 * sec)
+		c.hold(kind(replica.AppendReply), kind(replica.TimeoutNow))
+		c.move(c.n1, c.n2)
+		c.awaitMessage(kind(replica.AppendReply))
+		c.move(c.n2, c.n1)
+		c.wait(50 * ms)
+		c.hold(kind(replica.TimeoutNow))
+		c.take()()
+		c.wait(100 * ms)
+		c.take()
+		c.wait(sec)
+		c.take()
+		c.release()
+		c.awaitSettled()
+	})
+}

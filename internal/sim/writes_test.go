@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+// Ways to lose a write, apply it twice, or misreport it.
+
+// Redis-Raft 14: followers had never applied anything.
+func TestMinorityCrash(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "acknowledged")
+		each((*machine).reboot, c.n1, c.n2)
+		c.do(c.elected(c.n3, c.n4, c.n5), reading)
+	})
+}
+
+func TestPowerFailsEverywhereJustAfterAnAcknowledgement(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.sync = 50 * ms }), func(c stage) {
+		for range 5 {
+			c.do(c.elected(c.machines...), counting)
+			each((*machine).reboot, c.machines...)
+			each((*machine).start, c.machines...)
+		}
+	})
+}
+
+// The library would ask for votes before the term is on disk. A candidate that
+// crashes could then win the same term again, with another log.
+func TestCandidateCrashesBeforeItsTermIsSynced(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.hold(kind(replica.PreVote).unless(kind(replica.PreVote).from(c.n2)), kind(replica.Append).to(c.n3, c.n4))
+		c.n2.diskHangs = true
+		c.n1.kill()
+		c.wait(400 * ms)
+		c.begin(c.n2, setting("first reign"))
+		c.wait(50 * ms)
+		c.n2.kill()
+		c.take()
+		c.n2.diskHangs = false
+		c.n2.start()
+		c.hold(kind(replica.PreVote).unless(kind(replica.PreVote).from(c.n2)))
+		c.set(c.elected(c.n2), "second reign")
+	})
+}
+
+// Redis-Raft 43, and more: the process dies in each change to the disk in turn.
+func TestCrashAtEveryStepOfSavingAndInstallingSnapshots(t *testing.T) {
+	for step := 1; step <= 60; step++ {
+		for _, die := range []func(*machine){(*machine).kill, (*machine).reboot} {
+			scenario(t, cramped, func(c stage) {
+				c.split(c.n3)
+				c.busy(c.n1, 5)
+				c.n3.dieAfter(step, die)
+				c.reconnect()
+				for c.n3.process != nil {
+					c.busy(c.n1, 1)
+				}
+			})
+		}
+	}
+}
+
+// busy writes enough to move a cramped log on.
+func (c stage) busy(m *machine, writes int) {
+	for range writes {
+		c.do(m, history.Op{Kind: history.Set, Keys: []string{key(0, "a")}, Values: []string{strings.Repeat("x", 100+c.calls)}})
+		c.wait(20 * ms)
+	}
+}
+
+// What the first process left unsynced, the second takes for granted.
+func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
+	for step := 1; step <= 12; step++ {
+		scenario(t, three, func(c stage) {
+			c.n3.wipe()
+			c.n3.dieAfter(step, (*machine).kill)
+			c.n3.start()
+			c.heal()
+			for range 4 {
+				c.n3.reboot()
+				c.n3.start()
+			}
+		})
+	}
+}
+
+func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.n1.fs.full, c.n2.fs.full = true, true
+		c.refuses(c.n1, setting("no room"))
+		c.n1.fs.full, c.n2.fs.full = false, false
+		c.wait(sec)
+		c.set(c.elected(c.machines...), "room")
+	})
+}
+
+func TestFailedFsyncEndsTheProcess(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.n1.fs.failsSync = true
+		write := c.end(c.begin(c.n1, setting("perhaps")))
+		c.expect(!write.Answered() && c.n1.process == nil, "n1 went on after a failed fsync")
+		// The next process finds the write in the page cache, and a client sees it.
+		c.n1.start()
+		c.do(c.n1, reading)
+		c.n1.reboot()
+	})
+}
+
+// Redis-Raft 23: a write that the next leader commits must not be refused by the last.
+func TestDeposedLeadersWriteIsCommittedByTheNext(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.cut(c.machines, []*machine{c.n1})
+		write := c.begin(c.n1, setting("orphan"))
+		c.elected(c.n2, c.n3, c.n4, c.n5)
+		c.reconnect()
+		c.expect(c.end(write).Outcome == history.OK, "the write was committed, but ended as %v", write.Outcome)
+	})
+}
+
+// Redis-Raft 13 applied a forwarded write for ever. Tappet forwards nothing.
+func TestFollowerRedirectsAndAppliesNothing(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.expect(c.end(c.begin(c.n2, counting)).answer == replica.Moved, "a follower did not redirect")
+	})
+}
+
+// resend sends a call that has ended once more, as a network that had kept a copy might.
+func (c stage) resend(call *call, m *machine) {
+	late := &attempt{call: call, to: m, ended: true}
+	late.Request = replica.Request{Op: call.encoded, Caller: late}
+	c.end(call)
+	call.attempts++
+	late.arrive()
+	c.await("the copy's answer", func() bool { return late.answered })
+}
+
+func TestRetryReachesALeaderThatHasOnlyASnapshot(t *testing.T) {
+	scenario(t, cramped, func(c stage) {
+		c.split(c.n3)
+		once := c.newCall(0, counting, true)
+		c.try(c.n1, once)
+		c.busy(c.n1, 5)
+		c.reconnect()
+		c.move(c.n3, c.n1, c.n2)
+		c.resend(once, c.elected(c.n3))
+	})
+}
+
+func TestRetryOutlivesItsRecordAndTheClocksGoBack(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		once := c.newCall(0, counting, true)
+		c.try(c.n1, once)
+		c.wait(45 * sec)
+		c.resend(once, c.n1)
+		each(func(m *machine) { m.clock.wallOffset = -45 * sec }, c.machines...)
+		c.wait(sec)
+		c.resend(once, c.n1)
+	})
+}
+
+func TestTwoHundredClientsOnOneKeyWithFivePercentTimeouts(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.lostReplies = 0.05
+		end := c.now + 2*sec
+		for range 200 {
+			hint := c.n1
+			var next func()
+			next = func() {
+				if c.now < end {
+					call := c.newCall(0, oneOf(c.dice, counting, history.Op{Kind: history.Get, Keys: counting.Keys}), true)
+					call.patience, call.retry = 100*ms, c.followHints(call, &hint, callLength)
+					call.ended = func() { c.after(c.upTo(50*ms), next) }
+					c.try(hint, call)
+				}
+			}
+			next()
+		}
+		c.wait(sec)
+		c.n1.kill()
+		c.wait(sec)
+	})
+}
+
+func holding(value string, ttl time.Duration, seats ...string) history.Op {
+	op := history.Op{Kind: history.Set, If: history.IfAbsent, TTL: ttl}
+	for _, seat := range seats {
+		op.Keys, op.Values = append(op.Keys, key(0, seat)), append(op.Values, value)
+	}
+	return op
+}
+
+func TestPartyGetsAllItsSeatsOrNone(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.do(c.n1, holding("bob", time.Minute, "b"))
+		c.do(c.n1, holding("ann", time.Minute, "a", "b", "c"))
+	})
+}
+
+func TestHoldOutlastsWallClocksAndLeadersAndThenEnds(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.do(c.n1, holding("ann", 5*sec, "a"))
+		each(func(m *machine) { m.clock.wallOffset = time.Hour }, c.machines...)
+		c.wait(sec)
+		c.n1.kill()
+		leader := c.elected(c.n2, c.n3, c.n4, c.n5)
+		c.do(leader, holding("too early", sec, "a"))
+		c.wait(5 * sec)
+		c.expect(c.do(leader, holding("bob", sec, "a")).Outcome == history.OK, "the hold has not ended")
+	})
+}
+
+// Redis-Raft 26 crossed replies. Here a pipeline is cut short by a change of leader.
+func TestPipelineAcrossAChangeOfLeader(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.move(c.n2, c.n1, c.n3, c.n4, c.n5)
+		for c.status(c.n1).Leader != c.n2.id {
+			c.pipeline(0, c.n1)
+			c.pipeline(0, c.n2)
+			c.wait(5 * ms)
+		}
+	})
+}
+
+// A write refused for lack of room must not let a read overtake the write before it.
+func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.hold(kind(replica.Append))
+		calls := c.pipelined(0, history.Incr, history.Get)
+		pipeline := []*call{calls[0]}
+		for range 6 {
+			pipeline = append(pipeline, c.newCall(0, history.Op{Kind: history.Del, Keys: theKey, If: history.IfEquals, Expect: bulk}, false))
+		}
+		c.try(c.n1, append(pipeline, calls[1])...)
+		c.wait(500 * ms)
+		c.expect(pipeline[6].answer == replica.Busy, "a leader took in more than it may hold")
+	})
+}
+
+var bulk = strings.Repeat("x", 7<<20)
+
+// A read that waited behind a write joins a queue of requests with later deadlines.
+func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.hold(kind(replica.AppendReply))
+		c.try(c.n1, c.pipelined(0, history.Incr, history.Get)...)
+		c.wait(1500 * ms)
+		c.split(c.n1)
+		c.refuses(c.n1, reading)
+	})
+}
