@@ -10,7 +10,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// ClockRateError is by how much a server's clock may run fast, and so a hold end early.
+// ClockRateError is what a sound clock is allowed; see Plan.ClockRateError.
 const ClockRateError = 0.001
 
 // Audit returns an error if a seat was sold twice. It shares nothing with the checker and makes no
@@ -34,7 +34,7 @@ func (run *Run) Audit() error {
 		}
 		until := time.Duration(math.MaxInt64)
 		if ttl := run.ttl(r); ttl > 0 {
-			until = r.call + time.Duration(float64(ttl)*(1-ClockRateError))
+			until = r.call + time.Duration(float64(ttl)*(1-run.plan.ClockRateError))
 		}
 		if next := successors[b]; next != free {
 			until = min(until, run.request(next).call)

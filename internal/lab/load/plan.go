@@ -42,6 +42,9 @@ type Plan struct {
 	SurgeRate   float64 // replaces Rate for the middle third of the run; 0 is no surge
 	LostReplies float64 // share of replies that are thrown away unread
 
+	// ClockRateError is by how much a server's clock may run fast, and so a hold end early.
+	ClockRateError float64
+
 	// PreloadEnds, if set, makes the preloaded seats holds that all end then, instead of sales.
 	PreloadEnds time.Time
 
@@ -57,7 +60,7 @@ func Peak() Plan {
 		OnSales: 1, Seats: 2_000_000, Rate: 150_000, Clients: 40_000,
 		Skew: 1, Reads: 0.7, Party: 1, ValueBytes: 64,
 		Hold: 5 * time.Second, Timeout: 5 * time.Second,
-		HotReads: 52.0 / 60, Parts: 1,
+		HotReads: 52.0 / 60, Parts: 1, ClockRateError: ClockRateError,
 	}
 }
 

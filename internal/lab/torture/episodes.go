@@ -1,0 +1,158 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/replica"
+)
+
+// calm is the time without faults before each episode.
+const calm = time.Second
+
+// A Strike is a fault that was carried out.
+type Strike struct {
+	Fault  string        `json:"fault"`
+	Detail string        `json:"detail"`
+	From   time.Duration `json:"from_ns"` // since the load began
+	To     time.Duration `json:"to_ns"`
+	// Evidence shows that the fault bit. It is empty if it did not.
+	Evidence string `json:"evidence"`
+}
+
+// A dealer draws episodes: faults that strike together. It goes through all the
+// faults before it repeats one.
+type dealer struct {
+	plan   *Plan
+	random *rand.Rand
+	deck   []Fault
+}
+
+func (d *dealer) episode() []Fault {
+	if len(d.deck) == 0 {
+		d.deck = slices.Clone(d.plan.Faults)
+		if d.plan.Duration > 0 {
+			d.random.Shuffle(len(d.deck), func(i, j int) { d.deck[i], d.deck[j] = d.deck[j], d.deck[i] })
+		}
+	}
+	first := d.deck[0]
+	d.deck = d.deck[1:]
+	episode := []Fault{first}
+	maybeAdd := func(r reach) {
+		others := slices.DeleteFunc(slices.Clone(d.plan.Faults), func(f Fault) bool { return f.reach != r })
+		if d.plan.Overlap && len(others) > 0 && d.random.IntN(2) == 0 {
+			episode = append(episode, others[d.random.IntN(len(others))])
+		}
+	}
+	if first.reach != wholeScene {
+		maybeAdd(oneNode)
+	}
+	if first.reach != weather {
+		maybeAdd(weather)
+	}
+	return episode
+}
+
+// torment carries out episodes one after another. It ends early if a promise is
+// broken, since the cluster's logs are then worth more than further faults.
+func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strikes []Strike) {
+	d := dealer{plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 0))}
+	for first := true; ; first = false {
+		sleep(ctx, calm)
+		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && !first)
+		if finished || ctx.Err() != nil || s.promises.anyBroken() {
+			return strikes
+		}
+		if len(plan.Faults) == 0 {
+			continue
+		}
+		end := s.troubled.begin()
+		for _, strike := range s.play(ctx, d.episode(), d.random, start) {
+			plan.Progress("%5.1fs  %-18s %-28s %s", strike.From.Seconds(), strike.Fault, strike.Detail, strike.Outcome())
+			strikes = append(strikes, strike)
+		}
+		healed := time.Now()
+		if s.await(ctx, "the cluster to be whole again", func() error { return s.whole(ctx) }) {
+			err := s.cluster.Crashed()
+			s.promises.recovers.check(err == nil, "%v", err)
+			s.promises.recovers.measure(time.Since(healed))
+		}
+		end()
+	}
+}
+
+// Outcome is the evidence, or that there is none.
+func (s Strike) Outcome() string {
+	if s.Evidence == "" {
+		return "did not bite"
+	}
+	return s.Evidence
+}
+
+// play starts the faults within half a second of each other, each on its own victim.
+// All draws that shape the episode come from the seed, whatever the timing.
+func (s *scene) play(ctx context.Context, episode []Fault, random *rand.Rand, start time.Time) []Strike {
+	nodes := s.everyone()
+	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	strikes := make([]Strike, len(episode))
+	var all sync.WaitGroup
+	for i, f := range episode {
+		a := &attack{
+			scene: s, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+			victim: nodes[i], others: slices.Concat(nodes[:i], nodes[i+1:]), detail: nodes[i].Name,
+		}
+		all.Go(func() {
+			if i > 0 {
+				a.wait(a.between(0, 500*time.Millisecond))
+			}
+			from := time.Since(start)
+			evidence := f.strike(a)
+			strikes[i] = Strike{f.Name, a.detail, from, time.Since(start), evidence}
+		})
+	}
+	all.Wait()
+	return strikes
+}
+
+// whole returns what stands between the cluster and full health, if anything:
+// every replica votes, every group is led and settled, and every node leads some.
+// A node that has ended by itself is no reason to wait.
+func (s *scene) whole(ctx context.Context) error {
+	if s.cluster.Crashed() != nil {
+		return nil
+	}
+	led, members := 0, s.everyone()
+	for _, m := range members {
+		var replicas []replica.Status
+		if err := m.administer(ctx, "replicas", nil, &replicas); err != nil {
+			return err
+		}
+		for _, r := range replicas {
+			lagging := slices.ContainsFunc(r.Followers, func(f replica.Follower) bool { return !f.Live || f.Lag > lagMax })
+			if !r.Voting || r.Serving && (!r.Settled || lagging) {
+				return fmt.Errorf("%s has %+v", m.Name, r)
+			}
+			if r.Serving {
+				led++
+			}
+		}
+		if len(s.ledBy(m)) == 0 && len(s.groups) >= 2*len(members) {
+			return fmt.Errorf("%s leads no group", m.Name)
+		}
+	}
+	if want := len(s.groups) + 1; led != want { // the map has a group too
+		return fmt.Errorf("%d of %d groups have a leader", led, want)
+	}
+	return nil
+}
+
+const lagMax = 200 // entries
+
+func (m *member) administer(ctx context.Context, verb string, arg, result any) error {
+	return admin.Admin{}.Call(ctx, m.Addr, verb, arg, result)
+}

@@ -1,0 +1,141 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/fault"
+)
+
+// A Fault is one kind of attack.
+type Fault struct {
+	Name, Summary string
+
+	reach reach
+	// strike does the harm, lets it last, and undoes it. It returns the evidence that it bit, or "".
+	strike func(*attack) string
+}
+
+// Reach says which faults may overlap while a majority stays sound.
+type reach int
+
+const (
+	weather    reach = iota // takes no node out
+	oneNode                 // takes out its victim, so two may overlap
+	wholeScene              // overlaps only with weather
+)
+
+// Faults are all that there are.
+var Faults = []Fault{
+	{"kill", "a node is killed, loses its unsynced writes, and restarts", oneNode, (*attack).kill},
+	{"stop", "a node is stopped politely, and restarts", oneNode, (*attack).stop},
+	{"pause", "a node is frozen for 1 to 4 s", oneNode, (*attack).pause},
+	{"deposed-leader", "a leader is frozen for 3 s, and wakes with no news of its successor", oneNode, (*attack).depose},
+	{"reboot", "a node is killed, and loses its witness too", oneNode, (*attack).reboot},
+	{"minority-crash", "two nodes are killed at once", wholeScene, (*attack).killTwo},
+	{"whole-restart", "every node is killed at once", wholeScene, (*attack).killAll},
+	{"power-cut", "every node is killed at once, and loses its witness", wholeScene, (*attack).rebootAll},
+
+	{"isolate", "a node is cut off from its peers, but not from clients", oneNode, (*attack).isolate},
+	{"split", "two nodes are cut off from the rest", wholeScene, (*attack).split},
+	{"one-way-split", "a node can hear its peers or be heard, but not both", oneNode, (*attack).splitOneWay},
+	{"partial-split", "two sides can reach each other only through one node", wholeScene, (*attack).splitPartly},
+	{"delay", "peers' messages take 5 to 50 ms", weather, (*attack).delay},
+	{"drops", "peers' streams stall and break", weather, (*attack).drop},
+	{"timeouts", "5% of requests lose their replies, and are retried", weather, (*attack).loseReplies},
+
+	{"clock-step", "a wall clock jumps by half a second, a minute or a year", oneNode, (*attack).stepClock},
+	{"clock-drift", "a node's clocks gain or lose 500 ms in 5 s", oneNode, (*attack).driftClock},
+	{"drifting-leader", "a leader's clocks lose 500 ms in 5 s, during which it is cut off", oneNode, (*attack).driftAndIsolate},
+
+	{"slow-disk", "each sync takes 20 to 100 ms", oneNode, (*attack).slowDisk},
+	{"hung-disk", "syncs do not return", oneNode, (*attack).hangDisk},
+	{"full-disk", "writes are cut short for want of space", oneNode, (*attack).fillDisk},
+	{"failed-fsync", "a sync fails, and tears what it was writing", oneNode, (*attack).failSync},
+	{"wipe", "a node returns with an empty disk", oneNode, (*attack).wipe},
+	{"rollback", "a node returns with an earlier copy of its disk", oneNode, (*attack).rollBack},
+	{"flipped-bits", "a node returns with bits flipped in its files", oneNode, (*attack).flipBits},
+	{"power-cut-rollback", "after a power cut, one node returns with an earlier copy of its disk", wholeScene, (*attack).rebootAllRollBackOne},
+
+	{"replace-node", "a node joins and another is removed, with a crash during each move", wholeScene, (*attack).replace},
+}
+
+// Named returns the faults with these names.
+func Named(names ...string) (faults []Fault, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(Faults, func(f Fault) bool { return f.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no fault %q; 'tappet torture --help' lists them", name)
+		}
+		faults = append(faults, Faults[i])
+	}
+	return faults, nil
+}
+
+const (
+	// faultLasts is long enough for a cut-off node to be seen missing its deadline.
+	faultLasts = refusalMax + 500*time.Millisecond
+	clockDrift = 0.1
+)
+
+// An attack is one fault in progress.
+type attack struct {
+	*scene
+	ctx    context.Context
+	random *rand.Rand
+	victim *member
+	others []*member // in random order
+	detail string    // for the report; by default, the victim's name
+}
+
+func (a *attack) wait(d time.Duration) { sleep(a.ctx, d) }
+
+func (a *attack) between(least, most time.Duration) time.Duration {
+	return (least + time.Duration(a.random.Int64N(int64(most-least)))).Round(time.Millisecond)
+}
+
+func (a *attack) describe(format string, args ...any) { a.detail = fmt.Sprintf(format, args...) }
+
+func list(nodes ...*member) string {
+	var names []string
+	for _, m := range nodes {
+		names = append(names, m.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+// suffer imposes a layer for a time, and returns the evidence of the symptom.
+func (a *attack) suffer(l layer, d time.Duration, symptom fault.Symptom) string {
+	i := a.impose(a.ctx, l)
+	defer i.lift()
+	a.wait(d)
+	return i.felt(symptom)
+}
+
+func (a *attack) stepClock() string {
+	step := []time.Duration{500 * time.Millisecond, time.Minute, 365 * 24 * time.Hour}[a.random.IntN(3)]
+	step *= time.Duration(1 - 2*a.random.IntN(2))
+	a.describe("%s by %v", a.victim.Name, step)
+	return a.suffer(on(a.victim, func(c *fault.Conditions) { c.WallStep = step }), faultLasts, fault.ClockWrong)
+}
+
+// driftAndIsolate is the other bad case for a lease: it lasts longer than its grantors think.
+func (a *attack) driftAndIsolate() string {
+	defer a.impose(a.ctx, on(a.victim, func(c *fault.Conditions) { c.ClockDrift = -clockDrift })).lift()
+	a.wait(5*time.Second - faultLasts)
+	return a.isolate()
+}
+
+func (a *attack) driftClock() string {
+	drift := clockDrift * float64(1-2*a.random.IntN(2))
+	a.describe("%s by %+.0f%%", a.victim.Name, 100*drift)
+	end := a.drifting.begin()
+	evidence := a.suffer(on(a.victim, func(c *fault.Conditions) { c.ClockDrift = drift }), 5*time.Second, fault.ClockWrong)
+	a.impose(a.ctx, func(*member, *fault.Conditions) {}).lift() // to know that it has ended
+	end()
+	return evidence
+}

@@ -1,0 +1,144 @@
+package torture
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/fault"
+)
+
+// ailDisk gives the victim a disk on which it must not go on leading.
+func (a *attack) ailDisk(edit func(*fault.Conditions), symptom fault.Symptom) string {
+	moved := a.watchLeaders(a.victim)
+	i := a.impose(a.ctx, on(a.victim, edit))
+	defer i.lift()
+	a.wait(outageMax)
+	led := len(a.ledBy(a.victim))
+	a.promises.badDisk.check(led == 0 || a.ctx.Err() != nil, "%s still led %d groups after %v", a.victim.Name, led, outageMax)
+	if i.felt(symptom) == "" {
+		return ""
+	}
+	return moved()
+}
+
+func (a *attack) slowDisk() string {
+	delay := a.between(20*time.Millisecond, 100*time.Millisecond)
+	a.describe("%s, %v", a.victim.Name, delay)
+	return a.ailDisk(func(c *fault.Conditions) { c.SyncDelay = delay }, fault.DiskSlowed)
+}
+
+func (a *attack) hangDisk() string {
+	return a.ailDisk(func(c *fault.Conditions) { c.DiskHung = true }, fault.DiskSlowed)
+}
+
+func (a *attack) fillDisk() string {
+	return a.ailDisk(func(c *fault.Conditions) { c.DiskFull = true }, fault.DiskFailed)
+}
+
+func (a *attack) failSync() string {
+	i := a.impose(a.ctx, on(a.victim, func(c *fault.Conditions) { c.SyncFails = true }))
+	a.wait(2 * time.Second)
+	ended := !a.victim.Running()
+	a.promises.badDisk.check(ended || a.ctx.Err() != nil, "%s outlived a failed sync", a.victim.Name)
+	a.victim.Forgive()
+	i.lift()
+	a.start(a.victim)
+	if !ended {
+		return ""
+	}
+	return "the process ended itself"
+}
+
+func (a *attack) wipe() string { return a.outage(func(m *member) { a.must(m.Wipe()) }, a.victim) }
+
+// backUp copies the victim's disk and lets that copy grow old. Restore puts it
+// back, and evidence says by how much it was out of date.
+func (a *attack) backUp() (restore func(), evidence string) {
+	backup := a.victim.Dir + ".backup"
+	awake := a.victim.paused.begin()
+	a.victim.Pause()
+	for attempt := 1; ; attempt++ { // a rename may have been under way
+		err := errors.Join(os.RemoveAll(backup), os.CopyFS(backup, os.DirFS(a.victim.Dir)))
+		if err == nil || attempt == 3 {
+			a.must(err)
+			break
+		}
+	}
+	a.victim.Resume()
+	awake()
+	before := a.counted()
+	a.wait(2 * time.Second)
+	if writes := a.counted() - before; writes > 0 {
+		evidence = fmt.Sprintf("the copy lacked %d of the probes' writes", writes)
+	}
+	return func() { a.must(errors.Join(os.RemoveAll(a.victim.Dir), os.Rename(backup, a.victim.Dir))) }, evidence
+}
+
+func (a *attack) counted() (sum int64) {
+	for _, g := range a.groups {
+		sum += g.count.Load()
+	}
+	return sum
+}
+
+func (a *attack) rollBack() string {
+	takeDown, witness := (*member).Kill, "kept"
+	if a.random.IntN(2) == 0 {
+		takeDown, witness = a.cutPower, "lost"
+	}
+	restore, evidence := a.backUp()
+	a.outage(func(m *member) { takeDown(m); restore() }, a.victim)
+	a.describe("%s, witness %s", a.victim.Name, witness)
+	return evidence
+}
+
+func (a *attack) rebootAllRollBackOne() string {
+	restore, evidence := a.backUp()
+	a.blackout(func(m *member) {
+		if a.cutPower(m); m == a.victim {
+			restore()
+		}
+	})
+	a.describe("all; %s rolled back", a.victim.Name)
+	return evidence
+}
+
+const flippedFilesMax = 8
+
+func (a *attack) flipBits() string {
+	complaints := func() int {
+		log, _ := os.ReadFile(a.victim.Log)
+		return bytes.Count(log, []byte("cannot be trusted"))
+	}
+	before := complaints()
+	a.outage(func(m *member) {
+		m.Kill()
+		files, err := filepath.Glob(filepath.Join(m.Dir, "store", "*"))
+		a.must(err)
+		a.random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+		for _, file := range files[:min(len(files), 1+a.random.IntN(flippedFilesMax))] {
+			a.must(a.flipBit(file))
+		}
+	}, a.victim)
+	a.await(a.ctx, a.victim.Name+" to read its disk", func() error {
+		_, err := a.victim.Fetch(a.ctx, "/readyz")
+		return err
+	})
+	if complaints() == before {
+		return "" // the bits were in space that is not in use
+	}
+	return "the node found the damage"
+}
+
+func (a *attack) flipBit(file string) error {
+	contents, err := os.ReadFile(file)
+	if err != nil || len(contents) == 0 {
+		return err
+	}
+	contents[a.random.IntN(len(contents))] ^= 1 << a.random.IntN(8)
+	return os.WriteFile(file, contents, 0o600)
+}

@@ -1,0 +1,56 @@
+package torture
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+)
+
+// replace swaps the victim for a new node. Groups move on to the newcomer and then
+// off the victim, and during each of those moves some node crashes.
+func (a *attack) replace() string {
+	n, err := a.cluster.Add(a.ctx)
+	if err != nil {
+		a.must(err)
+		return ""
+	}
+	newcomer := a.admit(n)
+	crashes := slices.Concat(a.others, []*member{a.victim, newcomer})
+	crashOne := func() {
+		a.wait(a.between(0, 500*time.Millisecond))
+		a.outage((*member).Kill, crashes[a.random.IntN(len(crashes))])
+	}
+	awaitNodes := func(what string, ready func([]cluster.NodeOverview) bool) bool {
+		return a.await(a.ctx, what, func() error {
+			var o cluster.Overview
+			if err := a.others[0].administer(a.ctx, "overview", nil, &o); err != nil || ready(o.Nodes) {
+				return err
+			}
+			return errors.New("the map says otherwise")
+		})
+	}
+
+	if !awaitNodes("groups to start moving to "+n.Name, func(nodes []cluster.NodeOverview) bool {
+		return slices.ContainsFunc(nodes, func(o cluster.NodeOverview) bool { return o.Name == n.Name && o.Replicas > 0 })
+	}) {
+		return ""
+	}
+	crashOne()
+	a.await(a.ctx, "the removal to be accepted", func() error {
+		return a.others[0].administer(a.ctx, "remove", a.victim.Name, nil)
+	})
+	crashOne()
+	gone := awaitNodes(a.victim.Name+" to be removed", func(nodes []cluster.NodeOverview) bool {
+		return !slices.ContainsFunc(nodes, func(o cluster.NodeOverview) bool { return o.Name == a.victim.Name })
+	})
+	a.dismiss(a.victim)
+	a.must(a.victim.Wipe())
+	a.victim.Forgive() // a removed node ends itself
+	a.describe("%s for %s", n.Name, a.victim.Name)
+	if !gone {
+		return ""
+	}
+	return "every replica moved off " + a.victim.Name
+}

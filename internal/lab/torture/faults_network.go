@@ -1,0 +1,108 @@
+package torture
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/fault"
+)
+
+// cut is a layer in which nothing passes from one side to the other.
+func cut(from, to []*member, bothWays bool) layer {
+	return func(m *member, c *fault.Conditions) {
+		if slices.Contains(from, m) {
+			c.Cut = append(c.Cut, peerAddrs(to)...)
+		} else if bothWays && slices.Contains(to, m) {
+			c.Cut = append(c.Cut, peerAddrs(from)...)
+		}
+	}
+}
+
+func peerAddrs(nodes []*member) (addrs []string) {
+	for _, m := range nodes {
+		addrs = append(addrs, m.Peer)
+	}
+	return addrs
+}
+
+// cutOff makes a cut that leaves the smaller side no way to hear a majority's answer.
+func (a *attack) cutOff(from, to []*member, bothWays bool) (heal func()) {
+	i := a.impose(a.ctx, cut(from, to, bothWays))
+	minority := from
+	if len(to) < len(from) {
+		minority = to
+	}
+	var ends []func()
+	for _, m := range minority {
+		ends = append(ends, m.cutOff.begin())
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+		i.lift()
+	}
+}
+
+func (a *attack) separate(minority, majority []*member) string {
+	a.describe("%s | %s", list(minority...), list(majority...))
+	moved := a.watchLeaders(minority...)
+	defer a.cutOff(minority, majority, true)()
+	a.wait(faultLasts)
+	return moved()
+}
+
+func (a *attack) isolate() string { return a.separate([]*member{a.victim}, a.others) }
+func (a *attack) split() string   { return a.separate([]*member{a.victim, a.others[0]}, a.others[1:]) }
+
+func (a *attack) splitOneWay() string {
+	from, to := []*member{a.victim}, a.others
+	a.describe("%s is not heard", a.victim.Name)
+	if a.random.IntN(2) == 0 {
+		from, to = to, from
+		a.describe("%s hears nothing", a.victim.Name)
+	}
+	moved := a.watchLeaders(a.victim)
+	defer a.cutOff(from, to, false)()
+	a.wait(outageMax + time.Second) // a stuck group must not be saved by the healing
+	return moved()
+}
+
+// splitPartly leaves one node in touch with all. The others form two sides or,
+// harder, cannot reach each other at all, so that only that node can lead.
+func (a *attack) splitPartly() string {
+	left, right := a.others[:len(a.others)/2], a.others[len(a.others)/2:]
+	l := cut(left, right, true)
+	a.describe("%s | %s | %s", list(left...), a.victim.Name, list(right...))
+	if a.random.IntN(2) == 0 && len(a.others) == 4 {
+		l = cut(a.others, a.others, false)
+		a.describe("only %s reaches anyone", a.victim.Name)
+	}
+	return a.suffer(l, outageMax+time.Second, fault.Blocked)
+}
+
+func (a *attack) delay() string {
+	delay := a.between(5*time.Millisecond, 50*time.Millisecond)
+	a.describe("up to %v", delay)
+	return a.suffer(func(_ *member, c *fault.Conditions) { c.Delay = delay }, faultLasts, fault.Delayed)
+}
+
+func (a *attack) drop() string {
+	a.detail = "all"
+	return a.suffer(func(_ *member, c *fault.Conditions) { c.DropRate, c.ResetRate = 0.005, 0.001 }, faultLasts, fault.Dropped)
+}
+
+func (a *attack) loseReplies() string {
+	a.detail = "clients"
+	s := a.losing
+	s.losing.Store(true)
+	a.wait(faultLasts)
+	s.losing.Store(false)
+	a.wait(lossyDeadline)
+	calls, timedOut, unknown := s.calls.Swap(0), s.timedOut.Swap(0), s.unknown.Swap(0)
+	if timedOut == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.1f%% of requests timed out; %d writes stayed unknown", 100*float64(timedOut)/float64(calls), unknown)
+}

@@ -1,0 +1,234 @@
+// Package torture attacks a cluster of real processes under the booking load, and
+// reports on each promise that the store makes.
+//
+// Faults come in episodes, drawn from a seed. Each leaves every group a sound
+// majority, or takes the whole cluster down, and the next waits until the cluster
+// has healed itself. Meanwhile the load's history is recorded for the checker, and
+// probes test single promises directly.
+package torture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/load"
+)
+
+const (
+	// The load is drawn up beforehand, so it is made to outlast the faults, and cut short.
+	episodeAllowance = 12 * time.Second
+	endAllowance     = 30 * time.Second
+
+	// Faults may fail some requests. If they fail more, too little was tested.
+	answeredShareMin = 0.8
+	// A fault can miss, as when a flipped bit lands in unused space.
+	bittenShareMin = 0.75
+)
+
+// A Plan says what to do. Equal plans draw the same faults, though real processes
+// never answer them in quite the same way.
+type Plan struct {
+	Seed   uint64
+	Faults []Fault
+	// Duration is for how long episodes are begun. With none, each fault strikes once, in order.
+	Duration time.Duration
+	// Overlap lets an episode take out two nodes in different ways, on a bad network.
+	Overlap bool
+
+	// Cluster.Dir, if empty, is a temporary directory that is kept only if the run fails.
+	Cluster lab.Config
+	Load    load.Plan // its seed and duration are set from the above
+
+	Progress func(format string, args ...any)
+}
+
+// DefaultLoad is the peak's mix, at a rate that a laptop holds.
+func DefaultLoad() load.Plan {
+	plan := load.Peak()
+	plan.Seats, plan.Rate = 100_000, 10_000
+	plan.Warmup, plan.Hold = 0, 2*time.Second
+	return plan
+}
+
+// A Report is what a run found.
+type Report struct {
+	Seed     uint64    `json:"seed"`
+	Passed   bool      `json:"passed"`
+	Promises []Promise `json:"promises"`
+	Strikes  []Strike  `json:"strikes"`
+
+	Operations int          `json:"operations"` // in the history
+	Verdict    string       `json:"verdict"`
+	Load       *load.Report `json:"load"`
+	// Dir has the history and the nodes' logs and disks, if they were kept.
+	Dir string `json:"dir,omitempty"`
+
+	plan    Plan
+	checked check.Result
+}
+
+// Run carries out the plan. An error means that there is no verdict; a broken promise is not one.
+func Run(ctx context.Context, plan Plan) (report *Report, err error) {
+	if err := plan.settle(); err != nil {
+		return nil, err
+	}
+	report = &Report{Seed: plan.Seed, Dir: plan.Cluster.Dir, plan: plan}
+	if report.Dir == "" {
+		if report.Dir, err = os.MkdirTemp("", "tappet-torture-"); err != nil {
+			return nil, err
+		}
+		defer func(r *Report) {
+			if r.Passed || ctx.Err() != nil {
+				_ = os.RemoveAll(r.Dir) // nothing more can be done about it
+				r.Dir = ""
+			}
+		}(report)
+		plan.Cluster.Dir = report.Dir
+	}
+
+	s := &scene{groups: findGroups(plan.Cluster.Groups), layers: map[int]layer{}}
+	run, err := s.attack(ctx, &plan, report)
+	if err == nil {
+		err = s.weigh(ctx, run, report)
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; the nodes' logs are in %s", err, report.Dir)
+	}
+	report.Promises = s.promises.list(report)
+	report.Passed = !slices.ContainsFunc(report.Promises, func(p Promise) bool { return p.Broken > 0 })
+	return report, nil
+}
+
+func (p *Plan) settle() error {
+	p.Cluster.Nodes, p.Cluster.Groups = cmp.Or(p.Cluster.Nodes, 5), cmp.Or(p.Cluster.Groups, 60)
+	p.Cluster.Prepare = func(n *lab.Node) { n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n)) }
+	p.Load.Seed = p.Seed
+	p.Load.Duration = cmp.Or(p.Duration, time.Duration(len(p.Faults))*episodeAllowance) + endAllowance
+	if slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Name == "clock-drift" }) {
+		p.Load.ClockRateError += clockDrift
+	}
+	if p.Progress == nil {
+		p.Progress = func(string, ...any) {}
+	}
+	if used, _ := os.ReadDir(p.Cluster.Dir); len(used) > 0 {
+		return fmt.Errorf("%s is not empty, and faults destroy data: name a new directory", p.Cluster.Dir)
+	}
+	switch {
+	case p.Cluster.Nodes < 5 || p.Cluster.Groups < 1:
+		return errors.New("faults take out two nodes at once, so there must be at least 5, and a group")
+	case p.Duration < 0 || p.Duration == 0 && len(p.Faults) == 0:
+		return errors.New("there is nothing to do: give a duration or a fault")
+	}
+	return p.Load.Validate()
+}
+
+// attack is the part of a run for which the cluster lives.
+func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load.Run, err error) {
+	plan.Progress("Starting %d nodes with %d groups ...", plan.Cluster.Nodes, plan.Cluster.Groups)
+	if s.cluster, err = lab.Start(ctx, plan.Cluster); err != nil {
+		return nil, err
+	}
+	defer s.cluster.Close()
+
+	// The probes have a client of their own, so that they do not queue behind the load's backlog.
+	options := client.Options{Addrs: s.cluster.Addrs(), Timeout: 2 * outageMax}
+	prober, err := client.Dial(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer prober.Close()
+	s.losing = &losingStore{}
+	if s.losing.sound, err = client.Dial(ctx, options); err != nil {
+		return nil, err
+	}
+	defer s.losing.sound.Close()
+	if s.losing.lossy, err = dialLossy(ctx, options.Addrs); err != nil {
+		return nil, err
+	}
+	defer s.losing.lossy.Close()
+
+	plan.Progress("Loading %d seats ...", plan.Load.Seats)
+	run, err := load.Prepare(ctx, plan.Load, s.losing)
+	if err != nil {
+		return nil, err
+	}
+
+	var stop context.CancelFunc
+	s.probing, stop = context.WithCancel(ctx)
+	defer stop()
+	for _, n := range s.cluster.Nodes {
+		s.admit(n)
+	}
+	s.startProbes(prober)
+	plan.Progress("Selling them at %.0f requests a second, with faults from seed %d:", plan.Load.Rate, plan.Seed)
+	start := time.Now()
+	s.probes.Go(func() { run.Drive(s.probing, start) })
+	report.Strikes = s.torment(ctx, plan, start)
+	stop()
+	s.probes.Wait()
+
+	plan.Progress("Reading every seat back ...")
+	if _, err := run.Sweep(ctx); err != nil {
+		s.promises.recovers.broken("%v", err)
+	}
+	if err := s.cluster.Crashed(); err != nil && s.promises.recovers.Broken == 0 {
+		s.promises.recovers.broken("%v", err)
+	}
+	return run, nil
+}
+
+// weigh checks what the load recorded, and that the run was worth something.
+func (s *scene) weigh(ctx context.Context, run *load.Run, report *Report) error {
+	p, plan := &s.promises, &report.plan
+	report.Load = run.Report()
+	answered, failed := report.Load.Answered(), report.Load.Failed()
+	p.weighEffort(report, answered, failed)
+
+	plan.Progress("Checking the history of %d requests ...", answered+failed)
+	err := run.Audit()
+	p.soldOnce.check(err == nil, "%v", err)
+
+	file := filepath.Join(report.Dir, "history.jsonl.zst")
+	w, err := history.Create(file)
+	if err != nil {
+		return err
+	}
+	run.Record(w.Write)
+	if err := w.Close(); err != nil {
+		return err
+	}
+	if report.checked, err = check.Files(ctx, []string{file}, check.Options{ClockRateError: plan.Load.ClockRateError}); err != nil {
+		return err
+	}
+	report.Operations, report.Verdict = report.checked.Ops, report.checked.Verdict.String()
+	p.linearizable.check(report.checked.Verdict == check.Valid, "%v", report.checked)
+	return nil
+}
+
+func (p *promises) weighEffort(r *Report, answered, failed int64) {
+	p.thorough.check(answered > 0 && float64(answered) >= answeredShareMin*float64(answered+failed),
+		"only %d of %d requests were answered: lower the rate", answered, answered+failed)
+	p.thorough.check(len(r.plan.Faults) == 0 || r.bitten() > 0 && float64(r.bitten()) >= bittenShareMin*float64(len(r.Strikes)),
+		"only %d of %d faults bit", r.bitten(), len(r.Strikes))
+}
+
+func (r *Report) bitten() (n int) {
+	for _, s := range r.Strikes {
+		if s.Evidence != "" {
+			n++
+		}
+	}
+	return n
+}
