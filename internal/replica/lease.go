@@ -4,13 +4,13 @@ import "time"
 
 // With leases on, a follower that confirms a round also promises to help elect
 // nobody for promiseTime, by its own clock. A leader that a majority has
-// promised may answer reads at once for leaseTime from the round's start, by
+// promised may answer reads at once for LeaseTime from the round's start, by
 // its own. That is safe only while no two monotonic clocks drift apart by more
 // than DriftMax during one promise, and it delays every failover by a promise.
 const (
 	DriftMax    = 500 * time.Millisecond
-	leaseTime   = 400 * time.Millisecond
-	promiseTime = leaseTime + DriftMax + 100*time.Millisecond
+	LeaseTime   = 400 * time.Millisecond
+	promiseTime = LeaseTime + DriftMax + 100*time.Millisecond
 )
 
 // promise is also called at every start: the last process may have made one.
@@ -40,7 +40,7 @@ func (r *Replica) renewLease() {
 		return r.follower(id).promised
 	})
 	if start != 0 {
-		l.leasedUntil = time.Duration(start) + leaseTime
+		l.leasedUntil = time.Duration(start) + LeaseTime
 	}
 }
 

@@ -202,7 +202,11 @@ func (s *scene) ask(ctx context.Context, m *member, conn *resp.Conn, asked chan<
 // judge checks one reply. Own has the last values of the node's own keys that this connection saw.
 func (s *scene) judge(m *member, q query, reply resp.Value, own map[*group]int64) {
 	p, now, served := &s.promises, time.Now(), reply.Kind != resp.Error
-	if m.cutOff.cover(q.sent, now) {
+	refuseAfter := s.lease // a leased read needs no peers, though it must be fresh all the same
+	if q.kind == incrOwn {
+		refuseAfter = 0
+	}
+	if m.cutOff.cover(q.sent.Add(-refuseAfter), now) {
 		p.minority.check(!served, "%s served group {%s} while cut off from a majority", m.Name, q.group.tag)
 		if !m.paused.touch(q.sent, now) {
 			p.minority.measure(now.Sub(q.sent))

@@ -24,6 +24,7 @@ type scene struct {
 	probing  context.Context
 
 	groups []*group
+	lease  time.Duration // the longest that one lasts, if the nodes use them
 
 	troubled   spans // from the start of an episode until the cluster is whole again
 	noMajority spans

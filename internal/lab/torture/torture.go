@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const (
@@ -97,6 +99,9 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 	}
 
 	s := &scene{groups: findGroups(plan.Cluster.Groups), layers: map[int]layer{}}
+	if slices.Contains(plan.Cluster.Flags, "--leases") {
+		s.lease = time.Duration(math.Ceil(float64(replica.LeaseTime) / (1 - clockDrift)))
+	}
 	run, err := s.attack(ctx, &plan, report)
 	if err == nil {
 		err = s.weigh(ctx, run, report)

@@ -73,6 +73,26 @@ func TestWrongRepliesAreBreaches(t *testing.T) {
 	}
 }
 
+func TestALeaseExcusesOnlyFreshReadsWhileItLasts(t *testing.T) {
+	for _, tc := range []struct {
+		query    query
+		sinceCut time.Duration
+		broken   bool
+	}{
+		{query{kind: readCount, count: 7}, 300 * time.Millisecond, false},
+		{query{kind: readCount, count: 8}, 300 * time.Millisecond, true},
+		{query{kind: readCount, count: 7}, 500 * time.Millisecond, true},
+		{query{kind: incrOwn}, time.Millisecond, true},
+	} {
+		s, m := &scene{lease: 400 * time.Millisecond}, &member{Node: &lab.Node{}}
+		tc.query.group, tc.query.sent = &group{}, time.Now()
+		m.cutOff.all = []span{{tc.query.sent.Add(-tc.sinceCut), endOfTime}}
+		if s.judge(m, tc.query, resp.Value{Kind: resp.Int, Int: 7}, map[*group]int64{}); s.promises.anyBroken() != tc.broken {
+			t.Errorf("%+v", tc)
+		}
+	}
+}
+
 func TestOnlyTimeWithoutAMajorityIsExcused(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
 	s := spans{all: []span{{at(0), at(5)}, {at(12), at(20)}}}
