@@ -60,6 +60,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 const (
 	plotLeft, plotWidth = 64.0, 1000.0
 	namesHeight         = 110.0
+	labelWidth          = 15.0
 	chartHeight         = 170.0
 	chartGap            = 44.0
 )
@@ -75,7 +76,7 @@ type timeline struct {
 type band struct {
 	Strike
 	X, Width float64
-	Label    string // empty for a fault that joined another's episode
+	LabelAt  float64 // 0 for a fault that joined another's episode, or has no room
 }
 
 type mark struct {
@@ -99,10 +100,11 @@ func (r *Report) timeline() timeline {
 	t := timeline{Width: plotLeft + plotWidth + 60, Left: plotLeft, Right: plotLeft + plotWidth, Top: namesHeight}
 
 	var episodeEnd time.Duration
+	var labelled float64
 	for _, s := range r.Strikes {
 		b := band{Strike: s, X: x(s.From.Seconds()), Width: x(s.To.Seconds()) - x(s.From.Seconds())}
-		if s.From >= episodeEnd {
-			b.Label = s.Fault
+		if at := max(b.X, labelled+labelWidth); s.From >= episodeEnd && at < b.X+labelWidth {
+			b.LabelAt, labelled = at, at
 		}
 		t.Bands, episodeEnd = append(t.Bands, b), max(episodeEnd, s.To)
 	}
