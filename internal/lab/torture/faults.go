@@ -44,6 +44,7 @@ var Faults = []Fault{
 	{"split", "two nodes are cut off from the rest", wholeScene, (*attack).split},
 	{"one-way-split", "a node can hear its peers or be heard, but not both", oneNode, (*attack).splitOneWay},
 	{"partial-split", "two sides can reach each other only through one node", wholeScene, (*attack).splitPartly},
+	{"flapping", "a node's links fail and return, about as fast as an election", oneNode, (*attack).flap},
 	{"delay", "peers' messages take 5 to 50 ms", weather, (*attack).delay},
 	{"drops", "peers' streams stall and break", weather, (*attack).drop},
 	{"timeouts", "5% of requests lose their replies, and are retried", weather, (*attack).loseReplies},
@@ -61,6 +62,7 @@ var Faults = []Fault{
 	{"flipped-bits", "a node returns with bits flipped in its files", oneNode, (*attack).flipBits},
 	{"power-cut-rollback", "after a power cut, one node returns with an earlier copy of its disk", wholeScene, (*attack).rebootAllRollBackOne},
 
+	{"interrupted-rejoin", "while a wiped or rebooted node catches up, it, another or all fail", wholeScene, (*attack).interruptRejoin},
 	{"replace-node", "a node joins and another is removed, with a crash during each move", wholeScene, (*attack).replace},
 }
 

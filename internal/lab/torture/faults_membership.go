@@ -3,10 +3,52 @@ package torture
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/replica"
 )
+
+// interruptRejoin strikes again while the victim is on its way back, when its groups
+// have learners, snapshots in flight and joint configurations.
+func (a *attack) interruptRejoin() (evidence string) {
+	var told []string
+	for range 2 {
+		if a.random.IntN(2) == 0 {
+			a.wipe()
+		} else {
+			a.reboot()
+		}
+		voting, midway := a.random.IntN(len(a.groups)/2+1), false // strike when this many of its replicas are back
+		a.await(a.ctx, a.victim.Name+" to start catching up", func() error {
+			var replicas []replica.Status
+			err := a.victim.administer(a.ctx, "replicas", nil, &replicas)
+			waiting := len(slices.DeleteFunc(slices.Clone(replicas), func(r replica.Status) bool { return r.Voting }))
+			if midway = waiting > 0; err == nil && midway && len(replicas)-waiting < voting {
+				return errors.New("few of its replicas vote")
+			}
+			return err
+		})
+		if midway {
+			evidence = "struck before it voted everywhere"
+		}
+		switch a.random.IntN(4) {
+		case 0:
+			a.reboot()
+		case 1:
+			a.outage(a.cutPower, a.others[0])
+		case 2:
+			a.killAll()
+		case 3:
+			a.rebootAll()
+		}
+		told = append(told, a.detail)
+		a.await(a.ctx, "the cluster to be whole again", func() error { return a.whole(a.ctx) })
+	}
+	a.describe("%s, then %s", a.victim.Name, strings.Join(told, "; then "))
+	return evidence
+}
 
 // replace swaps the victim for a new node. Groups move on to the newcomer and then
 // off the victim, and during each of those moves some node crashes.

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -80,6 +81,18 @@ func (a *attack) splitPartly() string {
 		a.describe("only %s reaches anyone", a.victim.Name)
 	}
 	return a.suffer(l, outageMax+time.Second, fault.Blocked)
+}
+
+func (a *attack) flap() (evidence string) {
+	for range 5 {
+		moved := a.watchLeaders(a.victim)
+		heal := a.cutOff([]*member{a.victim}, a.others, true)
+		a.wait(a.between(300*time.Millisecond, 1200*time.Millisecond))
+		evidence = cmp.Or(evidence, moved())
+		heal()
+		a.wait(a.between(20*time.Millisecond, 400*time.Millisecond))
+	}
+	return evidence
 }
 
 func (a *attack) delay() string {
