@@ -12,15 +12,17 @@ import (
 // Otherwise a client could take a node's port while the node is down.
 const portMin, portMax = 10000, 32000
 
-// handedOut holds the addresses that FreeAddr has returned: their owners may be down just now.
-var handedOut sync.Map
+// The owner of a port may be down just now. So each port that FreeAddr has returned is claimed
+// by holding the UDP port of the same number, which every process on the machine can see.
+var claims sync.Map
 
-// FreeAddr returns a loopback address that is free for TCP and UDP, with the preferred port if it can.
+// FreeAddr returns a loopback address that is free for TCP, with the preferred port if it can.
 func FreeAddr(preferred int) (string, error) {
 	port := preferred
 	for range 1000 {
 		if addr := loopback(port); port > 0 && free(addr) == nil {
-			if _, taken := handedOut.LoadOrStore(addr, true); !taken {
+			if claim, err := net.ListenPacket("udp", addr); err == nil {
+				claims.Store(addr, claim)
 				return addr, nil
 			}
 		}
@@ -36,10 +38,5 @@ func free(addr string) error {
 	if err != nil {
 		return err
 	}
-	defer tcp.Close()
-	udp, err := net.ListenPacket("udp", addr)
-	if err != nil {
-		return err
-	}
-	return udp.Close()
+	return tcp.Close()
 }
