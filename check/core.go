@@ -81,13 +81,20 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 	slices.SortStableFunc(r.core, func(a, b int) int { return r.worth(a) - r.worth(b) })
 	r.dropDistantWrites()
 	shrinkKeys()
-	shrinkOps(r.keys)
-	for ; !minimal && limits.Effort <= effortMax && ctx.Err() == nil; limits.Effort *= effortGrowth {
-		minimal = shrinkOps(nil)
+	for limits.Effort <= effortMax && ctx.Err() == nil {
+		if !shrinkOps(r.keys) {
+			limits.Effort *= effortGrowth
+			continue
+		}
+		// What happens to other keys can rule out more orders, and so let more operations go.
+		ops, keys := len(r.core), r.keys
+		limits.Effort = firstEffort
+		shrinkOps(nil)
+		if shrinkKeys(); len(r.core) == ops && len(r.keys) == len(keys) {
+			return ctx.Err() == nil
+		}
 	}
-	limits.Effort = firstEffort
-	shrinkKeys()
-	return minimal
+	return false
 }
 
 func (r *refutation) worth(i int) int {

@@ -49,11 +49,11 @@ type Result struct {
 	// Any order of the whole history would be such an order, so there is none.
 	Core         []Quote `json:"core,omitempty"`
 	StartsAbsent bool    `json:"starts_absent,omitempty"` // the core also needs keys to start absent
-	// Minimal says that taking any one thing out of the core was shown to leave an order.
+	// CoreKeys, if not empty, are the keys that show the contradiction with all others left out.
+	CoreKeys []string `json:"core_keys,omitempty"`
+	// Minimal says that taking any one thing out of the core was shown to leave an order of CoreKeys.
 	// It is false only if shrinking was cut short. There may be smaller cores elsewhere.
 	Minimal bool `json:"minimal,omitempty"`
-	// CoreKeys, if not empty, are the keys that show the contradiction by themselves.
-	CoreKeys []string `json:"core_keys,omitempty"`
 	// Sources are the writes of the values that the core found. They are for people, not part of the proof.
 	Sources []Quote `json:"sources,omitempty"`
 

@@ -13,12 +13,11 @@ import (
 // next on an open key waits for it, or if such an operation could come now and touches it. In any
 // order, whatever first touches an open key can be moved to the front, so other keys can wait.
 func (s *searcher) alternatives(tried move) []move {
-	s.visit++
+	s.walk.begin()
 	var moves []move
 	var open []int32
 	openKey := func(k int32) {
-		if s.keyVisits[k] != s.visit {
-			s.keyVisits[k] = s.visit
+		if s.walk.firstAtKey(k) {
 			open = append(open, k)
 		}
 	}
@@ -33,10 +32,9 @@ func (s *searcher) alternatives(tried move) []move {
 	consider := func(c *cell) bool {
 		s.work++
 		o := &s.ops[c.op]
-		if s.opVisits[c.op] == s.visit || o.either || !s.accepts(c, s.slots[c.key].value) {
+		if o.either || !s.accepts(c, s.slots[c.key].value) || !s.walk.firstAtOp(c.op) {
 			return true
 		}
-		s.opVisits[c.op] = s.visit
 		if unmet := s.unmet(o); unmet != nil {
 			openKey(unmet.key)
 		} else {
@@ -55,7 +53,12 @@ func (s *searcher) alternatives(tried move) []move {
 	}
 	for i := 0; i < len(open); i++ {
 		k := open[i]
-		moves = s.appendStarts(moves, k, tried)
+		if s.slots[k].value == s.keys[k].unchosen() {
+			for _, v := range s.keys[k].starts {
+				offer(move{choose, v})
+			}
+			s.work += len(s.keys[k].starts)
+		}
 		if s.canExpire(k) && s.leaseMates(make([]int32, 0, 8), k)[0] == k {
 			offer(move{expire, k})
 		} else if s.canExpire(k) {
@@ -67,28 +70,6 @@ func (s *searcher) alternatives(tried move) []move {
 		}
 	}
 	return s.withoutTwins(moves, tried)
-}
-
-// appendStarts offers what key k could have started with, if that is still to be chosen.
-func (s *searcher) appendStarts(moves []move, k int32, tried move) []move {
-	key, now := &s.keys[k], s.slots[k].value
-	if now != key.unchosen() && now != key.someNumber() {
-		return moves
-	}
-	for i := range s.values {
-		id, v := int32(i), &s.values[i]
-		possible := v.key == k && (v.tested != dawn || id == key.absent || id == key.junk())
-		if now == key.someNumber() {
-			possible = possible && v.numeric
-		} else if key.start != none {
-			possible = id == key.start
-		}
-		if m := (move{choose, id}); possible && m != tried {
-			moves = append(moves, m)
-		}
-	}
-	s.work += len(s.values) / 8
-	return moves
 }
 
 // wastesLastMove reports whether m would wipe out an optional write that nobody has seen.

@@ -5,6 +5,12 @@ import "sort"
 // obstacle returns the cell of a required operation that a legal move would leave no way to do,
 // or nil. That operation has to come first.
 func (s *state) obstacle(m move) *cell {
+	if m.kind == choose {
+		if start := s.keys[s.values[m.id].key].start; start != none && start != m.id {
+			return s.lastNeeder(start, none)
+		}
+		return nil
+	}
 	if m.kind == expire {
 		for _, k := range s.leaseMates(make([]int32, 0, 8), m.id) {
 			if c := s.stranded(k, s.keys[k].absent, none); c != nil {
@@ -66,7 +72,7 @@ func (s *state) shutOut(c *cell) *cell {
 		return nil
 	}
 	v := &s.values[c.put]
-	if c.test == is && s.values[c.want].tenure == v.tenure && s.values[c.want].writers == 0 && !s.config.AnyStart {
+	if c.test == is && s.values[c.want].tenure == v.tenure && s.values[c.want].writers == 0 {
 		return nil // the tenure's first write has been through this already
 	}
 	until := s.heldUntil(c)

@@ -45,17 +45,16 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	if p.contradiction != nil {
 		return Answer{Outcome: Impossible, Clue: *p.contradiction}
 	}
-	s := &searcher{
-		state:     newState(p),
-		limits:    limits,
-		opVisits:  make([]uint32, len(p.ops)),
-		keyVisits: make([]uint32, len(p.keys)),
-	}
+	everyStart := p.listStarts()
+	s := &searcher{state: newState(p), limits: limits, walk: newWalk(p), inner: newWalk(p)}
 	start := s.position
 	outcome := s.run(ctx, true)
 	if outcome != Ordered && s.jumped {
 		s.rewind(start)
 		outcome = s.run(ctx, false)
+	}
+	if outcome == Impossible && !everyStart {
+		outcome = OutOfEffort
 	}
 	if outcome == Ordered {
 		return Answer{Outcome: Ordered, Order: s.order}
@@ -87,9 +86,27 @@ type searcher struct {
 	jumped   bool
 	clue     Clue
 
-	visit               uint32 // marks what one walk over operations and keys has been to
-	opVisits, keyVisits []uint32
-	trouble             []int32
+	walk, inner    walk
+	queue, trouble []int32 // scratch
+}
+
+// A walk marks the operations and keys that it has been to.
+type walk struct {
+	number    uint64
+	ops, keys []uint64
+}
+
+func newWalk(p *Problem) walk {
+	return walk{ops: make([]uint64, len(p.ops)), keys: make([]uint64, len(p.keys))}
+}
+
+func (w *walk) begin()                   { w.number++ }
+func (w *walk) firstAtOp(id int32) bool  { return w.mark(&w.ops[id]) }
+func (w *walk) firstAtKey(id int32) bool { return w.mark(&w.keys[id]) }
+
+func (w *walk) mark(last *uint64) (first bool) {
+	first, *last = *last != w.number, w.number
+	return first
 }
 
 // A fork is a state on the path from which a write had to be chosen.

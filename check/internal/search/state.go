@@ -183,7 +183,7 @@ func (s *state) accepts(c *cell, v int32) bool {
 		c.test == isNot && v == c.want,
 		c.test == isZero && v != c.want && v != k.absent:
 		return false
-	case c.effect != add || v == k.absent || v == k.junk() || v == k.someNumber():
+	case c.effect != add || v == k.absent:
 		return true
 	}
 	n, by := s.values[v].number, s.ops[c.op].by
@@ -217,8 +217,6 @@ func (s *state) result(c *cell) int32 {
 		return c.put
 	case c.effect == put:
 		return k.junk()
-	case v == k.junk() || v == k.someNumber():
-		return k.someNumber()
 	}
 	sum := s.numberID(c.key, s.values[v].number+s.ops[c.op].by)
 	s.waiting.grow(len(s.values))
@@ -258,8 +256,8 @@ func (s *state) play(m move) {
 		}
 	case choose:
 		k := s.values[m.id].key
-		next := slot{m.id, s.slots[k].lease}
-		if key := &s.keys[k]; s.slots[k].value == key.unchosen() && m.id != key.absent && s.config.Expiring[key.name] {
+		next := slot{m.id, none}
+		if key := &s.keys[k]; m.id != key.absent && s.config.Expiring[key.name] {
 			next.lease = ripeLease
 		}
 		s.set(k, next)

@@ -12,7 +12,7 @@ const optionalTriesMax = 256
 // suggest works backwards from the goal to a legal move that brings it nearer, or returns no move.
 // It leaves in s.trouble the keys that it had to deal with.
 func (s *searcher) suggest() move {
-	s.visit++
+	s.walk.begin()
 	s.trouble = s.trouble[:0]
 	goal := s.byReturn[s.goal]
 	if !s.ops[goal].required {
@@ -24,10 +24,9 @@ func (s *searcher) suggest() move {
 // pursue returns a move towards doing an operation.
 func (s *searcher) pursue(id int32) move {
 	o := &s.ops[id]
-	if s.done[id] || s.opVisits[id] == s.visit || o.lo > s.horizon() {
+	if s.done[id] || o.lo > s.horizon() || !s.walk.firstAtOp(id) {
 		return move{}
 	}
-	s.opVisits[id] = s.visit
 	if o.either {
 		for _, optional := range []bool{false, true} {
 			for ci := o.first; ci < o.end; ci++ {
@@ -50,25 +49,62 @@ func (s *searcher) clearWayFor(m move) move {
 		s.trouble = append(s.trouble, c.key)
 		return s.pursue(c.op)
 	}
-	if len(s.keys) == 1 {
-		return m
-	}
-	// An operation on several keys that wants this key as it is may get no second chance.
-	before := m
-	for _, k := range s.touched(make([]int32, 0, 8), m) {
-		s.eachRequired(s.slots[k].value, func(c *cell) bool {
-			if o := &s.ops[c.op]; o.end-o.first > 1 && !o.either && !o.writes {
-				if first := s.pursue(c.op); first.kind != noMove {
-					before = first
-				}
+	if m.kind == apply && len(s.keys) > 1 {
+		o := &s.ops[m.id]
+		for ci := o.first; ci < o.end; ci++ {
+			if first := s.deadlock(&s.cells[ci]); first != none {
+				s.trouble = append(s.trouble, s.cells[ci].key)
+				return s.pursue(first)
 			}
-			return before == m
-		})
-		if before != m {
-			break
 		}
 	}
-	return before
+	return m
+}
+
+// deadlock returns an operation that does not fit the tenure which c begins, and yet has to come
+// before one of that tenure's readers because of what they find in other keys; or none.
+func (s *searcher) deadlock(c *cell) int32 {
+	const laterOpsMax = 64 // how far to look past the horizon
+	if c.effect != put || !c.changes() || s.values[c.put].writers != 1 {
+		return none
+	}
+	s.inner.begin()
+	s.inner.firstAtOp(c.op)
+	s.queue = s.queue[:0]
+	need := func(id int32) {
+		if !s.done[id] && s.inner.firstAtOp(id) {
+			s.queue = append(s.queue, id)
+		}
+	}
+	needReaders := func(v int32) {
+		for ci := s.waiting.first(v); s.waiting.isItem(ci); ci = s.waiting.links[ci].next {
+			if o := &s.ops[s.cells[ci].op]; o.lo > s.horizon() && len(s.queue) > laterOpsMax {
+				return
+			} else if o.end-o.first > 1 && !o.either {
+				need(s.cells[ci].op)
+			}
+		}
+	}
+	needReaders(c.put)
+	for i := 0; i < len(s.queue); i++ {
+		o := &s.ops[s.queue[i]]
+		for ci := o.first; ci < o.end; ci++ {
+			other := &s.cells[ci]
+			now := s.slots[other.key].value
+			switch {
+			case other.key == c.key && other.pins() && !s.fits(other, s.values[c.put].tenure):
+				return other.op
+			case !other.changes() && (other.test != is || other.want == now):
+				continue
+			case other.test == is && s.values[other.want].writers == 1:
+				need(s.cells[s.values[other.want].writer].op)
+			}
+			if other.key != c.key && s.values[now].writers == 0 && s.inner.firstAtKey(other.key) {
+				needReaders(now)
+			}
+		}
+	}
+	return none
 }
 
 // satisfy returns a move towards a value that c accepts. Optional writes are the last resort,
@@ -76,7 +112,7 @@ func (s *searcher) clearWayFor(m move) move {
 func (s *searcher) satisfy(c *cell, optional bool) move {
 	s.trouble = append(s.trouble, c.key)
 	k, now := &s.keys[c.key], s.slots[c.key].value
-	if now == k.unchosen() || now == k.someNumber() && c.test == is && s.values[c.want].numeric {
+	if now == k.unchosen() {
 		return move{choose, s.likelyStart(c)}
 	}
 	if consumer := s.values[now].consumer; consumer != none && !s.done[s.cells[consumer].op] && s.values[now].writers == 0 {
@@ -94,8 +130,7 @@ func (s *searcher) satisfy(c *cell, optional bool) move {
 	onTheWay := func(w *cell) bool { return usable(w) && (w.test != anything || w.effect != put) }
 
 	m := s.pursueRequired(c.key, direct)
-	if m.kind == noMove && s.canExpire(c.key) && s.keyVisits[c.key] != s.visit {
-		s.keyVisits[c.key] = s.visit
+	if m.kind == noMove && s.canExpire(c.key) && s.walk.firstAtKey(c.key) {
 		m = s.clearWayFor(move{expire, c.key})
 	}
 	if m.kind == noMove {
@@ -148,8 +183,6 @@ func (s *searcher) pursueOptional(k int32, suits func(*cell) bool) (m move) {
 func (s *searcher) likelyStart(c *cell) int32 {
 	k := &s.keys[c.key]
 	switch {
-	case s.slots[c.key].value == k.someNumber():
-		return c.want
 	case k.start != none:
 		return k.start
 	case len(k.counts) > 0:

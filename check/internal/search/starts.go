@@ -1,0 +1,71 @@
+package search
+
+import (
+	"maps"
+	"slices"
+)
+
+// startsMax bounds the starting values of a counter whose increments nobody saw.
+const startsMax = 4096
+
+// listStarts gives each key one starting value of every kind that the operations can tell apart.
+// It reports false if there were too many, so that some are missing.
+func (p *Problem) listStarts() (complete bool) {
+	if !p.config.AnyStart {
+		return true
+	}
+	for i, v := range p.values {
+		if k := &p.keys[v.key]; v.tested != dawn || int32(i) == k.absent || int32(i) == k.junk() {
+			k.starts = append(k.starts, int32(i))
+		}
+	}
+
+	// Unseen increments can lead up to a number that is tested for. An optional one on a single
+	// key gains nothing over starting higher, unless the key had to differ from that number first.
+	differs := make([]bool, len(p.keys))
+	for _, c := range p.cells {
+		differs[c.key] = differs[c.key] || c.test == isNot && p.values[c.want].numeric
+	}
+	steps := make([][]int64, len(p.keys))
+	for _, c := range p.cells {
+		if o := &p.ops[c.op]; c.effect == add && (o.required || o.end-o.first > 1 || differs[c.key]) {
+			steps[c.key] = append(steps[c.key], o.by)
+		}
+	}
+	complete = true
+	for k := range p.keys {
+		if len(steps[k]) > 0 {
+			complete = p.addNumericStarts(int32(k), steps[k]) && complete
+		}
+	}
+	return complete
+}
+
+func (p *Problem) addNumericStarts(k int32, steps []int64) (complete bool) {
+	key, numbers := &p.keys[k], map[int64]bool{}
+	for _, v := range key.starts {
+		if p.values[v].numeric {
+			numbers[p.values[v].number] = true
+		}
+	}
+	for _, by := range steps {
+		if len(numbers) > startsMax {
+			break
+		}
+		for _, n := range slices.Collect(maps.Keys(numbers)) {
+			numbers[n-by] = true
+		}
+	}
+	complete = len(numbers) <= startsMax
+	unrelated := int64(0)
+	for numbers[unrelated] {
+		unrelated++
+	}
+	numbers[unrelated] = true
+	for _, n := range slices.Sorted(maps.Keys(numbers)) {
+		if v := p.numberID(k, n); p.values[v].tested == dawn {
+			key.starts = append(key.starts, v)
+		}
+	}
+	return complete
+}
