@@ -87,6 +87,7 @@ type Member struct {
 	ledger  *ledger
 
 	view      atomic.Pointer[placement.View]
+	newMap    chan struct{} // the view has a map that the store lacks
 	streams   *streams
 	lobby     security.Lobby
 	strangers rate.Sometimes // they try twice a second
@@ -97,7 +98,7 @@ func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
 		strangers: rate.Sometimes{Interval: time.Minute},
-		admitted:  make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
+		admitted:  make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
 	if errors.Is(err, errDamaged) {
@@ -232,26 +233,34 @@ func (m *Member) started() error {
 // followMap hands each new map to the store, but only once it is saved: after
 // a restart the store must not be given an older one than it has acted on.
 func (m *Member) followMap(ctx context.Context) error {
-	saved, self := m.admission.Map, m.admission.Self
-	for pause := watchEvery; sleep(ctx, pause); {
+	for self := m.admission.Self; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-m.newMap:
+		}
 		latest := m.View().Map
-		if latest == saved {
-			continue
-		}
-		if err := writeRecord(m.config.FS, m.config.Dir, self, latest); err != nil {
+		switch err := writeRecord(m.config.FS, m.config.Dir, self, latest); {
+		case err != nil:
 			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)
-			pause = time.Second
-			continue
-		}
-		if latest.Node(self).State == placement.Removed {
+			sleep(ctx, time.Second)
+			offer(m.newMap, struct{}{})
+		case latest.Node(self).State == placement.Removed:
 			// Stay a moment, for this node may be the only one to have the news.
 			sleep(ctx, 2*time.Second)
 			return m.errRemoved()
+		default:
+			m.store.SetMap(latest)
 		}
-		m.store.SetMap(latest)
-		saved, pause = latest, watchEvery
 	}
-	return nil
+}
+
+// offer sends v unless that would block.
+func offer[T any](c chan<- T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
 }
 
 // sleep reports whether the time passed before ctx ended.

@@ -109,10 +109,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	if !closed(m.admitted) {
 		if h.ToName == m.config.Name {
 			// A cluster misses a node of this name: this one, before it lost its disk.
-			select {
-			case m.caller <- h.FromAddr:
-			default:
-			}
+			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, errNoCluster
 	}

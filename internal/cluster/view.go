@@ -39,7 +39,9 @@ func (m *Member) watch(ctx context.Context) {
 		// Work that grows with the cluster is done only when there is news.
 		if latest := m.gossip.News(); latest != news || !slices.Equal(seen, leaders) {
 			news, heard, leaders = latest, leadsIn(latest), seen
-			m.view.Store(nextView(m.View(), news, heard, replicas))
+			if last := m.view.Swap(nextView(m.View(), news, heard, replicas)); last.Map != news.Map {
+				offer(m.newMap, struct{}{})
+			}
 		}
 		m.gossip.Report(claims(replicas, meters, heard))
 		if !sleep(ctx, watchEvery) {

@@ -57,7 +57,7 @@ func awaitStatus(t *testing.T, n *lab.Node, wanted func(*admin.Status) bool) (s 
 }
 
 // plantKeys writes a key to each of some slots, and returns a test that all are still there.
-func plantKeys(t *testing.T, c *lab.Cluster) (check func()) {
+func plantKeys(t *testing.T, c *lab.Cluster) (intact func()) {
 	each := func(do func(store *client.Client, key string) client.Result) {
 		t.Helper()
 		store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
@@ -84,13 +84,13 @@ func plantKeys(t *testing.T, c *lab.Cluster) (check func()) {
 func TestSmallClustersKeepTheirData(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
 		c := startCluster(t, lab.Config{Nodes: nodes, Groups: 4})
-		check := plantKeys(t, c)
+		intact := plantKeys(t, c)
 		c.Each(func(n *lab.Node) { _ = n.Reboot() })
 		for _, n := range c.Nodes {
 			noError(t, n.Start())
 		}
 		noError(t, c.WaitServing(t.Context()))
-		check()
+		intact()
 	}
 }
 
@@ -122,7 +122,7 @@ func TestClusterIsFoundedOnce(t *testing.T) {
 
 func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {
 	c := startCluster(t, lab.Config{Groups: 6, Prepare: func(n *lab.Node) { setFlag(n, "--join", "") }})
-	check := plantKeys(t, c)
+	intact := plantKeys(t, c)
 	wiped, damaged := c.Nodes[0], c.Nodes[1]
 	noError(t, wiped.Wipe())
 	damaged.Kill()
@@ -133,12 +133,12 @@ func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {
 
 	c.Nodes[2].Kill() // so that both are needed for a majority
 	c.Nodes[3].Kill()
-	check()
+	intact()
 }
 
 func TestNodeOfAnotherClusterIsTurnedAway(t *testing.T) {
 	ours, theirs := startCluster(t, lab.Config{Nodes: 3, Groups: 2}), startCluster(t, lab.Config{Nodes: 3, Groups: 2})
-	check := plantKeys(t, ours)
+	intact := plantKeys(t, ours)
 	// The stranger has the name, the number and now the address of one of ours.
 	absent, stranger := ours.Nodes[2], theirs.Nodes[2]
 	absent.Kill()
@@ -155,12 +155,12 @@ func TestNodeOfAnotherClusterIsTurnedAway(t *testing.T) {
 	awaitStatus(t, ours.Nodes[0], func(s *admin.Status) bool { return len(s.Nodes) == 3 && !s.Nodes[2].Up })
 	awaitStatus(t, stranger, func(s *admin.Status) bool { return !s.Nodes[0].Up && s.Groups[1].Leader == 0 })
 	stranger.Kill()
-	check()
+	intact()
 }
 
 func TestServeRefusesWhatWouldHarmANode(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 1, Groups: 2})
-	check, n := plantKeys(t, c), c.Nodes[0]
+	intact, n := plantKeys(t, c), c.Nodes[0]
 	const free = "127.0.0.1:0"
 	refuses(t, c, "another process is using", "serve", "--dir", n.Dir, "--listen", free, "--peer", free, "--http", free)
 	refuses(t, c, "give --peer a free", "serve", "--dir", t.TempDir(), "--listen", free, "--peer", n.Peer, "--http", free)
@@ -184,12 +184,12 @@ func TestServeRefusesWhatWouldHarmANode(t *testing.T) {
 	refuses(t, c, "belongs to the node", "serve", "--dir", n.Dir, "--name", "other", "--listen", free, "--peer", free, "--http", free)
 	noError(t, n.Start())
 	noError(t, c.WaitServing(t.Context()))
-	check()
+	intact()
 }
 
 func TestEveryAddressChangesAcrossARestart(t *testing.T) {
 	c := startCluster(t, lab.Config{Groups: 6})
-	check := plantKeys(t, c)
+	intact := plantKeys(t, c)
 	c.Each((*lab.Node).Kill)
 	for _, n := range c.Nodes {
 		var err error
@@ -204,7 +204,7 @@ func TestEveryAddressChangesAcrossARestart(t *testing.T) {
 		noError(t, n.Start())
 	}
 	noError(t, c.WaitServing(t.Context()))
-	check()
+	intact()
 	s := awaitStatus(t, c.Nodes[4], func(s *admin.Status) bool { return s.Version > 2 })
 	if want := strings.Replace(c.Nodes[1].Addr, "127.0.0.1", "localhost", 1); s.Nodes[1].Client != want {
 		t.Errorf("n2 is advertised at %s, not %s", s.Nodes[1].Client, want)

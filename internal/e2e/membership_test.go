@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
@@ -47,6 +50,14 @@ func whileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	_, err = run.Sweep(t.Context())
 	noError(t, err)
 	noError(t, run.Audit())
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	w, err := history.Create(path)
+	noError(t, err)
+	run.Record(w.Write)
+	noError(t, w.Close())
+	if result, err := check.Files(t.Context(), []string{path}, check.Options{}); err != nil || result.Verdict != check.Valid {
+		t.Fatal(result, err)
+	}
 	report := run.Report()
 	if report.Changed == 0 {
 		t.Fatal("the load changed nothing")
@@ -127,7 +138,7 @@ func TestGrowingLosesNoRequest(t *testing.T) {
 
 func TestRemovalSurvivesCrashes(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 7, Groups: 8})
-	check := plantKeys(t, c)
+	intact := plantKeys(t, c)
 	whileSelling(t, c, func() {
 		// The node that goes is the one that steers the map, and it dies half way.
 		s := awaitStatus(t, c.Nodes[0], settledOn(7))
@@ -166,16 +177,16 @@ func TestRemovalSurvivesCrashes(t *testing.T) {
 		})
 		refuses(t, c, "would cost group", "node", "remove", watcher.Addr, watcher.Name)
 	})
-	check()
+	intact()
 }
 
 func TestDataOutlivesAZone(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 12, Groups: 12, Prepare: inThreeZones})
-	check := plantKeys(t, c)
+	intact := plantKeys(t, c)
 	for i := 0; i < len(c.Nodes); i += 3 {
 		c.Nodes[i].Kill()
 	}
-	check()
+	intact()
 }
 
 func TestOtherCellsServeWithoutTheMap(t *testing.T) {

@@ -97,7 +97,9 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 			}
 			// Beats fall on the same instants on all links, to wake an idle process once.
 			beat.Reset(heartbeat - time.Since(epoch)%heartbeat)
-			time.Sleep(sendGap)
+			if !due {
+				time.Sleep(sendGap)
+			}
 		}
 	}
 }

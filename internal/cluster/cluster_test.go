@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/wal"
+)
+
+func open(t *testing.T, dir string) *Member {
+	t.Helper()
+	m, err := Open(Config{FS: wal.OS{}, Dir: dir, Name: "n1", Listener: newStreams(&net.TCPAddr{}), Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// foundWith returns the map of five nodes, of which the first has the nonce.
+func foundWith(t *testing.T, nonce string) *placement.Map {
+	t.Helper()
+	nodes := make([]placement.Node, 5)
+	for i := range nodes {
+		nodes[i].Name = fmt.Sprint("n", i+1)
+	}
+	nodes[0].Nonce = nonce
+	m, err := placement.Found("c", nodes, 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestOnlyTheProcessThatWasSeenEmptyFounds(t *testing.T) {
+	founds := func(m *Member, offered *placement.Map) bool {
+		t.Helper()
+		if err := m.admit(offered.Encode()); err != nil {
+			t.Fatal(err)
+		}
+		return m.admission.Found
+	}
+	dir := t.TempDir()
+	founder := open(t, dir)
+	first := foundWith(t, founder.identity().Nonce)
+	if !founds(founder, first) {
+		t.Error("the founder did not found")
+	}
+	if founds(open(t, dir), first) {
+		t.Error("it founded again after a restart")
+	}
+	if founds(open(t, t.TempDir()), first) {
+		t.Error("it founded again after losing its disk")
+	}
+
+	if err := os.Truncate(filepath.Join(dir, recordFile), 20); err != nil {
+		t.Fatal(err)
+	}
+	if damaged := open(t, dir); damaged.identity().Nonce != "" || founds(damaged, foundWith(t, "")) {
+		t.Error("a damaged record passed for an empty directory")
+	}
+
+	other := first.Next()
+	other.Cluster = "other"
+	if founder.admit(other.Encode()) == nil {
+		t.Error("a member let itself into another cluster")
+	}
+}
+
+func TestViewNamesTheBestLiveLeader(t *testing.T) {
+	m := foundWith(t, "")
+	claim := func(term uint64) *gossip.Report { return &gossip.Report{Leads: []gossip.Claim{{Group: 1, Term: term}}} }
+	news := &gossip.News{
+		Map: m, Reports: map[placement.NodeID]*gossip.Report{2: claim(7), 3: claim(8), 4: claim(6)},
+		Up: map[placement.NodeID]bool{2: true, 3: true, 4: true, 5: true},
+	}
+	leader := func(local ...replica.Status) placement.NodeID {
+		return nextView(placement.NewView(m, 5), news, leadsIn(news), local).Leaders[1]
+	}
+	if got := leader(replica.Status{Group: 1, Leader: 2, Term: 7}); got != 3 {
+		t.Errorf("the highest term is node 3's, not %d's", got)
+	}
+	if got := leader(replica.Status{Group: 1, Leader: 4, Term: 9}); got != 4 {
+		t.Errorf("the local replica knows that node 4 leads, not %d", got)
+	}
+	delete(news.Up, 3)
+	if got := leader(); !news.Up[got] {
+		t.Errorf("clients are sent to node %d, which is down", got)
+	}
+}
+
+func TestOnlyLastingLoadMovesALeader(t *testing.T) {
+	m := foundWith(t, "")
+	var c controller
+	now := time.Now()
+	moved := func(hot int, d time.Duration) bool {
+		seen := make([]placement.Sighting, len(m.Groups))
+		for g := range seen {
+			seen[g].Load = 1000
+		}
+		seen[1].Load += hot
+		for end := now.Add(d); now.Before(end); now = now.Add(idleRound) {
+			next := m.Next()
+			if c.steer(next, placement.NewView(m, 1), seen, now); !next.SamePlaces(m) {
+				return true
+			}
+		}
+		return false
+	}
+	for range 5 {
+		if moved(10_000, 2*loadWindow) || moved(0, loadWindow) {
+			t.Fatal("a burst moved a leader")
+		}
+	}
+	if !moved(10_000, 3*loadWindow) {
+		t.Error("a lasting load moved none")
+	}
+}
