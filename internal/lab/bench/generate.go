@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -37,10 +36,9 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	if err != nil {
 		return nil, err
 	}
-	restore := settleHeap()
+	runtime.GC() // or the preload's garbage would be collected in mid-run
 	start, err := hooks.ready()
 	if err != nil {
-		restore()
 		return nil, err
 	}
 
@@ -57,7 +55,6 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	}
 	run.Drive(ctx, start)
 	watchers.Wait()
-	restore()
 
 	result.Report = *run.Report()
 	if at, disturbed := job.disturbance(); disturbed {
@@ -80,24 +77,6 @@ func watch(ctx context.Context, run *load.Run, start time.Time, duration time.Du
 	}
 	sleepUntil(ctx, start.Add(duration))
 	return lab.UsageOf(os.Getpid()).CPU - before
-}
-
-// garbageBytes is how much garbage may gather between collections during a run.
-const garbageBytes = 256 << 20
-
-// settleHeap makes the run's garbage go round in memory that has been touched before. Left alone,
-// the heap would grow by the size of the table of requests, a page fault at a time.
-func settleHeap() (restore func()) {
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	was := debug.SetGCPercent(int(max(1, 100*garbageBytes/stats.HeapAlloc)))
-	room := make([]byte, garbageBytes)
-	for i := 0; i < len(room); i += 4096 {
-		room[i] = 1
-	}
-	runtime.GC()
-	return func() { debug.SetGCPercent(was) }
 }
 
 // verify reads every seat back, audits the run, and has its history checked.

@@ -9,12 +9,13 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// A customer is one booking client. It carries one request at a time.
+// A customer carries one request at a time, for the client named by Caller. Customers are pooled,
+// so memory follows the number of requests in progress and not the number of clients.
 type customer struct {
 	client.Call
 	run     *Run
-	idle    chan<- *customer // where it goes between requests
-	booking booking          // the request in hand
+	idle    chan<- uint32 // where the client goes between requests
+	booking booking       // the request in hand
 	scratch []byte
 }
 
@@ -137,7 +138,8 @@ func (c *customer) finished(*client.Call) {
 		run.retried.Add(1)
 	}
 	run.count(r, c.Err)
-	c.idle <- c
+	c.idle <- r.client
+	run.customers.Put(c)
 }
 
 func outcomeOf(result *client.Result) history.Outcome {

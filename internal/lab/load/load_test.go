@@ -112,17 +112,41 @@ func TestTheLoadHasItsPlannedShape(t *testing.T) {
 	}
 }
 
-func TestTheAuditFindsASeatSoldTwice(t *testing.T) {
-	for _, ignored := range []client.Condition{client.IfAbsent, client.IfEquals} {
-		plan := smallPlan()
-		plan.LostReplies = 0.05 // so that some customers act on old news
-		run := drive(t, plan, func(call *client.Call) {
-			if call.If == ignored {
-				call.If = client.Always
-			}
-		})
-		if run.Audit() == nil {
-			t.Errorf("passed a store that ignores condition %d", ignored)
+func TestTheAuditFindsAStoreThatHoldsTakenSeats(t *testing.T) {
+	run := drive(t, smallPlan(), func(call *client.Call) {
+		if call.If == client.IfAbsent {
+			call.If = client.Always
+		}
+	})
+	if run.Audit() == nil {
+		t.Error("it passed")
+	}
+}
+
+func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
+	const ok, unknown, failed = history.OK, history.Unknown, history.Failed
+	// Each request takes 1 ms, and a hold lasts for 50. The first is booking 1.
+	at := func(millis time.Duration, a action, expect booking, outcome history.Outcome) request {
+		call := millis * time.Millisecond
+		return request{call: call, returned: call + time.Millisecond, seats: 1, action: a, other: expect, outcome: outcome}
+	}
+	for _, test := range []struct {
+		name  string
+		sound bool
+		table []request
+	}{
+		{"held after a hold ended", true, []request{at(0, hold, free, ok), at(51, hold, free, ok)}},
+		{"held while held", false, []request{at(0, hold, free, ok), at(40, hold, free, ok)}},
+		{"held after a release that may have happened", true, []request{at(0, hold, free, ok), at(10, release, 1, unknown), at(20, hold, free, ok)}},
+		{"held after a release that failed", false, []request{at(0, hold, free, ok), at(10, release, 1, failed), at(20, hold, free, ok)}},
+		{"held while sold", false, []request{at(0, hold, free, ok), at(10, sell, 1, ok), at(900, hold, free, ok)}},
+		{"sold on a hold that a rival has replaced", false, []request{at(0, hold, free, ok), at(60, hold, free, ok), at(70, sell, 1, ok)}},
+		{"released, and then sold all the same", false, []request{at(0, hold, free, ok), at(10, release, 1, ok), at(20, sell, 1, ok)}},
+	} {
+		run := &Run{plan: smallPlan(), table: test.table}
+		run.seats = newSeats(&run.plan)
+		if err := run.Audit(); (err == nil) != test.sound {
+			t.Errorf("%s: the audit said %v", test.name, err)
 		}
 	}
 }

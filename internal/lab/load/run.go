@@ -35,12 +35,13 @@ type Run struct {
 	seats *seats
 	epoch time.Time
 
-	table    []request // the preload, and then the load in the order due
-	preloads int
-	seen     []booking       // by reads of coaches
-	beliefs  []atomic.Uint32 // by seat: the booking last heard of
-	pacers   []chan *customer
-	swept    []sweptCoach
+	table     []request // the preload, and then the load in the order due
+	preloads  int
+	seen      []booking       // by reads of coaches
+	beliefs   []atomic.Uint32 // by seat: the booking last heard of
+	pacers    []chan uint32   // each holds its idle clients
+	customers sync.Pool
+	swept     []sweptCoach
 
 	start   time.Duration // of the measured time, from the epoch
 	elapsed time.Duration // of the measured time: the plan's duration, unless it was cut short
@@ -59,26 +60,32 @@ func Prepare(ctx context.Context, plan Plan, store Store) (*Run, error) {
 	run.seats = newSeats(&run.plan)
 	run.beliefs = make([]atomic.Uint32, run.seats.hot()+1)
 	run.schedule()
-	run.hireCustomers()
+	run.shareOutClients()
+	run.customers.New = run.newCustomer
 	if err := run.preload(ctx); err != nil {
 		return nil, err
 	}
 	return run, nil
 }
 
-func (run *Run) hireCustomers() {
+// shareOutClients gives each pacer the numbers of its idle clients.
+func (run *Run) shareOutClients() {
 	plan := &run.plan
-	customers := make([]customer, max(1, plan.Clients*plan.OnSales/plan.Parts))
+	clients := max(1, plan.Clients*plan.OnSales/plan.Parts)
 	rate := max(plan.Rate, plan.SurgeRate)*float64(plan.OnSales)/float64(plan.Parts) + plan.HotRate
-	run.pacers = make([]chan *customer, min(1+int(rate/pacerRateMax), len(customers)))
+	run.pacers = make([]chan uint32, min(1+int(rate/pacerRateMax), clients))
 	for i := range run.pacers {
-		run.pacers[i] = make(chan *customer, (len(customers)-i+len(run.pacers)-1)/len(run.pacers))
+		run.pacers[i] = make(chan uint32, (clients-i+len(run.pacers)-1)/len(run.pacers))
 	}
-	for i := range customers {
-		c := &customers[i]
-		c.run, c.idle, c.Caller, c.Finished = run, run.pacers[i%len(run.pacers)], i+1, c.finished
-		c.idle <- c
+	for i := range clients {
+		run.pacers[i%len(run.pacers)] <- uint32(i + 1)
 	}
+}
+
+func (run *Run) newCustomer() any {
+	c := &customer{run: run}
+	c.Finished = c.finished
+	return c
 }
 
 // Epoch is the moment from which the history's times count.
@@ -119,13 +126,15 @@ func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
 		if ctx.Err() != nil {
 			return r.due
 		}
-		c := <-idle
+		caller := <-idle
 		if now := run.now(); now-due <= run.plan.Timeout {
+			c := run.customers.Get().(*customer)
+			c.Caller, c.idle = int(caller), idle
 			c.send(booking(i+1), now)
 		} else {
 			r.call, r.returned, r.outcome = now, now, history.Failed
 			run.count(r, errNoFreeClient)
-			idle <- c
+			idle <- caller
 		}
 	}
 	return run.plan.Duration
