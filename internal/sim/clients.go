@@ -50,6 +50,7 @@ type attempt struct {
 	replica.Request
 	*call
 	to              *machine
+	floor           uint64        // what had been applied anywhere when it arrived
 	submitted       time.Duration // by the node's clock
 	answered, ended bool
 }
@@ -106,12 +107,25 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	}
 }
 
+// echo delivers a copy of a call that has a token, as a network might at any time. Nobody waits for the answer.
+func (s *simulation) echo(c *call, m *machine) *attempt {
+	if c.Outcome == history.Failed {
+		return nil // then no copy was left
+	}
+	a := &attempt{call: c, to: m, ended: true}
+	a.Request = replica.Request{Group: placement.GroupID(c.group), Op: c.encoded, Caller: a}
+	c.attempts, c.doubtful = c.attempts+1, true
+	a.arrive()
+	return a
+}
+
 func (a *attempt) arrive() {
 	s, p := a.to.sim, a.to.process
 	if p == nil {
 		a.Answer(replica.Unavailable, 0) // the connection is refused
 		return
 	}
+	a.floor = s.ledgers[a.group].top
 	p.input(func() {
 		a.submitted = p.clock.read(s.now).Monotonic
 		p.outstanding = append(p.outstanding, a)
@@ -131,7 +145,7 @@ func (a *attempt) Answered(*replica.Request) {
 	s.witness([]byte{byte(outcome), byte(a.Reply.Int)})
 	switch outcome {
 	case replica.Done:
-		s.ledgers[a.group].servedAt[min(1, a.Kind-history.Get)] = s.now
+		s.auditServed(a)
 	case replica.Uncertain:
 		s.marks["write left uncertain"]++
 	default:

@@ -1,25 +1,12 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
-// A run is a few spells of faults, each followed by healing. A spell draws on
-// only some kinds of fault: rare combinations then come up far more often than
-// if every kind were always in play.
-type nemesis struct {
-	victims       []*machine // nil if any machine may be struck
-	spell         int        // counts spells and healings; what was planned in an earlier one is off
-	healedAt      time.Duration
-	raging        bool
-	replanning    bool
-	mapDelayMax   time.Duration
-	smallestGroup int // the fewest members that any has had since all were last settled
-}
-
+// A fault strikes a machine, or around it, and arranges its own end.
 type fault func(s *simulation, m *machine)
 
 // machineFaults leave alone all but the machine and its own links.
@@ -29,6 +16,7 @@ var machineFaults = []fault{
 	func(s *simulation, m *machine) { m.dieAfter(1+s.rand.IntN(12), s.crash) },
 	func(s *simulation, m *machine) { s.crash(m); m.dieAfter(1+s.rand.IntN(8), s.crash) },
 	func(s *simulation, m *machine) { m.pause(); s.later(m.resume) },
+	func(s *simulation, m *machine) { m.pause(); s.inSpell(3*sec, m.resume) },
 	(*simulation).stopPolitely,
 
 	func(s *simulation, m *machine) { s.split(m); s.later(func() { s.mendLinks(m) }) },
@@ -44,7 +32,6 @@ var machineFaults = []fault{
 	func(s *simulation, m *machine) { s.turnOn(m, "disk filled", &m.fs.full) },
 	func(s *simulation, m *machine) { m.fs.failsSync = true; s.later(m.start) },
 	(*simulation).wipe,
-	(*simulation).rollBack,
 	(*simulation).rollBack,
 	(*simulation).flipBit,
 
@@ -69,153 +56,18 @@ var clusterFaults = []fault{
 	func(s *simulation, m *machine) { s.removeNode(m) },
 	(*simulation).replaceNode,
 	(*simulation).preferLeader,
+	(*simulation).withhold,
+	(*simulation).tangle,
 }
 
-// torment is the middle of every run.
-func (s *simulation) torment() {
-	s.wait(s.upTo(oneOf(s.dice, sec, sec, 4*sec)))
-	for spells := 0; spells == 0 || !s.bitten(); spells++ {
-		if spells == 20 {
-			s.violated("the faults did not bite: %v", s.marks)
-		}
-		if minority := s.minority(); len(minority) > 0 && s.chance(0.2) {
-			s.harry(minority)
-		} else {
-			s.rage(slices.Concat(machineFaults, clusterFaults), s.about(5*sec))
-		}
-		s.lulled = s.chance(0.3) // mending must not rely on clients to push it along
-		s.heal()
-		s.lulled = false
-	}
-}
-
-// bitten reports whether the run has tested anything: work was done, and some group had to start over.
-func (s *simulation) bitten() bool {
-	restarted := len(s.machines) == 1 && s.marks["started"] > 1
-	return s.calls >= 50 && (restarted || s.marks["leader elected"] > s.groups)
-}
-
-// minority returns machines that are fewer than half of every group.
-func (s *simulation) minority() (chosen []*machine) {
-	first := s.machine(s.plan.Groups[0].Leader)
-	others := s.allBut(first)
-	s.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	chosen = append([]*machine{first}, others...)
-	return chosen[:(len(s.plan.Groups[0].Members)-1)/2]
-}
-
-// harry strikes only a minority, and requires the rest to serve throughout.
-func (s *simulation) harry(minority []*machine) {
-	s.note("harrying %v", minority)
-	s.marks["minority harried"]++
-	s.victims = minority
-	since := s.now
-	var watch func()
-	watch = func() {
-		s.auditService(since)
-		s.inSpell(100*ms, watch)
-	}
-	watch()
-	s.rage(machineFaults, 6*sec+s.upTo(2*sec))
-}
-
-func (s *simulation) rage(faults []fault, length time.Duration) {
-	s.raging, s.mapDelayMax = true, oneOf(s.dice, 0, 3*sec)
-	kinds := make([]fault, 2+s.rand.IntN(5))
-	for i := range kinds {
-		kinds[i] = oneOf(s.dice, faults...)
-	}
-	gap, ambushes := oneOf(s.dice, 100*ms, 400*ms, sec), oneOf(s.dice, 0, 0.5, 1)
-	for end := s.now + length; s.now < end; s.wait(s.upTo(2 * gap)) {
-		for _, m := range s.allBut() {
-			m.clock.setRate(s.now, 1+s.drift*oneOf[float64](s.dice, -1, 0, 1))
-		}
-		if strike := oneOf(s.dice, kinds...); s.chance(ambushes) && s.tap == nil {
-			s.ambush(strike)
-		} else {
-			strike(s, s.victim())
-		}
-	}
-}
-
-// victim favours leaders.
-func (s *simulation) victim() *machine {
-	if m, _ := s.leader(s.rand.IntN(s.groups)); m != nil && s.chance(0.4) && s.exposed(m) {
-		return m
-	}
-	if s.victims != nil {
-		return oneOf(s.dice, s.victims...)
-	}
-	return oneOf(s.dice, s.allBut()...)
-}
-
-func (s *simulation) exposed(m *machine) bool {
-	return !m.gone && (s.victims == nil || slices.Contains(s.victims, m))
-}
-
-// ambush strikes the sender or the receiver of the next message that marks a delicate moment.
-func (s *simulation) ambush(strike fault) {
-	kind := oneOf(s.dice, replica.PreVoteReply, replica.Vote, replica.VoteReply, replica.AppendReply, replica.Append,
-		replica.TimeoutNow, replica.Confirm, replica.Report, replica.Join)
-	s.inSpell(sec, func() { s.tap = nil })
-	s.tap = func(message *replica.Message) bool {
-		if message.Kind != kind {
-			return false
-		}
-		if m := s.machine(oneOf(s.dice, message.From, message.To).Node()); s.exposed(m) {
-			s.tap = nil
-			s.inSpell(s.upTo(oneOf(s.dice, 0, 2*s.hop+2*s.sync, 10*s.hop+10*s.sync)), func() {
-				if !m.gone {
-					strike(s, m)
-				}
-			})
-		}
-		return false
-	}
-}
-
-// inSpell is after, unless the cluster has been healed by then.
-func (s *simulation) inSpell(d time.Duration, do func()) {
-	spell := s.spell
-	s.after(d, func() {
-		if s.spell == spell {
-			do()
-		}
-	})
-}
-
-// later is when a fault ends: at once, or not in this spell.
-func (s *simulation) later(undo func()) {
-	s.inSpell(s.upTo(oneOf(s.dice, 10*ms, 300*ms, sec, 3*sec, 10*sec)), undo)
-}
-
-func (s *simulation) heal() {
-	s.note("healing")
-	s.spell++
-	s.victims, s.mapDelayMax = nil, 0
-	s.reconnect()
-	for _, m := range s.allBut() {
-		m.fs.fuse, m.fs.full, m.fs.failsSync = 0, false, false
-		m.syncTime, m.diskHangs, m.clock.wallOffset = s.sync, false, 0
-		if m.process != nil && m.process.draining {
-			m.kill()
-		}
-		m.resume()
-		m.start()
-	}
-	s.awaitSettled()
-	s.raging, s.healedAt = false, s.now
-}
-
-// calmSince reports whether nothing has been wrong since the given time.
-func (s *simulation) calmSince(t time.Duration) bool { return !s.raging && t >= s.healedAt }
-
-func (s *simulation) allBut(not ...*machine) []*machine {
-	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.gone || slices.Contains(not, m) })
-}
-
-func (s *simulation) some(share float64) []*machine {
-	return slices.DeleteFunc(s.allBut(), func(*machine) bool { return !s.chance(share) })
+// memoryFaults aim at rejoining: a replica forgets what it has just promised,
+// while the others know different things and cannot easily compare them.
+var memoryFaults = []fault{
+	(*simulation).forget,
+	(*simulation).forget,
+	(*simulation).withhold,
+	(*simulation).tangle,
+	(*simulation).unseat,
 }
 
 func (s *simulation) crash(m *machine) {
@@ -307,6 +159,61 @@ func (s *simulation) rollBack(m *machine) {
 		}
 	}
 	s.inSpell(s.upTo(oneOf(s.dice, 200*ms, 3*sec)), func() { restore(s, m) })
+}
+
+// forget rolls a machine back, unseen, to just before its next vote or acknowledgement.
+// Those who heard that promise may then go out of reach.
+func (s *simulation) forget(m *machine) {
+	if m.alone() {
+		return
+	}
+	m.backUp()
+	s.onNext(kind(oneOf(s.dice, replica.VoteReply, replica.AppendReply)).from(m), func(promise *replica.Message) {
+		promisee := s.machine(promise.To.Node())
+		s.inSpell(s.moments(), func() {
+			if len(m.backups) == 0 || !m.mayDeceive() {
+				return
+			}
+			m.rollBack()
+			m.reboot()
+			m.start()
+			switch s.rand.IntN(4) {
+			case 0:
+				promisee.pause()
+				s.later(promisee.resume)
+			case 1, 2:
+				s.reconnect()
+				s.split(append(s.some(0.2), promisee)...)
+			}
+		})
+	})
+}
+
+// withhold delays some kinds of message, and then delivers or loses them all at once.
+func (s *simulation) withhold(m *machine) {
+	p := s.delicate()
+	s.withheld = append(s.withheld, oneOf(s.dice, p, p.from(m), p.to(s.some(0.5)...), p.unless(p.from(m))))
+	s.later(func() {
+		if s.chance(0.5) {
+			s.held = nil
+		}
+		s.release()
+	})
+}
+
+// tangle mends every link and cuts others, most often some of the machine's own.
+func (s *simulation) tangle(m *machine) {
+	s.links = network{}.links
+	s.cut([]*machine{m}, s.some(0.5))
+	s.cut(s.some(0.3), s.some(0.3))
+}
+
+// unseat forces an election, and takes little else away.
+func (s *simulation) unseat(*machine) {
+	if leader, _ := s.leader(s.rand.IntN(s.groups)); leader != nil {
+		leader.kill()
+		s.inSpell(s.upTo(oneOf(s.dice, 10*ms, sec)), leader.start)
+	}
 }
 
 func (s *simulation) flipBit(m *machine) {

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -31,7 +32,8 @@ type ledger struct {
 	committed map[uint64]uint64 // index to term
 	top       uint64            // the highest index applied anywhere
 	digests   map[uint64]uint64 // by index
-	servedAt  [2]time.Duration  // when it last answered a read, and a write
+
+	readAt, wroteAt time.Duration // when it last served each
 }
 
 type reign struct {
@@ -170,6 +172,18 @@ func (s *simulation) auditWrites(entry []byte) {
 	}
 }
 
+// auditServed finds a stale read even if the key that it read has not changed.
+func (s *simulation) auditServed(a *attempt) {
+	l := &s.ledgers[a.group]
+	if a.Kind != history.Get {
+		l.wroteAt = s.now
+		return
+	}
+	if l.readAt = s.now; a.to.replica(a.group).Applied().Index < a.floor {
+		s.violated("a stale read: %v answered %v without entry %d", a.to, a.call, a.floor)
+	}
+}
+
 func (s *simulation) auditRefusals(c *call) {
 	if c.committed > c.attempts-c.refusals {
 		s.violated("a refused write was committed: %v was sent %d times, refused %d and committed %d", c, c.attempts, c.refusals, c.committed)
@@ -208,7 +222,7 @@ func (s *simulation) auditComplaint(m *machine, text string) {
 // auditService requires that no group has gone 5 s without answering a read, or a write.
 func (s *simulation) auditService(since time.Duration) {
 	for g, l := range s.ledgers {
-		if last := max(since, min(l.servedAt[0], l.servedAt[1])); s.now-last > 5*sec {
+		if last := max(since, min(l.readAt, l.wroteAt)); s.now-last > 5*sec {
 			s.violated("a majority did not serve within 5 s: group %d, since %v\n%s", g, last, s.describe())
 		}
 	}

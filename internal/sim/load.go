@@ -36,6 +36,7 @@ func (s *simulation) startLoad() {
 		next = func() {
 			if !s.lulled {
 				s.callOnce(group, &hints[s.rand.IntN(callers)])
+				s.readFromRivals(group)
 			}
 			s.after(s.upTo(oneOf(s.dice, ms, 3*callGap, 3*callGap)), next)
 		}
@@ -53,6 +54,19 @@ func (s *simulation) callOnce(group int, hint **machine) {
 	c.patience = oneOf(s.dice, 200*ms, 500*ms, replica.Deadline+200*ms)
 	c.retry, c.ended = s.followHints(c, hint, callLength), func() { s.learn(c) }
 	s.try(*hint, c)
+	if c.token && s.chance(0.05) {
+		s.after(s.upTo(oneOf(s.dice, 3*sec, time.Minute)), func() { s.echo(c, *hint) })
+	}
+}
+
+// readFromRivals pesters a group's leaders while it has more than one.
+func (s *simulation) readFromRivals(group int) {
+	rivals := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.replica(group) == nil || !m.replica(group).Leads() })
+	if len(rivals) > 1 {
+		for _, m := range rivals {
+			s.try(m, s.newCall(group, history.Op{Kind: history.Get, Keys: []string{key(group, "counter")}}, false))
+		}
+	}
 }
 
 // followHints retries where the last answer pointed, or else anywhere.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/engine"
@@ -19,11 +20,11 @@ type link struct {
 }
 
 type network struct {
-	links [machinesMax + 1][machinesMax + 1]link
-	// tap sees each message as it is sent. If it returns true, the frame is held back.
-	tap     func(*replica.Message) (hold bool)
-	held    []func()
-	message replica.Message
+	links    [machinesMax + 1][machinesMax + 1]link
+	withheld []pattern // a frame with a message that matches is held back
+	held     []func()
+	traps    []trap
+	message  replica.Message
 }
 
 func (s *simulation) link(from, to *machine) *link { return &s.links[from.id][to.id] }
@@ -36,7 +37,8 @@ func (s *simulation) send(from *process, to *machine, frame []byte) {
 			s.violated("%v sent a bad frame: %v", from, err)
 		}
 		s.auditMessage(from, &s.message)
-		hold = s.tap != nil && s.tap(&s.message) || hold
+		s.springTraps(&s.message)
+		hold = hold || slices.ContainsFunc(s.withheld, func(p pattern) bool { return p(&s.message) })
 	}
 	arrive := func(p *process) {
 		p.input(func() {
@@ -74,8 +76,12 @@ func (s *simulation) carry(from, to *machine, arrive func(*process)) {
 }
 
 func (s *simulation) arrive(to *machine, arrive func(*process)) {
-	if to.process != nil {
-		arrive(to.process)
+	switch p := to.process; {
+	case p == nil:
+	case p.paused != nil:
+		p.backlog = append(p.backlog, func() { arrive(p) })
+	default:
+		arrive(p)
 	}
 }
 
@@ -111,7 +117,7 @@ func (s *simulation) reconnect() {
 
 func (s *simulation) release() {
 	held := s.held
-	s.tap, s.held = nil, nil
+	s.withheld, s.held = nil, nil
 	for _, deliver := range held {
 		deliver()
 	}

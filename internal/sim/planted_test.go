@@ -23,30 +23,30 @@ type plantedBug struct {
 	complaint      string // and for this reason
 }
 
-const invalid = "the history is not valid"
+const invalid, stale = "the history is not valid", "a stale read"
 
 var plantedBugs = []plantedBug{
 	{"reads with no confirmation",
 		"replica/read.go", "if r.leased() {", "if r.leased() || BUG {",
-		"DeposedLeaderPausedThreeSeconds/confirmed", invalid},
+		"DeposedLeaderPausedThreeSeconds/confirmed", stale},
 	{"a lease that looks at no clock",
 		"replica/lease.go", "r.host.Now() < r.lead.leasedUntil", "r.host.Now() < r.lead.leasedUntil || BUG && r.lead.leasedUntil != 0",
-		"DeposedLeaderPausedThreeSeconds/leased", invalid},
+		"DeposedLeaderPausedThreeSeconds/leased", stale},
 	{"a lease with no margin for drift",
-		"replica/lease.go", "time.Duration(start) + LeaseTime", "time.Duration(start) + LeaseTime\nif BUG { l.leasedUntil += DriftMax }",
-		"LeadersClockLoses500ms/leased", invalid},
+		"replica/lease.go", "time.Duration(start) + leaseTime", "time.Duration(start) + leaseTime\nif BUG { l.leasedUntil += DriftMax }",
+		"LeadersClockLoses500ms/leased", stale},
 	{"a promise forgotten at a restart",
 		"replica/replica.go", "\tr.promise()\n", "if !BUG { r.promise() }\n",
-		"RestartedFollowersKeepTheirPromise", invalid},
+		"RestartedFollowersKeepTheirPromise", stale},
 	{"a lease kept through a hand-over",
 		"replica/leader.go", "r.forfeitLease()", "if !BUG { r.forfeitLease() }",
-		"HandOverArrivesLate/leased", invalid},
+		"HandOverArrivesLate/leased", stale},
 	{"a read that joins a round already begun",
 		"replica/read.go", "req.serial = l.round + 1", "req.serial = l.round + 1\nif BUG && l.unconfirmed.head != nil { req.serial = l.round }",
-		"ConfirmationsArriveLate", invalid},
+		"ConfirmationsArriveLate", stale},
 	{"a read before the term's first commit",
 		"replica/submit.go", "r.waiting.head == nil && r.serving()", "r.waiting.head == nil && r.serving() || BUG && r.lead != nil && !req.Op.Writes()",
-		"ReadBeforeTheTermsFirstCommit", invalid},
+		"ReadBeforeTheTermsFirstCommit", stale},
 
 	{"an acknowledgement before fsync",
 		"replica/replica.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].GetType() == pb.MsgAppResp)",

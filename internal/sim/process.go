@@ -29,7 +29,8 @@ type process struct {
 	turnDue bool
 	tickDue time.Duration
 
-	paused      func() // if set, the rest of the turn in which it was stopped
+	paused      func()   // if set, the rest of the turn in which it was stopped
+	backlog     []func() // frames in its sockets meanwhile
 	resumedAt   time.Duration
 	draining    bool
 	outstanding []*attempt
@@ -99,6 +100,14 @@ func (m *machine) resume() {
 		p.paused, p.resumedAt = nil, m.sim.now
 		rest()
 		p.wake()
+		// Its clients' requests may be read before its peers' news.
+		backlog := p.backlog
+		p.backlog = nil
+		m.sim.after(m.sim.upTo(oneOf(m.sim.dice, 0, 50*ms)), func() {
+			for _, arrive := range backlog {
+				arrive()
+			}
+		})
 	}
 }
 

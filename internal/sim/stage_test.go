@@ -174,35 +174,8 @@ func each(do func(*machine), machines ...*machine) {
 	}
 }
 
-// A pattern picks out messages.
-type pattern func(*replica.Message) bool
-
-func kind(kinds ...replica.Kind) pattern {
-	return func(m *replica.Message) bool { return slices.Contains(kinds, m.Kind) }
-}
-
-func (p pattern) from(senders ...*machine) pattern {
-	return func(m *replica.Message) bool { return p(m) && among(m.From, senders) }
-}
-
-func (p pattern) to(receivers ...*machine) pattern {
-	return func(m *replica.Message) bool { return p(m) && among(m.To, receivers) }
-}
-
-func (p pattern) unless(q pattern) pattern {
-	return func(m *replica.Message) bool { return p(m) && !q(m) }
-}
-
-func among(id replica.ID, machines []*machine) bool {
-	return slices.ContainsFunc(machines, func(m *machine) bool { return m.id == id.Node() })
-}
-
 // hold keeps back the frames that match any of the patterns, in place of earlier patterns, until release.
-func (c stage) hold(patterns ...pattern) {
-	c.tap = func(m *replica.Message) bool {
-		return slices.ContainsFunc(patterns, func(p pattern) bool { return p(m) })
-	}
-}
+func (c stage) hold(patterns ...pattern) { c.withheld = patterns }
 
 // take returns a way to deliver the frames held so far, as often as wanted. Release then leaves them out.
 func (c stage) take() (deliver func()) {
@@ -217,11 +190,7 @@ func (c stage) take() (deliver func()) {
 
 // awaitMessage returns once a match has been sent.
 func (c stage) awaitMessage(p pattern) {
-	holding, seen := c.tap, false
-	c.tap = func(m *replica.Message) bool {
-		seen = seen || p(m)
-		return holding != nil && holding(m)
-	}
+	seen := false
+	c.onNext(p, func(*replica.Message) { seen = true })
 	c.await("a message", func() bool { return seen })
-	c.tap = holding
 }

@@ -130,13 +130,8 @@ func TestFollowerRedirectsAndAppliesNothing(t *testing.T) {
 	})
 }
 
-// resend sends a call that has ended once more, as a network that had kept a copy might.
 func (c stage) resend(call *call, m *machine) {
-	late := &attempt{call: call, to: m, ended: true}
-	late.Request = replica.Request{Op: call.encoded, Caller: late}
-	c.end(call)
-	call.attempts++
-	late.arrive()
+	late := c.echo(c.end(call), m)
 	c.await("the copy's answer", func() bool { return late.answered })
 }
 
