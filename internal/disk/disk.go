@@ -135,6 +135,14 @@ func (d *Disk) identify() (string, error) {
 	if err := d.FS.MkdirAll(d.Dir); err != nil {
 		return "", err
 	}
+	// At every start: the process that made the path may have died before it got this far.
+	parent := filepath.Dir(d.Dir)
+	for dir := parent; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		_ = d.FS.SyncDir(filepath.Dir(dir)) // one that cannot be opened was not made by this user
+	}
+	if err := d.FS.SyncDir(parent); err != nil {
+		return "", err
+	}
 	names, err := d.FS.List(d.Dir)
 	if err != nil {
 		return "", err
@@ -154,7 +162,7 @@ func (d *Disk) identify() (string, error) {
 	if empty {
 		text, _ := json.Marshal(who)
 		err := wal.WriteFile(d.FS, name, "", func(w io.Writer) error { return wire.WriteChecked(w, label, bytes.NewReader(text)) })
-		return who.ID, errors.Join(err, d.FS.SyncDir(filepath.Dir(d.Dir)))
+		return who.ID, err
 	}
 	err = wal.ReadFile(d.FS, name, func(r *io.SectionReader) error { return json.NewDecoder(wire.ReadChecked(r, label)).Decode(&who) })
 	switch {

@@ -14,7 +14,7 @@ var machineFaults = []fault{
 	func(s *simulation, m *machine) { s.crash(m) },
 	func(s *simulation, m *machine) { m.kill(); s.later(m.start) },
 	func(s *simulation, m *machine) { m.dieAfter(1+s.rand.IntN(12), s.crash) },
-	func(s *simulation, m *machine) { s.crash(m); m.dieAfter(1+s.rand.IntN(8), s.crash) },
+	func(s *simulation, m *machine) { s.crash(m); m.dieAfter(1+s.rand.IntN(12), s.crash) },
 	func(s *simulation, m *machine) { m.pause(); s.later(m.resume) },
 	func(s *simulation, m *machine) { m.pause(); s.inSpell(3*sec, m.resume) },
 	(*simulation).stopPolitely,

@@ -28,6 +28,7 @@ type machine struct {
 	id      placement.NodeID
 	process *process // nil while it is down
 	fs      fileSystem
+	leases  bool
 	boots   int
 	plan    *placement.Map // the newest that has reached it
 	backups []backup
@@ -67,7 +68,7 @@ func (c *clock) setRate(now time.Duration, rate float64) {
 func (s *simulation) machine(id placement.NodeID) *machine { return s.machines[id-1] }
 
 func (s *simulation) addMachine() *machine {
-	m := &machine{sim: s, id: placement.NodeID(len(s.machines) + 1), plan: s.plan, syncTime: s.sync}
+	m := &machine{sim: s, id: placement.NodeID(len(s.machines) + 1), plan: s.plan, syncTime: s.sync, leases: s.chance(s.leases)}
 	m.fs = fileSystem{dice: s.dice, root: newDirectory()}
 	m.fs.root.put(dataRoot[1:], newDirectory())
 	m.clock.rate = 1
@@ -112,7 +113,7 @@ func (m *machine) open(found bool) {
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Found: found,
-		Leases: s.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: log,
+		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: log,
 	}, m.clock.read(s.now))
 	p.wake()
 }

@@ -33,7 +33,7 @@ var plantedBugs = []plantedBug{
 		"replica/lease.go", "r.host.Now() < r.lead.leasedUntil", "r.host.Now() < r.lead.leasedUntil || BUG && r.lead.leasedUntil != 0",
 		"DeposedLeaderPausedThreeSeconds/leased", stale},
 	{"a lease with no margin for drift",
-		"replica/lease.go", "time.Duration(start) + leaseTime", "time.Duration(start) + leaseTime\nif BUG { l.leasedUntil += DriftMax }",
+		"replica/lease.go", "time.Duration(start) + LeaseTime", "time.Duration(start) + LeaseTime\nif BUG { l.leasedUntil += DriftMax }",
 		"LeadersClockLoses500ms/leased", stale},
 	{"a promise forgotten at a restart",
 		"replica/replica.go", "\tr.promise()\n", "if !BUG { r.promise() }\n",

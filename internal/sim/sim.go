@@ -28,7 +28,7 @@ const (
 // settings are what stays the same throughout one run.
 type settings struct {
 	nodes, groups int
-	leases        bool
+	leases        float64 // the share of nodes that read by lease
 	logBytes      int64
 	hop, sync     time.Duration // a typical frame's journey, and a typical fsync
 	drift         float64       // how far a monotonic clock's rate may be from 1
@@ -66,7 +66,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	s := newSimulation(d, settings{
 		nodes:    oneOf(d, 1, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 5, 6, 7, 10),
 		groups:   oneOf(d, 2, 2, 3),
-		leases:   d.chance(0.25),
+		leases:   oneOf(d, 0, 0, 0, 0, 0, 1, 1, 0.7),
 		logBytes: oneOf[int64](d, 1<<10, 4<<10, 64<<10),
 		hop:      oneOf(d, 100*µs, ms, 15*ms),
 		sync:     oneOf(d, 300*µs, 3*ms, 30*ms),

@@ -23,7 +23,7 @@ var (
 	five   = settings{nodes: 5, groups: 1, logBytes: 64 << 10, hop: ms, sync: ms, drift: 0.001}
 	three  = with(five, func(s *settings) { s.nodes = 3 })
 	one    = with(five, func(s *settings) { s.nodes = 1 })
-	leased = with(five, func(s *settings) { s.leases = true })
+	leased = with(five, func(s *settings) { s.leases = 1 })
 	// A cramped log makes snapshots, and sends one to any follower that lags.
 	cramped = with(three, func(s *settings) { s.logBytes = 256 })
 

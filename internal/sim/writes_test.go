@@ -82,10 +82,8 @@ func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
 			c.n3.dieAfter(step, (*machine).kill)
 			c.n3.start()
 			c.heal()
-			for range 4 {
-				c.n3.reboot()
-				c.n3.start()
-			}
+			c.n3.fs.losePower(c.n3.fs.root, 0)
+			c.n3.reboot()
 		})
 	}
 }
