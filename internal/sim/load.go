@@ -29,7 +29,6 @@ const (
 func key(group int, name string) string { return "{" + strconv.Itoa(group) + "}" + name }
 
 func (s *simulation) startLoad() {
-	s.lostReplies, s.lateRequests = oneOf(s.dice, 0, 0.05), oneOf(s.dice, 0, 0.02)
 	for group := range s.groups {
 		hints := slices.Repeat([]*machine{s.machine(s.plan.Groups[group].Leader)}, callers)
 		var next func()

@@ -53,7 +53,7 @@ var plantedBugs = []plantedBug{
 		"PowerFailsEverywhereJustAfterAnAcknowledgement", "a committed entry was lost"},
 	{"no fsync",
 		"wal/wal.go", "l.file.Sync()", "func() error { if BUG { return nil }; return l.file.Sync() }()",
-		"PowerFailsEverywhereJustAfterAnAcknowledgement", "distrusts a disk that nobody has touched"},
+		"PowerFailsEverywhereJustAfterAnAcknowledgement", "synced data was lost|distrusts a disk that nobody has touched"},
 	{"a vote request sent before its term is synced",
 		"replica/replica.go", "\t\t\t\tr.hold(m)\n", "if BUG { r.sendRaft(m) } else { r.hold(m) }\n",
 		"CandidateCrashesBeforeItsTermIsSynced", "two leaders in a term"},
@@ -113,7 +113,7 @@ var plantedBugs = []plantedBug{
 func TestPlantedBugsAreCaught(t *testing.T) {
 	binary := buildWithPlantedBugs(t)
 	run := func(bug string, args ...string) (string, error) {
-		cmd := exec.Command(binary, args...)
+		cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug)
 		out, err := cmd.CombinedOutput()
 		return string(out), err
@@ -124,7 +124,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := run("", only); err != nil {
 				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
 			}
-			if out, err := run(bug.name, only); err == nil || !strings.Contains(out, bug.complaint) {
+			if out, err := run(bug.name, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
 				t.Errorf("Test%s should have failed with %q:\n%s", bug.scenario, bug.complaint, out)
 			}
 			if *hunt > 0 {

@@ -12,7 +12,6 @@ import (
 func TestHealthyClusterFailsNothing(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.startLoad()
-		c.lostReplies, c.lateRequests = 0, 0
 		c.wait(40 * sec)
 		for _, op := range c.history {
 			c.expect(op.Answered(), "a healthy cluster did not serve %+v", op)

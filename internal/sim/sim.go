@@ -74,6 +74,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	}, trace)
 	err := s.play(func() {
 		s.found(s.spreadGroups())
+		s.lostReplies, s.lateRequests = oneOf(d, 0, 0.05), oneOf(d, 0, 0.02)
 		s.startLoad()
 		s.startOperator()
 		s.torment()

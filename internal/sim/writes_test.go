@@ -34,7 +34,8 @@ func TestPowerFailsEverywhereJustAfterAnAcknowledgement(t *testing.T) {
 // crashes could then win the same term again, with another log.
 func TestCandidateCrashesBeforeItsTermIsSynced(t *testing.T) {
 	scenario(t, five, func(c stage) {
-		c.hold(kind(replica.PreVote).unless(kind(replica.PreVote).from(c.n2)), kind(replica.Append).to(c.n3, c.n4))
+		rivals := preVotes.unless(preVotes.from(c.n2))
+		c.hold(rivals, kind(replica.Append).to(c.n3, c.n4))
 		c.n2.diskHangs = true
 		c.n1.kill()
 		c.wait(400 * ms)
@@ -44,7 +45,7 @@ func TestCandidateCrashesBeforeItsTermIsSynced(t *testing.T) {
 		c.take()
 		c.n2.diskHangs = false
 		c.n2.start()
-		c.hold(kind(replica.PreVote).unless(kind(replica.PreVote).from(c.n2)))
+		c.hold(rivals, preVotes.to(c.n5))
 		c.set(c.elected(c.n2), "second reign")
 	})
 }
