@@ -14,7 +14,7 @@ import (
 // BenchmarkSpread times one node's report until every node has it, with all of
 // them in this process and linked over loopback TCP.
 func BenchmarkSpread(b *testing.B) {
-	for _, size := range []int{100, 300, 1000} {
+	for _, size := range []int{100, 300} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			start := time.Now()
 			all := startOnLoopback(b, size)

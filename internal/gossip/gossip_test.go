@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,9 @@ type life struct {
 }
 
 func newWorld(t *testing.T, size int) *world {
+	// Go 1.26's race detector crashes when a bubble fires timers on several threads.
+	threads := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
 	nodes := make([]placement.Node, size)
 	for i := range nodes {
 		nodes[i] = placement.Node{Name: fmt.Sprint(i + 1), Addrs: placement.Addrs{Peer: fmt.Sprint("addr", i+1)}}
