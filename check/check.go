@@ -9,7 +9,8 @@
 //	spool.go   keys that share an operation form a group; groups are kept on disk until needed
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none
-//	core.go    shrink that window to a core
+//	refute.go  what a window assumes of the rest of the history; blur.go loosens that further
+//	core.go    shrink the window to a core; words.go and page.go tell it to a person
 package check
 
 import (
@@ -63,6 +64,12 @@ func Ops(ctx context.Context, ops []history.Op, options Options) (Result, error)
 // Files checks one history that is spread over one or more files.
 // An error means that the history is unusable: unreadable, malformed, cut off or empty.
 func Files(ctx context.Context, paths []string, options Options) (Result, error) {
+	if len(paths) == 0 {
+		return Result{}, errors.New("name the files of a history")
+	}
+	if f := options.Format; f != Detect && f != JSONL && f != Jepsen {
+		return Result{}, fmt.Errorf("the format must be %s or %s, not %q", JSONL, Jepsen, f)
+	}
 	return run(ctx, &filesInput{paths: paths, format: options.Format}, options)
 }
 

@@ -8,10 +8,14 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harrowgate/tappet/check/internal/search"
 	"github.com/harrowgate/tappet/history"
 )
+
+// shrinkTimeMax applies when the check has no time limit of its own.
+const shrinkTimeMax = time.Minute
 
 // explain fills in the counterexample. The verdict stands however far it gets.
 func (c *checker) explain(ctx context.Context, in input, r *refutation, result *Result) {
@@ -32,7 +36,12 @@ func (c *checker) explain(ctx context.Context, in input, r *refutation, result *
 	if len(core) <= shownOpsMax {
 		result.Sources = quote(r.sources(core))
 	}
-	if in.canReread() {
+	if ctx.Err() != nil {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second) // enough for most files
+		defer cancel()
+	}
+	if result.untimed = in.untimed(); in.canReread() {
 		restore(ctx, in, result.Core, result.Sources)
 	}
 }
@@ -44,17 +53,30 @@ func (c *checker) explain(ctx context.Context, in input, r *refutation, result *
 // Deleting it would leave its readers unexplained, a contradiction that was never in the history.
 func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 	defer func() { _ = recover() }() // a bug here costs minimality, and the core so far is still right
+	if _, timed := ctx.Deadline(); !timed {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, shrinkTimeMax)
+		defer cancel()
+	}
 	limits := search.Limits{Effort: firstEffort, MemoryBytes: c.MemoryBytesMax / 4}
 	shrinkOps := func(keys map[string]bool) (sure bool) {
-		r.core, sure = minimize(ctx, r.core, func(core []int) search.Outcome {
-			outcome := r.solve(ctx, core, keys, limits)
-			if outcome == search.Impossible {
-				r.core, r.keys = core, keys
-				r.dropDistantWrites()
-				c.done.Store(c.total.Load() - int64(len(core)))
-			}
-			return outcome
-		})
+		sure = true
+		// Reads go first, since a write explains more to a person than a read of its value.
+		for _, worth := range []int{worthLeast, worthRead, worthWrite} {
+			others := slices.DeleteFunc(slices.Clone(r.core), func(i int) bool { return r.worth(i) == worth })
+			these := slices.DeleteFunc(slices.Clone(r.core), func(i int) bool { return r.worth(i) != worth })
+			_, needed := minimize(ctx, these, func(kept []int) search.Outcome {
+				core := slices.Concat(others, kept)
+				outcome := r.solve(ctx, core, keys, limits)
+				if outcome == search.Impossible {
+					r.core, r.keys = core, keys
+					r.dropDistantWrites()
+					c.done.Store(c.total.Load() - int64(len(core)))
+				}
+				return outcome
+			})
+			sure = sure && needed
+		}
 		return sure
 	}
 	shrinkKeys := func() {
@@ -76,9 +98,6 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 		r.keys = setOf(needed...)
 	}
 
-	// What comes first goes first. A write explains more to a person than a read of its value.
-	r.core = slices.Clone(r.core)
-	slices.SortStableFunc(r.core, func(a, b int) int { return r.worth(a) - r.worth(b) })
 	r.dropDistantWrites()
 	shrinkKeys()
 	for limits.Effort <= effortMax && ctx.Err() == nil {
@@ -97,14 +116,20 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 	return false
 }
 
+const (
+	worthLeast = iota
+	worthRead
+	worthWrite
+)
+
 func (r *refutation) worth(i int) int {
 	switch {
 	case i == startsAbsent:
-		return 0
+		return worthLeast
 	case r.spans[i].writes:
-		return 2
+		return worthWrite
 	}
-	return 1
+	return worthRead
 }
 
 func (r *refutation) dropDistantWrites() {
@@ -115,6 +140,7 @@ func (r *refutation) dropDistantWrites() {
 // minimize removes halves, then quarters, and at last single items, so long as the rest is still
 // impossible. It reports whether each item that is left was shown to be needed.
 func minimize[T any](ctx context.Context, items []T, solve func([]T) search.Outcome) (_ []T, sure bool) {
+	sure = true
 	for size := (len(items) + 1) / 2; size > 0; size = (min(size, len(items)) + 1) / 2 {
 		sure = true
 		for at := 0; at < len(items); {
@@ -122,11 +148,7 @@ func minimize[T any](ctx context.Context, items []T, solve func([]T) search.Outc
 				return items, false
 			}
 			rest := slices.Concat(items[:at], items[min(at+size, len(items)):])
-			outcome := search.Ordered
-			if len(rest) > 0 {
-				outcome = solve(rest)
-			}
-			if outcome == search.Impossible {
+			if outcome := solve(rest); outcome == search.Impossible {
 				items = rest
 			} else {
 				at, sure = at+size, sure && outcome == search.Ordered

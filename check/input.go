@@ -33,6 +33,7 @@ type input interface {
 	// read emits the chunks of a part in order, and counts its bytes.
 	read(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
 	canReread() bool
+	untimed() bool // its times are only places in an order
 }
 
 // A chunk is some thousands of operations, yet to be parsed.
@@ -85,6 +86,7 @@ func (opsInput) parts() int      { return 1 }
 func (opsInput) name(int) string { return "history" }
 func (opsInput) size() int64     { return 0 }
 func (opsInput) canReread() bool { return true }
+func (opsInput) untimed() bool   { return false }
 
 func (in opsInput) read(ctx context.Context, part int, _ *atomic.Int64, emit func(chunk)) error {
 	const chunkOps = 8192
@@ -111,16 +113,12 @@ func (in opsInput) read(ctx context.Context, part int, _ *atomic.Int64, emit fun
 type filesInput struct {
 	paths  []string
 	format Format
+	jepsen atomic.Bool
 }
 
-func (in *filesInput) parts() int { return len(in.paths) }
-
-func (in *filesInput) name(part int) string {
-	if part >= len(in.paths) {
-		return "no file"
-	}
-	return in.paths[part]
-}
+func (in *filesInput) parts() int           { return len(in.paths) }
+func (in *filesInput) name(part int) string { return in.paths[part] }
+func (in *filesInput) untimed() bool        { return in.jepsen.Load() }
 
 func (in *filesInput) size() (bytes int64) {
 	for _, path := range in.paths {
@@ -160,8 +158,6 @@ func (in *filesInput) read(ctx context.Context, part int, bytes *atomic.Int64, e
 		return &history.Error{File: path, Line: 1, Err: errors.New("the file is empty")}
 	case err == nil && (in.format == Jepsen || in.format == Detect && history.LooksLikeJepsen(block.Text)):
 		return in.readJepsen(ctx, reader, block, part, emit)
-	case in.format != JSONL && in.format != Jepsen && in.format != Detect:
-		return fmt.Errorf("the format must be %s or %s, not %q", JSONL, Jepsen, in.format)
 	}
 	for index := 0; err == nil && ctx.Err() == nil; index++ {
 		first, text := block.FirstLine, block.Text
@@ -180,6 +176,7 @@ func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, bl
 	if len(in.paths) > 1 {
 		return fmt.Errorf("%s: a Jepsen history has no times to merge by; check one file at a time", in.paths[part])
 	}
+	in.jepsen.Store(true)
 	var text strings.Builder
 	var err error
 	for ; err == nil; block, err = reader.Next() {

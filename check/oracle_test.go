@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -105,7 +106,8 @@ func withExpiries(events []event) []event {
 	return events
 }
 
-func porcupineAccepts(ops []history.Op) bool {
+// askPorcupine takes a timeout of 0 for none.
+func askPorcupine(ops []history.Op, timeout time.Duration) porcupine.CheckResult {
 	var events []event
 	for _, op := range ops {
 		if op.Answered() || op.Outcome == history.Unknown && op.Kind != history.Get {
@@ -117,13 +119,13 @@ func porcupineAccepts(ops []history.Op) bool {
 		operations = append(operations, porcupine.Operation{Input: e, Call: e.op.Call, Return: e.end()})
 	}
 	// What never returns can come last of all, which is as good as never.
-	return porcupine.CheckOperations(porcupine.Model{
+	return porcupine.CheckOperationsTimeout(porcupine.Model{
 		Init: func() any { return world{} },
 		Step: func(w, e, _ any) (bool, any) {
 			after, ok := w.(world).next(e.(event))
 			return ok, after
 		},
-	}, operations)
+	}, operations, timeout)
 }
 
 // someOrder tries every order of the events from every start. Unlike Porcupine, it lets the starts

@@ -44,7 +44,7 @@ func (r Result) WriteHTML(w io.Writer) error {
 	}
 	if r.Verdict == Invalid {
 		s := r.story()
-		page.Rows, page.Ticks = timeline(s.Lines)
+		page.Rows, page.Ticks = timeline(s.Lines, r.untimed)
 		page.Reasons = s.Reasons
 	} else if details != "" {
 		page.Reasons = strings.Split(details, "\n")
@@ -54,7 +54,7 @@ func (r Result) WriteHTML(w io.Writer) error {
 
 // timeline spaces calls and replies evenly. Only their order matters, and to scale a gap of a
 // microsecond that proves everything would vanish beside a hold of ten minutes.
-func timeline(lines []storyLine) (rows []pageRow, ticks []pageTick) {
+func timeline(lines []storyLine, untimed bool) (rows []pageRow, ticks []pageTick) {
 	var times []int64
 	for _, line := range lines {
 		if times = append(times, line.Call); line.Answered() {
@@ -70,7 +70,7 @@ func timeline(lines []storyLine) (rows []pageRow, ticks []pageTick) {
 	const labelsMax = 12
 	for i, t := range times {
 		ticks = append(ticks, pageTick{Left: left(t)})
-		if i%(1+(len(times)-1)/labelsMax) == 0 {
+		if !untimed && i%(1+(len(times)-1)/labelsMax) == 0 {
 			ticks[i].Label = elapsed(t - times[0])
 		}
 	}

@@ -14,12 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/anishathalye/porcupine"
+
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
 )
 
 var (
-	historyCount = flag.Uint64("histories", 10_000, "how many random histories to compare with Porcupine")
+	historyCount = flag.Uint64("histories", 20_000, "how many random histories to compare with Porcupine")
 	firstSeed    = flag.Uint64("seed", 0, "the seed of the first of them")
 )
 
@@ -150,7 +152,7 @@ func TestAgreesWithPorcupine(t *testing.T) {
 // judge returns an error unless the verdict is Porcupine's, and a core is invalid and minimal.
 func judge(ops []history.Op, result check.Result) error {
 	want := check.Invalid
-	if porcupineAccepts(ops) {
+	if askPorcupine(ops, 0) == porcupine.Ok {
 		want = check.Valid
 	}
 	if result.Verdict != want {

@@ -59,6 +59,8 @@ type Result struct {
 
 	// Unfinished says why the verdict is Inconclusive.
 	Unfinished []Unfinished `json:"unfinished,omitempty"`
+
+	untimed bool
 }
 
 // Unfinished is a reason, and the keys that were left undecided for it.

@@ -1,15 +1,11 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
-	"github.com/harrowgate/tappet/history"
 )
 
 // settle marks a group as valid, or returns the proof that it is not, or neither.
@@ -21,7 +17,7 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}()
 	problem := search.New(c.searchConfig(), g.ops, g.cells)
 	for i := range g.records.Len() {
-		problem.Add(i, g.records.Op(i), true)
+		problem.Add(i, g.records.Op(i), search.Required)
 	}
 	answer := problem.Solve(ctx, limits)
 	if answer.Outcome == search.Ordered {
@@ -49,171 +45,4 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 
 func (c *checker) searchConfig() search.Config {
 	return search.Config{ClockError: int64(c.ClockError), ClockRateError: c.ClockRateError}
-}
-
-// A refutation is a set of operations of one group that no order explains. See Result.Core for
-// what is assumed of the others.
-type refutation struct {
-	core []int           // operations, and perhaps startsAbsent
-	keys map[string]bool // the only ones that it takes; nil for all
-
-	config   search.Config
-	records  *records
-	spans    []span
-	writes   []int           // all that may matter to the core and its subsets
-	expiring map[string]bool // keys that are ever given an expiry
-}
-
-// startsAbsent stands, in a core, for the fact that keys are absent before the history.
-const startsAbsent = -1
-
-// A span is when an operation can take effect. It is open-ended if nobody heard the answer.
-type span struct {
-	from, to         int64
-	answered, writes bool
-}
-
-func newRefutation(config search.Config, records *records) *refutation {
-	r := &refutation{config: config, records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}}
-	for i := range r.spans {
-		op := records.Op(i)
-		r.spans[i] = span{op.Call, math.MaxInt64, op.Answered(), op.Kind != history.Get && op.Outcome != history.Refused}
-		if op.Answered() {
-			r.spans[i].to = op.Return
-		}
-		if r.spans[i].writes {
-			r.writes = append(r.writes, i)
-			for _, key := range op.Keys {
-				if op.TTL > 0 {
-					r.expiring[key] = true
-				}
-			}
-		}
-	}
-	return r
-}
-
-func (r *refutation) takeAll() {
-	r.core, r.keys = []int{startsAbsent}, nil
-	for i, s := range r.spans {
-		if s.answered {
-			r.core = append(r.core, i)
-		}
-	}
-}
-
-// findWindow looks for a refutation among ever more operations around a clue. Proving that no
-// order exists takes trying them all, which is in reach only for a short time and a few keys.
-func (r *refutation) findWindow(ctx context.Context, clue search.Clue, limits search.Limits) bool {
-	const windowOpsMax = 1 << 16
-	type area struct {
-		keys    map[string]bool
-		nearest [][]int // for each of the clue's times
-	}
-	var areas []area
-	for _, keys := range keySets(clue.Keys) {
-		a := area{keys: keys}
-		for _, t := range clue.Times {
-			a.nearest = append(a.nearest, r.nearest(t, keys, windowOpsMax))
-		}
-		areas = append(areas, a)
-	}
-	for size := 4; size <= windowOpsMax && size < 4*len(r.spans) && ctx.Err() == nil; size *= 4 {
-		for _, a := range areas {
-			var windows [][]int
-			for _, nearest := range a.nearest {
-				windows = append(windows, nearest[:min(size, len(nearest))])
-			}
-			if len(windows) > 1 && size >= 256 {
-				windows = append(windows, slices.Compact(slices.Sorted(slices.Values(slices.Concat(windows...)))))
-			}
-			for _, window := range windows {
-				if r.solve(ctx, window, a.keys, limits) == search.Impossible {
-					r.core, r.keys = window, a.keys
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// keySets returns the sets of keys on which to look for a contradiction, smallest first.
-func keySets(suspects []string) (sets []map[string]bool) {
-	const singlesMax = 4
-	for _, key := range suspects[:min(len(suspects), singlesMax)] {
-		sets = append(sets, setOf(key))
-	}
-	if len(suspects) > 1 {
-		sets = append(sets, setOf(suspects...))
-	}
-	return append(sets, nil)
-}
-
-func setOf(keys ...string) map[string]bool {
-	set := map[string]bool{}
-	for _, key := range keys {
-		set[key] = true
-	}
-	return set
-}
-
-// nearest returns the answered operations on keys that were called or returned closest to t.
-func (r *refutation) nearest(t int64, keys map[string]bool, count int) []int {
-	type candidate struct {
-		distance float64
-		op       int
-	}
-	candidates := make([]candidate, 0, len(r.spans))
-	for i, s := range r.spans {
-		if s.answered {
-			candidates = append(candidates, candidate{min(gap(s.from, t), gap(s.to, t)), i})
-		}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
-	var ops []int
-	for _, c := range candidates {
-		if len(ops) < count && (keys == nil || slices.ContainsFunc(r.records.Op(c.op).Keys, func(k string) bool { return keys[k] })) {
-			ops = append(ops, c.op)
-		}
-	}
-	return ops
-}
-
-func gap(a, b int64) float64 { return float64(uint64(max(a, b) - min(a, b))) }
-
-// window returns the time that a core covers, with room for the clock's error.
-func (r *refutation) window(core []int) (from, to int64) {
-	from, to = math.MaxInt64, math.MinInt64
-	for _, i := range core {
-		if i == startsAbsent {
-			from = math.MinInt64
-		} else {
-			from, to = min(from, r.spans[i].from), max(to, r.spans[i].to)
-		}
-	}
-	slack := 2 * r.config.ClockError
-	return max(from, math.MinInt64+slack) - slack, min(to, math.MaxInt64-slack) + slack
-}
-
-// solve searches for an order of a core in which any other write of its time may take part.
-func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool, limits search.Limits) search.Outcome {
-	core = slices.Sorted(slices.Values(core))
-	config := r.config
-	config.Only, config.AnyStart, config.Expiring = keys, len(core) == 0 || core[0] != startsAbsent, r.expiring
-	problem := search.New(config, len(core), len(core))
-	for _, i := range core {
-		if i != startsAbsent {
-			problem.Add(i, r.records.Op(i), true)
-		}
-	}
-	from, to := r.window(core)
-	for _, i := range r.writes {
-		if s := r.spans[i]; s.from <= to && s.to >= from {
-			if _, inCore := slices.BinarySearch(core, i); !inCore {
-				problem.Add(i, r.records.Op(i), false)
-			}
-		}
-	}
-	return problem.Solve(ctx, limits).Outcome
 }

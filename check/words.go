@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -34,7 +35,7 @@ func (r Result) String() string {
 		s := r.story()
 		fmt.Fprintf(&b, "invalid: %s\n", s.Headline)
 		for _, line := range s.Lines {
-			fmt.Fprintf(&b, "\n  %s %s, %s\n      %s\n", line.Mark, line.Place, line.When, line.Sentence)
+			fmt.Fprintf(&b, "\n  %s %s%s\n      %s\n", line.Mark, line.Place, line.When, line.Sentence)
 		}
 		fmt.Fprintf(&b, "\n%s", strings.Join(s.Reasons, "\n"))
 	}
@@ -74,13 +75,16 @@ func (r Result) story() story {
 	for _, q := range r.Sources {
 		s.Lines = append(s.Lines, storyLine{Quote: q, Mark: " - "})
 	}
-	slices.SortStableFunc(s.Lines, func(a, b storyLine) int { return int(min(max(a.Call-b.Call, -1), 1)) })
+	slices.SortStableFunc(s.Lines, func(a, b storyLine) int { return cmp.Compare(a.Call, b.Call) })
 	for i := range s.Lines {
 		line, origin := &s.Lines[i], s.Lines[0].Call
 		line.Place = fmt.Sprintf("%s:%d", line.File, line.Line)
-		line.When = fmt.Sprintf("called at %s, never answered", elapsed(line.Call-origin))
-		if line.Answered() {
-			line.When = fmt.Sprintf("from %s to %s", elapsed(line.Call-origin), elapsed(line.Return-origin))
+		line.When = fmt.Sprintf(", called at %s and never answered", elapsed(line.Call-origin))
+		switch {
+		case r.untimed:
+			line.When = ""
+		case line.Answered():
+			line.When = fmt.Sprintf(", from %s to %s", elapsed(line.Call-origin), elapsed(line.Return-origin))
 		}
 		line.Sentence = sentence(&line.Op, r.CoreKeys)
 	}
@@ -92,14 +96,18 @@ func (r Result) reasons(core []Quote) (reasons []string) {
 	var orders []string
 	for i, later := range core {
 		for j := i - 1; j >= 0; j-- {
-			if core[j].Return < later.Call {
-				orders = append(orders, fmt.Sprintf("(%d) was answered %s before (%d) was called", j+1, elapsed(later.Call-core[j].Return), i+1))
+			if gap := later.Call - core[j].Return; gap > 0 {
+				before := elapsed(gap) + " before"
+				if r.untimed {
+					before = "before"
+				}
+				orders = append(orders, fmt.Sprintf("(%d) was answered %s (%d) was called", j+1, before, i+1))
 				break
 			}
 		}
 	}
 	if len(orders) > 0 {
-		reasons = append(reasons, strings.Join(orders, "; ")+".")
+		reasons = append(reasons, list(orders)+".")
 	}
 	if r.StartsAbsent {
 		reasons = append(reasons, "Keys start absent, and no other write, answered or not, makes this possible.")

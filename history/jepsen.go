@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"strings"
 
@@ -93,7 +92,7 @@ func (j *jepsenHistory) parseEDN(text string) error {
 		rest := strings.NewReader(text[len(ednTag.FindString(text)):])
 		buffer.Reset(rest)
 		var event jepsenEvent
-		if err := edn.NewDecoder(buffer).Decode(&event); errors.Is(err, io.EOF) {
+		if err := edn.NewDecoder(buffer).Decode(&event); err != nil && rest.Len()+buffer.Buffered() == 0 {
 			return errors.New("the file is cut off")
 		} else if err != nil {
 			return err

@@ -30,9 +30,6 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
   tappet check --html why.html etcd_000.log
   tappet check --clock-error 2ms machine-*.jsonl`,
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if len(paths) == 0 {
-				return exitError{2, errors.New("name the files of a history; see 'tappet check --help'")}
-			}
 			debug.SetMemoryLimit(options.MemoryBytesMax)
 			options.Progress = showProgress()
 			result, err := check.Files(cmd.Context(), paths, options)

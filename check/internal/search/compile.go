@@ -6,16 +6,24 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// Add adds an operation under the given id. Unless it is required and was answered, it may be left
-// out of the order. The Problem keeps h's strings, but not its slices.
-func (p *Problem) Add(id int, h *history.Op, required bool) {
-	required = required && h.Answered()
+// A Role is how often an operation takes effect.
+type Role uint8
+
+const (
+	Required   Role = iota // once if it was answered, and otherwise at most once
+	Optional               // at most once
+	Repeatable             // any number of times
+)
+
+// Add adds an operation under the given id. The Problem keeps h's strings, but not its slices.
+func (p *Problem) Add(id int, h *history.Op, role Role) {
+	required := role == Required && h.Answered()
 	reads := h.Kind == history.Get || h.Outcome == history.Refused
 	if h.Outcome == history.Failed || reads && !required {
 		return
 	}
 	o := op{
-		id: int32(id), first: int32(len(p.cells)), required: required, by: h.By,
+		id: int32(id), first: int32(len(p.cells)), required: required, repeats: role == Repeatable, by: h.By,
 		lo: shift(h.Call, -p.config.ClockError), hi: forever,
 		either: h.Outcome == history.Refused && len(h.Saw) == 0 && len(h.Keys) > 1,
 	}

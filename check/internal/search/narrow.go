@@ -64,8 +64,8 @@ func (f *firstSights) note(at int64, v int32) {
 	}
 }
 
-// findsWritten returns a test for whether a required cell must have found a value that was written,
-// and not the one with which its key started.
+// findsWritten returns a test for whether a cell can find the value that it wants only once that has
+// been written, and not as the one with which its key started.
 func (p *Problem) findsWritten() func(*cell) bool {
 	sights := slices.Repeat([]firstSights{{forever, forever, none}}, len(p.keys))
 	for i := range p.cells {
@@ -79,7 +79,7 @@ func (p *Problem) findsWritten() func(*cell) bool {
 	return func(c *cell) bool {
 		o, f := &p.ops[c.op], &sights[c.key]
 		switch {
-		case c.test != is || !o.required || o.either:
+		case c.test != is || o.either:
 			return false
 		case !p.config.AnyStart && c.want != p.keys[c.key].absent:
 			return true
@@ -100,7 +100,7 @@ func (p *Problem) followSoleWriters() {
 			o := &p.ops[work[len(work)-1]]
 			work = work[:len(work)-1]
 			for ci := o.first; ci < o.end; ci++ {
-				if c := &p.cells[ci]; findsWritten(c) && p.followWriter(ci) {
+				if c := &p.cells[ci]; o.required && findsWritten(c) && p.followWriter(ci) {
 					work = append(work, p.cells[p.values[c.want].writer].op)
 				}
 			}

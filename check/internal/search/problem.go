@@ -60,6 +60,7 @@ type op struct {
 	first, end int32 // its cells
 	lease      leaseEffect
 	required   bool // it must take effect
+	repeats    bool // it is not done by taking effect
 	writes     bool
 	either     bool // one passed test is enough: a refusal does not say which key was at fault
 }
@@ -187,6 +188,9 @@ func (p *Problem) survey() {
 		}
 		if c.effect == put && c.changes() {
 			p.values[c.put].writers++
+			if o.repeats {
+				p.values[c.put].writers++ // never the only one
+			}
 			p.values[c.put].writer = int32(i)
 		}
 	}

@@ -203,7 +203,7 @@ func (s *searcher) enter() (blame keySet, fresh bool) {
 func (s *searcher) take(m move) {
 	f := &s.path[len(s.path)-1]
 	f.current, f.touches = m, setOf(s.touched(make([]int32, 0, 8), m))
-	if m.kind == apply && !s.ops[m.id].required {
+	if m.kind == apply && !s.ops[m.id].required && s.finishes(m) {
 		s.uses = append(s.uses, use{op: m.id, previous: s.used, onPath: true})
 		s.used = int32(len(s.uses) - 1)
 	}

@@ -14,9 +14,20 @@ func (p *Problem) listStarts() (complete bool) {
 	if !p.config.AnyStart {
 		return true
 	}
-	for i, v := range p.values {
-		if k := &p.keys[v.key]; v.tested != dawn || int32(i) == k.absent || int32(i) == k.junk() {
-			k.starts = append(k.starts, int32(i))
+	// Junk does as well as any value that nobody can find before the key has certainly changed.
+	findsWritten, listed := p.findsWritten(), make([]bool, len(p.values))
+	list := func(v int32) {
+		if k := &p.keys[p.values[v].key]; !listed[v] {
+			listed[v], k.starts = true, append(k.starts, v)
+		}
+	}
+	for _, k := range p.keys {
+		list(k.absent)
+		list(k.junk())
+	}
+	for i := range p.cells {
+		if c := &p.cells[i]; c.want != none && (p.keys[c.key].added || c.test != isNot && !findsWritten(c)) {
+			list(c.want)
 		}
 	}
 

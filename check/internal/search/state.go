@@ -320,12 +320,16 @@ func (s *state) advance() {
 func (s *state) log(m move) {
 	s.moveLog = append(s.moveLog, m)
 	s.moves++
-	if m.kind == apply || m.kind == skip {
+	if s.finishes(m) {
 		s.mark(m.id, true)
 		if s.ops[m.id].required {
 			s.hash = s.hash.toggle(none, m.id)
 		}
 	}
+}
+
+func (s *state) finishes(m move) bool {
+	return m.kind == skip || m.kind == apply && !s.ops[m.id].repeats
 }
 
 // mark keeps the lists and counts in step with whether an operation is done.
@@ -355,7 +359,7 @@ func (s *state) mark(id int32, done bool) {
 
 func (s *state) rewind(to position) {
 	for _, m := range slices.Backward(s.moveLog[to.moves:]) {
-		if m.kind == apply || m.kind == skip {
+		if s.finishes(m) {
 			s.mark(m.id, false)
 		}
 	}

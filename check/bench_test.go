@@ -1,0 +1,146 @@
+package check_test
+
+import (
+	"flag"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/check/internal/synth"
+	"github.com/harrowgate/tappet/history"
+)
+
+var keepDir = flag.String("keep", "", "a directory in which benchmarks keep their histories, and reuse them")
+
+// BenchmarkHotKey goes from a file of a million operations on one key to a verdict, core included.
+func BenchmarkHotKey(b *testing.B) {
+	for _, w := range hotKeys {
+		for _, want := range []check.Verdict{check.Valid, check.Invalid} {
+			b.Run(fmt.Sprint(w.name, "/", want), func(b *testing.B) {
+				checkFile(b, fmt.Sprint(w.name, "-", want, ".jsonl"), want, func(yield func(*history.Op) bool) {
+					w.Ops, w.Unknown = 1_000_000, 0.05
+					ops := w.History()
+					if want == check.Invalid {
+						synth.MakeStale(ops, len(ops)*95/100)
+					}
+					for i := 0; i < len(ops) && yield(&ops[i]); i++ {
+					}
+				})
+			})
+		}
+	}
+}
+
+// BenchmarkPeak checks ten minutes of the peak. Making each file takes minutes, and gigabytes of disk.
+func BenchmarkPeak(b *testing.B) {
+	w := synth.Workload{Mix: synth.Seats, Ops: 90_000_000, Keys: 2_000_000, Clients: 40_000, Rate: 150_000, Hold: 5 * time.Second, Unknown: 0.001}
+	b.Run("seats", func(b *testing.B) { checkFile(b, "peak.jsonl.zst", check.Valid, w.Stream()) })
+	w.Party, w.CoachReads = 4, 0.02
+	b.Run("parties", func(b *testing.B) { checkFile(b, "peak-parties.jsonl.zst", check.Valid, w.Stream()) })
+}
+
+func checkFile(b *testing.B, name string, want check.Verdict, ops iter.Seq[*history.Op]) {
+	path := filepath.Join(*keepDir, name)
+	if *keepDir == "" {
+		path = filepath.Join(b.TempDir(), name)
+	}
+	if _, err := os.Stat(path); err != nil {
+		w, err := history.Create(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		for op := range ops {
+			w.Write(op)
+		}
+		if err := w.Close(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(check.DefaultMemoryBytesMax)) // as the command does
+	defer reportMemory(b)()
+	for b.Loop() {
+		result, err := check.Files(b.Context(), []string{path}, check.Options{})
+		if result.Verdict != want || want == check.Invalid && !result.Minimal {
+			b.Fatalf("%v\n%s", err, result)
+		}
+	}
+}
+
+// reportMemory reports the most that the process held meanwhile, where Linux can tell.
+func reportMemory(b *testing.B) (done func()) {
+	debug.FreeOSMemory()
+	reset := os.WriteFile("/proc/self/clear_refs", []byte("5"), 0)
+	return func() {
+		status, _ := os.ReadFile("/proc/self/status")
+		if match := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status); match != nil && reset == nil {
+			kib, _ := strconv.ParseFloat(string(match[1]), 64)
+			b.ReportMetric(kib*1024/1e6, "MB")
+		}
+	}
+}
+
+const patience = 10 * time.Second
+
+// BenchmarkBesidePorcupine gives both the same valid history of only 2,000 operations.
+func BenchmarkBesidePorcupine(b *testing.B) {
+	for _, w := range hotKeys {
+		for _, clients := range []int{5, 10, 20, 50, 200} {
+			w.Ops, w.Unknown, w.Clients = 2000, 0.05, clients
+			ops := w.History()
+			for i := range ops {
+				ops[i].Keys[0] = "a"
+			}
+			b.Run(fmt.Sprint(w.name, "/", clients, "/tappet"), func(b *testing.B) { checkPatiently(b, ops) })
+			b.Run(fmt.Sprint(w.name, "/", clients, "/porcupine"), func(b *testing.B) {
+				defer reportMemory(b)()
+				finished := 0.0
+				for b.Loop() {
+					if askPorcupine(ops, patience) != porcupine.Unknown {
+						finished++
+					}
+				}
+				b.ReportMetric(finished/float64(b.N), "finished")
+			})
+		}
+	}
+}
+
+// BenchmarkHardCases shows where the search stops finishing: when values repeat, and when writes
+// without a condition meet reads of several keys. It needs unknown outcomes for neither.
+func BenchmarkHardCases(b *testing.B) {
+	for _, w := range []workload{
+		{"repeats", synth.Workload{Mix: synth.Repeats}},
+		{"repeats-unknown", synth.Workload{Mix: synth.Repeats, Unknown: 0.05}},
+		{"snapshots", synth.Workload{Mix: synth.Register, Keys: 8, CoachReads: 0.2}},
+	} {
+		for _, clients := range []int{5, 10, 20, 50, 100, 200} {
+			b.Run(fmt.Sprint(w.name, "/", clients), func(b *testing.B) {
+				w.Ops, w.Clients = 100_000, clients
+				checkPatiently(b, w.History())
+			})
+		}
+	}
+}
+
+func checkPatiently(b *testing.B, ops []history.Op) {
+	defer reportMemory(b)()
+	finished := 0.0
+	for b.Loop() {
+		result, err := check.Ops(b.Context(), ops, check.Options{Timeout: patience})
+		if err != nil || result.Verdict == check.Invalid {
+			b.Fatalf("%v\n%s", err, result)
+		} else if result.Verdict == check.Valid {
+			finished++
+		}
+	}
+	b.ReportMetric(finished/float64(b.N), "finished")
+}

@@ -1,0 +1,154 @@
+package check_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/check/internal/synth"
+	"github.com/harrowgate/tappet/history"
+)
+
+// TestTranscripts checks each history in testdata as a file. Run it with -rewrite, and read the diff.
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		dir := t.TempDir()
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			var options check.Options
+			for _, arg := range d.CmdArgs {
+				switch arg.Key {
+				case "clock-error":
+					options.ClockError, _ = time.ParseDuration(arg.Vals[0])
+				case "clock-rate-error":
+					options.ClockRateError, _ = strconv.ParseFloat(arg.Vals[0], 64)
+				}
+			}
+			result, err := check.Files(t.Context(), []string{writeFile(t, dir, "h", d.Input)}, options)
+			text := result.String()
+			if err != nil {
+				text = "unusable: " + err.Error()
+			} else if d.HasArg("json") {
+				line, _ := json.Marshal(result)
+				text = string(line)
+			}
+			return strings.NewReplacer(dir+string(filepath.Separator), "", "\n\n", "\n").Replace(text) + "\n"
+		})
+	})
+}
+
+func writeFile(t *testing.T, dir, name, text string) string {
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAHistoryMayBeSpreadOverFiles(t *testing.T) {
+	// The values differ only in the middle, and are too long to be kept as they are.
+	long := func(c string) string { return strings.Repeat("x", 40) + c + strings.Repeat("x", 40) }
+	dir := t.TempDir()
+	writes := writeFile(t, dir, "writes", fmt.Sprintf(
+		`{"client":4,"op":"set","keys":["<k>"],"values":[%q],"call":1,"return":2,"outcome":"ok"}`, long("a")))
+	for saw, want := range map[string]check.Verdict{long("a"): check.Valid, long("b"): check.Invalid} {
+		reads := writeFile(t, dir, "reads", fmt.Sprintf(
+			"\n"+`{"client":5,"op":"get","keys":["<k>"],"call":3,"return":4,"outcome":"ok","saw":[%q]}`, saw))
+		result, err := check.Files(t.Context(), []string{reads, writes}, check.Options{})
+		if result.Verdict != want {
+			t.Fatalf("%v\n%s", err, result)
+		}
+		var page bytes.Buffer
+		if err := result.WriteHTML(&page); err != nil || !strings.Contains(page.String(), ">"+want.String()+"<") || strings.Contains(page.String(), "<k>") {
+			t.Errorf("%v\n%s", err, &page)
+		}
+		if want == check.Invalid {
+			if read := result.Core[1]; read.File != reads || read.Line != 2 || read.Client != 5 || read.Saw[0].Text != saw {
+				t.Errorf("the read is quoted as %+v", read)
+			}
+		}
+	}
+}
+
+func TestTheFirstBadLineOfALargeFileIsNamed(t *testing.T) {
+	const good = `{"op":"del","keys":["k"],"call":1,"return":2,"outcome":"ok"}` + "\n"
+	path := writeFile(t, t.TempDir(), "h", strings.Repeat(good, 50_000)+strings.Repeat("?\n"+strings.Repeat(good, 9), 9_000))
+	if _, err := check.Files(t.Context(), []string{path}, check.Options{}); err == nil || !strings.HasPrefix(err.Error(), path+":50001: ") {
+		t.Fatal(err)
+	}
+}
+
+func TestAnEmptyOrMalformedHistoryInMemoryIsUnusable(t *testing.T) {
+	for _, ops := range [][]history.Op{nil, {{Kind: history.Get}}} {
+		if result, err := check.Ops(t.Context(), ops, check.Options{}); err == nil || result.Verdict != check.Inconclusive {
+			t.Errorf("%v: %s", ops, result)
+		}
+	}
+}
+
+// pigeonholes has no order, since its n+1 reads each need a write of their own and there are n, and
+// yet no short proof of that: each write has an expiry of its own, and can serve any read.
+func pigeonholes(key string) (ops []history.Op) {
+	const n = 40
+	keys := []string{key}
+	for i := range int64(n + 1) {
+		if i < n {
+			ops = append(ops, history.Op{Kind: history.Set, Keys: keys, Values: []string{"x"}, TTL: time.Hour + time.Duration(i), Outcome: history.Unknown})
+		}
+		ops = append(ops,
+			history.Op{Kind: history.Del, Keys: keys, Call: 4 * i, Return: 4*i + 1, Outcome: history.OK},
+			history.Op{Kind: history.Get, Keys: keys, Call: 4*i + 2, Return: 4*i + 3, Outcome: history.OK, Saw: []history.Value{history.Some("x")}})
+	}
+	return ops
+}
+
+func TestALimitGivesInconclusive(t *testing.T) {
+	easy := synth.Workload{Ops: 100, Clients: 3}.History()
+	interrupted, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	for _, c := range []struct {
+		ctx     context.Context
+		options check.Options
+		reason  string
+	}{
+		{t.Context(), check.Options{Timeout: time.Second}, "the time limit of 1s passed"},
+		{t.Context(), check.Options{MemoryBytesMax: 1 << 20}, "the search reached the memory limit"},
+		{interrupted, check.Options{Progress: func(p check.Progress) {
+			if p.Stage == "checking" && p.Done > 0 {
+				interrupt()
+			}
+		}}, "the check was interrupted"},
+	} {
+		result, err := check.Ops(c.ctx, append(pigeonholes("hard"), easy...), c.options)
+		if err != nil || result.Verdict != check.Inconclusive || !strings.HasSuffix(result.String(), `1 key ("hard"): `+c.reason) {
+			t.Errorf("want %q: %v\n%s", c.reason, err, result)
+		}
+	}
+	if result, err := check.Ops(t.Context(), easy, check.Options{MemoryBytesMax: 1000}); !strings.Contains(result.String(), "over the memory limit") {
+		t.Errorf("%v\n%s", err, result)
+	}
+	if result, err := check.Ops(interrupted, easy, check.Options{}); err != nil || result.Verdict != check.Inconclusive {
+		t.Errorf("interrupted before the start: %v\n%s", err, result)
+	}
+}
+
+func TestHardKeysDoNotHideAnInvalidOne(t *testing.T) {
+	ops := []history.Op{{Kind: history.Get, Keys: []string{"wrong"}, Outcome: history.OK, Saw: []history.Value{history.Some("x")}}}
+	for i := range 40 {
+		ops = append(ops, pigeonholes(fmt.Sprint("hard", i))...)
+	}
+	result, err := check.Ops(t.Context(), ops, check.Options{})
+	if result.Verdict != check.Invalid || !slices.Equal(result.CoreKeys, []string{"wrong"}) {
+		t.Errorf("%v\n%s", err, result)
+	}
+}
