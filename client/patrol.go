@@ -10,6 +10,11 @@ import (
 const (
 	patrolInterval = 10 * time.Millisecond
 
+	// A round looks at every waiting call, and holds up new ones meanwhile, so
+	// the larger the backlog, the longer the rest between rounds.
+	restPerCall       = 500 * time.Nanosecond
+	patrolIntervalMax = 250 * time.Millisecond
+
 	// A node that has owed a reply for this long may be dead, paused or cut off
 	// from its peers. Suspicion is cheap: nothing is sent again unless another
 	// node says that someone else leads.
@@ -30,7 +35,7 @@ func (c *Client) patrol() {
 				}
 			}
 		}
-		time.Sleep(patrolInterval)
+		time.Sleep(min(max(patrolInterval, time.Duration(c.pending.Load())*restPerCall), patrolIntervalMax))
 		now := time.Now()
 
 		var due []*Call

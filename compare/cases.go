@@ -150,7 +150,7 @@ func (t *trial) findCapacity(ctx context.Context) (float64, error) {
 	const step = 100e3
 	held, missed := 0.0, 2e6+step
 	for rate := 500e3; missed-held > step; {
-		r, err := t.bench(ctx, "--rate", whole(rate))
+		r, err := t.bench(ctx, "--rate", whole(rate), "--connections", strconv.Itoa(connectionsFor(rate)))
 		if err != nil {
 			return 0, err
 		}
@@ -189,7 +189,8 @@ func overload(ctx context.Context, t *trial) error {
 		return err
 	}
 	// With only the peak's clients, the excess would queue in the generator and never reach the store.
-	r, err := t.bench(ctx, "--surge-rate", whole(2*capacity), "--clients", whole(2*capacity))
+	r, err := t.bench(ctx, "--surge-rate", whole(2*capacity), "--clients", whole(2*capacity),
+		"--connections", strconv.Itoa(connectionsFor(2*capacity)))
 	if err != nil {
 		return err
 	}
@@ -201,6 +202,7 @@ func overload(ctx context.Context, t *trial) error {
 	}
 	t.atLeast("% served", 100*served/capacity, 80)
 	t.note("refusal p99", float64(r.Report.Failures.P(99)))
+	t.note("sent late p99", float64(r.Report.Lateness.P(99))) // if large, the store was not offered the whole surge
 	t.note("MB", float64(r.Summary().MemoryBytes)/1e6)
 	t.atMost("recovery", float64(*r.Recovery), 5000)
 	return nil

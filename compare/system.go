@@ -43,7 +43,7 @@ func (s *session) measure(ctx context.Context, sys system, rate float64) (*bench
 	}
 	plan := load.Peak()
 	plan.Rate, plan.Duration, plan.Seats = rate, s.duration, s.seats
-	job := bench.Job{Plan: plan, Driver: sys.driver, Connections: 2, Check: true}
+	job := bench.Job{Plan: plan, Driver: sys.driver, Connections: connectionsFor(rate), Check: true}
 	result, err := bench.Run(ctx, target, bench.Options{Job: job, Processes: 1})
 	if err != nil {
 		return nil, err
@@ -58,6 +58,9 @@ func (s *session) measure(ctx context.Context, sys system, rate float64) (*bench
 	}
 	return result, ctx.Err()
 }
+
+// connectionsFor returns enough connections to each node that the client's lock on one is not the limit.
+func connectionsFor(rate float64) int { return max(2, int(rate/75e3)) }
 
 // climb measures the system at rising rates, up to the first with which it cannot keep up.
 func (s *session) climb(ctx context.Context, sys system, rates []float64) (results []*bench.Result, err error) {

@@ -77,7 +77,7 @@ func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
 	}
 }
 
-func TestServiceResumesWithinFiveSecondsAndNothingIsLost(t *testing.T) {
+func TestBenchEventsStrikeAndAreSurvived(t *testing.T) {
 	for _, event := range []bench.Event{bench.KillTwo, bench.Restart} {
 		t.Run(string(event), func(t *testing.T) {
 			r, _, status := runBench(t, "--duration 6s --timeout 10s --event "+string(event))

@@ -26,7 +26,7 @@ const (
 	napMin, napMax = 100 * time.Microsecond, 20 * time.Millisecond
 )
 
-var errNoFreeClient = errors.New("every client was still waiting for an earlier answer")
+var errNeverSent = errors.New("not sent in time: every client was busy, or the generator was behind")
 
 // A Run is a plan being carried out: Prepare, Drive and Sweep, in that order, and then questions.
 type Run struct {
@@ -133,7 +133,7 @@ func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
 			c.send(booking(i+1), now)
 		} else {
 			r.call, r.returned, r.outcome = now, now, history.Failed
-			run.count(r, errNoFreeClient)
+			run.count(r, errNeverSent)
 			idle <- caller
 		}
 	}
