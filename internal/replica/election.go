@@ -20,6 +20,7 @@ const (
 
 type election struct {
 	promisedUntil time.Duration // see lease.go
+	promisedRound Position      // the latest term and round that it was for
 	quietTicks    int           // since the leader was last heard
 	campaignIn    int           // ticks; counts down while there is no leader
 	candidacies   uint          // terms that it has stood in since it last knew a leader

@@ -20,6 +20,15 @@ func (r *Replica) promise() {
 	}
 }
 
+// promiseFor lets the promise made for a round cover the rounds before it, so
+// that stragglers from a leader that is gone cannot put off the election.
+func (r *Replica) promiseFor(round Position) {
+	if r.promisedRound.behind(round) {
+		r.promisedRound = round
+		r.promise()
+	}
+}
+
 func (r *Replica) promised() bool { return r.host.Now() < r.promisedUntil }
 
 // leased may use the turn's clock, however old a pause has made it: it was read

@@ -47,7 +47,7 @@ func (r *Replica) askToConfirm() {
 // onConfirm needs no disk: a vote in a later term raises r.term before it is sent.
 func (r *Replica) onConfirm(m *Message) {
 	if r.term <= m.Term {
-		r.promise()
+		r.promiseFor(Position{m.Term, m.Index})
 		r.send(Message{Kind: ConfirmReply, To: m.From, Term: m.Term, Index: m.Index})
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/replica"
 )
@@ -51,6 +52,23 @@ func TestOneWayAndPartialSplits(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With leases, each question from a dead leader that straggled in silenced a follower for another second.
+func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
+	scenario(t, with(leased, func(s *settings) { s.nodes = 3 }), func(c stage) {
+		c.hold(kind(replica.Confirm).to(c.n2))
+		c.wait(sec)
+		stragglers := c.held
+		c.take()
+		c.release()
+		c.wait(200 * ms)
+		c.n1.kill()
+		for i, deliver := range stragglers {
+			c.after(time.Duration(i)*990*ms, deliver)
+		}
+		c.elected(c.n2, c.n3)
+	})
 }
 
 func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
