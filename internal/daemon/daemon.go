@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	clients := server.Config{Admin: map[string]server.AdminFunc{}, Log: config.Log}
 	if c := config.Credentials; c != nil {
-		d.world, clients.TLS, clients.Users = d.world.secure(c), c.ForClients(), c.Users
+		d.world, clients.TLS, clients.Users = d.world.secure(c), c.ClientPort(), c.Users
 		go c.Watch(ctx, config.Log)
 	}
 	stored, _ := d.world.fs.List(filepath.Join(config.Dir, "store")) // if it cannot be read, node.Open says so

@@ -2,9 +2,7 @@ package daemon
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 
@@ -26,7 +24,7 @@ func (c *Config) checkExposure(flag string, addr *net.TCPAddr) error {
 // secure puts mutual TLS under all that nodes say to each other, gossip included.
 func (w world) secure(credentials *security.Node) world {
 	dial := w.dial
-	w.peers = credentials.FromPeers(w.peers)
+	w.peers = credentials.PeerPort().Listener(w.peers)
 	w.dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, addr)
 		if err != nil {
@@ -42,7 +40,6 @@ func (w world) secure(credentials *security.Node) world {
 func (d *daemon) guardHTTP(s *http.Server, listener net.Listener) net.Listener {
 	lobby := &security.Lobby{Max: httpConnectionsMax}
 	s.MaxHeaderBytes = 16 << 10
-	s.ErrorLog = slog.NewLogLogger(d.config.Log.Handler(), slog.LevelDebug) // or strangers could fill the log
 	s.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
 			lobby.Leave(conn)
@@ -59,5 +56,5 @@ func (d *daemon) guardHTTP(s *http.Server, listener net.Listener) net.Listener {
 	mux.Handle("/readyz", s.Handler)
 	mux.Handle("/", credentials.RequireUser(s.Handler))
 	s.Handler = mux
-	return tls.NewListener(listener, credentials.ForClients())
+	return credentials.HTTPPort().Listener(listener)
 }

@@ -113,7 +113,7 @@ func (c stockClients) goRedis(t *testing.T) {
 			var sold atomic.Int64
 			succeed(t, store.ForEachMaster(t.Context(), func(ctx context.Context, node *redis.Client) error {
 				keys := node.Scan(ctx, 0, "{"+t.Name()+":*", 5).Iterator()
-				for keys.Next(ctx) {
+				for range keys.Vals(ctx) {
 					sold.Add(1)
 				}
 				return keys.Err()

@@ -22,7 +22,7 @@ func (l *Lobby) Enter(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) >= l.Max {
-		go l.waiting[0].Close() // closing TLS can block
+		l.waiting[0].Close()
 		l.waiting = slices.Delete(l.waiting, 0, 1)
 	}
 	l.waiting = append(l.waiting, conn)

@@ -43,10 +43,10 @@ type Node struct {
 }
 
 type loaded struct {
-	files                    [][]byte
-	users                    *Users
-	expires                  time.Time
-	forClients, forPeers, to *tls.Config
+	files                         [][]byte
+	users                         *Users
+	expires                       time.Time
+	forClients, forPeers, toPeers *tls.Config
 }
 
 // OpenNode reads a node's directory.
@@ -123,12 +123,12 @@ func load(files [][]byte) (*loaded, error) {
 		Certificates: []tls.Certificate{identity}, MinVersion: tls.VersionTLS12,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, // a record is a system call
 	}
-	to := forClients.Clone()
-	to.MinVersion, to.RootCAs, to.ServerName = tls.VersionTLS13, authority, peerName
-	forPeers := to.Clone()
+	toPeers := forClients.Clone()
+	toPeers.MinVersion, toPeers.RootCAs, toPeers.ServerName = tls.VersionTLS13, authority, peerName
+	forPeers := toPeers.Clone()
 	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAndVerifyClientCert
 	forPeers.VerifyConnection = func(s tls.ConnectionState) error { return s.PeerCertificates[0].VerifyHostname(peerName) }
-	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, to}, nil
+	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
 }
 
 // verify refuses a certificate that peers would refuse.
@@ -156,36 +156,30 @@ func (n *Node) Users() *Users { return n.current.Load().users }
 // Expires returns the end of the certificate in use.
 func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
-// ForClients is for a port whose callers prove themselves with a password.
-func (n *Node) ForClients() *tls.Config {
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.current.Load().forClients, nil }}
+// ClientPort is for clients, who go on to prove themselves with a password.
+func (n *Node) ClientPort() *Port {
+	return newPort(func() *tls.Config { return n.current.Load().forClients }, "-ERR this port requires TLS\r\n")
 }
 
-// FromPeers secures a port that only this cluster's nodes may enter. As with
-// ToPeer, a connection's handshake comes with its first use.
-func (n *Node) FromPeers(l net.Listener) net.Listener { return peerListener{l, n} }
-
-// ToPeer secures a connection to a peer port.
-func (n *Node) ToPeer(conn net.Conn) net.Conn { return peerConn{tls.Client(conn, n.current.Load().to)} }
-
-type peerListener struct {
-	net.Listener
-	node *Node
+// HTTPPort is for browsers and monitors; see RequireUser.
+func (n *Node) HTTPPort() *Port {
+	return newPort(func() *tls.Config { return n.current.Load().forClients }, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires https.\n")
 }
 
-func (l peerListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return peerConn{tls.Server(conn, l.node.current.Load().forPeers)}, nil
+// PeerPort lets in only this cluster's nodes.
+func (n *Node) PeerPort() *Port {
+	return newPort(func() *tls.Config { return n.current.Load().forPeers }, "")
 }
 
-// A peerConn closes without TLS's farewell, which can wait 5 s for a peer that
-// has hung. Nodes frame what they say, so they notice when it is cut short.
-type peerConn struct{ *tls.Conn }
+// ToPeer secures a connection to a peer port. The handshake comes with its first use.
+func (n *Node) ToPeer(conn net.Conn) net.Conn {
+	return abrupt{tls.Client(conn, n.current.Load().toPeers)}
+}
 
-func (c peerConn) Close() error { return c.NetConn().Close() }
+// abrupt closes as a Conn does.
+type abrupt struct{ *tls.Conn }
+
+func (c abrupt) Close() error { return c.NetConn().Close() }
 
 func parseAuthority(pem []byte) (*x509.CertPool, error) {
 	pool := x509.NewCertPool()

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -39,10 +40,10 @@ func shake(t *testing.T, server func(net.Listener) net.Listener, client func(net
 	accepted, err := server(listener).Accept()
 	must(t, err)
 	defer accepted.Close()
-	type shaker interface{ Handshake() error }
+	type shaker interface{ HandshakeContext(context.Context) error }
 	result := make(chan error)
-	go func() { result <- client(raw).(shaker).Handshake() }()
-	return accepted.(shaker).Handshake(), <-result
+	go func() { result <- client(raw).(shaker).HandshakeContext(t.Context()) }()
+	return accepted.(shaker).HandshakeContext(t.Context()), <-result
 }
 
 func serving(config *tls.Config) func(net.Listener) net.Listener {
@@ -56,7 +57,7 @@ func as(config *tls.Config) func(net.Conn) net.Conn {
 func TestOnlyNodesArePeers(t *testing.T) {
 	s, ours := newSet(t)
 	_, foreign := newSet(t)
-	must(t, errors.Join(shake(t, ours.FromPeers, ours.ToPeer)))
+	must(t, errors.Join(shake(t, ours.PeerPort().Listener, ours.ToPeer)))
 
 	authority, err := tls.LoadX509KeyPair(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
 	must(t, err)
@@ -69,11 +70,11 @@ func TestOnlyNodesArePeers(t *testing.T) {
 	}
 	for name, certificate := range map[string]*tls.Certificate{
 		"no certificate":        {},
-		"another cluster's":     &foreign.current.Load().to.Certificates[0],
+		"another cluster's":     &foreign.current.Load().toPeers.Certificates[0],
 		"ours, but not a node":  signed("laptop.example.com", time.Hour),
 		"a node's, but expired": signed(peerName, -time.Hour),
 	} {
-		err, _ := shake(t, ours.FromPeers, as(&tls.Config{InsecureSkipVerify: true,
+		err, _ := shake(t, ours.PeerPort().Listener, as(&tls.Config{InsecureSkipVerify: true,
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }}))
 		if err == nil {
 			t.Errorf("%s was let in", name)
@@ -88,7 +89,7 @@ func TestRenewalKeepsTheHostsAndIsTakenUp(t *testing.T) {
 	s, n := newSet(t)
 	login, err := OpenClient(s.LoginDir("app"))
 	must(t, err)
-	port := serving(n.ForClients())
+	port := n.ClientPort().Listener
 	reachable := func(host string) bool {
 		_, err := shake(t, port, as(&tls.Config{RootCAs: login.TLS.RootCAs, ServerName: host}))
 		return err == nil
@@ -148,4 +149,35 @@ func TestUsers(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestHandshakesTakeTurns(t *testing.T) {
+	_, n := newSet(t)
+	port := n.PeerPort()
+	port.turns = make(chan struct{}, 1)
+	begin := func(caller func(net.Conn)) (*Conn, chan error) {
+		near, far := net.Pipe()
+		t.Cleanup(func() { near.Close(); far.Close() })
+		go caller(far)
+		conn, result := port.Secure(near), make(chan error, 1)
+		go func() { result <- conn.HandshakeContext(t.Context()) }()
+		return conn, result
+	}
+	peer := func(c net.Conn) { n.ToPeer(c).Read(make([]byte, 1)) }
+
+	port.turns <- struct{}{}
+	begin(func(c net.Conn) { c.Write([]byte{22, 3, 1}) }) // stalls, and must not keep its turn
+	evicted, evictedResult := begin(peer)
+	_, result := begin(peer)
+	select {
+	case <-result:
+		t.Fatal("a handshake went out of turn")
+	case <-time.After(100 * time.Millisecond):
+	}
+	if evicted.Close(); <-evictedResult == nil {
+		t.Error("a closed connection shook hands")
+	}
+	<-port.turns
+	must(t, <-result)
+	port.turns <- struct{}{}
 }

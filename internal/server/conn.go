@@ -2,7 +2,6 @@ package server
 
 import (
 	"container/list"
-	"crypto/tls"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -284,7 +283,7 @@ func (c *conn) finish() {
 func (c *conn) linger() {
 	if c.phase == finishing {
 		c.phase, c.movedAt = lingering, c.loop.ticks
-		if secure, ok := c.stream.(*tls.Conn); ok {
+		if secure, ok := c.stream.(*security.Conn); ok {
 			secure.CloseWrite()
 		}
 		c.socket.closeWrite()

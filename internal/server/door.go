@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"container/list"
 	"context"
-	"crypto/tls"
-	"errors"
 	"net"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -91,24 +88,24 @@ func (s *Server) admit(ctx context.Context, client net.Conn) {
 	c := &conn{socket: socket{Conn: client, fd: -1}, version: resp.V2, session: s.sessions.Add(1)}
 	c.stream = &c.socket
 	if c.stranger = s.door.enter(&c.socket); c.stranger == nil {
-		s.turnAway(client, "ERR max number of clients reached")
+		s.dropped.Add(1)
+		client.Write(resp.AppendError(nil, "ERR max number of clients reached")) // too little to block
+		client.Close()
 		return
 	}
 	if s.config.TLS == nil {
 		s.handOver(c)
 		return
 	}
+	ctx, giveUp := context.WithTimeout(ctx, patienceTicks*s.config.tick)
+	c.socket.giveUp = giveUp
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, patienceTicks*s.config.tick)
-		defer cancel()
-		secure := tls.Server(&c.socket, s.config.TLS)
-		if err := secure.HandshakeContext(ctx); err != nil {
-			var advice string
-			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
-				advice = "ERR this port requires TLS"
-			}
+		defer giveUp()
+		secure := s.config.TLS.Secure(&c.socket)
+		if secure.HandshakeContext(ctx) != nil {
+			s.dropped.Add(1)
 			s.door.leave(c.stranger)
-			s.turnAway(client, advice)
+			client.Close()
 			return
 		}
 		c.stream = secure
@@ -124,13 +121,4 @@ func (s *Server) handOver(c *conn) {
 		s.door.leave(c.stranger)
 		c.socket.release()
 	}
-}
-
-func (s *Server) turnAway(client net.Conn, why string) {
-	s.dropped.Add(1)
-	if why != "" {
-		client.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
-		client.Write(resp.AppendError(nil, why))
-	}
-	client.Close()
 }

@@ -80,7 +80,7 @@ func TestTLS(t *testing.T) {
 	must(t, err)
 	login, err := security.OpenClient(set.LoginDir("app"))
 	must(t, err)
-	r := newRig(t, Config{TLS: node.ForClients(), Users: node.Users, ConnectionsMax: 20})
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users, ConnectionsMax: 20})
 
 	r.dial().play("GET seat -> ERR this port requires TLS")
 	for range 100 { // handshakes that never finish

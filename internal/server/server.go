@@ -13,7 +13,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -32,7 +31,7 @@ type Config struct {
 	// Admin maps each lower-case verb of `TAPPET verb [argument]` to its work.
 	Admin map[string]AdminFunc
 	// TLS, if set, is required of every client.
-	TLS *tls.Config
+	TLS *security.Port
 	// Users returns those who may connect now. Without it, anyone is an admin.
 	Users func() *security.Users
 	// ConnectionsMax is 65,536 by default. The limit on open files may lower it.

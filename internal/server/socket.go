@@ -14,6 +14,7 @@ import (
 // crypto/tls takes as temporary, and Write keeps what the kernel will not take.
 type socket struct {
 	net.Conn
+	giveUp    func() // on the handshake, if there is one
 	fd        int    // -1 until detached
 	allowance int    // how many bytes may yet be read in this turn
 	unsent    []byte // written, but not yet taken by the kernel
@@ -92,10 +93,13 @@ func (s *socket) send(p []byte) (int, error) {
 
 // interrupt makes the socket's owner see the connection end.
 func (s *socket) interrupt() {
-	if s.fd < 0 {
-		s.Conn.Close()
-	} else {
+	if s.fd >= 0 {
 		unix.Shutdown(s.fd, unix.SHUT_RDWR)
+		return
+	}
+	s.Conn.Close()
+	if s.giveUp != nil {
+		s.giveUp()
 	}
 }
 
