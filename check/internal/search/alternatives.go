@@ -66,7 +66,9 @@ func (s *searcher) alternatives(tried move) []move {
 		}
 		for _, list := range s.listsAt(k) {
 			s.eachRequired(list, consider)
-			s.eachOptional(list, consider)
+			if !s.hasty {
+				s.eachOptional(list, consider)
+			}
 		}
 	}
 	return s.withoutTwins(moves, tried)

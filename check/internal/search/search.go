@@ -47,11 +47,13 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	}
 	everyStart := p.listStarts()
 	s := &searcher{state: newState(p), limits: limits, walk: newWalk(p), inner: newWalk(p)}
-	start := s.position
-	outcome := s.run(ctx, true)
-	if outcome != Ordered && s.jumped {
+	start, outcome := s.position, OutOfEffort
+	if s.hasty = len(s.optional) > 0 && !p.config.AnyStart; s.hasty {
+		outcome = s.run(ctx)
+	}
+	if s.hasty = false; outcome != Ordered {
 		s.rewind(start)
-		outcome = s.run(ctx, false)
+		outcome = s.run(ctx)
 	}
 	if outcome == Impossible && !everyStart {
 		outcome = OutOfEffort
@@ -73,6 +75,9 @@ func (s *searcher) order(yield func(int, string) bool) {
 type searcher struct {
 	*state
 	limits Limits
+	// A hasty run takes an optional write only when suggest does. It gets back to a wrong turn
+	// without trying thousands of them at each fork, but cannot prove that there is no order.
+	hasty bool
 
 	path    []fork
 	visited map[hash]int32 // the latest entry for each state
@@ -83,7 +88,6 @@ type searcher struct {
 	furthest int32 // goal
 	work     int   // since getting there
 	undone   int64 // forks given up, whose states are still remembered
-	jumped   bool
 	clue     Clue
 
 	walk, inner    walk
@@ -112,20 +116,14 @@ func (w *walk) mark(last *uint64) (first bool) {
 // A fork is a state on the path from which a write had to be chosen.
 type fork struct {
 	position
-	used     int32
-	entry    int32
-	current  move
-	expanded bool
-	rest     []move
-	touches  keySet // of current
-	blame    keySet // for the moves that failed
+	used      int32
+	suggested move
+	expanded  bool
+	rest      []move
 }
 
 // An entry records that a state was reached with certain optional writes used up.
-type entry struct {
-	used, previous int32
-	blame          keySet
-}
+type entry struct{ used, previous int32 }
 
 // A use is a link in a list of optional writes that were used up.
 type use struct {
@@ -133,21 +131,9 @@ type use struct {
 	onPath       bool
 }
 
-// A keySet may hold more keys than were put in it.
-type keySet uint64
-
-func setOf(keys []int32) (set keySet) {
-	for _, k := range keys {
-		set |= 1 << (k % 64)
-	}
-	return set
-}
-
 const bytesPerState = 100
 
-// run searches from the present state. With jump, a dead end skips the forks on keys that seem to
-// have no part in it. That is a guess, so a run that jumped cannot prove that there is no order.
-func (s *searcher) run(ctx context.Context, jump bool) Outcome {
+func (s *searcher) run(ctx context.Context) Outcome {
 	s.path, s.entries, s.uses, s.visited = nil, nil, nil, map[hash]int32{}
 	s.used, s.furthest, s.work, s.undone = none, none, 0, 0
 	for steps := 1; !s.finished(); steps++ {
@@ -160,16 +146,15 @@ func (s *searcher) run(ctx context.Context, jump bool) Outcome {
 		if s.undone*bytesPerState > s.limits.MemoryBytes {
 			return OutOfMemory
 		}
-		blame, fresh := s.enter()
-		if fresh {
+		if s.enter() {
 			if m := s.suggest(); m.kind != noMove {
+				s.path[len(s.path)-1].suggested = m
 				s.take(m)
 				continue
 			}
-			blame = setOf(s.trouble)
 			s.noteClue()
 		}
-		if !s.backtrack(blame, jump) {
+		if !s.backtrack() {
 			return Impossible
 		}
 	}
@@ -178,7 +163,7 @@ func (s *searcher) run(ctx context.Context, jump bool) Outcome {
 
 // enter adds the present state to the path, unless it has been reached before with no more optional
 // writes used up than now.
-func (s *searcher) enter() (blame keySet, fresh bool) {
+func (s *searcher) enter() bool {
 	h := s.hash.toggle(-2, s.goal)
 	latest, seen := s.visited[h]
 	if !seen {
@@ -190,19 +175,17 @@ func (s *searcher) enter() (blame keySet, fresh bool) {
 			s.work++
 		}
 		if u == none || s.uses[u].onPath {
-			return s.entries[e].blame | s.path[len(s.path)-1].touches, false
+			return false
 		}
 		s.work++
 	}
 	s.visited[h] = int32(len(s.entries))
-	s.path = append(s.path, fork{position: s.position, used: s.used, entry: int32(len(s.entries))})
+	s.path = append(s.path, fork{position: s.position, used: s.used})
 	s.entries = append(s.entries, entry{used: s.used, previous: latest})
-	return 0, true
+	return true
 }
 
 func (s *searcher) take(m move) {
-	f := &s.path[len(s.path)-1]
-	f.current, f.touches = m, setOf(s.touched(make([]int32, 0, 8), m))
 	if m.kind == apply && !s.ops[m.id].required && s.finishes(m) {
 		s.uses = append(s.uses, use{op: m.id, previous: s.used, onPath: true})
 		s.used = int32(len(s.uses) - 1)
@@ -211,7 +194,7 @@ func (s *searcher) take(m move) {
 }
 
 // backtrack takes the next move that is left on the path, and reports whether there was one.
-func (s *searcher) backtrack(blame keySet, jump bool) bool {
+func (s *searcher) backtrack() bool {
 	for ; len(s.path) > 0; s.path = s.path[:len(s.path)-1] {
 		f := &s.path[len(s.path)-1]
 		s.work += 1 + int(s.moves-f.moves)
@@ -219,23 +202,14 @@ func (s *searcher) backtrack(blame keySet, jump bool) bool {
 		for ; s.used != f.used; s.used = s.uses[s.used].previous {
 			s.uses[s.used].onPath = false
 		}
-		if jump && f.current.kind != noMove && f.touches&blame == 0 {
-			s.jumped = true
-		} else {
-			f.blame |= blame
-			if !f.expanded {
-				f.rest, f.expanded = s.alternatives(f.current), true
-			}
-			if len(f.rest) > 0 {
-				m := f.rest[0]
-				f.rest = f.rest[1:]
-				s.take(m)
-				return true
-			}
-			s.suggest()
-			blame = f.blame | setOf(s.trouble)
+		if !f.expanded {
+			f.rest, f.expanded = s.alternatives(f.suggested), true
 		}
-		s.entries[f.entry].blame = blame
+		if len(f.rest) > 0 {
+			s.take(f.rest[0])
+			f.rest = f.rest[1:]
+			return true
+		}
 		s.undone++
 	}
 	return false
