@@ -21,6 +21,7 @@ const (
 type election struct {
 	promisedUntil time.Duration // see lease.go
 	promisedRound Position      // the latest term and round that it was for
+	lastHeard     Position      // the latest term and tick of a leader
 	quietTicks    int           // since the leader was last heard
 	campaignIn    int           // ticks; counts down while there is no leader
 	candidacies   uint          // terms that it has stood in since it last knew a leader
@@ -118,6 +119,15 @@ func (r *Replica) setLeader(leader ID) {
 		r.candidacies, r.quietTicks = 0, 0
 	}
 	r.settledTerm = r.term
+}
+
+// overtaken reports whether the leader has been heard since it sent m. Such
+// stragglers would keep followers loyal to a leader that is gone.
+func (r *Replica) overtaken(m *Message) bool {
+	if sent := (Position{m.Term, m.Hint}); m.leads() && r.lastHeard.behind(sent) {
+		r.lastHeard = sent
+	}
+	return m.leads() && m.Term == r.lastHeard.Term && m.Hint < r.lastHeard.Index
 }
 
 // heard notes a message of the current term or a later one.

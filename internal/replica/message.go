@@ -33,7 +33,7 @@ const (
 	Confirm      Kind = iota + 32 // "is Term still the newest?" Index is the round
 	ConfirmReply                  // "it is"
 	Ask                           // "what do you know?" Hint is a nonce; Term, if set, is a fence to pass first
-	Report                        // the answer: Term, the log's end (LogTerm, Index), applied (Commit), Config, Leader
+	Report                        // the answer: Term, the log's end (LogTerm, Index), applied (Commit), Config, Leader; Reject if it would not stand
 	Join                          // "make From a member"
 )
 
@@ -67,6 +67,9 @@ type Message struct {
 
 	State *kv.State // for Install, set by the receiving node
 }
+
+// leads reports whether m is a leader's sign of life. Its Hint is then the leader's tick.
+func (m *Message) leads() bool { return m.Kind == Append || m.Kind == Heartbeat }
 
 func (m *Message) position() Position { return Position{m.LogTerm, m.Index} }
 

@@ -118,6 +118,7 @@ func (r *Replica) answerAsk(ask *Message) {
 	answer := Message{
 		Kind: Report, From: r.id, To: ask.From, Hint: ask.Hint,
 		Term: r.term, LogTerm: last.Term, Index: last.Index, Commit: r.applied.Index, Config: r.config,
+		Reject: r.silent() || r.belowFloor(),
 	}
 	if !r.silent() {
 		answer.Leader = r.leader
@@ -186,7 +187,7 @@ func (r *Replica) weighReports() {
 		r.fence = 0
 		return
 	}
-	if r.witnessesMissing() > 0 {
+	if r.witnessesMissing() > 0 || r.fence == 0 && r.lostTicks < stuckTicks && r.othersCanElect() {
 		return
 	}
 	if r.fence == 0 {
@@ -203,6 +204,13 @@ func (r *Replica) weighReports() {
 		}
 	}
 	r.resume(floor)
+}
+
+// othersCanElect reports whether a majority is sound. A fence would only spoil its election.
+func (r *Replica) othersCanElect() bool {
+	return r.freshestConfig().reached(func(id ID) uint64 {
+		return wire.Bit(slices.ContainsFunc(r.reports, func(p report) bool { return p.From == id && !p.Reject }))
+	}) == 1
 }
 
 // witnessesMissing returns how many more members must report, from past the fence if there is one.

@@ -180,6 +180,9 @@ func (r *Replica) Step(m *Message) {
 }
 
 func (r *Replica) stepRaft(m *Message) {
+	if r.overtaken(m) {
+		return
+	}
 	// The steady flow of a term is left for Flush to process all at once.
 	// Anything else sees the replica up to date, and leaves it so.
 	if steady := m.Term == r.term && (m.Kind == AppendReply || m.Kind == Append && m.From == r.leader); !steady {
@@ -328,7 +331,13 @@ func (r *Replica) releaseHeld() {
 	}
 }
 
-func (r *Replica) sendRaft(m *pb.Message) { r.send(fromRaft(m)) }
+func (r *Replica) sendRaft(m *pb.Message) {
+	out := fromRaft(m)
+	if r.lead != nil && out.leads() {
+		out.Hint = uint64(r.lead.ticks)
+	}
+	r.send(out)
+}
 
 func (r *Replica) send(m Message) {
 	if m.To.Node() == r.host.Self() {

@@ -23,7 +23,12 @@ type plantedBug struct {
 	complaint      string // and for this reason
 }
 
-const invalid, stale = "the history is not valid", "a stale read"
+const (
+	invalid  = "the history is not valid"
+	stale    = "a stale read"
+	lost     = "a committed entry was lost"
+	noLeader = "serves after 5 s"
+)
 
 var plantedBugs = []plantedBug{
 	{"reads with no confirmation",
@@ -50,7 +55,7 @@ var plantedBugs = []plantedBug{
 
 	{"an acknowledgement before fsync",
 		"replica/replica.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].GetType() == pb.MsgAppResp)",
-		"PowerFailsEverywhereJustAfterAnAcknowledgement", "a committed entry was lost"},
+		"PowerFailsEverywhereJustAfterAnAcknowledgement", lost},
 	{"no fsync",
 		"wal/wal.go", "l.file.Sync()", "func() error { if BUG { return nil }; return l.file.Sync() }()",
 		"PowerFailsEverywhereJustAfterAnAcknowledgement", "synced data was lost|distrusts a disk that nobody has touched"},
@@ -80,25 +85,25 @@ var plantedBugs = []plantedBug{
 	{"a vote from a wiped disk",
 		"engine/engine.go", "e.start(replica.Empty(placement.GroupID(id)))",
 		"if BUG { e.start(replica.Founding(placement.GroupID(id), e.Self, g.Members)) } else { e.start(replica.Empty(placement.GroupID(id))) }",
-		"WipedNodeDoesNotVote", "a committed entry was lost"},
+		"WipedNodeDoesNotVote", lost},
 	{"a vote from a rolled-back disk",
 		"replica/record.go", "s.suspect = true", "s.suspect = !BUG",
-		"ThreeOfFiveCannotRuleOutARollback", "a committed entry was lost"},
+		"ThreeOfFiveCannotRuleOutARollback", lost},
 	{"a witness that vouches for any log",
 		"disk/disk.go", "m == witnessed", "m == witnessed || BUG && witnessed.Batch != 0",
-		"WitnessExposesARollback", "a committed entry was lost"},
+		"WitnessExposesARollback", lost},
 	{"three witnesses of five",
 		"replica/rejoin.go", "missing = max(missing, needed)", "if BUG { needed-- }; missing = max(missing, needed)",
-		"ThreeOfFiveCannotRuleOutARollback", "a committed entry was lost"},
+		"ThreeOfFiveCannotRuleOutARollback", lost},
 	{"no fence",
 		"replica/rejoin.go", "\t\tr.ask()\n\t\treturn", "if BUG { r.fence -= 2 }\n\t\tr.ask()\n\t\treturn",
-		"ForgottenAcknowledgement", "a committed entry was lost"},
+		"ForgottenAcknowledgement", lost},
 	{"a fence one term short",
 		"replica/rejoin.go", "\t\tr.ask()\n\t\treturn", "if BUG { r.fence-- }\n\t\tr.ask()\n\t\treturn",
 		"ForgottenVote", "two votes in a term"},
 	{"no floor",
 		"replica/rejoin.go", "r.resume(floor)", "if BUG { floor = Position{} }; r.resume(floor)",
-		"FloorOutlivesItsHolder", "a committed entry was lost"},
+		"FloorOutlivesItsHolder", lost},
 	{"a pre-vote granted from an older term",
 		"replica/election.go", "r.raiseTerm(m.Term - 1)", "if !BUG { r.raiseTerm(m.Term - 1) }",
 		"ForgottenVoteForACandidateThatRanAhead", "two votes in a term"},
@@ -107,7 +112,42 @@ var plantedBugs = []plantedBug{
 		"RepeatedPreVotesDoNotLetACandidateRunAhead", "ran ahead"},
 	{"one voter removed without joint consensus",
 		"replica/members.go", "slices.ContainsFunc(changes, r.changesVoters)", "!BUG && slices.ContainsFunc(changes, r.changesVoters)",
-		"RollbackJustAfterAVoterWasRemoved", "a committed entry was lost"},
+		"RollbackJustAfterAVoterWasRemoved", lost},
+
+	// These were once real: see docs/bugs.md.
+	{"waiting for an ID that has an heir",
+		"replica/rejoin.go", "p.From != id &&", "!BUG && p.From != id &&",
+		"RebootWhileAnotherNodeIsRejoining", noLeader},
+	{"a floor set by a learner",
+		"replica/rejoin.go", "r.freshestConfig().votes(p.From)", "(BUG || r.freshestConfig().votes(p.From))",
+		"RebootWhileAnotherNodeIsRejoining", noLeader},
+	{"a fence against a sound majority",
+		"replica/rejoin.go", "&& r.othersCanElect()", "&& r.othersCanElect() && !BUG",
+		"RebootedNodeLeavesASoundMajorityToItsElection", "a fence spoiled"},
+	{"a change of members forgotten at a restart",
+		"replica/write.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
+		"RestartOfAnIdleGroupKeepsItsNewMembers", noLeader},
+	{"a joint configuration that nobody leaves",
+		"replica/members.go", "r.proposeChange()", "if !BUG { r.proposeChange() }",
+		"IdleGroupFinishesAChangeAfterAFailedHandOver", "did not settle"},
+	{"former members counted as lost peers",
+		"engine/peers.go", "e.peersAmong(members)", "e.peersAmong(members)\nif BUG { e.partners = e.neighbours }",
+		"MoveEndsThoughMostFormerMembersHaveGone", noLeader},
+	{"loyalty to stragglers",
+		"replica/replica.go", "if r.overtaken(m) {", "if r.overtaken(m) && !BUG {",
+		"StragglersFromADeadLeaderDoNotHoldUpTheElection/confirmed", noLeader},
+	{"promises to stragglers",
+		"replica/lease.go", "r.promisedRound.behind(round)", "BUG || r.promisedRound.behind(round)",
+		"StragglersFromADeadLeaderDoNotHoldUpTheElection/leased", noLeader},
+	{"deadlines checked only at the head of a queue",
+		"replica/submit.go", "all := *q", "if BUG && !q.overdue(now) { return }\nall := *q",
+		"ReadBehindAWriteIsAnsweredByItsDeadline", "outlived its deadline"},
+	{"a message to one's own former ID",
+		"replica/replica.go", "m.To.Node() == r.host.Self()", "!BUG && m.To.Node() == r.host.Self()",
+		"RejoinedReplicaLeadsWhileItsOldIDIsAVoter", "refused a frame"},
+	{"a data directory whose name is not synced",
+		"disk/disk.go", "d.FS.SyncDir(parent)", "func() error { if BUG { return nil }; return d.FS.SyncDir(parent) }()",
+		"KilledAtEveryStepOfMakingItsDirectory", "synced data was lost"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -255,9 +255,20 @@ func TestRebootWhileAnotherNodeIsRejoining(t *testing.T) {
 		c.begin(c.n1, setting("on the learner alone"))
 		c.wait(50 * ms)
 		c.n1.reboot()
-		c.n1.diskHangs = false
+		c.n1.diskHangs, c.n1.syncTime = false, 20*ms
 		each((*machine).start, c.n1, c.n3)
 		c.elected(c.n1, c.n3)
+	})
+}
+
+func TestRejoinedReplicaLeadsWhileItsOldIDIsAVoter(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n2.wipe()
+		c.n2.start()
+		c.awaitVoting(c.n2)
+		c.n1.kill()
+		c.hold(preVotes.unless(preVotes.from(c.n2)))
+		c.wait(sec)
 	})
 }
 

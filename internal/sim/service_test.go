@@ -54,20 +54,39 @@ func TestOneWayAndPartialSplits(t *testing.T) {
 	}
 }
 
-// With leases, each question from a dead leader that straggled in silenced a follower for another second.
+// Each heartbeat that straggled in kept a follower loyal for another timeout, and with leases each question did.
 func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
-	scenario(t, with(leased, func(s *settings) { s.nodes = 3 }), func(c stage) {
-		c.hold(kind(replica.Confirm).to(c.n2))
-		c.wait(sec)
-		stragglers := c.held
-		c.take()
+	inBothReadModes(t, func(c stage) {
+		each((*machine).kill, c.n4, c.n5)
+		c.hold(kind(replica.Heartbeat, replica.Confirm).to(c.n2))
+		var stragglers []func()
+		for range 15 {
+			c.wait(100 * ms)
+			stragglers = append(stragglers, c.take())
+			c.begin(c.n1, counting) // appends keep n2 in touch
+		}
 		c.release()
 		c.wait(200 * ms)
-		c.n1.kill()
+		c.n4.start()
+		c.n1.reboot()
 		for i, deliver := range stragglers {
-			c.after(time.Duration(i)*990*ms, deliver)
+			c.after(time.Duration(i)*500*ms, deliver)
 		}
-		c.elected(c.n2, c.n3)
+		c.elected(c.n2, c.n3, c.n4)
+	})
+}
+
+// Each fence that a rebooting node raised ended the election that the others were holding.
+func TestRebootedNodeLeavesASoundMajorityToItsElection(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.hold(kind(replica.VoteReply))
+		c.n1.reboot()
+		c.n1.start()
+		c.awaitMessage(kind(replica.VoteReply))
+		c.wait(200 * ms)
+		c.release()
+		c.elected(c.machines...)
+		c.expect(c.marks["fence raised"] == 0, "a fence spoiled the election")
 	})
 }
 
@@ -117,8 +136,9 @@ func TestMoveEndsThoughMostFormerMembersHaveGone(t *testing.T) {
 		c.move(c.n1, c.n2)
 		c.awaitSettled()
 		c.wait(5 * sec)
-		c.move(c.n2)
-		c.elected(c.n2)
+		other := c.allBut(c.elected(c.n1, c.n2))[0]
+		c.move(other)
+		c.elected(other)
 	})
 }
 

@@ -243,7 +243,7 @@ func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.hold(kind(replica.AppendReply))
 		c.try(c.n1, c.pipelined(0, history.Incr, history.Get)...)
-		c.wait(1500 * ms)
+		c.wait(500 * ms)
 		c.split(c.n1)
 		c.refuses(c.n1, reading)
 	})
