@@ -1,0 +1,37 @@
+# Founding a cluster exactly once
+
+## The problem
+
+A new Raft group starts as five empty voters. So does a group whose disks were wiped, if its nodes are allowed to think that it is new:
+three of them would elect a leader and tell customers that every seat is free. A `--bootstrap` flag left in a service file does exactly
+that, and so does a deployment script that runs `init` twice.
+
+## Options
+
+These were reasoned about, not measured.
+
+- **A flag on `serve`.** It is still there on the day that the disk is replaced.
+- **`init` writes a marker to each disk.** A delayed or repeated message can write it again after a wipe.
+- **Anyone who gets version 1 of the map may found.** A wiped node gets version 1 from its peers if nothing has changed since.
+- **Tie the right to found to one process.** Chosen.
+
+## How it works
+
+A process that starts on an empty directory draws a nonce, and keeps it in memory only. `init` asks every node for its nonce, gives up
+unless all have one, and puts them into version 1 of the map. A process creates voters only if it is handed version 1 with its own
+nonce. That proves that the map was made during this process's life, so no earlier life of the node can have promised anything to this
+cluster. Every other process joins empty, as a learner. The map may therefore travel by any route, any number of times.
+
+One trap followed. A slow founder that heard of version 2 first would join empty, and if three of a cell did, their groups would never
+start. So the map is not changed until every group has been seen with a leader.
+
+If a majority of a cell dies in the moment between `init`'s two steps, its groups never start, and `init` says that they have no leader.
+Nothing has been stored yet: wipe the nodes and begin again.
+
+## Getting a name back
+
+A wiped node knows only its flags. With `--join` it asks for its name. Without, it need only wait: its neighbours keep dialling, their hello
+names the node that they want, and it asks them in return. A name that is up at another address is refused. A directory that has data but
+has lost its record may take its name back, but may never found or join as new.
+
+`TestOnlyTheProcessThatWasSeenEmptyFounds` and `TestClusterIsFoundedOnce` hold this; the second wipes three nodes of five and runs `init` again.
