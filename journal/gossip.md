@@ -35,7 +35,7 @@ memberlist would probably have met the 2 s. Speed was the lesser reason. The gre
   30 s, so a long split needs our own rejoining. The map already lists every node, which is half of what it is for.
 - **Nobody speaks for another node.** There are no suspicions to refute, so a one-way split cannot make a node flap.
 
-The price is about 450 lines of our own, and that each report crosses every link: about 7 copies for each node, not 1. So reports are
+The price is about 500 lines of our own, and that each report crosses every link: about 7 copies for each node, not 1. So reports are
 kept rare. A group's load is reported only when it has moved by 15% and by 100 requests a second, and an idle node sends one
 17-byte heartbeat a second on each link.
 

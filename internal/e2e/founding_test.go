@@ -210,3 +210,40 @@ func TestEveryAddressChangesAcrossARestart(t *testing.T) {
 		t.Errorf("n2 is advertised at %s, not %s", s.Nodes[1].Client, want)
 	}
 }
+
+func TestThreeRebootedNodesWaitForAVouch(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact := plantKeys(t, c)
+	c.Each(func(n *lab.Node) { _ = n.Reboot() })
+	back := c.Nodes[:3]
+	for _, n := range back {
+		noError(t, n.Start())
+	}
+	awaitStatus(t, back[0], func(s *admin.Status) bool { return s.Nodes[1].Up && s.Nodes[2].Up })
+	time.Sleep(2 * time.Second) // time for an election, if they would hold one
+	out, err := c.Tappet(t.Context(), "status", back[0].Addr)
+	noError(t, err)
+	if !strings.Contains(string(out), "tappet node vouch") || !strings.Contains(string(out), " 0 of 6 groups serve") {
+		t.Fatalf("status says:\n%s", out)
+	}
+	for _, n := range back {
+		_, err := c.Tappet(t.Context(), "node", "vouch", n.Addr)
+		noError(t, err)
+	}
+	intact()
+}
+
+func TestNewMachineTakesOverAName(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact, gone := plantKeys(t, c), c.Nodes[0]
+	noError(t, gone.Wipe())
+	var err error
+	gone.Peer, err = lab.FreeAddr(0)
+	noError(t, err)
+	setFlag(gone, "--peer", gone.Peer)
+	noError(t, gone.Start())
+	noError(t, c.WaitServing(t.Context()))
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	intact()
+}
