@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/lab/bench"
 )
@@ -184,6 +186,9 @@ func capacity(ctx context.Context, t *trial) error {
 }
 
 func overload(ctx context.Context, t *trial) error {
+	if t.duration < 6*time.Second {
+		return errors.New("a surge needs a run of at least 6 s")
+	}
 	capacity, err := t.findCapacity(ctx)
 	if err != nil {
 		return err

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"image/color"
+	"os"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	vgdraw "gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
@@ -33,10 +36,11 @@ func draw(curves []curve, path string) error {
 	p.Y.Tick.Marker = plot.ConstantTicks{{Value: 1, Label: "1 ms"}, {Value: 10, Label: "10 ms"}, {Value: 100, Label: "100 ms"},
 		{Value: 1000, Label: "1 s"}, {Value: neverMillis, Label: "timeout"}}
 	p.Legend.Top, p.Legend.Left = true, true
+	p.Title.Padding, p.Legend.Padding = 8, 3
 	grid := plotter.NewGrid()
-	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 0xe4}, color.Gray{Y: 0xe4}
+	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 0xc8}, color.Gray{Y: 0xc8}
 	p.Add(grid)
-	p.X.Min, p.X.Max, p.Y.Min, p.Y.Max = 4e3, 1.6e6, 0.5, 20*neverMillis // the legend fits above the data
+	p.X.Min, p.X.Max, p.Y.Min, p.Y.Max = 4e3, 1.6e6, 0.5, 6*neverMillis // room for the legend
 	for _, c := range curves {
 		var points plotter.XYs
 		for _, r := range c.results {
@@ -55,5 +59,15 @@ func draw(curves []curve, path string) error {
 		p.Add(line, marks)
 		p.Legend.Add(c.title, line, marks)
 	}
-	return p.Save(20*vg.Centimeter, 12*vg.Centimeter, path)
+	const margin = 10
+	canvas := vgsvg.New(21*vg.Centimeter, 14*vg.Centimeter)
+	page := vgdraw.New(canvas)
+	page.SetColor(color.White)
+	page.Fill(page.Rectangle.Path())
+	p.Draw(vgdraw.Crop(page, margin, -margin, margin, -margin))
+	var svg bytes.Buffer
+	if _, err := canvas.WriteTo(&svg); err != nil {
+		return err
+	}
+	return os.WriteFile(path, svg.Bytes(), 0o644)
 }
