@@ -151,7 +151,7 @@ var plantedBugs = []plantedBug{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	binary := buildWithPlantedBugs(t)
+	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
 	run := func(bug string, args ...string) (string, error) {
 		cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug)
@@ -177,8 +177,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// buildWithPlantedBugs compiles this package's tests over the altered copies.
-func buildWithPlantedBugs(t *testing.T) (binary string) {
+// buildWithPlantedBugs runs a go command that compiles a package over the altered copies.
+func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary string) {
 	internal, _ := filepath.Abs("..")
 	sources := map[string]string{}
 	for _, bug := range plantedBugs {
@@ -211,7 +211,7 @@ func buildWithPlantedBugs(t *testing.T) (binary string) {
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": copies})
 	binary = filepath.Join(dir, "planted.test")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", write("overlay.json", overlay), "-o", binary).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", append(command, "-overlay", write("overlay.json", overlay), "-o", binary, pkg)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary

@@ -62,6 +62,7 @@ func (d *dealer) episode() []Fault {
 // broken, since the cluster's logs are then worth more than further faults.
 func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strikes []Strike) {
 	d := dealer{plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 0))}
+	s.await(ctx, "the new cluster to be whole", func() error { return s.whole(ctx) })
 	for first := true; ; first = false {
 		sleep(ctx, calm)
 		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && !first)

@@ -39,6 +39,7 @@ var Faults = []Fault{
 	{"minority-crash", "two nodes are killed at once", wholeScene, (*attack).killTwo},
 	{"whole-restart", "every node is killed at once", wholeScene, (*attack).killAll},
 	{"power-cut", "every node is killed at once, and loses its witness", wholeScene, (*attack).rebootAll},
+	{"slow-power-cut", "the same while all disks but one are slow, and that one is lost", wholeScene, (*attack).rebootAllSlowDisks},
 
 	{"isolate", "a node is cut off from its peers, but not from clients", oneNode, (*attack).isolate},
 	{"split", "two nodes are cut off from the rest", wholeScene, (*attack).split},

@@ -107,6 +107,25 @@ func (a *attack) rebootAllRollBackOne() string {
 	return evidence
 }
 
+// rebootAllSlowDisks finds a node that acknowledges what it has not synced. Such a write
+// would be only on the one fast disk, which does not come back.
+func (a *attack) rebootAllSlowDisks() string {
+	i := a.impose(a.ctx, func(m *member, c *fault.Conditions) {
+		if m != a.victim {
+			c.SyncDelay = 200 * time.Millisecond
+		}
+	})
+	a.wait(time.Second)
+	defer i.lift()
+	a.blackout(func(m *member) {
+		if a.cutPower(m); m == a.victim {
+			a.must(m.Wipe())
+		}
+	})
+	a.describe("all; %s wiped", a.victim.Name)
+	return i.felt(fault.DiskSlowed)
+}
+
 const flippedFilesMax = 8
 
 func (a *attack) flipBits() string {

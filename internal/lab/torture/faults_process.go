@@ -3,6 +3,8 @@ package torture
 import (
 	"sync"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // outage takes nodes down at one moment, and starts them again after a while.
@@ -71,7 +73,7 @@ func (a *attack) depose() string {
 	a.wait(3 * time.Second)
 	a.victim.Resume()
 	awake()
-	a.wait(time.Second)
+	a.wait(replica.Deadline + 200*time.Millisecond) // until it must have answered them
 	defer heal()
 	return moved()
 }

@@ -154,9 +154,9 @@ const (
 )
 
 // question is a client that ignores redirections. It keeps sending one node
-// reads and writes for every group, pipelined and without waiting, so some are
+// the same queries about every group, pipelined and without waiting, so some are
 // in that node's socket at the worst moment of each fault.
-func (s *scene) question(ctx context.Context, m *member) {
+func (s *scene) question(ctx context.Context, m *member, kinds ...queryKind) {
 	for ; ctx.Err() == nil; sleep(ctx, questionEvery) {
 		conn, err := resp.Dialer{}.Dial(ctx, m.Addr)
 		if err != nil {
@@ -167,7 +167,7 @@ func (s *scene) question(ctx context.Context, m *member) {
 		asked := make(chan query, 1<<16)
 		s.probes.Go(func() {
 			defer close(asked)
-			s.ask(ctx, m, conn, asked)
+			s.ask(ctx, m, kinds, conn, asked)
 		})
 		own := map[*group]int64{}
 		for q := range asked {
@@ -181,13 +181,13 @@ func (s *scene) question(ctx context.Context, m *member) {
 	}
 }
 
-func (s *scene) ask(ctx context.Context, m *member, conn *resp.Conn, asked chan<- query) {
+func (s *scene) ask(ctx context.Context, m *member, kinds []queryKind, conn *resp.Conn, asked chan<- query) {
 	for turn := 0; ctx.Err() == nil; turn++ {
 		var batch []byte
 		for i := turn % questionTurns; i < len(s.groups); i += questionTurns {
 			g := s.groups[i]
 			commands := [][]string{readCount: {"GET", g.key("count")}, incrOwn: {"INCR", g.key(m.Name)}, readOwn: {"GET", g.key(m.Name)}}
-			for _, kind := range []queryKind{readCount, incrOwn, readOwn, incrOwn} {
+			for _, kind := range kinds {
 				batch = resp.AppendCommand(batch, commands[kind]...)
 				asked <- query{g, kind, time.Now(), g.count.Load()}
 			}

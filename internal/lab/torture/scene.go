@@ -61,7 +61,9 @@ func (s *scene) admit(n *lab.Node) *member {
 	m := &member{Node: n}
 	var ctx context.Context
 	ctx, m.stopProbing = context.WithCancel(s.probing)
-	s.probes.Go(func() { s.question(ctx, m) })
+	// Reads have a connection to themselves, or they would wait safely behind a write that cannot commit.
+	s.probes.Go(func() { s.question(ctx, m, readCount) })
+	s.probes.Go(func() { s.question(ctx, m, incrOwn, readOwn, incrOwn) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.members = append(s.members, m)
