@@ -86,3 +86,5 @@ through a backlog of calls every 10 ms.
 
 `tappet bench --surge-rate 1600000 --clients 1600000 --duration 12s --warmup 0s --connections C`, at a
 load average near 50. Both changes were needed, so `compare` opens a connection for every 75,000 a second.
+That trial made the patrol's rest depend on how long its round took. We kept a version that goes by the
+number of waiting calls, which a descheduled patrol cannot mislead; with 16 connections it gave 0.16 s.
