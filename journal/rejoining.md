@@ -54,6 +54,12 @@ log that is behind it. `internal/replica/rejoin.go` has the argument beside the 
 The bound needed one more guard. The library counts a late pre-vote grant for an older term towards the current
 campaign, so those are dropped before it sees them.
 
+The simulator then corrected three things. An id whose node has already taken a new one is not waited for: the entry
+that let the new one in was committed without the old, after everything that it ever acknowledged. Only voters set the
+floor, since a learner cannot be elected. And a suspect raises no fence for its first 3 s while a majority is sound,
+because a fence ends the election that they are holding. A review added a fourth: every change of voters is joint, even
+of a single one, or the witnesses of the new set could all have missed an entry committed by the old.
+
 ## What it costs
 
 With only three of five replicas present, and one of them suspect, no protocol can tell "nothing was written" from "the

@@ -174,6 +174,7 @@ func (s *simulation) auditWrites(entry []byte) {
 
 // auditServed finds a stale read even if the key that it read has not changed.
 func (s *simulation) auditServed(a *attempt) {
+	s.marks["served"]++
 	l := &s.ledgers[a.group]
 	if a.Kind != history.Get {
 		l.wroteAt = s.now
@@ -228,14 +229,19 @@ func (s *simulation) auditService(since time.Duration) {
 	}
 }
 
-// finish ends every run, on a healed cluster: all that was acknowledged can be
-// read, every group takes writes, replicas agree, and the history is linearizable.
-func (s *simulation) finish() {
+// auditHealed requires that every key can be read, every group takes writes, and replicas agree.
+func (s *simulation) auditHealed() {
 	s.lulled = true
 	s.sweep()
 	if !s.within(10*sec, 7*ms, s.agreed) {
 		s.violated("replicas did not converge\n%s", s.describe())
 	}
+}
+
+// auditHistory ends every run. An inconclusive verdict fails it too.
+func (s *simulation) auditHistory() {
+	s.lulled = true
+	s.within(time.Minute, 20*ms, func() bool { return s.pending == 0 })
 	result, err := check.Ops(context.Background(), s.history, check.Options{ClockRateError: s.drift})
 	if err != nil || result.Verdict != check.Valid {
 		s.violated("the history is not valid: %v %v", result, err)

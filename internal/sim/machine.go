@@ -148,7 +148,7 @@ func (m *machine) reboot() {
 	m.process = nil
 	m.boots++
 	m.fs.losePower(m.fs.root, oneOf(m.sim.dice, 0, 0, 0.5, 0.9))
-	m.doubted()
+	m.suspect = !m.gone
 }
 
 func (m *machine) backUp() {

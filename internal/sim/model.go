@@ -8,9 +8,10 @@ import "slices"
 //   - At most one disk at a time deceives: it is old or damaged, and its node
 //     cannot tell. Safety rests on this.
 //   - A disk is lost only while a majority of every group is sound without it.
-//     Only progress rests on this.
+//     Only progress rests on this, so some runs end by breaking it.
 //
-// Either lasts until the node votes again, up to date, in all of its groups.
+// A disk counts against both until its node votes again, up to date, in all of
+// its groups. Monotonic clocks keep within settings.drift; wall clocks do as they like.
 
 // health is what the simulator knows about a machine, and the machine may not.
 type health struct {
@@ -21,8 +22,6 @@ type health struct {
 	gone        bool // removed from the cluster
 	syncedBatch uint64
 }
-
-func (m *machine) doubted() { m.suspect = !m.gone }
 
 // tamper stops the process so that something can be done to its disk.
 func (m *machine) tamper(what string, mayDeceive bool) {
@@ -47,7 +46,7 @@ func (m *machine) mayLoseDisk() bool {
 	if !m.suspect && !m.lost {
 		unsound++
 	}
-	return !m.gone && 2*unsound < min(s.smallestGroup, s.activeNodes())
+	return !m.gone && (s.reckless || 2*unsound < min(s.smallestGroup, s.activeNodes()))
 }
 
 func (m *machine) mayDeceive() bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ type nemesis struct {
 	spell         int        // counts spells and healings; what was planned in an earlier one is off
 	healedAt      time.Duration
 	raging        bool
+	reckless      bool // disks may be lost without limit
 	replanning    bool
 	mapDelayMax   time.Duration
 	smallestGroup int // the fewest members that any has had since all were last settled
@@ -23,8 +25,9 @@ type nemesis struct {
 // torment is the middle of every run.
 func (s *simulation) torment() {
 	s.wait(s.upTo(oneOf(s.dice, sec, sec, 4*sec)))
-	for spells := 0; spells == 0 || !s.bitten() || s.chance(0.1); spells++ {
-		if spells == 20 {
+	before := maps.Clone(s.marks)
+	for spells := 0; !s.bitten(before) || s.chance(0.1); spells++ {
+		if spells >= 30 && !s.bitten(before) {
 			s.violated("the faults did not bite: %v", s.marks)
 		}
 		if spells > 0 && s.chance(0.15) {
@@ -58,9 +61,19 @@ func (s *simulation) draw(faults []fault, n int) (drawn []fault) {
 }
 
 // bitten reports whether the run has tested anything: work was done, and some group had to start over.
-func (s *simulation) bitten() bool {
-	restarted := len(s.machines) == 1 && s.marks["started"] > 1
-	return s.calls >= 50 && (restarted || s.marks["leader elected"] > s.groups)
+func (s *simulation) bitten(before map[string]int) bool {
+	since := func(mark string) bool { return s.marks[mark] > before[mark] }
+	return s.marks["served"]-before["served"] >= 50 && (since("leader elected") || len(s.machines) == 1 && since("started"))
+}
+
+// ruin loses more disks than groups can spare. They may stop for good, but must answer nothing wrongly.
+func (s *simulation) ruin() {
+	s.marks["ruined"]++
+	s.lulled, s.reckless = false, true
+	losses := []fault{(*simulation).wipe, (*simulation).wipe, (*simulation).rollBack, (*simulation).forget, (*simulation).crash}
+	s.rage(slices.Concat(losses, s.draw(clusterFaults, 2)), s.about(4*sec))
+	s.mend()
+	s.wait(4 * sec)
 }
 
 // minority returns machines that are fewer than half of every group.
@@ -156,6 +169,13 @@ func (s *simulation) later(undo func()) {
 }
 
 func (s *simulation) heal() {
+	s.mend()
+	s.awaitSettled()
+	s.raging, s.healedAt = false, s.now
+}
+
+// mend ends every fault.
+func (s *simulation) mend() {
 	s.note("healing")
 	s.spell++
 	s.victims, s.traps, s.mapDelayMax = nil, nil, 0
@@ -169,8 +189,6 @@ func (s *simulation) heal() {
 		m.resume()
 		m.start()
 	}
-	s.awaitSettled()
-	s.raging, s.healedAt = false, s.now
 }
 
 // calmSince reports whether nothing has been wrong since the given time.

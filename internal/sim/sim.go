@@ -5,7 +5,9 @@
 // what was not synced, a network that keeps no promise, and clocks that
 // disagree. Time is a queue of events, so a seed replays exactly.
 //
-// faults.go says what may go wrong, and invariants.go what must hold anyway.
+// model.go and faults.go say what may go wrong, nemesis.go when, and
+// invariants.go what must hold anyway. The tests add scripted scenarios, and
+// plant bugs to show that they would be noticed.
 package sim
 
 import (
@@ -78,7 +80,11 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.startLoad()
 		s.startOperator()
 		s.torment()
-		s.finish()
+		s.auditHealed()
+		if s.nodes > 1 && s.chance(0.1) {
+			s.ruin()
+		}
+		s.auditHistory()
 	})
 	return Result{s.fingerprint, s.now, s.history, s.marks}, err
 }

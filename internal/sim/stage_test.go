@@ -50,7 +50,8 @@ func scenario(t *testing.T, set settings, script func(c stage)) {
 		script(stage{s, n[0], n[1], n[2], n[3], n[4]})
 		s.startOperator()
 		s.heal()
-		s.finish()
+		s.auditHealed()
+		s.auditHistory()
 	})
 	if err != nil {
 		t.Fatal(err)

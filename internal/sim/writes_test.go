@@ -122,6 +122,13 @@ func TestDeposedLeadersWriteIsCommittedByTheNext(t *testing.T) {
 	})
 }
 
+func TestWriteIsCommittedAfterItsDeadline(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.hold(kind(replica.AppendReply))
+		c.refuses(c.n1, setting("late"))
+	})
+}
+
 // Redis-Raft 13 applied a forwarded write for ever. Tappet forwards nothing.
 func TestFollowerRedirectsAndAppliesNothing(t *testing.T) {
 	scenario(t, five, func(c stage) {
@@ -206,6 +213,15 @@ func TestHoldOutlastsWallClocksAndLeadersAndThenEnds(t *testing.T) {
 		c.do(leader, holding("too early", sec, "a"))
 		c.wait(5 * sec)
 		c.expect(c.do(leader, holding("bob", sec, "a")).Outcome == history.OK, "the hold has not ended")
+	})
+}
+
+func TestHoldEndsOnTimeInAnIdleGroup(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		hold := c.do(c.n1, holding("ann", sec, "a"))
+		c.learn(hold)
+		c.wait(2100 * ms)
+		c.learn(c.do(c.n1, history.Op{Kind: history.Get, Keys: hold.Keys}))
 	})
 }
 
