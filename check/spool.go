@@ -9,9 +9,12 @@ import (
 	"hash/maphash"
 	"iter"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -179,6 +182,8 @@ func (s *spool) groups() []*group {
 	return groups
 }
 
+const fillersMax = 8
+
 // load yields groups in batches, with their records. Each batch takes one pass over the spool.
 func (s *spool) load(ctx context.Context, groups []*group) iter.Seq2[[]*group, error] {
 	return func(yield func([]*group, error) bool) {
@@ -190,7 +195,16 @@ func (s *spool) load(ctx context.Context, groups []*group) iter.Seq2[[]*group, e
 				bytes += int64(g.bytes + 8*g.ops + 300)
 			}
 			batch := groups[:count]
-			if err := s.fill(ctx, batch); err != nil {
+			// Each filler reads all pages for a share of the groups, so records stay in order with no lock.
+			var fillers errgroup.Group
+			shares := make([][]*group, min(runtime.GOMAXPROCS(0), fillersMax, count, len(s.pages)))
+			for i, g := range batch {
+				shares[i%len(shares)] = append(shares[i%len(shares)], g)
+			}
+			for _, share := range shares {
+				fillers.Go(func() error { return s.fill(ctx, share) })
+			}
+			if err := fillers.Wait(); err != nil {
 				yield(nil, fmt.Errorf("%w: %w", errSpool, err))
 				return
 			}
@@ -202,8 +216,8 @@ func (s *spool) load(ctx context.Context, groups []*group) iter.Seq2[[]*group, e
 	}
 }
 
-func (s *spool) fill(ctx context.Context, batch []*group) error {
-	byKey := s.byKey(batch)
+func (s *spool) fill(ctx context.Context, groups []*group) error {
+	byKey := s.byKey(groups)
 	var buffer []byte
 	for _, p := range s.pages {
 		if ctx.Err() != nil {

@@ -22,7 +22,7 @@ func (op *Op) UnmarshalJSON(line []byte) error {
 // parse reuses op's slices and points its strings into line, so that it allocates nothing.
 func (op *Op) parse(line string) error {
 	*op = Op{Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], By: 1}
-	var hasCall, hasReturn, hasExpect bool
+	var hasCall, hasReturn, hasExpect, hasTTL bool
 	s := scanner{text: line}
 	for more := s.open('{', '}'); more; more = s.next('}') {
 		field := s.string()
@@ -44,18 +44,15 @@ func (op *Op) parse(line string) error {
 		case "values":
 			op.Values = s.strings(op.Values)
 		case "if":
-			op.If = Condition(s.oneOf(field, conditionNames))
+			if !s.accept(`"none"`) {
+				op.If = Condition(s.oneOf(field, conditionNames))
+			}
 		case "expect":
 			op.Expect, hasExpect = s.string(), true
 		case "by":
 			op.By = s.integer()
 		case "ttl_ms":
-			ms := s.integer()
-			if ms < 0 {
-				s.fail(`"ttl_ms" must not be negative`)
-			}
-			// An explicit 0 may vanish at once, which is not the zero TTL's "never".
-			op.TTL = max(time.Duration(min(ms, math.MaxInt64/1_000_000))*time.Millisecond, 1)
+			op.TTL, hasTTL = time.Duration(min(max(s.integer(), -1), math.MaxInt64/1_000_000))*time.Millisecond, true
 		case "keep_ttl":
 			if op.KeepTTL = s.accept("true"); !op.KeepTTL && !s.accept("false") {
 				s.want("true or false")
@@ -83,6 +80,9 @@ func (op *Op) parse(line string) error {
 	}
 	if op.Kind != Incr {
 		op.By = 0
+	}
+	if op.Kind == Expire && hasTTL {
+		op.TTL = max(op.TTL, 1) // as in Redis, 0 means at once, not never
 	}
 	switch {
 	case s.err != nil:

@@ -76,7 +76,7 @@ func TestCloseReportsAFailedWrite(t *testing.T) {
 }
 
 func TestBadLinesAreNamed(t *testing.T) {
-	const good = `{ "x":{"y":[1,"}"]}, "client":"c1", "op":"incr","keys":["a"],"if":null,"call":1,"outcome":"unknown"}` + "\r\n\n"
+	const good = `{ "x":{"y":[1,"}"]}, "client":"c1", "op":"incr","keys":["a"],"if":"none","ttl_ms":0,"return":null,"call":1,"outcome":"unknown"}` + "\r\n\n"
 	for line, want := range map[string]string{
 		`[]`:                     `expected '{' at column 1`,
 		`{"op":"put"}`:           `"op" is "put"`,
