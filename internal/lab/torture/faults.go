@@ -20,7 +20,7 @@ type Fault struct {
 	strike func(*attack) string
 }
 
-// Reach says which faults may overlap while a majority stays sound.
+// Reach says which faults may overlap without together taking out a majority.
 type reach int
 
 const (
@@ -37,6 +37,7 @@ var Faults = []Fault{
 	{"deposed-leader", "a leader is frozen for 3 s, and wakes with no news of its successor", oneNode, (*attack).depose},
 	{"reboot", "a node is killed, and loses its witness too", oneNode, (*attack).reboot},
 	{"minority-crash", "two nodes are killed at once", wholeScene, (*attack).killTwo},
+	{"majority-crash", "three nodes are killed, and at first only one returns", wholeScene, (*attack).killThree},
 	{"whole-restart", "every node is killed at once", wholeScene, (*attack).killAll},
 	{"power-cut", "every node is killed at once, and loses its witness", wholeScene, (*attack).rebootAll},
 	{"slow-power-cut", "the same while all disks but one are slow, and that one is lost", wholeScene, (*attack).rebootAllSlowDisks},
@@ -57,6 +58,7 @@ var Faults = []Fault{
 	{"slow-disk", "each sync takes 20 to 100 ms", oneNode, (*attack).slowDisk},
 	{"hung-disk", "syncs do not return", oneNode, (*attack).hangDisk},
 	{"full-disk", "writes are cut short for want of space", oneNode, (*attack).fillDisk},
+	{"all-disks-full", "no node has room for a while", wholeScene, (*attack).fillAllDisks},
 	{"failed-fsync", "a sync fails, and tears what it was writing", oneNode, (*attack).failSync},
 	{"wipe", "a node returns with an empty disk", oneNode, (*attack).wipe},
 	{"rollback", "a node returns with an earlier copy of its disk", oneNode, (*attack).rollBack},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // ailDisk gives the victim a disk on which it must not go on leading.
@@ -37,6 +38,18 @@ func (a *attack) hangDisk() string {
 
 func (a *attack) fillDisk() string {
 	return a.ailDisk(func(c *fault.Conditions) { c.DiskFull = true }, fault.DiskFailed)
+}
+
+func (a *attack) fillAllDisks() string {
+	a.detail = "all"
+	defer a.noMajority.begin()()
+	i := a.impose(a.ctx, func(_ *member, c *fault.Conditions) { c.DiskFull = true })
+	defer i.lift()
+	a.wait(replica.Deadline) // for what was already synced to be answered
+	before := a.counted()
+	a.wait(time.Second)
+	a.promises.durable.check(a.counted() == before, "writes were acknowledged while every disk was full")
+	return i.felt(fault.DiskFailed)
 }
 
 func (a *attack) failSync() string {
@@ -138,6 +151,9 @@ func (a *attack) flipBits() string {
 		m.Kill()
 		files, err := filepath.Glob(filepath.Join(m.Dir, "store", "*"))
 		a.must(err)
+		if a.random.IntN(2) == 0 {
+			a.must(a.flipBit(filepath.Join(m.Dir, "member")))
+		}
 		a.random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 		for _, file := range files[:min(len(files), 1+a.random.IntN(flippedFilesMax))] {
 			a.must(a.flipBit(file))

@@ -33,6 +33,26 @@ func (a *attack) killTwo() string { return a.outage((*member).Kill, a.victim, a.
 func (a *attack) stop() string    { return a.outage((*member).Stop, a.victim) }
 func (a *attack) reboot() string  { return a.outage(a.cutPower, a.victim) }
 
+// killThree leaves two that must refuse everything. One restarted process is then
+// enough to serve again, as its witness vouches for it.
+func (a *attack) killThree() string {
+	victims, survivors := []*member{a.victim, a.others[0], a.others[1]}, a.others[2:]
+	a.detail = list(victims...)
+	ends := []func(){a.noMajority.begin()}
+	each(victims, (*member).Kill)
+	if len(survivors) == 2 { // among more, some groups keep their majority
+		ends = append(ends, survivors[0].cutOff.begin(), survivors[1].cutOff.begin())
+	}
+	a.wait(faultLasts)
+	for _, end := range ends {
+		end()
+	}
+	a.start(a.victim)
+	a.wait(outageMax + time.Second)
+	each(victims, a.start)
+	return "three processes ended under load"
+}
+
 func (a *attack) killAll() string   { return a.blackout((*member).Kill) }
 func (a *attack) rebootAll() string { return a.blackout(a.cutPower) }
 

@@ -1,9 +1,8 @@
 // Package torture attacks a cluster of real processes under the booking load, and
 // reports on each promise that the store makes.
 //
-// Faults come in episodes, drawn from a seed. Each leaves every group a sound
-// majority, or takes the whole cluster down, and the next waits until the cluster
-// has healed itself. Meanwhile the load's history is recorded for the checker, and
+// Faults come in episodes, drawn from a seed. The next waits until the cluster has
+// healed itself. Meanwhile the load's history is recorded for the checker, and
 // probes test single promises directly.
 package torture
 
