@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -143,6 +144,11 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	if err != nil {
 		return err
 	}
+	// Go's processors are counted by what needs one, not by cores. Each loop
+	// keeps its own while it naps, as does the log's writer while it syncs; and
+	// with one for each of many cores, a collection would crowd the loops out.
+	const nodeLoop, logWriter, everythingElse = 1, 1, 2
+	runtime.GOMAXPROCS(server.Loops() + nodeLoop + logWriter + everythingElse)
 	d.node.Store(n)
 	d.server.Attach(n, d.member.View)
 	parts.Go(func() error { return d.member.Run(ctx, n) })

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/security"
 )
 
@@ -24,13 +25,13 @@ func (c *Config) checkExposure(flag string, addr *net.TCPAddr) error {
 // secure puts mutual TLS under all that nodes say to each other, gossip included.
 func (w world) secure(credentials *security.Node) world {
 	dial := w.dial
-	w.peers = credentials.PeerPort().Listener(w.peers)
+	w.peers = credentials.PeerPort().Listener(poll.Listener(w.peers))
 	w.dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, addr)
 		if err != nil {
 			return nil, err
 		}
-		return credentials.ToPeer(conn), nil
+		return credentials.ToPeer(poll.Wrap(conn)), nil
 	}
 	return w
 }

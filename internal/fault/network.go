@@ -2,6 +2,8 @@ package fault
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -28,8 +30,38 @@ func (in *Injector) Network(real Dial) Dial {
 		if err != nil {
 			return nil, err
 		}
-		return &conn{Conn: stream, in: in, to: addr}, nil
+		return behindSocket(&conn{Conn: stream, in: in, to: addr})
 	}
+}
+
+// behindSocket returns a real socket that leads to c, because a node works its
+// peers' descriptors itself.
+func behindSocket(c net.Conn) (net.Conn, error) {
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	var ends [2]net.Conn
+	for i, fd := range fds {
+		f := os.NewFile(uintptr(fd), "fault")
+		var failed error
+		ends[i], failed = net.FileConn(f)
+		err = errors.Join(err, failed, f.Close())
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	go func() {
+		_, _ = io.Copy(c, ends[1])
+		c.Close()
+	}()
+	go func() {
+		_, _ = io.Copy(ends[1], c)
+		ends[1].Close()
+	}()
+	return ends[0], nil
 }
 
 type conn struct {

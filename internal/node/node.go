@@ -1,8 +1,8 @@
 // Package node runs an engine against the real disk, network and clock.
 //
-// One goroutine, the loop, owns the engine. Everything else (client
-// connections, peers' streams, the log's writer, snapshots) leaves its input in
-// the inbox, and the loop takes all that has gathered as one turn.
+// One goroutine, the loop, owns the engine and the streams to and from peers.
+// Everything else (clients, the log's writer, snapshots) leaves its input in the
+// inbox, and the loop takes all that has gathered as one turn.
 package node
 
 import (
@@ -28,6 +28,7 @@ import (
 )
 
 const (
+	turnPace        = 500 * time.Microsecond
 	defaultLogBytes = 64 << 20
 	statusInterval  = 50 * time.Millisecond
 	waitLogInterval = 5 * time.Second
@@ -103,9 +104,13 @@ func Open(c Config) (*Node, error) {
 	}
 	n := &Node{config: c, disk: d}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.inbox.init()
 	n.appender.wake = make(chan struct{}, 1)
-	n.transport = &peer.Transport{Self: c.Self, Dial: c.Dial, Handler: arrivals{n}, Log: c.Log}
+	n.transport, err = peer.New(n.ctx, peer.Config{Self: c.Self, Dial: c.Dial, Bulk: n.receiveSnapshot, Pace: turnPace, Log: c.Log})
+	if err != nil {
+		d.Close()
+		return nil, err
+	}
+	n.inbox.wake = n.transport.Wake
 	n.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found, Leases: c.Leases,
 		LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
@@ -131,7 +136,7 @@ func bootID() string {
 // Run serves until ctx ends, or until the disk fails in a way that leaves its contents unknown.
 func (n *Node) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { n.stop(nil) })()
-	n.workers.Go(func() { n.transport.Serve(n.ctx, n.config.Listener) })
+	n.workers.Go(func() { n.transport.Serve(n.config.Listener) })
 	n.workers.Go(n.appendLoop)
 	n.workers.Go(n.logWaits)
 	n.loop()
@@ -139,8 +144,8 @@ func (n *Node) Run(ctx context.Context) error {
 		req.Answer(replica.Busy, 0)
 	}
 	n.engine.Close()
-	n.transport.Wait()
 	n.workers.Wait()
+	n.transport.Close()
 	n.disk.Close()
 	if err := context.Cause(n.ctx); err != context.Canceled {
 		return err
@@ -151,39 +156,29 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) loop() {
 	var turn inputs
 	var statusDue time.Duration
-	e, timer := n.engine, time.NewTimer(0)
-	for tickDue := e.NextTick(); ; {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-n.inbox.wake:
-		case <-timer.C:
-			tickDue = -1
-		}
+	e := n.engine
+	for n.ctx.Err() == nil {
+		arrived := n.transport.Wait(e.NextTick() - n.config.Clock().Monotonic)
 		n.inbox.swap(&turn)
 		now := n.config.Clock()
 		e.Begin(now)
-		n.feed(&turn)
+		n.feed(arrived, &turn)
 		e.Flush()
 
 		if now.Monotonic >= statusDue {
 			n.status.Store(e.Status())
 			statusDue = now.Monotonic + statusInterval
 		}
-		if tickDue != e.NextTick() {
-			tickDue = e.NextTick()
-			timer.Reset(tickDue - now.Monotonic)
-		}
 	}
 }
 
-func (n *Node) feed(turn *inputs) {
-	start := 0
-	for _, f := range turn.frames {
-		if err := n.engine.Receive(f.from, turn.frameBytes[start:f.end]); err != nil {
-			n.config.Log.Warn("dropped a peer's frame", "from", f.from, "reason", err)
+func (n *Node) feed(arrived []peer.Arrival, turn *inputs) {
+	for _, a := range arrived {
+		if a.Lost {
+			n.engine.Lost(a.From)
+		} else if err := n.engine.Receive(a.From, a.Frame); err != nil {
+			n.config.Log.Warn("dropped a peer's frame", "from", a.From, "reason", err)
 		}
-		start = f.end
 	}
 	for _, event := range turn.events {
 		event(n.engine)

@@ -19,12 +19,12 @@ const appendRetryPause = 100 * time.Millisecond
 // world does for the engine, off the loop, whatever would block.
 type world struct{ *Node }
 
-func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(w.ctx, to, frame) }
+func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(to, frame) }
 func (w world) Reconnect(to placement.NodeID)          { w.transport.Reconnect(to) }
 
 func (w world) Transfer(install *replica.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
-		err := w.transport.SendBulk(w.ctx, install.To.Node(), install.Append(nil), state)
+		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
 		w.warnIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
@@ -63,7 +63,10 @@ func (w world) Append(batch uint64, records []byte) {
 	a.mu.Lock()
 	a.records, a.batch = append(a.records, records...), batch
 	a.mu.Unlock()
-	signal(a.wake)
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
 }
 
 func (w world) Release(batch uint64) {
@@ -113,28 +116,19 @@ func (n *Node) append(batch uint64, records []byte) bool {
 	return false
 }
 
-// arrivals takes in what peers send.
-type arrivals struct{ *Node }
-
-func (a arrivals) Frame(from placement.NodeID, frame []byte) { a.inbox.addFrame(from, frame) }
-
-func (a arrivals) Lost(node placement.NodeID) {
-	a.inbox.addEvent(func(e *engine.Engine) { e.Lost(node) })
-}
-
-// Bulk loads a leader's snapshot and saves it before the engine hears of it.
-func (a arrivals) Bulk(from placement.NodeID, head []byte, body io.Reader) (err error) {
+// receiveSnapshot loads a leader's snapshot and saves it before the engine hears of it.
+func (n *Node) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
 	install, d := &replica.Message{}, wire.NewDecoder(head)
 	if install.Decode(&d) != nil || install.Kind != replica.Install || install.From.Node() != from {
 		return wire.ErrMalformed
 	}
-	defer func() { a.warnIf(err, "cannot take in a snapshot", install.Group) }()
+	defer func() { n.warnIf(err, "cannot take in a snapshot", install.Group) }()
 	if install.State, err = kv.Load(body); err != nil {
 		return err
 	}
-	if err = a.disk.SaveSnapshot(install.Group, install.Index, install.State.Freeze()); err != nil {
+	if err = n.disk.SaveSnapshot(install.Group, install.Index, install.State.Freeze()); err != nil {
 		return err
 	}
-	a.inbox.addEvent(func(e *engine.Engine) { e.Install(install) })
+	n.inbox.addEvent(func(e *engine.Engine) { e.Install(install) })
 	return nil
 }

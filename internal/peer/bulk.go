@@ -1,45 +1,44 @@
 package peer
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"io"
-	"net"
 
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const bulkLabel = "bulk"
+const headBytesMax = 64 << 10
 
 // SendBulk sends a short head and a body of any size, and returns once the
-// other node's handler has accepted them.
-func (t *Transport) SendBulk(ctx context.Context, to placement.NodeID, head []byte, body io.WriterTo) error {
-	conn, err := t.connect(ctx, to, forBulk)
+// other node has accepted them. It may be called from any goroutine.
+func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) error {
+	conn, err := t.connect(to, forBulk)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
 	c := patient{conn}
-	if _, err := c.Write(appendFrame(nil, head)); err != nil {
+	if err := wire.WriteChecked(c, "head", bytes.NewReader(head)); err != nil {
 		return err
 	}
-	if err := wire.WriteChecked(c, bulkLabel, body); err != nil {
+	if err := wire.WriteChecked(c, "body", body); err != nil {
 		return err
 	}
 	_, err = io.ReadFull(c, make([]byte, 1))
 	return err
 }
 
-func (t *Transport) receiveBulk(from placement.NodeID, r *bufio.Reader, conn net.Conn) error {
-	head, err := readFrame(r, nil)
+func (t *Transport) receiveBulk(from placement.NodeID, c patient) error {
+	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), headBytesMax))
 	if err != nil {
 		return err
 	}
-	if err := t.Handler.Bulk(from, head, wire.ReadChecked(r, bulkLabel)); err != nil {
+	if err := t.Bulk(from, head, wire.ReadChecked(c, "body")); err != nil {
 		return err
 	}
-	_, err = patient{conn}.Write([]byte{1})
+	_, err = c.Write([]byte{1})
 	return err
 }

@@ -2,11 +2,12 @@
 // from each node to each peer, and a connection of its own for each snapshot,
 // so that bulk never delays a vote or a write.
 //
-// Frames may be lost whenever a connection breaks. Raft expects that.
+// Goroutines open the connections. From then on the streams belong to the one
+// loop that calls Wait and Send, and never block it. Frames may be lost
+// whenever a connection breaks; Raft expects that.
 package peer
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,11 +15,11 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -31,68 +32,71 @@ const (
 
 	forFrames, forBulk = 1, 2
 
-	frameHeaderBytes = 8 // length and checksum
-	frameBytesMax    = 128 << 20
-
 	dialTimeout = time.Second
+	redialPause = 50 * time.Millisecond
 	idleTimeout = 10 * time.Second // a connection that moves nothing for this long is closed
 )
 
-// A Handler takes what arrives. It is called from many goroutines.
-type Handler interface {
-	// Frame may block, which slows the sender. The frame is valid only during the call.
-	Frame(from placement.NodeID, frame []byte)
-	// Lost says that the node's last stream has ended.
-	Lost(placement.NodeID)
-	// Bulk takes what Transport.SendBulk sent, and must read body to its end.
-	Bulk(from placement.NodeID, head []byte, body io.Reader) error
+// Config is what a Transport needs. Its connections are plain sockets, or TLS over a poll.Socket.
+type Config struct {
+	Self placement.NodeID
+	Dial func(context.Context, placement.NodeID) (net.Conn, error)
+	// Bulk takes what SendBulk sent, on a goroutine of its own, and must read body to its end.
+	Bulk func(from placement.NodeID, head []byte, body io.Reader) error
+	Pace time.Duration // of a busy loop; see package poll
+	Log  *slog.Logger
 }
 
 // A Transport is one node's end of all its connections.
 type Transport struct {
-	Self    placement.NodeID
-	Dial    func(context.Context, placement.NodeID) (net.Conn, error)
-	Handler Handler
-	Log     *slog.Logger
+	Config
+	ctx     context.Context
+	poller  *poll.Poller
+	dialers sync.WaitGroup
 
-	workers sync.WaitGroup
-	outbox  map[placement.NodeID]*stream // belongs to the goroutine that calls Send
+	mu     sync.Mutex
+	opened []*stream // for the loop to adopt
 
-	mu      sync.Mutex
-	inbound map[placement.NodeID]int
+	streams
 }
 
-// Serve accepts connections until ctx ends, and then closes the listener.
-func (t *Transport) Serve(ctx context.Context, l net.Listener) {
-	defer context.AfterFunc(ctx, func() { l.Close() })()
-	var readers sync.WaitGroup
-	defer readers.Wait()
+// New returns a Transport that stops opening connections when ctx ends.
+func New(ctx context.Context, c Config) (*Transport, error) {
+	poller, err := poll.New(c.Pace)
+	return &Transport{Config: c, ctx: ctx, poller: poller, streams: newStreams()}, err
+}
+
+// Serve accepts connections until the context ends, and then closes the listener.
+func (t *Transport) Serve(l net.Listener) {
+	defer context.AfterFunc(t.ctx, func() { l.Close() })()
+	var greeters sync.WaitGroup
+	defer greeters.Wait()
 	for {
 		conn, err := l.Accept()
-		if errors.Is(err, net.ErrClosed) || ctx.Err() != nil {
+		if errors.Is(err, net.ErrClosed) || t.ctx.Err() != nil {
 			return
 		} else if err != nil {
 			t.Log.Warn("cannot accept a peer", "error", err)
 			time.Sleep(redialPause)
 			continue
 		}
-		readers.Go(func() {
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			if err := t.receive(conn); errors.Is(err, wire.ErrMalformed) {
-				t.Log.Warn("turned a peer away", "from", conn.RemoteAddr(), "reason", err)
-			}
+		greeters.Go(func() {
+			defer conn.Close() // which leaves a detached socket open
+			defer context.AfterFunc(t.ctx, func() { conn.Close() })()
+			t.warnIfMalformed(t.greet(conn), conn.RemoteAddr())
 		})
 	}
 }
 
-// Wait returns once every stream has stopped, which they do when their context ends.
-func (t *Transport) Wait() { t.workers.Wait() }
+func (t *Transport) warnIfMalformed(err error, from any) {
+	if errors.Is(err, wire.ErrMalformed) {
+		t.Log.Warn("turned a peer away", "from", from, "reason", err)
+	}
+}
 
-func (t *Transport) receive(conn net.Conn) error {
-	r := bufio.NewReaderSize(patient{conn}, 64<<10)
+func (t *Transport) greet(conn net.Conn) error {
 	var hello [helloBytes]byte
-	if _, err := io.ReadFull(r, hello[:]); err != nil {
+	if _, err := io.ReadFull(patient{conn}, hello[:]); err != nil {
 		return err
 	}
 	rest := hello[len(magic):]
@@ -103,35 +107,31 @@ func (t *Transport) receive(conn net.Conn) error {
 	case rest[0] != version:
 		return fmt.Errorf("%w: it speaks version %d of the peer protocol, and this node only %d", wire.ErrMalformed, rest[0], version)
 	case rest[1] == forBulk:
-		return t.receiveBulk(from, r, conn)
+		return t.receiveBulk(from, patient{conn})
 	}
-	t.count(from, 1)
-	defer func() {
-		if t.count(from, -1) == 0 {
-			t.Handler.Lost(from)
-		}
-	}()
-	for frame := []byte(nil); ; {
-		var err error
-		if frame, err = readFrame(r, frame); err != nil {
-			return err
-		}
-		t.Handler.Frame(from, frame)
+	s := &stream{node: from, inbound: true}
+	if err := s.detach(conn); err != nil {
+		return err
 	}
+	t.handOver(s)
+	return nil
 }
 
-func (t *Transport) count(from placement.NodeID, change int) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.inbound == nil {
-		t.inbound = map[placement.NodeID]int{}
+// dial always hands the loop a stream: without a socket, if it failed.
+func (t *Transport) dial(to placement.NodeID) {
+	s := &stream{node: to}
+	conn, err := t.connect(to, forFrames)
+	if err == nil {
+		err = s.detach(conn)
 	}
-	t.inbound[from] += change
-	return t.inbound[from]
+	if err != nil {
+		time.Sleep(redialPause)
+	}
+	t.handOver(s)
 }
 
-func (t *Transport) connect(ctx context.Context, to placement.NodeID, purpose byte) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+func (t *Transport) connect(to placement.NodeID, purpose byte) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
 	defer cancel()
 	conn, err := t.Dial(ctx, to)
 	if err != nil {
@@ -145,33 +145,24 @@ func (t *Transport) connect(ctx context.Context, to placement.NodeID, purpose by
 	return conn, nil
 }
 
-func appendFrame(b, frame []byte) []byte {
-	le := binary.LittleEndian
-	return append(le.AppendUint32(le.AppendUint32(b, uint32(len(frame))), wire.Checksum(0, frame)), frame...)
+func (t *Transport) handOver(s *stream) {
+	t.mu.Lock()
+	t.opened = append(t.opened, s)
+	t.mu.Unlock()
+	t.Wake()
 }
 
-// readFrame reuses the buffer, and grows it only as fast as data arrives.
-func readFrame(r *bufio.Reader, buffer []byte) ([]byte, error) {
-	header, err := r.Peek(frameHeaderBytes)
-	if err != nil {
-		return nil, err
+// Wake ends the loop's present or next Wait, from any goroutine.
+func (t *Transport) Wake() { t.poller.Wake() }
+
+// Close ends every stream. The context must have ended, and Serve returned.
+func (t *Transport) Close() {
+	t.dialers.Wait()
+	t.adoptOpened()
+	for _, s := range t.byFD {
+		t.drop(s)
 	}
-	size, sum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
-	if size > frameBytesMax {
-		return nil, fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
-	}
-	_, _ = r.Discard(frameHeaderBytes)
-	for buffer = buffer[:0]; len(buffer) < int(size); {
-		n := min(int(size)-len(buffer), 1<<20)
-		buffer = slices.Grow(buffer, n)[:len(buffer)+n]
-		if _, err := io.ReadFull(r, buffer[len(buffer)-n:]); err != nil {
-			return nil, err
-		}
-	}
-	if wire.Checksum(0, buffer) != sum {
-		return nil, fmt.Errorf("%w: a frame with a wrong checksum", wire.ErrMalformed)
-	}
-	return buffer, nil
+	t.poller.Close()
 }
 
 // A patient connection waits for as long as it makes progress.

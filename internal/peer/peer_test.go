@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -10,86 +9,107 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
-// events is a Handler that tells what it is handed.
-type events chan string
-
-func (e events) Frame(from placement.NodeID, frame []byte) { e <- fmt.Sprintf("%d: %s", from, frame) }
-func (e events) Lost(node placement.NodeID)                { e <- fmt.Sprintf("%d lost", node) }
-
-func (e events) Bulk(from placement.NodeID, head []byte, body io.Reader) error {
-	n, err := io.Copy(io.Discard, body)
-	e <- fmt.Sprintf("%d: %s and %d bytes", from, head, n)
-	return err
+// A pair is node 1, which can reach node 2.
+type pair struct {
+	*testing.T
+	sender, receiver *Transport
+	received         []string
+	bulk             chan string
 }
 
-func (e events) expect(t *testing.T, want ...string) {
-	t.Helper()
-	for _, w := range want {
-		if got := <-e; got != w {
-			t.Fatalf("got %q, want %q", got, w)
-		}
-	}
-}
-
-// pair returns node 1, which can reach node 2, and what node 2 receives.
-func pair(t *testing.T) (*Transport, events) {
+func newPair(t *testing.T) *pair {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	received, log := make(events, 16), slog.New(slog.DiscardHandler)
-	go (&Transport{Self: 2, Handler: received, Log: log}).Serve(t.Context(), l)
-	return &Transport{Self: 1, Log: log, Dial: func(ctx context.Context, _ placement.NodeID) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
-	}}, received
+	p := &pair{T: t, bulk: make(chan string, 1)}
+	config := Config{
+		Self: 1, Log: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context, _ placement.NodeID) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
+		},
+		Bulk: func(from placement.NodeID, head []byte, body io.Reader) error {
+			n, err := io.Copy(io.Discard, body)
+			p.bulk <- fmt.Sprintf("%d: %s and %d bytes", from, head, n)
+			return err
+		},
+	}
+	for _, end := range []**Transport{&p.sender, &p.receiver} {
+		if *end, err = New(t.Context(), config); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup((*end).Close)
+		config.Self++
+	}
+	go p.receiver.Serve(l)
+	return p
+}
+
+// expect runs both loops until the receiver has seen as much.
+func (p *pair) expect(want ...string) {
+	p.Helper()
+	for len(p.received) < len(want) {
+		p.sender.Wait(0)
+		for _, a := range p.receiver.Wait(time.Millisecond) {
+			if a.Lost {
+				a.Frame = []byte("lost")
+			}
+			p.received = append(p.received, fmt.Sprintf("%d: %s", a.From, a.Frame))
+		}
+	}
+	if got := strings.Join(p.received, ", "); got != strings.Join(want, ", ") {
+		p.Fatalf("got %.80q, want %.80q", p.received, want)
+	}
+	p.received = nil
 }
 
 func TestFramesArriveInOrderAndAClosedStreamIsReported(t *testing.T) {
-	sender, received := pair(t)
-	ctx, stop := context.WithCancel(t.Context())
+	p := newPair(t)
 	big := strings.Repeat("x", 9<<20) // more than a socket takes at once
-	for _, frame := range []string{"a", "", big, "b"} {
-		sender.Send(ctx, 2, []byte(frame))
+	for range 2 {                     // while dialling, and once connected
+		for _, frame := range []string{"a", "", big, "b"} {
+			p.sender.Send(2, []byte(frame))
+		}
+		p.expect("1: a", "1: ", "1: "+big, "1: b")
 	}
-	received.expect(t, "1: a", "1: ", "1: "+big, "1: b")
-	for _, frame := range []string{big, "c"} {
-		sender.Send(ctx, 2, []byte(frame))
-	}
-	received.expect(t, "1: "+big, "1: c")
-	stop()
-	received.expect(t, "1 lost")
+	p.sender.Reconnect(2)
+	p.expect("1: lost")
+	p.sender.Send(2, []byte("again"))
+	p.expect("1: again")
 }
 
 func TestBulk(t *testing.T) {
-	sender, received := pair(t)
-	if err := sender.SendBulk(t.Context(), 2, []byte("head"), bytes.NewReader(make([]byte, 1<<20))); err != nil {
+	p := newPair(t)
+	if err := p.sender.SendBulk(2, []byte("head"), bytes.NewReader(make([]byte, 1<<20))); err != nil {
 		t.Fatal(err)
 	}
-	received.expect(t, "1: head and 1048576 bytes")
+	if got := <-p.bulk; got != "1: head and 1048576 bytes" {
+		t.Fatal(got)
+	}
 }
 
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
-	sender, received := pair(t)
+	p := newPair(t)
 	for _, hello := range []string{"GET / HTTP", magic + "\x02\x01\x01\x00"} {
-		conn, _ := sender.Dial(t.Context(), 2)
+		conn, _ := p.sender.Dial(t.Context(), 2)
 		conn.Write(appendFrame([]byte(hello), []byte("forged")))
 		io.Copy(io.Discard, conn) // until it hangs up
 		conn.Close()
 	}
-	sender.Send(t.Context(), 2, []byte("real"))
-	received.expect(t, "1: real")
+	p.sender.Send(2, []byte("real"))
+	p.expect("1: real")
 }
 
-func FuzzReadFrame(f *testing.F) {
+func FuzzCutFrame(f *testing.F) {
 	f.Add(appendFrame(nil, []byte("frame")))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		frame, err := readFrame(bufio.NewReader(bytes.NewReader(input)), nil)
-		if err == nil && !bytes.HasPrefix(input, appendFrame(nil, frame)) {
-			t.Fatalf("read %q from %q", frame, input)
+		if frame, size, _ := cutFrame(input); size > 0 && !bytes.Equal(input[:size], appendFrame(nil, frame)) {
+			t.Fatalf("cut %q from %q", frame, input)
 		}
 	})
 }

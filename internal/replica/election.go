@@ -137,7 +137,7 @@ func (r *Replica) heard(m *Message) {
 		r.quietTicks = 0
 	case AppendReply, HeartbeatReply:
 		if f := r.follower(m.From); f != nil {
-			f.quietTicks = 0
+			f.quietTicks, f.acknowledging = 0, m.Kind == AppendReply && !m.Reject
 		}
 	}
 }

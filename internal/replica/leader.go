@@ -37,11 +37,12 @@ type leadership struct {
 }
 
 type follower struct {
-	id         ID
-	votes      bool
-	round      uint64 // the latest that it confirmed
-	promised   uint64 // the latest that it confirmed with a promise; see lease.go
-	quietTicks int
+	id            ID
+	votes         bool
+	acknowledging bool   // its latest message acknowledged entries
+	round         uint64 // the latest that it confirmed
+	promised      uint64 // the latest that it confirmed with a promise; see lease.go
+	quietTicks    int
 	// A learner that has the log up to goal has caught up.
 	goal uint64
 }

@@ -12,6 +12,7 @@ import (
 	stdlog "log"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -35,6 +36,7 @@ const (
 	uncommittedBytesMax = 32 << 20
 	heldMessagesMax     = 1024
 	idleBufferBytesMax  = 512 << 10
+	applyEntriesMin     = 16
 	noLimit             = math.MaxUint64
 )
 
@@ -191,6 +193,8 @@ func (r *Replica) stepRaft(m *Message) {
 			return
 		}
 		defer r.process()
+	} else if m.Kind == Append && r.canApplyLater(m) {
+		m.Commit = 0
 	}
 	if m.Term >= r.term {
 		r.heard(m)
@@ -264,6 +268,10 @@ func (r *Replica) process() {
 				// Asking before the term is on disk would let a crashed
 				// candidate win the same term twice.
 				r.hold(m)
+			case pb.MsgApp:
+				if !r.onlyAnnouncesCommit(m) {
+					r.sendRaft(m)
+				}
 			case pb.MsgSnap:
 				r.sendSnapshot(m)
 			default:
@@ -278,6 +286,22 @@ func (r *Replica) process() {
 		}
 		r.releaseHeld()
 	}
+}
+
+// onlyAnnouncesCommit picks out half of the library's appends, which are not
+// worth sending: the next entry or heartbeat carries the commit index too. An
+// empty append that follows a heartbeat's reply looks for lost entries, and must go.
+func (r *Replica) onlyAnnouncesCommit(m *pb.Message) bool {
+	f := r.follower(ID(m.GetTo()))
+	return len(m.Entries) == 0 && f != nil && f.acknowledging && r.serving()
+}
+
+// canApplyLater lets a follower apply entries in runs, which costs far less
+// each. Not while a client waits for one, and not past a change of members:
+// that entry must go to disk with the commit index that permitted it.
+func (r *Replica) canApplyLater(m *Message) bool {
+	return m.Commit < r.commit+applyEntriesMin && r.proposed.head == nil &&
+		!slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal })
 }
 
 func (r *Replica) store(m *pb.Message) {

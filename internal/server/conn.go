@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/security"
 )
@@ -42,10 +43,9 @@ const (
 // A conn is one client's connection.
 type conn struct {
 	loop     *loop
-	socket   socket
+	socket   *poll.Socket
 	stream   io.ReadWriter // the socket, or TLS over it
 	stranger *list.Element // nil once recognized
-	watched  readiness
 	phase    phase
 	touched  bool
 	ended    bool // the client will send no more
@@ -75,9 +75,9 @@ func (c *conn) start() {
 	c.receive() // TLS may have read past its handshake
 }
 
-func (c *conn) ready(is readiness) {
-	if is&writable != 0 {
-		sent, err := c.socket.drain()
+func (c *conn) ready(is poll.Readiness) {
+	if is&poll.Writable != 0 {
+		sent, err := c.socket.Drain()
 		if err != nil {
 			c.close()
 			return
@@ -88,16 +88,16 @@ func (c *conn) ready(is readiness) {
 		c.loop.touch(c)
 	}
 	switch {
-	case is&(readable|broken) != 0 && c.watched&readable != 0:
+	case is&(poll.Readable|poll.Broken) != 0 && c.socket.Watched()&poll.Readable != 0:
 		c.receive()
-	case is&broken != 0:
+	case is&poll.Broken != 0:
 		c.close()
 	}
 }
 
 func (c *conn) receive() {
 	c.loop.touch(c)
-	c.socket.allowance = readBytesMax
+	c.socket.Allow(readBytesMax)
 	for {
 		n, err := c.stream.Read(c.loop.in)
 		if n > 0 && c.phase == serving {
@@ -153,7 +153,7 @@ func (c *conn) take(arrived []byte) {
 // progress notes progress in sending commands, which counts for nothing while
 // the client has to authenticate or to read.
 func (c *conn) progress() {
-	if c.role != security.Nobody && len(c.socket.unsent) == 0 {
+	if c.role != security.Nobody && len(c.socket.Unsent()) == 0 {
 		c.movedAt = c.loop.ticks
 	}
 }
@@ -165,12 +165,12 @@ func (c *conn) hasRoom() bool {
 	case c.tail != nil && c.tail.alone:
 		return false
 	case c.role == security.Nobody:
-		return c.calls < connCallsMin && len(c.socket.unsent) < strangerBytesMax
+		return c.calls < connCallsMin && len(c.socket.Unsent()) < strangerBytesMax
 	}
 	crowded := c.loop.calls >= loopCallsMax || c.loop.heldBytes >= loopHeldBytesMax/2
 	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) &&
 		c.callBytes < connCallBytesMax && c.replyBytes.Load() < connReplyBytesMax/2 &&
-		len(c.socket.unsent) < connUnsentBytesMax
+		len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 // settle ends the connection's part in a turn.
@@ -191,7 +191,7 @@ func (c *conn) settle() {
 	if c.ended && !c.paused {
 		c.finish()
 	}
-	if c.phase != serving && c.head == nil && len(c.socket.unsent) == 0 {
+	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 {
 		if c.ended {
 			c.close()
 			return
@@ -199,19 +199,18 @@ func (c *conn) settle() {
 		c.linger()
 	}
 
-	watched := broken
+	watched := poll.Broken
 	if !c.paused && !c.ended {
-		watched |= readable
+		watched |= poll.Readable
 	}
-	if len(c.socket.unsent) > 0 {
-		watched |= writable
+	if len(c.socket.Unsent()) > 0 {
+		watched |= poll.Writable
 	}
-	if watched != c.watched && c.loop.poller.watch(c.socket.fd, c.watched, watched) != nil {
+	if c.loop.poller.Watch(c.socket, watched) != nil {
 		c.close()
 		return
 	}
-	c.watched = watched
-	c.hold(cap(c.in) + cap(c.socket.unsent) + c.callBytes)
+	c.hold(cap(c.in) + cap(c.socket.Unsent()) + c.callBytes)
 	c.loop.shed()
 }
 
@@ -239,7 +238,7 @@ func (c *conn) reply() error {
 }
 
 func (c *conn) canReply() bool {
-	return c.head != nil && c.head.done && len(c.socket.unsent) < connUnsentBytesMax
+	return c.head != nil && c.head.done && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 func (c *conn) hold(bytes int) {
@@ -253,7 +252,7 @@ func (c *conn) checkProgress() {
 	if c.loop.ticks-c.movedAt <= patienceTicks {
 		return
 	}
-	switch unread := len(c.socket.unsent) > 0; {
+	switch unread := len(c.socket.Unsent()) > 0; {
 	case c.phase == lingering, c.phase == finishing && unread:
 		c.close()
 	case c.phase == finishing: // waits for the store
@@ -286,7 +285,7 @@ func (c *conn) linger() {
 		if secure, ok := c.stream.(*security.Conn); ok {
 			secure.CloseWrite()
 		}
-		c.socket.closeWrite()
+		c.socket.CloseWrite()
 	}
 }
 
@@ -300,13 +299,11 @@ func (c *conn) close() {
 		}
 	}
 	c.hold(0)
-	delete(l.conns, c.socket.fd)
+	delete(l.conns, c.socket.FD())
 	l.population.Add(-1)
 	l.server.door.leave(c.stranger)
-	if c.watched != unwatched {
-		l.poller.watch(c.socket.fd, c.watched, unwatched)
-	}
-	c.socket.release()
+	l.poller.Watch(c.socket, poll.Unwatched)
+	c.socket.Release()
 }
 
 func (c *conn) push(k *call) {

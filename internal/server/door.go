@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -28,7 +29,7 @@ type door struct {
 
 	mu          sync.Mutex
 	connections int
-	strangers   list.List // of *socket, oldest first
+	strangers   list.List // of *poll.Socket, oldest first
 }
 
 func (d *door) init(config Config) error {
@@ -46,7 +47,7 @@ func (d *door) init(config Config) error {
 }
 
 // enter returns the socket's place among the strangers, or nil if there is no room.
-func (d *door) enter(s *socket) *list.Element {
+func (d *door) enter(s *poll.Socket) *list.Element {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.connections >= d.connectionsMax || d.strangers.Len() >= d.strangersMax {
@@ -54,7 +55,7 @@ func (d *door) enter(s *socket) *list.Element {
 		if oldest == nil {
 			return nil
 		}
-		d.strangers.Remove(oldest).(*socket).interrupt()
+		d.strangers.Remove(oldest).(*poll.Socket).Interrupt()
 	}
 	d.connections++
 	return d.strangers.PushBack(s)
@@ -85,9 +86,9 @@ func (d *door) population() int {
 
 // admit takes a new client as far as a loop.
 func (s *Server) admit(ctx context.Context, client net.Conn) {
-	c := &conn{socket: socket{Conn: client, fd: -1}, version: resp.V2, session: s.sessions.Add(1)}
-	c.stream = &c.socket
-	if c.stranger = s.door.enter(&c.socket); c.stranger == nil {
+	c := &conn{socket: poll.Wrap(client), version: resp.V2, session: s.sessions.Add(1)}
+	c.stream = c.socket
+	if c.stranger = s.door.enter(c.socket); c.stranger == nil {
 		s.dropped.Add(1)
 		client.Write(resp.AppendError(nil, "ERR max number of clients reached")) // too little to block
 		client.Close()
@@ -98,10 +99,10 @@ func (s *Server) admit(ctx context.Context, client net.Conn) {
 		return
 	}
 	ctx, giveUp := context.WithTimeout(ctx, patienceTicks*s.config.tick)
-	c.socket.giveUp = giveUp
+	c.socket.GiveUp = giveUp
 	go func() {
 		defer giveUp()
-		secure := s.config.TLS.Secure(&c.socket)
+		secure := s.config.TLS.Secure(c.socket)
 		if secure.HandshakeContext(ctx) != nil {
 			s.dropped.Add(1)
 			s.door.leave(c.stranger)
@@ -114,11 +115,11 @@ func (s *Server) admit(ctx context.Context, client net.Conn) {
 }
 
 func (s *Server) handOver(c *conn) {
-	s.door.mu.Lock() // against socket.interrupt
-	err := c.socket.detach()
+	s.door.mu.Lock() // against socket.Interrupt
+	err := c.socket.Detach()
 	s.door.mu.Unlock()
 	if err != nil || !s.pickLoop().adopt(c) {
 		s.door.leave(c.stranger)
-		c.socket.release()
+		c.socket.Release()
 	}
 }

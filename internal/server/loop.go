@@ -6,24 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/security"
 )
 
-// readiness is what a poller awaits or reports. epoll uses poll's bits.
-type readiness uint32
-
 const (
-	unwatched readiness = 0
-	readable  readiness = unix.POLLIN
-	writable  readiness = unix.POLLOUT
-	broken    readiness = unix.POLLERR | unix.POLLHUP
-)
-
-const (
+	turnPace      = 250 * time.Microsecond
 	readBytesMax  = 64 << 10 // from one connection in one turn
 	writeBytesMax = 256 << 10
 )
@@ -33,13 +23,12 @@ const (
 // connection's finished replies at once.
 type loop struct {
 	server     *Server
-	poller     *poller
+	poller     *poll.Poller
 	population atomic.Int64
 	replyBytes atomic.Int64 // in large replies that wait for their turn
 
 	mu    sync.Mutex
 	inbox inbox
-	woken bool // the poller has been woken for this inbox
 
 	spare     inbox
 	conns     map[int]*conn // by descriptor
@@ -70,7 +59,7 @@ type inbox struct {
 }
 
 func newLoop(s *Server) (*loop, error) {
-	p, err := newPoller()
+	p, err := poll.New(turnPace)
 	return &loop{server: s, poller: p, conns: map[int]*conn{}, in: make([]byte, readBytesMax), warnedAt: -1}, err
 }
 
@@ -78,12 +67,8 @@ func newLoop(s *Server) (*loop, error) {
 func (l *loop) post(change func(*inbox)) {
 	l.mu.Lock()
 	change(&l.inbox)
-	asleep := !l.woken
-	l.woken = true
 	l.mu.Unlock()
-	if asleep {
-		l.poller.wake()
-	}
+	l.poller.Wake()
 }
 
 // adopt gives the loop a connection, unless it is stopping.
@@ -99,13 +84,13 @@ func (l *loop) adopt(c *conn) (ok bool) {
 }
 
 func (l *loop) run(ctx context.Context) {
-	defer l.poller.close()
+	defer l.poller.Close()
 	done := make(chan struct{})
 	defer close(done)
 	go l.keepTime(ctx, done)
 
 	for report := l.report; !l.stopping || len(l.conns) > 0; {
-		l.poller.wait(report)
+		l.poller.Wait(time.Hour, report)
 		l.submit()
 		l.openInbox()
 		// Settling frees room, with which a connection may take more commands and be touched again.
@@ -139,7 +124,7 @@ func (l *loop) keepTime(ctx context.Context, done <-chan struct{}) {
 	}
 }
 
-func (l *loop) report(fd int, is readiness) {
+func (l *loop) report(fd int, is poll.Readiness) {
 	if c := l.conns[fd]; c != nil {
 		c.ready(is)
 	}
@@ -163,7 +148,7 @@ func (l *loop) submit() {
 func (l *loop) openInbox() {
 	l.mu.Lock()
 	in := l.inbox
-	l.inbox, l.woken = l.spare, false
+	l.inbox = l.spare
 	l.inbox.stopping = in.stopping
 	l.mu.Unlock()
 
@@ -171,7 +156,7 @@ func (l *loop) openInbox() {
 		k.conn.answered(k)
 	}
 	for _, c := range in.arrived {
-		l.conns[c.socket.fd] = c
+		l.conns[c.socket.FD()] = c
 		c.start()
 	}
 	if in.stopping && !l.stopping {

@@ -81,6 +81,9 @@ const (
 	stopWaitMax   = 5 * time.Second
 )
 
+// Loops is how many event loops a server runs.
+func Loops() int { return min(1+runtime.NumCPU()/4, loopsMax) }
+
 // New returns a server that answers everything but data commands, until Attach.
 func New(config Config) (*Server, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
@@ -107,7 +110,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	var running sync.WaitGroup
 	defer running.Wait()
-	for range min(1+runtime.GOMAXPROCS(0)/4, loopsMax) {
+	for range Loops() {
 		l, err := newLoop(s)
 		if err != nil {
 			stop()

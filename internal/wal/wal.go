@@ -20,7 +20,10 @@ import (
 // Trying again would prove nothing: the process must end.
 var ErrSync = errors.New("the disk failed to sync")
 
-const segmentName = "%016x.log"
+const (
+	segmentName     = "%016x.log"
+	stepsPerSegment = 64 // in which a new one grows
+)
 
 // Config says where a log lives.
 type Config struct {
@@ -33,13 +36,14 @@ type Config struct {
 // A Log is for one goroutine at a time.
 type Log struct {
 	Config
-	segments []segment // oldest first; the last is being written
-	file     File
-	offset   int64
-	last     Mark
-	released uint64 // batches before this are no longer needed
-	buffer   []byte
-	tail     tail
+	segments  []segment // oldest first; the last is being written
+	file      File
+	offset    int64
+	fileBytes int64
+	last      Mark
+	released  uint64 // batches before this are no longer needed
+	buffer    []byte
+	tail      tail
 }
 
 type segment struct {
@@ -100,7 +104,7 @@ func (l *Log) scan(s segment, contents []byte, replay func(Mark, []byte) error) 
 		l.last, newest, at = f.Mark, contents[at:min(end, len(contents))], end
 	}
 	s.lastBatch = l.last.Batch
-	l.segments, l.offset = append(l.segments, s), int64(end)
+	l.segments, l.offset, l.fileBytes = append(l.segments, s), int64(end), int64(len(contents))
 	if newest != nil {
 		l.buffer = append(l.buffer[:0], newest...)
 		l.tail = tail{s.number, int64(end - frameBytes(len(newest)-headerBytes))}
@@ -155,6 +159,11 @@ func (l *Log) Append(batch uint64, data []byte) error {
 	current := &l.segments[len(l.segments)-1]
 	f := frame{Mark{Batch: batch}, l.last.Sum, data}
 	l.buffer = f.encode(l.buffer[:0], salt(l.ID, current.number))
+	end := l.offset + int64(len(l.buffer))
+	if end > l.fileBytes {
+		// Zeros written ahead spare the next syncs the growing of the file.
+		l.buffer = append(l.buffer, make([]byte, l.SegmentBytes/stepsPerSegment)...)
+	}
 	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
 		return err
 	}
@@ -162,7 +171,7 @@ func (l *Log) Append(batch uint64, data []byte) error {
 		return fmt.Errorf("%w: %w", ErrSync, err)
 	}
 	l.last, current.lastBatch = f.Mark, batch
-	l.offset += int64(len(l.buffer))
+	l.offset, l.fileBytes = end, max(l.fileBytes, l.offset+int64(len(l.buffer)))
 	return nil
 }
 
@@ -196,7 +205,8 @@ func (l *Log) nextSegment() error {
 	if err != nil {
 		return err
 	}
-	_ = l.Close() // all of it was synced
+	l.fileBytes, _ = file.Size() // a wrong one costs only time
+	_ = l.Close()                // all of it was synced
 	l.file, l.offset, l.segments = file, 0, append(l.segments, next)
 	return l.syncDir()
 }

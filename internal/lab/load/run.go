@@ -7,10 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/poll"
 )
 
 // A Store is what takes the load: a *client.Client, or another store's client made to look like one.
@@ -121,7 +120,8 @@ func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
 		r := &run.table[i]
 		due := run.start + r.due
 		for wait := due - run.now(); wait > 0 && ctx.Err() == nil; wait = due - run.now() {
-			nap(min(max(wait, napMin), napMax))
+			// A late timer would count as the store's wait, and hand it ready-made batches.
+			poll.Nap(min(max(wait, napMin), napMax))
 		}
 		if ctx.Err() != nil {
 			return r.due
@@ -138,13 +138,6 @@ func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
 		}
 	}
 	return run.plan.Duration
-}
-
-// nap sleeps in the kernel. The runtime's timers fire up to a millisecond late on an idle process,
-// which would count as the store's wait, and would hand it its requests in ready-made batches.
-func nap(d time.Duration) {
-	timeout := unix.NsecToTimeval(int64(d))
-	_, _ = unix.Select(0, nil, nil, nil, &timeout) // the caller looks at the clock again
 }
 
 func (run *Run) count(r *request, err error) {

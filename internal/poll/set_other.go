@@ -1,0 +1,62 @@
+//go:build !linux || poll
+
+package poll
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A set on poll(2) is slow with many connections, but lets any Unix run a
+// cluster for development. On Linux, `go test -tags poll` tests it.
+type set struct {
+	bell, button *os.File
+	watched      map[int]Readiness
+	fds          []unix.PollFd
+}
+
+func newSet() (*set, error) {
+	bell, button, err := os.Pipe()
+	return &set{bell: bell, button: button, watched: map[int]Readiness{}}, err
+}
+
+func (s *set) watch(fd int, _, to Readiness) error {
+	if s.watched[fd] = to; to == Unwatched {
+		delete(s.watched, fd)
+	}
+	return nil
+}
+
+func (s *set) poll(milliseconds int) bool {
+	s.fds = append(s.fds[:0], unix.PollFd{Fd: int32(s.bell.Fd()), Events: unix.POLLIN})
+	for fd, awaited := range s.watched {
+		s.fds = append(s.fds, unix.PollFd{Fd: int32(fd), Events: int16(awaited)})
+	}
+	n, _ := unix.Poll(s.fds, milliseconds)
+	if s.fds[0].Revents != 0 {
+		s.bell.Read(make([]byte, 512))
+	}
+	return n > 0
+}
+
+func (s *set) report(report func(fd int, is Readiness)) {
+	for _, fd := range s.fds[1:] {
+		if fd.Revents != 0 {
+			report(int(fd.Fd), Readiness(fd.Revents))
+		}
+	}
+}
+
+func (s *set) collect() bool                              { return s.poll(0) }
+func (s *set) sleep(timeout time.Duration, _ func() bool) { s.poll(1 + int(timeout.Milliseconds())) }
+func (s *set) interrupt()                                 { s.button.Write([]byte{0}) }
+
+func (s *set) close() {
+	s.button.Close()
+	s.bell.Close()
+}
+
+func read(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
+func write(fd int, p []byte) (int, error) { return unix.Write(fd, p) }

@@ -1,0 +1,159 @@
+package poll
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Socket is an ordinary connection while it shakes hands. Once detached it
+// is a bare descriptor that never blocks: Read fails with EAGAIN, which
+// crypto/tls takes as temporary, and Write keeps what the kernel will not take.
+type Socket struct {
+	net.Conn
+	GiveUp    func() // ends the handshake, if there is one
+	fd        int    // -1 until detached
+	allowance int    // how many bytes may yet be read in this turn
+	unsent    []byte // written, but not yet taken by the kernel
+	watched   Readiness
+}
+
+// Wrap returns conn as a Socket, to put TLS on top of.
+func Wrap(conn net.Conn) *Socket { return &Socket{Conn: conn, fd: -1} }
+
+// Listener wraps what l accepts.
+func Listener(l net.Listener) net.Listener { return listener{l} }
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(conn), nil
+}
+
+// Under returns the Socket beneath conn's layers of TLS, and what to read and write it through.
+func Under(conn net.Conn) (*Socket, io.ReadWriter) {
+	for layer := conn; ; {
+		switch l := layer.(type) {
+		case *Socket:
+			return l, conn
+		case interface{ NetConn() net.Conn }:
+			layer = l.NetConn()
+		default:
+			s := Wrap(conn)
+			return s, s
+		}
+	}
+}
+
+// FD is the descriptor by which a Poller reports the socket.
+func (s *Socket) FD() int { return s.fd }
+
+// Watched is what a Poller awaits of the socket.
+func (s *Socket) Watched() Readiness { return s.watched }
+
+// Allow lets this many more bytes be read, so that no one socket can fill a turn.
+func (s *Socket) Allow(bytes int) { s.allowance = bytes }
+
+// Unsent is what the kernel has not yet taken.
+func (s *Socket) Unsent() []byte { return s.unsent }
+
+// Detach takes the descriptor away from Go's poller, which would otherwise
+// wake a thread for every packet.
+func (s *Socket) Detach() error {
+	defer s.Conn.Close()
+	conn, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return errors.Join(controlErr, err)
+}
+
+func (s *Socket) Read(p []byte) (int, error) {
+	if s.fd < 0 {
+		return s.Conn.Read(p)
+	}
+	if s.allowance <= 0 {
+		return 0, unix.EAGAIN
+	}
+	n, err := read(s.fd, p)
+	if s.allowance -= n; n < len(p) {
+		s.allowance = 0 // the kernel has no more: do not spend a call to be told so
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+func (s *Socket) Write(p []byte) (int, error) {
+	if s.fd < 0 {
+		return s.Conn.Write(p)
+	}
+	var sent int
+	var err error
+	if len(s.unsent) == 0 {
+		if sent, err = s.send(p); err != nil {
+			return 0, err
+		}
+	}
+	s.unsent = append(s.unsent, p[sent:]...)
+	return len(p), nil
+}
+
+// Drain sends what it can of the backlog.
+func (s *Socket) Drain() (sent int, err error) {
+	sent, err = s.send(s.unsent)
+	if s.unsent = s.unsent[sent:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+	return sent, err
+}
+
+func (s *Socket) send(p []byte) (int, error) {
+	n, err := write(s.fd, p)
+	if err == nil {
+		return n, nil
+	}
+	if err == unix.EAGAIN {
+		err = nil
+	}
+	return 0, err
+}
+
+// Interrupt makes the socket's owner see the connection end.
+func (s *Socket) Interrupt() {
+	if s.fd >= 0 {
+		unix.Shutdown(s.fd, unix.SHUT_RDWR)
+		return
+	}
+	s.Conn.Close()
+	if s.GiveUp != nil {
+		s.GiveUp()
+	}
+}
+
+// CloseWrite ends the stream in one direction.
+func (s *Socket) CloseWrite() { unix.Shutdown(s.fd, unix.SHUT_WR) }
+
+// Release closes a detached socket, which no Poller may be watching.
+func (s *Socket) Release() {
+	if s.fd >= 0 {
+		unix.Close(s.fd)
+	}
+	s.unsent = nil
+}
