@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -96,10 +97,13 @@ func TestClientThatDoesNotReadIsToldSo(t *testing.T) {
 }
 
 func heapBytes() int {
-	var stats runtime.MemStats
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // so that only the one collection runs
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
 	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc + stats.StackInuse)
+	runtime.ReadMemStats(&after)
+	// A collection keeps all that is allocated while it runs, garbage or not.
+	return int(after.HeapAlloc+after.StackInuse) - int(after.TotalAlloc-before.TotalAlloc)
 }
 
 func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
