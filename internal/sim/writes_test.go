@@ -92,7 +92,7 @@ func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
 func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.n1.fs.full, c.n2.fs.full = true, true
-		c.refuses(c.n1, setting("no room"))
+		c.refuses(c.n1, setting(strings.Repeat("no room", int(c.logBytes)/16))) // more than the zeros that the log writes ahead
 		c.n1.fs.full, c.n2.fs.full = false, false
 		c.wait(sec)
 		c.set(c.elected(c.machines...), "room")
