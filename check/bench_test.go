@@ -19,24 +19,45 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-var keepDir = flag.String("keep", "", "a directory in which benchmarks keep their histories, and reuse them")
+var (
+	keepDir  = flag.String("keep", "", "a directory in which benchmarks keep their histories, and reuse them")
+	recorded = flag.String("recorded", "", "a valid history with unique values, for BenchmarkRecorded")
+)
 
 // BenchmarkHotKey goes from a file of a million operations on one key to a verdict, core included.
 func BenchmarkHotKey(b *testing.B) {
 	for _, w := range hotKeys {
-		for _, want := range []check.Verdict{check.Valid, check.Invalid} {
-			b.Run(fmt.Sprint(w.name, "/", want), func(b *testing.B) {
-				checkFile(b, fmt.Sprint(w.name, "-", want, ".jsonl"), want, func(yield func(*history.Op) bool) {
-					w.Ops, w.Unknown = 1_000_000, 0.05
-					ops := w.History()
-					if want == check.Invalid {
-						synth.MakeStale(ops, len(ops)*95/100)
-					}
-					for i := 0; i < len(ops) && yield(&ops[i]); i++ {
-					}
-				})
-			})
+		w.Ops, w.Unknown = 1_000_000, 0.05
+		checkValidAndStale(b, w.name, w.History)
+	}
+}
+
+// BenchmarkRecorded does the same with a history of a real store.
+func BenchmarkRecorded(b *testing.B) {
+	if *recorded == "" {
+		b.Skip("-recorded names no history")
+	}
+	checkValidAndStale(b, filepath.Base(*recorded), func() []history.Op {
+		ops, err := history.ReadFile(*recorded)
+		if err != nil {
+			b.Fatal(err)
 		}
+		return ops
+	})
+}
+
+func checkValidAndStale(b *testing.B, name string, makeOps func() []history.Op) {
+	for _, want := range []check.Verdict{check.Valid, check.Invalid} {
+		b.Run(fmt.Sprint(name, "/", want), func(b *testing.B) {
+			checkFile(b, fmt.Sprint(name, "-", want, ".jsonl"), want, func(yield func(*history.Op) bool) {
+				ops := makeOps()
+				if want == check.Invalid {
+					synth.MakeStale(ops, len(ops)*95/100)
+				}
+				for i := 0; i < len(ops) && yield(&ops[i]); i++ {
+				}
+			})
+		})
 	}
 }
 
@@ -115,7 +136,7 @@ func BenchmarkBesidePorcupine(b *testing.B) {
 }
 
 // BenchmarkHardCases shows where the search stops finishing: when values repeat, and when writes
-// without a condition meet reads of several keys. It needs unknown outcomes for neither.
+// without a condition meet reads of several keys.
 func BenchmarkHardCases(b *testing.B) {
 	for _, w := range []workload{
 		{"repeats", synth.Workload{Mix: synth.Repeats}},

@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -134,6 +135,9 @@ const (
 	effortMax    = firstEffort * effortGrowth * effortGrowth // unless there is a time limit
 )
 
+// loadedGroupsMax is small, so that one batch is nearly done before the next is loaded.
+const loadedGroupsMax = 16
+
 // settleAll returns the groups that it could not show valid. Each pass gives those that are left
 // more effort, so that a hard group cannot hide an easy counterexample in another.
 func (c *checker) settleAll(ctx context.Context, groups []*group) (unsettled []*group) {
@@ -148,37 +152,28 @@ func (c *checker) settleAll(ctx context.Context, groups []*group) (unsettled []*
 	_, timed := ctx.Deadline()
 	for effort := firstEffort; ctx.Err() == nil; effort *= effortGrowth {
 		open := slices.DeleteFunc(slices.Clone(groups), func(g *group) bool { return g.gaveUp != "" })
-		if len(open) == 0 || effort > effortMax && !timed {
+		if len(open) == 0 || effort > effortMax && !timed || effort > math.MaxInt/effortGrowth {
 			break
 		}
 		limits := search.Limits{Effort: effort, MemoryBytes: c.MemoryBytesMax / 4 / int64(min(len(open), runtime.GOMAXPROCS(0)))}
-		for batch, err := range c.spool.load(ctx, open) {
-			if err != nil {
-				for _, g := range open {
-					g.gaveUp = err.Error()
-				}
-				break
-			}
-			c.settleBatch(ctx, batch, limits, stop)
-		}
+		c.pass(ctx, open, limits, stop)
 		groups = slices.DeleteFunc(groups, func(g *group) bool { return g.valid })
 	}
 	return groups
 }
 
-// settleBatch spreads groups over the cores, as many at once as fit in memory.
-func (c *checker) settleBatch(ctx context.Context, batch []*group, limits search.Limits, stop func()) {
+// pass spreads groups over the cores, as many at once as fit in memory.
+func (c *checker) pass(ctx context.Context, groups []*group, limits search.Limits, stop func()) {
 	room := c.MemoryBytesMax / 2
 	memory := semaphore.NewWeighted(room)
-	var next atomic.Int64
+	loaded := make(chan *group, loadedGroupsMax)
 	var workers sync.WaitGroup
-	for range min(len(batch), runtime.GOMAXPROCS(0)) {
+	for range min(len(groups), runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < int64(len(batch)); i = next.Add(1) - 1 {
-				g := batch[i]
+			for g := range loaded {
 				need := min(g.memoryBytes(), room)
 				if memory.Acquire(ctx, need) != nil {
-					return
+					continue
 				}
 				refuted := c.settle(ctx, g, limits)
 				g.records = nil
@@ -194,7 +189,14 @@ func (c *checker) settleBatch(ctx context.Context, batch []*group, limits search
 			}
 		})
 	}
+	err := c.spool.load(ctx, groups, loaded)
+	close(loaded)
 	workers.Wait()
+	if err != nil {
+		for _, g := range groups {
+			g.gaveUp = err.Error()
+		}
+	}
 }
 
 // describe gathers the keys of unsettled groups by reason.

@@ -15,6 +15,9 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 			g.gaveUp = fmt.Sprint("internal error: ", bug)
 		}
 	}()
+	if g.records.Len() != g.ops {
+		panic("operations went missing")
+	}
 	problem := search.New(c.searchConfig(), g.ops, g.cells)
 	for i := range g.records.Len() {
 		problem.Add(i, g.records.Op(i), search.Required)
@@ -30,6 +33,7 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}
 
 	r := newRefutation(c.searchConfig(), g.records)
+	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
 	if r.findWindow(ctx, answer.Clue, limits) {
 		return r
 	}

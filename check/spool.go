@@ -184,36 +184,32 @@ func (s *spool) groups() []*group {
 
 const fillersMax = 8
 
-// load yields groups in batches, with their records. Each batch takes one pass over the spool.
-func (s *spool) load(ctx context.Context, groups []*group) iter.Seq2[[]*group, error] {
-	return func(yield func([]*group, error) bool) {
-		for len(groups) > 0 && ctx.Err() == nil {
-			var count int
-			for bytes := int64(0); count < len(groups) && bytes < s.bytesMax; count++ {
-				g := groups[count]
-				g.records = &records{data: make([]byte, 0, g.bytes), starts: make([]int, 0, g.ops), names: s.keys.names}
-				bytes += int64(g.bytes + 8*g.ops + 300)
-			}
-			batch := groups[:count]
-			// Each filler reads all pages for a share of the groups, so records stay in order with no lock.
-			var fillers errgroup.Group
-			shares := make([][]*group, min(runtime.GOMAXPROCS(0), fillersMax, count, len(s.pages)))
-			for i, g := range batch {
-				shares[i%len(shares)] = append(shares[i%len(shares)], g)
-			}
-			for _, share := range shares {
-				fillers.Go(func() error { return s.fill(ctx, share) })
-			}
-			if err := fillers.Wait(); err != nil {
-				yield(nil, fmt.Errorf("%w: %w", errSpool, err))
-				return
-			}
-			if ctx.Err() != nil || !yield(batch, nil) {
-				return
-			}
-			groups = groups[count:]
+// load sends groups with their records. Each batch of them takes one pass over the spool.
+func (s *spool) load(ctx context.Context, groups []*group, loaded chan<- *group) error {
+	for len(groups) > 0 && ctx.Err() == nil {
+		// Each filler reads all pages for a share of the groups, so records stay in order with no lock.
+		shares := make([][]*group, min(runtime.GOMAXPROCS(0), fillersMax, len(groups), len(s.pages)))
+		var count int
+		for bytes := int64(0); count < len(groups) && bytes <= s.bytesMax; count++ {
+			g := groups[count]
+			g.records = &records{data: make([]byte, 0, g.bytes), starts: make([]int, 0, g.ops), names: s.keys.names}
+			bytes += int64(g.bytes + 8*g.ops + 300)
+			shares[count%len(shares)] = append(shares[count%len(shares)], g)
+		}
+		var fillers errgroup.Group
+		for _, share := range shares {
+			fillers.Go(func() error { return s.fill(ctx, share) })
+		}
+		if err := fillers.Wait(); err != nil {
+			return fmt.Errorf("%w: %w", errSpool, err)
+		}
+		// Once the context has ended, records may be missing, and what is left could pass.
+		for ; count > 0 && ctx.Err() == nil; count-- {
+			loaded <- groups[0]
+			groups = groups[1:]
 		}
 	}
+	return nil
 }
 
 func (s *spool) fill(ctx context.Context, groups []*group) error {
