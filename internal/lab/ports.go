@@ -5,12 +5,21 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 )
 
 // Free ports are drawn from below the range that the kernel uses for outgoing connections.
 // Otherwise a client could take a node's port while the node is down.
-const portMin, portMax = 10000, 32000
+var portMin, portMax = portRange()
+
+func portRange() (least, end int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux says
+	if _, err := fmt.Sscan(string(text), &end); err != nil || end < 8192 {
+		end = 32000
+	}
+	return end / 3, end
+}
 
 // The owner of a port may be down just now. So each port that FreeAddr has returned is claimed
 // by holding the UDP port of the same number, which every process on the machine can see.
