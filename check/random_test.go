@@ -30,7 +30,7 @@ var (
 func randomHistory(seed uint64) []history.Op {
 	r := rand.New(rand.NewPCG(seed, 0))
 	chance := func(p float64) bool { return r.Float64() < p }
-	pick := func(ps ...float64) float64 { return ps[r.IntN(len(ps))] }
+	pick := func(ps ...float64) float64 { return oneOf(r, ps...) }
 	kinds := [][]history.Kind{
 		{history.Get, history.Set},
 		{history.Get, history.Set, history.Set, history.Del},
