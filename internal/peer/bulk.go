@@ -9,7 +9,11 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const headBytesMax = 64 << 10
+const (
+	headBytesMax = 64 << 10
+	// A sender that gives up tries again, while its last body may still be in memory, waiting for a hung disk.
+	bulksMax = 16 // being received at once
+)
 
 // SendBulk sends a short head and a body of any size, and returns once the
 // other node has accepted them. It may be called from any goroutine.
@@ -32,6 +36,14 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 }
 
 func (t *Transport) receiveBulk(from placement.NodeID, c patient) error {
+	ctx, cancel := context.WithTimeout(t.ctx, idleTimeout)
+	defer cancel()
+	select {
+	case t.bulks <- struct{}{}:
+		defer func() { <-t.bulks }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), headBytesMax))
 	if err != nil {
 		return err

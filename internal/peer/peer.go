@@ -53,6 +53,7 @@ type Transport struct {
 	ctx     context.Context
 	poller  *poll.Poller
 	dialers sync.WaitGroup
+	bulks   chan struct{} // holds one for each that is being received
 
 	mu     sync.Mutex
 	opened []*stream // for the loop to adopt
@@ -63,7 +64,7 @@ type Transport struct {
 // New returns a Transport that stops opening connections when ctx ends.
 func New(ctx context.Context, c Config) (*Transport, error) {
 	poller, err := poll.New(c.Pace)
-	return &Transport{Config: c, ctx: ctx, poller: poller, streams: newStreams()}, err
+	return &Transport{Config: c, ctx: ctx, poller: poller, bulks: make(chan struct{}, bulksMax), streams: newStreams()}, err
 }
 
 // Serve accepts connections until the context ends, and then closes the listener.

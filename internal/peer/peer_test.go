@@ -93,6 +93,35 @@ func TestBulk(t *testing.T) {
 	}
 }
 
+func TestBodiesDoNotPileUpBehindAHungDisk(t *testing.T) {
+	p := newPair(t)
+	entered, disk := make(chan struct{}, 2*bulksMax), make(chan struct{})
+	p.receiver.Bulk = func(_ placement.NodeID, _ []byte, body io.Reader) error {
+		entered <- struct{}{}
+		<-disk
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}
+	sent := make(chan error, 2*bulksMax)
+	for range cap(sent) {
+		go func() { sent <- p.sender.SendBulk(2, nil, strings.NewReader("state")) }()
+	}
+	for range bulksMax {
+		<-entered
+	}
+	select {
+	case <-entered:
+		t.Errorf("more than %d bodies are held", bulksMax)
+	case <-time.After(200 * time.Millisecond):
+	}
+	close(disk)
+	for range cap(sent) {
+		if err := <-sent; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
 	for _, hello := range []string{"GET / HTTP", magic + "\x02\x01\x01\x00"} {
