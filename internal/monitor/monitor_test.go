@@ -83,7 +83,7 @@ func TestPageStaysShortAtAThousandNodes(t *testing.T) {
 	if name := os.Getenv("TAPPET_TEST_PAGE"); name != "" {
 		os.WriteFile(name, []byte(page), 0o600)
 	}
-	if rows, lines := strings.Count(page, "<tr>"), strings.Count(page, `class="problem `); rows > 2*(1+nodeRowsMax) || lines > 5 || len(page) > 400<<10 {
+	if rows, lines := strings.Count(page, "<tr>"), strings.Count(page, `class="problem `); rows > 20 || lines > 5 || len(page) > 400<<10 {
 		t.Errorf("%d rows, %d problems and %d bytes", rows, lines, len(page))
 	}
 	for _, id := range down {

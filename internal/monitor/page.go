@@ -28,9 +28,9 @@ const (
 	pageFreshFor = time.Second
 
 	// Past these, tables keep only what most needs attention, and tiles shrink to squares.
-	nodeRowsMax       = 10
-	labelledGroupsMax = 120
-	groupRowsMin      = 5
+	nodeRowsMax                = 10
+	labelledGroupsMax          = 120
+	groupRowsMin, groupRowsMax = 5, 8
 )
 
 func (m *Monitor) servePage(w http.ResponseWriter, _ *http.Request) {
@@ -131,7 +131,7 @@ func (p *page) addGroups(c *census) {
 	p.Compact = len(p.Groups) > labelledGroupsMax
 	p.Busiest = slices.Clone(p.Groups)
 	slices.SortStableFunc(p.Busiest, func(a, b groupRow) int { return b.Load - a.Load })
-	p.Busiest = p.Busiest[:min(len(p.Busiest), max(len(p.Nodes), groupRowsMin))]
+	p.Busiest = p.Busiest[:min(len(p.Busiest), max(len(p.Nodes), groupRowsMin), groupRowsMax)]
 }
 
 // figure writes a number for people: 3.5, 12,345, or a dash for none.

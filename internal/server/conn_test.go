@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -96,14 +95,17 @@ func TestClientThatDoesNotReadIsToldSo(t *testing.T) {
 	u.expect("EOF")
 }
 
-func heapBytes() int {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // so that only the one collection runs
+// heapBytes waits for a collection during which the server is at rest: one
+// keeps all that is allocated while it runs, garbage or not.
+func heapBytes(t testing.TB) int {
 	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	runtime.GC()
-	runtime.ReadMemStats(&after)
-	// A collection keeps all that is allocated while it runs, garbage or not.
-	return int(after.HeapAlloc+after.StackInuse) - int(after.TotalAlloc-before.TotalAlloc)
+	await(t, "the server is at rest", func() bool {
+		runtime.ReadMemStats(&before)
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc-before.TotalAlloc < 1<<20
+	})
+	return int(after.HeapAlloc + after.StackInuse)
 }
 
 func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
@@ -116,13 +118,13 @@ func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
 			innocent := r.dial()
 			innocent.send(encode("SET", "big", bigValue))
 			innocent.expect("OK")
-			before := heapBytes()
+			before := heapBytes(t)
 			for range 60 {
 				io.WriteString(r.dial(), attack)
 				innocent.play("PING -> PONG")
 			}
 			await(t, "some are dropped", func() bool { return r.Stats().Dropped > 0 })
-			if held := heapBytes() - before; held > loopHeldBytesMax+loopReplyBytesMax+32<<20 {
+			if held := heapBytes(t) - before; held > loopHeldBytesMax+loopReplyBytesMax+32<<20 {
 				t.Errorf("they hold %d MiB", held>>20)
 			}
 			innocent.play("STRLEN big -> 1048576")
@@ -234,7 +236,7 @@ func BenchmarkIdleConnections(b *testing.B) {
 	r := newRig(b, Config{})
 	for b.Loop() {
 		var clients []net.Conn
-		before := heapBytes()
+		before := heapBytes(b)
 		for range count {
 			c, err := net.Dial("tcp", r.addr)
 			must(b, err)
@@ -242,7 +244,7 @@ func BenchmarkIdleConnections(b *testing.B) {
 			c.Read(make([]byte, 5))
 			clients = append(clients, c)
 		}
-		b.ReportMetric(float64(heapBytes()-before)/count, "B/connection,both-ends")
+		b.ReportMetric(float64(heapBytes(b)-before)/count, "B/connection,both-ends")
 		for _, c := range clients {
 			c.Close()
 		}

@@ -93,6 +93,8 @@ func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.n1.fs.full, c.n2.fs.full = true, true
 		c.refuses(c.n1, setting(strings.Repeat("no room", int(c.logBytes)/16))) // more than the zeros that the log writes ahead
+		c.expect(c.marks["found its disk full"] > 0, "the write was refused for another reason")
+		c.refuses(c.n1, setting("no room"))
 		c.n1.fs.full, c.n2.fs.full = false, false
 		c.wait(sec)
 		c.set(c.elected(c.machines...), "room")

@@ -24,7 +24,7 @@ type memory struct {
 }
 
 func (m *memory) Go(call *client.Call) {
-	defer call.Finished(call)
+	defer func() { call.Finished(call) }()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	call.Result = client.Result{Outcome: client.Done}
@@ -112,14 +112,24 @@ func TestTheLoadHasItsPlannedShape(t *testing.T) {
 	}
 }
 
-func TestTheAuditFindsAStoreThatHoldsTakenSeats(t *testing.T) {
-	run := drive(t, smallPlan(), func(call *client.Call) {
-		if call.If == client.IfAbsent {
-			call.If = client.Always
+func TestTheAuditFindsAStoreThatIgnoresACondition(t *testing.T) {
+	for _, ignored := range []client.Condition{client.Always, client.IfAbsent, client.IfEquals} {
+		plan := smallPlan()
+		plan.LostReplies = 0.05
+		run := drive(t, plan, func(call *client.Call) {
+			if call.If == ignored {
+				call.If = client.Always
+			}
+			// Replies are slow, so that many customers act on old news.
+			finished := call.Finished
+			call.Finished = func(*client.Call) {
+				call.Finished = finished
+				time.AfterFunc(2*time.Millisecond, func() { finished(call) })
+			}
+		})
+		if err := run.Audit(); (err == nil) != (ignored == client.Always) {
+			t.Errorf("of a store that ignores condition %d, the audit said %v", ignored, err)
 		}
-	})
-	if run.Audit() == nil {
-		t.Error("it passed")
 	}
 }
 

@@ -22,10 +22,12 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const (
+	// leaseMax is what docs/guarantees.md allows, by the leader's clock. It must not follow the store's own constant.
+	leaseMax = 400 * time.Millisecond
+
 	// The load is drawn up beforehand, so it is made to outlast the faults, and cut short.
 	episodeAllowance = 12 * time.Second
 	endAllowance     = 30 * time.Second
@@ -99,7 +101,7 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 
 	s := &scene{groups: findGroups(plan.Cluster.Groups), layers: map[int]layer{}}
 	if slices.Contains(plan.Cluster.Flags, "--leases") {
-		s.lease = time.Duration(math.Ceil(float64(replica.LeaseTime) / (1 - clockDrift)))
+		s.lease = time.Duration(math.Ceil(float64(leaseMax) / (1 - clockDrift)))
 	}
 	run, err := s.attack(ctx, &plan, report)
 	if err == nil {
