@@ -54,6 +54,7 @@ var clusterFaults = []fault{
 	},
 	func(s *simulation, m *machine) { s.addNode() },
 	func(s *simulation, m *machine) { s.removeNode(m) },
+	func(s *simulation, m *machine) { s.addNode(); s.removeNode(m) },
 	(*simulation).replaceNode,
 	(*simulation).preferLeader,
 	(*simulation).withhold,
