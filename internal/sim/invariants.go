@@ -215,7 +215,8 @@ func (s *simulation) auditRecovery(m *machine, lastBatch uint64, replicas int) {
 
 func (s *simulation) auditComplaint(m *machine, text string) {
 	if !m.lost {
-		s.violated("%v distrusts a disk that nobody has touched:%s", m, text)
+		// Not at once: snapshots are loaded on another goroutine.
+		s.after(0, func() { s.violated("%v distrusts a disk that nobody has touched:%s", m, text) })
 	}
 	m.mark("saw that its disk was bad")
 }
