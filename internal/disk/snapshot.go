@@ -41,7 +41,7 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) error {
 	return err
 }
 
-// loadSnapshots leaves out a replica whose snapshot is damaged, so that the
+// loadSnapshots gives up a replica whose snapshot is damaged, so that the
 // node rejoins only that group.
 func (d *Disk) loadSnapshots(replicas []*replica.Stored) ([]*replica.Stored, error) {
 	var loaders errgroup.Group
@@ -54,7 +54,17 @@ func (d *Disk) loadSnapshots(replicas []*replica.Stored) ([]*replica.Stored, err
 	if err := loaders.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(replicas, func(s *replica.Stored) bool { return s.State == nil }), nil
+	var drops []byte
+	replicas = slices.DeleteFunc(replicas, func(s *replica.Stored) bool {
+		if s.State == nil {
+			drops = replica.AppendDropRecord(drops, s.Group)
+		}
+		return s.State == nil
+	})
+	if len(drops) > 0 {
+		return replicas, d.Append(d.LastBatch()+1, drops)
+	}
+	return replicas, nil
 }
 
 func (d *Disk) loadSnapshot(s *replica.Stored, index uint64) error {

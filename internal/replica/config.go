@@ -40,6 +40,8 @@ type Config struct {
 	Voters   []ID
 	Outgoing []ID // the voters before a change, while both sets must agree
 	Learners []ID
+	// MapVersion is the newest map that a change has followed.
+	MapVersion uint64
 }
 
 func (c *Config) joint() bool { return len(c.Outgoing) > 0 }
@@ -74,8 +76,8 @@ func majorityValue(voters []ID, value func(ID) uint64) uint64 {
 	return values[(len(values)-1)/2]
 }
 
-func configOf(cs *pb.ConfState) Config {
-	return Config{convert[ID](cs.Voters), convert[ID](cs.VotersOutgoing), convert[ID](cs.Learners)}
+func configOf(cs *pb.ConfState, mapVersion uint64) Config {
+	return Config{convert[ID](cs.Voters), convert[ID](cs.VotersOutgoing), convert[ID](cs.Learners), mapVersion}
 }
 
 // confState is the inverse of configOf. Our changes never demote a voter, and
@@ -101,7 +103,7 @@ func (c *Config) append(b []byte) []byte {
 		b = wire.AppendUints(b, uint64(len(ids)))
 		b = wire.AppendUints(b, convert[uint64](ids)...)
 	}
-	return b
+	return wire.AppendUints(b, c.MapVersion)
 }
 
 func decodeConfig(d *wire.Decoder) (c Config) {
@@ -110,5 +112,6 @@ func decodeConfig(d *wire.Decoder) (c Config) {
 			*ids = append(*ids, ID(d.Uint()))
 		}
 	}
+	c.MapVersion = d.Uint()
 	return c
 }

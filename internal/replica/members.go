@@ -109,6 +109,12 @@ func (r *Replica) changesVoters(c *pb.ConfChangeSingle) bool {
 
 func (r *Replica) proposeChange(changes ...*pb.ConfChangeSingle) {
 	c := &pb.ConfChangeV2{Changes: changes}
+	if len(changes) > 0 {
+		if r.host.MapVersion() < r.config.MapVersion {
+			return // it would undo a move that it has yet to hear of
+		}
+		c.Context = wire.AppendUints(nil, r.host.MapVersion())
+	}
 	if slices.ContainsFunc(changes, r.changesVoters) {
 		// Even one voter comes or goes by joint consensus. A suspect needs two
 		// witnesses in every majority, and neighbouring sets may share only one.

@@ -77,6 +77,11 @@ func Empty(group placement.GroupID) *Stored { return &Stored{Group: group, State
 // DoubtRecord makes suspects of all the replicas that the log held before it.
 func DoubtRecord() []byte { return wire.AppendUints(nil, recordDoubt, 0) }
 
+// AppendDropRecord appends the record that ends a group's replica.
+func AppendDropRecord(b []byte, group placement.GroupID) []byte {
+	return wire.AppendUints(b, recordDrop, uint64(group))
+}
+
 func (r *Replica) record(kind uint64) []byte {
 	return wire.AppendUints(r.scratch[:0], kind, uint64(r.group))
 }

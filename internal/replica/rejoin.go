@@ -271,7 +271,7 @@ func (r *Replica) Retire() bool {
 		return false
 	}
 	r.Close()
-	r.write(r.record(recordDrop))
+	r.write(AppendDropRecord(nil, r.group))
 	r.host.DiscardSnapshots(r.group, r.applied.Index+1)
 	return true
 }

@@ -46,6 +46,7 @@ type Host interface {
 	// Now is the monotonic clock, read after this turn's inputs had arrived.
 	Now() time.Duration
 	Random() uint64
+	MapVersion() uint64
 	Health(placement.NodeID) Health
 	Logger() *slog.Logger
 
@@ -96,7 +97,7 @@ type Replica struct {
 	requests
 	inquiry
 
-	incoming *kv.State // the state of the snapshot being stepped
+	incoming *Message  // the snapshot being stepped
 	saving   *Snapshot // being written to disk
 	retired  bool
 }
@@ -199,7 +200,7 @@ func (r *Replica) stepRaft(m *Message) {
 	if m.Term >= r.term {
 		r.heard(m)
 	}
-	r.incoming = m.State
+	r.incoming = m
 	_ = r.raft.Step(m.toRaft()) // fails only for a reply from one who is no longer a member
 }
 

@@ -76,7 +76,7 @@ func (r *Replica) SnapshotSent(to ID, ok bool) {
 // install replaces the state with a leader's, whose file the host has already saved.
 func (r *Replica) install(meta *pb.SnapshotMetadata) {
 	r.applied = Position{meta.GetTerm(), meta.GetIndex()}
-	r.state, r.config, r.log = r.incoming, configOf(meta.ConfState), log{base: r.applied}
+	r.state, r.config, r.log = r.incoming.State, r.incoming.Config, log{base: r.applied}
 	r.incoming, r.saving = nil, nil
 	r.giveUpOnWrites()
 }

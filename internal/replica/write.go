@@ -76,7 +76,8 @@ func (r *Replica) apply(e *pb.Entry) {
 	case e.GetType() == pb.EntryConfChangeV2:
 		change := &pb.ConfChangeV2{}
 		must(proto.Unmarshal(e.Data, change))
-		r.config = configOf(r.raft.ApplyConfChange(change))
+		context := wire.NewDecoder(change.Context) // empty if the library proposed it
+		r.config = configOf(r.raft.ApplyConfChange(change), max(r.config.MapVersion, context.Uint()))
 		r.trackFollowers()
 		r.writeEntries(nil) // or a restart could bring back voters that are gone
 	case len(e.Data) > 0:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/replica"
@@ -34,6 +35,25 @@ func TestFollowerReturnsWithABadDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nothing takes the place of this replica, as the group has moved on.
+func TestReplicaWithADamagedSnapshotIsGivenUpForGood(t *testing.T) {
+	scenario(t, cramped, func(c stage) {
+		c.busy(c.n1, 10)
+		c.move(c.n1, c.n2)
+		c.n3.tamper("lost its snapshots", false)
+		for _, name := range c.n3.fs.find(storeDir).names() {
+			if strings.HasSuffix(name, ".snapshot") {
+				_ = c.n3.fs.Remove(storeDir + "/" + name)
+			}
+		}
+		c.n3.start()
+		c.n3.kill()
+		c.n3.start()
+		c.expect(c.marks["saw that its disk was bad"] == 1, "the replica was given up twice")
+		c.move(c.machines...)
+	})
 }
 
 // onThreeDisks acknowledges a write that only n1, n2 and n3 have, and that n3's backup lacks.

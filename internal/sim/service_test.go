@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -139,6 +140,24 @@ func TestMoveEndsThoughMostFormerMembersHaveGone(t *testing.T) {
 		other := c.allBut(c.elected(c.n1, c.n2))[0]
 		c.move(other)
 		c.elected(other)
+	})
+}
+
+// n2 has not heard that n3 was replaced. To bring n3 back would undo a removal that has been reported as done.
+func TestLeaderWithAnOldMapDoesNotMoveTheGroupBack(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		n4 := c.spare()
+		each((*machine).kill, c.n2, c.n3) // so that the map does not reach them
+		c.move(c.n1, c.n2, n4)
+		c.n2.start()
+		c.await("the move", func() bool { return c.status(c.n1).Settled })
+		c.wait(100 * ms)
+		c.n1.kill()
+		c.n3.start()
+		c.hold(preVotes.from(n4))
+		c.expect(c.elected(c.n2).plan != c.plan, "the script is stuck: n2 has the new map")
+		c.wait(3 * sec)
+		c.expect(!slices.Contains(c.status(c.n2).Voters, c.n3.id), "the group moved back")
 	})
 }
 
