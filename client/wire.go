@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A request is one command in RESP, built without allocating once it has grown.
@@ -21,7 +23,7 @@ func (r *request) reset() { r.words, r.body = 0, r.body[:0] }
 func (r *request) word(words ...string) {
 	for _, w := range words {
 		r.words++
-		r.body = append(append(appendHeader(r.body, '$', len(w)), w...), "\r\n"...)
+		r.body = resp.AppendBulk(r.body, w)
 	}
 }
 
@@ -31,19 +33,15 @@ func (r *request) number(n int64) {
 }
 
 func (r *request) token(id uuid.UUID) {
-	r.words++
-	r.body = appendHeader(r.body, '$', 36)
+	text := make([]byte, 0, 36) // on the stack, unlike id.String()
 	for _, part := range [][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
-		r.body = append(hex.AppendEncode(r.body, part), '-')
+		text = append(hex.AppendEncode(text, part), '-')
 	}
-	r.body = append(hex.AppendEncode(r.body, id[10:]), "\r\n"...)
+	r.words++
+	r.body = resp.AppendBulk(r.body, hex.AppendEncode(text, id[10:]))
 }
 
-func (r *request) appendTo(b []byte) []byte { return append(appendHeader(b, '*', r.words), r.body...) }
-
-func appendHeader(b []byte, kind byte, n int) []byte {
-	return append(strconv.AppendInt(append(b, kind), int64(n), 10), "\r\n"...)
-}
+func (r *request) appendTo(b []byte) []byte { return append(resp.AppendArray(b, r.words), r.body...) }
 
 // A reply is one RESP2 value.
 type reply struct {

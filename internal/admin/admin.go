@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -41,7 +42,7 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 	err := each(len(addrs), func(i int) error {
 		var id cluster.Identity
 		err := a.Call(ctx, addrs[i], "identify", nil, &id)
-		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause(ctx); {
+		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause.For(ctx, pollEvery); {
 			err = a.Call(ctx, addrs[i], "identify", nil, &id)
 		}
 		switch nodes[i] = id.Node; {
@@ -143,7 +144,7 @@ func (a Admin) await(ctx context.Context, addrs []string, judge func(*cluster.Ov
 		if done {
 			return nil
 		}
-		if !pause(ctx) {
+		if !pause.For(ctx, pollEvery) {
 			return fmt.Errorf("stopped watching, but the cluster carries on; see 'tappet status': %w", ctx.Err())
 		}
 	}
@@ -183,15 +184,6 @@ func each(n int, do func(i int) error) error {
 		calls.Go(func() error { return do(i) })
 	}
 	return calls.Wait()
-}
-
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(pollEvery):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func count[T any](list []T, matches func(T) bool) (n int) {

@@ -161,17 +161,14 @@ func (a *Agent) submit(group placement.GroupID, ops ...kv.Op) ([]*replica.Reques
 	if store == nil || group == placement.Meta {
 		return nil, errNotServed(group)
 	}
-	var unanswered waiter
-	unanswered.Add(len(ops))
+	answered := make(replica.Signal, len(ops))
 	requests := make([]*replica.Request, len(ops))
 	for i, op := range ops {
-		requests[i] = &replica.Request{Group: group, Op: op, Caller: &unanswered}
+		requests[i] = &replica.Request{Group: group, Op: op, Caller: answered}
 	}
 	store.Submit(requests...)
-	unanswered.Wait()
+	for range requests {
+		<-answered
+	}
 	return requests, nil
 }
-
-type waiter struct{ sync.WaitGroup }
-
-func (w *waiter) Answered(*replica.Request) { w.Done() }

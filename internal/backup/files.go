@@ -15,6 +15,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/wal"
 )
 
 // A backup is a directory: a kv snapshot for each group, a manifest, and their checksums in the
@@ -39,21 +40,9 @@ type Manifest struct {
 
 // writeFile makes a file durable, and returns the checksum of what fill wrote.
 func writeFile(dir, name string, fill func(io.Writer) error) (sum string, _ error) {
-	f, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return "", err
-	}
 	hash := sha256.New()
-	err = errors.Join(fill(io.MultiWriter(f, hash)), f.Sync(), f.Close())
+	err := wal.WriteFile(wal.OS{}, filepath.Join(dir, name), "", func(w io.Writer) error { return fill(io.MultiWriter(w, hash)) })
 	return hex.EncodeToString(hash.Sum(nil)), err
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }
 
 // seal finishes a backup, given the checksums of its groups' files in order.
@@ -70,7 +59,7 @@ func seal(dir string, m *Manifest, groupSums []string) error {
 		}
 		return lines.Flush()
 	})
-	return errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+	return errors.Join(err, wal.OS{}.SyncDir(filepath.Dir(dir)))
 }
 
 // An archive is a finished backup.

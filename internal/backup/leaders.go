@@ -12,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -51,12 +52,10 @@ func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(add
 		} else if time.Since(since) > patience {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, retryEvery) {
 			return ctx.Err()
-		case <-time.After(retryEvery):
-			l.refresh(ctx)
 		}
+		l.refresh(ctx)
 	}
 }
 

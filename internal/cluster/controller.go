@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -33,8 +34,8 @@ type controller struct {
 
 func (m *Member) control(ctx context.Context) {
 	var c controller
-	for pause := busyRound; sleep(ctx, pause); {
-		pause = idleRound
+	for rest := busyRound; pause.For(ctx, rest); {
+		rest = idleRound
 		if m.View().Leaders[placement.Meta] != m.admission.Self {
 			c = controller{}
 			continue
@@ -54,7 +55,7 @@ func (m *Member) control(ctx context.Context) {
 			m.config.Log.Info("changed the map", "version", next.Version)
 		}
 		if changed || c.moving {
-			pause = busyRound
+			rest = busyRound
 		}
 	}
 }
@@ -102,7 +103,7 @@ func (m *Member) remove(ctx context.Context, name string) error {
 		if err == nil || errors.As(err, new(refusal)) {
 			return err
 		}
-		if !sleep(ctx, busyRound) {
+		if !pause.For(ctx, busyRound) {
 			return fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)
 		}
 	}

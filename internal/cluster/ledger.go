@@ -87,7 +87,7 @@ func allLed(news *gossip.News) bool {
 }
 
 func (l *ledger) do(ctx context.Context, c kv.Command) (*kv.Reply, error) {
-	done := make(waiter, 1)
+	done := make(replica.Signal, 1)
 	req := &replica.Request{Group: placement.Meta, Op: c.Append(nil), Caller: done}
 	l.store.Submit(req)
 	select {
@@ -100,7 +100,3 @@ func (l *ledger) do(ctx context.Context, c kv.Command) (*kv.Reply, error) {
 	}
 	return &req.Reply, nil
 }
-
-type waiter chan struct{}
-
-func (w waiter) Answered(*replica.Request) { w <- struct{}{} }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/security"
@@ -243,11 +244,11 @@ func (m *Member) followMap(ctx context.Context) error {
 		switch err := writeRecord(m.config.FS, m.config.Dir, self, latest); {
 		case err != nil:
 			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)
-			sleep(ctx, time.Second)
+			pause.For(ctx, time.Second)
 			offer(m.newMap, struct{}{})
 		case latest.Node(self).State == placement.Removed:
 			// Stay a moment, for this node may be the only one to have the news.
-			sleep(ctx, 2*time.Second)
+			pause.For(ctx, 2*time.Second)
 			return m.errRemoved()
 		default:
 			m.store.SetMap(latest)
@@ -260,16 +261,6 @@ func offer[T any](c chan<- T, v T) {
 	select {
 	case c <- v:
 	default:
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

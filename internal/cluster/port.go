@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -71,7 +72,7 @@ func (m *Member) Serve(ctx context.Context) error {
 			return err
 		default: // out of file descriptors, which passes
 			m.config.Log.Warn("cannot accept on the peer port", "reason", err)
-			sleep(ctx, 100*time.Millisecond)
+			pause.For(ctx, 100*time.Millisecond)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
 )
@@ -44,7 +45,7 @@ func (m *Member) watch(ctx context.Context) {
 			}
 		}
 		m.gossip.Report(claims(replicas, meters, heard))
-		if !sleep(ctx, watchEvery) {
+		if !pause.For(ctx, watchEvery) {
 			return
 		}
 	}

@@ -65,9 +65,9 @@ func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
 	}
 	generators.Wait()
 	out, err := c.Tappet(t.Context(), "bench", "merge", "--json", files[0], files[1])
-	succeed(t, err)
+	noError(t, err)
 	var merged bench.Result
-	succeed(t, json.Unmarshal(out, &merged))
+	noError(t, json.Unmarshal(out, &merged))
 	wantSound(t, &merged, 0)
 	if n := merged.Report.Answered(); n < 3700 || n > 4300 {
 		t.Errorf("%d answers in all, want about 4000", n)
@@ -96,7 +96,7 @@ func TestBenchEventsStrikeAndAreSurvived(t *testing.T) {
 func TestBenchFailsWhenASeatChangesBehindItsBack(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
-	succeed(t, err)
+	noError(t, err)
 	defer store.Close()
 	history := filepath.Join(t.TempDir(), "history.jsonl")
 	done := make(chan struct{})
@@ -124,8 +124,8 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	report := whileSelling(t, c, func() {
 		for _, n := range c.Nodes {
 			n.Stop()
-			succeed(t, n.Start())
-			succeed(t, c.WaitServing(t.Context()))
+			noError(t, n.Start())
+			noError(t, c.WaitServing(t.Context()))
 		}
 	})
 	if report.Failed() > 0 {

@@ -20,11 +20,11 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 	dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, "dev.log"), Argv: []string{binary, "dev", "--dir", dir, "--port", freePorts(t, 5)}}
 	t.Cleanup(dev.Kill)
 	start := func() (nodes []lab.NodeRecord) {
-		succeed(t, dev.Start())
-		succeed(t, dev.Await(t.Context(), func(context.Context) error {
+		noError(t, dev.Start())
+		noError(t, dev.Await(t.Context(), func(context.Context) error {
 			list, err := os.ReadFile(filepath.Join(dir, lab.NodesFile))
 			if err == nil {
-				succeed(t, json.Unmarshal(list, &nodes))
+				noError(t, json.Unmarshal(list, &nodes))
 				err = syscall.Kill(nodes[0].PID, 0) // or it is still the last run's list
 			}
 			return err
@@ -33,26 +33,26 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 	}
 	nodes := start()
 	store, err := client.Dial(t.Context(), client.Options{Addrs: []string{nodes[0].Addr}})
-	succeed(t, err)
+	noError(t, err)
 	defer store.Close()
-	succeed(t, store.Set(t.Context(), "seat", "ann", 0))
+	noError(t, store.Set(t.Context(), "seat", "ann", 0))
 	runRefused(t, "another 'tappet dev'", "dev", "--dir", dir)
 
-	succeed(t, syscall.Kill(nodes[1].PID, syscall.SIGKILL))
+	noError(t, syscall.Kill(nodes[1].PID, syscall.SIGKILL))
 	eventually(t, func() error { return listenOn(nodes[1].Addr) })
 	byHand := &lab.Process{Name: "n2", Log: filepath.Join(dir, "by-hand.log"), Argv: nodes[1].Argv}
-	succeed(t, byHand.Start())
+	noError(t, byHand.Start())
 	t.Cleanup(byHand.Kill)
-	succeed(t, byHand.Await(t.Context(), func(ctx context.Context) error {
+	noError(t, byHand.Await(t.Context(), func(ctx context.Context) error {
 		_, err := (&lab.Node{HTTP: nodes[1].HTTP}).Fetch(ctx, "/readyz")
 		return err
 	}))
 	byHand.Kill()
 
 	dev.Stop()
-	succeed(t, dev.Crashed())
+	noError(t, dev.Crashed())
 	for _, n := range nodes {
-		succeed(t, listenOn(n.Addr))
+		noError(t, listenOn(n.Addr))
 	}
 	runRefused(t, "holds a cluster of 5 nodes", "dev", "--dir", dir, "--nodes", "3")
 	nodes = start()
@@ -79,7 +79,7 @@ func listenOn(addr string) error {
 func freePorts(t *testing.T, n int) string {
 	for {
 		addr, err := lab.FreeAddr(0)
-		succeed(t, err)
+		noError(t, err)
 		first, free := netip.MustParseAddrPort(addr), 1
 		for free < n && listenOn(netip.AddrPortFrom(first.Addr(), first.Port()+uint16(free)).String()) == nil {
 			free++

@@ -36,13 +36,13 @@ func TestExamplesBookEachSeatOnceThroughFailovers(t *testing.T) {
 
 			leader := leaderOf(t, c, "{train:12}")
 			clerk.bookThrough(t, "killed", leader.Kill)
-			succeed(t, leader.Start())
-			succeed(t, c.WaitServing(t.Context()))
+			noError(t, leader.Start())
+			noError(t, c.WaitServing(t.Context()))
 			clerk.bookThrough(t, "paused", leaderOf(t, c, "{train:12}").Pause)
 
 			c.Each((*lab.Node).Resume)
 			store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
-			succeed(t, err)
+			noError(t, err)
 			defer store.Close()
 			for number := 1; number <= clerk.booked; number++ {
 				seat := fmt.Sprint("{train:12}:seat:", number)
@@ -96,10 +96,10 @@ func startClerk(t *testing.T, argv []string) *clerk {
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Stderr = t.Output()
 	names, err := cmd.StdinPipe()
-	succeed(t, err)
+	noError(t, err)
 	out, err := cmd.StdoutPipe()
-	succeed(t, err)
-	succeed(t, cmd.Start())
+	noError(t, err)
+	noError(t, cmd.Start())
 	t.Cleanup(func() {
 		cancel()
 		_ = cmd.Wait() // it was killed

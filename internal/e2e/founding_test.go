@@ -16,46 +16,6 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 )
 
-// setFlag replaces a flag of the node's command line; with no value it drops it.
-func setFlag(n *lab.Node, flag, value string) {
-	if i := slices.Index(n.Argv, flag); i >= 0 {
-		n.Argv = slices.Delete(n.Argv, i, i+2)
-	}
-	if value != "" {
-		n.Argv = append(n.Argv, flag, value)
-	}
-}
-
-func noError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// refuses requires that the command fails, and says why.
-func refuses(t *testing.T, c *lab.Cluster, why string, args ...string) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := c.Tappet(ctx, args...); err == nil || !strings.Contains(err.Error(), why) {
-		t.Fatalf("%v: want a refusal with %q, got %v", args, why, err)
-	}
-}
-
-// awaitStatus waits until the cluster, as the node sees it, is as wanted.
-func awaitStatus(t *testing.T, n *lab.Node, wanted func(*admin.Status) bool) (s *admin.Status) {
-	t.Helper()
-	noError(t, n.Await(t.Context(), func(ctx context.Context) (err error) {
-		if s, err = (admin.Admin{}).Status(ctx, n.Addr); err == nil && !wanted(s) {
-			time.Sleep(100 * time.Millisecond)
-			return fmt.Errorf("the cluster is still %+v", s)
-		}
-		return err
-	}))
-	return s
-}
-
 // plantKeys writes a key to each of some slots, and returns a test that all are still there.
 func plantKeys(t *testing.T, c *lab.Cluster) (intact func()) {
 	each := func(do func(store *client.Client, key string) client.Result) {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,11 +18,11 @@ import (
 func TestBadInputHarmsNobodyElse(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	store, err := client.Dial(t.Context(), c.ClientOptions())
-	succeed(t, err)
+	noError(t, err)
 	defer store.Close()
 	n := leaderOf(t, c, "big")
 	big := strings.Repeat("v", 1<<20)
-	succeed(t, attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big))
+	noError(t, attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big))
 
 	// A bystander counts throughout, and must never be refused or miscount.
 	ctx, stop := context.WithCancel(t.Context())
@@ -68,7 +66,7 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 	for i := range 8 {
 		largest = append(largest, fmt.Sprint("{big}", i), big[100:])
 	}
-	succeed(t, attempt(t.Context(), resp.Dialer{}, n.Addr, largest...))
+	noError(t, attempt(t.Context(), resp.Dialer{}, n.Addr, largest...))
 
 	// This client asks for 20 GB, and reads none of it.
 	go io.WriteString(connect(t, n.Addr), strings.Repeat("GET big\r\n", 20_000))
@@ -87,7 +85,7 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 	want := fmt.Sprint(<-counted)
 	c.Each((*lab.Node).Kill)
 	for _, n := range c.Nodes {
-		succeed(t, n.Start())
+		noError(t, n.Start())
 	}
 	for key, want := range map[string]string{"count": want, "big": big, "{big}7": big[100:]} {
 		if got, _, err := store.Get(t.Context(), key); got != want {
@@ -99,7 +97,7 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 func TestMemoryLimit(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 3, Groups: 1, Prepare: func(n *lab.Node) { n.Env = append(n.Env, "TAPPET_MEMORY_BYTES=2MiB") }})
 	conn, err := resp.Dialer{}.Dial(t.Context(), leaderOf(t, c, "k").Addr)
-	succeed(t, err)
+	noError(t, err)
 	defer conn.Close()
 	do := func(args ...string) error { _, err := conn.Do(t.Context(), args...); return err }
 
@@ -114,9 +112,9 @@ func TestMemoryLimit(t *testing.T) {
 		t.Errorf("the refused write left %v, %v", v, err)
 	}
 	failWith(t, do("INCR", "n"), "OOM")
-	succeed(t, errors.Join(do("GET", "0"), do("EXPIRE", "0", "100")))
+	noError(t, errors.Join(do("GET", "0"), do("EXPIRE", "0", "100")))
 	for i := range stored / 2 {
-		succeed(t, do("DEL", fmt.Sprint(i)))
+		noError(t, do("DEL", fmt.Sprint(i)))
 	}
 	eventually(t, func() error { return do("SET", "again", value) })
 }
@@ -139,52 +137,7 @@ func loneArgs(t *testing.T, flags ...string) []string {
 
 func startLoneNode(t *testing.T, env []string, flags ...string) *lab.Process {
 	p := &lab.Process{Name: "lone", Log: filepath.Join(t.TempDir(), "log"), Argv: append([]string{binary}, loneArgs(t, flags...)...), Env: env}
-	succeed(t, p.Start())
+	noError(t, p.Start())
 	t.Cleanup(p.Kill)
 	return p
-}
-
-// runRefused runs a command that must fail, and say why.
-func runRefused(t *testing.T, want string, args ...string) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	if out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput(); err == nil || ctx.Err() != nil || !strings.Contains(string(out), want) {
-		t.Errorf("tappet %s: %v: %s; want %q", strings.Join(args, " "), err, out, want)
-	}
-}
-
-func awaitLog(t *testing.T, p *lab.Process, text string) {
-	t.Helper()
-	eventually(t, func() error {
-		if log, _ := os.ReadFile(p.Log); !strings.Contains(string(log), text) {
-			return fmt.Errorf("%s has not logged %q:\n%s", p.Name, text, p.LogTail(10))
-		}
-		return nil
-	})
-}
-
-func eventually(t *testing.T, try func() error) {
-	t.Helper()
-	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if err := try(); err == nil {
-			return
-		} else if time.Since(start) > 30*time.Second {
-			t.Fatal(err)
-		}
-	}
-}
-
-func succeed(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func failWith(t *testing.T, err error, want string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), want) {
-		t.Errorf("got %v, want an error with %q", err, want)
-	}
 }

@@ -21,13 +21,13 @@ import (
 func TestSameRepliesAsRedis(t *testing.T) {
 	requireTool(t, "redis-server")
 	addr, err := lab.FreeAddr(0)
-	succeed(t, err)
+	noError(t, err)
 	_, port, _ := net.SplitHostPort(addr)
 	redis := &lab.Process{Name: "redis", Log: filepath.Join(t.TempDir(), "log"),
 		Argv: []string{"redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()}}
-	succeed(t, redis.Start())
+	noError(t, redis.Start())
 	defer redis.Kill()
-	succeed(t, redis.Await(t.Context(), func(ctx context.Context) error { return attempt(ctx, resp.Dialer{}, addr, "PING") }))
+	noError(t, redis.Await(t.Context(), func(ctx context.Context) error { return attempt(ctx, resp.Dialer{}, addr, "PING") }))
 	ours := leaderOf(t, startCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
 
 	compared := 0

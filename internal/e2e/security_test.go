@@ -38,12 +38,12 @@ func TestAttackers(t *testing.T) {
 		Cluster: startCluster(t, lab.Config{Nodes: 3, Groups: 6, Secure: true, Flags: []string{"--log-level", "debug"}}),
 		foreign: security.Set(filepath.Join(t.TempDir(), "foreign")),
 	}
-	succeed(t, f.foreign.Create())
+	noError(t, f.foreign.Create())
 	options := client.Options{Addrs: f.Addrs()}
-	succeed(t, options.Login(f.Credentials.LoginDir("app")))
+	noError(t, options.Login(f.Credentials.LoginDir("app")))
 	var err error
 	f.app, err = client.Dial(t.Context(), options)
-	succeed(t, err)
+	noError(t, err)
 	defer f.app.Close()
 
 	for _, attack := range []struct {
@@ -72,14 +72,14 @@ func (f fortress) stillServes(t *testing.T) {
 		}
 	}
 	o, err := admin.Admin{Dialer: resp.Dialer(f.Login)}.Overview(t.Context(), f.Nodes[0].Addr)
-	if succeed(t, err); len(o.Nodes) != len(f.Nodes) {
+	if noError(t, err); len(o.Nodes) != len(f.Nodes) {
 		t.Fatalf("the cluster has %d nodes", len(o.Nodes))
 	}
 }
 
 func loginOf(t *testing.T, set security.Set, name string) resp.Dialer {
 	login, err := security.OpenClient(set.LoginDir(name))
-	succeed(t, err)
+	noError(t, err)
 	return resp.Dialer(login)
 }
 
@@ -121,7 +121,7 @@ func (f fortress) attackClientPort(t *testing.T) {
 // sayHello asks for a stream as node 2 would, knowing all but its key.
 func (f fortress) sayHello(t *testing.T, wrap func(net.Conn) net.Conn) (net.Conn, error) {
 	o, err := admin.Admin{Dialer: resp.Dialer(f.Login)}.Overview(t.Context(), f.Nodes[0].Addr)
-	succeed(t, err)
+	noError(t, err)
 	conn := wrap(connect(t, f.Nodes[0].Peer))
 	from := o.Nodes[0].ID
 	for _, n := range o.Nodes {
@@ -141,7 +141,7 @@ func (f fortress) sayHello(t *testing.T, wrap func(net.Conn) net.Conn) (net.Conn
 func (f fortress) attackPeerPort(t *testing.T) {
 	pem := filepath.Join(f.foreign.NodeDir(), "node.pem")
 	foreign, err := tls.LoadX509KeyPair(pem, pem)
-	succeed(t, err)
+	noError(t, err)
 	presenting := func(c *tls.Certificate) func(net.Conn) net.Conn {
 		config := &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c, nil }}
 		return func(conn net.Conn) net.Conn { return tls.Client(conn, config) }
@@ -158,14 +158,14 @@ func (f fortress) attackPeerPort(t *testing.T) {
 
 	// The same hello works with the key, so those failed for want of it.
 	key, err := security.OpenNode(f.Credentials.NodeDir())
-	succeed(t, err)
+	noError(t, err)
 	noise := make([]byte, 1<<16)
 	for range 20 {
 		inside, err := f.sayHello(t, key.ToPeer)
-		succeed(t, err)
+		noError(t, err)
 		var wire net.Conn
 		_, err = f.sayHello(t, func(conn net.Conn) net.Conn { wire = conn; return key.ToPeer(conn) })
-		succeed(t, err)
+		noError(t, err)
 		// Noise from a key's holder, from someone on the wire, and from a passer-by.
 		for _, conn := range []net.Conn{inside, wire, connect(t, f.Nodes[0].Peer)} {
 			rand.Read(noise)
@@ -199,19 +199,19 @@ func (f fortress) flood(t *testing.T) {
 		}
 		return nil
 	})
-	succeed(t, attempt(t.Context(), resp.Dialer(f.Login), n.Addr, "PING"))
+	noError(t, attempt(t.Context(), resp.Dialer(f.Login), n.Addr, "PING"))
 	f.Nodes[1].Kill() // so that a peer has to get through the flood
-	succeed(t, f.Nodes[1].Start())
-	succeed(t, f.WaitServing(t.Context()))
+	noError(t, f.Nodes[1].Start())
+	noError(t, f.WaitServing(t.Context()))
 }
 
 // replaceSecrets moves the running cluster to a new password and a new certificate.
 func (f fortress) replaceSecrets(t *testing.T) {
 	leaked := loginOf(t, f.Credentials, "reader")
 	open, err := leaked.Dial(t.Context(), f.Nodes[0].Addr)
-	succeed(t, err)
+	noError(t, err)
 	defer open.Close()
-	succeed(t, exec.Command(binary, "credentials", "user", string(f.Credentials), "reader", "read-only").Run())
+	noError(t, exec.Command(binary, "credentials", "user", string(f.Credentials), "reader", "read-only").Run())
 	eventually(t, func() error {
 		if _, err := open.Do(t.Context(), "PING"); err == nil {
 			return errors.New("a connection outlives its password")
@@ -220,25 +220,25 @@ func (f fortress) replaceSecrets(t *testing.T) {
 	})
 	failWith(t, attempt(t.Context(), leaked, f.Nodes[0].Addr, "PING"), "WRONGPASS")
 
-	succeed(t, exec.Command(binary, "credentials", "renew", string(f.Credentials), "new.example.com").Run())
+	noError(t, exec.Command(binary, "credentials", "renew", string(f.Credentials), "new.example.com").Run())
 	renewed := loginOf(t, f.Credentials, "reader")
 	renewed.TLS.ServerName = "new.example.com"
 	for _, n := range f.Nodes {
 		eventually(t, func() error { return attempt(t.Context(), renewed, n.Addr, "PING") })
 	}
 	f.Nodes[2].Stop() // so that peers shake hands with the new certificate
-	succeed(t, f.Nodes[2].Start())
-	succeed(t, f.WaitServing(t.Context()))
+	noError(t, f.Nodes[2].Start())
+	noError(t, f.WaitServing(t.Context()))
 }
 
 func (f fortress) lookForSecrets(t *testing.T) {
 	app := loginOf(t, f.Credentials, "app")
 	failWith(t, attempt(t.Context(), resp.Dialer{TLS: app.TLS}, f.Nodes[0].Addr, "AUTH", app.Password, "app"), "WRONGPASS")
 	seen, err := f.Tappet(t.Context(), "status", "--json", f.Nodes[0].Addr)
-	succeed(t, err)
+	noError(t, err)
 	for _, n := range f.Nodes {
 		log, err := os.ReadFile(n.Log)
-		succeed(t, err)
+		noError(t, err)
 		metrics, _ := n.Fetch(t.Context(), "/metrics")
 		argv, _ := json.Marshal(n.Argv)
 		seen = bytes.Join([][]byte{seen, log, metrics, argv}, nil)
@@ -257,9 +257,9 @@ func TestListeningBeyondLoopback(t *testing.T) {
 	awaitLog(t, startLoneNode(t, nil, "--http", ":0", "--insecure"), "listening")
 
 	set := security.Set(filepath.Join(t.TempDir(), "credentials"))
-	succeed(t, exec.Command(binary, "credentials", "new", string(set), "db.example.com").Run())
+	noError(t, exec.Command(binary, "credentials", "new", string(set), "db.example.com").Run())
 	addr, err := lab.FreeAddr(0)
-	succeed(t, err)
+	noError(t, err)
 	n := startLoneNode(t, []string{"TAPPET_CREDENTIALS=" + set.NodeDir()}, "--http", strings.TrimPrefix(addr, "127.0.0.1"))
 	awaitLog(t, n, "listening")
 	reader := loginOf(t, set, "reader")
@@ -272,7 +272,7 @@ func TestListeningBeyondLoopback(t *testing.T) {
 		"https://reader:" + reader.Password + "@" + addr + "/metrics": 0,
 	} {
 		response, err := browser.Get(url)
-		succeed(t, err)
+		noError(t, err)
 		response.Body.Close()
 		if got := response.StatusCode; got != want && (want != 0 || got == http.StatusUnauthorized) {
 			t.Errorf("%s: %s", url, response.Status)
@@ -284,7 +284,7 @@ func TestListeningBeyondLoopback(t *testing.T) {
 func connect(t *testing.T, addr string) net.Conn {
 	t.Helper()
 	conn, err := net.Dial("tcp", addr)
-	succeed(t, err)
+	noError(t, err)
 	conn.SetDeadline(time.Now().Add(30 * time.Second))
 	t.Cleanup(func() { conn.Close() })
 	return conn

@@ -65,7 +65,7 @@ func doTheJob(t *testing.T, trains int, do func(args []string) string) {
 			if soon {
 				eventually(t, try)
 			} else {
-				succeed(t, try())
+				noError(t, try())
 			}
 		}
 	}
@@ -111,7 +111,7 @@ func (c stockClients) goRedis(t *testing.T) {
 
 			// It must see every leader as a master, or a scan would skip some.
 			var sold atomic.Int64
-			succeed(t, store.ForEachMaster(t.Context(), func(ctx context.Context, node *redis.Client) error {
+			noError(t, store.ForEachMaster(t.Context(), func(ctx context.Context, node *redis.Client) error {
 				keys := node.Scan(ctx, 0, "{"+t.Name()+":*", 5).Iterator()
 				for range keys.Vals(ctx) {
 					sold.Add(1)
@@ -132,7 +132,7 @@ func (c stockClients) goRedis(t *testing.T) {
 func (c stockClients) rueidis(t *testing.T) {
 	store, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: c.Addrs()[:1], DisableCache: true,
 		TLSConfig: c.Login.TLS, Username: c.Login.Username, Password: c.Login.Password})
-	succeed(t, err)
+	noError(t, err)
 	defer store.Close()
 	doTheJob(t, 15, func(args []string) string {
 		key := 1

@@ -1,6 +1,10 @@
 package kv
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
 
 // A Command is a request in a general shape that many Redis commands share. It acts on all of its
 // keys at one instant, and a write does nothing unless its condition holds for every one of them.
@@ -112,12 +116,12 @@ func (c *Command) Append(op Op) Op {
 	}
 	op = binary.AppendVarint(op, c.N)
 	op = binary.AppendUvarint(op, c.Cursor)
-	op = appendBytes(op, c.Expect)
+	op = wire.AppendBytes(op, c.Expect)
 	op = binary.AppendUvarint(op, uint64(len(c.Keys)))
 	for i, key := range c.Keys {
-		op = appendBytes(op, key)
+		op = wire.AppendBytes(op, key)
 		if c.Verb == Set {
-			op = appendBytes(op, c.Values[i])
+			op = wire.AppendBytes(op, c.Values[i])
 		}
 	}
 	return op
@@ -134,20 +138,20 @@ func (c *Command) Decode(op Op) bool {
 		Verb: Verb(op[0]), If: Condition(op[1]), Expiry: Expiry(op[2]), Previous: flags&flagPrevious != 0,
 		Keys: c.Keys[:0], Values: c.Values[:0],
 	}
-	d := decoder{rest: op[opHeaderBytes:]}
+	d := wire.NewDecoder(op[opHeaderBytes:])
 	if flags&flagToken != 0 {
-		copy(c.Token[:], d.take(uint64(len(c.Token))))
+		copy(c.Token[:], d.Take(uint64(len(c.Token))))
 	}
-	c.N = d.varint()
-	c.Cursor = d.uvarint()
-	c.Expect = d.bytes()
-	for n := d.uvarint(); n > 0 && !d.failed; n-- {
-		c.Keys = append(c.Keys, d.bytes())
+	c.N = d.Int()
+	c.Cursor = d.Uint()
+	c.Expect = d.Bytes()
+	for n := d.Uint(); n > 0 && d.Err() == nil; n-- {
+		c.Keys = append(c.Keys, d.Bytes())
 		if c.Verb == Set {
-			c.Values = append(c.Values, d.bytes())
+			c.Values = append(c.Values, d.Bytes())
 		}
 	}
-	return d.done() && flags <= flagPrevious|flagToken && c.If <= IfShortensXX && c.Expiry <= AtLog && c.hasItsKeys()
+	return d.Err() == nil && !d.More() && flags <= flagPrevious|flagToken && c.If <= IfShortensXX && c.Expiry <= AtLog && c.hasItsKeys()
 }
 
 func (c *Command) hasItsKeys() bool {

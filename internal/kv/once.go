@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A token never runs twice, whatever any clock does, because of two rules:
@@ -91,15 +93,15 @@ func appendRetry(to []byte, fingerprint uint64, r *Reply) []byte {
 }
 
 func decodeRetry(record []byte, r *Reply) (fingerprint uint64, ok bool) {
-	d := decoder{rest: record}
-	header := d.take(9)
-	if d.failed {
+	d := wire.NewDecoder(record)
+	header := d.Take(9)
+	if d.Err() != nil {
 		return 0, false
 	}
-	r.Err, r.Int = Error(header[8]), d.varint()
-	for len(d.rest) > 0 {
-		n := d.uvarint()
-		r.Add(d.take(max(n, 1)-1), n > 0)
+	r.Err, r.Int = Error(header[8]), d.Int()
+	for d.More() {
+		n := d.Uint()
+		r.Add(d.Take(max(n, 1)-1), n > 0)
 	}
-	return binary.LittleEndian.Uint64(header), d.done() && r.Err <= TokenTooOld
+	return binary.LittleEndian.Uint64(header), d.Err() == nil && r.Err <= TokenTooOld
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A page is split beyond either bound, so no change to one costs more than a few microseconds,
@@ -116,7 +118,7 @@ func (p *page) store(i int, key, value []byte, scratch *[]byte) {
 	e := &p.entries[i]
 	p.live += size - int(e.size)
 	e.size = uint32(size)
-	_ = append(appendBytes(p.data[e.offset:e.offset], key), value...) // fits, so writes in place
+	_ = append(wire.AppendBytes(p.data[e.offset:e.offset], key), value...) // fits, so writes in place
 }
 
 // reserve makes room for size more bytes of data: by closing the gaps, if that frees enough to last.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A snapshot is its version, the clocks, the keys and the retry records. Each of the last two is a
@@ -147,11 +149,11 @@ func (r *snapshotReader) record() (key, value []byte, expiry int64) {
 		return nil, nil, 0
 	}
 	expiry = int64((r.number() - 1) & math.MaxInt64)
-	d := decoder{rest: r.take(int(size))}
-	if key = d.bytes(); !r.require(!d.failed) {
+	d := wire.NewDecoder(r.take(int(size)))
+	if key = d.Bytes(); !r.require(d.Err() == nil) {
 		return nil, nil, 0
 	}
-	return key, d.rest, expiry
+	return key, d.Rest(), expiry
 }
 
 func (r *snapshotReader) take(n int) []byte {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -87,9 +88,7 @@ func (p *Process) Await(ctx context.Context, probe func(context.Context) error) 
 		if ctx.Err() == nil {
 			last = err
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !pause.For(ctx, pollEvery) {
 			return fmt.Errorf("waiting for %s: %w", p.Name, errors.Join(ctx.Err(), last))
 		}
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/peer"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
@@ -190,12 +191,7 @@ func (n *Node) feed(arrived []peer.Arrival, turn *inputs) {
 
 // logWaits tells the operator what the node is waiting for, for as long as it does.
 func (n *Node) logWaits() {
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-time.After(waitLogInterval):
-		}
+	for pause.For(n.ctx, waitLogInterval) {
 		waiting := map[string]int{}
 		for _, g := range n.Status().Groups {
 			waiting[g.Waiting]++
@@ -233,13 +229,6 @@ func (n *Node) Drain(ctx context.Context) {
 	couldHandOver := func(g replica.Status) bool {
 		return g.Leader == n.config.Self && slices.ContainsFunc(g.Followers, func(f replica.Follower) bool { return f.Live })
 	}
-	for slices.ContainsFunc(n.Status().Groups, couldHandOver) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.ctx.Done():
-			return
-		case <-time.After(statusInterval):
-		}
+	for n.ctx.Err() == nil && slices.ContainsFunc(n.Status().Groups, couldHandOver) && pause.For(ctx, statusInterval) {
 	}
 }

@@ -80,14 +80,10 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 	c.Cleanup(c.stops[id])
 }
 
-type waiter chan struct{}
-
-func (w waiter) Answered(*replica.Request) { w <- struct{}{} }
-
 // do tries node after node until one has done the command.
 func (c *cluster) do(group int, command kv.Command) *kv.Reply {
 	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
-		w := make(waiter, 1)
+		w := make(replica.Signal, 1)
 		req := &replica.Request{Group: placement.GroupID(group), Op: command.Append(nil), Caller: w}
 		c.nodes[1+i%5].Submit(req)
 		if <-w; req.Outcome == replica.Done {

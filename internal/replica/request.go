@@ -39,6 +39,11 @@ type Caller interface {
 	Answered(*Request)
 }
 
+// A Signal is a Caller that another goroutine can wait for. It needs room for all its requests.
+type Signal chan struct{}
+
+func (s Signal) Answered(*Request) { s <- struct{}{} }
+
 // An Outcome says what became of a request. All but Done and Uncertain promise
 // that it was not applied and never will be.
 type Outcome uint8

@@ -20,6 +20,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (
@@ -63,12 +65,7 @@ func OpenNode(dir string) (*Node, error) {
 func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var warned time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(reloadEvery):
-		}
+	for pause.For(ctx, reloadEvery) {
 		changed, err := n.reload()
 		if changed {
 			log.Info("reloaded the credentials", "expires", n.Expires())

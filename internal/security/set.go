@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -18,6 +19,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/wal"
 )
 
 const (
@@ -157,14 +160,8 @@ func write(dir, name string, data []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, "."+name)
-	if err != nil {
+	return wal.WriteFile(wal.OS{}, filepath.Join(dir, name), "."+rand.Text(), func(w io.Writer) error {
+		_, err := w.Write(data)
 		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), filepath.Join(dir, name))
+	})
 }

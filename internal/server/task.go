@@ -72,13 +72,9 @@ func (t task) groupsHere() (groups []placement.GroupID, err error) {
 	return groups, nil
 }
 
-type signal chan struct{}
-
-func (s signal) Answered(*replica.Request) { s <- struct{}{} }
-
 // ask reads from a group. One that another node leads gives an empty reply.
 func (t task) ask(group placement.GroupID, read kv.Command) (kv.Reply, error) {
-	member, answered := t.member.Load(), make(signal, 1)
+	member, answered := t.member.Load(), make(replica.Signal, 1)
 	slot, _ := member.view().Map.SlotsOf(group)
 	r := &replica.Request{Group: group, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
 	member.store.Submit(r)

@@ -79,10 +79,25 @@ func (d *Decoder) Count() int {
 	return int(n)
 }
 
+// Int reads a number written with binary.AppendVarint.
+func (d *Decoder) Int() int64 {
+	zigzag := d.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
 // Bytes reads what AppendBytes wrote.
-func (d *Decoder) Bytes() []byte {
-	n := d.Count()
+func (d *Decoder) Bytes() []byte { return d.Take(d.Uint()) }
+
+// Take reads the next n bytes.
+func (d *Decoder) Take(n uint64) []byte {
+	if n > uint64(len(d.rest)) {
+		d.Fail()
+		return nil
+	}
 	data := d.rest[:n:n]
 	d.rest = d.rest[n:]
 	return data
 }
+
+// Rest returns all that has not been read.
+func (d *Decoder) Rest() []byte { return d.rest }

@@ -164,13 +164,3 @@ func monotonic(at time.Time) time.Time {
 	now := time.Now()
 	return now.Add(at.Sub(now))
 }
-
-// sleepUntil reports whether the time came before ctx ended.
-func sleepUntil(ctx context.Context, at time.Time) bool {
-	select {
-	case <-time.After(time.Until(at)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // An Event happens a third of the way through a run. Nodes come back at two thirds.
@@ -69,7 +70,7 @@ func faultsFile(n *lab.Node) string { return n.Dir + ".faults" }
 
 // happen does what the event does to the cluster's processes, and later undoes it.
 func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, start time.Time, say func(string, ...any)) error {
-	if !e.needsProcesses() || !sleepUntil(ctx, start) {
+	if !e.needsProcesses() || !pause.Until(ctx, start) {
 		return nil
 	}
 	const choosingTime = 100 * time.Millisecond
@@ -81,7 +82,7 @@ func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, star
 	default:
 		victims = victims[:1]
 	}
-	if !sleepUntil(ctx, start.Add(plan.Third(1))) {
+	if !pause.Until(ctx, start.Add(plan.Third(1))) {
 		return nil
 	}
 	var harming errgroup.Group
@@ -94,7 +95,7 @@ func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, star
 	errs := []error{harming.Wait()}
 
 	if e != Restart {
-		sleepUntil(ctx, start.Add(plan.Third(2)))
+		pause.Until(ctx, start.Add(plan.Third(2)))
 	}
 	if symptom, injected := symptoms[e]; injected && ctx.Err() == nil && !fault.Felt(faultsFile(victims[0]), symptom, 1) {
 		errs = append(errs, fmt.Errorf("the event %s never touched %s, so the run shows nothing", e, names[0]))
@@ -141,7 +142,7 @@ func (e Event) harm(c *lab.Cluster, victim *lab.Node) error {
 // busiest returns the nodes in order of the CPU time that they use from now until the given time.
 func busiest(ctx context.Context, c *lab.Cluster, until time.Time) []*lab.Node {
 	before := c.Usage()
-	sleepUntil(ctx, until)
+	pause.Until(ctx, until)
 	used := map[*lab.Node]time.Duration{}
 	for i, after := range c.Usage() {
 		used[c.Nodes[i]] = after.CPU - before[i].CPU

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // hooks are how a generator talks to whoever runs the measurement.
@@ -48,7 +49,7 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	watchers.Go(func() { result.GeneratorCPU = watch(ctx, run, start, job.Plan.Duration, hooks) })
 	if job.Event == Reconnect {
 		watchers.Go(func() {
-			if sleepUntil(ctx, start.Add(job.Plan.Third(1))) {
+			if pause.Until(ctx, start.Add(job.Plan.Third(1))) {
 				dialer.closeAll()
 			}
 		})
@@ -69,13 +70,13 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 
 // watch reports progress each second, and returns the CPU time that the measured time took here.
 func watch(ctx context.Context, run *load.Run, start time.Time, duration time.Duration, hooks hooks) time.Duration {
-	sleepUntil(ctx, start)
+	pause.Until(ctx, start)
 	run.Progress() // of the warm-up
 	before := lab.UsageOf(os.Getpid()).CPU
-	for at := time.Second; at <= duration && sleepUntil(ctx, start.Add(at)); at += time.Second {
+	for at := time.Second; at <= duration && pause.Until(ctx, start.Add(at)); at += time.Second {
 		hooks.progress(int(at/time.Second), run.Progress())
 	}
-	sleepUntil(ctx, start.Add(duration))
+	pause.Until(ctx, start.Add(duration))
 	return lab.UsageOf(os.Getpid()).CPU - before
 }
 

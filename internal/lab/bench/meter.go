@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
 )
@@ -27,7 +28,7 @@ type Sample struct {
 }
 
 func meter(ctx context.Context, target *Target, start time.Time, duration time.Duration) (s Servers) {
-	if !sleepUntil(ctx, start) {
+	if !pause.Until(ctx, start) {
 		return s
 	}
 	busyBefore, stolenBefore := lab.MachineTime()
@@ -35,7 +36,7 @@ func meter(ctx context.Context, target *Target, start time.Time, duration time.D
 	groupsBefore := target.groups(ctx)
 	for at := time.Duration(0); at < duration && ctx.Err() == nil; {
 		at = min(at+time.Second, duration)
-		sleepUntil(ctx, start.Add(at))
+		pause.Until(ctx, start.Add(at))
 		var sample Sample
 		for name, now := range target.Usage(ctx) {
 			if before, known := last[name]; known && now.CPU >= before.CPU {

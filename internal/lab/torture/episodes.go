@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
@@ -64,7 +65,7 @@ func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strik
 	d := dealer{plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 0))}
 	s.await(ctx, "the new cluster to be whole", func() error { return s.whole(ctx) })
 	for first := true; ; first = false {
-		sleep(ctx, calm)
+		pause.For(ctx, calm)
 		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && !first)
 		if finished || ctx.Err() != nil || s.promises.anyBroken() {
 			return strikes

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A Fault is one kind of attack.
@@ -97,7 +98,7 @@ type attack struct {
 	detail string    // for the report; by default, the victim's name
 }
 
-func (a *attack) wait(d time.Duration) { sleep(a.ctx, d) }
+func (a *attack) wait(d time.Duration) { pause.For(a.ctx, d) }
 
 func (a *attack) between(least, most time.Duration) time.Duration {
 	return (least + time.Duration(a.random.Int64N(int64(most-least)))).Round(time.Millisecond)

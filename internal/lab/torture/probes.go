@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -44,7 +45,7 @@ func (s *scene) startProbes(c *client.Client) {
 	for i := range lossyCounters {
 		s.probes.Go(func() {
 			k := counter{key: s.groups[i%len(s.groups)].key("lossy" + strconv.Itoa(i))}
-			for ; s.probing.Err() == nil; sleep(s.probing, countEvery) {
+			for ; s.probing.Err() == nil; pause.For(s.probing, countEvery) {
 				s.increment(s.losing.lossy, &k)
 			}
 		})
@@ -87,7 +88,7 @@ func (s *scene) increment(c *client.Client, k *counter) (done bool) {
 // Its last increment comes after the last fault.
 func (s *scene) keepCounting(c *client.Client, g *group) {
 	k, served := counter{key: g.key("count")}, time.Now()
-	for last := false; !last; sleep(s.probing, countEvery) {
+	for last := false; !last; pause.For(s.probing, countEvery) {
 		last = s.probing.Err() != nil
 		done := s.increment(c, &k)
 		if done || last {
@@ -105,11 +106,11 @@ func (s *scene) watchHold(c *client.Client, key string, ttl time.Duration) {
 	keys := []string{key}
 	hold := c.Do(s.probing, client.Command{Kind: client.Set, Keys: keys, Values: []string{"held"}, TTL: ttl})
 	if hold.Outcome != client.Done {
-		sleep(s.probing, countEvery)
+		pause.For(s.probing, countEvery)
 		return
 	}
 	due := time.Now().Add(ttl) // at the latest
-	for lateness := time.Duration(0); s.probing.Err() == nil; sleep(s.probing, 20*time.Millisecond) {
+	for lateness := time.Duration(0); s.probing.Err() == nil; pause.For(s.probing, 20*time.Millisecond) {
 		read := c.Do(s.probing, client.Command{Kind: client.Get, Keys: keys})
 		if read.Outcome != client.Done {
 			continue
@@ -157,7 +158,7 @@ const (
 // the same queries about every group, pipelined and without waiting, so some are
 // in that node's socket at the worst moment of each fault.
 func (s *scene) question(ctx context.Context, m *member, kinds ...queryKind) {
-	for ; ctx.Err() == nil; sleep(ctx, questionEvery) {
+	for ; ctx.Err() == nil; pause.For(ctx, questionEvery) {
 		conn, err := resp.Dialer{}.Dial(ctx, m.Addr)
 		if err != nil {
 			continue
@@ -195,7 +196,7 @@ func (s *scene) ask(ctx context.Context, m *member, kinds []queryKind, conn *res
 		if _, err := conn.Write(batch); err != nil {
 			return
 		}
-		sleep(ctx, questionEvery)
+		pause.For(ctx, questionEvery)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A scene is a cluster under attack: what the faults act on, and what the probes
@@ -163,7 +164,7 @@ const awaitMax = time.Minute
 
 // await polls until ready returns nil, and reports whether it did.
 func (s *scene) await(ctx context.Context, what string, ready func() error) bool {
-	for start := time.Now(); ctx.Err() == nil; sleep(ctx, 20*time.Millisecond) {
+	for start := time.Now(); ctx.Err() == nil; pause.For(ctx, 20*time.Millisecond) {
 		err := ready()
 		if err == nil {
 			return true
@@ -253,11 +254,4 @@ func (s *spans) longestOutside(from, to time.Time) (longest time.Duration) {
 		}
 	}
 	return max(longest, to.Sub(from))
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
