@@ -55,6 +55,7 @@ Faults:` + catalogue.String(),
 	flags.BoolVar(&plan.Overlap, "overlap", true, "let up to three faults strike together")
 	flags.IntVar(&plan.Cluster.Nodes, "nodes", 5, "number of nodes")
 	flags.IntVar(&plan.Cluster.Groups, "groups", 60, "number of Raft groups")
+	flags.BoolVar(&plan.Cluster.Secure, "secure", false, "give the cluster credentials: TLS and passwords throughout")
 	flags.StringVar(&plan.Cluster.Dir, "dir", "", "new directory for disks, logs and the history (default: temporary, kept on failure)")
 	flags.Float64Var(&plan.Load.Rate, "rate", plan.Load.Rate, "requests a second")
 	flags.IntVar(&plan.Load.Seats, "seats", plan.Load.Seats, "number of seats")

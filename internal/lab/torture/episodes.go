@@ -156,5 +156,5 @@ func (s *scene) whole(ctx context.Context) error {
 const lagMax = 200 // entries
 
 func (m *member) administer(ctx context.Context, verb string, arg, result any) error {
-	return admin.Admin{}.Call(ctx, m.Addr, verb, arg, result)
+	return admin.Admin{Dialer: m.dialer}.Call(ctx, m.Addr, verb, arg, result)
 }

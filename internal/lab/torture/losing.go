@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (
@@ -30,13 +31,13 @@ type losingStore struct {
 	calls, timedOut, unknown atomic.Int64
 }
 
-func dialLossy(ctx context.Context, addrs []string) (c *client.Client, err error) {
-	options := client.Options{
-		Addrs: addrs, Timeout: lossyDeadline, AttemptTimeout: lossyAttempt,
-		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			return goingDeaf{conn, time.Now().Add(rand.N(hearingMax))}, err
-		},
+func dialLossy(ctx context.Context, options client.Options) (c *client.Client, err error) {
+	options.Timeout, options.AttemptTimeout = lossyDeadline, lossyAttempt
+	dialer := resp.Dialer{TLS: options.TLS, Username: options.Username, Password: options.Password}
+	options.TLS, options.Password = nil, "" // only the replies to commands are to be lost
+	options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dialer.Dial(ctx, addr)
+		return goingDeaf{conn, time.Now().Add(rand.N(hearingMax))}, err
 	}
 	for range 100 { // it loses the replies that it needs to start, too
 		if c, err = client.Dial(ctx, options); err == nil {

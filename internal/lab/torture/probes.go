@@ -159,7 +159,7 @@ const (
 // in that node's socket at the worst moment of each fault.
 func (s *scene) question(ctx context.Context, m *member, kinds ...queryKind) {
 	for ; ctx.Err() == nil; pause.For(ctx, questionEvery) {
-		conn, err := resp.Dialer{}.Dial(ctx, m.Addr)
+		conn, err := m.dialer.Dial(ctx, m.Addr)
 		if err != nil {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A scene is a cluster under attack: what the faults act on, and what the probes
@@ -40,6 +41,7 @@ type scene struct {
 // A member is a node of the cluster.
 type member struct {
 	*lab.Node
+	dialer resp.Dialer
 	cutOff spans // certainly out of touch with a majority
 	paused spans
 
@@ -59,7 +61,8 @@ func faultsFile(n *lab.Node) string { return n.Dir + ".faults" }
 
 // admit puts a node among those that are probed and attacked.
 func (s *scene) admit(n *lab.Node) *member {
-	m := &member{Node: n}
+	login := s.cluster.Login
+	m := &member{Node: n, dialer: resp.Dialer{TLS: login.TLS, Username: login.Username, Password: login.Password}}
 	var ctx context.Context
 	ctx, m.stopProbing = context.WithCancel(s.probing)
 	// Reads have a connection to themselves, or they would wait safely behind a write that cannot commit.

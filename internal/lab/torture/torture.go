@@ -32,6 +32,8 @@ const (
 	episodeAllowance = 12 * time.Second
 	endAllowance     = 30 * time.Second
 
+	checkAllowance = 10 * time.Minute // at least; an inconclusive check fails the run
+
 	// Faults may fail some requests. If they fail more, too little was tested.
 	answeredShareMin = 0.8
 	// A fault can miss, as when a flipped bit lands in unused space.
@@ -149,7 +151,8 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load
 	defer s.cluster.Close()
 
 	// The probes have a client of their own, so that they do not queue behind the load's backlog.
-	options := client.Options{Addrs: s.cluster.Addrs(), Timeout: 2 * outageMax}
+	options := s.cluster.ClientOptions()
+	options.Timeout = 2 * outageMax
 	prober, err := client.Dial(ctx, options)
 	if err != nil {
 		return nil, err
@@ -160,7 +163,7 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load
 		return nil, err
 	}
 	defer s.losing.sound.Close()
-	if s.losing.lossy, err = dialLossy(ctx, options.Addrs); err != nil {
+	if s.losing.lossy, err = dialLossy(ctx, options); err != nil {
 		return nil, err
 	}
 	defer s.losing.lossy.Close()
@@ -215,7 +218,15 @@ func (s *scene) weigh(ctx context.Context, run *load.Run, report *Report) error 
 	if err := w.Close(); err != nil {
 		return err
 	}
-	if report.checked, err = check.Files(ctx, []string{file}, check.Options{ClockRateError: plan.Load.ClockRateError}); err != nil {
+	shown := time.Now()
+	options := check.Options{ClockRateError: plan.Load.ClockRateError, Progress: func(at check.Progress) {
+		if at.Total > 0 && time.Since(shown) >= 10*time.Second {
+			plan.Progress("  %s: %d%%", at.Stage, 100*at.Done/at.Total)
+			shown = time.Now()
+		}
+	}}
+	options.Timeout = max(checkAllowance, 2*report.Load.Elapsed)
+	if report.checked, err = check.Files(ctx, []string{file}, options); err != nil {
 		return err
 	}
 	report.Operations, report.Verdict = report.checked.Ops, report.checked.Verdict.String()
