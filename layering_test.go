@@ -1,0 +1,146 @@
+// Package tappet_test holds the rules of ARCHITECTURE.md that a program can check.
+package tappet_test
+
+import (
+	"bytes"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const (
+	module       = "github.com/harrowgate/tappet/"
+	fileLinesMax = 600
+)
+
+// layers lists every package, without "internal/". One imports only from the rows below its own.
+var layers = [][]string{
+	{"cmd/tappet", "compare", "examples/go", "examples/go-redis", "e2e", "sim"},
+	{"lab/bench", "lab/torture"},
+	{"lab", "lab/load"},
+	{"daemon", "client"},
+	{"backup", "monitor", "fault"},
+	{"admin", "server"},
+	{"cluster", "node"},
+	{"disk", "peer", "gossip", "security", "check"},
+	{"engine", "wal", "check/replay", "check/search", "check/synth"},
+	{"replica"},
+	{"kv"},
+	{"placement", "wire", "resp", "poll", "pause", "history"},
+}
+
+// A package of one of these sets imports none of ours from outside it.
+var (
+	core    = []string{"engine", "replica", "kv", "placement", "wire"}
+	checker = []string{"check", "check/replay", "check/search", "check/synth", "history"}
+	// The client brings neither Raft nor the server into its users' programs.
+	client = []string{"client", "history", "pause", "placement", "resp", "security", "wal", "wire"}
+)
+
+// What the core must be handed, so that the simulator can replay it.
+var (
+	impureImport = regexp.MustCompile(`^(os|net|syscall|context|sync|runtime|io/fs|(math|crypto)/rand|golang.org/x/sys)(/|$)`)
+	clockCall    = regexp.MustCompile(`^(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$`)
+)
+
+func TestImportsPointOneWay(t *testing.T) {
+	eachSourceFile(t, func(name, pkg string, file *ast.File) {
+		if layerOf(pkg) < 0 {
+			t.Fatalf("give package %s a place in layers, and in ARCHITECTURE.md", pkg)
+		}
+		for _, imported := range importsOf(file) {
+			if imported, ours := strings.CutPrefix(imported, module); ours && !mayImport(pkg, shortName(imported)) {
+				t.Errorf("%s may not import %s", name, imported)
+			}
+		}
+	})
+}
+
+func mayImport(pkg, imported string) bool {
+	leaves := func(set []string) bool { return slices.Contains(set, pkg) && !slices.Contains(set, imported) }
+	return layerOf(imported) > layerOf(pkg) && !leaves(core) && !leaves(checker) && !leaves(client)
+}
+
+func TestTheCoreHasNoIONoClockAndNoGoroutines(t *testing.T) {
+	eachSourceFile(t, func(name, pkg string, file *ast.File) {
+		if !slices.Contains(core, pkg) {
+			return
+		}
+		for _, imported := range importsOf(file) {
+			if impureImport.MatchString(imported) {
+				t.Errorf("%s imports %s", name, imported)
+			}
+		}
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", name)
+			case *ast.SelectorExpr:
+				if from, ok := node.X.(*ast.Ident); ok && from.Name == "time" && clockCall.MatchString(node.Sel.Name) {
+					t.Errorf("%s uses time.%s", name, node.Sel.Name)
+				}
+			}
+		}
+	})
+}
+
+func TestNoFileIsTooLong(t *testing.T) {
+	eachGoFile(t, func(name string, text []byte) {
+		if lines := bytes.Count(text, []byte("\n")); lines > fileLinesMax {
+			t.Errorf("%s has %d lines; split it", name, lines)
+		}
+	})
+}
+
+func layerOf(pkg string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
+}
+
+func shortName(dir string) string { return strings.Replace(dir, "internal/", "", 1) }
+
+func importsOf(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		imported, _ := strconv.Unquote(spec.Path.Value) // it has been parsed
+		paths = append(paths, imported)
+	}
+	return paths
+}
+
+// eachSourceFile leaves out tests, and ignores build tags.
+func eachSourceFile(t *testing.T, visit func(name, pkg string, file *ast.File)) {
+	eachGoFile(t, func(name string, text []byte) {
+		file, err := parser.ParseFile(token.NewFileSet(), name, text, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.HasSuffix(name, "_test.go") {
+			visit(name, shortName(path.Dir(name)), file)
+		}
+	})
+}
+
+func eachGoFile(t *testing.T, visit func(name string, text []byte)) {
+	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
+			return fs.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(name, ".go") {
+			return err
+		}
+		text, err := os.ReadFile(name)
+		visit(name, text)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
