@@ -56,6 +56,7 @@ func (r *Replica) Lost(node placement.NodeID) {
 }
 
 func (r *Replica) forgetLeader() {
+	r.endRun()
 	must(r.raft.ForgetLeader())
 	r.process()
 }

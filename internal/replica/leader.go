@@ -18,6 +18,9 @@ type leadership struct {
 	current     bool          // it has applied an entry of this term
 	clockOffset time.Duration // log time less the monotonic clock
 	followers   []follower
+	// Followers go on needing the old members until they learn that a change was
+	// committed. A majority has that on disk once this later entry is committed too.
+	settlesAt uint64
 
 	entry      []byte // to be proposed at the end of this turn
 	unproposed queue  // the writes in it

@@ -110,7 +110,7 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil }
-func (s storage) LastIndex() (uint64, error)  { return s.log.last().Index, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.seenIndex(), nil }
 
 func (s storage) Entries(lo, hi, bytesMax uint64) ([]*pb.Entry, error) {
 	if lo <= s.log.base.Index {

@@ -36,7 +36,6 @@ const (
 	uncommittedBytesMax = 32 << 20
 	heldMessagesMax     = 1024
 	idleBufferBytesMax  = 512 << 10
-	applyEntriesMin     = 16
 	noLimit             = math.MaxUint64
 )
 
@@ -83,11 +82,13 @@ type Replica struct {
 	raft   *raft.RawNode   // nil while id is 0
 
 	kept
-	state   *kv.State
-	applied Position
+	state      *kv.State
+	applied    Position
+	lastChange uint64 // no change of members in the log is later than this index
 
 	written uint64 // the batch of its latest record
 	held    []heldMessage
+	run     run
 	scratch []byte
 	out     Message
 
@@ -105,7 +106,7 @@ type Replica struct {
 // A heldMessage promises something, so it waits until its batch is synced.
 type heldMessage struct {
 	batch uint64
-	*pb.Message
+	Message
 }
 
 // New starts a replica, and applies what it knows to be committed.
@@ -123,6 +124,7 @@ func New(host Host, s *Stored, wanted placement.Group) *Replica {
 }
 
 func (r *Replica) startRaft() {
+	r.run, r.lastChange = run{}, r.log.last().Index
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.id),
@@ -183,19 +185,17 @@ func (r *Replica) Step(m *Message) {
 }
 
 func (r *Replica) stepRaft(m *Message) {
-	if r.overtaken(m) {
+	if r.overtaken(m) || r.extendRun(m) {
 		return
 	}
-	// The steady flow of a term is left for Flush to process all at once.
+	// A leader's acknowledgements are left for Flush to process all at once.
 	// Anything else sees the replica up to date, and leaves it so.
-	if steady := m.Term == r.term && (m.Kind == AppendReply || m.Kind == Append && m.From == r.leader); !steady {
-		r.process()
+	if m.Kind != AppendReply || m.Term != r.term {
+		r.endRun()
 		if !r.admit(m) {
 			return
 		}
 		defer r.process()
-	} else if m.Kind == Append && r.canApplyLater(m) {
-		m.Commit = 0
 	}
 	if m.Term >= r.term {
 		r.heard(m)
@@ -268,7 +268,7 @@ func (r *Replica) process() {
 			case pb.MsgVote:
 				// Asking before the term is on disk would let a crashed
 				// candidate win the same term twice.
-				r.hold(m)
+				r.hold(fromRaft(m))
 			case pb.MsgApp:
 				if !r.onlyAnnouncesCommit(m) {
 					r.sendRaft(m)
@@ -297,14 +297,6 @@ func (r *Replica) onlyAnnouncesCommit(m *pb.Message) bool {
 	return len(m.Entries) == 0 && f != nil && f.acknowledging && r.serving()
 }
 
-// canApplyLater lets a follower apply entries in runs, which costs far less
-// each. Not while a client waits for one, and not past a change of members:
-// that entry must go to disk with the commit index that permitted it.
-func (r *Replica) canApplyLater(m *Message) bool {
-	return m.Commit < r.commit+applyEntriesMin && r.proposed.head == nil &&
-		!slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal })
-}
-
 func (r *Replica) store(m *pb.Message) {
 	promised := false
 	if m.Term != nil {
@@ -314,7 +306,13 @@ func (r *Replica) store(m *pb.Message) {
 	if m.Snapshot != nil {
 		r.install(m.Snapshot.Metadata)
 	}
+	if r.run.entries > 0 && len(m.Entries) > 0 {
+		r.run, m.Entries = run{}, nil // they are the run, which is stored already
+	}
 	must(r.log.append(m.Entries))
+	if slices.ContainsFunc(m.Entries, changesMembers) {
+		r.lastChange = r.log.last().Index
+	}
 	switch {
 	case m.Snapshot != nil:
 		r.writeBase(r.applied, &r.config)
@@ -329,11 +327,11 @@ func (r *Replica) store(m *pb.Message) {
 		if response.GetType() == pb.MsgPreVoteResp && !response.GetReject() {
 			r.campaignIn = max(r.campaignIn, heartbeatTicks) // let that candidate go first
 		}
-		r.hold(response)
+		r.hold(fromRaft(response))
 	}
 }
 
-func (r *Replica) hold(m *pb.Message) {
+func (r *Replica) hold(m Message) {
 	if len(r.held) == heldMessagesMax { // the disk hangs; Raft survives a lost message
 		r.held = r.held[1:]
 	}
@@ -343,16 +341,15 @@ func (r *Replica) hold(m *pb.Message) {
 func (r *Replica) releaseHeld() {
 	n := 0
 	for ; n < len(r.held) && r.held[n].batch <= r.host.Synced(); n++ {
-		if m := r.held[n].Message; ID(m.GetTo()) == r.id {
-			_ = r.raft.Step(m) // fails only if it has since been removed
+		if m := &r.held[n].Message; m.To == r.id {
+			m.From = r.id
+			_ = r.raft.Step(m.toRaft()) // fails only if it has since been removed
 		} else {
-			r.sendRaft(m)
+			r.send(*m)
 		}
 	}
 	if n > 0 {
-		left := copy(r.held, r.held[n:])
-		clear(r.held[left:])
-		r.held = r.held[:left]
+		r.held = r.held[:copy(r.held, r.held[n:])]
 	}
 }
 

@@ -46,9 +46,10 @@ func (r *Replica) beginEntry() {
 // there is no leader: a hold can end late, but not early.
 func (r *Replica) logTime() time.Duration { return r.host.Now() + r.lead.clockOffset }
 
-// proposeTime lets time pass in the log when no write does so.
+// proposeTime lets time pass in the log, or a change settle, when no write does so.
 func (r *Replica) proposeTime() {
-	if due, ok := r.state.Due(); ok && due <= r.logTime() && r.log.last() == r.applied && r.serving() {
+	due, ok := r.state.Due()
+	if r.log.last() == r.applied && (ok && due <= r.logTime() || r.applied.Index < r.lead.settlesAt) {
 		r.beginEntry()
 	}
 }
@@ -79,6 +80,9 @@ func (r *Replica) apply(e *pb.Entry) {
 		context := wire.NewDecoder(change.Context) // empty if the library proposed it
 		r.config = configOf(r.raft.ApplyConfChange(change), max(r.config.MapVersion, context.Uint()))
 		r.trackFollowers()
+		if r.lead != nil {
+			r.lead.settlesAt = r.log.last().Index + 1
+		}
 		r.writeEntries(nil) // or a restart could bring back voters that are gone
 	case len(e.Data) > 0:
 		if l := r.lead; l != nil && l.current {

@@ -181,3 +181,16 @@ func TestIdleGroupFinishesAChangeAfterAFailedHandOver(t *testing.T) {
 		c.awaitSettled()
 	})
 }
+
+// Once a move is reported over, the old members may be switched off, and the leader may die.
+func TestMoveIsOverOnlyOnceFollowersKnowIt(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		n4 := c.spare()
+		c.move(c.n1, c.n2, n4)
+		for leader := c.n1; !c.status(leader).Settled || !slices.Contains(c.status(leader).Voters, n4.id); c.wait(ms / 10) {
+			c.expect(c.now < time.Minute, "the move never ended")
+		}
+		c.split(c.n1, c.n3)
+		c.set(c.elected(c.n2, n4), "without the old members")
+	})
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Nearly every message that a follower gets is the next entry from the leader
+// that it knows, which Raft has only one answer to: store it, and acknowledge it
+// once synced. Going through the library for each costs more than all else that
+// a follower does. So the replica does that much itself, and shows the library
+// those entries later, a run at a time, and always before anything else. To the
+// library this is a slow network that merges appends.
+
+const runEntriesMax = 16
+
+// A run is the end of the log that the library has not seen.
+type run struct {
+	entries uint64
+	commit  uint64 // as the leader last gave it
+}
+
+// extendRun takes in an append, if it is of that plain kind. A change of members
+// is not: it must go to disk with the commit index that permitted it. And nothing
+// is put off while such a change, or a client, waits for this replica to apply it.
+func (r *Replica) extendRun(m *Message) bool {
+	if m.Kind != Append || m.Term != r.term || m.From != r.leader || m.position() != r.log.last() ||
+		len(m.Entries) == 0 || slices.ContainsFunc(m.Entries, changesMembers) || r.commit < r.lastChange || r.proposed.head != nil {
+		return false
+	}
+	r.heard(m)
+	must(r.log.append(m.Entries))
+	r.writeEntries(m.Entries)
+	r.hold(Message{Kind: AppendReply, To: m.From, Term: r.term, Index: r.log.last().Index})
+	if r.run = (run{r.run.entries + uint64(len(m.Entries)), m.Commit}); r.run.entries >= runEntriesMax {
+		r.endRun()
+	}
+	return true
+}
+
+func changesMembers(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
+
+// endRun brings the library up to date with everything.
+func (r *Replica) endRun() {
+	if r.run.entries > 0 {
+		seen := r.seenIndex()
+		term, _ := storage{r}.Term(seen)
+		merged := Message{
+			Kind: Append, From: r.leader, To: r.id, Term: r.term, LogTerm: term, Index: seen, Commit: r.run.commit,
+			Entries: r.log.slice(seen+1, r.log.last().Index+1, noLimit),
+		}
+		must(r.raft.Step(merged.toRaft()))
+	}
+	r.process()
+}
+
+// seenIndex is where the log ends, as far as the library knows.
+func (r *Replica) seenIndex() uint64 { return r.log.last().Index - r.run.entries }
