@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
@@ -71,6 +72,35 @@ func TestOnlyTheProcessThatWasSeenEmptyFounds(t *testing.T) {
 	other.Cluster = "other"
 	if founder.admit(other.Encode()) == nil {
 		t.Error("a member let itself into another cluster")
+	}
+}
+
+// reporting is a store that has only a status.
+type reporting struct {
+	Store
+	status engine.Status
+}
+
+func (r *reporting) Status() *engine.Status { return &r.status }
+
+// A rejoined node votes at once, but until the change is over its dead former self counts as a failure.
+func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
+	m, first, store := open(t, t.TempDir()), foundWith(t, ""), &reporting{}
+	if err := m.admit(first.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	var leads []gossip.Claim
+	for g := range placement.GroupID(len(first.Groups)) {
+		leads = append(leads, gossip.Claim{Group: g, Term: 2})
+		store.status.Groups = append(store.status.Groups, replica.Status{Group: g, Leader: m.admission.Self, Voting: true})
+	}
+	m.gossip.Report(leads)
+	m.store = store
+	close(m.running)
+	for _, changing := range []bool{false, true} {
+		if store.status.Groups[3].Changing = changing; (m.Ready() != nil) != changing {
+			t.Errorf("with changing = %v, Ready returns %v", changing, m.Ready())
+		}
 	}
 }
 

@@ -161,6 +161,8 @@ func (m *Member) Ready() error {
 			return fmt.Errorf("group %d waits %s", id, r.Waiting)
 		case !r.Voting || r.Leader == 0 || r.Leader != heard[id].node:
 			return fmt.Errorf("group %d has no leader", id)
+		case r.Changing:
+			return fmt.Errorf("group %d is changing its voters", id)
 		}
 	}
 	return nil

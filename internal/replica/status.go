@@ -22,6 +22,8 @@ type Status struct {
 	Snapshot uint64             `json:"snapshot"` // the index of its snapshot on disk
 	Voters   []placement.NodeID `json:"voters"`
 	Learners []placement.NodeID `json:"learners,omitempty"`
+	// Changing means that the group may still need a majority of its old voters, as well as of its new ones.
+	Changing bool `json:"changing,omitempty"`
 	// Settled means that the voters are the map's members, and no change is under way.
 	Settled   bool       `json:"settled"`
 	Followers []Follower `json:"followers,omitempty"` // known to the leader only
@@ -45,8 +47,9 @@ func (r *Replica) Status() Status {
 		Group: r.group, Leader: r.leaderNode(), Serving: r.serving(), Voting: !r.silent() && r.config.votes(r.id),
 		Term: r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index,
 		Voters: nodesOf(r.config.Voters), Learners: nodesOf(r.config.Learners),
-		Settled: len(r.config.members()) == len(r.wanted.Members) && !r.config.joint() && r.hasWantedVoters(),
-		Keys:    r.state.Keys(), Bytes: r.state.Size(), Counts: r.counts, Waiting: r.waitingFor(),
+		Changing: r.config.joint() || r.lead != nil && r.applied.Index < r.lead.settlesAt,
+		Settled:  len(r.config.members()) == len(r.wanted.Members) && !r.config.joint() && r.hasWantedVoters(),
+		Keys:     r.state.Keys(), Bytes: r.state.Size(), Counts: r.counts, Waiting: r.waitingFor(),
 	}
 	if r.lead != nil {
 		s.Settled = s.Settled && r.lead.current && r.applied.Index >= r.lead.settlesAt
