@@ -124,14 +124,14 @@ func (e *Engine) diskCrawls() bool {
 
 // tickStorage takes snapshots one at a time, evenly spaced through the log, and
 // always of the group that holds back its oldest part. One round of them costs
-// the size of the state, so that much log is allowed for it: disk use and the
+// the size of the state, so twice as much log is allowed for it: disk use and the
 // time to restart stay in proportion to the data.
 func (e *Engine) tickStorage() {
 	e.stateBytes = 0
 	for _, h := range e.replicas {
 		e.stateBytes += h.State().Size()
 	}
-	roundBytes := max(e.LogBytesMin, e.stateBytes)
+	roundBytes := max(e.LogBytesMin, 2*e.stateBytes)
 	share := roundBytes / int64(max(1, len(e.replicas)))
 	if e.saving != nil || e.logDebt < share {
 		return

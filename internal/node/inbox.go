@@ -2,12 +2,20 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
-const inboxRequestsMax = 1 << 16
+// A burst is taken in whole, since it will pass. But a node whose turns stay
+// full is overloaded, and queueing more would only make every answer late. It
+// then takes one turn's worth at a time, and refuses the rest at once.
+const (
+	burstRequestsMax = 1 << 16
+	turnRequestsFull = 2048
+	burstTimeMax     = 200 * time.Millisecond
+)
 
 // inputs are what other goroutines have for one turn.
 type inputs struct {
@@ -22,18 +30,25 @@ type inbox struct {
 
 	mu sync.Mutex
 	inputs
-	closed bool
+	closed     bool
+	calmAt     time.Time // when a turn was last far from full
+	overloaded bool
 }
 
-func (in *inbox) addRequests(requests []*replica.Request) bool {
+// addRequests returns those for which there is no room.
+func (in *inbox) addRequests(requests []*replica.Request) (refused []*replica.Request) {
 	in.mu.Lock()
-	fits := !in.closed && len(in.requests) < inboxRequestsMax
-	if fits {
-		in.requests = append(in.requests, requests...)
+	limit := burstRequestsMax
+	if in.closed {
+		limit = 0
+	} else if in.overloaded {
+		limit = turnRequestsFull
 	}
+	n := max(0, min(len(requests), limit-len(in.requests)))
+	in.requests = append(in.requests, requests[:n]...)
 	in.mu.Unlock()
 	in.wake()
-	return fits
+	return requests[n:]
 }
 
 func (in *inbox) addEvent(event func(*engine.Engine)) {
@@ -44,12 +59,16 @@ func (in *inbox) addEvent(event func(*engine.Engine)) {
 }
 
 // swap takes the gathered inputs, in exchange for the memory of the last turn's.
-func (in *inbox) swap(turn *inputs) {
+func (in *inbox) swap(turn *inputs, now time.Time) {
 	clear(turn.requests)
 	clear(turn.events)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	*turn, in.inputs = in.inputs, inputs{turn.requests[:0], turn.events[:0]}
+	if len(turn.requests) < turnRequestsFull/4 {
+		in.calmAt = now
+	}
+	in.overloaded = now.Sub(in.calmAt) > burstTimeMax
 }
 
 // close returns the requests that no turn will take.

@@ -111,7 +111,7 @@ func Open(c Config) (*Node, error) {
 		d.Close()
 		return nil, err
 	}
-	n.inbox.wake = n.transport.Wake
+	n.inbox.wake, n.inbox.calmAt = n.transport.Wake, time.Now()
 	n.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found, Leases: c.Leases,
 		LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
@@ -160,7 +160,7 @@ func (n *Node) loop() {
 	e := n.engine
 	for n.ctx.Err() == nil {
 		arrived := n.transport.Wait(e.NextTick() - n.config.Clock().Monotonic)
-		n.inbox.swap(&turn)
+		n.inbox.swap(&turn, time.Now())
 		now := n.config.Clock()
 		e.Begin(now)
 		n.feed(arrived, &turn)
@@ -206,10 +206,8 @@ func (n *Node) logWaits() {
 // Submit hands requests to their groups, in order. One that finds no room is
 // answered at once, on the caller's goroutine.
 func (n *Node) Submit(requests ...*replica.Request) {
-	if !n.inbox.addRequests(requests) {
-		for _, req := range requests {
-			req.Answer(replica.Busy, 0)
-		}
+	for _, req := range n.inbox.addRequests(requests) {
+		req.Answer(replica.Busy, 0)
 	}
 }
 

@@ -20,7 +20,10 @@ const (
 	// its commands for other groups should go on meanwhile.
 	connCallsMax = 32 << 10
 	loopCallsMax = 128 << 10
-	connCallsMin = 16 // allowed even when the loop is at its limit
+	// One deep pipeline is slowed down before it can overload the node, which
+	// refuses only a crowd.
+	connUnansweredMax = 2 << 10
+	connCallsMin      = 16 // allowed even when the loop is at its limit
 
 	connCallBytesMax   = 8 << 20
 	connUnsentBytesMax = 16 << 20
@@ -55,6 +58,7 @@ type conn struct {
 	in         []byte // read and not yet taken
 	head, tail *call  // taken and not yet replied to, oldest first
 	calls      int
+	unanswered int // of those calls
 	callBytes  int
 	replyBytes atomic.Int64
 	heldBytes  int
@@ -168,7 +172,7 @@ func (c *conn) hasRoom() bool {
 		return c.calls < connCallsMin && len(c.socket.Unsent()) < strangerBytesMax
 	}
 	crowded := c.loop.calls >= loopCallsMax || c.loop.heldBytes >= loopHeldBytesMax/2
-	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) &&
+	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) && c.unanswered < connUnansweredMax &&
 		c.callBytes < connCallBytesMax && c.replyBytes.Load() < connReplyBytesMax/2 &&
 		len(c.socket.Unsent()) < connUnsentBytesMax
 }
@@ -314,6 +318,9 @@ func (c *conn) push(k *call) {
 	}
 	c.tail = k
 	k.bytes += len(k.Op) + len(k.text)
+	if !k.done {
+		c.unanswered++
+	}
 	c.calls++
 	c.loop.calls++
 	c.callBytes += k.bytes
@@ -331,9 +338,10 @@ func (c *conn) pop() *call {
 }
 
 func (c *conn) answered(k *call) {
+	c.unanswered--
 	if k.done = true; c.phase == closed {
 		k.release()
-	} else if k == c.head {
+	} else if k == c.head || c.paused {
 		c.loop.touch(c)
 	}
 }

@@ -160,9 +160,9 @@ func (l *Log) Append(batch uint64, data []byte) error {
 	f := frame{Mark{Batch: batch}, l.last.Sum, data}
 	l.buffer = f.encode(l.buffer[:0], salt(l.ID, current.number))
 	end := l.offset + int64(len(l.buffer))
-	if end > l.fileBytes {
-		// Zeros written ahead spare the next syncs the growing of the file.
-		l.buffer = append(l.buffer, make([]byte, l.SegmentBytes/stepsPerSegment)...)
+	if step := l.SegmentBytes / stepsPerSegment; end > l.fileBytes && int64(len(l.buffer)) < step/4 {
+		// Zeros written ahead spare the next few syncs the growing of the file.
+		l.buffer = append(l.buffer, make([]byte, step)...)
 	}
 	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
 		return err
