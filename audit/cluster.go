@@ -1,0 +1,210 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A cluster is real processes on a loopback address of their own, whose peer traffic passes through proxies.
+// The one named "leases" runs with --leases, and the one named "tls" with credentials.
+type cluster struct {
+	name, host, dir, witnesses string
+	flags, login               []string
+	tls                        *tls.Config
+	password                   string
+	net                        network
+
+	mu      sync.Mutex
+	members []*node
+	made    int
+}
+
+type node struct {
+	name, addr, peer, http string
+	dir, witness           string
+	args                   []string
+	pid                    atomic.Int64
+	exited                 chan struct{}
+	cutAt                  atomic.Int64 // since when it has been on a minority side, or 0
+}
+
+var hosts atomic.Int32
+
+func newCluster(name string, size, groups int) *cluster {
+	c := &cluster{
+		name:      name,
+		host:      fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>8%250, os.Getpid()%256, hosts.Add(1)),
+		dir:       must(os.MkdirTemp(scratch, name+"-")),
+		witnesses: must(os.MkdirTemp("/dev/shm", "tappet-audit-")),
+	}
+	c.net.nodes = c.nodes
+	switch name {
+	case "leases":
+		c.flags = []string{"--leases"}
+	case "tls":
+		secrets := filepath.Join(c.dir, "secrets")
+		c.admin("credentials", "new", secrets, c.host)
+		c.flags = []string{"--credentials", secrets + "/node"}
+		c.login = []string{"--login", secrets + "/logins/admin"}
+		c.tls = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: c.host}
+		c.tls.RootCAs.AppendCertsFromPEM([]byte(c.secret("app", "ca.crt")))
+		c.password = c.secret("app", "password")
+	}
+	found := []string{"init", "--groups", fmt.Sprint(groups)}
+	for range size {
+		found = append(found, c.add().addr)
+	}
+	for _, n := range c.nodes() {
+		for tries := 0; tries < 200 && !n.says("/healthz"); tries++ {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	c.admin(found...)
+	c.settle("founding")
+	return c
+}
+
+func (c *cluster) secret(user, file string) string {
+	return strings.TrimSpace(string(must(os.ReadFile(filepath.Join(c.dir, "secrets/logins", user, file)))))
+}
+
+func (c *cluster) try(args ...string) (string, int) { return tappet(append(args, c.login...)...) }
+
+func (c *cluster) admin(args ...string) {
+	if out, status := c.try(args...); status != 0 {
+		panic(fmt.Sprint(args, out))
+	}
+}
+
+func (c *cluster) nodes() []*node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.members
+}
+
+// add starts a node on an empty disk. Flags override the usual ones.
+func (c *cluster) add(flags ...string) *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.made++
+	port := func(base int) string { return fmt.Sprintf("%s:%d", c.host, base+c.made) }
+	n := &node{name: fmt.Sprint("n", c.made), addr: port(21000), peer: port(21100), http: port(21200)}
+	n.dir, n.witness = filepath.Join(c.dir, n.name), filepath.Join(c.witnesses, n.name)
+	c.net.proxy(n, port(21300))
+	// A short log makes nodes snapshot, and catch up from snapshots, many times in a run.
+	n.args = append([]string{"serve", "--name", n.name, "--dir", n.dir, "--witness-dir", n.witness, "--log-bytes", "8MiB",
+		"--listen", n.addr, "--peer", port(21300), "--http", n.http, "--advertise-peer", n.peer}, c.flags...)
+	for i := 1; i <= 7; i++ {
+		if i != c.made {
+			n.args = append(n.args, "--join", fmt.Sprintf("%s:%d", c.host, 21100+i))
+		}
+	}
+	n.args = append(n.args, flags...)
+	c.members = append(slices.Clone(c.members), n)
+	n.start()
+	return n
+}
+
+func (c *cluster) forget(n *node) {
+	kill(n)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.members = slices.DeleteFunc(slices.Clone(c.members), func(m *node) bool { return m == n })
+}
+
+// settle waits until every node votes in all its groups, so that the next fault stays within the assumptions.
+func (c *cluster) settle(after string) bool {
+	deadline := time.Now().Add(40 * time.Second)
+	for calm := 0; calm < 3; calm++ {
+		time.Sleep(100 * time.Millisecond)
+		for _, n := range c.nodes() {
+			if n.says("/readyz") {
+				continue
+			}
+			if calm = -1; !n.running() || time.Now().After(deadline) {
+				status, _ := c.try("status", c.nodes()[0].addr)
+				check(os.WriteFile(c.dir+"/status.txt", []byte(status), 0o644))
+				unaided.breach("after %s, %s is not ready (running: %v)", after, n.dir, n.running())
+				return false
+			}
+		}
+	}
+	unaided.ops.Add(1)
+	return true
+}
+
+func (c *cluster) close() {
+	kill(c.nodes()...)
+	check(os.RemoveAll(c.witnesses))
+}
+
+func (n *node) says(path string) bool {
+	reply, err := (&http.Client{Timeout: time.Second}).Get("http://" + n.http + path)
+	if err != nil {
+		return false
+	}
+	defer reply.Body.Close()
+	_, _ = io.Copy(io.Discard, reply.Body)
+	return reply.StatusCode == http.StatusOK
+}
+
+func (n *node) start() {
+	check(os.MkdirAll(n.witness, 0o700))
+	logs := must(os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
+	defer logs.Close()
+	cmd := exec.Command(*binary, n.args...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=3")
+	cmd.Stderr, cmd.SysProcAttr = logs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	check(cmd.Start())
+	n.pid.Store(int64(cmd.Process.Pid))
+	exited := make(chan struct{})
+	n.exited = exited
+	go func() {
+		_ = cmd.Wait()
+		close(exited)
+	}()
+}
+
+func (n *node) running() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func signal(s syscall.Signal, nodes ...*node) {
+	for _, n := range nodes {
+		if n.running() {
+			_ = syscall.Kill(int(n.pid.Load()), s)
+		}
+	}
+}
+
+func kill(nodes ...*node) {
+	signal(syscall.SIGKILL, nodes...)
+	for _, n := range nodes {
+		<-n.exited
+	}
+}
+
+func start(nodes ...*node) {
+	for _, n := range nodes {
+		if !n.running() {
+			n.start()
+		}
+	}
+}

@@ -1,0 +1,131 @@
+// Audit attacks the tappet binary as a black box, and checks what clients saw against each promise in the documents.
+// It shares no code with the store or the checker, and needs Linux. See docs/audit.md.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9/logging"
+)
+
+const allParts = "plain,leases,tls,checker"
+
+var (
+	seed   = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
+	only   = flag.String("only", allParts, "parts to run")
+	match  = flag.String("faults", "", "run only the faults whose names contain this")
+	binary = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
+
+	scratch string // holds disks, logs and histories; kept if a promise is broken
+	began   = time.Now()
+)
+
+func main() {
+	flag.Parse()
+	log.SetFlags(log.Ltime)
+	logging.Disable()
+	debug.SetMemoryLimit(8 << 30)
+	scratch = must(os.MkdirTemp("", "tappet-audit-"))
+	commit := *binary
+	if *binary == "" {
+		*binary = filepath.Join(scratch, "tappet")
+		must(exec.Command("go", "build", "-C", "..", "-o", *binary, "./cmd/tappet").Output())
+		described, _ := exec.Command("git", "describe", "--always", "--dirty").Output()
+		commit = strings.TrimSpace(string(described))
+	}
+	log.Printf("auditing %s in %s", commit, scratch)
+
+	var parts sync.WaitGroup
+	for i, name := range []string{"plain", "leases", "tls"} {
+		if strings.Contains(*only, name) {
+			parts.Go(func() { auditStore(name, random(uint64(i))) })
+		}
+	}
+	if strings.Contains(*only, "checker") {
+		parts.Go(auditChecker)
+	}
+	parts.Wait()
+
+	passed := report(os.Stdout)
+	fmt.Printf("commit %s, seed %d, %.0f s\n", commit, *seed, time.Since(began).Seconds())
+	if !passed {
+		log.Fatalf("the evidence is in %s", scratch)
+	}
+	check(os.RemoveAll(scratch))
+}
+
+// auditStore puts one cluster through every fault under load, and then judges the record.
+func auditStore(name string, rng *rand.Rand) {
+	c := newCluster(name, 5, 60)
+	l := startLoad(c, rng)
+	a := &attack{cluster: c, load: l, rng: rng}
+	a.edges()
+	a.run()
+	seconds := l.stop()
+	l.repeatOldTokens()
+	l.readBack()
+	c.close()
+	judge(name, l.families(), seconds, a.struck)
+}
+
+// now is the one clock of every history, in nanoseconds.
+func now() int64 { return int64(time.Since(began)) }
+
+func random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(*seed, stream)) }
+
+func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+
+// tappet runs a subcommand, and returns its output and exit status.
+func tappet(args ...string) (string, int) {
+	cmd := exec.Command(*binary, args...)
+	var stdout, stderr strings.Builder
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	check(cmd.Start())
+	defer time.AfterFunc(2*time.Minute, func() { _ = cmd.Process.Kill() }).Stop()
+	if cmd.Wait() != nil {
+		_, _ = io.WriteString(&stdout, stderr.String())
+	}
+	return stdout.String(), cmd.ProcessState.ExitCode()
+}
+
+// each calls do(0) to do(n-1), a few at a time.
+func each(n int, do func(int)) {
+	var workers sync.WaitGroup
+	next := make(chan int)
+	for range min(4, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for i := range next {
+				do(i)
+			}
+		})
+	}
+	for i := range n {
+		next <- i
+	}
+	close(next)
+	workers.Wait()
+}
+
+// check and must end the audit when the harness itself cannot go on. The nodes die with it.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"sync/atomic"
+	"text/tabwriter"
+)
+
+// A promise counts the evidence for one claim in the documents.
+type promise struct {
+	text                  string
+	ops, faults, breaches atomic.Int64
+}
+
+var promises []*promise
+
+func promised(text string) *promise {
+	p := &promise{text: text}
+	promises = append(promises, p)
+	return p
+}
+
+var (
+	kept       = promised("An acknowledged write is kept")
+	instant    = promised("One instant between call and reply: tappet check")
+	second     = promised("One instant between call and reply: Porcupine")
+	hotFresh   = promised("200 clients on one key never read stale: zone test")
+	once       = promised("A resent write takes effect once")
+	refusal    = promised("An error other than UNCERTAIN was not applied")
+	ordered    = promised("A pipeline keeps its order")
+	parties    = promised("A party is whole, and its hold never ends early")
+	punctual   = promised("With nothing wrong, a hold ends at most 1 s late")
+	minority   = promised("A minority refuses")
+	resumes    = promised("A majority serves again within 5 s")
+	catchesUp  = promised("A bad disk catches up before it votes or answers")
+	unaided    = promised("Every node comes back without an operator")
+	membership = promised("Joins and removals finish under faults")
+	backups    = promised("A backup is fresh, whole and checked")
+	commands   = promised("Commands, limits and roles are as documented")
+	sound      = promised("The checker passes no bad history")
+	complete   = promised("The checker's counterexamples are real")
+	wary       = promised("The checker passes nothing unread or unfinished")
+)
+
+// expect counts one observation, and a breach unless it held.
+func (p *promise) expect(held bool, format string, args ...any) {
+	p.ops.Add(1)
+	if !held {
+		p.breach(format, args...)
+	}
+}
+
+func (p *promise) breach(format string, args ...any) {
+	if p.breaches.Add(1) <= 12 {
+		log.Printf("BROKEN: %s: %.600s", p.text, fmt.Sprintf(format, args...))
+	}
+}
+
+// report prints the table. In a whole audit, a promise that nothing tested has not passed.
+func report(out io.Writer) (passed bool) {
+	passed = true
+	whole := *match == "" && *only == allParts
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PROMISE\tOPERATIONS\tFAULTS\tRESULT")
+	for _, p := range promises {
+		result := "held"
+		if n := p.breaches.Load(); n > 0 {
+			result, passed = fmt.Sprintf("BROKEN (%d)", n), false
+		} else if p.ops.Load() == 0 {
+			result, passed = "not tested", passed && !whole
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", p.text, p.ops.Load(), p.faults.Load(), result)
+	}
+	check(table.Flush())
+	return passed
+}
