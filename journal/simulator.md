@@ -1,0 +1,84 @@
+# A simulator that can fail
+
+## The problem
+
+The rules for a disk that may have forgotten ([rejoining.md](rejoining.md)) were reasoned, not proved, and the mistakes
+that matter in them take four or five badly timed events. Real processes meet a few such moments a minute and never the
+same one twice.
+
+## What is real in it
+
+The engine has no I/O, clock or goroutines, and the log and the disk code block on a small file system interface. So
+[internal/sim](../internal/sim) runs all of that as shipped, and stands in only for package `node`. Followers keep their
+own election timers, so the Raft library's private random source never matters, and seeds run side by side in one process.
+
+A crash in the middle of a disk operation is a fuse: the file system fails from its n'th change on, and the process is
+then thrown away. A panic would have been the obvious way, but snapshots are loaded on other goroutines.
+
+The fault model is in `model.go` and [docs/guarantees.md](../docs/guarantees.md). We got it wrong twice, and each time the
+simulator said so: it counted a group's size from the map while the group was still smaller, and it restored a backup
+from when a node had been the only member. The second lost a write, and no protocol could have kept it, so it is now a stated limit.
+
+## A clean run proved little
+
+The first version passed 12,000 seeds after a few fixes. Then we planted 26 bugs and gave each 2,000 seeds. Eleven went
+unnoticed, and *reads with no confirmation at all* were noticed by 2 seeds in 2,000. Three things were wrong.
+
+- **Clients left a deposed leader too soon**, and a resumed process read its peers' news before its clients' requests.
+  Now clients pester every node that thinks it leads, and requests may come first.
+- **A stale read showed only if its key had changed.** Now every read must come from a state at least as new as any that
+  existed when it arrived.
+- **Rollbacks came at random times**, when they rarely undo anything that matters. Now a disk goes back to just before its
+  latest vote or acknowledgement, and whoever heard that promise may then be cut off. Whole kinds of message are held back.
+
+| Planted bug | Seeds that noticed, before | After |
+|---|---|---|
+| Reads with no confirmation | 2 of 2,000 | 20 of 228 |
+| A lease that looks at no clock | 0 of 2,000 | 20 of 1,478 |
+| A read that joins a round already begun | 0 of 2,000 | 4 of 2,000 |
+| An acknowledgement before fsync | 20 of 152 | 20 of 152 |
+| A vote from a rolled-back disk | 22 of 340 | 20 of 139 |
+| Three witnesses of five | 0 of 2,000 | 20 of 903 |
+| No floor | 6 of 2,000 | 5 of 2,000 |
+| No fence | 1 of 2,000 | 1 of 2,000 |
+
+(`go test ./internal/sim -run PlantedBugsAreCaught -v -hunt 2000 -timeout 0`; a hunt stops at about 20 failures, and the
+counts move with every change to the code.) Of the 39 bugs planted by then, 14 still went unnoticed in 2,000 seeds, among
+them a fence one term short and both pre-vote rules. Chance reaches those only rarely. So each bug also has a scripted
+scenario that must fail with it and pass without, for a stated reason, and that is what CI relies on. Several
+scenarios at first passed with their bug put back, and had to be rewritten.
+
+The bugs are substitutions in a copy of the source, made with `go test -overlay`. Each is behind its own switch, so one
+build serves for all of them, and the whole test takes a few seconds.
+
+## What it found
+
+[docs/bugs.md](../docs/bugs.md) has the list. The fence and the floor held. Nearly everything else was a group that
+stopped or stalled with all its data intact, mostly around a change of members. The one loss that chance found was a
+directory that was never synced.
+
+Three wrong guesses of ours:
+
+- A node that had given up its Raft id left others waiting for that id's report. We first let the new id answer for the
+  old. Then a learner's log could set a floor that no voter would ever reach. The right fix was smaller: the old id is
+  not needed at all.
+- Two seeds in 50,000 went over 5 s without a leader, and one fix cured both. To see how much room was left we lowered
+  the limit to 3.5 s in a copy, and struck only minorities: 11 of 15,000 seeds failed, for two further reasons. With those
+  fixed, 1 did.
+- 100,000 seeds passed, and we took that for done. Adding one kind of fault, swapping a live node for a new one, found
+  two more bugs. And a change made for speed, which let followers learn of commits later, then failed 11 seeds in
+  100,000. The 1,000 seeds of a plain `go test` would seldom see that: run 100,000 after any change to the core.
+
+## What it costs
+
+A seed is about 13 simulated seconds and 400 operations, checked, in about 40 ms of one core.
+
+```
+go test ./internal/sim -run TestSeeds -v -timeout 0 -seeds 100000
+```
+
+took 5 to 10 minutes on 10 cores of a shared machine, and prints how often each fault struck. A run goes on until its
+faults have forced an election and 50 requests have been served since they began, and fails if 30 spells do not manage that.
+
+It does not cover the goroutines, sockets and gossip around the engine, large states, or more than 16 nodes.
+[torture.md](torture.md) is about the tests on real processes.
