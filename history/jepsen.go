@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"olympos.io/encoding/edn"
@@ -49,8 +50,10 @@ type jepsenEvent struct {
 
 var (
 	jepsenLogLine = regexp.MustCompile(`(?:^|\s)(\d+)\s+:(invoke|ok|fail|info)\b\s*(.*)`)
-	ednSpace      = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
-	ednTag        = regexp.MustCompile(`^(?:#[\w./-]+\s*)?`)
+	// A log's other lines are skipped, but to skip an operation could make a bad history pass.
+	strayOperation = regexp.MustCompile(`:(invoke|ok|fail|info)\s+:(read|write|cas)\b|^\s*\{\s*"|:type\s+:(invoke|ok)\b`)
+	ednSpace       = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
+	ednTag         = regexp.MustCompile(`^(?:#[\w./-]+\s*)?`)
 )
 
 func skipEDNSpace(text string) string { return text[len(ednSpace.FindString(text)):] }
@@ -59,9 +62,12 @@ func (j *jepsenHistory) parseLog(text string) error {
 	for line := range strings.Lines(text) {
 		j.line++
 		match := jepsenLogLine.FindStringSubmatch(line)
-		if match == nil && !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "" {
+		switch {
+		case match == nil && !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
 			return errors.New("the line is cut off")
-		} else if match == nil {
+		case match == nil && strayOperation.MatchString(line):
+			return errors.New("this looks like an operation, but a log line has a process's number, a type, a function and a value")
+		case match == nil:
 			continue
 		}
 		var fields []any
@@ -114,9 +120,12 @@ func (j *jepsenHistory) parseEDN(text string) error {
 func (j *jepsenHistory) add(e jepsenEvent, failIsRefusal bool) error {
 	j.time++
 	process, isClient := e.Process.(int64)
-	if e.Process == nil {
+	switch {
+	case e.Process == nil:
 		return errors.New(":process is missing")
-	} else if !isClient {
+	case !isClient && (e.F == edn.Keyword("read") || e.F == edn.Keyword("write") || e.F == edn.Keyword("cas")):
+		return fmt.Errorf(":process is %v, but a client's must be a number", e.Process)
+	case !isClient:
 		return nil // the nemesis
 	}
 	if e.Type == "invoke" {
@@ -143,6 +152,8 @@ func (j *jepsenHistory) add(e jepsenEvent, failIsRefusal bool) error {
 		op.Outcome = Failed
 	case e.Type != "ok":
 		return fmt.Errorf(":type is %s, but must be :invoke, :ok, :fail or :info", e.Type)
+	case !completes(e, op):
+		return fmt.Errorf("this is not what process %d invoked on line %d", process, op.Line)
 	case op.Kind == Get:
 		_, value := splitRegister(e.Value)
 		op.Outcome, op.Saw = OK, []Value{jepsenValue(value)}
@@ -150,6 +161,12 @@ func (j *jepsenHistory) add(e jepsenEvent, failIsRefusal bool) error {
 		op.Outcome = OK
 	}
 	return nil
+}
+
+func completes(e jepsenEvent, invoked *Op) bool {
+	op, err := jepsenOp(e)
+	return err == nil && op.Kind == invoked.Kind && op.If == invoked.If && op.Expect == invoked.Expect &&
+		slices.Equal(op.Keys, invoked.Keys) && slices.Equal(op.Values, invoked.Values)
 }
 
 func jepsenOp(e jepsenEvent) (Op, error) {
@@ -186,7 +203,7 @@ const soleRegister = "register"
 
 func splitRegister(value any) (string, any) {
 	if pair, _ := value.([]any); len(pair) == 2 {
-		return fmt.Sprint(pair[0]), pair[1]
+		return jepsenText(pair[0]), pair[1]
 	}
 	return soleRegister, value
 }
@@ -195,5 +212,16 @@ func jepsenValue(value any) Value {
 	if value == nil {
 		return Value{}
 	}
-	return Some(fmt.Sprint(value))
+	return Some(jepsenText(value))
+}
+
+// jepsenText keeps apart what Clojure does: 1, 1.0 and "1".
+func jepsenText(value any) string {
+	switch value.(type) {
+	case int64, edn.Keyword:
+		return fmt.Sprint(value)
+	case float64:
+		return fmt.Sprintf("%#g", value)
+	}
+	return fmt.Sprintf("%#v", value)
 }
