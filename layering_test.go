@@ -24,7 +24,7 @@ const (
 
 // layers lists every package, without "internal/". One imports only from the rows below its own.
 var layers = [][]string{
-	{"cmd/tappet", "compare", "examples/go", "examples/go-redis", "e2e", "sim"},
+	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim"},
 	{"lab/bench", "lab/torture"},
 	{"lab", "lab/load"},
 	{"daemon", "client"},
@@ -42,6 +42,7 @@ var layers = [][]string{
 var (
 	core    = []string{"engine", "replica", "kv", "placement", "wire"}
 	checker = []string{"check", "check/replay", "check/search", "check/synth", "history"}
+	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
 	client = []string{"client", "history", "pause", "placement", "resp", "security", "wal", "wire"}
 )
@@ -67,7 +68,7 @@ func TestImportsPointOneWay(t *testing.T) {
 
 func mayImport(pkg, imported string) bool {
 	leaves := func(set []string) bool { return slices.Contains(set, pkg) && !slices.Contains(set, imported) }
-	return layerOf(imported) > layerOf(pkg) && !leaves(core) && !leaves(checker) && !leaves(client)
+	return layerOf(imported) > layerOf(pkg) && !leaves(core) && !leaves(checker) && !leaves(audit) && !leaves(client)
 }
 
 func TestTheCoreHasNoIONoClockAndNoGoroutines(t *testing.T) {

@@ -3,13 +3,29 @@ package lab
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
-func shell(t *testing.T, script string) *Process {
-	p := &Process{Name: "sh", Log: filepath.Join(t.TempDir(), "log"), Argv: []string{"sh", "-c", script}}
+// TestMain also plays the processes that the tests start, so they need no shell.
+func TestMain(m *testing.M) {
+	switch os.Getenv("PLAY") {
+	case "crash":
+		fmt.Println("port in use")
+		os.Exit(3)
+	case "sleep":
+		time.Sleep(time.Minute)
+	default:
+		m.Run()
+	}
+}
+
+func play(t *testing.T, part string) *Process {
+	p := &Process{Name: part, Log: filepath.Join(t.TempDir(), "log"), Argv: os.Args[:1], Env: []string{"PLAY=" + part}}
 	if err := p.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -18,7 +34,7 @@ func shell(t *testing.T, script string) *Process {
 }
 
 func TestAnExitThatNobodyAskedForIsACrash(t *testing.T) {
-	p := shell(t, "echo port in use; exit 3")
+	p := play(t, "crash")
 	err := p.Await(t.Context(), func(context.Context) error { return errors.New("not yet") })
 	if err == nil || !strings.Contains(err.Error(), "port in use") || !strings.Contains(err.Error(), "exit status 3") {
 		t.Fatalf("got %v, want the status and the end of the log", err)
@@ -29,7 +45,7 @@ func TestAnExitThatNobodyAskedForIsACrash(t *testing.T) {
 }
 
 func TestAProcessThatWeEndHasNotCrashed(t *testing.T) {
-	p := shell(t, "exec sleep 60")
+	p := play(t, "sleep")
 	for _, end := range []func(){p.Kill, p.Stop} {
 		p.Pause()
 		end()

@@ -64,7 +64,7 @@ func TestSeeds(t *testing.T) {
 		defer mu.Unlock()
 		if err != nil {
 			failed++
-			t.Errorf("seed %d: %v\nto watch it: go test ./internal/sim -run TestSeeds -seeds 1 -story -first %[1]d", seed, err)
+			t.Errorf("seed %d: %v\nto watch it: go test ./internal/sim -run TestSeeds -seeds 1 -v -story -first %[1]d", seed, err)
 		}
 		for mark, n := range result.Marks {
 			marks[mark] += n

@@ -1,0 +1,40 @@
+# Journal
+
+One page for each key decision: the problem, what was tried and what it measured, and why the choice fell as it did.
+Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) says what holds now.
+
+| Being right | |
+|---|---|
+| [read-path.md](read-path.md) | reads confirmed by a majority, and leases as their rival |
+| [log.md](log.md) | one write-ahead log for all of a node's groups |
+| [elections.md](elections.md) | how a group gets a new leader |
+| [rejoining.md](rejoining.md) | a disk that may have forgotten |
+| [retries.md](retries.md) | a retry applies once |
+| [expiry.md](expiry.md) | when a hold ends |
+| [founding.md](founding.md) | founding a cluster exactly once |
+
+| Being fast | |
+|---|---|
+| [baseline.md](baseline.md) | the first measurement |
+| [speed.md](speed.md) | what each change to it gained |
+| [overload.md](overload.md) | more load than a node can take |
+| [state-layout.md](state-layout.md) | how a group keeps its keys |
+| [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
+| [client.md](client.md) | the Go client |
+| [load-generator.md](load-generator.md) | the generator behind every figure |
+
+| Running a cluster | |
+|---|---|
+| [placement.md](placement.md) | deciding where groups go |
+| [gossip.md](gossip.md) | who is up, and who leads |
+| [security.md](security.md) | keeping strangers out |
+| [watching.md](watching.md) | metrics and the status page |
+| [backups.md](backups.md) | backups are reads, and restores are writes |
+
+| Proving it | |
+|---|---|
+| [checker-search.md](checker-search.md) | how the checker searches |
+| [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
+| [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
+| [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
+| [torture.md](torture.md) | faults on real processes |
