@@ -20,6 +20,10 @@ import (
 // and the least log time for which a reply is kept.
 const retryWindowMillis = 30_000
 
+// entryKeptBytesMax bounds the values that one log entry's retry records hold, give or take the last.
+// They are copies that a few bytes of request can ask for, and the memory limit is checked only between entries.
+const entryKeptBytesMax = 4 << 20
+
 // rank orders tokens by age: new records land on the last page, and old ones leave from the first.
 func (t *Token) rank() uint64 { return binary.BigEndian.Uint64(t[:]) }
 
@@ -40,11 +44,14 @@ func (s *State) writeOnce(op Op, c *Command, r *Reply) {
 		r.Err = TokenTooOld
 	case made-retryWindowMillis > s.Agreed:
 		r.Err = TokenTooNew
+	case c.Previous && s.entryKeptBytes >= entryKeptBytesMax:
+		r.Err = TooMuchToKeep
 	default:
 		budget := r.Budget
 		r.Budget = nil // the record must be whole, and the same on every replica
 		s.write(c, r)
 		r.Budget = budget
+		s.entryKeptBytes += len(r.data)
 		s.newestToken = max(s.newestToken, made)
 		s.buffer = appendRetry(s.buffer[:0], fingerprint, r)
 		s.retries.put(rank, c.Token[:], s.buffer, millisUp(s.Log)+retryWindowMillis)

@@ -77,6 +77,7 @@ const (
 	TokenReused
 	TokenTooNew
 	TokenTooOld // the one error that leaves open whether an earlier attempt took effect
+	TooMuchToKeep
 )
 
 // String returns the line that a client gets, with Redis's wording where Redis has the error.
@@ -90,5 +91,6 @@ func (e Error) String() string {
 		TokenReused:   "ERR this token was used with other arguments; make a new token for each write",
 		TokenTooNew:   "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
 		TokenTooOld:   "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's clock",
+		TooMuchToKeep: "TRYAGAIN too many large replies are being remembered at once; nothing was done",
 	}[e]
 }

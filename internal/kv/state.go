@@ -26,6 +26,8 @@ type State struct {
 	keys    table // ranked by hash
 	retries table // ranked by the token's time
 
+	entryKeptBytes int // since the last Advance; snapshots fall between entries, so it needs no place in one
+
 	// Reused by every command.
 	command Command
 	unheard Reply
@@ -55,7 +57,7 @@ func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes }
 // Advance moves time on. Call it once for each log entry, before applying the entry's ops.
 func (s *State) Advance(to Stamp) {
 	s.Log = max(s.Log, to.Log)
-	s.Wall = to.Wall
+	s.Wall, s.entryKeptBytes = to.Wall, 0
 	if to.Agreed > 0 {
 		s.Agreed = to.Agreed
 	}
