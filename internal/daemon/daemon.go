@@ -147,7 +147,7 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	// Go's processors are counted by what needs one, not by cores. Each loop
 	// keeps its own while it naps, as does the log's writer while it syncs; and
 	// with one for each of many cores, a collection would crowd the loops out.
-	const nodeLoop, logWriter, everythingElse = 1, 1, 2
+	const nodeLoop, logWriter, everythingElse = 1, 1, 3
 	runtime.GOMAXPROCS(server.Loops() + nodeLoop + logWriter + everythingElse)
 	d.node.Store(n)
 	d.server.Attach(n, d.member.View)

@@ -18,8 +18,8 @@ import (
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
-// The World is what an engine acts on. No call may block or call back, and the
-// bytes passed are valid only during the call.
+// The World is what an engine acts on. No call may wait for I/O or call back,
+// and the bytes passed are valid only during the call.
 type World interface {
 	// Send may lose, delay, repeat and reorder whole frames.
 	Send(to placement.NodeID, frame []byte)
@@ -28,6 +28,10 @@ type World interface {
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.
 	Transfer(install *replica.Message, state *kv.Frozen)
+
+	// Aside runs jobs in order, at any time before AwaitAside next returns.
+	Aside(jobs []func())
+	AwaitAside()
 
 	// Append leads to Synced. Batches are numbered upwards.
 	Append(batch uint64, records []byte)
@@ -78,6 +82,7 @@ type Engine struct {
 	byGroup  []*hosted // indexed by group; nil where there is none
 	touched  []*hosted // this turn
 	message  replica.Message
+	jobs     []func() // for World.Aside
 
 	peers
 	storage
@@ -102,6 +107,7 @@ func New(c Config, now Time) *Engine {
 			e.start(replica.Founding(placement.GroupID(id), c.Self, g.Members))
 		}
 	}
+	host{e}.AwaitAside() // a node that is still replaying its log is in no state to lead
 	e.SetMap(c.Map)
 	return e
 }
@@ -185,6 +191,9 @@ func (e *Engine) Flush() {
 	e.touched = e.touched[:0]
 	e.flushRecords()
 	e.flushFrames()
+	if len(e.jobs) >= jobsMin {
+		e.flushJobs()
+	}
 }
 
 func (e *Engine) tick() {
@@ -208,6 +217,7 @@ func (e *Engine) tick() {
 		e.touch(h.Group()).Tick()
 	}
 	e.tickStorage()
+	e.flushJobs()
 }
 
 // Close answers every request that is still held.
@@ -252,3 +262,20 @@ func (h host) Now() time.Duration     { return h.now.Monotonic }
 func (h host) MapVersion() uint64     { return h.Map.Version }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }
+
+// jobsMin is how many jobs are worth waking another thread for before the next tick.
+const jobsMin = 4
+
+func (h host) Aside(job func()) { h.jobs = append(h.jobs, job) }
+
+func (h host) AwaitAside() {
+	h.flushJobs()
+	h.World.AwaitAside()
+}
+
+func (e *Engine) flushJobs() {
+	if len(e.jobs) > 0 {
+		e.World.Aside(e.jobs)
+		e.jobs = nil
+	}
+}

@@ -171,7 +171,7 @@ func (e *Engine) unfitness() string {
 
 func (h host) Health(node placement.NodeID) replica.Health {
 	if node == h.Self() {
-		return replica.Health{Fit: h.fit, Leases: h.Leases, Wall: h.now.Wall}
+		return replica.Health{Fit: h.fit, Leaving: h.draining, Leases: h.Leases, Wall: h.now.Wall}
 	}
 	p := h.peer(node)
 	health := replica.Health{Fit: p.linked() && p.fit, Leases: p.leases}

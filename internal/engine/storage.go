@@ -11,6 +11,7 @@ import (
 
 const (
 	unsyncedBytesMax = 64 << 20
+	measureTicks     = 25 // each time, the loop waits for what is being applied aside
 	transfersMax     = 2
 
 	hangTime = 500 * time.Millisecond
@@ -129,7 +130,10 @@ func (e *Engine) diskCrawls() bool {
 func (e *Engine) tickStorage() {
 	e.stateBytes = 0
 	for _, h := range e.replicas {
-		e.stateBytes += h.State().Size()
+		if e.ticks%measureTicks == 1 {
+			h.Measure()
+		}
+		e.stateBytes += h.Bytes()
 	}
 	roundBytes := max(e.LogBytesMin, 2*e.stateBytes)
 	share := roundBytes / int64(max(1, len(e.replicas)))

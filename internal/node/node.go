@@ -74,6 +74,7 @@ type Node struct {
 	transport *peer.Transport
 	inbox     inbox
 	appender  appender
+	aside     aside
 	status    atomic.Pointer[engine.Status]
 
 	ctx     context.Context // ends with Run
@@ -112,6 +113,7 @@ func Open(c Config) (*Node, error) {
 		return nil, err
 	}
 	n.inbox.wake, n.inbox.calmAt = n.transport.Wake, time.Now()
+	n.aside.start()
 	n.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found, Leases: c.Leases,
 		LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
@@ -145,6 +147,7 @@ func (n *Node) Run(ctx context.Context) error {
 		req.Answer(replica.Busy, 0)
 	}
 	n.engine.Close()
+	close(n.aside.jobs)
 	n.workers.Wait()
 	n.transport.Close()
 	n.disk.Close()

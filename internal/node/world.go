@@ -48,6 +48,32 @@ func (n *Node) warnIf(err error, message string, group placement.GroupID) {
 	}
 }
 
+// aside is a second goroutine for the engine's computing. When it falls behind, the loop waits.
+type aside struct {
+	jobs    chan []func()
+	pending sync.WaitGroup
+}
+
+func (a *aside) start() {
+	const batchesMax = 32
+	a.jobs = make(chan []func(), batchesMax)
+	go func() {
+		for jobs := range a.jobs {
+			for _, job := range jobs {
+				job()
+			}
+			a.pending.Done()
+		}
+	}()
+}
+
+func (w world) Aside(jobs []func()) {
+	w.aside.pending.Add(1)
+	w.aside.jobs <- jobs
+}
+
+func (w world) AwaitAside() { w.aside.pending.Wait() }
+
 // An appender gathers batches while the disk is busy with earlier ones.
 type appender struct {
 	wake chan struct{}

@@ -122,14 +122,16 @@ func (r *Replica) tickLeader() {
 // map would have it elsewhere. It reports whether it began to.
 func (r *Replica) handOver() bool {
 	l, self := r.lead, r.host.Self()
-	mustLeave := !r.host.Health(self).Fit || !r.wanted.Has(self)
+	going := r.host.Health(self).Leaving || !r.wanted.Has(self)
+	mustLeave := going || !r.host.Health(self).Fit
 	if !mustLeave && r.wanted.Leader == self || l.ticks < l.handOverAt || r.config.joint() {
 		return false
 	}
 	for _, f := range l.followers {
 		node := f.id.Node()
 		health, preferred := r.host.Health(node), node == r.wanted.Leader
-		better := mustLeave && health.Fit && r.wanted.Has(node) || preferred && health.Steady
+		// When all are struggling, passing the group back and forth would only add to it.
+		better := health.Steady && (preferred || mustLeave && r.wanted.Has(node)) || health.Fit && going && r.wanted.Has(node)
 		if !better || !f.votes || !r.live(f.id) || !r.keepsUp(f.id) {
 			continue
 		}

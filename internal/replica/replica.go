@@ -56,6 +56,10 @@ type Host interface {
 	// Synced is the newest batch that is safe on disk, with all before it.
 	Synced() (batch uint64)
 
+	// Aside runs jobs in order, at any time before AwaitAside next returns.
+	Aside(job func())
+	AwaitAside()
+
 	CanSendSnapshot() bool
 	// SendSnapshot leads to a call of SnapshotSent.
 	SendSnapshot(install *Message, state *kv.Frozen)
@@ -68,10 +72,11 @@ type Host interface {
 // Health is what a host knows of a node, itself included. It steers; no
 // answer's correctness rests on it.
 type Health struct {
-	Fit    bool  // messages get through, its disk keeps up, and it is not shutting down
-	Steady bool  // it has been fit for a while
-	Leases bool  // it reads by lease, and keeps the promises that leases need
-	Wall   int64 // its wall clock in Unix milliseconds; 0 if never heard
+	Fit     bool  // messages get through, its disk keeps up, and it is not shutting down
+	Leaving bool  // it is shutting down; known only of the host itself
+	Steady  bool  // it has been fit for a while
+	Leases  bool  // it reads by lease, and keeps the promises that leases need
+	Wall    int64 // its wall clock in Unix milliseconds; 0 if never heard
 }
 
 // A Replica is one group's member on one node.
@@ -82,7 +87,7 @@ type Replica struct {
 	raft   *raft.RawNode   // nil while id is 0
 
 	kept
-	state      *kv.State
+	machine
 	applied    Position
 	lastChange uint64 // no change of members in the log is later than this index
 
@@ -111,7 +116,9 @@ type heldMessage struct {
 
 // New starts a replica, and applies what it knows to be committed.
 func New(host Host, s *Stored, wanted placement.Group) *Replica {
-	r := &Replica{host: host, group: s.Group, wanted: wanted, kept: s.kept, state: s.State, applied: s.snapshot}
+	r := &Replica{host: host, group: s.Group, wanted: wanted, kept: s.kept, applied: s.snapshot}
+	r.state = s.State
+	r.Measure()
 	r.lastWrites = map[stream]*Request{}
 	r.promise()
 	if r.id != 0 {
@@ -280,9 +287,7 @@ func (r *Replica) process() {
 			}
 		}
 		if apply != nil {
-			for _, e := range apply.Entries {
-				r.apply(e)
-			}
+			r.applyAll(apply.Entries)
 			must(r.raft.Step(apply.Responses[0]))
 		}
 		r.releaseHeld()
@@ -292,9 +297,10 @@ func (r *Replica) process() {
 // onlyAnnouncesCommit picks out half of the library's appends, which are not
 // worth sending: the next entry or heartbeat carries the commit index too. An
 // empty append that follows a heartbeat's reply looks for lost entries, and must go.
+// So must a new leader's first, since clients of the old one are waiting for it.
 func (r *Replica) onlyAnnouncesCommit(m *pb.Message) bool {
 	f := r.follower(ID(m.GetTo()))
-	return len(m.Entries) == 0 && f != nil && f.acknowledging && r.serving()
+	return len(m.Entries) == 0 && f != nil && f.acknowledging && r.serving() && r.lead.ticks > heartbeatTicks
 }
 
 func (r *Replica) store(m *pb.Message) {

@@ -27,7 +27,7 @@ func (r *Replica) Checkpoint() *Snapshot {
 		r.writeBase(r.snapshot, &r.config)
 		return nil
 	}
-	r.saving = &Snapshot{r.group, r.applied, r.state.Freeze(), r.config}
+	r.saving = &Snapshot{r.group, r.applied, r.State().Freeze(), r.config}
 	return r.saving
 }
 
@@ -47,7 +47,7 @@ func (r *Replica) trimLog() {
 	if r.saving != nil {
 		index = r.saving.Index
 	}
-	r.log.trim(index, max(r.host.LogBytesMin(), r.state.Size()/4))
+	r.log.trim(index, max(r.host.LogBytesMin(), r.Bytes()/4))
 }
 
 func (r *Replica) sendSnapshot(m *pb.Message) {
@@ -58,7 +58,7 @@ func (r *Replica) sendSnapshot(m *pb.Message) {
 	r.host.SendSnapshot(&Message{
 		Kind: Install, Group: r.group, From: r.id, To: ID(m.GetTo()),
 		Term: m.GetTerm(), LogTerm: r.applied.Term, Index: r.applied.Index, Config: r.config,
-	}, r.state.Freeze())
+	}, r.State().Freeze())
 }
 
 // SnapshotSent ends what Host.SendSnapshot began.

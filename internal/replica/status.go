@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -49,7 +48,7 @@ func (r *Replica) Status() Status {
 		Voters: nodesOf(r.config.Voters), Learners: nodesOf(r.config.Learners),
 		Changing: r.config.joint() || r.lead != nil && r.applied.Index < r.lead.settlesAt,
 		Settled:  len(r.config.members()) == len(r.wanted.Members) && !r.config.joint() && r.hasWantedVoters(),
-		Keys:     r.state.Keys(), Bytes: r.state.Size(), Counts: r.counts, Waiting: r.waitingFor(),
+		Keys:     r.keys, Bytes: r.bytes, Counts: r.counts, Waiting: r.waitingFor(),
 	}
 	if r.lead != nil {
 		s.Settled = s.Settled && r.lead.current && r.applied.Index >= r.lead.settlesAt
@@ -85,6 +84,3 @@ func (r *Replica) Leads() bool { return r.lead != nil }
 
 // Applied returns the position of the last entry that State holds.
 func (r *Replica) Applied() Position { return r.applied }
-
-// State returns what has been applied, which may be stale. It must not be changed.
-func (r *Replica) State() *kv.State { return r.state }

@@ -3,10 +3,6 @@ package replica
 import (
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -64,48 +60,6 @@ func (r *Replica) propose() {
 	l.entry = reusable(l.entry)
 	for l.unproposed.head != nil {
 		r.proposed.push(l.unproposed.pop())
-	}
-}
-
-func (r *Replica) apply(e *pb.Entry) {
-	r.applied = Position{e.GetTerm(), e.GetIndex()}
-	// Terms never fall along the log: a write of an earlier term has missed its chance.
-	for r.proposed.head != nil && r.proposed.head.term < r.applied.Term {
-		r.endWrite(r.proposed.pop(), Moved)
-	}
-	switch {
-	case e.GetType() == pb.EntryConfChangeV2:
-		change := &pb.ConfChangeV2{}
-		must(proto.Unmarshal(e.Data, change))
-		context := wire.NewDecoder(change.Context) // empty if the library proposed it
-		r.config = configOf(r.raft.ApplyConfChange(change), max(r.config.MapVersion, context.Uint()))
-		r.trackFollowers()
-		if r.lead != nil {
-			r.lead.settlesAt = r.log.last().Index + 1
-		}
-		r.writeEntries(nil) // or a restart could bring back voters that are gone
-	case len(e.Data) > 0:
-		if l := r.lead; l != nil && l.current {
-			l.uncommittedBytes -= len(e.Data)
-		}
-		r.applyWrites(e.Data)
-	}
-	if l := r.lead; l != nil && !l.current && r.applied.Term == l.term {
-		l.current, l.clockOffset = true, r.state.Now()-r.host.Now()
-	}
-}
-
-func (r *Replica) applyWrites(entry []byte) {
-	d := wire.NewDecoder(entry)
-	r.state.Advance(kv.Stamp{Log: time.Duration(d.Uint()), Wall: int64(d.Uint()), Agreed: int64(d.Uint())})
-	for serial := d.Uint(); d.More(); serial++ {
-		op := kv.Op(d.Bytes())
-		if req := r.proposed.head; req != nil && req.term == r.applied.Term && req.serial == serial {
-			r.state.Apply(op, &req.Reply)
-			r.endWrite(r.proposed.pop(), Done)
-		} else {
-			r.state.Apply(op, nil)
-		}
 	}
 }
 

@@ -131,10 +131,10 @@ var plantedBugs = []plantedBug{
 		"replica/rejoin.go", "&& r.othersCanElect()", "&& r.othersCanElect() && !BUG",
 		"RebootedNodeLeavesASoundMajorityToItsElection", "a fence spoiled"},
 	{"a change of members forgotten at a restart",
-		"replica/write.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
+		"replica/apply.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
 		"RestartOfAnIdleGroupKeepsItsNewMembers", noLeader},
 	{"a move reported over before followers know it", // the entry that mends it would also hide the bugs on either side
-		"replica/write.go", "r.lead.settlesAt = r.log.last().Index + 1",
+		"replica/apply.go", "r.lead.settlesAt = r.log.last().Index + 1",
 		`if !BUG && planted != "a change of members forgotten at a restart" && planted != "a joint configuration that nobody leaves" {
 			r.lead.settlesAt = r.log.last().Index + 1
 		}`,

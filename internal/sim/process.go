@@ -26,6 +26,7 @@ type process struct {
 	disk   *disk.Disk
 
 	inbox   []func()
+	jobs    []func()
 	turnDue bool
 	tickDue time.Duration
 
@@ -181,6 +182,16 @@ func (p *process) Discard(group placement.GroupID, index uint64) {
 
 func (p *process) Send(to placement.NodeID, frame []byte) {
 	p.sim.send(p, p.sim.machine(to), bytes.Clone(frame))
+}
+
+// Aside puts jobs off for a long while, so that a use of the state that does not wait for them shows.
+func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
+
+func (p *process) AwaitAside() {
+	for _, job := range p.jobs {
+		job()
+	}
+	p.jobs = nil
 }
 
 func (p *process) Reconnect(placement.NodeID) {}
