@@ -30,8 +30,8 @@ const (
 	heartbeatTicks = 5
 	electionTicks  = 30
 
-	messageBytesMax     = 1 << 20
-	inflightBytesMax    = 8 << 20
+	messageBytesMax     = 64 << 10
+	inflightBytesMax    = 256 << 10 // a node that returns catches up in all its groups at once
 	inflightMessagesMax = 1024
 	uncommittedBytesMax = 32 << 20
 	heldMessagesMax     = 1024
