@@ -58,3 +58,7 @@ can arrange, or were not tried.
   knew only of its own ports. A port is now claimed across processes, by holding the UDP port of the same number. The
   second time the kernel's range for outgoing connections began at 16,384, not 32,768, and the lab now asks for it.
   Neither was the store's doing.
+- **A leader with a slow disk still led one group after 5 s**, once in the first 29 runs at the peak. Another node's
+  links were flapping at the time. The logs showed it fit at the two moments, 2.6 s apart, at which the leader would
+  have chosen a successor, and cut off just after each. The simulator reproduced it from that description. This one was
+  the store's: an ailing leader now hands over only to a node that has been fit for 2 s.

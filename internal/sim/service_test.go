@@ -120,6 +120,26 @@ func TestLeaderWithABadDiskGivesWay(t *testing.T) {
 	}
 }
 
+// A node whose links come and go is fit whenever it is heard, and gone when its turn comes.
+func TestLeaderWithABadDiskDoesNotKeepChoosingAFlappingNode(t *testing.T) {
+	for i := 1; i < 5; i++ {
+		scenario(t, five, func(c stage) {
+			flapping := c.machines[i]
+			c.startLoad()
+			c.wait(3 * sec)
+			c.hold(kind(replica.TimeoutNow).to(flapping))
+			for at := time.Duration(0); at < 8*sec; at += sec {
+				c.after(at, func() { c.split(flapping) })
+				c.after(at+400*ms, func() { c.mendLinks(flapping) })
+			}
+			c.wait(sec + 500*ms) // so that it seems fit at both of the first two attempts
+			c.n1.syncTime = 40 * ms
+			c.elected(c.allBut(c.n1, flapping)...)
+			c.wait(8 * sec)
+		})
+	}
+}
+
 // Redis-Raft 17: a leader that was cut off removed the others, and went on alone.
 func TestCutOffLeaderCannotRemoveTheOthers(t *testing.T) {
 	scenario(t, five, func(c stage) {
