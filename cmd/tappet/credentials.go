@@ -54,9 +54,7 @@ The hosts are the names or addresses that nodes advertise; '*.db.example.com' co
 			return tellToCopy(set, err)
 		},
 	}
-	cmd := &cobra.Command{Use: "credentials", Short: "Make and renew a cluster's certificates and users"}
-	cmd.AddCommand(create, renew, user)
-	root.AddCommand(cmd)
+	root.AddCommand(family("credentials", "Make and renew a cluster's certificates and users", create, renew, user))
 }
 
 func tellToCopy(set security.Set, err error) error {

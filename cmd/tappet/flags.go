@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/security"
 )
 
@@ -31,6 +33,28 @@ func init() {
 		}
 		return nil
 	}
+}
+
+// operator is how a command reaches a cluster.
+func operator() admin.Admin {
+	return admin.Admin{Dialer: resp.Dialer(login), Progress: func(line string) { fmt.Fprintln(os.Stderr, line) }}
+}
+
+// needs checks the number of arguments; most is -1 for no limit.
+func needs(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || most >= 0 && len(args) > most {
+			return exitError{2, errors.New("usage: " + cmd.UseLine())}
+		}
+		return nil
+	}
+}
+
+// family returns a command that only holds others. Left to itself, cobra would take a misspelt one for a success.
+func family(name, short string, members ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(members...)
+	return cmd
 }
 
 // readEnvironment sets the flags that the command line left out.

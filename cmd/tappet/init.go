@@ -2,32 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/resp"
 )
-
-// operator is how init, status and node reach a cluster.
-func operator() admin.Admin {
-	return admin.Admin{Dialer: resp.Dialer(login), Progress: func(line string) { fmt.Fprintln(os.Stderr, line) }}
-}
-
-// needs checks the number of arguments; most is -1 for no limit.
-func needs(least, most int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || most >= 0 && len(args) > most {
-			return exitError{2, errors.New("usage: " + cmd.UseLine())}
-		}
-		return nil
-	}
-}
 
 func init() {
 	var groups int

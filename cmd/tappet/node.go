@@ -49,7 +49,5 @@ was synced. If that is wrong, acknowledged writes can be lost and a seat can be 
 			return err
 		},
 	}
-	cmd := &cobra.Command{Use: "node", Short: "Remove a node, or vouch for its disk"}
-	cmd.AddCommand(remove, vouch)
-	root.AddCommand(cmd)
+	root.AddCommand(family("node", "Remove a node, or vouch for its disk", remove, vouch))
 }

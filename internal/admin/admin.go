@@ -166,6 +166,8 @@ func (a Admin) Call(ctx context.Context, addr, verb string, arg, result any) err
 	reply, err := conn.Do(ctx, "TAPPET", verb, string(text))
 	var refusal resp.ServerError
 	switch {
+	case errors.As(err, &refusal) && a.Dialer.TLS == nil && strings.Contains(string(refusal), "requires TLS"):
+		return fmt.Errorf("%s requires TLS and a password; give --login an admin's directory", addr)
 	case errors.As(err, &refusal):
 		return fmt.Errorf("%s: %s", addr, strings.TrimPrefix(string(refusal), "ERR "))
 	case err != nil:
