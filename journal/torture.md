@@ -30,7 +30,7 @@ asking every node about every group.
 ## Passing at once was no comfort
 
 The first run through every fault passed. So we set torture against the simulator's planted bugs, and it **missed the
-brief's first case**: with reads that asked no majority at all, a leader paused for 3 s still passed. The probe sent
+plainest case**: with reads that asked no majority at all, a leader paused for 3 s still passed. The probe sent
 its reads and writes down one connection. The store keeps a pipeline in order, so each read waited safely behind a
 write that could never commit. The load's own client had long since gone to the new leader. Reads now have a
 connection to themselves, and the bug is caught.
@@ -42,6 +42,8 @@ The same exercise showed two more things:
 - A lease that looks at no clock was caught in only 3 of 5 runs. In the other two the leader had been paused in the
   middle of a sync, woke thinking that its disk had hung, and gave up its lease for that reason. The test of that bug
   pauses up to six leaders.
+- Expiry by the wall clock once got past the probe of holds, though the checker and the audit caught it. Six watchers
+  chose among 60 groups, and a step strikes only the 12 that one node leads. Every group now always has a hold watched.
 
 Nine planted bugs are now each caught, by the promise that they break:
 `go test ./internal/sim -run TestTortureCatchesPlantedBugs -torture`. The rest need a moment that only the simulator

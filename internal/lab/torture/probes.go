@@ -41,6 +41,12 @@ func findGroups(count int) []*group {
 func (s *scene) startProbes(c *client.Client) {
 	for _, g := range s.groups {
 		s.probes.Go(func() { s.keepCounting(c, g) })
+		// The close watchers below are few, and may all be elsewhere when a fault strikes one node.
+		s.probes.Go(func() {
+			for n := 0; s.probing.Err() == nil; n++ {
+				s.watchHold(c, g.key(fmt.Sprint("long", n)), 3*time.Second, 250*time.Millisecond)
+			}
+		})
 	}
 	for i := range lossyCounters {
 		s.probes.Go(func() {
@@ -54,7 +60,7 @@ func (s *scene) startProbes(c *client.Client) {
 		s.probes.Go(func() {
 			for n := 0; s.probing.Err() == nil; n++ {
 				g := s.groups[rand.N(len(s.groups))]
-				s.watchHold(c, g.key(fmt.Sprint("hold", i, ".", n)), time.Duration(1+i*i)*100*time.Millisecond)
+				s.watchHold(c, g.key(fmt.Sprint("hold", i, ".", n)), time.Duration(1+i*i)*100*time.Millisecond, 20*time.Millisecond)
 			}
 		})
 	}
@@ -102,7 +108,7 @@ func (s *scene) keepCounting(c *client.Client, g *group) {
 }
 
 // watchHold takes a hold, and reads it until it is gone.
-func (s *scene) watchHold(c *client.Client, key string, ttl time.Duration) {
+func (s *scene) watchHold(c *client.Client, key string, ttl, every time.Duration) {
 	keys := []string{key}
 	hold := c.Do(s.probing, client.Command{Kind: client.Set, Keys: keys, Values: []string{"held"}, TTL: ttl})
 	if hold.Outcome != client.Done {
@@ -110,7 +116,7 @@ func (s *scene) watchHold(c *client.Client, key string, ttl time.Duration) {
 		return
 	}
 	due := time.Now().Add(ttl) // at the latest
-	for lateness := time.Duration(0); s.probing.Err() == nil; pause.For(s.probing, 20*time.Millisecond) {
+	for lateness := time.Duration(0); s.probing.Err() == nil; pause.For(s.probing, every) {
 		read := c.Do(s.probing, client.Command{Kind: client.Get, Keys: keys})
 		if read.Outcome != client.Done {
 			continue
