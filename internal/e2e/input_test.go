@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -101,6 +103,8 @@ func TestMemoryLimit(t *testing.T) {
 	defer conn.Close()
 	do := func(args ...string) error { _, err := conn.Do(t.Context(), args...); return err }
 
+	once := []string{"ONCE", "sold", uuid.Must(uuid.NewV7()).String(), "INCR", "sold"}
+	noError(t, do(once...))
 	value, stored := strings.Repeat("v", 10<<10), 0
 	for ; err == nil && stored < 2000; stored++ {
 		err = do("SET", fmt.Sprint(stored), value)
@@ -112,6 +116,9 @@ func TestMemoryLimit(t *testing.T) {
 		t.Errorf("the refused write left %v, %v", v, err)
 	}
 	failWith(t, do("INCR", "n"), "OOM")
+	if v, err := conn.Do(t.Context(), once...); err != nil || v.Int != 1 {
+		t.Errorf("a repeat got %v, %v, and not its first reply", v, err)
+	}
 	noError(t, errors.Join(do("GET", "0"), do("EXPIRE", "0", "100")))
 	for i := range stored / 2 {
 		noError(t, do("DEL", fmt.Sprint(i)))

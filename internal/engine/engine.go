@@ -145,7 +145,7 @@ func (e *Engine) Submit(req *replica.Request) {
 		req.Answer(replica.Moved, 0)
 	case e.backedUp() && h.Leads() && req.Op.Writes():
 		req.Answer(replica.Busy, 0)
-	case e.full() && h.Leads() && req.Group != placement.Meta && req.Op.Grows():
+	case e.full() && h.Leads() && req.Group != placement.Meta && req.Op.Grows() && !h.State().Remembers(req.Op):
 		req.Answer(replica.Full, 0)
 	default:
 		h.Submit(req)
@@ -264,7 +264,7 @@ func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }
 
 // jobsMin is how many jobs are worth waking another thread for before the next tick.
-const jobsMin = 4
+const jobsMin = 8
 
 func (h host) Aside(job func()) { h.jobs = append(h.jobs, job) }
 

@@ -58,6 +58,16 @@ func (s *State) writeOnce(op Op, c *Command, r *Reply) {
 	}
 }
 
+// Remembers reports whether op has a token that has run, so that applying it adds nothing.
+func (s *State) Remembers(op Op) bool {
+	c := &s.command
+	if !c.Decode(op) || c.Token == (Token{}) {
+		return false
+	}
+	_, _, found := s.retries.get(c.Token.rank(), c.Token[:])
+	return found
+}
+
 // raiseWatermark follows the majority's clocks, but only just past the newest token that ran, since
 // there is nothing later to forget. So if those clocks leap a year and come back, so does service.
 func (c *clocks) raiseWatermark() {

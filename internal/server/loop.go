@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	turnPace      = 250 * time.Microsecond
+	turnPace      = 333 * time.Microsecond
 	readBytesMax  = 64 << 10 // from one connection in one turn
 	writeBytesMax = 256 << 10
 )
