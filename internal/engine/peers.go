@@ -185,7 +185,7 @@ func (h host) Health(node placement.NodeID) replica.Health {
 func (h host) Send(m *replica.Message) {
 	p := h.peer(m.To.Node())
 	h.beginFrame(p)
-	if p.frame = m.Append(p.frame); len(p.frame) >= frameBytesFull || m.Kind == replica.Confirm || m.Kind == replica.ConfirmReply {
+	if p.frame = m.Append(p.frame); len(p.frame) >= frameBytesFull {
 		h.sendFrame(p)
 	}
 }

@@ -18,7 +18,6 @@ func (r *Replica) read(req *Request) {
 	}
 	req.serial = l.round + 1 // replies to a round already begun may predate this read
 	l.unconfirmed.push(req)
-	r.startRound()
 }
 
 func (r *Replica) confirmReads() {
