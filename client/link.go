@@ -36,6 +36,9 @@ type link struct {
 	dialledAt time.Time // when the latest connection was begun
 	replies   int       // since the patrol last came by
 	heardAt   time.Time // when the patrol last found some
+
+	keptUpAt time.Time // when the patrol last found it not both answering and far behind
+	swamped  bool      // new calls beyond a short backlog are refused
 }
 
 // An attempt is a command on the wire. A call that is withdrawn leaves its
@@ -45,8 +48,15 @@ type attempt struct {
 	at   time.Time
 }
 
+func (l *link) backlog() int { return l.unsent.len() + l.sent.len() }
+
 func (l *link) queue(call *Call) {
 	l.mu.Lock()
+	if l.swamped && call.Attempts == 0 && l.backlog() >= swampedCallsMax {
+		l.mu.Unlock()
+		l.node.client.fail(call, ErrOverloaded)
+		return
+	}
 	first, start := l.unsent.len() == 0, !l.running
 	l.unsent.push(call)
 	l.running = true

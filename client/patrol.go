@@ -19,6 +19,11 @@ const (
 	// from its peers. Suspicion is cheap: nothing is sent again unless another
 	// node says that someone else leads.
 	stallAfter = 150 * time.Millisecond
+
+	// A node that answers, yet stays that far behind for this long, has more than
+	// it can take. It cannot refuse what it has not read, so the client does.
+	swampedAfter    = 250 * time.Millisecond
+	swampedCallsMax = 2048
 )
 
 // patrol does all that depends on time, so that no call needs a timer. It
@@ -65,6 +70,7 @@ func (c *Client) patrol() {
 func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
 	c := l.node.client
 	l.mu.Lock()
+	l.judgeLoad(now)
 	if l.replies > 0 {
 		l.replies, l.heardAt = 0, now
 	}
@@ -104,6 +110,14 @@ func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
 		go hungUp.Close() // closing TLS writes, and so may block
 	}
 	return withdrawn
+}
+
+func (l *link) judgeLoad(now time.Time) {
+	behind := l.replies > 0 && l.backlog() >= swampedCallsMax && l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > stallAfter
+	if !behind {
+		l.keptUpAt = now
+	}
+	l.swamped = now.Sub(l.keptUpAt) > swampedAfter && !l.keptUpAt.IsZero() || l.swamped && l.backlog() >= swampedCallsMax/4
 }
 
 // trouble returns what is wrong with a link that has work, if anything is.

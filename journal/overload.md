@@ -17,11 +17,17 @@ second, but the slowest answers took 3.4 s, and leaders changed 24 times. A node
 
 So that a single client never meets this, a connection with 2,048 unanswered commands is simply not read.
 
-## What it did, and did not do
+## That was half of it
 
-In five surges since, leaders changed at most once, memory stayed near 1.1 GB, and the backlog was gone 0.2 to 2.9 s
-after the surge. But **the refusals are not as quick as we wanted.** On one machine the generator runs out of CPU at about
-the rate that the nodes do, and requests then queue in the client and its sockets, where the node cannot see them. With each
-node pinned to one core and 800,000 requests a second offered, 600,000 were served, but 99% of the refusals took up to
-1.9 s: a node can refuse only as fast as it can read, and replies leave in order. The cure belongs in the client, which
-should stop sending when a connection's backlog is old. That is not built.
+In five surges with that, leaders changed at most once, and memory stayed near 1.1 GB. But the refusals were not quick.
+With each node pinned to one core (`--binary` naming a script that runs `taskset`) and 800,000 requests a second offered,
+600,000 were served, yet 99% of the refusals took up to 1.9 s. A node can refuse only as fast as it can read, and replies
+leave in order: the queue had moved into the sockets and the client, where the node cannot see it.
+
+So the Go client refuses too. If a node is answering, but has been over 150 ms and 2,048 calls behind for a quarter of a
+second, new calls beyond that backlog end at once with `ErrOverloaded`. A silent node does not count, since that is an
+election and worth waiting for. With 900,000 offered to the pinned nodes, on another and busier machine, 640,000 to 730,000
+were served, 99% of the refusals took at most 18 ms, and the backlog was gone 0.6 s after the surge.
+
+Still not good: the median wait over that run was 140 ms, and a few calls that were being retried took 3 s. Stock clients
+get only the node's half.
