@@ -249,6 +249,26 @@ func TestConnectsOnlyWhereItMust(t *testing.T) {
 	}
 }
 
+// Otherwise each node that was ever replaced would slow every later failover.
+func TestStopsAskingNodesThatLeadNothing(t *testing.T) {
+	var f *fakeCluster
+	f = startFake(t, 10, func(node int, _ string) string {
+		if node == len(f.addrs)-1 {
+			return "+OK"
+		}
+		f.leader.Store(int32(node + 1))
+		return "-CLUSTERDOWN x"
+	})
+	c, err := Dial(t.Context(), Options{Addrs: f.addrs[:1]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := c.Do(t.Context(), write)
+	if c.Close(); r.Outcome != Done || len(c.routes.nodes) != 2 {
+		t.Fatalf("%v, and would ask %d nodes", r.Err, len(c.routes.nodes))
+	}
+}
+
 func TestDialSaysWhatIsWrong(t *testing.T) {
 	f := startFake(t, 1, inTurn("-WRONGPASS no"))
 	if _, err := Dial(t.Context(), Options{Addrs: f.addrs, Password: "x"}); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -73,14 +75,14 @@ type routes struct {
 
 	mu      sync.Mutex
 	byAddr  map[string]*node
-	nodes   []*node
+	nodes   []*node // worth asking: the seeds, and the leaders in the latest answer
 	nextAsk time.Time
 }
 
 func (r *routes) init(c *Client) {
 	r.client, r.byAddr = c, map[string]*node{}
 	for _, addr := range c.options.Addrs {
-		r.node(addr)
+		r.nodes = append(r.nodes, r.node(addr))
 	}
 }
 
@@ -91,7 +93,7 @@ func (r *routes) node(addr string) *node {
 	n := r.byAddr[addr]
 	if n == nil {
 		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1)}
-		r.byAddr[addr], r.nodes = n, append(r.nodes, n)
+		r.byAddr[addr] = n
 	}
 	return n
 }
@@ -200,18 +202,21 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	defer r.mu.Unlock()
 	r.nextAsk = time.Now().Add(max(askPauseMin, time.Duration(len(answer.items))*askPausePerRange))
 
+	named := map[*node]bool{}
 	for _, item := range answer.items {
 		if len(item.items) < 3 || len(item.items[2].items) < 2 {
 			continue
 		}
 		host, port := item.items[2].items[0].text, item.items[2].items[1].number
 		leader := r.node(from.neighbour(host, strconv.FormatInt(port, 10)))
+		named[leader] = true
 		for slot := max(item.items[0].number, 0); slot <= min(item.items[1].number, placement.Slots-1); slot++ {
 			if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
 				r.leaders[slot].Store(leader)
 			}
 		}
 	}
+	r.nodes = slices.AppendSeq(r.nodes[:len(r.client.options.Addrs)], maps.Keys(named))
 	for slot := range r.leaders {
 		if r.leaders[slot].Load() == nil {
 			return fmt.Errorf("%s knows no leader for slot %d: has `tappet init` been run?", from.addr, slot)
