@@ -32,9 +32,12 @@ const (
 
 	forFrames, forBulk = 1, 2
 
-	dialTimeout = time.Second
-	redialPause = 50 * time.Millisecond
-	idleTimeout = 10 * time.Second // a connection that moves nothing for this long is closed
+	// A slow dial is given time, but does not hold up the next: after a split,
+	// it may be waiting for TCP to try again.
+	dialTimeout  = 5 * time.Second
+	dialPatience = time.Second
+	redialPause  = 50 * time.Millisecond
+	idleTimeout  = 10 * time.Second // a connection that moves nothing for this long is closed
 )
 
 // Config is what a Transport needs. Its connections are plain sockets, or TLS over a poll.Socket.
@@ -120,7 +123,7 @@ func (t *Transport) greet(conn net.Conn) error {
 
 // dial always hands the loop a stream: without a socket, if it failed.
 func (t *Transport) dial(to placement.NodeID) {
-	s := &stream{node: to}
+	s := &stream{node: to, dialledAt: time.Now()}
 	conn, err := t.connect(to, forFrames)
 	if err == nil {
 		err = s.detach(conn)

@@ -53,7 +53,7 @@ func newPair(t *testing.T) *pair {
 // expect runs both loops until the receiver has seen as much.
 func (p *pair) expect(want ...string) {
 	p.Helper()
-	for len(p.received) < len(want) {
+	for end := time.Now().Add(time.Minute); len(p.received) < len(want) && time.Now().Before(end); {
 		p.sender.Wait(0)
 		for _, a := range p.receiver.Wait(time.Millisecond) {
 			if a.Lost {
@@ -77,10 +77,28 @@ func TestFramesArriveInOrderAndAClosedStreamIsReported(t *testing.T) {
 		}
 		p.expect("1: a", "1: ", "1: "+big, "1: b")
 	}
-	p.sender.Reconnect(2)
+	p.sender.drop(p.sender.route(2).stream)
 	p.expect("1: lost")
 	p.sender.Send(2, []byte("again"))
 	p.expect("1: again")
+}
+
+func TestASlowPathIsNotGivenUpOn(t *testing.T) {
+	p := newPair(t)
+	quick := p.sender.Dial
+	p.sender.Dial = func(ctx context.Context, to placement.NodeID) (net.Conn, error) {
+		time.Sleep(dialPatience * 3 / 2)
+		return quick(ctx, to)
+	}
+	p.sender.Send(2, []byte("first"))
+	p.expect("1: first")
+
+	old := p.sender.route(2).stream
+	p.sender.Reconnect(2)
+	if p.sender.Send(2, []byte("meanwhile")); p.sender.route(2).stream != old {
+		t.Fatal("the stream was dropped before there was another")
+	}
+	p.expect("1: meanwhile")
 }
 
 func TestBulk(t *testing.T) {

@@ -27,21 +27,29 @@ type Arrival struct {
 
 // A stream is one connection, which carries frames one way.
 type stream struct {
-	node    placement.NodeID
-	inbound bool
-	socket  *poll.Socket  // nil while dialling
-	conn    io.ReadWriter // the socket, or TLS over it
-	// buffer is what has been read, of which taken bytes were passed on; or,
-	// while dialling, what is to be sent.
-	buffer []byte
-	taken  int
-	heard  bool // since the last sweep
+	node      placement.NodeID
+	inbound   bool
+	socket    *poll.Socket  // nil if the dial failed
+	conn      io.ReadWriter // the socket, or TLS over it
+	dialledAt time.Time
+
+	buffer []byte // what has been read,
+	taken  int    // of which this much was passed on
+	heard  bool   // since the last sweep
+}
+
+// A route is the way to one peer.
+type route struct {
+	stream    *stream // nil while there is none,
+	queued    []byte  // and frames wait here
+	dials     int     // under way
+	dialledAt time.Time
 }
 
 // streams is the part of a Transport that belongs to the loop.
 type streams struct {
 	byFD     map[int]*stream
-	outbound map[placement.NodeID]*stream
+	outbound map[placement.NodeID]*route
 	inbound  map[placement.NodeID]int
 	arrived  []Arrival
 	scratch  []byte
@@ -49,7 +57,7 @@ type streams struct {
 }
 
 func newStreams() streams {
-	return streams{byFD: map[int]*stream{}, outbound: map[placement.NodeID]*stream{}, inbound: map[placement.NodeID]int{}, sweptAt: time.Now()}
+	return streams{byFD: map[int]*stream{}, outbound: map[placement.NodeID]*route{}, inbound: map[placement.NodeID]int{}, sweptAt: time.Now()}
 }
 
 func (s *stream) detach(conn net.Conn) error {
@@ -110,18 +118,22 @@ func (t *Transport) receive(s *stream) {
 
 // Send passes the frame to the kernel, or keeps a copy until it can.
 func (t *Transport) Send(to placement.NodeID, frame []byte) {
-	s := t.outbound[to]
-	if s == nil {
-		s = &stream{node: to}
-		t.outbound[to] = s
-		t.dialers.Go(func() { t.dial(to) })
-	}
-	if s.socket == nil && len(s.buffer) < unsentBytesMax {
-		s.buffer = appendFrame(s.buffer, frame)
-	} else if s.socket != nil && len(s.socket.Unsent()) < unsentBytesMax {
+	r := t.route(to)
+	if r.stream == nil {
+		if t.Reconnect(to); len(r.queued) < unsentBytesMax {
+			r.queued = appendFrame(r.queued, frame)
+		}
+	} else if len(r.stream.socket.Unsent()) < unsentBytesMax {
 		t.scratch = appendFrame(t.scratch[:0], frame)
-		t.write(s, t.scratch)
+		t.write(r.stream, t.scratch)
 	}
+}
+
+func (t *Transport) route(to placement.NodeID) *route {
+	if t.outbound[to] == nil {
+		t.outbound[to] = &route{}
+	}
+	return t.outbound[to]
 }
 
 func (t *Transport) write(s *stream, frames []byte) {
@@ -140,10 +152,28 @@ func (t *Transport) settle(s *stream, err error) {
 	}
 }
 
-// Reconnect drops the stream to a node; the next frame opens a new one.
+// Reconnect opens a new stream to a node. The old one is kept until then: two
+// nodes that each broke off while waiting to hear the other might never meet.
 func (t *Transport) Reconnect(to placement.NodeID) {
-	if s := t.outbound[to]; s != nil && s.socket != nil {
-		t.drop(s)
+	if r := t.route(to); r.dials == 0 || time.Since(r.dialledAt) >= dialPatience {
+		r.dials, r.dialledAt, r.queued = r.dials+1, time.Now(), nil
+		t.dialers.Go(func() { t.dial(to) })
+	}
+}
+
+func (t *Transport) adoptDialled(s *stream) {
+	r := t.route(s.node)
+	switch r.dials--; {
+	case s.socket == nil:
+	case r.stream != nil && r.stream.dialledAt.After(s.dialledAt):
+		s.socket.Release()
+	default:
+		if r.stream != nil {
+			t.drop(r.stream)
+		}
+		queued := r.queued
+		r.stream, r.queued, t.byFD[s.socket.FD()] = s, nil, s
+		t.write(s, queued)
 	}
 }
 
@@ -153,17 +183,11 @@ func (t *Transport) adoptOpened() {
 	t.opened = nil
 	t.mu.Unlock()
 	for _, s := range opened {
-		if s.socket == nil {
-			delete(t.outbound, s.node)
+		if !s.inbound {
+			t.adoptDialled(s)
 			continue
 		}
 		t.byFD[s.socket.FD()] = s
-		if !s.inbound {
-			queued := t.outbound[s.node].buffer
-			t.outbound[s.node] = s
-			t.write(s, queued)
-			continue
-		}
 		t.inbound[s.node]++
 		if t.poller.Watch(s.socket, poll.Readable) == nil {
 			t.receive(s) // TLS may have read past the hello
@@ -189,7 +213,7 @@ func (t *Transport) drop(s *stream) {
 	_ = t.poller.Watch(s.socket, poll.Unwatched)
 	s.socket.Release()
 	if !s.inbound {
-		delete(t.outbound, s.node)
+		t.route(s.node).stream = nil
 	} else if t.inbound[s.node]--; t.inbound[s.node] == 0 {
 		t.arrived = append(t.arrived, Arrival{From: s.node, Lost: true})
 	}
