@@ -132,10 +132,10 @@ var plantedBugs = []plantedBug{
 		"RebootedNodeLeavesASoundMajorityToItsElection", "a fence spoiled"},
 	{"a change of members forgotten at a restart",
 		"replica/apply.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
-		"RestartOfAnIdleGroupKeepsItsNewMembers", noLeader},
-	{"a move reported over before followers know it", // the entry that mends it would also hide the bugs on either side
+		"RestartJustAfterAChangeKeepsItsNewMembers", noLeader},
+	{"a move reported over before followers know it", // the entry that mends it would also hide the next bug
 		"replica/apply.go", "r.lead.settlesAt = r.log.last().Index + 1",
-		`if !BUG && planted != "a change of members forgotten at a restart" && planted != "a joint configuration that nobody leaves" {
+		`if !BUG && planted != "a joint configuration that nobody leaves" {
 			r.lead.settlesAt = r.log.last().Index + 1
 		}`,
 		"MoveIsOverOnlyOnceFollowersKnowIt", noLeader},

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harrowgate/tappet/internal/replica"
 )
@@ -301,5 +304,34 @@ func TestRestartOfAnIdleGroupKeepsItsNewMembers(t *testing.T) {
 		each((*machine).kill, c.machines...)
 		each((*machine).start, c.machines...)
 		c.elected(c.n1, c.n2, c.n3)
+	})
+}
+
+// The same, when the entry that follows the change was only on the leader's disk, and that is the one lost.
+func TestRestartJustAfterAChangeKeepsItsNewMembers(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.nodes = 4 }), func(c stage) {
+		var end uint64 // the entry that leaves the joint configuration
+		c.hold(func(m *replica.Message) bool {
+			for _, e := range m.Entries {
+				if e.GetType() == pb.EntryConfChangeV2 && len(e.Data) == 0 {
+					end = e.GetIndex()
+				}
+			}
+			return end != 0 && m.Commit >= end && len(m.Entries) > 0
+		})
+		c.n3.wipe()
+		c.n3.start()
+		c.awaitVoting(c.n3)
+		c.await("followers to see the change end", func() bool {
+			return !slices.ContainsFunc(c.allBut(c.n1), func(m *machine) bool { return !c.status(m).Settled })
+		})
+		c.wait(100 * ms)
+		c.n1.wipe()
+		each((*machine).kill, c.machines...)
+		c.take()
+		c.release()
+		c.wait(100 * ms) // so that no last heartbeat reminds them
+		each((*machine).start, c.machines...)
+		c.elected(c.n2, c.n3, c.n4)
 	})
 }
