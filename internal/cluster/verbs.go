@@ -38,13 +38,14 @@ type NodeOverview struct {
 
 // A GroupOverview is a group.
 type GroupOverview struct {
-	ID      placement.GroupID  `json:"id"`
-	Slots   string             `json:"slots,omitempty"`
-	Leader  placement.NodeID   `json:"leader"` // 0 if no node that is up claims it
-	Term    uint64             `json:"term"`
-	Members []placement.NodeID `json:"members"`
-	Moving  bool               `json:"moving,omitempty"`
-	Load    int                `json:"load"`
+	ID        placement.GroupID  `json:"id"`
+	Slots     string             `json:"slots,omitempty"`
+	Leader    placement.NodeID   `json:"leader"`    // 0 if no node that is up claims it
+	Preferred placement.NodeID   `json:"preferred"` // the leader that the map wants
+	Term      uint64             `json:"term"`
+	Members   []placement.NodeID `json:"members"`
+	Moving    bool               `json:"moving,omitempty"`
+	Load      int                `json:"load"`
 }
 
 type verb = func(ctx context.Context, arg []byte) (any, error)
@@ -103,7 +104,7 @@ func (m *Member) Overview() *Overview {
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
 	for id, l := range leadsIn(m.gossip.News()) {
 		planned := v.Map.Groups[id]
-		g := GroupOverview{ID: placement.GroupID(id), Term: l.Term, Members: planned.Members, Moving: planned.Moving()}
+		g := GroupOverview{ID: placement.GroupID(id), Preferred: planned.Leader, Term: l.Term, Members: planned.Members, Moving: planned.Moving()}
 		if !v.Peer(l.node).Down {
 			g.Leader, g.Load = l.node, l.Load
 		}

@@ -83,7 +83,7 @@ func askNode(t *testing.T, addr string, args ...string) (resp.Value, error) {
 // askLeader tries the nodes in turn, and returns the answer of the one that leads the key's group.
 func askLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 	t.Helper()
-	noError(t, c.Nodes[len(c.Nodes)-1].Await(t.Context(), func(context.Context) (err error) {
+	eventually(t, func() (err error) {
 		for _, n := range c.Nodes {
 			if n.Running() {
 				if v, err = askNode(t, n.Addr, args...); err == nil {
@@ -92,7 +92,7 @@ func askLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 			}
 		}
 		return err
-	}))
+	})
 	return v
 }
 
