@@ -99,6 +99,11 @@ func TestASlowPathIsNotGivenUpOn(t *testing.T) {
 		t.Fatal("the stream was dropped before there was another")
 	}
 	p.expect("1: meanwhile")
+	for end := time.Now().Add(time.Minute); p.sender.route(2).stream == old; p.sender.Wait(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the stream was never replaced")
+		}
+	}
 }
 
 func TestBulk(t *testing.T) {
