@@ -203,7 +203,7 @@ func TestASwampedNodeIsSentNoMoreButASilentOneIsWaitedFor(t *testing.T) {
 		l.judgeLoad(now)
 		return l.swamped
 	}
-	if after(time.Second, 0) || after(time.Second, 0) || after(swampedAfter, 1) {
+	if slices.Contains([]bool{after(time.Second, 0), after(time.Second, 0), after(swampedAfter, 1)}, true) {
 		t.Fatal("an election, or the backlog after it, was taken for overload")
 	}
 	if !after(patrolInterval, 1) {
