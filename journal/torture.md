@@ -47,7 +47,9 @@ The same exercise showed two more things:
 
 Nine planted bugs are now each caught, by the promise that they break:
 `go test ./internal/sim -run TestTortureCatchesPlantedBugs -torture`. The rest need a moment that only the simulator
-can arrange, or were not tried.
+can arrange, or were not tried. Real processes keep their own time, so this test can miss, and is not part of CI. A read
+before the term's first commit has to land in the moment after an election, and went unnoticed in one run of five.
+The simulator's scenario for that bug is in CI, and does not depend on chance.
 
 ## Runs that failed
 

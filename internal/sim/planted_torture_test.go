@@ -2,7 +2,6 @@ package sim
 
 import (
 	"flag"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,12 +9,12 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
 
-var withTorture = flag.Bool("torture", os.Getenv("CI") != "", "also set torture, on real processes, against planted bugs")
+var withTorture = flag.Bool("torture", false, "also set torture, on real processes, against planted bugs")
 
 // The bugs left out need a moment that only the simulator can arrange.
 func TestTortureCatchesPlantedBugs(t *testing.T) {
 	if !*withTorture {
-		t.Skip("it takes minutes: give -torture, as CI does")
+		t.Skip("it takes minutes, and can miss by chance: give -torture")
 	}
 	binary := buildWithPlantedBugs(t, "../../cmd/tappet", "build")
 	for _, tc := range []struct{ bug, faults, flags, promise string }{
