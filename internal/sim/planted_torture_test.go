@@ -1,7 +1,10 @@
+//go:build torture
+
+// This measures how sharp torture is. It takes minutes and can miss by chance, so it is not part of the gate.
+
 package sim
 
 import (
-	"flag"
 	"slices"
 	"strings"
 	"testing"
@@ -9,13 +12,8 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
 
-var withTorture = flag.Bool("torture", false, "also set torture, on real processes, against planted bugs")
-
 // The bugs left out need a moment that only the simulator can arrange.
 func TestTortureCatchesPlantedBugs(t *testing.T) {
-	if !*withTorture {
-		t.Skip("it takes minutes, and can miss by chance: give -torture")
-	}
 	binary := buildWithPlantedBugs(t, "../../cmd/tappet", "build")
 	for _, tc := range []struct{ bug, faults, flags, promise string }{
 		{"reads with no confirmation", "deposed-leader", "", "old data"},
