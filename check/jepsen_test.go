@@ -18,6 +18,7 @@ func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
 		edn + read("1", "1"):                               true,
 		edn + "{:process :nemesis,:type :info,:f :start}":  true,
 		log + ":nemesis :info :start nil\n":                true,
+		log + "1 :invoke :read nil\n1 :ok :read 1":         false, // perhaps cut from 12
 		edn + read(":c1", "2"):                             false,
 		edn + read(`"c1"`, "2"):                            false,
 		edn + read("1", `"1"`):                             false,

@@ -63,8 +63,9 @@ func (j *jepsenHistory) parseLog(text string) error {
 		j.line++
 		match := jepsenLogLine.FindStringSubmatch(line)
 		switch {
-		case match == nil && !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
-			return errors.New("the line is cut off")
+		case !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
+			// A value cut short is still a value, so only the newline shows that the line is whole.
+			return errors.New("the line is cut off; if it is whole, end it with a newline")
 		case match == nil && strayOperation.MatchString(line):
 			return errors.New("this looks like an operation, but a log line has a process's number, a type, a function and a value")
 		case match == nil:
