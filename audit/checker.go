@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -23,8 +24,12 @@ const (
 	inconclusive
 )
 
+// undecidedCores counts the counterexamples that Porcupine ran out of time on. They are evidence of nothing.
+var undecidedCores atomic.Int64
+
 func auditChecker() {
 	malformed()
+	spoiltJepsen()
 	each(12000, func(i int) {
 		rng := random(1<<32 + uint64(i))
 		ops := invent(rng)
@@ -130,6 +135,7 @@ func compare(name string, ops []*op) {
 	path := writeHistory(filepath.Join(scratch, name+".jsonl"), ops)
 	out, status := tappet("check", "--json", "--timeout", "10s", path)
 	fine := status == inconclusive || status == valid && truth == porcupine.Ok
+	var core porcupine.CheckResult
 	if status == invalid && truth == porcupine.Illegal {
 		var result struct{ Core []struct{ Line int } }
 		check(json.NewDecoder(strings.NewReader(out)).Decode(&result))
@@ -141,7 +147,8 @@ func compare(name string, ops []*op) {
 		for _, c := range result.Core {
 			blurred[c.Line-1] = ops[c.Line-1]
 		}
-		fine = search(blurred, 20*time.Millisecond) != porcupine.Ok
+		core = search(blurred, 20*time.Millisecond)
+		fine = core != porcupine.Ok
 	}
 	if status == inconclusive {
 		log.Printf("checker: inconclusive on %s, which Porcupine finds %s", path, truth)
@@ -150,7 +157,9 @@ func compare(name string, ops []*op) {
 	if truth == porcupine.Illegal {
 		sound.expect(status != valid, "%s", path)
 	}
-	if status != valid {
+	if core == porcupine.Unknown {
+		undecidedCores.Add(1)
+	} else if status != valid {
 		complete.expect(fine, "%s is %s, and got %s", path, truth, out)
 	}
 	if fine {
@@ -222,5 +231,38 @@ func malformed() {
 	for _, flag := range []string{"--timeout=1ns", "--timeout=-1s", "--memory=1", "--format=jepsen", "--clock-error=-1s", "--clock-rate-error=NaN", path + ".missing"} {
 		out, status := tappet("check", flag, path)
 		wary.expect(status != valid, "%s: %s", flag, out)
+	}
+}
+
+// spoiltJepsen spoils a good history in both of Jepsen's formats. The good one must pass, or the rest proves nothing.
+func spoiltJepsen() {
+	const stale = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}
+{"op":"get","keys":["k"],"call":5,"return":6,"outcome":"ok","saw":[null]}
+`
+	passes := func(text string) bool {
+		path := filepath.Join(scratch, "jepsen")
+		check(os.WriteFile(path, []byte(text), 0o644))
+		_, status := tappet("check", path)
+		return status == valid
+	}
+	for _, line := range []string{"{:process 0, :type %s, :f %s, :value %s}\n", "INFO  jepsen.util - 0\t%s\t%s\t%s\n"} {
+		pair := func(f, invoked, ok string) string {
+			return fmt.Sprintf(line, ":invoke", f, invoked) + fmt.Sprintf(line, ":ok", f, ok)
+		}
+		good := pair(":write", "1", "1") + pair(":cas", "[1 2]", "[1 2]") + pair(":read", "nil", "2")
+		wary.expect(passes(good), "%q is good, and did not pass", good)
+		for _, rest := range []string{
+			stale,
+			// A read of 23, cut inside its value so that it looks like a read of 2.
+			strings.TrimRight(pair(":read", "nil", "23"), "3}\n"),
+			// Each of these is legal if only its :invoke is believed, or only its :ok.
+			pair(":write", "3", "4") + pair(":read", "nil", "3"),
+			pair(":write", "3", "4") + pair(":read", "nil", "4"),
+			pair(":cas", "[2 3]", "[9 3]"),
+			pair(":cas", "[9 3]", "[2 3]"),
+			fmt.Sprintf(line, ":invoke", ":write", "2") + fmt.Sprintf(line, ":ok", ":read", "2"),
+		} {
+			wary.expect(!passes(good+rest), "%q passed", good+rest)
+		}
 	}
 }

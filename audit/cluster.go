@@ -18,7 +18,7 @@ import (
 )
 
 // A cluster is real processes on a loopback address of their own, whose peer traffic passes through proxies.
-// The one named "leases" runs with --leases, and the one named "tls" with credentials.
+// The one named "leases" runs with --leases, "tls" with credentials, and "memory" with --memory-bytes.
 type cluster struct {
 	name, host, dir, witnesses string
 	flags, login               []string
@@ -53,6 +53,8 @@ func newCluster(name string, size, groups int) *cluster {
 	switch name {
 	case "leases":
 		c.flags = []string{"--leases"}
+	case "memory":
+		c.flags = []string{"--memory-bytes", "1MiB"}
 	case "tls":
 		secrets := filepath.Join(c.dir, "secrets")
 		c.admin("credentials", "new", secrets, c.host)

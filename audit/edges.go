@@ -117,6 +117,29 @@ func (a *attack) edges() {
 	}
 }
 
+// auditMemoryLimit fills a node, and repeats writes from before. OOM would tell the client that they were not applied.
+func auditMemoryLimit() {
+	c := newCluster("memory", 1, 7)
+	defer c.close()
+	expect := func(want string, args ...string) {
+		got := c.ask(args...)
+		commands.expect(strings.HasPrefix(got+" ", want+" "), "memory limit: %v got %s, not %s", args, got, want)
+	}
+	increment := []string{"ONCE", "{e}n", newToken(), "INCR", "{e}n"}
+	hold := []string{"SET", "{e}seat", "ann", "NX", "ONCE", newToken()}
+	expect("1", increment...)
+	expect("OK", hold...)
+	for i := 0; i < 500 && c.ask("SET", fmt.Sprint("{e}", i), strings.Repeat("v", 64<<10)) == "OK"; i++ {
+		time.Sleep(10 * time.Millisecond)
+	}
+	// New writes are refused before and after, so the repeats did meet the limit.
+	expect("OOM", "ONCE", "{e}n", newToken(), "INCR", "{e}n")
+	expect("1", increment...)
+	expect("OK", hold...)
+	expect("OOM", "INCR", "{e}n")
+	expect("1", "GET", "{e}n")
+}
+
 // backUp copies the cluster while a node is killed, and restores the copy into one of another shape. What that holds
 // enters the record as reads made during the backup, so the checkers decide whether it is fresh and whole.
 func (a *attack) backUp(n []*node) {

@@ -20,7 +20,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 )
 
-const allParts = "plain,leases,tls,checker"
+const allParts = "plain,leases,tls,checker,memory"
 
 var (
 	seed   = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
@@ -57,8 +57,12 @@ func main() {
 		parts.Go(auditChecker)
 	}
 	parts.Wait()
+	if strings.Contains(*only, "memory") {
+		auditMemoryLimit()
+	}
 
 	passed := report(os.Stdout)
+	fmt.Printf("Porcupine ran out of time on %d more counterexamples\n", undecidedCores.Load())
 	fmt.Printf("commit %s, seed %d, %.0f s\n", commit, *seed, time.Since(began).Seconds())
 	if !passed {
 		log.Fatalf("the evidence is in %s", scratch)
