@@ -28,6 +28,8 @@ func TestTranscripts(t *testing.T) {
 			var options check.Options
 			for _, arg := range d.CmdArgs {
 				switch arg.Key {
+				case "final-newline": // which a transcript cannot show
+					d.Input += "\n"
 				case "clock-error":
 					options.ClockError, _ = time.ParseDuration(arg.Vals[0])
 				case "clock-rate-error":
