@@ -203,6 +203,9 @@ func TestASwampedNodeIsSentNoMoreButASilentOneIsWaitedFor(t *testing.T) {
 		l.judgeLoad(now)
 		return l.swamped
 	}
+	if slices.Contains([]bool{after(0, 1), after(swampedBehind/2, 1), after(swampedBehind/2, 1)}, true) {
+		t.Fatal("a slow network was taken for overload")
+	}
 	if slices.Contains([]bool{after(time.Second, 0), after(time.Second, 0), after(swampedAfter, 1)}, true) {
 		t.Fatal("an election, or the backlog after it, was taken for overload")
 	}

@@ -20,10 +20,11 @@ const (
 	// node says that someone else leads.
 	stallAfter = 150 * time.Millisecond
 
-	// A node that answers, yet stays that far behind for this long, has more than
-	// it can take. It cannot refuse what it has not read, so the client does.
+	// A node that answers, yet stays further behind than a slow network explains, has
+	// more than it can take. It cannot refuse what it has not read, so the client does.
+	swampedBehind   = 500 * time.Millisecond
 	swampedAfter    = 250 * time.Millisecond
-	swampedCallsMax = 2048
+	swampedCallsMax = 8192
 )
 
 // patrol does all that depends on time, so that no call needs a timer. It
@@ -113,7 +114,7 @@ func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
 }
 
 func (l *link) judgeLoad(now time.Time) {
-	behind := l.replies > 0 && l.backlog() >= swampedCallsMax && l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > stallAfter
+	behind := l.replies > 0 && l.backlog() >= swampedCallsMax && l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > swampedBehind
 	if !behind {
 		l.keptUpAt = now
 	}

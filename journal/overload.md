@@ -29,5 +29,16 @@ second, new calls beyond that backlog end at once with `ErrOverloaded`. A silent
 election and worth waiting for. With 900,000 offered to the pinned nodes, on another and busier machine, 640,000 to 730,000
 were served, 99% of the refusals took at most 18 ms, and the backlog was gone 0.6 s after the surge.
 
-Still not good: the median wait over that run was 140 ms, and a few calls that were being retried took 3 s. Stock clients
-get only the node's half.
+## Those limits were too tight
+
+The next hour of torture failed 3.6% of its requests, against 0.2% before, mostly while peers' messages were delayed. A
+connection that carries 30,000 requests a second has 2,048 in flight once each takes 68 ms, and both limits then took a slow
+network for overload. With up to 50 ms of delay and one connection a node, the peak was served at only 56,000 a second.
+
+So all three numbers are now 8,192, and the client refuses only when a node is 500 ms behind. The same run then served all
+150,000, with a p99 of 195 ms. Raising the connection's limit alone was wrong too: `redis-cli --pipe` got 323,000 refusals in 3M
+commands. The node's limit must be no lower than a connection's, and then it got none.
+
+The price is that **refusals are slow again.** With 900,000 offered to the pinned nodes, 580,000 to 710,000 are served, in
+1.0 GB and with no election, and the backlog is gone 0.3 s after the surge; but 99% of the refusals take up to 2 s. We chose
+not to fail requests that could be served. A better signal would be a wait that keeps rising, which is not built.

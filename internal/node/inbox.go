@@ -13,7 +13,7 @@ import (
 // then takes one turn's worth at a time, and refuses the rest at once.
 const (
 	burstRequestsMax = 1 << 16
-	turnRequestsFull = 2048
+	turnRequestsFull = 8192 // no less than one connection may have unanswered
 	burstTimeMax     = 200 * time.Millisecond
 )
 

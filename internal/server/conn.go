@@ -21,8 +21,8 @@ const (
 	connCallsMax = 32 << 10
 	loopCallsMax = 128 << 10
 	// One deep pipeline is slowed down before it can overload the node, which
-	// refuses only a crowd.
-	connUnansweredMax = 2 << 10
+	// refuses only a crowd. It must still be deep enough for a slow network.
+	connUnansweredMax = 8 << 10
 	connCallsMin      = 16 // allowed even when the loop is at its limit
 
 	connCallBytesMax   = 8 << 20
