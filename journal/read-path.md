@@ -18,7 +18,13 @@ A read that follows an unanswered write on its connection and slot is taken just
 Our first idea for that last case was to send such reads through the log. On paper it failed: another client's write could
 come between, and a later read on the same connection, answered at once, would then see an older value than the earlier one.
 
-With 100,000 reads a second on one group, a round confirms 55 of them. Commit c5a2901 gives each read a round of its own, for comparison.
+**What batching saves.** Commit c5a2901 gives each read a round and frames of its own. Three runs of each, alternately, of
+`tappet bench --one-group --reads 1 --rate 100000 --seats 200000 --duration 5s`:
+
+| | Reads a round | Answered a second | p99 | CPU a read |
+|---|---|---|---|---|
+| batched (82136a4) | 55 | 100,000 | 2.3, 2.3, 2.4 ms | 19 µs |
+| not (c5a2901) | 1 | 31,000 to 34,000; the rest failed | never | 63 to 72 µs |
 
 ## A lease
 
