@@ -47,7 +47,7 @@ type Config struct {
 	// a reason to start over.
 	Sole         bool
 	SegmentBytes int64
-	Loaders      int // snapshots read at once
+	Loaders      int // groups loaded at once
 	Random       func() uint64
 	Log          *slog.Logger
 }
@@ -126,7 +126,7 @@ func open(c Config) (_ *Disk, _ []*replica.Stored, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	replicas, err := d.loadSnapshots(recovery.Replicas())
+	replicas, err := d.loadStates(recovery.Replicas())
 	return d, replicas, err
 }
 

@@ -41,15 +41,19 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) error {
 	return err
 }
 
-// loadSnapshots gives up a replica whose snapshot is damaged, so that the
-// node rejoins only that group.
-func (d *Disk) loadSnapshots(replicas []*replica.Stored) ([]*replica.Stored, error) {
+// loadStates gives each replica its snapshot and the writes since. It gives up
+// one whose snapshot is damaged, so that the node rejoins only that group.
+func (d *Disk) loadStates(replicas []*replica.Stored) ([]*replica.Stored, error) {
 	var loaders errgroup.Group
 	loaders.SetLimit(d.Loaders)
 	for _, s := range replicas {
-		if index, ok := s.SnapshotIndex(); ok {
-			loaders.Go(func() error { return d.loadSnapshot(s, index) })
-		}
+		loaders.Go(func() error {
+			err := d.loadSnapshot(s)
+			if err == nil && s.State != nil {
+				s.ReplayWrites()
+			}
+			return err
+		})
 	}
 	if err := loaders.Wait(); err != nil {
 		return nil, err
@@ -67,7 +71,11 @@ func (d *Disk) loadSnapshots(replicas []*replica.Stored) ([]*replica.Stored, err
 	return replicas, nil
 }
 
-func (d *Disk) loadSnapshot(s *replica.Stored, index uint64) error {
+func (d *Disk) loadSnapshot(s *replica.Stored) error {
+	index, ok := s.SnapshotIndex()
+	if !ok {
+		return nil
+	}
 	name := fmt.Sprintf(snapshotName, s.Group, index)
 	path := filepath.Join(d.Dir, name)
 	err := wal.ReadFile(d.FS, path, func(r *io.SectionReader) (err error) {

@@ -107,7 +107,6 @@ func New(c Config, now Time) *Engine {
 			e.start(replica.Founding(placement.GroupID(id), c.Self, g.Members))
 		}
 	}
-	host{e}.AwaitAside() // a node that is still replaying its log is in no state to lead
 	e.SetMap(c.Map)
 	return e
 }

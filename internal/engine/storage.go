@@ -14,6 +14,9 @@ const (
 	measureTicks     = 25 // each time, the loop waits for what is being applied aside
 	transfersMax     = 2
 
+	// spareBytesPerSecond is what snapshots may write merely to shorten the next start.
+	spareBytesPerSecond = 12 << 20
+
 	hangTime = 500 * time.Millisecond
 	// A disk crawls if even the best of its recent syncs took this long, and
 	// several times as long as most of its peers'.
@@ -33,8 +36,9 @@ type storage struct {
 	recentSyncs [8]time.Duration
 
 	stateBytes int64
-	logDebt    int64   // bytes of log that no snapshot has yet made up for
-	saving     *hosted // whose snapshot is being written
+	logDebt    int64         // bytes of log that no snapshot has yet made up for
+	spareAt    time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
+	saving     *hosted       // whose snapshot is being written
 	transfers  int
 }
 
@@ -125,8 +129,8 @@ func (e *Engine) diskCrawls() bool {
 
 // tickStorage takes snapshots one at a time, evenly spaced through the log, and
 // always of the group that holds back its oldest part. One round of them costs
-// the size of the state, so twice as much log is allowed for it: disk use and the
-// time to restart stay in proportion to the data.
+// the size of the state, so twice as much log is allowed for it. But a start must
+// replay that log, so while it costs the disk little, only a quarter of that is.
 func (e *Engine) tickStorage() {
 	e.stateBytes = 0
 	for _, h := range e.replicas {
@@ -136,6 +140,9 @@ func (e *Engine) tickStorage() {
 		e.stateBytes += h.Bytes()
 	}
 	roundBytes := max(e.LogBytesMin, 2*e.stateBytes)
+	if e.now.Monotonic >= e.spareAt {
+		roundBytes = max(e.LogBytesMin, e.stateBytes/2)
+	}
 	share := roundBytes / int64(max(1, len(e.replicas)))
 	if e.saving != nil || e.logDebt < share {
 		return
@@ -143,7 +150,7 @@ func (e *Engine) tickStorage() {
 	e.logDebt = min(e.logDebt-share, roundBytes)
 	if h := e.oldest(); h != nil {
 		if snapshot := e.touch(h.Group()).Checkpoint(); snapshot != nil {
-			e.saving = h
+			e.saving, e.spareAt = h, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond)
 			e.World.Save(snapshot)
 		}
 	}

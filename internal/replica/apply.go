@@ -17,6 +17,8 @@ type machine struct {
 	state *kv.State // for use only through Replica.State, unless the replica leads
 	aside bool      // the host may still be working on it
 
+	replayed uint64 // the writes up to this index were in it from the start
+
 	bytes int64 // as last measured
 	keys  int
 }
@@ -37,21 +39,34 @@ func (r *Replica) State() *kv.State {
 func (r *Replica) Bytes() int64 { return r.bytes }
 
 func (r *Replica) applyAll(entries []*pb.Entry) {
-	if r.lead != nil || r.proposed.head != nil || slices.ContainsFunc(entries, changesMembers) {
+	state, last := r.state, entries[len(entries)-1]
+	switch {
+	case last.GetIndex() <= r.replayed:
+		for _, e := range entries {
+			if changesMembers(e) {
+				r.apply(e)
+			}
+		}
+	case r.lead != nil || r.proposed.head != nil || slices.ContainsFunc(entries, changesMembers):
 		r.State()
 		for _, e := range entries {
 			r.apply(e)
 		}
 		r.Measure()
-		return
+	default:
+		r.aside = true
+		r.host.Aside(func() {
+			for _, e := range entries { // their data is the log's, which never changes
+				applyUnheard(state, e.Data)
+			}
+		})
 	}
-	state, last := r.state, entries[len(entries)-1]
-	r.applied, r.aside = Position{last.GetTerm(), last.GetIndex()}, true
-	r.host.Aside(func() {
-		for _, e := range entries { // their data is the log's, which never changes
-			eachWrite(state, e.Data, func(_ uint64, op kv.Op) { state.Apply(op, nil) })
-		}
-	})
+	r.applied = Position{last.GetTerm(), last.GetIndex()}
+}
+
+// applyUnheard applies an entry's writes, for which nobody waits.
+func applyUnheard(state *kv.State, entry []byte) {
+	eachWrite(state, entry, func(_ uint64, op kv.Op) { state.Apply(op, nil) })
 }
 
 // eachWrite moves the state to an entry's time, and passes on its writes; see addWrite.

@@ -47,6 +47,7 @@ type Stored struct {
 	// reader of the disk loads it.
 	State *kv.State
 	kept
+	replayed uint64
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -57,6 +58,17 @@ var foundingPosition = Position{Term: 1, Index: 1}
 // SnapshotIndex names the replica's snapshot file, if it has one.
 func (s *Stored) SnapshotIndex() (index uint64, ok bool) {
 	return s.snapshot.Index, s.snapshot.Index > foundingPosition.Index
+}
+
+// ReplayWrites brings State from the snapshot up to the commit index. That is
+// most of the work of a start, and replicas may do it side by side.
+func (s *Stored) ReplayWrites() {
+	for _, e := range s.log.entries[:s.commit-s.log.base.Index] {
+		if e.kind == pb.EntryNormal {
+			applyUnheard(s.State, e.data)
+		}
+	}
+	s.replayed = s.commit
 }
 
 // Founding returns a new group's first replica on the node. It must be called

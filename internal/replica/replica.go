@@ -117,7 +117,7 @@ type heldMessage struct {
 // New starts a replica, and applies what it knows to be committed.
 func New(host Host, s *Stored, wanted placement.Group) *Replica {
 	r := &Replica{host: host, group: s.Group, wanted: wanted, kept: s.kept, applied: s.snapshot}
-	r.state = s.State
+	r.state, r.replayed = s.State, s.replayed
 	r.Measure()
 	r.lastWrites = map[stream]*Request{}
 	r.promise()
