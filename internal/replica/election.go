@@ -25,6 +25,7 @@ type election struct {
 	quietTicks    int           // since the leader was last heard
 	campaignIn    int           // ticks; counts down while there is no leader
 	candidacies   uint          // terms that it has stood in since it last knew a leader
+	withdrawn     bool          // from its latest attempt, in favour of a rival
 	settledTerm   uint64        // the term at the last call of setLeader
 }
 
@@ -41,6 +42,7 @@ func (r *Replica) tickElection() {
 	}
 	if r.campaignIn--; r.campaignIn <= 0 {
 		r.postponeCampaign()
+		r.withdrawn = false
 		if !r.belowFloor() {
 			must(r.raft.Campaign())
 		}
@@ -67,17 +69,26 @@ func (r *Replica) postponeCampaign() {
 	r.campaignIn = (retryTicks + int(r.host.Random()%retryTicks)) << min(r.candidacies/2, 2)
 }
 
+// standAside lets a rival that has just been given a pre-vote go first. On a slow
+// network both may be standing already. If both went on, neither could win a bare majority.
+func (r *Replica) standAside(rival ID) {
+	r.campaignIn = max(r.campaignIn, heartbeatTicks)
+	r.withdrawn = r.withdrawn || r.order(rival) < r.order(r.id)
+}
+
+// order is the agreed one in which replicas stand, lowest first.
+func (r *Replica) order(id ID) uint64 {
+	if id.Node() == r.wanted.Leader {
+		return 0
+	}
+	return 1 + r.shuffled(id)>>1
+}
+
 // turnToStand is how many ticks this replica waits once it has no leader.
 func (r *Replica) turnToStand() int {
-	order := func(id ID) uint64 {
-		if id.Node() == r.wanted.Leader {
-			return 0
-		}
-		return 1 + r.shuffled(id)>>1
-	}
 	ticks := staggerTicks
 	for _, id := range r.config.Voters {
-		if r.host.Health(id.Node()).Fit && order(id) < order(r.id) {
+		if r.host.Health(id.Node()).Fit && r.order(id) < r.order(r.id) {
 			ticks += staggerTicks
 		}
 	}
@@ -151,6 +162,9 @@ func (r *Replica) admit(m *Message) bool {
 	}
 	switch m.Kind {
 	case PreVote:
+		if m.From == r.leader && m.Term > r.term {
+			r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
+		}
 		// Granting from the candidate's own term keeps the bound that fences
 		// rest on: nobody stands in term T+1 until a majority has T on disk.
 		if r.leader == 0 {
@@ -158,6 +172,9 @@ func (r *Replica) admit(m *Message) bool {
 		}
 		return !m.position().behind(r.floor)
 	case PreVoteReply:
+		if r.withdrawn && !m.Reject {
+			return false
+		}
 		return m.Reject || m.Term == r.term+1 // the library would count a grant for an older term
 	case Vote:
 		return !m.position().behind(r.floor)

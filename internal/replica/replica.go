@@ -331,7 +331,7 @@ func (r *Replica) store(m *pb.Message) {
 			continue
 		}
 		if response.GetType() == pb.MsgPreVoteResp && !response.GetReject() {
-			r.campaignIn = max(r.campaignIn, heartbeatTicks) // let that candidate go first
+			r.standAside(ID(response.GetTo()))
 		}
 		r.hold(fromRaft(response))
 	}

@@ -90,12 +90,8 @@ func (m *machine) open(found bool) {
 	if m.process != nil || m.dead {
 		return
 	}
-	s, log := m.sim, slog.New(logbook{m, ""})
-	d, stored, err := disk.Open(disk.Config{
-		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
-		Cluster: m.plan.Cluster, Node: m.id, Sole: len(m.plan.Nodes) == 1,
-		SegmentBytes: 4 * s.logBytes, Loaders: 1, Random: s.rand.Uint64, Log: log,
-	})
+	s := m.sim
+	d, stored, err := m.openDisk()
 	if m.died() {
 		m.mark("died while recovering")
 		return
@@ -113,9 +109,17 @@ func (m *machine) open(found bool) {
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Found: found,
-		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: log,
+		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))
 	p.wake()
+}
+
+func (m *machine) openDisk() (*disk.Disk, []*replica.Stored, error) {
+	return disk.Open(disk.Config{
+		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
+		Cluster: m.plan.Cluster, Node: m.id, Sole: len(m.plan.Nodes) == 1,
+		SegmentBytes: 4 * m.sim.logBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
+	})
 }
 
 // died is asked after each use of the disk.

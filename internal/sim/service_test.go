@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
@@ -88,6 +91,56 @@ func TestRebootedNodeLeavesASoundMajorityToItsElection(t *testing.T) {
 		c.release()
 		c.elected(c.machines...)
 		c.expect(c.marks["fence raised"] == 0, "a fence spoiled the election")
+	})
+}
+
+// With a bare majority, any two that stood within a round trip of each other split the vote.
+func TestRivalsOnASlowNetworkDoNotSplitTheVote(t *testing.T) {
+	scenario(t, with(three, func(s *settings) { s.sync = 10 * ms }), func(c stage) {
+		term := c.status(c.n1).Term
+		c.hold(kind(replica.PreVote, replica.PreVoteReply))
+		c.n1.kill()
+		c.wait(200 * ms) // both have stood
+		c.take()()
+		c.wait(50 * ms) // and answered each other
+		c.release()
+		c.expect(c.status(c.elected(c.n2, c.n3)).Term == term+1, "the vote was split")
+	})
+}
+
+// A leader that had stepped down was ignored by its own followers, until they missed its heartbeats.
+func TestFollowersGiveUpALeaderThatStandsAgain(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.hold(kind(replica.HeartbeatReply, replica.AppendReply))
+		c.await("n1 to step down", func() bool { return !c.n1.replica(0).Leads() })
+		c.reconnect()
+		since := c.now
+		c.elected(c.machines...)
+		c.expect(c.now-since < 200*ms, "the followers waited for a leader that had stepped down")
+	})
+}
+
+// After a power cut, nearly all of the wait was for the log to be replayed.
+func TestAQuietDiskKeepsTheLogShort(t *testing.T) {
+	const keys = 100
+	scenario(t, with(one, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		for i := range 5 * keys {
+			c.do(c.n1, history.Op{Kind: history.Set, Keys: []string{key(0, strconv.Itoa(i%keys))}, Values: []string{fmt.Sprintf("%1000d", i)}})
+			c.wait(20 * ms)
+			s := c.status(c.n1)
+			c.expect(s.Applied-s.Snapshot < keys, "a start would replay more than the state holds")
+		}
+	})
+}
+
+// The disk loads its groups on every core. The engine would replay them on one.
+func TestTheLogIsReplayedAsTheDiskIsRead(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.set(c.n1, "in no snapshot")
+		c.do(c.n1, counting) // which puts the first one's commit on disk
+		c.n1.kill()
+		_, stored, err := c.n1.openDisk()
+		c.expect(err == nil && stored[0].State.Keys() > 0, "the replay was left to the engine")
 	})
 }
 
