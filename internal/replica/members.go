@@ -33,11 +33,8 @@ func (r *Replica) onJoin(id ID) {
 
 func (r *Replica) changeMembers() {
 	if r.config.joint() {
-		// The library proposes the way out by itself, but if a hand-over
-		// makes it drop that, it tries again only after the next entry.
-		if r.log.last() == r.applied {
-			r.proposeChange()
-		}
+		// The library proposes the way out by itself. If a hand-over makes it drop
+		// that, it tries again after the next entry, which settlesAt brings about.
 		return
 	}
 	if len(r.config.Learners) == 0 {
@@ -108,13 +105,10 @@ func (r *Replica) changesVoters(c *pb.ConfChangeSingle) bool {
 }
 
 func (r *Replica) proposeChange(changes ...*pb.ConfChangeSingle) {
-	c := &pb.ConfChangeV2{Changes: changes}
-	if len(changes) > 0 {
-		if r.host.MapVersion() < r.config.MapVersion {
-			return // it would undo a move that it has yet to hear of
-		}
-		c.Context = wire.AppendUints(nil, r.host.MapVersion())
+	if r.host.MapVersion() < r.config.MapVersion {
+		return // it would undo a move that it has yet to hear of
 	}
+	c := &pb.ConfChangeV2{Changes: changes, Context: wire.AppendUints(nil, r.host.MapVersion())}
 	if slices.ContainsFunc(changes, r.changesVoters) {
 		// Even one voter comes or goes by joint consensus. A suspect needs two
 		// witnesses in every majority, and neighbouring sets may share only one.

@@ -133,14 +133,11 @@ var plantedBugs = []plantedBug{
 	{"a change of members forgotten at a restart",
 		"replica/apply.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
 		"RestartJustAfterAChangeKeepsItsNewMembers", noLeader},
-	{"a move reported over before followers know it", // the entry that mends it would also hide the next bug
-		"replica/apply.go", "r.lead.settlesAt = r.log.last().Index + 1",
-		`if !BUG && planted != "a joint configuration that nobody leaves" {
-			r.lead.settlesAt = r.log.last().Index + 1
-		}`,
+	{"a move reported over before followers know it",
+		"replica/apply.go", "r.lead.settlesAt = r.log.last().Index + 1", "if !BUG { r.lead.settlesAt = r.log.last().Index + 1 }",
 		"MoveIsOverOnlyOnceFollowersKnowIt", noLeader},
 	{"a joint configuration that nobody leaves",
-		"replica/members.go", "r.proposeChange()", "if !BUG { r.proposeChange() }",
+		"replica/write.go", "r.applied.Index < r.lead.settlesAt", "r.applied.Index < r.lead.settlesAt && !(BUG && r.config.joint())",
 		"IdleGroupFinishesAChangeAfterAFailedHandOver", "did not settle"},
 	{"former members counted as lost peers",
 		"engine/peers.go", "e.peersAmong(members)", "e.peersAmong(members)\nif BUG { e.partners = e.neighbours }",
