@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 	// more than it can take. It cannot refuse what it has not read, so the client does.
 	swampedBehind   = 500 * time.Millisecond
 	swampedAfter    = 250 * time.Millisecond
-	swampedCallsMax = 8192
+	swampedCallsMax = resp.PipelineDepthMax
 )
 
 // patrol does all that depends on time, so that no call needs a timer. It

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A burst is taken in whole, since it will pass. But a node whose turns stay
@@ -13,7 +14,7 @@ import (
 // then takes one turn's worth at a time, and refuses the rest at once.
 const (
 	burstRequestsMax = 1 << 16
-	turnRequestsFull = 8192 // no less than one connection may have unanswered
+	turnRequestsFull = resp.PipelineDepthMax
 	burstTimeMax     = 200 * time.Millisecond
 )
 

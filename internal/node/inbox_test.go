@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestABurstIsTakenAndOverloadIsRefused(t *testing.T) {
@@ -21,6 +22,7 @@ func TestABurstIsTakenAndOverloadIsRefused(t *testing.T) {
 	offer(burstRequestsMax+5, 5, burstTimeMax)
 	offer(10_000, 0, time.Millisecond)
 	offer(10_000, 10_000-turnRequestsFull, time.Millisecond)
+	offer(resp.PipelineDepthMax, 0, time.Millisecond) // all that one connection can send
 	offer(10, 0, time.Millisecond)
 	offer(10_000, 0, time.Millisecond)
 }

@@ -17,6 +17,12 @@ const (
 	headerBytesMax = 24 // a type byte, a 64-bit number and CRLF
 )
 
+// PipelineDepthMax is how many of one connection's commands a node works on at
+// once; the rest wait unread. An overloaded node, or its client, refuses only
+// what goes beyond this, so one deep pipeline is slowed down and never refused.
+// It must be deep enough to keep a slow network full.
+const PipelineDepthMax = 8 << 10
+
 // A ProtocolError means that the stream is not RESP, and cannot be read further.
 type ProtocolError string
 

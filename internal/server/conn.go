@@ -20,10 +20,7 @@ const (
 	// its commands for other groups should go on meanwhile.
 	connCallsMax = 32 << 10
 	loopCallsMax = 128 << 10
-	// One deep pipeline is slowed down before it can overload the node, which
-	// refuses only a crowd. It must still be deep enough for a slow network.
-	connUnansweredMax = 8 << 10
-	connCallsMin      = 16 // allowed even when the loop is at its limit
+	connCallsMin = 16 // allowed even when the loop is at its limit
 
 	connCallBytesMax   = 8 << 20
 	connUnsentBytesMax = 16 << 20
@@ -172,7 +169,7 @@ func (c *conn) hasRoom() bool {
 		return c.calls < connCallsMin && len(c.socket.Unsent()) < strangerBytesMax
 	}
 	crowded := c.loop.calls >= loopCallsMax || c.loop.heldBytes >= loopHeldBytesMax/2
-	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) && c.unanswered < connUnansweredMax &&
+	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) && c.unanswered < resp.PipelineDepthMax &&
 		c.callBytes < connCallBytesMax && c.replyBytes.Load() < connReplyBytesMax/2 &&
 		len(c.socket.Unsent()) < connUnsentBytesMax
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const shortTick = 20 * time.Millisecond
@@ -31,6 +33,24 @@ func TestOtherGroupsGoOnWhileOneHoldsAnElection(t *testing.T) {
 		u.expect(fmt.Sprint(i + 1))
 	}
 	u.expect("2", "PONG")
+}
+
+// An overloaded node has room for just this many: see the test of its inbox.
+func TestOneDeepPipelineIsSlowedDownAndNeverRefused(t *testing.T) {
+	r := newRig(t, Config{})
+	seen, release := r.stall("n")
+	u := r.dial()
+	const depth = 3 * resp.PipelineDepthMax
+	go io.WriteString(u, strings.Repeat("INCR n\r\n", depth))
+	await(t, "the pipeline is full", func() bool { return seen() >= resp.PipelineDepthMax })
+	time.Sleep(5 * shortTick)
+	if seen() != resp.PipelineDepthMax {
+		t.Errorf("the node was given %d commands at once", seen())
+	}
+	release()
+	for i := range depth {
+		u.expect(fmt.Sprint(i + 1))
+	}
 }
 
 func TestOneReadIsOneSubmit(t *testing.T) {
