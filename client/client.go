@@ -94,6 +94,8 @@ type Client struct {
 	pending atomic.Int64  // calls begun and not yet ended
 	busy    chan struct{} // wakes the patrol when pending leaves zero
 
+	busyLinks atomic.Int64 // those that had work when the patrol last came by
+
 	ctx        context.Context // ends with Close
 	stop       context.CancelFunc
 	closed     atomic.Bool

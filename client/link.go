@@ -18,6 +18,12 @@ const (
 	readBufferBytes = 16 << 10
 	redialPause     = 50 * time.Millisecond
 	idleMax         = time.Minute // after which a connection is closed
+
+	// A packet costs both ends far more than a call in it does. The more links share a
+	// client's calls, the further apart each one writes, so that all together send no
+	// more packets to a large cluster than to a small one.
+	gapPerBusyLink = 50 * time.Microsecond
+	gapMax         = 5 * time.Millisecond
 )
 
 // A link is a queue of calls for one node, and the connection that serves it
@@ -185,6 +191,9 @@ func (l *link) write(conn net.Conn, readDone <-chan struct{}) {
 	defer idle.Stop()
 	var batch []byte
 	for used := false; ; {
+		if len(batch) < batchBytesMax {
+			time.Sleep(l.gather(time.Now()))
+		}
 		if batch = l.takeBatch(batch[:0]); len(batch) > 0 {
 			if _, err := conn.Write(batch); err != nil {
 				return
@@ -205,6 +214,20 @@ func (l *link) write(conn net.Conn, readDone <-chan struct{}) {
 			return
 		}
 	}
+}
+
+// gather returns how much longer to let calls gather. Replies come in order, so a call
+// waits only behind earlier ones, and for at most half as long as they have.
+func (l *link) gather(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unsent.len() == 0 || l.sent.len() == 0 {
+		return 0
+	}
+	sent := l.sent.all()
+	oldest, newest := sent[0].at, sent[len(sent)-1].at
+	gap := min(time.Duration(l.node.client.busyLinks.Load())*gapPerBusyLink, gapMax)
+	return min(gap-now.Sub(newest), now.Sub(oldest)/2)
 }
 
 // takeBatch moves calls from unsent to sent, and returns their bytes.

@@ -58,9 +58,14 @@ func (c *Client) patrol() {
 		})
 		c.mu.Unlock()
 
+		var busyLinks int64
 		for _, l := range links {
-			due = l.inspect(now, due)
+			var busy bool
+			if due, busy = l.inspect(now, due); busy {
+				busyLinks++
+			}
 		}
+		c.busyLinks.Store(busyLinks)
 		for _, call := range due {
 			c.dispatch(call, now)
 		}
@@ -70,7 +75,7 @@ func (c *Client) patrol() {
 
 // inspect withdraws the calls that are over and, if the link is in trouble,
 // those that another node now leads. It appends them to withdrawn.
-func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
+func (l *link) inspect(now time.Time, withdrawn []*Call) (_ []*Call, busy bool) {
 	c := l.node.client
 	l.mu.Lock()
 	l.judgeLoad(now)
@@ -79,7 +84,7 @@ func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
 	}
 	if l.sent.len() == 0 && l.unsent.len() == 0 {
 		l.mu.Unlock()
-		return withdrawn
+		return withdrawn, false
 	}
 	trouble := l.trouble(now)
 	var hungUp net.Conn
@@ -112,7 +117,7 @@ func (l *link) inspect(now time.Time, withdrawn []*Call) []*Call {
 	if hungUp != nil {
 		go hungUp.Close() // closing TLS writes, and so may block
 	}
-	return withdrawn
+	return withdrawn, true
 }
 
 func (l *link) judgeLoad(now time.Time) {
