@@ -25,6 +25,22 @@ func TestHealthyClusterFailsNothing(t *testing.T) {
 	})
 }
 
+// Maps spread by gossip, so a successor may still hold one that prefers its predecessor.
+func TestALeadershipIsNotHandedBackOnAnOldMap(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.wait(5 * sec)
+		next := c.plan.Next()
+		next.Groups[0].Leader = c.n2.id
+		c.publish(next)
+		c.n1.tell(next)
+		c.wait(sec)
+		each(func(m *machine) { m.tell(next) }, c.machines...)
+		c.wait(5 * sec)
+		c.set(c.n2, "moved")
+		c.expect(c.marks["leader elected"] == 2, "one move took %d elections", c.marks["leader elected"]-1)
+	})
+}
+
 func TestSplit(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.split(c.n1, c.n2)
