@@ -101,12 +101,18 @@ func (t *Target) groups(ctx context.Context) map[string][]replica.Status {
 	return groups
 }
 
+// Asking more nodes than this each second would be a load of its own, and the generator's waits would show it.
+const meteredNodesMax = 128
+
 // Remote is a cluster that someone else runs. If metered, every node is asked each second what it
 // has cost: of many generators, let only one do so.
 func Remote(ctx context.Context, addrs []string, access resp.Dialer, metered bool) *Target {
 	all := nodes{access: access}
 	for i := 0; metered && all.addrs == nil && i < len(addrs); i++ {
 		all.addrs = listNodes(nodes{addrs[i : i+1], access}.ask(ctx, "CLUSTER", "NODES")[addrs[i]])
+	}
+	if len(all.addrs) > meteredNodesMax {
+		all.addrs = nil
 	}
 	return &Target{Addrs: addrs, Connect: Tappet(access), nodes: all, Usage: func(ctx context.Context) map[string]lab.Usage {
 		usage := map[string]lab.Usage{}
