@@ -9,6 +9,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [log.md](log.md) | one write-ahead log for all of a node's groups |
 | [elections.md](elections.md) | how a group gets a new leader |
 | [rejoining.md](rejoining.md) | a disk that may have forgotten |
+| [recovery.md](recovery.md) | where the five seconds of an outage went |
 | [retries.md](retries.md) | a retry applies once |
 | [expiry.md](expiry.md) | when a hold ends |
 | [founding.md](founding.md) | founding a cluster exactly once |

@@ -23,6 +23,7 @@ wrong: a snapshot file that no base names is garbage.
 **When to take snapshots.** Taking one when a group's log is long would take all 60 at once, since they fill together.
 Instead one is taken for every sixtieth of the log's allowance, always of the group with the oldest base. The allowance
 began as the size of the state. We doubled it after values of 2 KiB filled the disk's bandwidth, half with snapshots.
+That made starts slow, so it is now smaller whenever the disk has bandwidth to spare ([recovery.md](recovery.md)).
 
 **The leader does not wait for its own disk.** The Raft library applies only what is stored locally, so a leader with a
 slow disk is a slow leader. We tell it at once that entries are stored, and hold back only the acknowledgement. A write

@@ -38,6 +38,8 @@ network for overload. With up to 50 ms of delay and one connection a node, the p
 So all three numbers are now 8,192, and the client refuses only when a node is 500 ms behind. The same run then served all
 150,000, with a p99 of 195 ms. Raising the connection's limit alone was wrong too: `redis-cli --pipe` got 323,000 refusals in 3M
 commands. The node's limit must be no lower than a connection's, and then it got none.
+The three now share one definition, `resp.PipelineDepthMax`. A test on a real process caught a mismatch in only one run of six,
+so each side has an exact test instead.
 
 The price is that **refusals are slow again.** With 900,000 offered to the pinned nodes, 580,000 to 710,000 are served, in
 1.0 GB and with no election, and the backlog is gone 0.3 s after the surge; but 99% of the refusals take up to 2 s. We chose
