@@ -252,6 +252,31 @@ func TestConnectsOnlyWhereItMust(t *testing.T) {
 	}
 }
 
+func TestCallsGatherOnlyBehindEarlierOnes(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		busyLinks  int64
+		unanswered []time.Duration // how long ago each was sent
+		want       time.Duration
+	}{
+		"a lone call":        {100, nil, 0},
+		"a small cluster":    {5, []time.Duration{8 * ms, ms}, 0},
+		"a large cluster":    {60, []time.Duration{8 * ms, ms}, 2 * ms},
+		"a quick node":       {60, []time.Duration{ms}, ms / 2},
+		"a node that stalls": {10_000, []time.Duration{time.Second, 0}, gapMax},
+	} {
+		now, l := time.Now(), &link{node: &node{client: new(Client)}}
+		l.node.client.busyLinks.Store(c.busyLinks)
+		l.unsent.push(new(Call))
+		for _, ago := range c.unanswered {
+			l.sent.push(attempt{at: now.Add(-ago)})
+		}
+		if got := max(0, l.gather(now)); got != c.want {
+			t.Errorf("%s: gathers for %v, not %v", name, got, c.want)
+		}
+	}
+}
+
 // Otherwise each node that was ever replaced would slow every later failover.
 func TestStopsAskingNodesThatLeadNothing(t *testing.T) {
 	var f *fakeCluster

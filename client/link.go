@@ -27,7 +27,7 @@ const (
 )
 
 // A link is a queue of calls for one node, and the connection that serves it
-// while there is work. Whatever gathers during one write goes out in the next.
+// while there is work. Whatever gathers between two writes goes out as one.
 type link struct {
 	node *node
 	wake chan struct{}
