@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"github.com/harrowgate/tappet/internal/knob"
 	"io"
 	"net"
 	"slices"
@@ -43,8 +42,7 @@ type stream struct {
 type route struct {
 	stream    *stream // nil while there is none,
 	queued    []byte  // and frames wait here
-	back      *stream
-	dials     int // under way
+	dials     int     // under way
 	dialledAt time.Time
 }
 
@@ -85,14 +83,6 @@ func (t *Transport) Wait(timeout time.Duration) []Arrival {
 
 func (t *Transport) ready(fd int, is poll.Readiness) {
 	switch s := t.byFD[fd]; {
-	case twoWay:
-		if is&poll.Writable != 0 {
-			_, err := s.socket.Drain()
-			t.settle(s, err)
-		}
-		if t.byFD[fd] == s && is != poll.Writable {
-			t.receive(s)
-		}
 	case s.inbound:
 		t.receive(s)
 	case is != poll.Writable: // nothing is ever sent back, so it has closed
@@ -129,10 +119,7 @@ func (t *Transport) receive(s *stream) {
 // Send passes the frame to the kernel, or keeps a copy until it can.
 func (t *Transport) Send(to placement.NodeID, frame []byte) {
 	r := t.route(to)
-	if twoWay && r.back != nil && to < t.Self {
-		t.scratch = appendFrame(t.scratch[:0], frame)
-		t.write(r.back, t.scratch)
-	} else if r.stream == nil {
+	if r.stream == nil {
 		if t.Reconnect(to); len(r.queued) < unsentBytesMax {
 			r.queued = appendFrame(r.queued, frame)
 		}
@@ -202,7 +189,6 @@ func (t *Transport) adoptOpened() {
 		}
 		t.byFD[s.socket.FD()] = s
 		t.inbound[s.node]++
-		t.route(s.node).back = s
 		if t.poller.Watch(s.socket, poll.Readable) == nil {
 			t.receive(s) // TLS may have read past the hello
 		} else {
@@ -226,18 +212,9 @@ func (t *Transport) drop(s *stream) {
 	delete(t.byFD, s.socket.FD())
 	_ = t.poller.Watch(s.socket, poll.Unwatched)
 	s.socket.Release()
-	if r := t.route(s.node); r.back == s {
-		r.back = nil
-	}
-	if twoWay && s.inbound && s.node > t.Self {
-		t.inbound[s.node]--
-		return
-	}
 	if !s.inbound {
 		t.route(s.node).stream = nil
 	} else if t.inbound[s.node]--; t.inbound[s.node] == 0 {
 		t.arrived = append(t.arrived, Arrival{From: s.node, Lost: true})
 	}
 }
-
-var twoWay = knob.On("TW")

@@ -20,7 +20,6 @@ type call struct {
 	version resp.Version  // as it was when the command came
 	taken   time.Duration // by the loop's clock
 	done    bool
-	ends    bool
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
 

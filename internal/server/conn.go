@@ -3,7 +3,6 @@ package server
 import (
 	"container/list"
 	"errors"
-	"github.com/harrowgate/tappet/internal/knob"
 	"io"
 	"sync/atomic"
 
@@ -141,9 +140,6 @@ func (c *conn) take(arrived []byte) {
 		}
 		rest = rest[n:]
 	}
-	if c.tail != nil {
-		c.tail.ends = true
-	}
 	switch {
 	case len(rest) == 0 || c.phase != serving:
 		c.in = nil
@@ -222,16 +218,6 @@ func (c *conn) settle() {
 // reply writes the replies that are ready and have none before them that is not.
 func (c *conn) reply() error {
 	l := c.loop
-	if whole {
-		for k := c.head; k != nil; k = k.next {
-			if !k.done {
-				return nil
-			}
-			if k.ends {
-				break
-			}
-		}
-	}
 	for c.canReply() {
 		l.readClock()
 		out := l.out[:0]
@@ -352,9 +338,7 @@ func (c *conn) answered(k *call) {
 	c.unanswered--
 	if k.done = true; c.phase == closed {
 		k.release()
-	} else if whole || k == c.head || c.paused {
+	} else if k == c.head || c.paused {
 		c.loop.touch(c)
 	}
 }
-
-var whole = knob.On("WHOLE")
