@@ -9,8 +9,8 @@ a split took 4.3 to 5.2 s. Nobody knew why. Held to 8 cores, the first run that 
 We had guessed at the fence, which every node needs after a power cut; at TCP backing off after the split; and at one
 leaderless group blocking a client's connection. A throwaway build that logged each step of a start, and each change of
 term, showed that the first costs tenths of a second and the others are not needed to explain it. Of the 6.0 s, **5.4 passed
-before the fourth node had replayed its log.** No fault was in force by then. The split had nothing to do with it either. That
-fault was merely the last of its run, when the log had reached its full length, which takes about 100 s at the peak.
+before the fourth node had replayed its log.** No fault was in force by then. Nor, it seems, did the split matter on the
+five machines. That fault was the last of its run, and at the peak the log goes on growing for about 100 s.
 
 ## Starting
 
@@ -32,7 +32,7 @@ The price is about 1 µs an operation. In one run each of `tappet bench --durati
 p99 from 7.5 to 7.0 ms, which is noise, and a node's disk from 734 to 409 MB.
 
 A throwaway fault repeated the case of the five machines, on one with 14 cores: 90 s of the peak, an 11 s split, and a power
-cut. The longest outage fell from 4.2 s to 2.1 s.
+cut. The longest outage fell from 4.2 s to 2.1 s, and the start within it from 3.6 s to 1.2 s.
 
 ## Electing
 
