@@ -54,6 +54,20 @@ The other long outages came with two nodes out on a bad network. In the simulato
 
 Neither touches a rule of safety: one drops a message, and the other does at once what the timeout would have done.
 
+The first did go too far. A node that is deaf, or reaches only a minority, asks for votes for ever, and the others kept
+withdrawing for it. Now they withdraw only for a rival that is fit. A throwaway scenario timed 200 seeds of each case, with
+10 ms a sync, and counted the elections that took over 5 s:
+
+| Case | Round trip | Nobody withdraws | For any rival | For a fit one |
+|---|---|---|---|---|
+| The leader and one more go deaf | 200 ms | 10 | 5 | 0 |
+| | 300 ms | 51 | 42 | 1 |
+| | 400 ms | 114 | 94 | 43 |
+| All reach only one node | 300 ms | 0 | 3 | 0 |
+| | 400 ms | 0 | 11 | 0 |
+| Two of five are cut off | 300 ms | 24 | 0 | 0 |
+| | 400 ms | 86 | 23 | 23 |
+
 Our first measure was the last moment without a leader, and showed a mysterious 2 s after every restart. That was the group
 being handed back to its preferred leader, which takes milliseconds.
 

@@ -71,9 +71,10 @@ func (r *Replica) postponeCampaign() {
 
 // standAside lets a rival that has just been given a pre-vote go first. On a slow
 // network both may be standing already. If both went on, neither could win a bare majority.
+// An unfit rival may reach no majority and ask for ever, so nobody withdraws for one.
 func (r *Replica) standAside(rival ID) {
 	r.campaignIn = max(r.campaignIn, heartbeatTicks)
-	r.withdrawn = r.withdrawn || r.order(rival) < r.order(r.id)
+	r.withdrawn = r.withdrawn || r.order(rival) < r.order(r.id) && r.host.Health(rival.Node()).Fit
 }
 
 // order is the agreed one in which replicas stand, lowest first.

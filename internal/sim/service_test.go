@@ -124,6 +124,21 @@ func TestRivalsOnASlowNetworkDoNotSplitTheVote(t *testing.T) {
 	})
 }
 
+// Only n2 can win, but the rest go on asking. On a slow network they did so during most of its attempts.
+func TestNobodyWithdrawsForARivalThatCannotWin(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.cut(c.allBut(c.n2), c.allBut(c.n2))
+		c.hold(kind(replica.PreVoteReply).to(c.n2))
+		c.wait(3 * sec) // all have stood
+		c.awaitMessage(preVotes.from(c.n1))
+		c.wait(5 * ms)
+		c.release()
+		since := c.now
+		c.elected(c.n2)
+		c.expect(c.now-since < 50*ms, "n2 withdrew for a node that reaches no majority")
+	})
+}
+
 // A leader that had stepped down was ignored by its own followers, until they missed its heartbeats.
 func TestFollowersGiveUpALeaderThatStandsAgain(t *testing.T) {
 	scenario(t, three, func(c stage) {
