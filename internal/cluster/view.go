@@ -70,6 +70,20 @@ func leadsIn(news *gossip.News) []lead {
 	return leads
 }
 
+// Load is the whole cluster's, in operations a second, as far as the node has heard.
+func (m *Member) Load() (load int) {
+	if !closed(m.admitted) {
+		return 0
+	}
+	news := m.gossip.News()
+	for _, l := range leadsIn(news)[placement.Meta+1:] {
+		if news.Up[l.node] {
+			load += l.Load
+		}
+	}
+	return load
+}
+
 // A meter measures the load of a group while this node leads it.
 type meter struct {
 	since time.Time

@@ -12,7 +12,7 @@ import (
 // serveHTTP answers the monitoring port, which changes nothing, until ctx ends.
 func (d *daemon) serveHTTP(ctx context.Context, listener net.Listener) error {
 	watcher := monitor.New(d.sample, d.ready)
-	go watcher.Run(ctx)
+	go watcher.Run(ctx, d.server.Stats, d.member.Load)
 
 	s := &http.Server{Handler: watcher, ReadHeaderTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute}
 	context.AfterFunc(ctx, func() { s.Close() })

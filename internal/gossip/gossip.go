@@ -23,11 +23,10 @@ import (
 
 // A Report is what one node says of itself. It is immutable.
 type Report struct {
-	Node  placement.NodeID   `json:"node"`
-	Seq   uint64             `json:"seq"` // a higher one replaces a lower
-	Addrs placement.Addrs    `json:"addrs"`
-	Hears []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
-	Leads []Claim            `json:"leads,omitempty"`
+	sealed `json:"-"`
+	Addrs  placement.Addrs    `json:"addrs"`
+	Hears  []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
+	Leads  []Claim            `json:"leads,omitempty"`
 }
 
 // A Claim says that the reporting node leads a group. The highest term wins.
@@ -122,11 +121,11 @@ func (g *Gossip) Report(claims []Claim) {
 	defer g.mu.Unlock()
 	self, hears := g.config.Self, g.linked()
 	last := g.reports[self]
-	if last != nil && last.Seq == g.seqSeen && slices.Equal(last.Hears, hears) && slices.EqualFunc(last.Leads, claims, sameClaim) {
+	if last != nil && last.seq == g.seqSeen && slices.Equal(last.Hears, hears) && slices.EqualFunc(last.Leads, claims, sameClaim) {
 		return
 	}
 	g.seqSeen++
-	g.reports[self] = &Report{self, g.seqSeen, g.config.Addrs, hears, claims}
+	g.reports[self] = (&Report{Addrs: g.config.Addrs, Hears: hears, Leads: claims}).seal(self, g.seqSeen)
 	g.changed()
 }
 

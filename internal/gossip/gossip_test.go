@@ -65,8 +65,8 @@ func (w *world) start(id placement.NodeID, addr string, seeds ...string) *life {
 		for peer, other := range w.nodes {
 			if other.config.Addrs.Peer == addr && other.ctx.Err() == nil && !w.apart(id, peer) && (want == 0 || want == peer) {
 				near, far := net.Pipe()
-				go other.Serve(other.ctx, wire{far, w, id, peer}, id)
-				return wire{near, w, id, peer}, peer, nil
+				go other.Serve(other.ctx, cable{far, w, id, peer}, id)
+				return cable{near, w, id, peer}, peer, nil
 			}
 		}
 		return nil, 0, errors.New("nobody there")
@@ -84,14 +84,14 @@ func (w *world) start(id placement.NodeID, addr string, seeds ...string) *life {
 	return l
 }
 
-// A wire silently loses what is sent across a split.
-type wire struct {
+// A cable silently loses what is sent across a split.
+type cable struct {
 	net.Conn
 	w    *world
 	a, b placement.NodeID
 }
 
-func (c wire) Write(b []byte) (int, error) {
+func (c cable) Write(b []byte) (int, error) {
 	c.w.mu.Lock()
 	lost := c.w.apart(c.a, c.b)
 	c.w.mu.Unlock()

@@ -3,10 +3,6 @@ package gossip
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
-	"encoding/json"
-	"fmt"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -19,8 +15,7 @@ const (
 	// silenceMax is how long a link may carry nothing before it counts as broken.
 	silenceMax = 3500 * time.Millisecond
 	// sendGap follows each message, so that a burst of news travels in batches.
-	sendGap       = 20 * time.Millisecond
-	frameBytesMax = 32 << 20
+	sendGap = 20 * time.Millisecond
 )
 
 // A link is a connection with another node. Both ends behave alike.
@@ -34,13 +29,6 @@ type link struct {
 	// What the other end is known to have, under Gossip.mu.
 	seqs    map[placement.NodeID]uint64
 	version uint64 // of the map; 0 until it has said
-}
-
-// A message holds whatever the other end lacks; with nothing, it is a heartbeat.
-type message struct {
-	Version uint64    `json:"version"` // of the sender's map
-	Map     []byte    `json:"map,omitempty"`
-	Reports []*Report `json:"reports,omitempty"`
 }
 
 func (l *link) wake() {
@@ -91,8 +79,8 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 		case <-beat.C:
 			due = true
 		}
-		if msg := g.lacking(l); due || msg.Map != nil || msg.Reports != nil {
-			if WriteFrame(l.conn, msg) != nil {
+		if msg := g.lacking(l); due || len(msg.encodedMap) > 0 || len(msg.reports) > 0 {
+			if msg.write(l.conn) != nil {
 				return
 			}
 			// Beats fall on the same instants on all links, to wake an idle process once.
@@ -109,13 +97,13 @@ var epoch = time.Now()
 func (g *Gossip) lacking(l *link) *message {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	msg := &message{Version: g.m.Version}
+	msg := &message{version: g.m.Version}
 	if l.version != 0 && l.version < g.m.Version {
-		msg.Map, l.version = g.encoded, g.m.Version
+		msg.encodedMap, l.version = g.encoded, g.m.Version
 	}
 	for id, r := range g.reports {
-		if r.Seq > l.seqs[id] {
-			msg.Reports, l.seqs[id] = append(msg.Reports, r), r.Seq
+		if r.seq > l.seqs[id] {
+			msg.reports, l.seqs[id] = append(msg.reports, r.sealed), r.seq
 		}
 	}
 	return msg
@@ -124,42 +112,43 @@ func (g *Gossip) lacking(l *link) *message {
 func (g *Gossip) listen(l *link) error {
 	r := bufio.NewReader(patient{l.conn})
 	for {
-		var msg message
-		if err := ReadFrame(r, &msg, frameBytesMax); err != nil {
+		msg, err := readMessage(r)
+		if err != nil {
 			return err
 		}
-		g.receive(l, &msg)
-		if msg.Map != nil && msg.Version > g.version() {
-			m, err := placement.Decode(msg.Map)
+		if err := g.receive(l, msg); err != nil {
+			return err
+		}
+		if len(msg.encodedMap) > 0 && msg.version > g.version() {
+			m, err := placement.Decode(msg.encodedMap)
 			if err != nil {
 				return err
 			}
-			g.adopt(m, msg.Map)
+			g.adopt(m, msg.encodedMap)
 		}
 	}
 }
 
-func (g *Gossip) receive(l *link, msg *message) {
+func (g *Gossip) receive(l *link, msg *message) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.version = max(l.version, msg.Version); l.version < g.m.Version {
+	if l.version = max(l.version, msg.version); l.version < g.m.Version {
 		l.wake()
 	}
-	fresh := false
-	for _, r := range msg.Reports {
-		if r == nil {
-			continue
-		}
-		l.seqs[r.Node] = max(l.seqs[r.Node], r.Seq)
-		if r.Node == g.config.Self {
-			g.seqSeen = max(g.seqSeen, r.Seq) // the next report outbids an earlier life
-		} else if last := g.reports[r.Node]; last == nil || r.Seq > last.Seq {
-			g.reports[r.Node], fresh = r, true
+	for _, s := range msg.reports {
+		l.seqs[s.node] = max(l.seqs[s.node], s.seq)
+		if s.node == g.config.Self {
+			g.seqSeen = max(g.seqSeen, s.seq) // the next report outbids an earlier life
+		} else if last := g.reports[s.node]; last == nil || s.seq > last.seq {
+			r, err := s.open()
+			if err != nil {
+				return err
+			}
+			g.reports[s.node] = r
+			g.changed()
 		}
 	}
-	if fresh {
-		g.changed()
-	}
+	return nil
 }
 
 // patient fails on silence, but not on a long message over a slow network.
@@ -170,29 +159,4 @@ func (p patient) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	return p.conn.Read(b)
-}
-
-// WriteFrame sends v as its length and its JSON.
-func WriteFrame(w io.Writer, v any) error {
-	body, err := json.Marshal(v)
-	if err == nil {
-		_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	}
-	return err
-}
-
-// ReadFrame is the inverse of WriteFrame. It reads no further than the frame.
-func ReadFrame(r io.Reader, v any, bytesMax uint32) error {
-	var size uint32
-	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-		return err
-	}
-	if size > bytesMax {
-		return fmt.Errorf("a message of %d bytes: the other end is not a Tappet peer port, or only one end uses TLS", size)
-	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(r, body); err != nil {
-		return err
-	}
-	return json.Unmarshal(body, v)
 }

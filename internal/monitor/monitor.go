@@ -56,12 +56,13 @@ func New(sample func() Sample, ready func() error) *Monitor {
 	return m
 }
 
-// Run keeps the recent past for the status page's charts, until ctx ends.
-func (m *Monitor) Run(ctx context.Context) {
+// Run keeps the recent past for the status page's charts, until ctx ends. It runs on
+// every node whether or not anyone looks, so it takes only what it needs, and no whole Sample.
+func (m *Monitor) Run(ctx context.Context, clients func() server.Stats, clusterLoad func() int) {
 	for ticks := time.Tick(pointEvery); ; {
-		s := m.sample()
+		stats, load := clients(), clusterLoad()
 		m.mu.Lock()
-		m.trend.add(time.Now(), &s)
+		m.trend.add(time.Now(), stats, load)
 		m.mu.Unlock()
 		select {
 		case <-ctx.Done():

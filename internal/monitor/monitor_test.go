@@ -122,7 +122,7 @@ func TestTrendCoversOnlyWhatIsRecent(t *testing.T) {
 		s.Clients.Writes.Buckets[bucket] += 200
 		s.Clients.Writes.Count += 200
 		now = now.Add(pointEvery)
-		trend.add(now, &s)
+		trend.add(now, s.Clients, 0)
 	}
 	p := trend.latest()
 	if p.writes != 100 || math.Abs(p.writeP99-0.995) > 1e-9 || !math.IsNaN(p.readP99) || len(trend.points) != 301 {

@@ -30,21 +30,19 @@ type trend struct {
 	lastAt time.Time
 }
 
-func (t *trend) add(now time.Time, s *Sample) {
-	if is, was := &s.Clients, &t.last; !t.lastAt.IsZero() {
+func (t *trend) add(now time.Time, clients server.Stats, clusterLoad int) {
+	if is, was := &clients, &t.last; !t.lastAt.IsZero() {
 		rate := func(is, was uint64) float64 { return float64(is-was) / now.Sub(t.lastAt).Seconds() }
 		p := point{
-			at: now, reads: rate(is.Reads.Count, was.Reads.Count), writes: rate(is.Writes.Count, was.Writes.Count),
+			at: now, clusterLoad: float64(clusterLoad),
+			reads: rate(is.Reads.Count, was.Reads.Count), writes: rate(is.Writes.Count, was.Writes.Count),
 			failed: rate(is.Failed, was.Failed), readP99: p99(&is.Reads, &was.Reads), writeP99: p99(&is.Writes, &was.Writes),
-		}
-		for _, n := range s.Cluster.Nodes {
-			p.clusterLoad += float64(n.Load)
 		}
 		for t.points = append(t.points, p); now.Sub(t.points[0].at) > trendMax; {
 			t.points = t.points[1:]
 		}
 	}
-	t.last, t.lastAt = s.Clients, now
+	t.last, t.lastAt = clients, now
 }
 
 func (t *trend) latest() point {

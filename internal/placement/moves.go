@@ -74,7 +74,9 @@ func (m *Map) StartMoves(v *View) {
 // Unsettled counts the groups that are moving or have yet to.
 func (v *View) Unsettled() (groups int) {
 	after := v.Map.Next()
-	after.ArrangeCells()
+	if after.Newcomers() > 0 {
+		after.ArrangeCells()
+	}
 	after.finish(v)
 	for g, now := range v.Map.Groups {
 		if now.Moving() || !slices.Equal(now.Members, after.Groups[g].Members) {
