@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -65,6 +67,7 @@ type Gossip struct {
 	encoded []byte // of m
 	reports map[placement.NodeID]*Report
 	seqSeen uint64 // the highest of this node's own, from any of its lives
+	share   *rate.Limiter
 	links   map[*link]bool
 	dialing map[placement.NodeID]bool
 	news    *News // nil once out of date
@@ -75,6 +78,7 @@ func New(config Config) *Gossip {
 	g := &Gossip{
 		config: config, m: config.Map, encoded: config.Map.Encode(),
 		reports: map[placement.NodeID]*Report{}, links: map[*link]bool{}, dialing: map[placement.NodeID]bool{},
+		share: rate.NewLimiter(0, reportBurst),
 		// The clock is only a guess at being ahead of the last life; receive corrects it.
 		seqSeen: uint64(max(0, time.Now().UnixMicro())),
 	}
@@ -114,14 +118,25 @@ func (g *Gossip) adopt(m *placement.Map, encoded []byte) {
 	}
 }
 
-// Report publishes the node's claims and links, if they have changed. How often
-// it is called bounds how often a node can make all the others work.
+// Every report makes every node work, and nodes that are short of time lose links and
+// leaders, and so report more. So each has only its share of what the cluster may say.
+const (
+	clusterReportsPerSecond = 1000
+	reportBurst             = 3
+)
+
+// Report publishes the node's claims and links if they have changed, unless it has
+// used up its share. It is to be called again and again.
 func (g *Gossip) Report(claims []Claim) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	self, hears := g.config.Self, g.linked()
 	last := g.reports[self]
 	if last != nil && last.seq == g.seqSeen && slices.Equal(last.Hears, hears) && slices.EqualFunc(last.Leads, claims, sameClaim) {
+		return
+	}
+	g.share.SetLimit(clusterReportsPerSecond / rate.Limit(len(g.m.Nodes)))
+	if !g.share.Allow() {
 		return
 	}
 	g.seqSeen++

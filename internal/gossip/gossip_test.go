@@ -140,6 +140,24 @@ func TestNewsSpreadsAndThenItIsQuiet(t *testing.T) {
 	})
 }
 
+func TestANodeOfALargeClusterReportsOnlyItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Config{Self: 1, Map: &placement.Map{Nodes: make([]placement.Node, clusterReportsPerSecond)}})
+		first := g.News().Reports[1].seq
+		for term := range uint64(100) {
+			time.Sleep(100 * time.Millisecond)
+			g.Report([]Claim{{Term: term}})
+		}
+		if reports := g.News().Reports[1].seq - first; reports > 10+reportBurst {
+			t.Errorf("%d reports in 10 s", reports)
+		}
+		time.Sleep(time.Second)
+		if g.Report([]Claim{{Term: 100}}); g.News().Reports[1].Leads[0].Term != 100 {
+			t.Error("news was held back for over a second")
+		}
+	})
+}
+
 func TestLongSplitHeals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 20)
