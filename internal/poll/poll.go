@@ -38,6 +38,7 @@ type Poller struct {
 	pace     time.Duration
 	turnAt   time.Time
 	turnTime time.Duration // a moving average
+	idleTime time.Duration // likewise, of how long it found nothing to do
 }
 
 const (
@@ -67,14 +68,16 @@ func (p *Poller) Watch(s *Socket, what Readiness) (err error) {
 func (p *Poller) Wait(timeout time.Duration, report func(fd int, is Readiness)) {
 	took := time.Since(p.turnAt)
 	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
-	if rest := min(p.pace, spacing*p.turnTime) - took - timerSlack; rest > 0 {
+	if rest := min(p.pace, spacing*p.turnTime) - took - timerSlack; rest > 0 && p.idleTime < p.pace {
 		Nap(rest)
 	}
+	readyAt := time.Now()
 	if !p.set.collect() && timeout > 0 && p.state.CompareAndSwap(awake, asleep) {
 		p.set.sleep(timeout, func() bool { return p.state.Load() == asleep })
 	}
 	p.state.Store(awake)
 	p.turnAt = time.Now()
+	p.idleTime += (min(p.turnAt.Sub(readyAt), spacing*p.pace) - p.idleTime) / 8
 	p.set.report(report)
 }
 

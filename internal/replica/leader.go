@@ -100,7 +100,12 @@ func (r *Replica) matched(member ID) (index uint64) {
 
 func (r *Replica) tickLeader() {
 	l := r.lead
-	l.ticks++
+	if l.ticks++; l.ticks == 1 {
+		// Fall in step with the host's other groups, so that their heartbeats share a frame.
+		for range (r.host.Ticks() - 1) % heartbeatTicks {
+			r.raft.Tick()
+		}
+	}
 	for i := range l.followers {
 		l.followers[i].quietTicks++
 	}

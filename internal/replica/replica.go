@@ -44,6 +44,7 @@ type Host interface {
 	Self() placement.NodeID
 	// Now is the monotonic clock, read after this turn's inputs had arrived.
 	Now() time.Duration
+	Ticks() int // so far, the present one included
 	Random() uint64
 	MapVersion() uint64
 	Health(placement.NodeID) Health
