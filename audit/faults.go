@@ -23,16 +23,20 @@ type attack struct {
 	slowest time.Duration
 }
 
-// A fault gets the five nodes in random order. Whatever it leaves down or cut off is restored after it.
+// A fault gets the nodes in random order. Whatever it leaves down or cut off is restored after it.
 type fault struct {
 	name   string
 	strike func(n []*node)
 }
 
-func (a *attack) run() {
+func (a *attack) shuffledFaults() []fault {
 	faults := slices.Concat(a.processFaults(), a.networkFaults(), a.diskFaults(),
 		[]fault{{"replace a node", a.replace}, {"twins", a.twins}, {"back up and restore", a.backUp}})
 	a.rng.Shuffle(len(faults), reflect.Swapper(faults))
+	return faults
+}
+
+func (a *attack) run(faults []fault) {
 	for _, f := range faults {
 		if !strings.Contains(f.name, *match) {
 			continue

@@ -220,7 +220,8 @@ func (l *load) pipeline(rng *rand.Rand) {
 // paused or cut off, always has requests that were sent after its successor's first writes.
 func (l *load) pester(index int, rng *rand.Rand) {
 	l.every(50*time.Millisecond, func() {
-		n := l.nodes()[index]
+		nodes := l.nodes()
+		n := nodes[index%len(nodes)]
 		w, err := l.dial(n, time.Second)
 		if err != nil {
 			return

@@ -20,7 +20,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 )
 
-const allParts = "plain,leases,tls,checker,memory"
+const allParts = "plain,leases,tls,checker,growth,memory"
 
 var (
 	seed   = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
@@ -57,6 +57,9 @@ func main() {
 		parts.Go(auditChecker)
 	}
 	parts.Wait()
+	if strings.Contains(*only, "growth") {
+		auditStore("growth", random(3))
+	}
 	if strings.Contains(*only, "memory") {
 		auditMemoryLimit()
 	}
@@ -70,13 +73,17 @@ func main() {
 	check(os.RemoveAll(scratch))
 }
 
-// auditStore puts one cluster through every fault under load, and then judges the record.
+// auditStore puts one cluster through its faults under load, and then judges the record.
 func auditStore(name string, rng *rand.Rand) {
 	c := newCluster(name, 5, 60)
 	l := startLoad(c, rng)
 	a := &attack{cluster: c, load: l, rng: rng}
-	a.edges()
-	a.run()
+	if name == "growth" {
+		a.run(a.growthFaults())
+	} else {
+		a.edges()
+		a.run(a.shuffledFaults())
+	}
 	seconds := l.stop()
 	l.repeatOldTokens()
 	l.readBack()
