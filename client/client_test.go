@@ -297,6 +297,23 @@ func TestStopsAskingNodesThatLeadNothing(t *testing.T) {
 	}
 }
 
+// A node on the small side of a split names only nodes on its side, and so do they.
+func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
+	f := startFake(t, 2, inTurn("+OK"))
+	f.leader.Store(1)
+	c, err := Dial(t.Context(), Options{Addrs: f.addrs[:1]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	everything := reply{items: []reply{{number: 0}, {number: 16383}, {items: []reply{{text: "minority"}, {number: 7001}}}}}
+	if err := c.routes.learn(c.routes.leader(0), time.Now(), &reply{items: []reply{everything}}); err != nil {
+		t.Fatal(err)
+	}
+	if c.Close(); !slices.Contains(c.routes.nodes, c.routes.leader(0)) {
+		t.Fatal("the node that serves would never be asked again")
+	}
+}
+
 func TestDialSaysWhatIsWrong(t *testing.T) {
 	f := startFake(t, 1, inTurn("-WRONGPASS no"))
 	if _, err := Dial(t.Context(), Options{Addrs: f.addrs, Password: "x"}); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {

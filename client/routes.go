@@ -75,7 +75,7 @@ type routes struct {
 
 	mu      sync.Mutex
 	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and the leaders in the latest answer
+	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
 	nextAsk time.Time
 }
 
@@ -216,11 +216,15 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 			}
 		}
 	}
-	r.nodes = slices.AppendSeq(r.nodes[:len(r.client.options.Addrs)], maps.Keys(named))
+	// The small side of a split names only itself. The nodes in use stay worth
+	// asking, or a client that had once asked there would go on doing so.
 	for slot := range r.leaders {
-		if r.leaders[slot].Load() == nil {
+		leader := r.leaders[slot].Load()
+		if leader == nil {
 			return fmt.Errorf("%s knows no leader for slot %d: has `tappet init` been run?", from.addr, slot)
 		}
+		named[leader] = true
 	}
+	r.nodes = slices.AppendSeq(r.nodes[:len(r.client.options.Addrs)], maps.Keys(named))
 	return nil
 }
