@@ -28,6 +28,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 |---|---|
 | [placement.md](placement.md) | deciding where groups go |
 | [gossip.md](gossip.md) | who is up, and who leads |
+| [packets.md](packets.md) | a client's packets in a large cluster |
 | [scale.md](scale.md) | what limits a cluster of each size |
 | [security.md](security.md) | keeping strangers out |
 | [watching.md](watching.md) | metrics and the status page |

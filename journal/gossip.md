@@ -37,7 +37,11 @@ memberlist would probably have met the 2 s. Speed was the lesser reason. The gre
 
 The price is about 500 lines of our own, and that each report crosses every link: about 7 copies for each node, not 1. So reports are
 kept rare. A group's load is reported only when it has moved by 15% and by 100 requests a second, and an idle node sends one
-17-byte heartbeat a second on each link.
+heartbeat of a few bytes a second on each link.
+
+At 1,000 nodes that price was too high ([scale.md](scale.md)): each copy was decoded from JSON and encoded again for each link, and nodes that were short of
+time lost links, and so reported more. Now a report is encoded once, by its author, and only its first copy is opened. And each node has only its share
+of 1,000 reports a second, after a burst of three. Among 1,000 nodes a new leader was known everywhere within 0.3 s of the first to know.
 
 A node whose neighbours have all died is found by search: in each round, about three nodes of any connected part try a random node
 that they cannot reach. That number does not grow with the cluster.

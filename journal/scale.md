@@ -21,36 +21,51 @@ ask for CUBIC. The first runs looked better. Then we alternated the two builds, 
 The medians were equal too, and the change was dropped. We did not find the cause. After the node's loops were paced ([speed.md](speed.md)), five machines showed no such stall in
 two runs, but each larger run still had a slowest request of 0.4 to 1.2 s.
 
-## 25 to 100 machines: packets between clients and servers
+## 25 to 100 machines: packets, and then the slowest machines
 
-Cells did what they are for. CPU for each request was 24 to 26 µs at every size, as each server still has four busy peers. But write p99 went from 14.5 ms to 346.
-The servers' own histograms, from reading a write to writing its reply, show where:
+Cells did what they are for: CPU for each request is the same at every size. The first thing that did grow was a client's packets; [packets.md](packets.md)
+has that. With it mended, 50 servers went from a p99 of 103 ms to 20.
 
-| Servers | Generators | Answered within 25 ms, in the server | p99 at the clients |
-|---|---|---|---|
-| 5 | 1 | 99.5% | 14.5 ms |
-| 25 | 5 | 99.8% | 24.7 ms |
-| 50 | 10 | 99.7% | 103 ms |
-| 100 | 20 | 99.6% | 346 ms |
-| 50 | 40 | 97.8% | 34.6 ms |
-| 100 | 40 | 98.8% | 75.3 ms |
+**The slow requests were partly ours.** Every large run had a few of 0.2 to 1.2 s. In a 50 s run we set each generator's slowest request of each second
+beside the servers' logs. Two of the three bad moments were moves of leaders, and the waits, 144 to 363 ms, were sums of the client's backoffs. We suspected the client's
+routes, and could not reproduce it on one machine, where every node has a new map at once. Then we gave the simulator's leader a new map a second before
+its successor. The successor, by its old map, handed the group straight back: **one move took 51 elections.** A new leader now ignores the map's preference for 2 s.
+The third moment looks like TCP's 200 ms timeout. One run since had a request of 1 s, which we have not explained.
 
-With one generator for each on-sale, the servers are as quick at 100 as at 5, and the time is lost outside them. A generator's 150,000 requests a second are 30,000 for each of five
-connections, which batch well, or 1,500 for each of 100, which hardly batch at all. Even at half that rate, the two threads of a generator's tunnel were 86% and 74% busy.
-Lowering the rate by a fifth did not help; spreading it over 40 generators did. That moves the packets to the servers, which then each hear from 40, and their own tail grows.
-At 100 servers, 38 of the 40 generators saw a p99 of 32 to 48 ms, and two saw 113 and 199.
+**What is left is the slowest machines.** Our next 100 servers were on crowded hosts, where even five had a p99 of 35 ms, and 100 had 70. Sorted by how much
+time the host took from them, the servers answered this share of writes within 25 ms:
 
-So cells bound a server's peers, but nothing bounds a client's. Not tried, for want of time on the machines:
+| Cores taken | up to 0.09 | to 0.25 | to 0.49 | to 1.7 |
+|---|---|---|---|---|
+| Within 25 ms | 98.6% | 96.8% | 97.6% | 83.7% |
 
-- Letting the client hold a connection's requests for a millisecond or two while earlier ones are unanswered.
-- Fewer, larger servers: 25 of 8 cores halve the connections. Five of them carried 300,000 a second at a p99 of 21 to 63 ms before the tuning.
-- A network that is not tunnelled.
+A slow follower is outvoted, but a slow leader slows its share of all requests, and among 100 machines 1% is a single one. The client's gap adds up to 5 ms
+at that size too. A node gives up leading when its disk or links are bad, but not when it is short of CPU. That is what we would try next. We did not get 100 servers on quiet hosts,
+so we do not know how much of the miss is theirs.
 
-## 1,000 machines
+## 1,000 nodes
 
-Not run. We asked for them once; after 20 minutes none had started.
+We asked for 1,000 machines twice, and each time none had started after 20 minutes. Starting 1,000 processes on one machine taught us more than we expected, by
+failing: they had not formed after two minutes, and `perf` said why.
+
+- **Every node worked out a new arrangement of all cells every 2 s,** which is quadratic, to count unsettled groups for a status page that nobody was reading.
+  That was 12% of all CPU. We had written that an idle node's work does not grow with the cluster, and never measured it beyond 25.
+- **Gossip spent 39% on JSON,** mostly on copies of reports that it already had. See [gossip.md](gossip.md).
+
+With those mended, 1,253 of 2,000 groups had leaders after two minutes. Each node had under 3% of a core there, which is about what it needs to idle.
+
+**Idling** took 2.6 to 5.8% of a core even among 20 one-core machines. Most of it was Go's scheduler: after each rare turn the loop napped to gather a batch
+that never came, and a nap keeps Go's monitor thread polling. Not napping when turns are rare gave 1.2 to 3.0%. Putting the heartbeats of a node's groups in step, so that they
+share frames, gave 1.0 to 2.5%. (12 s each, on the same machines, from `/proc`.)
+
+**Ten nodes on each of 100 machines** then formed in seconds, and showed a bug that five never could. During a split, one generator of twenty timed out 651 requests,
+waiting on a node of the small side. The client asks for routes among its seeds and the leaders named in the last answer. The small side names only itself. So one unlucky
+question left it with 330 wrong nodes to ask and four right ones. With five nodes, the seeds are everybody. The client now also asks the nodes that it is using,
+and the same run failed nothing.
 
 ## Many nodes on one machine
 
-Each cell batches only its own requests, so the same load costs more the more cells share it: at the peak, 31 µs a request on 5 nodes and 64 on 25. On 100 nodes, 32 shared cores
-answered only 56,000 to 74,000 of the 150,000 a second, with a valid history. Add cells for load, not ahead of it.
+Each cell batches only its own requests, so the same load costs more the more cells share it: at the peak, 35 µs a request on 5 nodes and 105 on 25. Add cells for load, not ahead of it.
+
+On 100 nodes only 67,000 of the 150,000 a second were answered, and we had blamed the servers. But they were answering in 7 to 10 ms. They spend whatever CPU there is
+on smaller batches, and the generator was one of 200 threads that wanted 32 cores. With four cores kept from the servers, all 150,000 were answered.

@@ -1,0 +1,36 @@
+# A client's packets in a large cluster
+
+## The problem
+
+Cells bound a server's peers, but nothing bounded a client's. From 5 servers to 100, at the same load for each, write p99 went from 14.5 ms to 346,
+while the servers' own histograms stayed level: 99.5 to 99.8% of writes within 25 ms. A generator's 150,000 requests a second are 30,000 for each of five
+connections, which batch by themselves, or 1,500 for each of 100, which do not. It sent nearly a packet for each request, and on virtual machines the
+packet is the unit of cost.
+
+## Options
+
+One generator with 20 connections to each of five servers has the traffic of 100 servers at a twentieth of the price, so we began there. A fixed sleep after each
+write took p99 from 17 and 27 ms to 10.7 (2 ms) and 13.1 (4 ms). But a fixed sleep taxes a lone caller too. The rest ran on 50 servers of 4 cores
+and 10 generators, at 1.5M requests a second, for 12 s each, one after another on the same machines:
+
+| | Write p99 | p99.9 | Packets a second from a generator | Into a server |
+|---|---|---|---|---|
+| Write at once | 45.6 ms | 70 ms | 102,000 | 31,000 |
+| **A gap of 50 µs for each busy link, and only behind unanswered calls** | 20.2 ms | 27 ms | 27,000 | 16,000 |
+| The same gap, even on a link that owes nothing | 21.4 ms | 30 ms | 26,000 | 16,000 |
+| The chosen gap, and one two-way stream for each pair of peers | 20.6 ms | 27 ms | 27,000 | 13,000 |
+| 80 µs always, two-way streams, and replies a whole batch at a time | 18.3 ms | 25 ms | 13,000 | 10,000 |
+
+`tappet bench --on-sales 10 --seats 300000 --check=false --connections 1`, otherwise as in [docs/scaling.md](../docs/scaling.md).
+
+## Why
+
+The gap grows with the number of busy links, so a client's packets hardly grow with the cluster. A call waits only behind earlier ones, whose replies
+must come first anyway, and for at most half as long as they have. So a lone call never waits. On five nodes on one machine it cost nothing that we could
+measure: p99 was 8.1 to 12.5 ms before and 7.1 to 10.2 after, in four alternating runs of `tappet bench --duration 30s`.
+
+We expected more from the other two. A one-way stream draws a bare acknowledgement for every frame, and two-way streams did remove those, but the wait did not
+move. Everything together gained 2 ms in one run. For that we would have had to teach fault injection about accepted connections, and hold finished
+replies behind a group in election. Both are in `231cf51`.
+
+Stock clients get none of this. One that does not pipeline still sends a packet for each request.
