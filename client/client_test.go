@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -292,7 +293,9 @@ func TestStopsAskingNodesThatLeadNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	r := c.Do(t.Context(), write)
-	if c.Close(); r.Outcome != Done || len(c.routes.nodes) != 2 {
+	c.Close()
+	tell(t, c, time.Now().Add(forgetAfter), f.addrs[len(f.addrs)-1])
+	if r.Outcome != Done || len(c.routes.nodes) != 2 {
 		t.Fatalf("%v, and would ask %d nodes", r.Err, len(c.routes.nodes))
 	}
 }
@@ -305,12 +308,24 @@ func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	everything := reply{items: []reply{{number: 0}, {number: 16383}, {items: []reply{{text: "minority"}, {number: 7001}}}}}
-	if err := c.routes.learn(c.routes.leader(0), time.Now(), &reply{items: []reply{everything}}); err != nil {
-		t.Fatal(err)
+	c.Close()
+	serving := c.routes.leader(0)
+	for _, state := range []string{"in use", "displaced", "still displaced"} {
+		tell(t, c, time.Now(), "minority:7001")
+		if !slices.Contains(c.routes.nodes, serving) {
+			t.Fatalf("%s, the node that serves would never be asked again", state)
+		}
+		c.routes.doubt(serving)
 	}
-	if c.Close(); !slices.Contains(c.routes.nodes, c.routes.leader(0)) {
-		t.Fatal("the node that serves would never be asked again")
+}
+
+// tell gives the client an answer in which one node leads every slot.
+func tell(t *testing.T, c *Client, at time.Time, addr string) {
+	host, port, _ := net.SplitHostPort(addr)
+	number, _ := strconv.ParseInt(port, 10, 64)
+	everything := reply{items: []reply{{number: 0}, {number: 16383}, {items: []reply{{text: host}, {number: number}}}}}
+	if err := c.routes.learn(c.routes.nodes[0], at, &reply{items: []reply{everything}}); err != nil {
+		t.Fatal(err)
 	}
 }
 
