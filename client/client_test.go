@@ -310,6 +310,7 @@ func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
 	}
 	c.Close()
 	serving := c.routes.leader(0)
+	serving.ledAt = time.Time{} // the client has long had no reason to ask
 	for _, state := range []string{"in use", "displaced", "still displaced"} {
 		tell(t, c, time.Now(), "minority:7001")
 		if !slices.Contains(c.routes.nodes, serving) {

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Cells bound a server's peers, but nothing bounded a client's. From 5 servers to 100, at the same load for each, write p99 went from 14.5 ms to 346,
+Cells bound a server's peers, but nothing bounded a client's. From 5 servers to 100, at the same load for each (`7badfca`, with the commands of [docs/scaling.md](../docs/scaling.md)), write p99 went from 14.5 ms to 346,
 while the servers' own histograms stayed level: 99.5 to 99.8% of writes within 25 ms. A generator's 150,000 requests a second are 30,000 for each of five
 connections, which batch by themselves, or 1,500 for each of 100, which do not. It sent nearly a packet for each request, and on virtual machines the
 packet is the unit of cost.
@@ -25,7 +25,7 @@ and 10 generators, at 1.5M requests a second, for 12 s each, one after another o
 
 ## Why
 
-The gap grows with the number of busy links, so a client's packets hardly grow with the cluster. A call waits only behind earlier ones, whose replies
+The gap grows with the number of busy links, up to 5 ms at 100 of them. A generator sent 27,000 packets a second to 50 servers, and the same to 100; beyond that they grow again. A call waits only behind earlier ones, whose replies
 must come first anyway, and for at most half as long as they have. So a lone call never waits. On five nodes on one machine it cost nothing that we could
 measure: p99 was 8.1 to 12.5 ms before and 7.1 to 10.2 after, in four alternating runs of `tappet bench --duration 30s`.
 

@@ -23,8 +23,8 @@ two runs, but each larger run still had a slowest request of 0.4 to 1.2 s.
 
 ## 25 to 100 machines: packets, and then the slowest machines
 
-Cells did what they are for: CPU for each request is the same at every size. The first thing that did grow was a client's packets; [packets.md](packets.md)
-has that. With it mended, 50 servers went from a p99 of 103 ms to 20.
+Cells did what they are for: at the same load for each server, CPU for each request is the same at every size. The first thing that did grow was a client's packets; [packets.md](packets.md)
+has that. Side by side on 50 servers, mending it took p99 from 46 ms to 20. (An earlier set of machines had given 103 ms on `7badfca`.)
 
 **The slow requests were partly ours.** Every large run had a few of 0.2 to 1.2 s. In a 50 s run we set each generator's slowest request of each second
 beside the servers' logs. Two of the three bad moments were moves of leaders, and the waits, 144 to 363 ms, were sums of the client's backoffs. We suspected the client's
@@ -69,4 +69,4 @@ worth asking for a minute after it last seemed to lead. That last step was teste
 Each cell batches only its own requests, so the same load costs more the more cells share it: at the peak, 35 µs a request on 5 nodes and 105 on 25. Add cells for load, not ahead of it.
 
 On 100 nodes only 67,000 of the 150,000 a second were answered, and we had blamed the servers. But they were answering in 7 to 10 ms. They spend whatever CPU there is
-on smaller batches, and the generator was one of 200 threads that wanted 32 cores. With four cores kept from the servers, all 150,000 were answered.
+on smaller batches, and the generator was one of 200 threads that wanted 32 cores. With four cores kept from the servers, all 150,000 were answered, at a p99 of 151 ms.
