@@ -166,14 +166,19 @@ func (a *attack) cut(few, many []*node) {
 	}
 }
 
-// served requires that these nodes take a write for every tag within 5 s, and then lets the load run on them.
+// served requires that these nodes take a write for every tag within 5 s.
 func (a *attack) served(by []*node) {
 	took, _ := a.serving(by)
+	a.judgeOutage(resumes, took)
+}
+
+// judgeOutage holds an outage of every tag to the promise's 5 s, and then lets the load run.
+func (a *attack) judgeOutage(p *promise, took time.Duration) {
 	a.slowest = max(a.slowest, took)
-	resumes.faults.Add(1)
-	resumes.ops.Add(tags)
+	p.faults.Add(1)
+	p.ops.Add(tags)
 	if took > 5*time.Second {
-		resumes.breach("%s: took %v", a.doing, took)
+		p.breach("%s: took %v", a.doing, took)
 	}
 	time.Sleep(700 * time.Millisecond)
 }

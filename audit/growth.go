@@ -190,13 +190,7 @@ func (a *attack) neighbours(n []*node) (two, rest []*node) {
 func (a *attack) reached(from []*node) {
 	took := a.sellAll(from)
 	log.Printf("%s: served after %v", a.doing, took.Round(time.Millisecond))
-	a.slowest = max(a.slowest, took)
-	routed.faults.Add(1)
-	routed.ops.Add(tags)
-	if took > 5*time.Second {
-		routed.breach("%s: took %v", a.doing, took)
-	}
-	time.Sleep(700 * time.Millisecond)
+	a.judgeOutage(routed, took)
 }
 
 // unbroken requires that, all through a change with no fault, every write succeeds within 5 s.
