@@ -20,8 +20,8 @@ const (
 	idleMax         = time.Minute // after which a connection is closed
 
 	// A packet costs both ends far more than a call in it does. The more links share a
-	// client's calls, the further apart each one writes, so that all together send no
-	// more packets to a large cluster than to a small one.
+	// client's calls, the further apart each one writes, so that a large cluster does
+	// not cost a packet for each call.
 	gapPerBusyLink = 50 * time.Microsecond
 	gapMax         = 5 * time.Millisecond
 )

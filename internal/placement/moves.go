@@ -74,7 +74,7 @@ func (m *Map) StartMoves(v *View) {
 // Unsettled counts the groups that are moving or have yet to.
 func (v *View) Unsettled() (groups int) {
 	after := v.Map.Next()
-	if after.Newcomers() > 0 {
+	if after.Newcomers() > 0 { // otherwise they are arranged already, and arranging is quadratic
 		after.ArrangeCells()
 	}
 	after.finish(v)
