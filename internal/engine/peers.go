@@ -20,19 +20,20 @@ const (
 
 // A frame is a header about its sender, and then messages.
 type header struct {
-	fit      bool
-	hearsYou bool
-	leases   bool
-	wall     int64
-	syncTime time.Duration // the best of its recent syncs
+	fit        bool
+	hearsYou   bool
+	leases     bool
+	wall       int64
+	mapVersion uint64
+	syncTime   time.Duration // the best of its recent syncs
 }
 
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), uint64(h.syncTime))
+	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), h.mapVersion, uint64(h.syncTime))
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), time.Duration(d.Uint())}
+	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), d.Uint(), time.Duration(d.Uint())}
 }
 
 // Messages returns a decoder of the messages in a frame, for whoever watches the network.
@@ -182,6 +183,10 @@ func (h host) Health(node placement.NodeID) replica.Health {
 	return health
 }
 
+func (h host) MapIsOld() bool {
+	return slices.ContainsFunc(h.neighbours, func(p *peer) bool { return p.linked() && p.mapVersion > h.Map.Version })
+}
+
 func (h host) Send(m *replica.Message) {
 	p := h.peer(m.To.Node())
 	h.beginFrame(p)
@@ -192,7 +197,7 @@ func (h host) Send(m *replica.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.bestSyncTime()}.append(p.frame)
+		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime()}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

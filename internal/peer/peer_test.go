@@ -147,7 +147,7 @@ func TestBodiesDoNotPileUpBehindAHungDisk(t *testing.T) {
 
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
-	for _, hello := range []string{"GET / HTTP", magic + "\x02\x01\x01\x00"} {
+	for _, hello := range []string{"GET / HTTP", magic + string([]byte{version + 1, forFrames, 1, 0})} {
 		conn, _ := p.sender.Dial(t.Context(), 2)
 		conn.Write(appendFrame([]byte(hello), []byte("forged")))
 		io.Copy(io.Discard, conn) // until it hangs up

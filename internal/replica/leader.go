@@ -10,8 +10,6 @@ import (
 const (
 	liveTicks         = 3 * heartbeatTicks // a follower heard this recently is up
 	handOverRestTicks = 100                // between attempts to hand over
-	// A new leader gives the map this long to reach it. An older one may prefer its predecessor.
-	mapLagTicks = 100
 )
 
 // leadership is what a replica knows while it leads, for one term.
@@ -131,7 +129,7 @@ func (r *Replica) handOver() bool {
 	l, self := r.lead, r.host.Self()
 	going := r.host.Health(self).Leaving || !r.wanted.Has(self)
 	mustLeave := going || !r.host.Health(self).Fit
-	mayStay := r.wanted.Leader == self || l.ticks < mapLagTicks
+	mayStay := r.wanted.Leader == self || r.host.MapIsOld() // which may still prefer its predecessor
 	if !mustLeave && mayStay || l.ticks < l.handOverAt || r.config.joint() {
 		return false
 	}

@@ -59,11 +59,12 @@ func (r *Replica) tickInquiry() {
 		r.inquiry = inquiry{asks: r.asks}
 		return
 	}
-	if r.id == 0 && !r.wanted.Has(r.host.Self()) {
+	unwanted := !r.wanted.Has(r.host.Self())
+	if r.id == 0 && unwanted {
 		r.retired = true
 		return
 	}
-	if r.lostTicks%askTicks == 0 && (r.silent() || r.lostTicks >= strayTicks) {
+	if r.lostTicks%askTicks == 0 && (r.silent() || unwanted || r.lostTicks >= strayTicks) {
 		r.reports = slices.DeleteFunc(r.reports, func(p report) bool { return r.lostTicks-p.tick > reportTicksMax })
 		r.ask()
 		r.weighReports()

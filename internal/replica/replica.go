@@ -47,6 +47,7 @@ type Host interface {
 	Ticks() int // so far, the present one included
 	Random() uint64
 	MapVersion() uint64
+	MapIsOld() bool // a peer has a newer one
 	Health(placement.NodeID) Health
 	Logger() *slog.Logger
 

@@ -33,11 +33,24 @@ func TestALeadershipIsNotHandedBackOnAnOldMap(t *testing.T) {
 		next.Groups[0].Leader = c.n2.id
 		c.publish(next)
 		c.n1.tell(next)
-		c.wait(sec)
+		c.wait(10 * sec)
 		each(func(m *machine) { m.tell(next) }, c.machines...)
 		c.wait(5 * sec)
 		c.set(c.n2, "moved")
 		c.expect(c.marks["leader elected"] == 2, "one move took %d elections", c.marks["leader elected"]-1)
+	})
+}
+
+// It no longer hears the leader, and used to hold requests for a second before it asked why.
+func TestANodeThatAGroupHasLeftRedirectsPromptly(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.move(c.n1, c.n2)
+		for range 30 {
+			since := c.now
+			c.refuses(c.n3, reading)
+			c.expect(c.now-since < 50*ms, "n3 held a request for %v", c.now-since)
+			c.wait(100 * ms)
+		}
 	})
 }
 
