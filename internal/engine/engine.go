@@ -86,6 +86,7 @@ type Engine struct {
 
 	peers
 	storage
+	punctuality
 	draining bool
 }
 
@@ -196,6 +197,7 @@ func (e *Engine) Flush() {
 }
 
 func (e *Engine) tick() {
+	e.tickPunctuality()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+replica.TickInterval, e.now.Monotonic+replica.TickInterval/2)
 	e.ticks++
@@ -242,11 +244,12 @@ type Status struct {
 	Bytes    int64         `json:"bytes"`     // of keys, values and retry records
 	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
 	SyncTime time.Duration `json:"sync_time"` // spent on them
+	Lateness time.Duration `json:"lateness"`  // of its recent ticks, on average
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
-	s := &Status{Groups: make([]replica.Status, 0, len(e.replicas)), Unfit: e.unfitness(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime}
+	s := &Status{Groups: make([]replica.Status, 0, len(e.replicas)), Unfit: e.unfitness(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.lateness}
 	for _, h := range e.replicas {
 		s.Groups = append(s.Groups, h.Status())
 	}

@@ -26,14 +26,15 @@ type header struct {
 	wall       int64
 	mapVersion uint64
 	syncTime   time.Duration // the best of its recent syncs
+	lateness   time.Duration // of its recent ticks
 }
 
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), h.mapVersion, uint64(h.syncTime))
+	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), h.mapVersion, uint64(h.syncTime), uint64(h.lateness))
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), d.Uint(), time.Duration(d.Uint())}
+	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), d.Uint(), time.Duration(d.Uint()), time.Duration(d.Uint())}
 }
 
 // Messages returns a decoder of the messages in a frame, for whoever watches the network.
@@ -164,6 +165,8 @@ func (e *Engine) unfitness() string {
 		return "its disk does not answer, or is full"
 	case e.diskCrawls():
 		return "its disk is much slower than its peers'"
+	case e.starvedTicks > 0:
+		return "it gets much less CPU time than its peers"
 	case 2*linked <= 1+len(e.partners):
 		return "it cannot reach most of its peers"
 	}
@@ -197,7 +200,7 @@ func (h host) Send(m *replica.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime()}.append(p.frame)
+		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime(), e.lateness}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

@@ -40,7 +40,8 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 
-	out.gauge("unfit", "1 while the node avoids leading, for a slow disk, lost peers or a shutdown.", bit(s.Node.Unfit != ""))
+	out.gauge("unfit", "1 while the node avoids leading, for a slow disk, too little CPU, lost peers or a shutdown.", bit(s.Node.Unfit != ""))
+	out.gauge("lateness_seconds", "How late the node's timer has lately been, on average: what a request waits for the CPU.", s.Node.Lateness.Seconds())
 	out.gauge("data_bytes", "Keys, values and retry records in all of the node's replicas.", float64(s.Node.Bytes))
 	out.gauge("data_limit_bytes", "The memory limit on tappet_data_bytes; 0 for none.", float64(s.MemoryBytesMax))
 	metrics <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),

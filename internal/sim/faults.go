@@ -18,6 +18,11 @@ var machineFaults = []fault{
 	func(s *simulation, m *machine) { m.pause(); s.later(m.resume) },
 	func(s *simulation, m *machine) { m.pause(); s.inSpell(3*sec, m.resume) },
 	(*simulation).stopPolitely,
+	func(s *simulation, m *machine) {
+		m.mark("ran short of CPU")
+		m.cpuWait = oneOf(s.dice, 10*ms, 100*ms)
+		s.later(func() { m.cpuWait = 0 })
+	},
 
 	func(s *simulation, m *machine) { s.split(m); s.later(func() { s.mendLinks(m) }) },
 	(*simulation).cutSomeLinks,

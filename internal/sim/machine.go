@@ -34,6 +34,7 @@ type machine struct {
 	backups []backup
 
 	clock     clock
+	cpuWait   time.Duration // a turn may be put off this much longer
 	syncTime  time.Duration
 	diskHangs bool
 	// onFuse is how the process dies when the file system's fuse blows.

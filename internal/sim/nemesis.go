@@ -182,7 +182,7 @@ func (s *simulation) mend() {
 	s.reconnect()
 	for _, m := range s.allBut() {
 		m.fs.fuse, m.fs.full, m.fs.failsSync = 0, false, false
-		m.syncTime, m.diskHangs, m.clock.wallOffset = s.sync, false, 0
+		m.syncTime, m.diskHangs, m.cpuWait, m.clock.wallOffset = s.sync, false, 0, 0
 		if m.process != nil && m.process.draining {
 			m.kill()
 		}

@@ -55,7 +55,7 @@ func (p *process) input(feed func()) {
 func (p *process) wake() {
 	if !p.turnDue {
 		p.turnDue = true
-		p.sim.after(p.sim.upTo(turnDelayMax), p.turn)
+		p.sim.after(p.sim.upTo(turnDelayMax+p.cpuWait), p.turn)
 	}
 }
 

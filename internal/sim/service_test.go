@@ -217,6 +217,44 @@ func TestLeaderWithABadDiskGivesWay(t *testing.T) {
 	}
 }
 
+func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.wait(2 * sec)
+		c.n1.pause()
+		c.wait(300 * ms)
+		c.n1.resume()
+		c.wait(2 * sec)
+		c.expect(c.marks["leader elected"] == 1, "one pause cost n1 its group")
+
+		c.n1.cpuWait = 10 * ms
+		c.set(c.elected(c.allBut(c.n1)...), "elsewhere")
+		c.n1.cpuWait = 0
+		c.wait(20 * sec)
+		c.expect(c.marks["leader elected"] == 2, "n1 was quick to lead again")
+		c.wait(15 * sec)
+		c.set(c.elected(c.n1), "back")
+	})
+}
+
+// Were each to step aside in its turn, the last would be left with all the work.
+func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		avoiding := func() int {
+			return len(slices.DeleteFunc(c.allBut(), func(m *machine) bool { return m.process == nil || m.process.engine.Status().Unfit == "" }))
+		}
+		for i, m := range c.machines {
+			m.cpuWait = 20 * ms
+			c.wait(sec)
+			m.cpuWait = 0
+			c.wait(4 * sec)
+			c.expect(avoiding() == min(i+1, 2), "%d nodes avoid leading", avoiding())
+		}
+		c.n5.kill()
+		c.wait(sec)
+		c.expect(avoiding() <= 1, "with a node down, %d more avoid leading", avoiding())
+	})
+}
+
 // A node whose links come and go is fit whenever it is heard, and gone when its turn comes.
 func TestLeaderWithABadDiskDoesNotKeepChoosingAFlappingNode(t *testing.T) {
 	for i := 1; i < 5; i++ {
