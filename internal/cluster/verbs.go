@@ -23,6 +23,7 @@ type Overview struct {
 	Version uint64 `json:"version"` // of the map
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
+	Load      int             `json:"load"` // of all data groups, in operations a second
 	Nodes     []NodeOverview  `json:"nodes"`
 	Groups    []GroupOverview `json:"groups"` // by GroupID
 }
@@ -100,13 +101,13 @@ func (m *Member) Overview() *Overview {
 	if v == nil {
 		return nil
 	}
-	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Unsettled: v.Unsettled()}
+	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Unsettled: v.Unsettled(), Load: m.Load()}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
-	for id, l := range leadsIn(m.gossip.News()) {
+	for id, l := range liveLeads(m.gossip.News(), v) {
 		planned := v.Map.Groups[id]
-		g := GroupOverview{ID: placement.GroupID(id), Preferred: planned.Leader, Term: l.Term, Members: planned.Members, Moving: planned.Moving()}
-		if !v.Peer(l.node).Down {
-			g.Leader, g.Load = l.node, l.Load
+		g := GroupOverview{
+			ID: placement.GroupID(id), Leader: l.node, Preferred: planned.Leader, Term: l.Term,
+			Members: planned.Members, Moving: planned.Moving(), Load: l.Load,
 		}
 		if g.ID != placement.Meta {
 			first, last := v.Map.SlotsOf(g.ID)

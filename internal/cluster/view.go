@@ -70,14 +70,21 @@ func leadsIn(news *gossip.News) []lead {
 	return leads
 }
 
+// liveLeads is leadsIn, with no leader and no load where the claimant is down.
+func liveLeads(news *gossip.News, v *placement.View) []lead {
+	leads := leadsIn(news)
+	for g, l := range leads {
+		if v.Peer(l.node).Down {
+			leads[g].node, leads[g].Load = 0, 0
+		}
+	}
+	return leads
+}
+
 // Load is the whole cluster's, in operations a second, as far as the node has heard.
 func (m *Member) Load() (load int) {
-	if !closed(m.admitted) {
-		return 0
-	}
-	news := m.gossip.News()
-	for _, l := range leadsIn(news)[placement.Meta+1:] {
-		if news.Up[l.node] {
+	if v := m.View(); v != nil {
+		for _, l := range liveLeads(m.gossip.News(), v)[placement.Meta+1:] {
 			load += l.Load
 		}
 	}

@@ -88,13 +88,12 @@ type census struct {
 	groups map[health][]placement.GroupID // the group of the map included
 	health []health                       // by group
 	brink  []placement.GroupID            // the degraded groups that one more failure would stop
-	load   int
 }
 
 func takeCensus(o *cluster.Overview) *census {
 	c := &census{nodes: map[placement.NodeID]cluster.NodeOverview{}, groups: map[health][]placement.GroupID{}}
 	for _, n := range o.Nodes {
-		if c.nodes[n.ID], c.load = n, c.load+n.Load; !n.Up {
+		if c.nodes[n.ID] = n; !n.Up {
 			c.down = append(c.down, n.Name)
 		}
 	}

@@ -65,7 +65,7 @@ type page struct {
 	Problems   []problem
 	Charts     []chart
 
-	NodesUp, GroupsServing, Load int
+	NodesUp, GroupsServing int
 
 	Nodes   []nodeRow   // those that are down, then the busiest
 	Cells   [][]nodeRow // all nodes, if Nodes leaves some out
@@ -91,7 +91,7 @@ func newPage(s Sample, t *trend) *page {
 	c := takeCensus(&s.Cluster)
 	p := &page{
 		Sample: s, Name: c.nodes[s.Self].Name, Time: time.Now().UTC().Format("15:04:05 MST"),
-		Problems: problems(&s, c, t.latest()), Charts: t.charts(), NodesUp: len(c.nodes) - len(c.down), Load: c.load,
+		Problems: problems(&s, c, t.latest()), Charts: t.charts(), NodesUp: len(c.nodes) - len(c.down),
 	}
 	if s.Self != 0 {
 		p.addNodes()
