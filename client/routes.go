@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,10 +25,6 @@ const (
 	// If the node that was asked for routes is silent this long, another is asked too.
 	askPatience = 50 * time.Millisecond
 
-	// A node stays worth asking this long after it last seemed to lead. The small side of a
-	// split names only itself, so a client that went by the latest answer would be stuck there.
-	forgetAfter = time.Minute
-
 	// The pause after an answer. A large cluster's is long, so it is asked for less often.
 	askPauseMin      = 20 * time.Millisecond
 	askPausePerRange = 20 * time.Microsecond
@@ -39,7 +37,6 @@ type node struct {
 	links     []atomic.Pointer[link] // made when first needed; the last is for routes, so that no held command delays them
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
-	ledAt     time.Time // under routes.mu
 }
 
 func (n *node) linkFor(call *Call) *link {
@@ -78,7 +75,7 @@ type routes struct {
 
 	mu      sync.Mutex
 	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and recent leaders
+	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
 	nextAsk time.Time
 }
 
@@ -205,33 +202,28 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	defer r.mu.Unlock()
 	r.nextAsk = time.Now().Add(max(askPauseMin, time.Duration(len(answer.items))*askPausePerRange))
 
+	named := map[*node]bool{}
 	for _, item := range answer.items {
 		if len(item.items) < 3 || len(item.items[2].items) < 2 {
 			continue
 		}
 		host, port := item.items[2].items[0].text, item.items[2].items[1].number
 		leader := r.node(from.neighbour(host, strconv.FormatInt(port, 10)))
-		leader.ledAt = askedAt
+		named[leader] = true
 		for slot := max(item.items[0].number, 0); slot <= min(item.items[1].number, placement.Slots-1); slot++ {
-			old := r.leaders[slot].Load()
-			if old != nil {
-				old.ledAt = askedAt
-			}
-			if old != leader && (old == nil || old.inDoubt(askedAt)) {
+			if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
 				r.leaders[slot].Store(leader)
 			}
 		}
 	}
-	r.nodes = r.nodes[:len(r.client.options.Addrs)]
-	for _, n := range r.byAddr {
-		if askedAt.Sub(n.ledAt) < forgetAfter {
-			r.nodes = append(r.nodes, n)
-		}
-	}
+	// One answer may be stale, so the nodes in use stay worth asking too.
 	for slot := range r.leaders {
-		if r.leaders[slot].Load() == nil {
+		leader := r.leaders[slot].Load()
+		if leader == nil {
 			return fmt.Errorf("%s knows no leader for slot %d: has `tappet init` been run?", from.addr, slot)
 		}
+		named[leader] = true
 	}
+	r.nodes = slices.AppendSeq(r.nodes[:len(r.client.options.Addrs)], maps.Keys(named))
 	return nil
 }

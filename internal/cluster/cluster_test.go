@@ -124,6 +124,10 @@ func TestViewNamesTheBestLiveLeader(t *testing.T) {
 	if got := leader(); !news.Up[got] {
 		t.Errorf("clients are sent to node %d, which is down", got)
 	}
+	delete(news.Up, 2)
+	if got := leader(); got != 3 {
+		t.Errorf("the small side of a split names node %d, and not the last leader", got)
+	}
 }
 
 func TestOnlyLastingLoadMovesALeader(t *testing.T) {

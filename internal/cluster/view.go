@@ -145,10 +145,12 @@ func nextView(last *placement.View, news *gossip.News, heard []lead, replicas []
 		}
 	}
 	// In place of a leader that is down, any live member will do: it holds a
-	// request through the election, and then redirects it.
+	// request through the election, and then redirects it. But without a majority
+	// none of them can be elected. This may be the small side of a split, and if it
+	// named only itself, clients would forget the side that serves.
 	up := func(id placement.NodeID) bool { return !v.Peer(id).Down }
 	for g, group := range v.Map.Groups {
-		if !up(v.Leaders[g]) {
+		if leader := v.Leaders[g]; !up(leader) && (v.MajorityUp(group.Members) || !group.Has(leader)) {
 			v.Leaders[g] = group.Leader
 			if i := slices.IndexFunc(group.Members, up); i >= 0 && !up(group.Leader) {
 				v.Leaders[g] = group.Members[i]

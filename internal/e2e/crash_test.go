@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
@@ -44,10 +42,7 @@ func restart(t *testing.T, c *lab.Cluster) {
 func TestServiceResumesWhicheverTwoNodesAreKilled(t *testing.T) {
 	c := startCluster(t, lab.Config{Prepare: losingUnsyncedWrites})
 	store := dialStore(t, c, client.Options{})
-	layout, keys := placement.Map{Groups: make([]placement.Group, 61)}, map[placement.GroupID]string{}
-	for i := 0; len(keys) < 60; i++ {
-		keys[layout.GroupOf(placement.Slot([]byte(strconv.Itoa(i))))] = strconv.Itoa(i)
-	}
+	keys := keysOfGroups(60)
 	whileSelling(t, c, func() {
 		var kills int64
 		for i, first := range c.Nodes {

@@ -175,10 +175,10 @@ func (e *Engine) unfitness() string {
 
 func (h host) Health(node placement.NodeID) replica.Health {
 	if node == h.Self() {
-		return replica.Health{Fit: h.fit, Leaving: h.draining, Leases: h.Leases, Wall: h.now.Wall}
+		return replica.Health{Linked: true, Fit: h.fit, Leaving: h.draining, Leases: h.Leases, Wall: h.now.Wall}
 	}
 	p := h.peer(node)
-	health := replica.Health{Fit: p.linked() && p.fit, Leases: p.leases}
+	health := replica.Health{Linked: p.linked(), Fit: p.linked() && p.fit, Leases: p.leases}
 	health.Steady = health.Fit && p.fitTicks >= steadyTicks
 	if p.wall != 0 {
 		health.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()

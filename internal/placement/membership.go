@@ -61,9 +61,9 @@ func (m *Map) Retire(name string, v *View) error {
 	for g := range m.Groups {
 		now, members := m.Groups[g].Members, after.Groups[g].Members
 		switch {
-		case slices.Contains(now, n.ID) && !v.majorityUp(now):
+		case slices.Contains(now, n.ID) && !v.MajorityUp(now):
 			return fmt.Errorf("group %d has lost its majority, and cannot change members without one; bring its nodes back first", g)
-		case !slices.Equal(now, members) && !v.majorityUp(members):
+		case !slices.Equal(now, members) && !v.MajorityUp(members):
 			return fmt.Errorf("removing %s would cost group %d its majority; first add a node, or bring back or remove those that are down", name, g)
 		}
 	}

@@ -53,7 +53,7 @@ func (m *Map) StartMoves(v *View) {
 	for id := range GroupID(len(m.Groups)) {
 		g, members := &m.Groups[id], l.suggest(id)
 		arriving := without(members, g.Members...)
-		if slices.Equal(g.Members, members) || v.downs(arriving...) > 0 || !v.majorityUp(members) {
+		if slices.Equal(g.Members, members) || v.downs(arriving...) > 0 || !v.MajorityUp(members) {
 			continue
 		}
 		if g.Moving() {
@@ -62,7 +62,7 @@ func (m *Map) StartMoves(v *View) {
 				g.Former = g.Holders()
 				l.set(id, members)
 			}
-		} else if v.majorityUp(g.Members) && !slices.ContainsFunc(append(arriving, g.Members...), full) {
+		} else if v.MajorityUp(g.Members) && !slices.ContainsFunc(append(arriving, g.Members...), full) {
 			g.Former = g.Members
 			l.set(id, members)
 			occupy(*g)

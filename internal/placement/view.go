@@ -49,4 +49,5 @@ func (v *View) downs(nodes ...NodeID) (n int) {
 	return n
 }
 
-func (v *View) majorityUp(nodes []NodeID) bool { return 2*v.downs(nodes...) < len(nodes) }
+// MajorityUp reports whether more than half of the nodes are up.
+func (v *View) MajorityUp(nodes []NodeID) bool { return 2*v.downs(nodes...) < len(nodes) }

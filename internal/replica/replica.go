@@ -74,7 +74,8 @@ type Host interface {
 // Health is what a host knows of a node, itself included. It steers; no
 // answer's correctness rests on it.
 type Health struct {
-	Fit     bool  // messages get through, its disk keeps up, and it is not shutting down
+	Linked  bool  // messages get through, both ways
+	Fit     bool  // it is linked, its disk keeps up, and it is not shutting down
 	Leaving bool  // it is shutting down; known only of the host itself
 	Steady  bool  // it has been fit for a while
 	Leases  bool  // it reads by lease, and keeps the promises that leases need
@@ -223,6 +224,7 @@ func (r *Replica) Tick() {
 	}
 	r.process()
 	r.tickInquiry()
+	r.turnAway()
 	r.expireRequests()
 	r.trimLog()
 }

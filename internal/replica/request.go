@@ -22,7 +22,7 @@ type Request struct {
 	Caller  Caller
 
 	Outcome Outcome
-	Leader  placement.NodeID // for Moved; 0 if this node has no replica of the group
+	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
 	Reply   kv.Reply         // for Done
 
 	deadline time.Duration
@@ -52,6 +52,7 @@ const (
 	Done        Outcome = iota + 1
 	Moved               // another node leads the group
 	Unavailable         // no leader could be confirmed by the deadline
+	CutOff              // this node reaches no majority of the group; Leader is a voter that it cannot reach
 	Busy                // worth sending again
 	Full                // the memory limit is reached
 	Uncertain           // it may have been applied, or may yet be

@@ -1,8 +1,17 @@
 package replica
 
-import "github.com/harrowgate/tappet/internal/placement"
+import (
+	"slices"
 
-const requestsMax = 1 << 16 // unanswered, in one group
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+const (
+	requestsMax = 1 << 16 // unanswered, in one group
+	// turnAwayTicks paces the answers of a replica that is cut off. If no side has
+	// a majority, each sends clients to another, and some follow for ever.
+	turnAwayTicks = 10
+)
 
 // requests are those that a replica holds, besides the ones in its leadership.
 type requests struct {
@@ -68,6 +77,26 @@ func (r *Replica) dispatchWaiting() {
 	case leader != 0 && leader != r.host.Self():
 		r.answerAll(&r.bounced, Moved)
 		r.answerAll(&r.waiting, Moved)
+	}
+}
+
+// turnAway ends the wait for a leader while no majority is within reach. If the group has
+// a leader, it is among the voters that are not, and the client may be able to reach those.
+func (r *Replica) turnAway() {
+	ticks := r.host.Ticks()
+	if ticks%turnAwayTicks != 0 || r.waiting.head == nil && r.bounced.head == nil || r.leaderNode() != 0 {
+		return
+	}
+	beyond := slices.DeleteFunc(nodesOf(r.config.Voters), func(n placement.NodeID) bool { return r.host.Health(n).Linked })
+	if len(beyond) == 0 || 2*len(beyond) < len(r.config.Voters) {
+		return
+	}
+	next := beyond[ticks/turnAwayTicks%len(beyond)] // each in its turn, as some may be dead
+	for _, q := range []*queue{&r.bounced, &r.waiting} {
+		for q.head != nil {
+			r.unanswered--
+			q.pop().Answer(CutOff, next)
+		}
 	}
 }
 

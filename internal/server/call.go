@@ -159,7 +159,7 @@ func (s *Server) failure(r *replica.Request) string {
 		return r.Reply.Err.String()
 	case r.Outcome == replica.Done && !r.Reply.Withheld:
 		return ""
-	case r.Outcome == replica.Moved:
+	case r.Outcome == replica.Moved || r.Outcome == replica.CutOff:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
 			s.moved.Add(1)
@@ -173,7 +173,7 @@ func (s *Server) failure(r *replica.Request) string {
 			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
 		}
 		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
-	case replica.Unavailable, replica.Moved:
+	case replica.Unavailable, replica.Moved, replica.CutOff:
 		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
 	case replica.Busy:
 		return "TRYAGAIN the node is busy; nothing was done"

@@ -140,6 +140,7 @@ func TestOutcomes(t *testing.T) {
 		{"foo", replica.Moved, 3, "MOVED 12182 10.0.0.3:7001"},
 		{"foo", replica.Moved, 0, "MOVED 12182 10.0.0.2:7001"},
 		{"b", replica.Moved, 0, "MOVED 3300 10.0.0.2:7001"}, // never to itself, though the view says so
+		{"foo", replica.CutOff, 3, "MOVED 12182 10.0.0.3:7001"},
 		{"foo", replica.Unavailable, 0, "CLUSTERDOWN…"},
 		{"foo", replica.Busy, 0, "TRYAGAIN…"},
 		{"foo", replica.Full, 0, "OOM…"},
@@ -148,6 +149,15 @@ func TestOutcomes(t *testing.T) {
 		r.setIntercept(func(req *replica.Request) bool { req.Answer(c.outcome, c.leader); return true })
 		u.play("SET " + c.key + " v -> " + c.want)
 	}
+}
+
+// Taking the group to be another node's, or sending the client there, would give a wrong count.
+func TestCutOffNodeRefusesToCountOrScan(t *testing.T) {
+	r := newRig(t, Config{})
+	r.setIntercept(func(req *replica.Request) bool { req.Answer(replica.CutOff, 3); return true })
+	r.dial().play(`
+		DBSIZE -> CLUSTERDOWN…
+		SCAN 0 -> CLUSTERDOWN…`)
 }
 
 func TestOnlyLeadersAreShown(t *testing.T) {

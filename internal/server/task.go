@@ -78,8 +78,11 @@ func (t task) ask(group placement.GroupID, read kv.Command) (kv.Reply, error) {
 	slot, _ := member.view().Map.SlotsOf(group)
 	r := &replica.Request{Group: group, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
 	member.store.Submit(r)
-	if <-answered; r.Outcome == replica.Moved {
+	switch <-answered; r.Outcome {
+	case replica.Moved:
 		return kv.Reply{}, nil
+	case replica.CutOff:
+		r.Outcome = replica.Unavailable // the question is about this node, so no other can answer it
 	}
 	if why := t.failure(r); why != "" {
 		return kv.Reply{}, resp.ServerError(why)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
@@ -63,6 +64,34 @@ func TestSplit(t *testing.T) {
 			c.expect(c.end(call).answer != 0 && !call.Answered(), "the minority did not refuse %v", call)
 		}
 		c.refuses(c.n1, reading)
+	})
+}
+
+func TestSmallSideSendsClientsAcross(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.split(c.n1, c.n2)
+		c.wait(2 * sec)
+		for _, m := range []*machine{c.n1, c.n2} {
+			named, began := map[placement.NodeID]bool{}, c.now
+			for range 4 {
+				call := c.newCall(0, reading, false)
+				call.retry = func(a *attempt) *machine { named[a.Leader] = true; return nil }
+				c.try(m, call)
+				c.expect(c.end(call).answer == replica.CutOff, "%v did not say that it is cut off", m)
+			}
+			c.expect(len(named) == 3 && named[3] && named[4] && named[5], "%v sent clients to %v", m, named)
+			took := c.now - began
+			c.expect(took > 500*ms && took < sec, "four answers took %v: clients would spin, or wait", took)
+		}
+	})
+}
+
+func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.hold(kind(replica.PreVote))
+		each((*machine).kill, c.n1, c.n2)
+		c.expect(c.end(c.begin(c.n3, reading)).answer == replica.Unavailable, "a request was not held")
+		c.release()
 	})
 }
 

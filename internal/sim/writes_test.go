@@ -258,11 +258,19 @@ var bulk = strings.Repeat("x", 7<<20)
 
 // A read that waited behind a write joins a queue of requests with later deadlines.
 func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
-	scenario(t, three, func(c stage) {
-		c.hold(kind(replica.AppendReply))
-		c.try(c.n1, c.pipelined(0, history.Incr, history.Get)...)
-		c.wait(500 * ms)
-		c.split(c.n1)
-		c.refuses(c.n1, reading)
-	})
+	for _, depose := range []func(c stage){
+		func(c stage) { c.split(c.n1) },
+		// A node that still reaches the others holds requests for as long as it may.
+		func(c stage) {
+			c.hold(kind(replica.AppendReply, replica.HeartbeatReply, replica.ConfirmReply, replica.PreVote))
+		},
+	} {
+		scenario(t, three, func(c stage) {
+			c.hold(kind(replica.AppendReply))
+			c.try(c.n1, c.pipelined(0, history.Incr, history.Get)...)
+			c.wait(500 * ms)
+			depose(c)
+			c.refuses(c.n1, reading)
+		})
+	}
 }
