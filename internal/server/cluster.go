@@ -35,7 +35,7 @@ func mastersOf(view *placement.View) []master {
 		}
 		ranges[leader] = append(ranges[leader], [2]uint16{first, last})
 	}
-	var masters []master
+	var up, down []master
 	for _, node := range m.Nodes {
 		peer := view.Peer(node.ID)
 		if peer.Down && node.ID != view.Self && len(ranges[node.ID]) == 0 {
@@ -43,9 +43,14 @@ func mastersOf(view *placement.View) []master {
 		}
 		host, port, _ := net.SplitHostPort(peer.Client)
 		number, _ := strconv.Atoi(port)
-		masters = append(masters, master{peer, redisID(m, node.ID), node.ID == view.Self, host, number, ranges[node.ID]})
+		shown := master{peer, redisID(m, node.ID), node.ID == view.Self, host, number, ranges[node.ID]}
+		if peer.Down {
+			down = append(down, shown)
+		} else {
+			up = append(up, shown)
+		}
 	}
-	return masters
+	return append(up, down...) // redis-py does not start unless it can reach the first
 }
 
 // redisID is 40 hex digits, as in Redis.

@@ -186,6 +186,15 @@ func TestOnlyLeadersAreShown(t *testing.T) {
 	}
 }
 
+func TestALeaderThatIsDownIsShownLast(t *testing.T) {
+	r := newRig(t, Config{})
+	view := placement.NewView(r.view.Map, 3)
+	view.Peers[0].Down = true
+	if masters := mastersOf(view); masters[0].Down || len(masters[2].ranges) != groups/2 {
+		t.Errorf("the masters are %+v", masters)
+	}
+}
+
 func TestScanCoversTheGroupsThatTheNodeLeads(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dial()
