@@ -8,6 +8,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [read-path.md](read-path.md) | reads confirmed by a majority, and leases as their rival |
 | [log.md](log.md) | one write-ahead log for all of a node's groups |
 | [elections.md](elections.md) | how a group gets a new leader |
+| [routes.md](routes.md) | leading clients out of the small side of a split |
 | [rejoining.md](rejoining.md) | a disk that may have forgotten |
 | [recovery.md](recovery.md) | where the five seconds of an outage went |
 | [retries.md](retries.md) | a retry applies once |

@@ -61,8 +61,8 @@ share frames, gave 1.0 to 2.5%. (12 s each, on the same machines, from `/proc`.)
 **Ten nodes on each of 100 machines** then formed in seconds, and showed a bug that five never could. During a split, one generator of twenty timed out 651 requests,
 waiting on a node of the small side. The client asks for routes among its seeds and the leaders named in the last answer. The small side names only itself. So one unlucky
 question left it with 330 wrong nodes to ask and four right ones. With five nodes, the seeds are everybody. Once the client also asked the nodes that it was using,
-the same run failed nothing. An independent audit then showed that this was not enough: if all of those are in doubt at once, one answer displaces them all. So a node now stays
-worth asking for a minute after it last seemed to lead. That last step was tested on scripted nodes, and not on the 1,000.
+the same run failed nothing. An independent audit then showed that this was not enough: if all of those are in doubt at once, one answer displaces them all. Remembering
+them for a minute only hid the fault, which was the server's, and struck stock clients too. [routes.md](routes.md) has the cure, which was tested on 15 nodes and not on the 1,000.
 
 ## Many nodes on one machine
 
