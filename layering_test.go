@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"engine", "wal", "check/replay", "check/search", "check/synth"},
 	{"replica"},
 	{"kv"},
-	{"placement", "wire", "resp", "poll", "pause", "history"},
+	{"placement", "wire", "resp", "poll", "tcp", "pause", "history"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
@@ -44,7 +44,7 @@ var (
 	checker = []string{"check", "check/replay", "check/search", "check/synth", "history"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "history", "pause", "placement", "resp", "security", "wal", "wire"}
+	client = []string{"client", "history", "pause", "placement", "resp", "security", "tcp", "wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

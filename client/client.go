@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/tcp"
 )
 
 // Options configure a Client. Only Addrs is needed.
@@ -74,9 +75,7 @@ func (o *Options) setDefaults() {
 		o.Epoch = time.Now()
 	}
 	if o.Dial == nil {
-		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+		o.Dial = tcp.Dial
 	}
 }
 

@@ -47,7 +47,7 @@ groups:
         expr: tappet_unfit == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} avoids leading. Check its disk and its network."}
+        annotations: {summary: "{{ $labels.instance }} avoids leading. Check its disk, its CPU and its network."}
 
       - alert: TappetWritesSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tappet_request_duration_seconds_bucket{kind="write"}[2m]))) > 0.025

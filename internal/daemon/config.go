@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/tcp"
 	"github.com/harrowgate/tappet/internal/wal"
 )
 
@@ -51,10 +52,7 @@ type world struct {
 }
 
 func realWorld(peers net.Listener) world {
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	}
-	return world{peers, dial, wal.OS{}, node.RealClock}
+	return world{peers, tcp.Dial, wal.OS{}, node.RealClock}
 }
 
 // misbehave is for tests of the store under faults, and for nothing else.
@@ -94,7 +92,7 @@ func (c *Config) open(flag, addr, advertise string) (_ net.Listener, advertised 
 	if err := c.checkExposure(flag, resolved); err != nil {
 		return nil, "", err
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	listener, err := tcp.Listen(resolved)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; give %s a free HOST:PORT of this machine", err, flag)
 	}

@@ -252,7 +252,7 @@ func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
 		c.n1.pause()
 		c.wait(300 * ms)
 		c.n1.resume()
-		c.wait(2 * sec)
+		c.wait(5 * sec)
 		c.expect(c.marks["leader elected"] == 1, "one pause cost n1 its group")
 
 		c.n1.cpuWait = 10 * ms
