@@ -23,16 +23,16 @@ type punctuality struct {
 
 func (e *Engine) tickPunctuality() {
 	e.lateness += (min(e.now.Monotonic-e.nextTick, lateMax) - e.lateness) / latenessTicks
-	fit, prompter := 0, 0
+	coping, prompter := 0, 0
 	for _, p := range e.partners {
-		if p.linked() && p.fit {
-			if fit++; p.lateness*starveFactor < e.lateness {
+		if p.linked() && p.fit && p.lateness < max(starveLateness, e.lateness) {
+			if coping++; p.lateness*starveFactor < e.lateness {
 				prompter++
 			}
 		}
 	}
 	switch majority := (len(e.partners)+1)/2 + 1; {
-	case fit < majority: // too few would be left to share the work
+	case coping < majority: // the rest cannot do without it
 		e.starvedTicks = 0
 	case prompter >= majority && e.lateness >= starveLateness:
 		e.starvedTicks = convalesceTicks

@@ -265,6 +265,17 @@ func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
 	})
 }
 
+func TestLeaderShortOfCPUReturnsWhenTheRestAreToo(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n1.cpuWait = 10 * ms
+		c.elected(c.allBut(c.n1)...)
+		c.n1.cpuWait = 0
+		each(func(m *machine) { m.cpuWait = 20 * ms }, c.allBut(c.n1)...)
+		c.wait(2 * sec)
+		c.elected(c.n1)
+	})
+}
+
 // Were each to step aside in its turn, the last would be left with all the work.
 func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
 	scenario(t, five, func(c stage) {
