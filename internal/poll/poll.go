@@ -30,12 +30,17 @@ const (
 	timerSlack = 50 * time.Microsecond // by which the kernel lengthens a sleep
 )
 
+// The thread that wakes a loop runs it too, and may be the only one awake. No
+// other loop can wake until Go's monitor notices, which any nap makes it do.
+const unnoticedMax = time.Millisecond
+
 // A Poller is for one goroutine, but for Wake.
 type Poller struct {
 	set   *set
 	state atomic.Int32
 
 	pace     time.Duration
+	wokeAt   time.Time
 	turnAt   time.Time
 	turnTime time.Duration // a moving average
 	idleTime time.Duration // likewise, of how long it found nothing to do
@@ -64,16 +69,19 @@ func (p *Poller) Watch(s *Socket, what Readiness) (err error) {
 }
 
 // Wait begins the next turn. It returns once it has reported some descriptors,
-// after a Wake, or after about the timeout.
+// after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration, report func(fd int, is Readiness)) {
 	took := time.Since(p.turnAt)
 	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
 	if rest := min(p.pace, spacing*p.turnTime) - took - timerSlack; rest > 0 && p.idleTime < p.pace {
 		Nap(rest)
+	} else if time.Since(p.wokeAt) > unnoticedMax {
+		Nap(0)
 	}
 	readyAt := time.Now()
 	if !p.set.collect() && timeout > 0 && p.state.CompareAndSwap(awake, asleep) {
 		p.set.sleep(timeout, func() bool { return p.state.Load() == asleep })
+		p.wokeAt = time.Now()
 	}
 	p.state.Store(awake)
 	p.turnAt = time.Now()

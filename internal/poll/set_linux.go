@@ -16,11 +16,15 @@ import (
 // parked goroutine and not a thread that sits on a processor. But Go's poller
 // wakes a thread for every event that it sees, so it sees the set only through
 // a gate, a second set, which is open only while the loop sleeps.
+//
+// Timeouts come through the gate too, from an alarm in the kernel. That wakes
+// one thread once, where one of Go's timers wakes three, and two of them twice.
 type set struct {
-	fd, gateFD int
-	gate       *os.File
-	events     [1024]unix.EpollEvent
-	count      int
+	fd, gateFD, alarmFD int
+	gate                *os.File
+	alarmAt             time.Time
+	events              [1024]unix.EpollEvent
+	count               int
 }
 
 func newSet() (*set, error) {
@@ -33,13 +37,25 @@ func newSet() (*set, error) {
 		unix.Close(fd)
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	err = errors.Join(unix.SetNonblock(s.gateFD, true), s.setGate(unix.EPOLL_CTL_ADD, Unwatched))
+	s.alarmFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	err = errors.Join(err, unix.SetNonblock(s.gateFD, true),
+		s.setGate(unix.EPOLL_CTL_ADD, s.fd, Unwatched), s.setGate(unix.EPOLL_CTL_ADD, s.alarmFD, Readable))
 	s.gate = os.NewFile(uintptr(s.gateFD), "epoll")
 	return s, err
 }
 
-func (s *set) setGate(op int, to Readiness) error {
-	return unix.EpollCtl(s.gateFD, op, s.fd, &unix.EpollEvent{Events: uint32(to)})
+func (s *set) setGate(op, fd int, to Readiness) error {
+	return unix.EpollCtl(s.gateFD, op, fd, &unix.EpollEvent{Events: uint32(to)})
+}
+
+// setAlarm leaves one that has yet to ring, if it will do so in time.
+func (s *set) setAlarm(timeout time.Duration) error {
+	now := time.Now()
+	if left := s.alarmAt.Sub(now); left > 0 && left <= timeout+timerSlack {
+		return nil
+	}
+	s.alarmAt = now.Add(timeout)
+	return unix.TimerfdSettime(s.alarmFD, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timeout))}, nil)
 }
 
 func (s *set) watch(fd int, from, to Readiness) error {
@@ -69,17 +85,17 @@ func (s *set) report(report func(fd int, is Readiness)) {
 }
 
 // sleep collects once there is something to collect. It asks whether to sleep
-// only after the point from which interrupt cannot be missed.
+// only after the point from which neither interrupt nor the alarm can be missed.
 func (s *set) sleep(timeout time.Duration, wanted func() bool) {
-	_ = s.gate.SetReadDeadline(time.Now().Add(timeout))
+	_ = s.gate.SetReadDeadline(time.Time{})
 	if raw, err := s.gate.SyscallConn(); err == nil {
 		opened := false
 		_ = raw.Read(func(uintptr) (done bool) { // called again once the gate is ready
-			opened = !opened && wanted() && s.setGate(unix.EPOLL_CTL_MOD, Readable) == nil
+			opened = !opened && wanted() && s.setAlarm(timeout) == nil && s.setGate(unix.EPOLL_CTL_MOD, s.fd, Readable) == nil
 			return !opened
 		})
 	}
-	_ = s.setGate(unix.EPOLL_CTL_MOD, Unwatched)
+	_ = s.setGate(unix.EPOLL_CTL_MOD, s.fd, Unwatched)
 	s.collect()
 }
 
@@ -87,6 +103,7 @@ func (s *set) interrupt() { _ = s.gate.SetReadDeadline(time.Unix(1, 0)) }
 
 func (s *set) close() {
 	s.gate.Close()
+	unix.Close(s.alarmFD)
 	unix.Close(s.fd)
 }
 
