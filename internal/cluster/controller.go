@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
@@ -30,17 +31,28 @@ type controller struct {
 	newcomersSince time.Time
 	unevenSince    time.Time // zero while leaders are even
 	moving         bool
+	content        knowledge // with which the last round found nothing to do or to wait for
+}
+
+// knowledge is all that steering goes by, apart from time.
+type knowledge struct {
+	news *gossip.News
+	view *placement.View
 }
 
 func (m *Member) control(ctx context.Context) {
 	var c controller
-	for rest := busyRound; pause.For(ctx, rest); {
+	for rest := busyRound; pause.Until(ctx, pause.Beat(rest)); {
 		rest = idleRound
 		if m.View().Leaders[placement.Meta] != m.admission.Self {
 			c = controller{}
 			continue
 		}
+		known := knowledge{m.gossip.News(), m.View()}
 		next, changed, err := m.ledger.update(ctx, func(next *placement.Map) error {
+			if known == c.content {
+				return nil // steering looks at every group
+			}
 			heard := leadsIn(m.gossip.News())
 			seen := make([]placement.Sighting, len(heard))
 			for g, l := range heard {
@@ -49,6 +61,9 @@ func (m *Member) control(ctx context.Context) {
 			c.steer(next, m.View(), seen, time.Now())
 			return nil
 		})
+		if c.content = known; err != nil || changed || c.newcomers > 0 || !c.unevenSince.IsZero() {
+			c.content = knowledge{}
+		}
 		if err != nil {
 			m.config.Log.Debug("cannot update the map", "reason", err)
 		} else if changed {

@@ -214,7 +214,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	close(m.running)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
-	tasks.Go(func() error { m.watch(ctx); return nil })
+	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })
 	return tasks.Wait()

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/gossip"
-	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/replica"
 )
 
@@ -26,12 +26,17 @@ const (
 func (m *Member) View() *placement.View { return m.view.Load() }
 
 // watch tells the cluster what this node leads, and keeps the view fresh.
-func (m *Member) watch(ctx context.Context) {
+func (m *Member) watch(ctx context.Context) error {
+	alarm, err := poll.New(0) // this is too frequent for one of Go's timers
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
 	var news *gossip.News
 	var heard []lead
 	var leaders []placement.NodeID // as the local replicas saw them
 	meters := map[placement.GroupID]*meter{}
-	for {
+	for ; ctx.Err() == nil; alarm.Wait(watchEvery, nil) {
 		replicas := m.store.Status().Groups
 		seen := make([]placement.NodeID, len(replicas))
 		for i, r := range replicas {
@@ -45,10 +50,8 @@ func (m *Member) watch(ctx context.Context) {
 			}
 		}
 		m.gossip.Report(claims(replicas, meters, heard))
-		if !pause.For(ctx, watchEvery) {
-			return
-		}
 	}
+	return nil
 }
 
 // A lead is the best claim to a group; the zero value if there is none.

@@ -70,7 +70,8 @@ type Gossip struct {
 	share   *rate.Limiter
 	links   map[*link]bool
 	dialing map[placement.NodeID]bool
-	news    *News // nil once out of date
+	changes uint64 // to the map and the reports, so far
+	news    *News  // nil once out of date
 }
 
 // New returns a Gossip that is silent until Run.
@@ -149,7 +150,7 @@ func sameClaim(a, b Claim) bool {
 }
 
 func (g *Gossip) changed() {
-	g.news = nil
+	g.news, g.changes = nil, g.changes+1
 	for l := range g.links {
 		l.wake()
 	}

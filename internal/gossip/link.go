@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -29,6 +30,7 @@ type link struct {
 	// What the other end is known to have, under Gossip.mu.
 	seqs    map[placement.NodeID]uint64
 	version uint64 // of the map; 0 until it has said
+	changes uint64 // Gossip.changes when it last had every report
 }
 
 func (l *link) wake() {
@@ -44,7 +46,7 @@ func (g *Gossip) Serve(ctx context.Context, conn net.Conn, peer placement.NodeID
 }
 
 func (g *Gossip) talk(ctx context.Context, conn net.Conn, peer placement.NodeID, dialled bool) {
-	l := &link{conn, peer, dialled, time.Now(), make(chan struct{}, 1), map[placement.NodeID]uint64{}, 0}
+	l := &link{conn: conn, peer: peer, dialled: dialled, since: time.Now(), woken: make(chan struct{}, 1), seqs: map[placement.NodeID]uint64{}}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	g.mu.Lock()
@@ -83,16 +85,13 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 			if msg.write(l.conn) != nil {
 				return
 			}
-			// Beats fall on the same instants on all links, to wake an idle process once.
-			beat.Reset(heartbeat - time.Since(epoch)%heartbeat)
+			beat.Reset(time.Until(pause.Beat(heartbeat)))
 			if !due {
 				time.Sleep(sendGap)
 			}
 		}
 	}
 }
-
-var epoch = time.Now()
 
 func (g *Gossip) lacking(l *link) *message {
 	g.mu.Lock()
@@ -101,9 +100,12 @@ func (g *Gossip) lacking(l *link) *message {
 	if l.version != 0 && l.version < g.m.Version {
 		msg.encodedMap, l.version = g.encoded, g.m.Version
 	}
-	for id, r := range g.reports {
-		if r.seq > l.seqs[id] {
-			msg.reports, l.seqs[id] = append(msg.reports, r.sealed), r.seq
+	if l.changes != g.changes { // or every heartbeat would look at every node
+		l.changes = g.changes
+		for id, r := range g.reports {
+			if r.seq > l.seqs[id] {
+				msg.reports, l.seqs[id] = append(msg.reports, r.sealed), r.seq
+			}
 		}
 	}
 	return msg
@@ -129,33 +131,38 @@ func (g *Gossip) listen(l *link) error {
 	}
 }
 
-func (g *Gossip) receive(l *link, msg *message) error {
+func (g *Gossip) receive(l *link, msg *message) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if l.version = max(l.version, msg.version); l.version < g.m.Version {
 		l.wake()
 	}
+	fresh := false
 	for _, s := range msg.reports {
 		l.seqs[s.node] = max(l.seqs[s.node], s.seq)
 		if s.node == g.config.Self {
 			g.seqSeen = max(g.seqSeen, s.seq) // the next report outbids an earlier life
 		} else if last := g.reports[s.node]; last == nil || s.seq > last.seq {
-			r, err := s.open()
-			if err != nil {
-				return err
+			var r *Report
+			if r, err = s.open(); err != nil {
+				break
 			}
-			g.reports[s.node] = r
-			g.changed()
+			g.reports[s.node], fresh = r, true
 		}
 	}
-	return nil
+	if fresh {
+		g.changed()
+	}
+	return err
 }
 
 // patient fails on silence, but not on a long message over a slow network.
 type patient struct{ conn net.Conn }
 
 func (p patient) Read(b []byte) (int, error) {
-	if err := p.conn.SetReadDeadline(time.Now().Add(silenceMax)); err != nil {
+	// Go wakes for a deadline even after it has been put off, so let it fall on a beat.
+	const grain = mendEvery / 2
+	if err := p.conn.SetReadDeadline(pause.Beat(grain).Add(silenceMax - grain)); err != nil {
 		return 0, err
 	}
 	return p.conn.Read(b)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -27,8 +28,6 @@ const (
 func (g *Gossip) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	tick := time.NewTicker(mendEvery)
-	defer tick.Stop()
 	var m *placement.Map
 	var wanted []placement.NodeID
 	for {
@@ -49,9 +48,7 @@ func (g *Gossip) Run(ctx context.Context) {
 				calls.Go(func() { g.call(ctx, addr, id) })
 			}
 		}
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
+		if !pause.Until(ctx, pause.Beat(mendEvery)) {
 			return
 		}
 	}

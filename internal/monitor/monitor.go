@@ -13,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/server"
 )
@@ -59,15 +60,13 @@ func New(sample func() Sample, ready func() error) *Monitor {
 // Run keeps the recent past for the status page's charts, until ctx ends. It runs on
 // every node whether or not anyone looks, so it takes only what it needs, and no whole Sample.
 func (m *Monitor) Run(ctx context.Context, clients func() server.Stats, clusterLoad func() int) {
-	for ticks := time.Tick(pointEvery); ; {
+	for {
 		stats, load := clients(), clusterLoad()
 		m.mu.Lock()
 		m.trend.add(time.Now(), stats, load)
 		m.mu.Unlock()
-		select {
-		case <-ctx.Done():
+		if !pause.Until(ctx, pause.Beat(pointEvery)) {
 			return
-		case <-ticks:
 		}
 	}
 }

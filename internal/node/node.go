@@ -194,7 +194,7 @@ func (n *Node) feed(arrived []peer.Arrival, turn *inputs) {
 
 // logWaits tells the operator what the node is waiting for, for as long as it does.
 func (n *Node) logWaits() {
-	for pause.For(n.ctx, waitLogInterval) {
+	for pause.Until(n.ctx, pause.Beat(waitLogInterval)) {
 		waiting := map[string]int{}
 		for _, g := range n.Status().Groups {
 			waiting[g.Waiting]++
