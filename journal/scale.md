@@ -56,7 +56,7 @@ With those mended, 1,253 of 2,000 groups had leaders after two minutes. Each nod
 
 **Idling** took 2.6 to 5.8% of a core even among 20 one-core machines. Most of it was Go's scheduler: after each rare turn the loop napped to gather a batch
 that never came, and a nap keeps Go's monitor thread polling. Not napping when turns are rare gave 1.2 to 3.0%. Putting the heartbeats of a node's groups in step, so that they
-share frames, gave 1.0 to 2.5%. (12 s each, on the same machines, from `/proc`.)
+share frames, gave 1.0 to 2.5%. (12 s each, on the same machines, from `/proc`.) [idle.md](idle.md) goes on from there.
 
 **Ten nodes on each of 100 machines** then formed in seconds, and showed a bug that five never could. During a split, one generator of twenty timed out 651 requests,
 waiting on a node of the small side. The client asks for routes among its seeds and the leaders named in the last answer. The small side names only itself. So one unlucky
