@@ -282,13 +282,17 @@ func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
 		avoiding := func() int {
 			return len(slices.DeleteFunc(c.allBut(), func(m *machine) bool { return m.process == nil || m.process.engine.Status().Unfit == "" }))
 		}
-		for i, m := range c.machines {
+		for _, m := range c.machines {
 			m.cpuWait = 20 * ms
 			c.wait(sec)
 			m.cpuWait = 0
-			c.wait(4 * sec)
-			c.expect(avoiding() == min(i+1, 2), "%d nodes avoid leading", avoiding())
+			c.expect(!c.within(4*sec, 20*ms, func() bool { return avoiding() > 2 }), "%d nodes avoid leading", avoiding())
+			c.expect(m.process.engine.Status().Unfit != "", "%v did not step aside", m)
 		}
+		c.wait(40 * sec)
+		c.n1.cpuWait, c.n2.cpuWait = 20*ms, 20*ms
+		c.wait(2 * sec)
+		c.expect(avoiding() == 2, "%d nodes avoid leading", avoiding())
 		c.n5.kill()
 		c.wait(sec)
 		c.expect(avoiding() <= 1, "with a node down, %d more avoid leading", avoiding())
