@@ -253,6 +253,9 @@ func (e *Engine) Status() *Status {
 	for _, h := range e.replicas {
 		s.Groups = append(s.Groups, h.Status())
 	}
+	if s.Unfit == "" && e.starved() {
+		s.Unfit = "it is short of CPU, and its peers are not"
+	}
 	return s
 }
 

@@ -21,6 +21,7 @@ const (
 // A frame is a header about its sender, and then messages.
 type header struct {
 	fit        bool
+	starved    bool
 	hearsYou   bool
 	leases     bool
 	wall       int64
@@ -30,11 +31,11 @@ type header struct {
 }
 
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), h.mapVersion, uint64(h.syncTime), uint64(h.lateness))
+	return wire.AppendUints(b, wire.Bit(h.fit), wire.Bit(h.starved), wire.Bit(h.hearsYou), wire.Bit(h.leases), uint64(h.wall), h.mapVersion, uint64(h.syncTime), uint64(h.lateness))
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), d.Uint(), time.Duration(d.Uint()), time.Duration(d.Uint())}
+	return header{d.Bool(), d.Bool(), d.Bool(), d.Bool(), int64(d.Uint()), d.Uint(), time.Duration(d.Uint()), time.Duration(d.Uint())}
 }
 
 // Messages returns a decoder of the messages in a frame, for whoever watches the network.
@@ -165,8 +166,6 @@ func (e *Engine) unfitness() string {
 		return "its disk does not answer, or is full"
 	case e.diskCrawls():
 		return "its disk is much slower than its peers'"
-	case e.starvedTicks > 0:
-		return "it gets much less CPU time than its peers"
 	case 2*linked <= 1+len(e.partners):
 		return "it cannot reach most of its peers"
 	}
@@ -179,7 +178,7 @@ func (h host) Health(node placement.NodeID) replica.Health {
 	}
 	p := h.peer(node)
 	health := replica.Health{Linked: p.linked(), Fit: p.linked() && p.fit, Leases: p.leases}
-	health.Steady = health.Fit && p.fitTicks >= steadyTicks
+	health.Steady = health.Fit && p.fitTicks >= steadyTicks && !p.starved
 	if p.wall != 0 {
 		health.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
 	}
@@ -200,7 +199,7 @@ func (h host) Send(m *replica.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.fit, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime(), e.lateness}.append(p.frame)
+		p.frame = header{e.fit, e.starved(), p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime(), e.lateness}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

@@ -116,19 +116,29 @@ func (r *Replica) tickLeader() {
 	if r.serving() {
 		r.proposeTime()
 		r.propose()
-		if !r.handOver() {
+		if !r.handOver(!r.host.Health(r.host.Self()).Fit) {
 			r.changeMembers()
 		}
 	}
 	r.raft.Tick()
 }
 
+// GiveWay begins to pass the leadership on, and reports whether it could.
+func (r *Replica) GiveWay() bool {
+	r.process()
+	if !r.serving() {
+		return false
+	}
+	r.propose()
+	return r.handOver(true)
+}
+
 // handOver passes the leadership on if this node is unfit for it, or if the
 // map would have it elsewhere. It reports whether it began to.
-func (r *Replica) handOver() bool {
+func (r *Replica) handOver(unfit bool) bool {
 	l, self := r.lead, r.host.Self()
 	going := r.host.Health(self).Leaving || !r.wanted.Has(self)
-	mustLeave := going || !r.host.Health(self).Fit
+	mustLeave := going || unfit
 	mayStay := r.wanted.Leader == self || r.host.MapIsOld() // which may still prefer its predecessor
 	if !mustLeave && mayStay || l.ticks < l.handOverAt || r.config.joint() {
 		return false

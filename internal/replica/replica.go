@@ -75,9 +75,9 @@ type Host interface {
 // answer's correctness rests on it.
 type Health struct {
 	Linked  bool  // messages get through, both ways
-	Fit     bool  // it is linked, its disk and CPU keep up, and it is not shutting down
+	Fit     bool  // it is linked, its disk keeps up, and it is not shutting down
 	Leaving bool  // it is shutting down; known only of the host itself
-	Steady  bool  // it has been fit for a while
+	Steady  bool  // it has been fit for a while, and is not short of CPU
 	Leases  bool  // it reads by lease, and keeps the promises that leases need
 	Wall    int64 // its wall clock in Unix milliseconds; 0 if never heard
 }
