@@ -253,8 +253,8 @@ func (e *Engine) Status() *Status {
 	for _, h := range e.replicas {
 		s.Groups = append(s.Groups, h.Status())
 	}
-	if s.Unfit == "" && e.starved() {
-		s.Unfit = "it is short of CPU, and its peers are not"
+	if s.Unfit == "" && e.starved {
+		s.Unfit = starvedReason
 	}
 	return s
 }

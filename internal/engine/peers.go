@@ -132,7 +132,7 @@ func (e *Engine) Lost(node placement.NodeID) {
 func (e *Engine) tickPeers() {
 	for _, p := range e.neighbours {
 		p.quietTicks++
-		if p.fitTicks++; !p.linked() || !p.fit {
+		if p.fitTicks++; !p.linked() || !p.fit || p.starved {
 			p.fitTicks = 0
 		}
 		if p.unlinkedTicks++; p.linked() {
@@ -178,7 +178,7 @@ func (h host) Health(node placement.NodeID) replica.Health {
 	}
 	p := h.peer(node)
 	health := replica.Health{Linked: p.linked(), Fit: p.linked() && p.fit, Leases: p.leases}
-	health.Steady = health.Fit && p.fitTicks >= steadyTicks && !p.starved
+	health.Steady = health.Fit && p.fitTicks >= steadyTicks
 	if p.wall != 0 {
 		health.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
 	}
@@ -199,7 +199,7 @@ func (h host) Send(m *replica.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.fit, e.starved(), p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime(), e.lateness}.append(p.frame)
+		p.frame = header{e.fit, e.starved, p.quietTicks < quietTicksMax, e.Leases, e.now.Wall, e.Map.Version, e.bestSyncTime(), e.lateness}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

@@ -1,9 +1,6 @@
 package engine
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A slow follower is outvoted, but a slow leader delays every request that it
 // serves. So a node that is short of CPU, on a crowded host or under more than its
@@ -18,17 +15,20 @@ const (
 	starveFactor   = 3
 	// It gives up one group for each so much lateness. All at once would swamp the rest.
 	latenessPerGroup = 100 * time.Millisecond
-	// It may look well only because it leads less, so it is slow to take groups again.
-	convalesceTicks = 1500
+	// It may look well only because it leads less. So it takes no groups for a
+	// while, and for twice as long after each relapse.
+	restTicksMin, restTicksMax = 1500, 16 * 1500
+
+	starvedReason = "it is short of CPU, and its peers are not"
 )
 
 type punctuality struct {
-	lateness     time.Duration
-	arrears      time.Duration // of lateness while starving, towards the next group
-	starvedTicks int           // left until it takes groups again
+	lateness  time.Duration
+	arrears   time.Duration // of lateness while starving, towards the next group
+	starved   bool
+	starvedAt int // the latest tick at which it was starving
+	restTicks int
 }
-
-func (e *Engine) starved() bool { return e.starvedTicks > 0 }
 
 func (e *Engine) tickPunctuality() {
 	late := min(e.now.Monotonic-e.nextTick, lateMax)
@@ -43,17 +43,29 @@ func (e *Engine) tickPunctuality() {
 	}
 	switch majority := (len(e.partners)+1)/2 + 1; {
 	case coping < majority: // the rest cannot do without it
-		e.starvedTicks = 0
+		e.starved = false
 	case prompter >= majority && e.lateness >= starveLateness:
-		if !e.starved() {
-			e.Log.Warn("this node gives groups away: it is short of CPU, and its peers are not")
+		e.starve(late)
+	case e.ticks-e.starvedAt >= e.restTicks:
+		e.starved = false
+	}
+}
+
+func (e *Engine) starve(late time.Duration) {
+	if since := e.ticks - e.starvedAt; since >= 2*e.restTicks {
+		e.restTicks = restTicksMin
+		e.Log.Warn("this node gives groups away", "reason", starvedReason)
+	} else if since >= e.restTicks {
+		e.restTicks = min(2*e.restTicks, restTicksMax)
+	}
+	e.starved, e.starvedAt = true, e.ticks
+	if e.arrears += late; e.arrears < latenessPerGroup {
+		return
+	}
+	e.arrears = 0
+	for _, h := range e.replicas {
+		if h.GiveWay() {
+			return
 		}
-		e.starvedTicks = convalesceTicks
-		if e.arrears += late; e.arrears >= latenessPerGroup {
-			e.arrears = 0
-			_ = slices.ContainsFunc(e.replicas, func(h *hosted) bool { return h.GiveWay() })
-		}
-	case e.starved():
-		e.starvedTicks--
 	}
 }

@@ -262,6 +262,27 @@ func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
 		c.expect(c.marks["leader elected"] == 2, "n1 was quick to lead again")
 		c.wait(15 * sec)
 		c.set(c.elected(c.n1), "back")
+
+		c.n1.cpuWait = 10 * ms
+		c.elected(c.allBut(c.n1)...)
+		c.n1.cpuWait = 0
+		c.wait(50 * sec)
+		c.expect(c.marks["leader elected"] == 4, "after a relapse, n1 was as quick to lead again")
+		c.wait(15 * sec)
+		c.elected(c.n1)
+	})
+}
+
+// All at once, they swamped peers that were near their own limit, which then passed them on.
+func TestLeaderShortOfCPUGivesGroupsAwayOneAtATime(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 6 }), func(c stage) {
+		moved := func() int { return c.marks["leader elected"] - c.groups }
+		c.n1.cpuWait = 6 * ms
+		for n := 1; n <= c.groups; n++ {
+			c.await("a group to move", func() bool { return moved() >= n })
+			c.wait(200 * ms)
+			c.expect(moved() == n, "%d groups moved together", moved()-n+1)
+		}
 	})
 }
 

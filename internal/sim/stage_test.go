@@ -44,6 +44,7 @@ func scenario(t *testing.T, set settings, script func(c stage)) {
 			_ = plan.Add(node(id))
 			plan.Groups[0].Members = append(plan.Groups[0].Members, placement.NodeID(id))
 		}
+		plan.Groups = slices.Repeat(plan.Groups, set.groups)
 		s.found(plan)
 		s.wait(sec)
 		n := append(slices.Clone(s.machines), nil, nil, nil, nil)
