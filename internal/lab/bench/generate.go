@@ -27,7 +27,7 @@ type hooks struct {
 
 // generate does a job in this process.
 func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Result, error) {
-	dialer := &tracker{}
+	dialer := newTracker(job.Driver)
 	store, err := connect(ctx, job, dialer.dial)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,9 @@ func DialStock(job Job, dial Dial, access resp.Dialer, dialect Dialect) (Store, 
 		Dialer:            net.Dialer{Timeout: time.Second},
 		PipelineMultiplex: multiplex(job.Connections),
 		AlwaysPipelining:  true,
-		DialCtxFn: func(ctx context.Context, addr string, _ *net.Dialer, config *tls.Config) (net.Conn, error) {
+		DialCtxFn: func(ctx context.Context, addr string, dialer *net.Dialer, config *tls.Config) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialer.Timeout)
+			defer cancel()
 			conn, err := dial(ctx, addr)
 			if err != nil || config == nil {
 				return conn, err

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/tcp"
 )
 
 // A Target is a running store.
@@ -178,12 +179,23 @@ func parseUsage(info string) (u lab.Usage) {
 
 // A tracker opens connections and remembers them, so that all can be dropped at once.
 type tracker struct {
+	open  Dial
 	mu    sync.Mutex
 	conns []net.Conn
 }
 
+// newTracker opens them as the driver would by itself.
+func newTracker(driver string) *tracker {
+	if driver == OwnDriver {
+		return &tracker{open: tcp.Dial}
+	}
+	return &tracker{open: func(ctx context.Context, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}}
+}
+
 func (t *tracker) dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := t.open(ctx, addr)
 	if err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
