@@ -33,7 +33,8 @@ func (a *attack) shuffledFaults() []fault {
 	faults := slices.Concat(a.processFaults(), a.networkFaults(), a.diskFaults(),
 		[]fault{{"replace a node", a.replace}, {"twins", a.twins}, {"back up and restore", a.backUp}})
 	a.rng.Shuffle(len(faults), reflect.Swapper(faults))
-	return faults
+	// A starved node leads nothing for a while afterwards, and would be a poor victim for the rest.
+	return slices.Concat(faults, a.smallSideFaults(), a.cpuFaults())
 }
 
 func (a *attack) run(faults []fault) {
