@@ -305,12 +305,16 @@ func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	serving := c.routes.leader(0)
 	everything := reply{items: []reply{{number: 0}, {number: 16383}, {items: []reply{{text: "minority"}, {number: 7001}}}}}
-	if err := c.routes.learn(c.routes.leader(0), time.Now(), &reply{items: []reply{everything}}); err != nil {
+	if err := c.routes.learn(serving, time.Now(), &reply{items: []reply{everything}}); err != nil {
 		t.Fatal(err)
 	}
-	if c.Close(); !slices.Contains(c.routes.nodes, c.routes.leader(0)) {
-		t.Fatal("the node that serves would never be asked again")
+	if c.Close(); c.routes.leader(0) != serving || !slices.Contains(c.routes.nodes, serving) {
+		t.Fatal("the node that serves lost its slots, or would never be asked again")
+	}
+	if !slices.Contains(c.routes.nodes, c.routes.byAddr["minority:7001"]) {
+		t.Fatal("the node that was named would not be asked, though the answer may be right")
 	}
 }
 

@@ -3,10 +3,12 @@ package peer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -147,10 +149,14 @@ func TestBodiesDoNotPileUpBehindAHungDisk(t *testing.T) {
 
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
-	for _, hello := range []string{"GET / HTTP", magic + string([]byte{version + 1, forFrames, 1, 0})} {
+	speaking := func(v byte) string { return magic + string([]byte{v, forFrames, 1, 0}) }
+	for _, hello := range []string{"GET / HTTP", speaking(version - 1), speaking(version + 1)} {
 		conn, _ := p.sender.Dial(t.Context(), 2)
+		conn.SetDeadline(time.Now().Add(10 * time.Second))
 		conn.Write(appendFrame([]byte(hello), []byte("forged")))
-		io.Copy(io.Discard, conn) // until it hangs up
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("it did not hang up on %q", hello)
+		}
 		conn.Close()
 	}
 	p.sender.Send(2, []byte("real"))

@@ -320,6 +320,20 @@ func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
 	})
 }
 
+// The node with the bad disk cannot share the work, and has only the others to give its groups to.
+func TestABadDiskCountsAgainstThoseThatMayAvoidLeading(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n2.cpuWait, c.n3.cpuWait = 20*ms, 20*ms
+		c.wait(2 * sec)
+		c.n2.cpuWait, c.n3.cpuWait = 0, 0
+		c.n1.diskHangs = true
+		c.begin(c.n1, setting("stuck"))
+		c.set(c.elected(c.allBut(c.n1)...), "elsewhere")
+		c.wait(sec)
+		c.expect(c.n2.process.engine.Status().Unfit == "" || c.n3.process.engine.Status().Unfit == "", "a majority avoids leading")
+	})
+}
+
 // A node whose links come and go is fit whenever it is heard, and gone when its turn comes.
 func TestLeaderWithABadDiskDoesNotKeepChoosingAFlappingNode(t *testing.T) {
 	for i := 1; i < 5; i++ {
