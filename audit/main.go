@@ -12,7 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"sync"
 	"time"
@@ -36,7 +36,6 @@ func main() {
 	flag.Parse()
 	log.SetFlags(log.Ltime)
 	logging.Disable()
-	debug.SetMemoryLimit(8 << 30)
 	scratch = must(os.MkdirTemp("", "tappet-audit-"))
 	commit := *binary
 	if *binary == "" {
@@ -85,6 +84,10 @@ func auditStore(name string, rng *rand.Rand) {
 		a.run(a.shuffledFaults())
 	}
 	seconds := l.stop()
+	// The proxies run in this process. Under a GOMEMLIMIT below this figure, collecting garbage stalls them all.
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	log.Printf("%s: the harness holds %.1f GiB", name, float64(live[0].Value.Uint64())/(1<<30))
 	l.repeatOldTokens()
 	l.readBack()
 	c.close()
