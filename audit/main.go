@@ -84,7 +84,7 @@ func auditStore(name string, rng *rand.Rand) {
 		a.run(a.shuffledFaults())
 	}
 	seconds := l.stop()
-	// The proxies run in this process. Under a GOMEMLIMIT below this figure, collecting garbage stalls them all.
+	// The proxies run in this process. Under a GOMEMLIMIT near this figure, collecting garbage stalls them all.
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	log.Printf("%s: the harness holds %.1f GiB", name, float64(live[0].Value.Uint64())/(1<<30))
