@@ -22,6 +22,7 @@ type requests struct {
 	// follows it must see it.
 	lastWrites map[stream]*Request
 	unanswered int
+	turnedAway int
 	counts     Counts
 }
 
@@ -83,19 +84,18 @@ func (r *Replica) dispatchWaiting() {
 // turnAway ends the wait for a leader while no majority is within reach. If the group has
 // a leader, it is among the voters that are not, and the client may be able to reach those.
 func (r *Replica) turnAway() {
-	ticks := r.host.Ticks()
-	if ticks%turnAwayTicks != 0 || r.waiting.head == nil && r.bounced.head == nil || r.leaderNode() != 0 {
+	if r.host.Ticks()%turnAwayTicks != 0 || r.waiting.head == nil && r.bounced.head == nil || r.leaderNode() != 0 {
 		return
 	}
 	beyond := slices.DeleteFunc(nodesOf(r.config.Voters), func(n placement.NodeID) bool { return r.host.Health(n).Linked })
 	if len(beyond) == 0 || 2*len(beyond) < len(r.config.Voters) {
 		return
 	}
-	next := beyond[ticks/turnAwayTicks%len(beyond)] // each in its turn, as some may be dead
 	for _, q := range []*queue{&r.bounced, &r.waiting} {
 		for q.head != nil {
 			r.unanswered--
-			q.pop().Answer(CutOff, next)
+			r.turnedAway++
+			q.pop().Answer(CutOff, beyond[r.turnedAway%len(beyond)]) // each in its turn, as some may be dead
 		}
 	}
 }
