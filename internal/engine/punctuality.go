@@ -15,9 +15,8 @@ const (
 	starveFactor   = 3
 	// It gives up one group for each so much lateness. All at once would swamp the rest.
 	latenessPerGroup = 100 * time.Millisecond
-	// It may look well only because it leads less. So it takes no groups for a
-	// while, and for twice as long after each relapse.
-	restTicksMin, restTicksMax = 1500, 16 * 1500
+	// It may then look well only because it leads less, so it takes none for a while.
+	restTicks = 1500
 
 	starvedReason = "it is short of CPU, and its peers are not"
 )
@@ -26,8 +25,7 @@ type punctuality struct {
 	lateness  time.Duration
 	arrears   time.Duration // of lateness while starving, towards the next group
 	starved   bool
-	starvedAt int // the latest tick at which it was starving
-	restTicks int
+	restUntil int // a tick
 }
 
 func (e *Engine) tickPunctuality() {
@@ -41,30 +39,26 @@ func (e *Engine) tickPunctuality() {
 			}
 		}
 	}
-	switch majority := (len(e.partners)+1)/2 + 1; {
-	case coping < majority: // the rest cannot do without it
-		e.starved = false
-	case prompter >= majority && e.lateness >= starveLateness:
-		e.starve(late)
-	case e.ticks-e.starvedAt >= e.restTicks:
-		e.starved = false
+	majority := (len(e.partners)+1)/2 + 1
+	if coping < majority {
+		e.restUntil = 0 // the others cannot do without it
 	}
+	starving := prompter >= majority && e.lateness >= starveLateness
+	if starving {
+		e.arrears += late
+	}
+	if e.arrears >= latenessPerGroup {
+		e.arrears = 0
+		e.giveOneAway()
+	}
+	e.starved = starving || e.ticks < e.restUntil
 }
 
-func (e *Engine) starve(late time.Duration) {
-	if since := e.ticks - e.starvedAt; since >= 2*e.restTicks {
-		e.restTicks = restTicksMin
-		e.Log.Warn("this node gives groups away", "reason", starvedReason)
-	} else if since >= e.restTicks {
-		e.restTicks = min(2*e.restTicks, restTicksMax)
-	}
-	e.starved, e.starvedAt = true, e.ticks
-	if e.arrears += late; e.arrears < latenessPerGroup {
-		return
-	}
-	e.arrears = 0
+func (e *Engine) giveOneAway() {
 	for _, h := range e.replicas {
 		if h.GiveWay() {
+			e.Log.Warn("this node gives a group away", "group", h.Group(), "reason", starvedReason)
+			e.restUntil = e.ticks + restTicks
 			return
 		}
 	}

@@ -86,6 +86,32 @@ func TestSmallSideSendsClientsAcross(t *testing.T) {
 	})
 }
 
+// Named in turn by the clock, the same silent node came up each time that a client's timeout brought it back.
+func TestSmallSideDoesNotKeepNamingASilentNode(t *testing.T) {
+	for _, patience := range []time.Duration{700 * ms, 1500 * ms} {
+		for phase := range time.Duration(4) {
+			scenario(t, five, func(c stage) {
+				c.split(c.n1)
+				c.n5.pause()
+				c.wait(2*sec + phase*200*ms)
+				for to, began, served := c.n1, c.now, false; !served; {
+					call, asked := c.newCall(0, reading, false), to
+					call.patience, to = patience, c.n1
+					call.retry = func(a *attempt) *machine {
+						if call.answer == replica.Moved || call.answer == replica.CutOff {
+							to = c.machine(a.Leader)
+						}
+						return nil
+					}
+					c.try(asked, call)
+					served = c.end(call).Answered()
+					c.expect(c.now-began < 3*sec, "a client with a timeout of %v is still not served", patience)
+				}
+			})
+		}
+	}
+}
+
 func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.hold(kind(replica.PreVote))
@@ -262,14 +288,20 @@ func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
 		c.expect(c.marks["leader elected"] == 2, "n1 was quick to lead again")
 		c.wait(15 * sec)
 		c.set(c.elected(c.n1), "back")
+	})
+}
 
-		c.n1.cpuWait = 10 * ms
-		c.elected(c.allBut(c.n1)...)
-		c.n1.cpuWait = 0
-		c.wait(50 * sec)
-		c.expect(c.marks["leader elected"] == 4, "after a relapse, n1 was as quick to lead again")
-		c.wait(15 * sec)
-		c.elected(c.n1)
+// Catching up takes all the CPU that there is, and says nothing of how the node would lead.
+func TestNodeThatWasBusyWhileItLedNothingNeedsNoRest(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n2.cpuWait = 10 * ms
+		c.wait(2 * sec)
+		c.move(append([]*machine{c.n2}, c.allBut(c.n2)...)...)
+		c.wait(sec)
+		c.expect(c.marks["leader elected"] == 1, "a node short of CPU was given a group")
+		c.n2.cpuWait = 0
+		c.wait(3 * sec)
+		c.elected(c.n2)
 	})
 }
 
@@ -303,7 +335,10 @@ func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
 		avoiding := func() int {
 			return len(slices.DeleteFunc(c.allBut(), func(m *machine) bool { return m.process == nil || m.process.engine.Status().Unfit == "" }))
 		}
+		c.wait(2 * sec)
 		for _, m := range c.machines {
+			c.move(append([]*machine{m}, c.allBut(m)...)...) // only a node that has given a group away rests
+			c.elected(m)
 			m.cpuWait = 20 * ms
 			c.wait(sec)
 			m.cpuWait = 0
