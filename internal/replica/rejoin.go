@@ -147,8 +147,10 @@ func (r *Replica) onReport(m *Message) {
 func (r *Replica) followUp(leader *Message) {
 	switch {
 	case !r.wanted.Has(r.host.Self()):
-		// Deleting the data is safe only once the group has stopped counting on it.
-		r.retired = leader.Commit >= r.applied.Index && !leader.Config.has(r.id)
+		// Deleting the data is safe only once the group has stopped counting on this
+		// node, under any ID: an heir is the proof that an old one need not be waited for.
+		counted := slices.Contains(nodesOf(leader.Config.members()), r.host.Self())
+		r.retired = leader.Commit >= r.applied.Index && !counted
 	case r.silent():
 		for r.heir == 0 || r.heir == r.id || r.heir>>nodeBits == 0 {
 			r.heir = newID(r.host.Self(), r.host.Random()>>(nodeBits+1))

@@ -335,3 +335,24 @@ func TestRestartJustAfterAChangeKeepsItsNewMembers(t *testing.T) {
 		c.elected(c.n2, c.n3, c.n4)
 	})
 }
+
+// n2's heir is dropped as a learner, while its old ID is still a voter. Had it then deleted
+// its data, nobody could have told n3 that the old ID need not be waited for.
+func TestNodeKeepsAGroupWhileItsOldIDIsAVoter(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		n4 := c.spare()
+		n4.kill()
+		c.hold(kind(replica.AppendReply).from(c.n2))
+		c.n2.reboot()
+		c.n2.start()
+		c.await("n2 to be a learner", func() bool { return len(c.status(c.n2).Learners) > 0 })
+		c.move(c.n1, c.n3, n4)
+		c.wait(3 * sec)
+		c.release()
+		c.n3.reboot()
+		c.wait(2 * sec) // n1 steps down
+		c.n3.start()
+		c.set(c.elected(c.n1, c.n3), "with no operator")
+		c.replanning = true // to see the move through
+	})
+}
