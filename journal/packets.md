@@ -34,3 +34,18 @@ move. Everything together gained 2 ms in one run. For that we would have had to 
 replies behind a group in election. Both are in `231cf51`.
 
 Stock clients get none of this. One that does not pipeline still sends a packet for each request.
+
+## Lost packets
+
+With 1% of packets lost, write p99 was over 100 ms, because Linux waits at least 200 ms to resend the last packet of a burst. From 6.15 a socket may ask for less. On 25 servers, with five
+generators of `tappet bench --rate 30000 --seats 100000 --duration 10s --check=false --connections 1`, one run after another:
+
+| Least wait | Write p99 |
+|---|---|
+| 200 ms | 134, 125 ms |
+| **50 ms** | 61, 70 ms |
+| 20 ms | 89 ms |
+
+Below 40 ms a sender would resend whatever a stock client is merely slow to acknowledge. At 50, `tappet bench --driver rueidis --connections 2000 --rate 30000` on loopback resent 12 packets of 2.5 million.
+
+Stalls of 200 and 640 ms remained, and we blamed the tunnel. Later we found that the generator had its own dialer, so only the servers had the shorter wait. The client's half has a test, but no measurement.

@@ -29,7 +29,7 @@ has that. Side by side on 50 servers, mending it took p99 from 46 ms to 20. (An 
 **The slow requests were partly ours.** Every large run had a few of 0.2 to 1.2 s. In a 50 s run we set each generator's slowest request of each second
 beside the servers' logs. Two of the three bad moments were moves of leaders, and the waits, 144 to 363 ms, were sums of the client's backoffs. We suspected the client's
 routes, and could not reproduce it on one machine, where every node has a new map at once. Then we gave the simulator's leader a new map a second before
-its successor. The successor, by its old map, handed the group straight back: **one move took 51 elections.** A new leader now ignores the map's preference for 2 s.
+its successor. The successor, by its old map, handed the group straight back: **one move took 51 elections.** At first a new leader ignored the map's preference for 2 s. Now frames carry the map's version, and it does so for as long as a peer has a newer one.
 The third moment looks like TCP's 200 ms timeout. One run since had a request of 1 s, which we have not explained.
 
 **What is left is the slowest machines.** Our next 100 servers were on crowded hosts, where even five had a p99 of 35 ms, and 100 had 70. Sorted by how much
@@ -40,8 +40,28 @@ time the host took from them, the servers answered this share of writes within 2
 | Within 25 ms | 98.6% | 96.8% | 97.6% | 83.7% |
 
 A slow follower is outvoted, but a slow leader slows its share of all requests, and among 100 machines 1% is a single one. The client's gap adds up to 5 ms
-at that size too. A node gives up leading when its disk or links are bad, but not when it is short of CPU. That is what we would try next. We did not get 100 servers on quiet hosts,
-so we do not know how much of the miss is theirs.
+at that size too. So a node that is short of CPU now [gives groups away](slow-nodes.md).
+
+**We had also compared the wrong things:** 100 machines against five others, and at one load. Five can be lucky, and "at the same wait" needs a curve. So on quiet hosts we ran the same
+100 as one cluster and as twenty of five, at rising loads. Five servers carry five times the peak, and the one cluster carries 70 to 88% of that for each. Two things make the gap:
+
+- **Fan-out.** A generator sent 30,000 to 38,000 packets a second to the one cluster, and 10,000 to five servers. Its median write took 14 to 23 ms against 8 to 11, of which only about 3 ms more was inside
+  the servers. Twenty-five servers show the same when a generator opens 100 connections to them: at 600,000 a second for each five, p50 went from 8.0 ms to 10.8 and 11.6.
+- **Uneven machines.** In one cluster a slow server is in every client's p99. In the 45 s run, the mean write took 11 ms inside the median server and 197 inside the worst.
+
+What did not help, each at that load with 100 connections a generator:
+
+| | Write p99 | As it is |
+|---|---|---|
+| A gap of 25 µs for each busy link | 28, 25 ms | 28, 20 ms |
+| Of 10 µs | 47 ms | |
+| A call may wait as long as the oldest has, not half: 18% fewer packets | 28, 25, 19, 19 ms | 31, 22, 29, 21 ms |
+| One server loop for clients, not two | 216, 25, 27 ms | 22, 39, 59 ms |
+
+The last two are within the noise, and their medians did not move. What would remove the fan-out is a client that talks to a few nodes, which forward for it. That costs every request a hop, and is not
+how Redis Cluster clients work, so we did not build it. Sharing groups among cells by load and speed, not by count, is the other thing left to try.
+
+Two foundings on the 100 machines left their nodes waiting for `tappet init`, both within a minute of the machines' first use. We had not kept its output.
 
 ## 1,000 nodes
 
@@ -63,6 +83,12 @@ waiting on a node of the small side. The client asks for routes among its seeds 
 question left it with 330 wrong nodes to ask and four right ones. With five nodes, the seeds are everybody. Once the client also asked the nodes that it was using,
 the same run failed nothing. An independent audit then showed that this was not enough: if all of those are in doubt at once, one answer displaces them all. Remembering
 them for a minute only hid the fault, which was the server's, and struck stock clients too. [routes.md](routes.md) has the cure, which was tested on 15 nodes and not on the 1,000.
+
+**A stock client was then tried, and its generator failed.** We had given the machines back before seeing that the reports had not been copied, so we made the run again. The cause was in two places.
+rueidis spreads its lookups over 30 s in a cluster of this size, which no server can change. And our driver had replaced its dialer without keeping the timeout, so a request for a destroyed machine dialled until its
+deadline. The same driver had kept our own client from using its [quicker resending](packets.md#lost-packets).
+
+In each of these runs nodes said over 500 times that they were short of CPU, as ten or twenty on four cores may well be.
 
 ## Many nodes on one machine
 
