@@ -281,13 +281,15 @@ func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
 		c.wait(5 * sec)
 		c.expect(c.marks["leader elected"] == 1, "one pause cost n1 its group")
 
-		c.n1.cpuWait = 10 * ms
-		c.set(c.elected(c.allBut(c.n1)...), "elsewhere")
-		c.n1.cpuWait = 0
-		c.wait(20 * sec)
-		c.expect(c.marks["leader elected"] == 2, "n1 was quick to lead again")
-		c.wait(15 * sec)
-		c.set(c.elected(c.n1), "back")
+		for spell := range 2 { // the second rest is no shorter and no longer
+			c.n1.cpuWait = 10 * ms
+			c.set(c.elected(c.allBut(c.n1)...), "elsewhere")
+			c.n1.cpuWait = 0
+			c.wait(20 * sec)
+			c.expect(c.marks["leader elected"] == 2+2*spell, "n1 was quick to lead again")
+			c.wait(15 * sec)
+			c.set(c.elected(c.n1), "back")
+		}
 	})
 }
 
@@ -366,6 +368,31 @@ func TestABadDiskCountsAgainstThoseThatMayAvoidLeading(t *testing.T) {
 		c.set(c.elected(c.allBut(c.n1)...), "elsewhere")
 		c.wait(sec)
 		c.expect(c.n2.process.engine.Status().Unfit == "" || c.n3.process.engine.Status().Unfit == "", "a majority avoids leading")
+	})
+}
+
+// The same, for nodes that gave a group away and are now only resting.
+func TestABadDiskEndsARest(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.wait(2 * sec)
+		for _, m := range []*machine{c.n2, c.n3} {
+			c.move(append([]*machine{m}, c.allBut(m)...)...)
+			c.elected(m)
+			m.cpuWait = 20 * ms
+			c.elected(c.allBut(m)...)
+			m.cpuWait = 0
+		}
+		c.move(c.machines...)
+		c.wait(10 * sec)
+		resting := func() bool {
+			return c.n2.process.engine.Status().Unfit != "" && c.n3.process.engine.Status().Unfit != ""
+		}
+		c.expect(resting(), "the script is stuck: n2 and n3 do not both rest")
+		c.n1.diskHangs = true
+		c.begin(c.n1, setting("stuck"))
+		c.set(c.elected(c.allBut(c.n1)...), "elsewhere")
+		c.wait(sec)
+		c.expect(!resting(), "a majority avoids leading")
 	})
 }
 

@@ -274,3 +274,21 @@ func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 		})
 	}
 }
+
+// The same, where the write is committed and the read then waits to be confirmed, behind a later one.
+func TestReadBehindACommittedWriteIsAnsweredByItsDeadline(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.hold(kind(replica.AppendReply, replica.ConfirmReply))
+		calls := c.pipelined(0, history.Incr, history.Get)
+		c.try(c.n1, calls...)
+		c.wait(200 * ms)
+		later := c.begin(c.n1, reading)
+		c.wait(10 * ms)
+		c.hold(kind(replica.ConfirmReply))
+		for later.Outcome == 0 {
+			c.begin(c.n1, counting) // replies to heartbeats are held too, so these keep it leading
+			c.wait(30 * ms)
+		}
+		c.expect(calls[0].Answered() && calls[1].answer == replica.Unavailable, "the read did not wait for its round: %v", calls)
+	})
+}
