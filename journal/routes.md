@@ -55,6 +55,10 @@ The Go client's minute of memory is gone, and with it the slower failover past d
 
 `go test ./internal/e2e -run FindTheMajority -v` repeats the split. In three runs go-redis took at most 2.3 s, rueidis 2.9 and ours 0.9.
 
+**Whom to name took three tries,** and an independent audit broke the first two. In turn by the clock, the names could fall in step with a client's timeout, and send it to the same
+silent node for ever. In turn by request, go-redis resent each command of a pipeline to another node: 89 of 89 pipelines were applied out of order. Now a whole batch gets one name, from rounds
+that are each shuffled. That reordered none of 89, and left none of 400 simulated clients stuck.
+
 ## What it costs
 
 - **When the majority is really dead, the error is less clear.** A client is sent to a dead node, and reports that it cannot connect, where it used to report `CLUSTERDOWN`. So does one that is itself

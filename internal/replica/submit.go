@@ -22,7 +22,7 @@ type requests struct {
 	// follows it must see it.
 	lastWrites map[stream]*Request
 	unanswered int
-	turnedAway int
+	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
 }
 
@@ -91,11 +91,18 @@ func (r *Replica) turnAway() {
 	if len(beyond) == 0 || 2*len(beyond) < len(r.config.Voters) {
 		return
 	}
+	// All go to one voter, or a client would resend a pipeline in parts, and out of order. Some may be
+	// dead, so each has its turn; in an order that changes, or a client's timeout could fall in step.
+	if r.toName = slices.DeleteFunc(r.toName, func(n placement.NodeID) bool { return !slices.Contains(beyond, n) }); len(r.toName) == 0 {
+		r.toName = beyond
+	}
+	i := int(r.host.Random() % uint64(len(r.toName)))
+	next := r.toName[i]
+	r.toName = slices.Delete(r.toName, i, i+1)
 	for _, q := range []*queue{&r.bounced, &r.waiting} {
 		for q.head != nil {
 			r.unanswered--
-			r.turnedAway++
-			q.pop().Answer(CutOff, beyond[r.turnedAway%len(beyond)]) // each in its turn, as some may be dead
+			q.pop().Answer(CutOff, next)
 		}
 	}
 }

@@ -112,6 +112,27 @@ func TestSmallSideDoesNotKeepNamingASilentNode(t *testing.T) {
 	}
 }
 
+// A stock client resends to each named node separately, so a pipeline given several names was applied out of order.
+func TestSmallSideSendsAWholePipelineToOneNode(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.split(c.n1)
+		c.wait(2 * sec)
+		ever := map[placement.NodeID]bool{}
+		for range 40 {
+			named := map[placement.NodeID]bool{}
+			c.end(c.begin(c.n1, reading)) // so that the next answers are all of one batch
+			for range 8 {
+				call := c.newCall(0, reading, false)
+				call.retry = func(a *attempt) *machine { named[a.Leader], ever[a.Leader] = true, true; return nil }
+				c.try(c.n1, call)
+			}
+			c.wait(300 * ms)
+			c.expect(len(named) == 1, "one batch was sent to %v", named)
+		}
+		c.expect(len(ever) == 4, "pipelines were only ever sent to %v", ever)
+	})
+}
+
 func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.hold(kind(replica.PreVote))
