@@ -16,7 +16,7 @@ mark every node in a distant zone. We chose how late the engine's 20 ms tick run
 
 A node acts at 1 ms, if a majority of its cell is three times as prompt. So when all are slow nobody moves, and at most two of five stand aside.
 
-## Three versions
+## What we tried
 
 **All groups at once** (`85daed7`), as for a bad disk. With twelve busy loops on three of 25 servers, write p99 fell from 422 ms to 12.5, and we thought it done. But a node is also late when it
 merely has too much to do. On 100 servers at 15M requests a second, each that stepped aside swamped a neighbour, which stepped aside in turn: 1,348 elections in 15 s, a p99 of 1,516 ms, and 0.4% of requests failed.
@@ -25,7 +25,7 @@ merely has too much to do. On 100 servers at 15M requests a second, each that st
 The same load on the same machines then took 107 elections, had a p99 of 84 ms and failed nothing. We did not run that load with no giving away at all.
 
 **Resting twice as long after each relapse** (`be004c7`). One slow machine took its groups back after 30 s and stalled again, so we had the rest grow to 8 minutes. Torture rejected that: catching up after a restart counted as
-a relapse, and a healthy node led nothing for over a minute. Now only a node that has given a group away rests, and always for 30 s.
+a relapse, and a healthy node led nothing for over a minute. Now only a node that has given a group away rests, for 30 s from the last one, or until the others cannot do without it.
 
 ## What it gains
 
@@ -36,7 +36,7 @@ Five nodes on one machine, one of them held to four cores with twelve busy loops
 | `27c2f22` | 180, 147, 145 ms | 11.9, 7.7, 8.0 ms | 487 (on a busy host), 21, 31 ms |
 | `8b09822` | 8.5, 7.8, 10.0 ms | 7.9, 7.3, 8.1 ms | 35, 25, 35 ms |
 
-In the last column the new code held no election. Three runs are too few to say whether it is really slower there.
+`8b09822` still doubled its rest, which runs this short never reach. In the last column the new code held no election. Three runs are too few to say whether it is really slower there.
 
 ## What is left
 

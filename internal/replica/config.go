@@ -52,6 +52,11 @@ func (c *Config) votes(id ID) bool {
 
 func (c *Config) has(id ID) bool { return c.votes(id) || slices.Contains(c.Learners, id) }
 
+// hasNode reports whether the node is a member under any ID.
+func (c *Config) hasNode(node placement.NodeID) bool {
+	return slices.Contains(nodesOf(c.members()), node)
+}
+
 // members returns every ID once, in order.
 func (c *Config) members() []ID {
 	all := slices.Concat(c.Voters, c.Outgoing, c.Learners)

@@ -50,6 +50,9 @@ type follower struct {
 	goal uint64
 }
 
+// settled reports whether a majority knows of the leader's latest change of members.
+func (r *Replica) settled() bool { return r.lead.current && r.applied.Index >= r.lead.settlesAt }
+
 // follower returns nil unless this replica leads and id is another member.
 func (r *Replica) follower(id ID) *follower {
 	if r.lead != nil {

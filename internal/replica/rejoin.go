@@ -115,6 +115,9 @@ func (r *Replica) answerAsks() {
 }
 
 func (r *Replica) answerAsk(ask *Message) {
+	if r.lead != nil && !r.settled() && !r.config.hasNode(ask.From.Node()) {
+		return // on the leader's word it would delete a replica that the followers may still need
+	}
 	last := r.log.last()
 	answer := Message{
 		Kind: Report, From: r.id, To: ask.From, Hint: ask.Hint,
@@ -149,8 +152,7 @@ func (r *Replica) followUp(leader *Message) {
 	case !r.wanted.Has(r.host.Self()):
 		// Deleting the data is safe only once the group has stopped counting on this
 		// node, under any ID: an heir is the proof that an old one need not be waited for.
-		counted := slices.Contains(nodesOf(leader.Config.members()), r.host.Self())
-		r.retired = leader.Commit >= r.applied.Index && !counted
+		r.retired = leader.Commit >= r.applied.Index && !leader.Config.hasNode(r.host.Self())
 	case r.silent():
 		for r.heir == 0 || r.heir == r.id || r.heir>>nodeBits == 0 {
 			r.heir = newID(r.host.Self(), r.host.Random()>>(nodeBits+1))

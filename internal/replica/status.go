@@ -51,7 +51,7 @@ func (r *Replica) Status() Status {
 		Keys:     r.keys, Bytes: r.bytes, Counts: r.counts, Waiting: r.waitingFor(),
 	}
 	if r.lead != nil {
-		s.Settled = s.Settled && r.lead.current && r.applied.Index >= r.lead.settlesAt
+		s.Settled = s.Settled && r.settled()
 		r.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
 			if id := ID(member); id != r.id {
 				s.Followers = append(s.Followers, Follower{id.Node(), r.commit - min(p.Match, r.commit), r.live(id)})

@@ -356,3 +356,29 @@ func TestNodeKeepsAGroupWhileItsOldIDIsAVoter(t *testing.T) {
 		c.replanning = true // to see the move through
 	})
 }
+
+// Until they hear that the change has ended, n3 and n4 need two of the old three.
+func TestNodeKeepsAGroupUntilTheFollowersKnowThatItHasLeft(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		n4 := c.spare()
+		var end uint64 // the index of the entry that ends the joint configuration
+		c.hold(func(m *replica.Message) bool {
+			for _, e := range m.Entries {
+				if e.GetType() == pb.EntryConfChangeV2 && len(e.Data) == 0 {
+					end = e.GetIndex()
+				}
+			}
+			return end != 0 && m.Commit >= end && (m.Kind == replica.Append || m.Kind == replica.Heartbeat)
+		})
+		c.move(c.n1, c.n3, n4)
+		c.await("the end of the change", func() bool { return end != 0 })
+		c.wait(2 * sec)
+		c.n1.wipe()
+		c.take()
+		c.release()
+		c.wait(100 * ms)
+		c.n1.start()
+		c.set(c.elected(c.n2, c.n3, n4, c.n1), "one disk is not too many to lose")
+		c.replanning = true // to see the move through
+	})
+}
