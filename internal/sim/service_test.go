@@ -94,21 +94,34 @@ func TestSmallSideDoesNotKeepNamingASilentNode(t *testing.T) {
 				c.split(c.n1)
 				c.n5.pause()
 				c.wait(2*sec + phase*200*ms)
-				for to, began, served := c.n1, c.now, false; !served; {
-					call, asked := c.newCall(0, reading, false), to
-					call.patience, to = patience, c.n1
-					call.retry = func(a *attempt) *machine {
-						if call.answer == replica.Moved || call.answer == replica.CutOff {
-							to = c.machine(a.Leader)
-						}
-						return nil
-					}
-					c.try(asked, call)
-					served = c.end(call).Answered()
-					c.expect(c.now-began < 3*sec, "a client with a timeout of %v is still not served", patience)
-				}
+				c.findsServiceThrough(c.n1, patience, 3*sec)
+			})
+			// Other clients use up turns, so a fixed order falls in step as the clock did. A shuffled one leaves it to chance.
+			scenario(t, five, func(c stage) {
+				c.split(c.n1)
+				c.n5.pause()
+				c.keepReading(c.n1, 13*sec)
+				c.wait(2*sec + phase*200*ms)
+				c.findsServiceThrough(c.n1, patience, 10*sec)
 			})
 		}
+	}
+}
+
+// findsServiceThrough follows redirections, and goes back to the machine after each timeout.
+func (c stage) findsServiceThrough(m *machine, patience, limit time.Duration) {
+	for to, began, served := m, c.now, false; !served; {
+		call, asked := c.newCall(0, reading, false), to
+		call.patience, to = patience, m
+		call.retry = func(a *attempt) *machine {
+			if call.answer == replica.Moved || call.answer == replica.CutOff {
+				to = c.machine(a.Leader)
+			}
+			return nil
+		}
+		c.try(asked, call)
+		served = c.end(call).Answered()
+		c.expect(c.now-began < limit, "a client with a timeout of %v is still not served", patience)
 	}
 }
 
