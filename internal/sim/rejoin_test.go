@@ -379,6 +379,7 @@ func TestNodeKeepsAGroupUntilTheFollowersKnowThatItHasLeft(t *testing.T) {
 		c.wait(100 * ms)
 		c.n1.start()
 		c.set(c.elected(c.n2, c.n3, n4, c.n1), "one disk is not too many to lose")
+		c.expect(c.within(10*sec, ms, func() bool { return c.n2.replica(0) == nil }), "n2 keeps a group that has left it")
 		c.replanning = true // to see the move through
 	})
 }
