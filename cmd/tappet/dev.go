@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,7 @@ func init() {
 On a directory that it has used before, it resumes with the data that is there.
 
 Once every group serves, it writes DIR/nodes.json, with each node's addresses, process id
-and command line. Kill any node and start it again by hand: dev does not interfere.`,
+and command line. Kill any node and start it again by hand: dev says that it ended, and does not interfere.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch {
@@ -46,8 +47,10 @@ and command line. Kill any node and start it again by hand: dev does not interfe
 				}
 				_, port, _ := net.SplitHostPort(c.Nodes[0].Addr)
 				fmt.Printf("Every group serves. Hold a seat for ten minutes:\n\n"+
-					"  redis-cli -c -p %s SET '{train:12}:seat:4' ann NX PX 600000\n\n"+
+					"  redis-cli -c -p %s SET '{train:12}:seat:4' held:k3:ann NX PX 600000\n\n"+
 					"Logs are beside %s. Ctrl-C stops the nodes.\n", port, filepath.Join(config.Dir, lab.NodesFile))
+			}, func(n *lab.Node) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "\n%v\ndev leaves it down. To start it again:\n\n  %s\n", n.Crashed(), strings.Join(n.Argv, " "))
 			})
 		},
 	}

@@ -39,6 +39,7 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 	runRefused(t, "another 'tappet dev'", "dev", "--dir", dir)
 
 	noError(t, syscall.Kill(nodes[1].PID, syscall.SIGKILL))
+	awaitLog(t, dev, "n2 ended with signal: killed")
 	eventually(t, func() error { return listenOn(nodes[1].Addr) })
 	byHand := &lab.Process{Name: "n2", Log: filepath.Join(dir, "by-hand.log"), Argv: nodes[1].Argv}
 	noError(t, byHand.Start())

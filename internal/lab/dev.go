@@ -35,8 +35,8 @@ type shape struct {
 }
 
 // Dev starts or resumes the cluster in config.Dir, calls serving once every group serves, and
-// stops the nodes when ctx ends. What happens to them in between is not its concern.
-func Dev(ctx context.Context, config Config, serving func(*Cluster)) error {
+// stops the nodes when ctx ends. If one ends before that, it calls ended, and does nothing more.
+func Dev(ctx context.Context, config Config, serving func(*Cluster), ended func(*Node)) error {
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return err
 	}
@@ -70,8 +70,15 @@ func Dev(ctx context.Context, config Config, serving func(*Cluster)) error {
 		return err
 	}
 	serving(c)
+	c.Each(func(n *Node) {
+		select {
+		case <-n.Ended():
+			ended(n)
+		case <-ctx.Done():
+			n.Stop()
+		}
+	})
 	<-ctx.Done()
-	c.Each((*Node).Stop)
 	return nil
 }
 

@@ -114,17 +114,30 @@ func (p *Process) signal(signal os.Signal) {
 	}
 }
 
-func (p *Process) end(signal os.Signal) (ended chan struct{}) {
+func (p *Process) end(signal os.Signal) <-chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.life == nil {
-		ended = make(chan struct{})
-		close(ended)
-		return ended
+	if p.life != nil {
+		p.life.doomed = true
+		_ = p.life.process.Signal(signal)
 	}
-	p.life.doomed = true
-	_ = p.life.process.Signal(signal)
-	return p.life.ended
+	return p.ended()
+}
+
+// Ended returns a channel that is closed once the process is not running.
+func (p *Process) Ended() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ended()
+}
+
+func (p *Process) ended() <-chan struct{} {
+	if p.life != nil {
+		return p.life.ended
+	}
+	already := make(chan struct{})
+	close(already)
+	return already
 }
 
 // PID returns the id of the running process, or 0.
