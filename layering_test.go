@@ -27,6 +27,7 @@ var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim"},
 	{"lab/bench", "lab/torture"},
 	{"lab", "lab/load"},
+	{"client/booking"},
 	{"daemon", "client"},
 	{"backup", "monitor", "fault"},
 	{"admin", "server"},
@@ -44,7 +45,7 @@ var (
 	checker = []string{"check", "check/replay", "check/search", "check/synth", "history"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "history", "pause", "placement", "resp", "security", "tcp", "wal", "wire"}
+	client = []string{"client", "client/booking", "history", "pause", "placement", "resp", "security", "tcp", "wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

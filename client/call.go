@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/google/uuid"
 )
 
 // A Call is a command in progress. It belongs to the client from Go until
@@ -30,15 +32,16 @@ type Call struct {
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
-	ctx      context.Context // only under Do
-	request  request
-	slot     uint16
-	deadline time.Time
-	setbacks int       // attempts that ended without an answer to the command
-	restTill time.Time // while resting
-	maybe    bool      // some attempt may have been applied
-	cause    error     // of the last setback
-	turn     *turn     // only under Session.Go
+	ctx       context.Context // only under Do
+	request   request
+	tokenMade time.Time // when the request's token was made
+	slot      uint16
+	deadline  time.Time
+	setbacks  int       // attempts that ended without an answer to the command
+	restTill  time.Time // while resting
+	maybe     bool      // some attempt may have been applied
+	cause     error     // of the last setback
+	turn      *turn     // only under Session.Go
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -46,7 +49,7 @@ type Call struct {
 
 func (c *Client) begin(call *Call, now time.Time) (err error) {
 	call.Result = Result{Saw: call.Saw[:0]}
-	call.setbacks, call.maybe, call.cause = 0, false, nil
+	call.setbacks, call.maybe, call.cause, call.tokenMade = 0, false, nil, time.Time{}
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(c.options.Timeout)
 	}
@@ -91,6 +94,23 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 		return
 	}
 	c.routes.leader(call.slot).linkFor(call).queue(call)
+}
+
+// A node runs a token only for 30 s, and must answer UNCERTAIN to an older one.
+const unusedTokenAgeMax = 5 * time.Second
+
+// appendAttempt is called as an attempt leaves. A write gets its token only then, and another if that
+// grows old while every attempt is turned away. Once one may have been applied, the token is kept
+// for good, which is what makes a retry apply once.
+func (call *Call) appendAttempt(batch []byte, now time.Time) []byte {
+	if call.Attempts++; call.Attempts == 1 {
+		call.Sent = now
+	}
+	if call.writes() && !call.maybe && now.After(call.tokenMade.Add(unusedTokenAgeMax)) {
+		call.request.setToken(uuid.Must(uuid.NewV7()))
+		call.tokenMade = now
+	}
+	return call.request.appendTo(batch)
 }
 
 // answered acts on a node's reply.

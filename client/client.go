@@ -5,15 +5,17 @@
 // deadline. Every write carries a token, so however often it is sent it takes
 // effect once or not at all. A call ends in one of three ways:
 //
-//	held, err := c.Hold(ctx, "ann", 10*time.Minute, "{train:12}:seat:4")
+//	n, err := c.Incr(ctx, "{train:12}:next")
 //	switch {
-//	case err == nil: // done: held says whether the seat was free
+//	case err == nil: // done, once
 //	case errors.Is(err, client.ErrNotDone): // certainly had no effect
 //	case errors.Is(err, client.ErrUnknown): // may have taken effect, or may yet
 //	}
 //
 // A write is never sent again once its call has ended. [Client.Go] starts a call
 // without waiting for it, and a [Session] keeps such calls in order.
+//
+// To hold and sell seats, use [github.com/harrowgate/tappet/client/booking].
 package client
 
 import (
@@ -23,7 +25,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,30 +186,3 @@ func (c *Client) Incr(ctx context.Context, key string) (int64, error) {
 	r := c.Do(ctx, Command{Kind: Incr, Keys: []string{key}})
 	return r.N, r.Err
 }
-
-// Hold sets every key to owner for ttl if all are absent, and reports whether they were.
-func (c *Client) Hold(ctx context.Context, owner string, ttl time.Duration, keys ...string) (bool, error) {
-	return c.try(ctx, Command{Kind: Set, Keys: keys, Values: repeat(owner, keys), If: IfAbsent, TTL: ttl})
-}
-
-// Extend makes a hold last for ttl from now if owner still has every key, and reports whether it has.
-func (c *Client) Extend(ctx context.Context, owner string, ttl time.Duration, keys ...string) (bool, error) {
-	return c.try(ctx, Command{Kind: Set, Keys: keys, Values: repeat(owner, keys), If: IfEquals, Expect: owner, TTL: ttl})
-}
-
-// Confirm makes a hold permanent if owner still has every key, and reports whether it has.
-func (c *Client) Confirm(ctx context.Context, owner string, keys ...string) (bool, error) {
-	return c.Extend(ctx, owner, 0, keys...)
-}
-
-// Release removes the keys if owner has every one, and reports whether it had.
-func (c *Client) Release(ctx context.Context, owner string, keys ...string) (bool, error) {
-	return c.try(ctx, Command{Kind: Del, Keys: keys, If: IfEquals, Expect: owner})
-}
-
-func (c *Client) try(ctx context.Context, command Command) (bool, error) {
-	r := c.Do(ctx, command)
-	return r.Outcome == Done && !r.Refused, r.Err
-}
-
-func repeat(value string, keys []string) []string { return slices.Repeat([]string{value}, len(keys)) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -73,6 +74,7 @@ func TestWhatIsSent(t *testing.T) {
 		"MSETEX 2 {t}1 a {t}2 b NX PX 2": {Kind: Set, Keys: party, Values: []string{"a", "b"}, If: IfAbsent, TTL: 1001 * time.Microsecond},
 		"MDELIFEQ 2 {t}1 {t}2 a":         {Kind: Del, Keys: party, If: IfEquals, Expect: "a"},
 		"INCRBY k 1":                     {Kind: Incr, Keys: write.Keys},
+		"PEXPIRE k 9223372036855":        {Kind: Expire, Keys: write.Keys, TTL: math.MaxInt64},
 		"PERSIST k":                      {Kind: Expire, Keys: write.Keys},
 	} {
 		f := startFake(t, 1, inTurn("-ERR x"))
@@ -89,6 +91,20 @@ func TestWhatIsSent(t *testing.T) {
 		if got != want {
 			t.Errorf("sent %q, want %q", got, want)
 		}
+	}
+}
+
+func TestATokenIsRenewedOnlyWhileNoAttemptCanHaveBeenApplied(t *testing.T) {
+	call, now := &Call{Command: write}, time.Now()
+	call.encode(&call.request)
+	after := func(d time.Duration) string {
+		now = now.Add(d)
+		return string(call.appendAttempt(nil, now))
+	}
+	first, soon, renewed := after(0), after(time.Second), after(time.Minute)
+	call.maybe = true
+	if kept := after(time.Minute); soon != first || renewed == first || kept != renewed {
+		t.Fatalf("sent %q", []string{first, soon, renewed, kept})
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -51,7 +49,8 @@ type Command struct {
 
 func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
 
-func (c *Command) ttlMillis() int64 { return int64((c.TTL + time.Millisecond - 1) / time.Millisecond) }
+// ttlMillis rounds a positive TTL up, by a way that cannot overflow.
+func (c *Command) ttlMillis() int64 { return (c.TTL - 1).Milliseconds() + 1 }
 
 func (c *Command) increment() int64 {
 	if c.By == 0 {
@@ -87,13 +86,12 @@ func (c *Command) check() (slot uint16, err error) {
 
 var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFEQ", IfDiffers: "IFNE"}
 
-// encode writes the command, and with a write a fresh token. Every attempt
-// sends these same bytes, which is what makes a retry apply once.
+// encode writes the command, and with a write leaves room for its token.
 func (c *Command) encode(r *request) {
 	r.reset()
 	if c.writes() {
 		r.word("ONCE", c.Keys[0])
-		r.token(uuid.Must(uuid.NewV7()))
+		r.leaveRoomForToken()
 	}
 	switch {
 	case c.Kind == Get && len(c.Keys) == 1:

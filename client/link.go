@@ -240,10 +240,7 @@ func (l *link) takeBatch(batch []byte) []byte {
 	now := time.Now()
 	for l.unsent.len() > 0 && len(batch) < batchBytesMax {
 		call := l.unsent.pop()
-		if call.Attempts++; call.Attempts == 1 {
-			call.Sent = now
-		}
-		batch = call.request.appendTo(batch)
+		batch = call.appendAttempt(batch, now)
 		l.sent.push(attempt{call, now})
 	}
 	return batch

@@ -14,11 +14,12 @@ import (
 
 // A request is one command in RESP, built without allocating once it has grown.
 type request struct {
-	words int
-	body  []byte
+	words   int
+	body    []byte
+	tokenAt int // where in the body a write's token goes
 }
 
-func (r *request) reset() { r.words, r.body = 0, r.body[:0] }
+func (r *request) reset() { *r = request{body: r.body[:0]} }
 
 func (r *request) word(words ...string) {
 	for _, w := range words {
@@ -32,13 +33,18 @@ func (r *request) number(n int64) {
 	r.word(string(strconv.AppendInt(digits[:0], n, 10)))
 }
 
-func (r *request) token(id uuid.UUID) {
-	text := make([]byte, 0, 36) // on the stack, unlike id.String()
-	for _, part := range [][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
-		text = append(hex.AppendEncode(text, part), '-')
+func (r *request) leaveRoomForToken() {
+	const blank = "00000000-0000-0000-0000-000000000000"
+	r.word(blank)
+	r.tokenAt = len(r.body) - len(blank+"\r\n")
+}
+
+// setToken writes in place, where id.String would allocate.
+func (r *request) setToken(id uuid.UUID) {
+	text := r.body[r.tokenAt:]
+	for _, part := range [][]byte{id[:4], id[4:6], id[6:8], id[8:10], id[10:]} {
+		text = text[hex.Encode(text, part)+len("-"):]
 	}
-	r.words++
-	r.body = resp.AppendBulk(r.body, hex.AppendEncode(text, id[10:]))
 }
 
 func (r *request) appendTo(b []byte) []byte { return append(resp.AppendArray(b, r.words), r.body...) }

@@ -6,6 +6,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -36,19 +37,39 @@ func main() {
 }
 
 func book(ctx context.Context, store *redis.ClusterClient, name string) (int64, error) {
-	number, err := once(ctx, store, "INCR", "{train:12}:next").Int64()
-	if err != nil {
-		return 0, err
+	for {
+		number, err := once(ctx, store, "INCR", "{train:12}:next").Int64()
+		if err != nil {
+			return 0, err
+		}
+		// Sold once: each hold has an id of its own, and a sale is another value than its hold.
+		seat, booking := fmt.Sprint("{train:12}:seat:", number), uuid.NewString()+":"+name
+		err = once(ctx, store, "SET", seat, "held:"+booking, "NX", "PX", 600_000).Err()
+		if err == redis.Nil {
+			continue // it is taken
+		} else if err != nil {
+			return 0, err
+		}
+		// Take the payment here. Give it back only after errEnded; after any other error, confirm again.
+		return number, confirm(ctx, store, seat, booking)
 	}
-	seat := fmt.Sprint("{train:12}:seat:", number)
-	if err := once(ctx, store, "SET", seat, name, "NX", "PX", 600_000).Err(); err != nil {
-		return 0, fmt.Errorf("could not hold %s: %w", seat, err) // redis.Nil: it is taken
+}
+
+var errEnded = errors.New("the hold has ended")
+
+// confirm may be repeated: if the hold is gone, it looks whether an earlier call made the sale.
+func confirm(ctx context.Context, store *redis.ClusterClient, seat, booking string) error {
+	if err := once(ctx, store, "SET", seat, "sold:"+booking, "IFEQ", "held:"+booking).Err(); err != redis.Nil {
+		return err
 	}
-	// Take the payment here. The hold may end meanwhile, so the sale must check it.
-	if err := once(ctx, store, "SET", seat, name, "IFEQ", name).Err(); err != nil {
-		return 0, fmt.Errorf("could not confirm %s: %w", seat, err)
+	value, err := store.Get(ctx, seat).Result()
+	switch {
+	case err != nil && err != redis.Nil:
+		return err
+	case value != "sold:"+booking:
+		return errEnded
 	}
-	return number, nil
+	return nil
 }
 
 // Never twice: go-redis resends a write whose reply it missed. With one token on every attempt,

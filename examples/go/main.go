@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/client/booking"
 )
 
 func main() {
@@ -26,29 +27,30 @@ func main() {
 	defer store.Close()
 
 	for names := bufio.NewScanner(os.Stdin); names.Scan(); {
-		switch number, err := book(ctx, store, names.Text()); {
-		case errors.Is(err, client.ErrUnknown):
-			log.Fatalf("read the seat before telling %s anything: %v", names.Text(), err)
-		case err != nil:
+		number, err := book(ctx, store, names.Text())
+		if err != nil {
 			log.Fatal(err)
-		default:
-			fmt.Println(names.Text(), "has seat", number)
 		}
+		fmt.Println(names.Text(), "has seat", number)
 	}
 }
 
 func book(ctx context.Context, store *client.Client, name string) (int64, error) {
-	number, err := store.Incr(ctx, "{train:12}:next")
-	if err != nil {
-		return 0, err
+	desk := booking.NewDesk(store)
+	for {
+		number, err := store.Incr(ctx, "{train:12}:next")
+		if err != nil {
+			return 0, err
+		}
+		hold, err := desk.Hold(ctx, name, 10*time.Minute, fmt.Sprint("{train:12}:seat:", number))
+		if errors.Is(err, booking.ErrTaken) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		// Take the payment here. Give it back only after booking.ErrEnded. After client.ErrUnknown
+		// the seat may be sold: keep the hold, and confirm it again until there is an answer.
+		_, err = desk.Confirm(ctx, hold)
+		return number, err
 	}
-	seat := fmt.Sprint("{train:12}:seat:", number)
-	if held, err := store.Hold(ctx, name, 10*time.Minute, seat); err != nil || !held {
-		return 0, errors.Join(fmt.Errorf("could not hold %s", seat), err)
-	}
-	// Take the payment here. The hold may end meanwhile, so the sale must check it.
-	if sold, err := store.Confirm(ctx, name, seat); err != nil || !sold {
-		return 0, errors.Join(fmt.Errorf("could not confirm %s", seat), err)
-	}
-	return number, nil
 }

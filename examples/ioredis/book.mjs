@@ -2,6 +2,7 @@
 //
 //   npm install && echo ann | node book.mjs 127.0.0.1:7001
 
+import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";
@@ -32,13 +33,23 @@ async function once(attempt) {
 const set = (key, ...args) => once((token) => store.set(key, ...args, "ONCE", token));
 const incr = (key) => once((token) => store.call("ONCE", key, token, "INCR", key));
 
+// This may be repeated: if the hold is gone, it looks whether an earlier call made the sale.
+async function confirm(seat, booking) {
+  if (await set(seat, `sold:${booking}`, "IFEQ", `held:${booking}`)) return true;
+  return (await store.get(seat)) === `sold:${booking}`;
+}
+
 async function book(name) {
-  const number = await incr("{train:12}:next");
-  const seat = `{train:12}:seat:${number}`;
-  if (!(await set(seat, name, "NX", "PX", 600_000))) throw new Error(`could not hold ${seat}`);
-  // Take the payment here. The hold may end meanwhile, so the sale must check it.
-  if (!(await set(seat, name, "IFEQ", name))) throw new Error(`could not confirm ${seat}`);
-  return number;
+  for (;;) {
+    const number = await incr("{train:12}:next");
+    const seat = `{train:12}:seat:${number}`;
+    // Sold once: each hold has an id of its own, and a sale is another value than its hold.
+    const booking = `${randomUUID()}:${name}`;
+    if (!(await set(seat, `held:${booking}`, "NX", "PX", 600_000))) continue; // it is taken
+    // Take the payment here. Give it back only if confirm says false; if it throws, confirm again.
+    if (!(await confirm(seat, booking))) throw new Error(`the hold on ${seat} has ended`);
+    return number;
+  }
 }
 
 for await (const name of createInterface({ input: process.stdin })) {

@@ -51,15 +51,24 @@ def once(command, key, *args):
             time.sleep(0.05)
 
 
+def confirm(seat, booking):
+    """This may be repeated: if the hold is gone, it looks whether an earlier call made the sale."""
+    if once("SET", seat, f"sold:{booking}", "IFEQ", f"held:{booking}"):
+        return True
+    return store.get(seat) == f"sold:{booking}".encode()
+
+
 def book(name):
-    number = once("INCR", "{train:12}:next")
-    seat = f"{{train:12}}:seat:{number}"
-    if not once("SET", seat, name, "NX", "PX", 600_000):
-        raise RuntimeError(f"could not hold {seat}")
-    # Take the payment here. The hold may end meanwhile, so the sale must check it.
-    if not once("SET", seat, name, "IFEQ", name):
-        raise RuntimeError(f"could not confirm {seat}")
-    return number
+    while True:
+        number = once("INCR", "{train:12}:next")
+        # Sold once: each hold has an id of its own, and a sale is another value than its hold.
+        seat, booking = f"{{train:12}}:seat:{number}", f"{uuid.uuid4()}:{name}"
+        if not once("SET", seat, f"held:{booking}", "NX", "PX", 600_000):
+            continue  # it is taken
+        # Take the payment here. Give it back only if confirm says False; if it raises, confirm again.
+        if not confirm(seat, booking):
+            raise RuntimeError(f"the hold on {seat} has ended")
+        return number
 
 
 for line in sys.stdin:

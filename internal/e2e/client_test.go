@@ -1,17 +1,23 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/client/booking"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/tcp"
 )
 
 func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
@@ -32,18 +38,22 @@ func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
 		}
 	}
 	yes, no := gives("true <nil>"), gives("false <nil>")
+	desk := booking.NewDesk(store)
 	for _, seats := range [][]string{{"{a}:1"}, {"{b}:1", "{b}:2"}} {
 		left := func() int64 { return store.Do(ctx, client.Command{Kind: client.TimeToLive, Keys: seats[:1]}).N }
-		yes(store.Hold(ctx, "ann", time.Minute, seats...))
-		no(store.Hold(ctx, "bob", time.Minute, seats...))
-		no(store.Confirm(ctx, "bob", seats...))
-		yes(store.Extend(ctx, "ann", time.Hour, seats...))
-		yes(left() > time.Minute.Milliseconds(), nil)
-		yes(store.Confirm(ctx, "ann", seats...))
+		hold, err := desk.Hold(ctx, "ann", time.Hour, seats...)
+		noError(t, err)
+		_, err = desk.Hold(ctx, "bob", time.Minute, seats...)
+		gives("true")(errors.Is(err, booking.ErrTaken))
+		noError(t, store.Do(ctx, client.Command{Kind: client.Expire, Keys: seats[:1], TTL: time.Minute}).Err)
+		noError(t, desk.Extend(ctx, hold))
+		gives("true")(left() > time.Minute.Milliseconds())
+		sale, err := desk.Confirm(ctx, hold)
+		noError(t, err)
 		gives("-1")(left())
-		gives("ann true <nil>")(store.Get(ctx, seats[0]))
-		no(store.Release(ctx, "bob", seats...))
-		yes(store.Release(ctx, "ann", seats...))
+		wantSeats(t, store, booking.Sold, "ann", seats...)
+		gives("true")(errors.Is(desk.Release(ctx, hold), booking.ErrSold))
+		noError(t, desk.Refund(ctx, sale))
 		gives("-2")(left())
 	}
 
@@ -63,7 +73,55 @@ func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
 	no(expire("{c}:none", time.Hour))
 	gives("2 <nil>")(store.Del(ctx, "{c}:big", "{c}:n", "{c}:none"))
 
-	if result, err := check.Ops(ctx, ops, check.Options{}); result.Verdict != check.Valid || result.Ops != 24 {
+	if result, err := check.Ops(ctx, ops, check.Options{}); result.Verdict != check.Valid || result.Ops != 26 {
 		t.Fatalf("%d operations: %v, %v", result.Ops, result, err)
 	}
+}
+
+func TestNoLengthOfTimeOverflows(t *testing.T) {
+	c := startCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	store, ctx := dialStore(t, c, client.Options{}), t.Context()
+	lastsForCenturies := func(what string) {
+		t.Helper()
+		const century = 100 * 365 * 24 * 3600
+		if left := askLeader(t, c, "TTL", "seat"); left.Int < 2*century {
+			t.Errorf("after %s, TTL says %d", what, left.Int)
+		}
+	}
+	longest := time.Until(time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))
+	_, err := booking.NewDesk(store).Hold(ctx, "ann", longest, "seat")
+	noError(t, err)
+	lastsForCenturies("Hold")
+	noError(t, store.Do(ctx, client.Command{Kind: client.Expire, Keys: []string{"seat"}, TTL: longest}).Err)
+	lastsForCenturies("Expire")
+
+	for command, accepted := range map[string]bool{
+		"SET seat v PX 9000000000000000000": true, "SET seat v PXAT 9223372036854775807": true,
+		"EXPIRE seat 9000000000000000": true, "PEXPIREAT seat 9223372036854775807": true,
+		"SET seat v PX 0": false, "SET seat v EX -1": false, "MSETEX 1 seat v PX 0": false, "PSETEX seat 0 v": false,
+		"SET seat v PX 9223372036854775807": false, "SET seat v EXAT 9223372036854775807": false,
+		"PEXPIRE seat 9223372036854775807": false, "EXPIRE seat 18446744073709552": false,
+	} {
+		if _, err := askNode(t, c.Addrs()[0], strings.Fields(command)...); (err == nil) != accepted {
+			t.Errorf("%s: %v", command, err)
+		}
+		lastsForCenturies(command)
+	}
+}
+
+// The node's clock is ahead, so a token is too old for it after 2 s and not 30.
+func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
+	c := startCluster(t, lab.Config{Nodes: 1, Groups: 1, Prepare: func(n *lab.Node) {
+		setFlag(n, "--unsafe-faults", n.Dir+".faults")
+		noError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, WallStep: 28 * time.Second}))
+	}})
+	var slow atomic.Bool
+	store := dialStore(t, c, client.Options{AttemptTimeout: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if slow.Load() {
+			time.Sleep(3 * time.Second)
+		}
+		return tcp.Dial(ctx, addr)
+	}})
+	slow.Store(true)
+	noError(t, store.Set(t.Context(), "seat", "ann", 0))
 }

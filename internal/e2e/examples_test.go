@@ -8,25 +8,29 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/client/booking"
 	"github.com/harrowgate/tappet/internal/lab"
 )
+
+var examples = []struct {
+	name string
+	argv func(*testing.T) []string
+}{
+	{"go", buildExample("go")},
+	{"go-redis", buildExample("go-redis")},
+	{"ioredis", nodeExample},
+	{"redis-py", pythonExample},
+}
 
 // Each example books seats without a break while its leader is killed, and the next one paused.
 // It numbers them with a counter, so a write that was applied twice leaves a gap.
 func TestExamplesBookEachSeatOnceThroughFailovers(t *testing.T) {
-	examples := []struct {
-		name string
-		argv func(*testing.T) []string
-	}{
-		{"go", buildExample("go")},
-		{"go-redis", buildExample("go-redis")},
-		{"ioredis", nodeExample},
-		{"redis-py", pythonExample},
-	}
 	for _, example := range examples {
 		t.Run(example.name, func(t *testing.T) {
 			argv := example.argv(t)
@@ -45,11 +49,34 @@ func TestExamplesBookEachSeatOnceThroughFailovers(t *testing.T) {
 			noError(t, err)
 			defer store.Close()
 			for number := 1; number <= clerk.booked; number++ {
-				seat := fmt.Sprint("{train:12}:seat:", number)
-				if got, _, err := store.Get(t.Context(), seat); got != passenger(number) {
-					t.Fatalf("%s holds %q (%v), want %s", seat, got, err, passenger(number))
+				wantSeats(t, store, booking.Sold, passenger(number), fmt.Sprint("{train:12}:seat:", number))
+			}
+		})
+	}
+}
+
+// A reader types the README's commands, and then runs an example on the same cluster.
+func TestExamplesRunAfterTheReadmesCommands(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	noError(t, err)
+	typed := regexp.MustCompile(`(?m)^\$ redis-cli -c -p 7001 (.*)\n(.*)$`).FindAllStringSubmatch(string(readme), -1)
+	for _, example := range examples {
+		t.Run(example.name, func(t *testing.T) {
+			requireTool(t, "redis-cli")
+			argv := example.argv(t)
+			c := startCluster(t, lab.Config{Nodes: 1, Groups: 1})
+			for _, line := range typed {
+				args := append([]string{"--no-raw", "-c", "-u", "redis://" + c.Addrs()[0]}, strings.Fields(line[1])...)
+				if out, err := exec.Command("redis-cli", args...).CombinedOutput(); string(out) != line[2]+"\n" {
+					t.Fatalf("%s gave %q (%v), and the README says %q", line[1], out, err, line[2])
 				}
 			}
+			cmd := exec.CommandContext(t.Context(), argv[0], append(argv[1:], c.Addrs()...)...)
+			cmd.Stdin = strings.NewReader("cat\ndan\neve\nfay\n")
+			if out, err := cmd.CombinedOutput(); err != nil || !strings.HasSuffix(string(out), "eve has seat 3\nfay has seat 5\n") {
+				t.Fatalf("%v:\n%s", err, out)
+			}
+			wantSeats(t, dialStore(t, c, client.Options{}), booking.Sold, "ann", "{train:12}:seat:4")
 		})
 	}
 }
