@@ -35,7 +35,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [idle.md](idle.md) | what an idle node pays for |
 | [security.md](security.md) | keeping strangers out |
 | [watching.md](watching.md) | metrics and the status page |
-| [backups.md](backups.md) | backups are reads, and restores are writes |
+| [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 
 | Proving it | |
 |---|---|

@@ -15,10 +15,11 @@ func init() {
 		Use:   "restore {ADDRESS | --verify} DIRECTORY",
 		Short: "Fill a new, empty cluster from a backup",
 		Long: `Fills the cluster that has a node at this client address from a backup. The cluster may have
-any number of nodes and groups. Keep clients away from it until this has finished.
+any number of nodes and groups. It serves no client until all of the backup is in. If this
+stops part of the way, run it again: it goes on from there.
 
 Nothing is changed unless all of the backup is sound and the cluster has no keys.
-Holds get the time that they had left when the backup was taken.`,
+Holds get the time that they had left at the backup, counted from when the restore began.`,
 		Args: needs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var m *backup.Manifest

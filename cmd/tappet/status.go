@@ -31,10 +31,14 @@ Lag is in log entries. Group 0 holds the cluster's map, and no keys.`,
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(os.Stdout).Encode(s)
+				err = json.NewEncoder(os.Stdout).Encode(s)
+			} else {
+				printStatus(os.Stdout, s)
 			}
-			printStatus(os.Stdout, s)
-			return nil
+			if err == nil && s.Restoring() > 0 {
+				err = exitError{status: 1}
+			}
+			return err
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
@@ -63,7 +67,7 @@ func printStatus(out io.Writer, s *admin.Status) {
 		if g.Moving {
 			members = names(g.Voters) + " -> " + members
 		}
-		if g.Live > 0 && g.ID != placement.Meta {
+		if g.Live > 0 && g.ID != placement.Meta && !g.Restoring {
 			led++
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d/%d\t%d\t%d\t%d\t%s\n", g.ID, cmp.Or(g.Slots, "(map)"), cmp.Or(name[g.Leader], "none"),
@@ -94,6 +98,9 @@ func printStatus(out io.Writer, s *admin.Status) {
 	}
 	if s.Unsettled > 0 {
 		fmt.Fprintf(out, "%d groups have yet to finish moving.\n", s.Unsettled)
+	}
+	if n := s.Restoring(); n > 0 {
+		fmt.Fprintf(out, "The cluster is being restored, and %d groups are closed. If 'tappet restore' has stopped, run it again.\n", n)
 	}
 	fmt.Fprintf(out, "Cluster %s, map version %d: %d of %d nodes are up, and %d of %d groups serve.\n",
 		s.Cluster, s.Version, up, len(s.Nodes), led, len(s.Groups)-1)

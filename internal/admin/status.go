@@ -42,6 +42,13 @@ type GroupStatus struct {
 	Lag      uint64             `json:"lag"` // of the follower furthest behind, in entries
 	Keys     int                `json:"keys"`
 	Bytes    int64              `json:"bytes"`
+	// Restoring means that the group is closed to clients until a restore has finished.
+	Restoring bool `json:"restoring,omitempty"`
+}
+
+// Restoring counts the groups that are closed until a restore has finished.
+func (s *Status) Restoring() int {
+	return count(s.Groups, func(g GroupStatus) bool { return g.Restoring })
 }
 
 // Status asks the node at addr about the cluster, and then every node about itself.
@@ -93,6 +100,7 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 func (g *GroupStatus) ledBy(leader placement.NodeID, r replica.Status, nodeLag map[placement.NodeID]uint64) {
 	g.Leader, g.Term, g.Voters, g.Learners = leader, r.Term, r.Voters, r.Learners
 	g.Commit, g.Keys, g.Bytes, g.Live, g.Lag = r.Commit, r.Keys, r.Bytes, 1, 0
+	g.Restoring = r.Restoring
 	for _, f := range r.Followers {
 		g.Lag, nodeLag[f.Node] = max(g.Lag, f.Lag), max(nodeLag[f.Node], f.Lag)
 		if f.Live && !slices.Contains(r.Learners, f.Node) {

@@ -1,7 +1,8 @@
 // Package backup copies a serving cluster's data to a directory, and from there into a new cluster.
 //
 // Both ride on ordinary requests. A backup is a read whose reply is a group's frozen state, so a
-// majority confirms it like any other. A restore is writes, so the new cluster may have any shape.
+// majority confirms it like any other. A restore is writes, so the new cluster may have any shape;
+// its groups are closed to clients meanwhile.
 //
 //	Take, Restore (the operator's machine) -> TAPPET backup|restore -> Agent (each group's leader)
 package backup
@@ -32,7 +33,8 @@ const (
 
 // An Agent is a node's end of backups and restores.
 type Agent struct {
-	Store func() server.Store // nil while the node is starting
+	Store func() server.Store    // nil while the node is starting
+	View  func() *placement.View // nil until it belongs to a cluster
 
 	mu        sync.Mutex
 	transfers map[string]*transfer
@@ -51,8 +53,9 @@ type chunkRequest struct {
 }
 
 type chunk struct {
-	Data     []byte `json:"data"`
-	Transfer string `json:"transfer,omitempty"` // empty in the last chunk
+	Data     []byte   `json:"data"`
+	Transfer string   `json:"transfer,omitempty"` // empty in the last chunk
+	Refusal  kv.Error `json:"refusal,omitempty"`
 }
 
 // Backup answers a chunkRequest with a chunk.
@@ -61,6 +64,9 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	err := json.Unmarshal(arg, &req)
 	if err == nil && req.Transfer == "" {
 		req.Transfer, err = a.begin(req.Group)
+	}
+	if why, refused := errors.AsType[refusal](err); refused {
+		return chunk{Refusal: kv.Error(why)}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -78,7 +84,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 		a.end(req.Transfer)
 		return chunk{Data: data[:n]}, nil
 	}
-	return chunk{data, req.Transfer}, err
+	return chunk{Data: data, Transfer: req.Transfer}, err
 }
 
 func (a *Agent) begin(group placement.GroupID) (id string, _ error) {
@@ -88,6 +94,9 @@ func (a *Agent) begin(group placement.GroupID) (id string, _ error) {
 	}
 	if requests[0].Outcome != replica.Done {
 		return "", errNotServed(group)
+	}
+	if why := requests[0].Reply.Err; why != kv.OK {
+		return "", refusal(why)
 	}
 
 	a.mu.Lock()
@@ -120,13 +129,34 @@ func (a *Agent) end(id string) {
 
 // A batch is ops for one group.
 type batch struct {
-	Group placement.GroupID `json:"group"`
-	Ops   []kv.Op           `json:"ops"`
+	Cluster string            `json:"cluster"` // as another may have been founded at the same addresses
+	Group   placement.GroupID `json:"group"`
+	Ops     []kv.Op           `json:"ops"`
 }
 
 type batchResult struct {
-	Ints    []int64 `json:"ints"`              // of each op's reply
-	Refusal string  `json:"refusal,omitempty"` // why sending the batch again would not help
+	Int int64 `json:"int"` // of the last op's reply
+	// Either of these says why sending the batch again would not help.
+	Refusal kv.Error `json:"refusal,omitempty"`
+	Full    bool     `json:"full,omitempty"`
+}
+
+// A refusal is a group's own answer, which asking again would not change.
+type refusal kv.Error
+
+func (r refusal) Error() string {
+	const elsewhere = "restore into a cluster that 'tappet init' has just founded"
+	switch kv.Error(r) {
+	case kv.Restoring:
+		return "the cluster is being restored, and has only part of its data until 'tappet restore' has finished"
+	case kv.NotEmpty:
+		return "the cluster already has keys; " + elsewhere
+	case kv.OtherBackup:
+		return "the cluster has been given a different backup; finish restoring that one, or " + elsewhere
+	case kv.Restored:
+		return "the restore has finished: the cluster already has keys from this backup, and serves; to start afresh, " + elsewhere
+	}
+	return kv.Error(r).String()
 }
 
 // Restore answers a batch with a batchResult.
@@ -135,18 +165,21 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 	if err := json.Unmarshal(arg, &b); err != nil {
 		return nil, err
 	}
+	if view := a.View(); view == nil || view.Map.Cluster != b.Cluster {
+		return nil, fmt.Errorf("this node does not belong to cluster %q", b.Cluster)
+	}
 	requests, err := a.submit(b.Group, b.Ops...)
 	var result batchResult
 	for _, req := range requests {
 		switch {
 		case req.Outcome == replica.Full:
-			return batchResult{Refusal: "the node is at its memory limit"}, nil
+			return batchResult{Full: true}, nil
 		case req.Outcome != replica.Done:
 			return nil, errNotServed(b.Group)
 		case req.Reply.Err != kv.OK:
-			return batchResult{Refusal: req.Reply.Err.String()}, nil
+			return batchResult{Refusal: req.Reply.Err}, nil
 		}
-		result.Ints = append(result.Ints, req.Reply.Int)
+		result.Int = req.Reply.Int
 	}
 	return result, err
 }

@@ -3,13 +3,16 @@ package backup
 import (
 	"bufio"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,6 +39,16 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	Groups   int       `json:"groups"`
 	Keys     int64     `json:"keys"`
+}
+
+const manifestBytesMax = 64 << 10
+
+func (m *Manifest) decode(r io.Reader) error {
+	text, err := io.ReadAll(io.LimitReader(r, manifestBytesMax))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, m)
 }
 
 // writeFile makes a file durable, and returns the checksum of what fill wrote.
@@ -79,13 +92,25 @@ func open(dir string) (*archive, error) {
 		sum, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "  ")
 		a.sums[name] = sum
 	}
-	if err := a.read(manifestName, func(r io.Reader) error { return json.NewDecoder(r).Decode(&a.Manifest) }); err != nil {
+	if err := a.read(manifestName, a.Manifest.decode); err != nil {
 		return nil, err
 	}
 	if a.Format != format {
 		return nil, fmt.Errorf("%s has format %d, and this program reads format %d; use the version that made it", dir, a.Format, format)
 	}
+	if files := len(a.sums) - 1; a.Groups < 1 || a.Groups != files {
+		return nil, fmt.Errorf("the backup is damaged: %s says %d groups, and %s lists %d; use another copy", manifestName, a.Groups, sumsName, files)
+	}
 	return a, nil
+}
+
+// id depends on the contents alone, so a restore can go on from another copy of the backup.
+func (a *archive) id() kv.BackupID {
+	hash := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(a.sums)) {
+		fmt.Fprintln(hash, a.sums[name], name)
+	}
+	return kv.BackupID(binary.BigEndian.Uint64(hash.Sum(nil)) | 1)
 }
 
 // read succeeds only if all of the file matches its checksum.

@@ -37,15 +37,16 @@ func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, err
 	return &leaders{admin: a, Overview: o}, err
 }
 
-// at runs work against the group's leader until it succeeds, or has been failing for too long.
+// at runs work against the group's leader until it succeeds, is refused, or has been failing for too long.
 func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(addr string) error) error {
 	var since time.Time
 	for {
 		err := errors.New("it has no leader")
 		if addr := l.addrOf(group); addr != "" {
-			if err = work(addr); err == nil {
-				return nil
-			}
+			err = work(addr)
+		}
+		if err == nil || errors.As(err, new(refusal)) {
+			return err
 		}
 		if since.IsZero() {
 			since = time.Now()
@@ -86,12 +87,13 @@ func (l *leaders) refresh(ctx context.Context) {
 	}
 }
 
-// eachGroup runs work for groups 1 to n, a few at once, and tells progress about ten times.
-func eachGroup(ctx context.Context, n int, progress func(string), verb string, work func(context.Context, placement.GroupID) error) error {
+// eachGroup runs work for the groups from first to n, a few at once, and tells progress about ten times.
+func eachGroup(ctx context.Context, first, n int, progress func(string), verb string, work func(context.Context, placement.GroupID) error) error {
 	tasks, tasksCtx := errgroup.WithContext(ctx)
 	tasks.SetLimit(groupsAtOnce)
 	var finished atomic.Int64
-	for g := 1; g <= n; g++ {
+	finished.Store(int64(first - 1))
+	for g := first; g <= n; g++ {
 		tasks.Go(func() error {
 			if err := tasksCtx.Err(); err != nil {
 				return err

@@ -2,14 +2,17 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -30,8 +33,9 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 
 	m := &Manifest{Format: format, Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
 	sums := make([]string, m.Groups)
+	origins := make([]kv.BackupID, m.Groups)
 	var keys atomic.Int64
-	err = eachGroup(ctx, m.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
+	err = eachGroup(ctx, 1, m.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
 		name, sum := fileOf(group), &sums[group-1]
 		err := l.at(ctx, group, func(leader string) (err error) {
 			*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, group, w) })
@@ -44,9 +48,13 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 		state, err := (&archive{dir: dir, sums: map[string]string{name: *sum}}).load(group)
 		if err == nil {
 			keys.Add(int64(state.Keys()))
+			origins[group-1] = state.Origin()
 		}
 		return err
 	})
+	if err == nil && slices.Min(origins) != slices.Max(origins) {
+		err = errors.New("the cluster was restored meanwhile, and some groups were copied before that")
+	}
 	if err == nil {
 		m.Finished, m.Keys = time.Now().UTC(), keys.Load()
 		err = seal(filepath.Clean(dir), m, sums)
@@ -62,6 +70,9 @@ func download(ctx context.Context, a admin.Admin, leader string, group placement
 		var c chunk
 		if err := a.Call(ctx, leader, "backup", req, &c); err != nil {
 			return err
+		}
+		if c.Refusal != kv.OK {
+			return refusal(c.Refusal)
 		}
 		if _, err := w.Write(c.Data); err != nil || c.Transfer == "" {
 			return err

@@ -17,7 +17,7 @@ import (
 // port, and one TLS configuration, serve all that nodes say to each other, and
 // nothing gets past it from another cluster or meant for another node.
 const (
-	protocol       = 2
+	protocol       = 3
 	helloTimeout   = 5 * time.Second
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20

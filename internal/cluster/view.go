@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -189,6 +190,11 @@ func (m *Member) Ready() error {
 			return fmt.Errorf("group %d has no leader", id)
 		case r.Changing:
 			return fmt.Errorf("group %d is changing its voters", id)
+		}
+	}
+	for _, r := range held {
+		if r.Restoring {
+			return errors.New("the cluster is being restored, and serves once 'tappet restore' has finished")
 		}
 	}
 	return nil

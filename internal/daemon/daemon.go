@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	for name, do := range d.member.Verbs() {
 		clients.Admin[name] = do
 	}
-	backups := &backup.Agent{Store: d.store}
+	backups := &backup.Agent{Store: d.store, View: d.member.View}
 	clients.Admin["backup"], clients.Admin["restore"] = backups.Backup, backups.Restore
 	if d.server, err = server.New(clients); err != nil {
 		return err

@@ -18,12 +18,13 @@ type Command struct {
 	Keys     [][]byte // any number for Get, Exists, Set and Delete; one for TTL, Length, Incr and Expire
 	Values   [][]byte // for Set: one for each key
 	If       Condition
-	Expect   []byte // for IfEqual and IfDiffers
-	Previous bool   // a write's reply also holds the values that it found, applied or not
-	Expiry   Expiry // for Set and Expire
-	N        int64  // Set and Expire: see Expiry. Incr: the amount. Scan: about how many keys to return
-	Cursor   uint64 // for Scan: 0, or the Int of the last reply
-	Token    Token  // if not zero, a repeat of this write gets the first reply and does nothing
+	Expect   []byte   // for IfEqual and IfDiffers
+	Previous bool     // a write's reply also holds the values that it found, applied or not
+	Expiry   Expiry   // for Set and Expire
+	N        int64    // Set and Expire: see Expiry. Incr: the amount. Scan: about how many keys to return
+	Cursor   uint64   // for Scan: 0, or the Int of the last reply
+	Token    Token    // if not zero, a repeat of this write gets the first reply and does nothing
+	Backup   BackupID // if not zero, the command is part of that backup's restore, and has no Token
 }
 
 // A Verb is what a command does. The comments say what its Reply holds.
@@ -43,7 +44,10 @@ const (
 	Delete // Int: how many keys went
 	Incr   // Int: the new value
 	Expire // Int: 1 if the key exists and the condition held, else 0
-	Fence  // from now on no token made before Unix millisecond N runs. Int: the log time in milliseconds
+
+	Open  // ends a restore. From now on no token made before Unix millisecond N runs
+	Close // begins a restore, or goes on with it. Int: the highest Mark
+	Mark  // records that the restore has got as far as N
 )
 
 // CursorBits is the width of a Scan cursor; the bits above are free to name the group.
@@ -69,11 +73,11 @@ const (
 type Expiry uint8
 
 const (
-	Never Expiry = iota
-	Keep         // each key keeps the expiry that it has
-	After        // N milliseconds from now
-	At           // at Unix millisecond N, by the leader's wall clock as it is now
-	AtLog        // at millisecond N of log time, so that keys restored by separate ops still go together
+	Never      Expiry = iota
+	Keep              // each key keeps the expiry that it has
+	After             // N milliseconds from now
+	At                // at Unix millisecond N, by the leader's wall clock as it is now
+	AfterClose        // N milliseconds after the group's Close, so that keys restored by separate ops still go together
 )
 
 // A Token is a UUIDv7: it begins with the time at which it was made.
@@ -83,7 +87,7 @@ func (t Token) unixMilli() int64 { return int64(binary.BigEndian.Uint64(t[:]) >>
 
 // An Op is one encoded Command, as it sits in the log:
 //
-//	verb, condition, expiry, flags, [token], n, cursor, expect, key count, (key, [value])...
+//	verb, condition, expiry, flags, [token or backup], n, cursor, expect, key count, (key, [value])...
 //
 // Numbers are varints, and strings follow their length.
 type Op []byte
@@ -93,6 +97,8 @@ const (
 
 	flagPrevious = 1 << 0
 	flagToken    = 1 << 1
+	flagBackup   = 1 << 2
+	flagsKnown   = flagPrevious | flagToken | flagBackup
 )
 
 // Writes reports whether op must go through the log.
@@ -110,9 +116,15 @@ func (c *Command) Append(op Op) Op {
 	if c.Token != (Token{}) {
 		flags |= flagToken
 	}
+	if c.Backup != 0 {
+		flags |= flagBackup
+	}
 	op = append(op, byte(c.Verb), byte(c.If), byte(c.Expiry), flags)
 	if flags&flagToken != 0 {
 		op = append(op, c.Token[:]...)
+	}
+	if flags&flagBackup != 0 {
+		op = binary.AppendUvarint(op, uint64(c.Backup))
 	}
 	op = binary.AppendVarint(op, c.N)
 	op = binary.AppendUvarint(op, c.Cursor)
@@ -142,6 +154,9 @@ func (c *Command) Decode(op Op) bool {
 	if flags&flagToken != 0 {
 		copy(c.Token[:], d.Take(uint64(len(c.Token))))
 	}
+	if flags&flagBackup != 0 {
+		c.Backup = BackupID(d.Uint())
+	}
 	c.N = d.Int()
 	c.Cursor = d.Uint()
 	c.Expect = d.Bytes()
@@ -151,13 +166,18 @@ func (c *Command) Decode(op Op) bool {
 			c.Values = append(c.Values, d.Bytes())
 		}
 	}
-	return d.Err() == nil && !d.More() && flags <= flagPrevious|flagToken && c.If <= IfShortensXX && c.Expiry <= AtLog && c.hasItsKeys()
+	return d.Err() == nil && !d.More() && flags <= flagsKnown && c.If <= IfShortensXX && c.Expiry <= AfterClose && c.hasItsParts()
 }
 
-func (c *Command) hasItsKeys() bool {
+func (c *Command) hasItsParts() bool {
+	if c.Backup != 0 && c.Token != (Token{}) {
+		return false
+	}
 	switch c.Verb {
-	case Scan, Count, Freeze, Fence:
+	case Scan, Count, Freeze, Open:
 		return len(c.Keys) == 0
+	case Close, Mark:
+		return len(c.Keys) == 0 && c.Backup != 0
 	case TTL, Length, Incr, Expire:
 		return len(c.Keys) == 1
 	case Get, Exists, Set, Delete:

@@ -74,8 +74,9 @@ func (c *clocks) raiseWatermark() {
 	c.watermark = max(c.watermark, min(c.Agreed-retryWindowMillis, c.newestToken+1))
 }
 
-// TokensBefore returns a Unix millisecond before which every token that has run here was made.
-func (s *State) TokensBefore() int64 { return s.newestToken + 1 }
+// TokensBefore returns a Unix millisecond before which every token was made that has run here,
+// or in a cluster from which this one was restored.
+func (s *State) TokensBefore() int64 { return max(s.newestToken+1, s.watermark) }
 
 func (c *clocks) forgotten(rank uint64, expiry int64) bool {
 	return int64(rank>>16) < c.watermark && c.expired(expiry)

@@ -17,6 +17,10 @@ func (s *State) Read(op Op, now time.Duration, r *Reply) {
 		r.Err = Malformed
 		return
 	}
+	r.Err = s.restoration.admit(c)
+	if r.Err != OK {
+		return
+	}
 	switch c.Verb {
 	case Get:
 		s.addValues(c.Keys, r)
@@ -34,11 +38,14 @@ func (s *State) Read(op Op, now time.Duration, r *Reply) {
 	case Scan:
 		s.scan(c.Cursor, int(min(max(c.N, 1), scanKeysMax)), r)
 	case Count:
-		r.Int = int64(s.keys.records - s.keys.schedule.expired(0, s.Log.Milliseconds()))
+		r.Int = int64(s.count())
 	case Freeze:
 		r.Frozen = s.Freeze()
 	}
 }
+
+// count returns the number of keys that have not expired.
+func (s *State) count() int { return s.keys.records - s.keys.schedule.expired(0, s.Log.Milliseconds()) }
 
 func (s *State) addValues(keys [][]byte, r *Reply) {
 	total := 0

@@ -78,6 +78,12 @@ const (
 	TokenTooNew
 	TokenTooOld // the one error that leaves open whether an earlier attempt took effect
 	TooMuchToKeep
+	Restoring
+
+	// Only a restore's own commands get these.
+	NotEmpty
+	OtherBackup
+	Restored
 )
 
 // String returns the line that a client gets, with Redis's wording where Redis has the error.
@@ -92,5 +98,9 @@ func (e Error) String() string {
 		TokenTooNew:   "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
 		TokenTooOld:   "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's clock",
 		TooMuchToKeep: "TRYAGAIN too many large replies are being remembered at once; nothing was done",
+		Restoring:     "LOADING the cluster is being restored from a backup, and serves once 'tappet restore' has finished; nothing was done",
+		NotEmpty:      "ERR the group has keys",
+		OtherBackup:   "ERR the group is not being restored from this backup",
+		Restored:      "ERR the group's restore has finished",
 	}[e]
 }

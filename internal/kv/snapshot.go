@@ -15,27 +15,30 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A snapshot is its version, the clocks, the keys and the retry records. Each of the last two is a
-// series of (size, expiry, key length, key, value) in table order, closed by a size of zero. It leaves
-// out what has expired and says nothing of pages, so equal states have equal snapshots.
-const snapshotVersion = 1
+// A snapshot is its version, the clocks, the restoration, the keys and the retry records. Each of the last
+// two is a series of (size, expiry, key length, key, value) in table order, closed by a size of zero. It
+// leaves out what has expired and says nothing of pages, so equal states have equal snapshots.
+//
+// Version 1 has no restoration. Backups outlive programs, so it is still read.
+const snapshotVersion = 2
 
 // A Frozen is a state as it was at one instant. It is safe for concurrent use.
 type Frozen struct {
 	clocks
+	restoration   restoration
 	keys, retries []contents
 }
 
 // Freeze returns the state as it is now. It copies no data: a page is copied when it next changes.
 func (s *State) Freeze() *Frozen {
-	return &Frozen{s.clocks, s.keys.view(true), s.retries.view(true)}
+	return &Frozen{s.clocks, s.restoration, s.keys.view(true), s.retries.view(true)}
 }
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = (&Frozen{s.clocks, s.keys.view(false), s.retries.view(false)}).WriteTo(hash) // a hash never fails
+	_, _ = (&Frozen{s.clocks, s.restoration, s.keys.view(false), s.retries.view(false)}).WriteTo(hash) // a hash never fails
 	return hash.Sum64()
 }
 
@@ -68,6 +71,7 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 	for _, clock := range f.fields() {
 		buffer = binary.AppendUvarint(buffer, uint64(*clock))
 	}
+	buffer = f.restoration.append(buffer)
 	writeTable(f.keys, func(e entry) bool { return f.expired(e.expiry) })
 	writeTable(f.retries, func(e entry) bool { return f.forgotten(e.rank, e.expiry) })
 	flush()
@@ -78,17 +82,26 @@ func (c *clocks) fields() [5]*int64 {
 	return [...]*int64{(*int64)(&c.Log), &c.Wall, &c.Agreed, &c.watermark, &c.newestToken}
 }
 
+func (r *restoration) append(b []byte) []byte {
+	return wire.AppendUints(b, uint64(r.backup), wire.Bit(r.closed), uint64(r.closedAt), uint64(r.progress))
+}
+
 // Load reads a snapshot, to the end of r.
 func Load(r io.Reader) (*State, error) {
 	s := New()
 	in := snapshotReader{in: bufio.NewReader(r)}
-	if version := in.number(); in.err == nil && version != snapshotVersion {
-		return nil, fmt.Errorf("snapshot has format %d, and this program reads format %d", version, snapshotVersion)
+	version := in.number()
+	if version > snapshotVersion {
+		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", version, snapshotVersion)
 	}
+	in.require(version > 0)
 	for _, clock := range s.fields() {
 		*clock = int64(in.number())
 	}
 	in.require(s.Log >= 0 && s.Log < math.MaxInt64-time.Minute)
+	if version > 1 {
+		s.restoration = in.restoration()
+	}
 	for key, value, expiry := in.record(); key != nil; key, value, expiry = in.record() {
 		s.keys.put(rankOf(key), key, value, expiry)
 	}
@@ -140,6 +153,10 @@ func (r *snapshotReader) number() uint64 {
 		return 0
 	}
 	return n
+}
+
+func (r *snapshotReader) restoration() restoration {
+	return restoration{backup: BackupID(r.number()), closed: r.number() != 0, closedAt: int64(r.number()), progress: int64(r.number())}
 }
 
 // record returns the next record, valid until the next call, or a nil key at the end of a series.

@@ -26,6 +26,8 @@ type State struct {
 	keys    table // ranked by hash
 	retries table // ranked by the token's time
 
+	restoration restoration
+
 	entryKeptBytes int // since the last Advance; snapshots fall between entries, so it needs no place in one
 
 	// Reused by every command.

@@ -136,7 +136,7 @@ func TestLoadRefusesAnythingButAWholeSnapshot(t *testing.T) {
 }
 
 func FuzzOp(f *testing.F) {
-	for verb := Get; verb <= Fence; verb++ {
+	for verb := Get; verb <= Mark; verb++ {
 		c := Command{Verb: verb, Keys: [][]byte{seat(0)}, Values: keys("1"), N: 5, Expiry: After, Token: tokenAt(today, 9)}
 		f.Add([]byte(c.Append(nil)))
 	}

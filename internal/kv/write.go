@@ -13,9 +13,14 @@ func (s *State) Apply(op Op, r *Reply) {
 		r.Budget = noBudget{}
 	}
 	r.Reset()
-	switch c := &s.command; {
-	case !c.Decode(op) || !op.Writes():
+	c := &s.command
+	if !c.Decode(op) || !op.Writes() {
 		r.Err = Malformed
+		return
+	}
+	r.Err = s.restoration.admit(c)
+	switch {
+	case r.Err != OK: // not remembered, so that the token can run once the group is open
 	case c.Token == Token{}:
 		s.write(c, r)
 	default:
@@ -70,8 +75,13 @@ func (s *State) write(c *Command, r *Reply) {
 			s.set(c.Keys[0], s.buffer, expiry)
 			r.Int = 1
 		}
-	case Fence:
-		s.watermark, r.Int = max(s.watermark, c.N), millisUp(s.Log)
+	case Close:
+		r.Int, r.Err = s.close(c.Backup)
+	case Mark:
+		s.restoration.progress = max(s.restoration.progress, c.N)
+	case Open:
+		s.restoration.closed = false
+		s.watermark = max(s.watermark, c.N)
 	}
 }
 
@@ -110,20 +120,19 @@ func (s *State) holds(c *Command, key []byte, proposed int64) bool {
 // expiryOf puts a command's expiry in log time. This is the only use of the leader's wall clock,
 // so no later step of it can move the end of a hold.
 func (s *State) expiryOf(c *Command) int64 {
-	millis := c.N
+	from, millis := millisUp(s.Log), c.N
 	switch c.Expiry {
 	case Never, Keep:
 		return never
-	case AtLog:
-		return c.N
+	case AfterClose:
+		from = s.restoration.closedAt
 	case At:
 		millis = max(c.N, 0) - max(s.Wall, 0)
 	}
 	if millis <= 0 {
 		return 0
 	}
-	now := millisUp(s.Log)
-	return now + min(millis, never-1-now)
+	return from + min(millis, never-1-from)
 }
 
 // add is INCRBY. Like Redis, it takes for a number only what it would have written itself.

@@ -30,6 +30,17 @@ type Sample struct {
 	Cluster cluster.Overview
 }
 
+// restoring returns those of the node's groups that are closed until a restore has finished.
+func (s *Sample) restoring() map[placement.GroupID]bool {
+	closed := map[placement.GroupID]bool{}
+	for _, r := range s.Node.Groups {
+		if r.Restoring {
+			closed[r.Group] = true
+		}
+	}
+	return closed
+}
+
 // A Monitor is an http.Handler that changes nothing.
 type Monitor struct {
 	http.ServeMux

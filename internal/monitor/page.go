@@ -122,9 +122,14 @@ func (p *page) addNodes() {
 
 func (p *page) addGroups(c *census) {
 	most := slices.MaxFunc(p.Cluster.Groups, func(a, b cluster.GroupOverview) int { return a.Load - b.Load }).Load
+	restoring := p.restoring()
 	for _, g := range p.Cluster.Groups[1:] {
 		row := groupRow{g, c.health[g.ID], cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load / max(most, 1)}
-		if p.Groups = append(p.Groups, row); row.Health != stopped {
+		if restoring[g.ID] {
+			row.Health = stopped
+		}
+		p.Groups = append(p.Groups, row)
+		if row.Health != stopped {
 			p.GroupsServing++
 		}
 	}

@@ -31,6 +31,9 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		return all
 	}
 
+	if len(s.restoring()) > 0 {
+		say(stopped, "The cluster is being restored, and serves once 'tappet restore' has finished. If that has stopped, run it again.")
+	}
 	stoppedData := slices.DeleteFunc(slices.Clone(c.groups[stopped]), func(g placement.GroupID) bool { return g == placement.Meta })
 	if len(stoppedData) > 0 {
 		say(stopped, "%s cannot serve, for lack of a leader or a majority. An election takes a few seconds; past that, start the nodes that are down.",
@@ -53,7 +56,7 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		switch {
 		case len(c.brink) > 0:
 			text += fmt.Sprintf(" One more failure would stop %s.", several("group", c.brink))
-		case len(stoppedData) == 0:
+		case len(stoppedData) == 0 && len(s.restoring()) == 0:
 			text += " Every group still serves."
 		}
 		say(degraded, "%s Restart what is down or, if it is gone for good, run 'tappet node remove'.", text)

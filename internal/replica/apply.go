@@ -19,12 +19,16 @@ type machine struct {
 
 	replayed uint64 // the writes up to this index were in it from the start
 
-	bytes int64 // as last measured
-	keys  int
+	bytes     int64 // as last measured
+	keys      int
+	restoring bool
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
-func (r *Replica) Measure() { r.bytes, r.keys = r.State().Size(), r.State().Keys() }
+func (r *Replica) Measure() {
+	state := r.State()
+	r.bytes, r.keys, r.restoring = state.Size(), state.Keys(), state.Restoring()
+}
 
 // State returns what has been applied, which may be stale. It must not be changed.
 func (r *Replica) State() *kv.State {

@@ -28,6 +28,8 @@ type Status struct {
 	Followers []Follower `json:"followers,omitempty"` // known to the leader only
 	Keys      int        `json:"keys"`
 	Bytes     int64      `json:"bytes"`
+	// Restoring means that the group is closed to clients until a restore has finished.
+	Restoring bool `json:"restoring,omitempty"`
 	Counts
 	// Waiting says, in words, why the replica takes no part yet.
 	Waiting string `json:"waiting,omitempty"`
@@ -48,7 +50,7 @@ func (r *Replica) Status() Status {
 		Voters: nodesOf(r.config.Voters), Learners: nodesOf(r.config.Learners),
 		Changing: r.config.joint() || r.lead != nil && r.applied.Index < r.lead.settlesAt,
 		Settled:  len(r.config.members()) == len(r.wanted.Members) && !r.config.joint() && r.hasWantedVoters(),
-		Keys:     r.keys, Bytes: r.bytes, Counts: r.counts, Waiting: r.waitingFor(),
+		Keys:     r.keys, Bytes: r.bytes, Restoring: r.restoring, Counts: r.counts, Waiting: r.waitingFor(),
 	}
 	if r.lead != nil {
 		s.Settled = s.Settled && r.settled()

@@ -1,0 +1,100 @@
+package kv
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+const monday, tuesday BackupID = 1, 2
+
+func restoreSeat(from BackupID, key string) Command {
+	return Command{Verb: Set, Keys: keys(key), Values: keys("ann"), Expiry: AfterClose, N: 1000, Backup: from}
+}
+
+func TestClosedGroupRunsOnlyItsRestore(t *testing.T) {
+	s := New()
+	s.Advance(Stamp{Agreed: today})
+	expect(t, s, restoreSeat(monday, "a"), OtherBackup)
+	expect(t, s, Command{Verb: Open, Backup: monday}, OtherBackup)
+	expect(t, s, Command{Verb: Close, Backup: monday}, "0")
+	expect(t, s, restoreSeat(monday, "a"), "1")
+	expect(t, s, Command{Verb: Mark, N: 5, Backup: monday}, "0")
+	expect(t, s, Command{Verb: Mark, N: 3, Backup: monday}, "0")
+
+	s = reload(t, s)
+	before := s.Digest()
+	for _, c := range []Command{
+		{Verb: Get, Keys: keys("b")}, {Verb: Scan}, {Verb: Count}, {Verb: Freeze}, {Verb: Open},
+		{Verb: Delete, Keys: keys("a")}, increment(tokenAt(today, 1)),
+	} {
+		expect(t, s, c, Restoring)
+	}
+	for _, c := range []Command{{Verb: Close}, {Verb: Mark, N: 9}, {Verb: Open}, restoreSeat(0, "b")} {
+		c.Backup = tuesday
+		expect(t, s, c, OtherBackup)
+	}
+	expect(t, s, Command{Verb: Close, Backup: monday}, "5")
+	if s.Digest() != before {
+		t.Fatal("the state changed")
+	}
+	expect(t, s, Command{Verb: Open, Backup: monday}, "0")
+	expect(t, s, increment(tokenAt(today, 1)), "1")
+}
+
+func TestOnlyAnEmptyGroupCloses(t *testing.T) {
+	s := holdSeats(1)
+	expect(t, s, Command{Verb: Close, Backup: monday}, NotEmpty)
+	expect(t, s, Command{Verb: Count}, "1")
+	s.Advance(Stamp{Log: time.Second})
+	expect(t, s, Command{Verb: Close, Backup: monday}, "0")
+}
+
+func TestNoLateCommandOfARestoreTouchesAnOpenGroup(t *testing.T) {
+	s := New()
+	restore := []Command{{Verb: Close, Backup: monday}, restoreSeat(monday, "a"), {Verb: Mark, N: 1, Backup: monday}, {Verb: Open, Backup: monday}}
+	for _, c := range restore {
+		do(s, c)
+	}
+	expect(t, s, Command{Verb: Delete, Keys: keys("a")}, "1")
+	s = reload(t, s)
+	for _, c := range restore {
+		expect(t, s, c, Restored)
+		c.Backup = tuesday
+		expect(t, s, c, OtherBackup)
+	}
+	expect(t, s, Command{Verb: Count}, "0")
+}
+
+func TestRestoredHoldsEndTogetherHoweverOftenTheyAreSent(t *testing.T) {
+	s := New()
+	for i, c := range []Command{
+		{Verb: Close, Backup: monday}, restoreSeat(monday, "a"), {Verb: Close, Backup: monday},
+		restoreSeat(monday, "b"), restoreSeat(monday, "a"), {Verb: Open, Backup: monday},
+	} {
+		s.Advance(Stamp{Log: time.Minute + time.Duration(i)*100*time.Millisecond})
+		do(s, c)
+		s = reload(t, s)
+	}
+	s.Advance(Stamp{Log: time.Minute + time.Second - 1})
+	expect(t, s, Command{Verb: Count}, "2")
+	s.Advance(Stamp{Log: time.Minute + time.Second})
+	expect(t, s, Command{Verb: Count}, "0")
+}
+
+func TestOldTokensStayRefusedThroughASecondRestore(t *testing.T) {
+	s := New()
+	do(s, Command{Verb: Close, Backup: monday})
+	do(s, Command{Verb: Open, N: today, Backup: monday})
+	if got := reload(t, s).TokensBefore(); got != today {
+		t.Fatalf("tokens before %d, want %d", got, int64(today))
+	}
+}
+
+func TestSnapshotOfVersion1Loads(t *testing.T) {
+	s, err := Load(bytes.NewReader([]byte("\x01" + "\x00\x00\x00\x00\x00" + "\x05\x00\x01aann\x00" + "\x00")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, Command{Verb: Get, Keys: keys("a")}, "0 'ann'")
+}
