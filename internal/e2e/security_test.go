@@ -130,7 +130,7 @@ func (f fortress) sayHello(t *testing.T, wrap func(net.Conn) net.Conn) (net.Conn
 		}
 	}
 	var answer struct{ Error string }
-	err = errors.Join(gossip.WriteFrame(conn, map[string]any{"protocol": 2, "purpose": "raft", "cluster": o.Cluster, "from": from}),
+	err = errors.Join(gossip.WriteFrame(conn, map[string]any{"protocol": 3, "purpose": "raft", "cluster": o.Cluster, "from": from}),
 		gossip.ReadFrame(conn, &answer, 1<<10))
 	if answer.Error != "" {
 		t.Fatalf("the hello was read, and answered: %s", answer.Error)
