@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"admin", "server"},
 	{"cluster", "node"},
 	{"disk", "peer", "gossip", "security", "check"},
-	{"engine", "wal", "check/replay", "check/search", "check/synth"},
+	{"engine", "wal", "check/confirm", "check/replay", "check/search", "check/synth", "history/jepsen"},
 	{"replica"},
 	{"kv"},
 	{"placement", "wire", "resp", "poll", "tcp", "pause", "history"},
@@ -42,7 +42,7 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core    = []string{"engine", "replica", "kv", "placement", "wire"}
-	checker = []string{"check", "check/replay", "check/search", "check/synth", "history"}
+	checker = []string{"check", "check/confirm", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
 	client = []string{"client", "client/booking", "history", "pause", "placement", "resp", "security", "tcp", "wal", "wire"}

@@ -125,7 +125,7 @@ func BenchmarkBesidePorcupine(b *testing.B) {
 				defer reportMemory(b)()
 				finished := 0.0
 				for b.Loop() {
-					if askPorcupine(ops, patience) != porcupine.Unknown {
+					if askPorcupine(ops, world{}, patience) != porcupine.Unknown {
 						finished++
 					}
 				}

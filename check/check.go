@@ -3,7 +3,7 @@
 //
 // It needs nothing from the store, and trusts nothing, itself included. Valid is said only once a
 // separate replayer has verified a full order. Invalid comes with a few operations that contradict
-// each other. Everything else is Inconclusive.
+// each other, and is said only once a separate search agrees. Everything else is Inconclusive.
 //
 //	input.go   files or operations, in chunks that are parsed in parallel
 //	spool.go   keys that share an operation form a group; groups are kept on disk until needed
@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,7 +37,10 @@ const DefaultMemoryBytesMax = 7 << 30
 
 // Options adjust a check. The zero value is ready to use.
 type Options struct {
-	// Timeout, if not zero, ends the check as the context does.
+	// Initial is what each key holds before the history.
+	Initial Initial
+	// Timeout, if not zero, ends the check as the context does. With neither, keys that prove hard
+	// are given up after two minutes.
 	Timeout time.Duration
 	// MemoryBytesMax is what the check plans for. More of a history than fits goes to a temporary file.
 	MemoryBytesMax int64
@@ -50,9 +54,21 @@ type Options struct {
 	Progress func(Progress)
 }
 
+func (o *Options) validate() error {
+	switch {
+	case o.ClockError < 0 || o.ClockError > 24*time.Hour:
+		return errors.New("the clock error must be from 0 to 24h")
+	case !(o.ClockRateError >= 0 && o.ClockRateError < 1):
+		return errors.New("the clock rate error must be from 0 to below 1")
+	case o.Initial.Any && o.Initial.Value.Present:
+		return errors.New("keys start with any value or with one value, not both")
+	}
+	return nil
+}
+
 // Progress is how far a stage of a check has come. Total is 0 if it is not known.
 type Progress struct {
-	Stage       string // "reading" counts bytes; "checking" and "shrinking" count operations
+	Stage       string // "reading" counts bytes; "checking" counts operations
 	Done, Total int64
 }
 
@@ -62,7 +78,7 @@ func Ops(ctx context.Context, ops []history.Op, options Options) (Result, error)
 	return run(ctx, opsInput(ops), options)
 }
 
-// Files checks one history that is spread over one or more files.
+// Files checks one history that is spread over one or more files; "-" is standard input.
 // An error means that the history is unusable: unreadable, malformed, cut off or empty.
 func Files(ctx context.Context, paths []string, options Options) (Result, error) {
 	if len(paths) == 0 {
@@ -71,7 +87,9 @@ func Files(ctx context.Context, paths []string, options Options) (Result, error)
 	if f := options.Format; f != Detect && f != JSONL && f != Jepsen {
 		return Result{}, fmt.Errorf("the format must be %s or %s, not %q", JSONL, Jepsen, f)
 	}
-	return run(ctx, &filesInput{paths: paths, format: options.Format}, options)
+	in := &filesInput{paths: paths, format: options.Format, copies: make([]*os.File, len(paths))}
+	defer in.close()
+	return run(ctx, in, options)
 }
 
 // A checker is one check under way.
@@ -87,8 +105,8 @@ type checker struct {
 }
 
 func run(ctx context.Context, in input, options Options) (Result, error) {
-	if options.ClockError < 0 || !(options.ClockRateError >= 0 && options.ClockRateError < 1) {
-		return Result{}, errors.New("the clock error must not be negative, and the clock rate error must be from 0 to below 1")
+	if err := options.validate(); err != nil {
+		return Result{}, err
 	}
 	c := &checker{Options: options}
 	c.MemoryBytesMax = cmp.Or(c.MemoryBytesMax, DefaultMemoryBytesMax)
@@ -119,7 +137,6 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	unsettled := c.settleAll(ctx, c.spool.groups())
 	if r := c.refutation; r != nil {
 		result.Verdict = Invalid
-		c.begin("shrinking", int64(len(r.core)))
 		c.explain(ctx, in, r, &result)
 		return result, nil
 	}
@@ -132,7 +149,10 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 const (
 	firstEffort  = 100_000
 	effortGrowth = 16
-	effortMax    = firstEffort * effortGrowth * effortGrowth // unless there is a time limit
+	effortMax    = firstEffort * effortGrowth * effortGrowth // for shrinking
+
+	// patience is how long hard keys get when the check has no time limit.
+	patience = 2 * time.Minute
 )
 
 // loadedGroupsMax is small, so that one batch is nearly done before the next is loaded.
@@ -149,15 +169,20 @@ func (c *checker) settleAll(ctx context.Context, groups []*group) (unsettled []*
 			g.gaveUp = fmt.Sprintf("it would take about %d MiB, over the memory limit", need>>20+1)
 		}
 	}
-	_, timed := ctx.Deadline()
 	for effort := firstEffort; ctx.Err() == nil; effort *= effortGrowth {
 		open := slices.DeleteFunc(slices.Clone(groups), func(g *group) bool { return g.gaveUp != "" })
-		if len(open) == 0 || effort > effortMax && !timed || effort > math.MaxInt/effortGrowth {
+		if len(open) == 0 || effort > math.MaxInt/effortGrowth {
 			break
 		}
 		limits := search.Limits{Effort: effort, MemoryBytes: c.MemoryBytesMax / 4 / int64(min(len(open), runtime.GOMAXPROCS(0)))}
 		c.pass(ctx, open, limits, stop)
 		groups = slices.DeleteFunc(groups, func(g *group) bool { return g.valid })
+		if _, timed := ctx.Deadline(); !timed {
+			// Only now does the clock start, so that a long history of easy keys is never cut short.
+			var cancel func()
+			ctx, cancel = context.WithTimeout(ctx, patience)
+			defer cancel()
+		}
 	}
 	return groups
 }
@@ -203,7 +228,7 @@ func (c *checker) pass(ctx context.Context, groups []*group, limits search.Limit
 func (c *checker) describe(ctx context.Context, unsettled []*group) (list []Unfinished) {
 	at := map[string]int{}
 	for _, g := range unsettled {
-		reason := cmp.Or(g.gaveUp, whyEnded(ctx), "the search found neither an order nor a contradiction; with a time limit it goes on until then")
+		reason := cmp.Or(g.gaveUp, whyEnded(ctx), "the search found neither an order nor a contradiction in "+patience.String()+"; a longer time limit may help")
 		if _, listed := at[reason]; !listed {
 			at[reason] = len(list)
 			list = append(list, Unfinished{Reason: reason})

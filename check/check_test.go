@@ -22,7 +22,7 @@ import (
 
 // TestTranscripts checks each history in testdata as a file. Run it with -rewrite, and read the diff.
 func TestTranscripts(t *testing.T) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
 		dir := t.TempDir()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var options check.Options
@@ -30,6 +30,10 @@ func TestTranscripts(t *testing.T) {
 				switch arg.Key {
 				case "final-newline": // which a transcript cannot show
 					d.Input += "\n"
+				case "initial":
+					if err := options.Initial.UnmarshalText([]byte(arg.Vals[0])); err != nil {
+						return err.Error()
+					}
 				case "clock-error":
 					options.ClockError, _ = time.ParseDuration(arg.Vals[0])
 				case "clock-rate-error":

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/check/internal/confirm"
 	"github.com/harrowgate/tappet/check/internal/search"
 	"github.com/harrowgate/tappet/history"
 )
@@ -17,12 +18,40 @@ import (
 // shrinkTimeMax applies when the check has no time limit of its own.
 const shrinkTimeMax = time.Minute
 
-// explain fills in the counterexample. The verdict stands however far it gets.
+// prove shrinks a refutation, and returns nil if a search that shares nothing with the first agrees.
+func (c *checker) prove(ctx context.Context, r *refutation) error {
+	budget := shrinkTimeMax
+	if deadline, timed := ctx.Deadline(); timed {
+		budget = time.Until(deadline) / 2
+	}
+	shrinking, cancel := context.WithTimeout(ctx, budget)
+	defer cancel()
+	r.minimal = c.shrink(shrinking, r)
+
+	// What was found just before the end is worth one more second.
+	confirming, cancel := context.WithTimeout(context.WithoutCancel(ctx), budget+time.Second)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
+	claim := confirm.Claim{
+		Core: r.operations(), Keys: r.keys, FromStart: slices.Contains(r.core, initialState),
+		ClockError: c.ClockError, ClockRateError: c.ClockRateError,
+	}
+	if !c.Initial.Any {
+		claim.Initial = new(recorded(c.Initial.Value))
+	}
+	return confirm.Verify(confirming, r.records, claim, min(c.MemoryBytesMax/4, 256<<20))
+}
+
+func (r *refutation) operations() []int {
+	return slices.DeleteFunc(slices.Clone(r.core), func(i int) bool { return i == initialState })
+}
+
+// explain fills in the counterexample.
 func (c *checker) explain(ctx context.Context, in input, r *refutation, result *Result) {
-	result.Minimal = c.shrink(ctx, r)
+	result.Minimal, result.initial = r.minimal, c.Initial
 	result.CoreKeys = slices.Sorted(maps.Keys(r.keys))
-	result.StartsAbsent = slices.Contains(r.core, startsAbsent)
-	core := slices.DeleteFunc(r.core, func(i int) bool { return i == startsAbsent })
+	result.NeedsInitial = slices.Contains(r.core, initialState)
+	core := r.operations()
 
 	quote := func(ops []int) (quotes []Quote) {
 		slices.SortFunc(ops, func(a, b int) int { return cmp.Or(cmp.Compare(r.spans[a].from, r.spans[b].from), a-b) })
@@ -41,9 +70,8 @@ func (c *checker) explain(ctx context.Context, in input, r *refutation, result *
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second) // enough for most files
 		defer cancel()
 	}
-	if result.untimed = in.untimed(); in.canReread() {
-		restore(ctx, in, result.Core, result.Sources)
-	}
+	result.untimed = in.untimed()
+	restore(ctx, in, result.Core, result.Sources)
 }
 
 // shrink takes out of the core all that it can, and reports whether every operation that is left
@@ -53,11 +81,6 @@ func (c *checker) explain(ctx context.Context, in input, r *refutation, result *
 // Deleting it would leave its readers unexplained, a contradiction that was never in the history.
 func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 	defer func() { _ = recover() }() // a bug here costs minimality, and the core so far is still right
-	if _, timed := ctx.Deadline(); !timed {
-		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, shrinkTimeMax)
-		defer cancel()
-	}
 	limits := search.Limits{Effort: firstEffort, MemoryBytes: c.MemoryBytesMax / 4}
 	shrinkOps := func(keys map[string]bool) (sure bool) {
 		sure = true
@@ -71,7 +94,6 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 				if outcome == search.Impossible {
 					r.core, r.keys = core, keys
 					r.dropDistantWrites()
-					c.done.Store(c.total.Load() - int64(len(core)))
 				}
 				return outcome
 			})
@@ -84,7 +106,7 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 		if keys == nil {
 			keys = map[string]bool{}
 			for _, i := range r.core {
-				if i != startsAbsent {
+				if i != initialState {
 					maps.Copy(keys, setOf(r.records.Op(i).Keys...))
 				}
 			}
@@ -124,7 +146,7 @@ const (
 
 func (r *refutation) worth(i int) int {
 	switch {
-	case i == startsAbsent:
+	case i == initialState:
 		return worthLeast
 	case r.spans[i].writes:
 		return worthWrite
@@ -201,7 +223,7 @@ func found(op *history.Op, k int) history.Value {
 	switch {
 	case len(op.Saw) > 0 && op.Kind == history.Incr && op.Outcome == history.OK:
 		n, _ := strconv.ParseInt(op.Saw[k].Text, 10, 64)
-		return history.Some(strconv.FormatInt(n-op.By, 10))
+		return history.Some(strconv.FormatInt(n-op.Step(k).By, 10))
 	case len(op.Saw) > 0:
 		return op.Saw[k]
 	case op.If == history.IfEquals && op.Outcome == history.OK:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -106,21 +107,34 @@ func withExpiries(events []event) []event {
 	return events
 }
 
-// askPorcupine takes a timeout of 0 for none.
-func askPorcupine(ops []history.Op, timeout time.Duration) porcupine.CheckResult {
-	var events []event
+func eventsOf(ops []history.Op) (events []event) {
 	for _, op := range ops {
 		if op.Answered() || op.Outcome == history.Unknown && op.Kind != history.Get {
 			events = append(events, event{op: op})
 		}
 	}
+	return events
+}
+
+func filledWith(v history.Value) world { return world{values: [3]history.Value{v, v, v}} }
+
+// hasOrder is the verdict. Porcupine takes one start, so where there are many it cannot give it.
+func hasOrder(ops []history.Op, initial check.Initial) bool {
+	if initial.Any {
+		return someOrder(everyStart(eventsOf(ops), [3]bool{}), withExpiries(eventsOf(ops)))
+	}
+	return askPorcupine(ops, filledWith(initial.Value), 0) == porcupine.Ok
+}
+
+// askPorcupine takes a timeout of 0 for none.
+func askPorcupine(ops []history.Op, start world, timeout time.Duration) porcupine.CheckResult {
 	var operations []porcupine.Operation
-	for _, e := range withExpiries(events) {
+	for _, e := range withExpiries(eventsOf(ops)) {
 		operations = append(operations, porcupine.Operation{Input: e, Call: e.op.Call, Return: e.end()})
 	}
 	// What never returns can come last of all, which is as good as never.
 	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init: func() any { return world{} },
+		Init: func() any { return start },
 		Step: func(w, e, _ any) (bool, any) {
 			after, ok := w.(world).next(e.(event))
 			return ok, after
@@ -168,8 +182,8 @@ func someOrder(starts []world, events []event) bool {
 	return slices.ContainsFunc(starts, func(w world) bool { return try(state{world: w}) })
 }
 
-// coreHasOrder builds the problem that check.Result.Core describes.
-func coreHasOrder(ops []history.Op, lines []int, startsAbsent bool) bool {
+// coreHasOrder builds the problem that check.Result.Core describes; initial is nil unless the core needs it.
+func coreHasOrder(ops []history.Op, lines []int, initial *check.Initial) bool {
 	from, to := int64(math.MaxInt64), int64(math.MinInt64)
 	for _, line := range lines {
 		from, to = min(from, ops[line-1].Call), max(to, ops[line-1].Return)
@@ -179,17 +193,29 @@ func coreHasOrder(ops []history.Op, lines []int, startsAbsent bool) bool {
 	for _, op := range ops {
 		writes := op.Kind != history.Get && (op.Outcome == history.OK || op.Outcome == history.Unknown)
 		inCore := slices.Contains(lines, op.Line)
-		if inCore || writes && op.Call <= to && (startsAbsent || !op.Answered() || op.Return >= from) {
+		if inCore || writes && op.Call <= to && (initial != nil || !op.Answered() || op.Return >= from) {
 			events = append(events, event{op: op, optional: !inCore})
 		}
 		for _, key := range op.Keys {
 			expiring[keyIndex(key)] = expiring[keyIndex(key)] || writes && op.TTL > 0
 		}
 	}
-	starts := []world{{}}
-	if startsAbsent {
-		return someOrder(starts, withExpiries(events))
+	switch {
+	case initial != nil && initial.Any:
+		expiring = [3]bool{}
+	case initial != nil:
+		return someOrder([]world{filledWith(initial.Value)}, withExpiries(events))
 	}
+	for k := range expiring {
+		if expiring[k] {
+			events = append(events, event{op: history.Op{Call: math.MinInt64}, lease: -1 - k})
+		}
+	}
+	return someOrder(everyStart(events, expiring), withExpiries(events))
+}
+
+func everyStart(events []event, expiring [3]bool) []world {
+	starts := []world{{}}
 	for k := range expiring {
 		others := starts
 		for _, text := range startingValues(events, k) {
@@ -200,11 +226,8 @@ func coreHasOrder(ops []history.Op, lines []int, startsAbsent bool) bool {
 				starts = append(starts, w)
 			}
 		}
-		if expiring[k] {
-			events = append(events, event{op: history.Op{Call: math.MinInt64}, lease: -1 - k})
-		}
 	}
-	return someOrder(starts, withExpiries(events))
+	return starts
 }
 
 // startingValues returns one of each kind of value that the events can tell apart in key k.

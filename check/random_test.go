@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
 )
@@ -27,7 +25,7 @@ var (
 
 // randomHistory runs a few operations against a correct store, and then usually garbles some.
 // Each seed draws its own mix of features, so that rare combinations get whole histories.
-func randomHistory(seed uint64) []history.Op {
+func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	chance := func(p float64) bool { return r.Float64() < p }
 	pick := func(ps ...float64) float64 { return oneOf(r, ps...) }
@@ -44,8 +42,17 @@ func randomHistory(seed uint64) []history.Op {
 
 	var w world
 	var now int64
-	var ops []history.Op
 	texts := []string{"0", "1", "x"}
+	switch r.IntN(8) {
+	case 0:
+		initial.Value = history.Some(oneOf(r, texts...))
+		w = filledWith(initial.Value)
+	case 1:
+		initial.Any = true
+		for k := range w.values {
+			w.values[k] = oneOf(r, history.Value{}, history.Some("1"), history.Some("7"), history.Some("x"), history.Some("y"))
+		}
+	}
 	anyText := func() string { return texts[max(len(texts)-1-r.IntN(4), 0)] }
 	for line := range 2 + r.IntN(11) {
 		now += int64(r.IntN(3))
@@ -55,6 +62,10 @@ func randomHistory(seed uint64) []history.Op {
 		op := history.Op{Line: line + 1, Kind: kinds[r.IntN(len(kinds))], Call: now - int64(r.IntN(width)), Return: now + int64(r.IntN(width))}
 		for op.Keys == nil || len(keys) > 1 && len(op.Keys) < 3 && chance(0.4) {
 			op.Keys = append(op.Keys, keys[r.IntN(len(keys))])
+		}
+		distinct := slices.Compact(slices.Sorted(slices.Values(op.Keys)))
+		if op.Kind == history.Incr {
+			op.Keys = distinct
 		}
 		if op.Kind != history.Get && chance(conditional) {
 			op.If = history.Condition(1 + r.IntN(4))
@@ -81,6 +92,7 @@ func randomHistory(seed uint64) []history.Op {
 		case history.Incr:
 			if op.By = 1; unevenSteps {
 				op.By = int64(pick(-1, 0, 1, 2, 2, 3))
+				op.ByZero = op.By == 0
 			}
 		}
 		if (op.Kind == history.Set && !op.KeepTTL || op.Kind == history.Expire) && chance(expiring) {
@@ -92,6 +104,9 @@ func randomHistory(seed uint64) []history.Op {
 			texts = append(texts, op.Saw[0].Text)
 		}
 		if op.Kind != history.Get && !chance(shows) && (op.Kind != history.Incr || chance(0.2)) {
+			op.Saw = nil
+		}
+		if op.Kind != history.Get && len(distinct) < len(op.Keys) {
 			op.Saw = nil
 		}
 		if chance(unknown) {
@@ -116,27 +131,24 @@ func randomHistory(seed uint64) []history.Op {
 		case op.TTL > 0:
 			op.TTL += 5
 		default:
-			op.Outcome = history.Failed
+			op.Outcome, op.Saw = history.Failed, nil
 		}
 	}
-	return ops
+	return ops, initial
 }
 
-func TestAgreesWithPorcupine(t *testing.T) {
+// eachSeed runs a test on all cores. The test reports whether its history was invalid.
+func eachSeed(t *testing.T, test func(seed uint64) (invalid bool, err error)) {
 	var next, invalid atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *historyCount && !t.Failed(); i = next.Add(1) - 1 {
-				ops := randomHistory(*firstSeed + i)
-				result, err := check.Ops(t.Context(), ops, check.Options{})
-				if err == nil {
-					err = judge(ops, result)
-				}
+				bad, err := test(*firstSeed + i)
 				if err != nil {
-					t.Errorf("-seed %d: %v\n%s\n%s", *firstSeed+i, err, dump(ops), result)
+					t.Errorf("-seed %d: %v", *firstSeed+i, err)
 				}
-				if result.Verdict == check.Invalid {
+				if bad {
 					invalid.Add(1)
 				}
 			}
@@ -149,10 +161,24 @@ func TestAgreesWithPorcupine(t *testing.T) {
 	}
 }
 
+func TestAgreesWithPorcupine(t *testing.T) {
+	eachSeed(t, func(seed uint64) (bool, error) {
+		ops, initial := randomHistory(seed)
+		result, err := check.Ops(t.Context(), ops, check.Options{Initial: initial})
+		if err == nil {
+			err = judge(ops, initial, result)
+		}
+		if err != nil {
+			err = fmt.Errorf("%w\n%+v\n%s\n%s", err, initial, dump(ops), result)
+		}
+		return result.Verdict == check.Invalid, err
+	})
+}
+
 // judge returns an error unless the verdict is Porcupine's, and a core is invalid and minimal.
-func judge(ops []history.Op, result check.Result) error {
+func judge(ops []history.Op, initial check.Initial, result check.Result) error {
 	want := check.Invalid
-	if askPorcupine(ops, 0) == porcupine.Ok {
+	if hasOrder(ops, initial) {
 		want = check.Valid
 	}
 	if result.Verdict != want {
@@ -164,16 +190,20 @@ func judge(ops []history.Op, result check.Result) error {
 	for _, q := range result.Core {
 		lines = append(lines, q.Line)
 	}
+	var needed *check.Initial
+	if result.NeedsInitial {
+		needed = &initial
+	}
 	switch {
-	case coreHasOrder(ops, lines, result.StartsAbsent):
+	case coreHasOrder(ops, lines, needed):
 		return fmt.Errorf("the core %v has an order", lines)
 	case !result.Minimal:
 		return fmt.Errorf("the core %v was not shrunk to the end", lines)
-	case result.StartsAbsent && !coreHasOrder(ops, lines, false):
-		return fmt.Errorf("the core %v does not need keys to start absent", lines)
+	case needed != nil && !coreHasOrder(ops, lines, nil):
+		return fmt.Errorf("the core %v does not need the initial state", lines)
 	}
 	for i, line := range lines {
-		if len(lines) > 1 && !coreHasOrder(ops, slices.Concat(lines[:i], lines[i+1:]), result.StartsAbsent) {
+		if len(lines) > 1 && !coreHasOrder(ops, slices.Concat(lines[:i], lines[i+1:]), needed) {
 			return fmt.Errorf("the core %v does not need line %d", lines, line)
 		}
 	}

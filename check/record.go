@@ -40,9 +40,9 @@ func appendRecord(b []byte, op *history.Op, part int, keys []uint32) []byte {
 		b = binary.AppendUvarint(b, uint64(op.TTL))
 	}
 	if op.Kind == history.Incr {
-		b = binary.AppendUvarint(b, uint64(op.By))
+		b = binary.AppendUvarint(b, uint64(op.Step(0).By))
 	}
-	if op.If == history.IfEquals || op.If == history.IfDiffers {
+	if op.If.Compares() {
 		b = appendValue(b, history.Some(op.Expect))
 	}
 	b = binary.AppendUvarint(b, uint64(len(keys)))
@@ -67,6 +67,12 @@ func appendValue(b []byte, v history.Value) []byte {
 	}
 	digest := xxh3.HashString128(v.Text).Bytes()
 	return append(append(append(b, 1+verbatimBytesMax+1), v.Text[:5]...), digest[:]...)
+}
+
+// recorded returns v as a record holds it.
+func recorded(v history.Value) history.Value {
+	d := decoder(appendValue(nil, v))
+	return d.value()
 }
 
 // records are the operations of one group, in the order of the input.
@@ -96,8 +102,9 @@ func (r *records) Op(i int) *history.Op {
 	}
 	if op.Kind == history.Incr {
 		op.By = d.number()
+		op.ByZero = op.By == 0
 	}
-	if op.If == history.IfEquals || op.If == history.IfDiffers {
+	if op.If.Compares() {
 		op.Expect = d.value().Text
 	}
 	for range d.number() {

@@ -13,8 +13,9 @@ import (
 // A refutation is a set of operations of one group that no order explains. See Result.Core for
 // what is assumed of the others.
 type refutation struct {
-	core []int           // operations, and perhaps startsAbsent
-	keys map[string]bool // the only ones that it takes; nil for all
+	core    []int           // operations, and perhaps initialState
+	keys    map[string]bool // the only ones that it takes; nil for all
+	minimal bool
 
 	config   search.Config
 	records  *records
@@ -24,8 +25,8 @@ type refutation struct {
 	expiring map[string]bool // keys that are ever given an expiry
 }
 
-// startsAbsent stands, in a core, for the fact that keys are absent before the history.
-const startsAbsent = -1
+// initialState stands, in a core, for what keys hold before the history.
+const initialState = -1
 
 // A span is when an operation can take effect. It is open-ended if nobody heard the answer.
 type span struct {
@@ -54,7 +55,7 @@ func newRefutation(config search.Config, records *records) *refutation {
 }
 
 func (r *refutation) takeAll() {
-	r.core, r.keys = []int{startsAbsent}, nil
+	r.core, r.keys = []int{initialState}, nil
 	for i, s := range r.spans {
 		if s.answered {
 			r.core = append(r.core, i)
@@ -146,7 +147,7 @@ func gap(a, b int64) float64 { return float64(uint64(max(a, b) - min(a, b))) }
 func (r *refutation) window(core []int) (from, to int64) {
 	from, to = math.MaxInt64, math.MinInt64
 	for _, i := range core {
-		if i == startsAbsent {
+		if i == initialState {
 			from = math.MinInt64
 		} else {
 			from, to = min(from, r.spans[i].from), max(to, r.spans[i].to)
@@ -163,10 +164,12 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 	}
 	core = slices.Sorted(slices.Values(core))
 	config := r.config
-	config.Only, config.AnyStart, config.Expiring = keys, core[0] != startsAbsent, r.expiring
+	config.Only, config.Refuting = keys, true
 	from, to := r.window(core)
-	if !config.AnyStart {
+	if core[0] == initialState {
 		core = core[1:]
+	} else {
+		config.Start = func(key string) search.Start { return search.Start{Any: true, Expiring: r.expiring[key]} }
 	}
 	each := func(add func(int, *history.Op, search.Role)) {
 		for _, i := range core {
@@ -183,6 +186,7 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 
 	if !r.counts {
 		b := newBlur(search.New(config, len(core), len(core)))
+		b.tested[r.config.Start("").Value.Text] = true
 		for _, i := range core {
 			b.note(r.records.Op(i))
 		}

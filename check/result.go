@@ -42,13 +42,13 @@ type Result struct {
 	Keys     int     `json:"keys"`
 
 	// Core is the counterexample, in order of call. No order explains these operations, even if
-	//   - each key held anything at all before the first of them (unless StartsAbsent), and could
+	//   - each key held anything at all before the first of them (unless NeedsInitial), and could
 	//     lose it at any time if the history ever gives that key an expiry; and
 	//   - every other write that overlaps them in time may or may not have taken effect, within its
 	//     own interval and subject to its condition and to what it saw.
 	// Any order of the whole history would be such an order, so there is none.
 	Core         []Quote `json:"core,omitempty"`
-	StartsAbsent bool    `json:"starts_absent,omitempty"` // the core also needs keys to start absent
+	NeedsInitial bool    `json:"needs_initial,omitempty"` // the core also needs keys to start as Options.Initial says
 	// CoreKeys, if not empty, are the keys that show the contradiction with all others left out.
 	CoreKeys []string `json:"core_keys,omitempty"`
 	// Minimal says that taking any one thing out of the core was shown to leave an order of CoreKeys.
@@ -61,6 +61,7 @@ type Result struct {
 	Unfinished []Unfinished `json:"unfinished,omitempty"`
 
 	untimed bool
+	initial Initial
 }
 
 // Unfinished is a reason, and the keys that were left undecided for it.
@@ -69,8 +70,7 @@ type Unfinished struct {
 	Keys   []string `json:"keys,omitempty"`
 }
 
-// A Quote is an operation and where it stands in the input. If the input was a pipe, it has no
-// Client, and a value of over 20 bytes is its first 5 and a digest.
+// A Quote is an operation and where it stands in the input.
 type Quote struct {
 	history.Op
 	File string

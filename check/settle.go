@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
+	"github.com/harrowgate/tappet/history"
 )
 
 // settle marks a group as valid, or returns the proof that it is not, or neither.
@@ -24,7 +25,12 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}
 	answer := problem.Solve(ctx, limits)
 	if answer.Outcome == search.Ordered {
-		if err := replay.Verify(g.records, answer.Order, c.ClockError, c.ClockRateError); err != nil {
+		start := recorded(c.Initial.Value)
+		initial := func(string) history.Value { return start }
+		if c.Initial.Any {
+			initial = func(key string) history.Value { return answer.Chosen[key] }
+		}
+		if err := replay.Verify(g.records, initial, answer.Order, c.ClockError, c.ClockRateError); err != nil {
 			g.gaveUp = "internal error: the replayer rejected the order that the search found: " + err.Error()
 		} else {
 			g.valid = true
@@ -34,19 +40,31 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 
 	r := newRefutation(c.searchConfig(), g.records)
 	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
-	if r.findWindow(ctx, answer.Clue, limits) {
-		return r
-	}
-	if answer.Outcome == search.Impossible {
+	switch {
+	case r.findWindow(ctx, answer.Clue, limits):
+	case answer.Outcome == search.Impossible:
 		r.takeAll()
-		return r
-	}
-	if answer.Outcome == search.OutOfMemory {
+	case answer.Outcome == search.OutOfMemory:
 		g.gaveUp = "the search reached the memory limit"
+		return nil
+	default:
+		return nil
 	}
-	return nil
+	if err := c.prove(ctx, r); err != nil {
+		g.gaveUp = fmt.Sprintf("the search found no order for %s, but that is not confirmed: %v", r.lines(), err)
+		return nil
+	}
+	return r
+}
+
+func (r *refutation) lines() string {
+	return "the operations on line " + list(each(r.operations(), func(i int) string { return fmt.Sprint(r.records.Op(i).Line) }))
 }
 
 func (c *checker) searchConfig() search.Config {
-	return search.Config{ClockError: int64(c.ClockError), ClockRateError: c.ClockRateError}
+	start := search.Start{Value: recorded(c.Initial.Value), Any: c.Initial.Any}
+	return search.Config{
+		ClockError: int64(c.ClockError), ClockRateError: c.ClockRateError,
+		Start: func(string) search.Start { return start },
+	}
 }

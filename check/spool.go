@@ -148,11 +148,7 @@ func (s *spool) keep(p page, data []byte) (err error) {
 		return nil
 	}
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "tappet-check-"); err != nil {
-			return err
-		}
-		// With no name, the file goes away however the process ends.
-		if err := os.Remove(s.file.Name()); err != nil {
+		if s.file, err = temporaryFile(); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func sweep(b *testing.B, first, count uint64, garbled bool) {
 				result, err := check.Ops(b.Context(), ops, check.Options{Timeout: 3 * time.Second})
 				switch {
 				case result.Verdict == check.Inconclusive:
-					b.Logf("inconclusive: %+v", w)
+					b.Logf("%+v: %s", w, result)
 					inconclusive.Add(1)
 				case result.Verdict == check.Invalid && !garbled:
 					b.Errorf("%+v: %s", w, result)

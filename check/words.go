@@ -24,7 +24,7 @@ func (r Result) String() string {
 			b.WriteString(" None of them was answered, so that shows nothing.")
 		}
 	case Inconclusive:
-		b.WriteString("inconclusive: no fault was found, but the check did not finish.")
+		b.WriteString("inconclusive: no fault was proved, but the check did not finish.")
 		for _, u := range r.Unfinished {
 			if b.WriteString("\n  "); len(u.Keys) > 0 {
 				fmt.Fprintf(&b, "%s (%s): ", plural(len(u.Keys), "key"), list(each(u.Keys, strconv.Quote)))
@@ -109,8 +109,11 @@ func (r Result) reasons(core []Quote) (reasons []string) {
 	if len(orders) > 0 {
 		reasons = append(reasons, list(orders)+".")
 	}
-	if r.StartsAbsent {
-		reasons = append(reasons, "Keys start absent, and no other write, answered or not, makes this possible.")
+	if r.NeedsInitial {
+		reasons = append(reasons, r.initial.describe()+", and no other write, answered or not, makes this possible.")
+		if r.initial == (Initial{}) && len(r.Core)+len(r.Sources) == 1 {
+			reasons = append(reasons, "If the store held data before the history began, say so with --initial.")
+		}
 	} else {
 		reasons = append(reasons, "No earlier contents and no other write, answered or not, make this possible.")
 	}
@@ -150,7 +153,7 @@ func sentence(op *history.Op, matter []string) string {
 	case history.Del:
 		did, do, object = "deleted", "delete", keys
 	case history.Incr:
-		did, do, object = "added", "add", fmt.Sprintf("%d to %s", op.By, keys)
+		did, do, object = "added", "add", fmt.Sprintf("%d to %s", op.Step(0).By, keys)
 	case history.Expire:
 		did, do, object = "removed", "remove", "the expiry of "+keys
 		if op.TTL > 0 {

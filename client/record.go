@@ -34,11 +34,13 @@ func (c *Client) record(call *Call) {
 		Kind:    recordedKinds[call.Kind],
 		Keys:    call.Keys,
 		If:      recordedConditions[call.If],
-		Expect:  call.Expect,
 		Call:    int64(call.Sent.Sub(c.options.Epoch)),
 		Return:  int64(time.Since(c.options.Epoch)),
 		Outcome: recordedOutcomes[call.Outcome],
 		Saw:     op.Saw[:0],
+	}
+	if op.If.Compares() {
+		op.Expect = call.Expect
 	}
 	if call.Refused {
 		op.Outcome = history.Refused

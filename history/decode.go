@@ -1,262 +1,194 @@
 package history
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-	"unicode/utf16"
-	"unicode/utf8"
 )
+
+// fields is a set of the names that a line can have.
+type fields uint32
+
+const (
+	fieldClient fields = 1 << iota
+	fieldOp
+	fieldKeys
+	fieldValues
+	fieldIf
+	fieldExpect
+	fieldBy
+	fieldTTL
+	fieldKeepTTL
+	fieldCall
+	fieldReturn
+	fieldOutcome
+	fieldSaw
+	fieldWatermark
+)
+
+var fieldNames = []string{
+	"client", "op", "keys", "values", "if", "expect", "by", "ttl_ms", "keep_ttl", "call", "return", "outcome", "saw",
+	"watermark",
+}
+
+// first returns the name of a field in the set.
+func (f fields) first() string { return fieldNames[bits.TrailingZeros32(uint32(f))] }
+
+const (
+	fieldsOfAll    = fieldClient | fieldOp | fieldKeys | fieldCall | fieldReturn | fieldOutcome | fieldSaw
+	fieldsOfWrites = fieldsOfAll | fieldIf | fieldExpect
+)
+
+// fieldsOf has the fields that mean something for each Kind.
+var fieldsOf = []fields{
+	Get:    fieldsOfAll,
+	Set:    fieldsOfWrites | fieldValues | fieldTTL | fieldKeepTTL,
+	Del:    fieldsOfWrites,
+	Incr:   fieldsOfWrites | fieldBy,
+	Expire: fieldsOfWrites | fieldTTL,
+}
+
+// object calls read for each field of an object, and returns those for which it reported a value.
+// A field that is skipped or overwritten could be the one that shows a fault, so both are errors.
+func (s *scanner) object(read func(fields) bool) (given fields) {
+	var named fields
+	for more := s.open('{', '}'); more; more = s.next('}') {
+		name := s.string()
+		s.expect(':')
+		if strings.HasPrefix(name, "x_") {
+			s.skip()
+			continue
+		}
+		i := slices.Index(fieldNames, name)
+		if i < 0 {
+			s.fail(`there is no field %q; begin a name of your own with "x_"`, name)
+			break
+		}
+		field := fields(1) << i
+		if named&field != 0 {
+			s.fail("%q is given twice", name)
+		} else if read(field) {
+			given |= field
+		}
+		named |= field
+	}
+	return given
+}
 
 // UnmarshalJSON reads one line of a history.
 func (op *Op) UnmarshalJSON(line []byte) error {
 	*op = Op{}
-	return op.parse(string(line))
+	entry, err := parse(string(line), op)
+	if err == nil && entry.Op == nil {
+		return errors.New("the line is not an operation")
+	}
+	return err
 }
 
 // parse reuses op's slices and points its strings into line, so that it allocates nothing.
-func (op *Op) parse(line string) error {
-	*op = Op{Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], By: 1}
-	var hasCall, hasReturn, hasExpect, hasTTL bool
+func parse(line string, op *Op) (entry Entry, err error) {
+	*op = Op{Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0]}
 	s := scanner{text: line}
-	for more := s.open('{', '}'); more; more = s.next('}') {
-		field := s.string()
-		s.expect(':')
-		if s.accept("null") {
-			continue
-		}
-		switch field {
-		case "client":
-			if c := s.peek(); c == '-' || c >= '0' && c <= '9' {
-				op.Client = int(s.integer())
-			} else {
-				s.skip()
-			}
-		case "op":
-			op.Kind = Kind(s.oneOf(field, kindNames))
-		case "keys":
-			op.Keys = s.strings(op.Keys)
-		case "values":
-			op.Values = s.strings(op.Values)
-		case "if":
-			if !s.accept(`"none"`) {
-				op.If = Condition(s.oneOf(field, conditionNames))
-			}
-		case "expect":
-			op.Expect, hasExpect = s.string(), true
-		case "by":
-			op.By = s.integer()
-		case "ttl_ms":
-			op.TTL, hasTTL = time.Duration(min(max(s.integer(), -1), math.MaxInt64/1_000_000))*time.Millisecond, true
-		case "keep_ttl":
-			if op.KeepTTL = s.accept("true"); !op.KeepTTL && !s.accept("false") {
-				s.want("true or false")
-			}
-		case "call":
-			op.Call, hasCall = s.integer(), true
-		case "return":
-			op.Return, hasReturn = s.integer(), true
-		case "outcome":
-			op.Outcome = Outcome(s.oneOf(field, outcomeNames))
-		case "saw":
-			for more := s.open('[', ']'); more; more = s.next(']') {
-				if s.accept("null") {
-					op.Saw = append(op.Saw, Value{})
-				} else {
-					op.Saw = append(op.Saw, Some(s.string()))
-				}
-			}
+	given := s.object(func(field fields) bool {
+		switch {
+		case s.accept("null"):
+			return false
+		case field == fieldWatermark:
+			entry.Watermark = s.integer()
 		default:
+			op.read(&s, field)
+		}
+		return true
+	})
+	s.end()
+	switch {
+	case s.err != nil:
+		return entry, s.err
+	case given&fieldWatermark != 0:
+		return entry, only(given, fieldWatermark, "a watermark")
+	}
+	return Entry{Op: op}, op.complete(given)
+}
+
+func (op *Op) read(s *scanner, field fields) {
+	switch field {
+	case fieldClient:
+		if c := s.peek(); c == '-' || c >= '0' && c <= '9' {
+			op.Client = int(s.integer())
+		} else {
 			s.skip()
 		}
+	case fieldOp:
+		op.Kind = Kind(s.oneOf("op", kindNames))
+	case fieldKeys:
+		op.Keys = s.strings(op.Keys)
+	case fieldValues:
+		op.Values = s.strings(op.Values)
+	case fieldIf:
+		op.If = s.condition()
+	case fieldExpect:
+		op.Expect = s.string()
+	case fieldBy:
+		op.By = s.integer()
+		op.ByZero = op.By == 0
+	case fieldTTL:
+		op.TTL = time.Duration(min(max(s.integer(), 0), math.MaxInt64/1_000_000)) * time.Millisecond
+	case fieldKeepTTL:
+		op.KeepTTL = s.boolean()
+	case fieldCall:
+		op.Call = s.integer()
+	case fieldReturn:
+		op.Return = s.integer()
+	case fieldOutcome:
+		op.Outcome = Outcome(s.oneOf("outcome", outcomeNames))
+	case fieldSaw:
+		for more := s.open('[', ']'); more; more = s.next(']') {
+			op.Saw = append(op.Saw, s.value())
+		}
 	}
-	if s.peek(); s.at < len(line) {
-		s.want("the end of the line")
+}
+
+func (s *scanner) condition() Condition {
+	if s.accept(`"none"`) {
+		return Always
 	}
-	if op.Kind != Incr {
-		op.By = 0
+	return Condition(s.oneOf("if", conditionNames))
+}
+
+// complete checks what only the line can tell: a missing field from one that is zero.
+func (op *Op) complete(given fields) error {
+	has := func(field fields) bool { return given&field != 0 }
+	if !has(fieldOp) {
+		return errors.New(`"op" is missing`)
 	}
-	if op.Kind == Expire && hasTTL {
+	if err := only(given, fieldsOf[op.Kind], op.Kind.String()); err != nil {
+		return err
+	}
+	if op.Kind == Expire && has(fieldTTL) {
 		op.TTL = max(op.TTL, 1) // as in Redis, 0 means at once, not never
 	}
 	switch {
-	case s.err != nil:
-		return s.err
-	case !hasCall:
+	case !has(fieldCall):
 		return errors.New(`"call" is missing`)
-	case !hasReturn && op.Answered():
+	case !has(fieldReturn) && op.Answered():
 		return fmt.Errorf(`"return" is missing, though the outcome is %s`, op.Outcome)
-	case !hasExpect && (op.If == IfEquals || op.If == IfDiffers):
+	case !has(fieldExpect) && op.If.Compares():
 		return fmt.Errorf(`"expect" is missing, though "if" is %s`, op.If)
+	case has(fieldExpect) && !op.If.Compares():
+		return errStrayExpect
+	case has(fieldTTL) && op.TTL == 0:
+		return errTTL
 	}
 	return op.Validate()
 }
 
-// scanner reads JSON tokens. After the first error it is at the end of the text, so loops stop.
-type scanner struct {
-	text string
-	at   int
-	err  error
-}
-
-func (s *scanner) fail(format string, args ...any) {
-	if s.err == nil {
-		s.err = fmt.Errorf(format, args...)
+func only(given, allowed fields, what string) error {
+	if extra := given &^ allowed; extra != 0 {
+		return fmt.Errorf("%q means nothing for %s", extra.first(), what)
 	}
-	s.at = len(s.text)
-}
-
-func (s *scanner) want(what string) {
-	if s.at >= len(s.text) {
-		s.fail("the line is cut off: expected %s", what)
-	} else {
-		s.fail("expected %s at column %d", what, s.at+1)
-	}
-}
-
-// peek skips white space and returns the next byte, or 0 at the end.
-func (s *scanner) peek() byte {
-	for ; s.at < len(s.text); s.at++ {
-		if c := s.text[s.at]; c != ' ' && c != '\t' && c != '\r' && c != '\n' {
-			return c
-		}
-	}
-	return 0
-}
-
-func (s *scanner) accept(word string) bool {
-	if s.peek() != word[0] || !strings.HasPrefix(s.text[s.at:], word) {
-		return false
-	}
-	s.at += len(word)
-	return true
-}
-
-func (s *scanner) expect(c byte) {
-	if s.peek() != c {
-		s.want(strconv.QuoteRune(rune(c)))
-		return
-	}
-	s.at++
-}
-
-// open enters an object or array and reports whether it has a first element.
-func (s *scanner) open(first, last byte) bool {
-	if s.expect(first); s.peek() == last {
-		s.at++
-		return false
-	}
-	return s.err == nil
-}
-
-// next reports whether the object or array that ends with last has another element.
-func (s *scanner) next(last byte) bool {
-	if s.peek() == ',' {
-		s.at++
-		return true
-	}
-	s.expect(last)
-	return false
-}
-
-func (s *scanner) integer() int64 {
-	s.peek()
-	end := s.at
-	for end < len(s.text) && (s.text[end] == '-' || s.text[end]-'0' <= 9) {
-		end++
-	}
-	n, err := strconv.ParseInt(s.text[s.at:end], 10, 64)
-	if err != nil {
-		s.want("a 64-bit integer")
-		return 0
-	}
-	s.at = end
-	return n
-}
-
-func (s *scanner) oneOf(field string, names []string) int {
-	word := s.string()
-	i := slices.Index(names, word)
-	if i < 0 {
-		s.fail("%q is %q, but must be one of %s", field, word, strings.Join(names[1:], ", "))
-	}
-	return i
-}
-
-func (s *scanner) strings(texts []string) []string {
-	for more := s.open('[', ']'); more; more = s.next(']') {
-		texts = append(texts, s.string())
-	}
-	return texts
-}
-
-func (s *scanner) string() string {
-	s.expect('"')
-	rest := s.text[s.at:]
-	if end := strings.IndexByte(rest, '"'); end >= 0 && strings.IndexByte(rest[:end], '\\') < 0 {
-		s.at += end + 1
-		return rest[:end]
-	}
-	var b []byte
-	for s.at < len(s.text) {
-		c := s.text[s.at]
-		s.at++
-		switch c {
-		case '"':
-			return string(b)
-		case '\\':
-			b = s.escape(b)
-		default:
-			b = append(b, c)
-		}
-	}
-	s.want(`'"'`)
-	return ""
-}
-
-// escape appends what the text after a backslash stands for.
-func (s *scanner) escape(b []byte) []byte {
-	if s.at < len(s.text) {
-		if i := strings.IndexByte(`"\/bfnrt`, s.text[s.at]); i >= 0 {
-			s.at++
-			return append(b, "\"\\/\b\f\n\r\t"[i])
-		}
-	}
-	r := s.codeUnit()
-	switch {
-	case r >= 0xdc80 && r <= 0xdcff:
-		return append(b, byte(r))
-	case utf16.IsSurrogate(r):
-		s.expect('\\')
-		if r = utf16.DecodeRune(r, s.codeUnit()); r == utf8.RuneError {
-			s.want("a surrogate pair")
-		}
-	}
-	return utf8.AppendRune(b, r)
-}
-
-func (s *scanner) codeUnit() rune {
-	if rest := s.text[s.at:]; len(rest) >= 5 && rest[0] == 'u' {
-		if n, err := strconv.ParseUint(rest[1:5], 16, 16); err == nil {
-			s.at += 5
-			return rune(n)
-		}
-	}
-	s.want("an escape sequence")
-	return 0
-}
-
-// skip passes over the value of a field that this package does not know.
-func (s *scanner) skip() {
-	decoder := json.NewDecoder(strings.NewReader(s.text[s.at:]))
-	if decoder.Decode(new(json.RawMessage)) != nil {
-		s.want("a JSON value")
-		return
-	}
-	s.at += int(decoder.InputOffset())
+	return nil
 }

@@ -8,21 +8,22 @@ import (
 // MarshalJSON returns op as one line of a history, without the newline.
 func (op Op) MarshalJSON() ([]byte, error) { return op.appendJSON(nil), nil }
 
+// appendJSON also writes a field that op should not have, so that the line is refused and not misread.
 func (op *Op) appendJSON(b []byte) []byte {
 	b = strconv.AppendInt(append(b, `{"client":`...), int64(op.Client), 10)
 	b = appendString(append(b, `,"op":`...), op.Kind.String())
 	b = appendStrings(append(b, `,"keys":`...), op.Keys)
-	if op.Kind == Set {
+	if len(op.Values) > 0 {
 		b = appendStrings(append(b, `,"values":`...), op.Values)
 	}
 	if op.If != Always {
 		b = appendString(append(b, `,"if":`...), op.If.String())
 	}
-	if op.If == IfEquals || op.If == IfDiffers {
+	if op.If.Compares() || op.Expect != "" {
 		b = appendString(append(b, `,"expect":`...), op.Expect)
 	}
-	if op.Kind == Incr {
-		b = strconv.AppendInt(append(b, `,"by":`...), op.By, 10)
+	if op.Kind == Incr || op.By != 0 {
+		b = strconv.AppendInt(append(b, `,"by":`...), op.amount(), 10)
 	}
 	if op.TTL > 0 {
 		b = strconv.AppendInt(append(b, `,"ttl_ms":`...), max(op.TTL.Milliseconds(), 1), 10)

@@ -17,7 +17,7 @@ var samples = []Op{
 	{Client: 7, Kind: Set, Keys: []string{"{t1}:4"}, Values: []string{strings.Repeat("ann.", 16)}, If: IfAbsent, TTL: time.Minute, Call: 1200, Return: 5400, Outcome: OK},
 	{Kind: Get, Keys: []string{"a", "b", "c"}, Call: -5, Return: 0, Outcome: OK, Saw: []Value{Some("é\xff\"\\\n😀"), {}, Some("")}},
 	{Kind: Del, Keys: []string{"a"}, If: IfEquals, Call: 8000, Outcome: Unknown},
-	{Kind: Incr, Keys: []string{"n"}, By: 0, Call: 1, Return: 2, Outcome: OK, Saw: []Value{Some("0")}},
+	{Kind: Incr, Keys: []string{"n"}, ByZero: true, Call: 1, Return: 2, Outcome: OK, Saw: []Value{Some("0")}},
 	{Kind: Set, Keys: []string{"a"}, Values: []string{"x"}, If: IfDiffers, Expect: "y", KeepTTL: true, Call: 1, Return: 2, Outcome: Refused},
 	{Kind: Expire, Keys: []string{"a"}, Call: 1, Return: 2, Outcome: Failed},
 }
@@ -76,7 +76,7 @@ func TestCloseReportsAFailedWrite(t *testing.T) {
 }
 
 func TestBadLinesAreNamed(t *testing.T) {
-	const good = `{ "x":{"y":[1,"}"]}, "client":"c1", "op":"incr","keys":["a"],"if":"none","ttl_ms":0,"return":null,"call":1,"outcome":"unknown"}` + "\r\n\n"
+	const good = `{ "x_":{"y":[1,"}"]}, "client":"c1", "op":"incr","keys":["a"],"if":"none","ttl_ms":null,"return":null,"call":1,"outcome":"unknown"}` + "\r\n\n"
 	for line, want := range map[string]string{
 		`[]`:                     `expected '{' at column 1`,
 		`{"op":"put"}`:           `"op" is "put"`,
@@ -103,7 +103,7 @@ func FuzzAnyBytesSurvive(f *testing.F) {
 	f.Add(`{"op":"del","keys":["\ud83d\ude00\n"],"call":1,"outcome":"unknown"}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var back Op
-		_ = back.parse(text) // must not panic
+		_, _ = parse(text, &back) // must not panic
 		line, err := json.Marshal(Op{Kind: Del, Keys: []string{text}, Outcome: Unknown})
 		if err == nil {
 			err = json.Unmarshal(line, &back)
@@ -130,7 +130,7 @@ func BenchmarkParse(b *testing.B) {
 	b.ReportAllocs()
 	var op Op
 	for b.Loop() {
-		if err := op.parse(line); err != nil {
+		if _, err := parse(line, &op); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -1,7 +1,7 @@
 // Package history is the record of what clients asked a key-value store and what it answered.
 //
-// A history is a set of operations, in any order, on keys that start absent. On disk it is JSON
-// Lines, optionally compressed with zstd:
+// A history is a set of operations, in any order. On disk it is JSON Lines,
+// optionally compressed with zstd:
 //
 //	{"client":7,"op":"set","keys":["{t1}:4"],"values":["ann"],"if":"absent","ttl_ms":600000,"call":1200,"return":5400,"outcome":"ok"}
 //	{"client":9,"op":"get","keys":["{t1}:4","{t1}:5"],"call":6000,"return":6900,"outcome":"ok","saw":["ann",null]}
@@ -11,11 +11,7 @@
 // lone surrogate \udc80 to \udcff, as Python's surrogateescape does.
 package history
 
-import (
-	"errors"
-	"fmt"
-	"time"
-)
+import "time"
 
 // Op is one operation on all of Keys at one instant. It covers every attempt of one retry token.
 type Op struct {
@@ -25,7 +21,8 @@ type Op struct {
 	Values  []string  // for Set, one for each key
 	If      Condition // must hold for every key
 	Expect  string    // for IfEquals and IfDiffers
-	By      int64     // for Incr; taken as it is, so a plain increment says 1
+	By      int64     // for Incr; zero means 1, unless ByZero
+	ByZero  bool      // for Incr: it adds nothing
 	KeepTTL bool      // for Set: keep the keys' expiry instead of replacing it
 
 	// TTL, for Set and Expire, lets what was written vanish from this long after Call on.
@@ -106,33 +103,35 @@ func name(names []string, i uint8) string {
 // Answered reports whether the store said what the operation did.
 func (op *Op) Answered() bool { return op.Outcome == OK || op.Outcome == Refused }
 
-// Validate returns an error if op makes no sense whatever the store did.
-func (op *Op) Validate() error {
-	switch {
-	case op.Kind.String() == "":
-		return errors.New(`"op" must be get, set, del, incr or expire`)
-	case op.Outcome.String() == "":
-		return errors.New(`"outcome" must be ok, refused, failed or unknown`)
-	case op.If > IfDiffers:
-		return errors.New(`"if" must be absent, present, equals or differs`)
-	case len(op.Keys) == 0:
-		return errors.New(`"keys" must name at least one key`)
-	case op.Kind == Set && len(op.Values) != len(op.Keys):
-		return fmt.Errorf(`"values" must have one value for each of the %d keys, not %d`, len(op.Keys), len(op.Values))
-	case op.Kind == Get && op.If != Always:
-		return errors.New(`a get takes no "if"`)
-	case op.Outcome == Refused && op.If == Always:
-		return errors.New(`only an operation with an "if" can be refused`)
-	case op.TTL < 0:
-		return errors.New(`"ttl_ms" must be positive`)
-	case op.TTL > 0 && (op.KeepTTL || op.Kind != Set && op.Kind != Expire):
-		return errors.New(`"ttl_ms" belongs only on an expire, or on a set without "keep_ttl"`)
-	case !op.Answered():
-		return nil
-	case op.Return < op.Call:
-		return fmt.Errorf(`"return" %d is before "call" %d`, op.Return, op.Call)
-	case len(op.Saw) != len(op.Keys) && (len(op.Saw) > 0 || op.Kind == Get):
-		return fmt.Errorf(`"saw" must have one value for each of the %d keys, not %d`, len(op.Keys), len(op.Saw))
+// Compares reports whether the condition has a value to compare with.
+func (c Condition) Compares() bool { return c == IfEquals || c == IfDiffers }
+
+// A Step is what an operation does to one of its keys.
+type Step struct {
+	Kind   Kind
+	Value  string // for Set
+	If     Condition
+	Expect string
+	By     int64 // for Incr
+	Saw    Value // if Shown
+	Shown  bool
+}
+
+// Step returns what op does to Keys[i].
+func (op *Op) Step(i int) Step {
+	step := Step{Kind: op.Kind, If: op.If, Expect: op.Expect, By: op.amount()}
+	if len(op.Values) > 0 {
+		step.Value = op.Values[i]
 	}
-	return nil
+	if len(op.Saw) > 0 {
+		step.Saw, step.Shown = op.Saw[i], true
+	}
+	return step
+}
+
+func (op *Op) amount() int64 {
+	if op.Kind == Incr && op.By == 0 && !op.ByZero {
+		return 1
+	}
+	return op.By
 }

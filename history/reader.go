@@ -17,6 +17,8 @@ import (
 // lineBytesMax bounds the memory that a file without newlines can take.
 const lineBytesMax = 256 << 20
 
+const byteOrderMark = "\ufeff"
+
 // An Error says where a history is unusable, and why.
 type Error struct {
 	File string
@@ -91,6 +93,9 @@ func (r *Reader) Next() (Block, error) {
 			continue
 		}
 		block := Block{File: r.name, FirstLine: r.line, Text: string(r.buffer[:end])}
+		if r.line == 1 {
+			block.Text = strings.TrimPrefix(block.Text, byteOrderMark)
+		}
 		r.line += strings.Count(block.Text, "\n")
 		r.buffer = r.buffer[:copy(r.buffer, r.buffer[end:])]
 		return block, nil
@@ -101,10 +106,17 @@ func (r *Reader) errorAtEnd(err error) error {
 	return &Error{r.name, r.line + bytes.Count(r.buffer, []byte{'\n'}), err}
 }
 
-// Ops yields the block's operations, and stops after the first error. Each step overwrites the
+// An Entry is one line of a history: an operation, or else a watermark.
+type Entry struct {
+	Op *Op
+	// Watermark says that every operation called before this time is on an earlier line.
+	Watermark int64
+}
+
+// Entries yields the block's lines, and stops after the first error. Each step overwrites the
 // same Op: see Clone.
-func (b Block) Ops() iter.Seq2[*Op, error] {
-	return func(yield func(*Op, error) bool) {
+func (b Block) Entries() iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
 		var op Op
 		number := b.FirstLine - 1
 		for line := range strings.Lines(b.Text) {
@@ -112,12 +124,24 @@ func (b Block) Ops() iter.Seq2[*Op, error] {
 			if line = strings.TrimSpace(line); line == "" {
 				continue
 			}
-			if err := op.parse(line); err != nil {
-				yield(nil, &Error{b.File, number, err})
+			entry, err := parse(line, &op)
+			if err != nil {
+				yield(Entry{}, &Error{b.File, number, err})
 				return
 			}
 			op.Line = number
-			if !yield(&op, nil) {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Ops is like Entries, but yields only the operations.
+func (b Block) Ops() iter.Seq2[*Op, error] {
+	return func(yield func(*Op, error) bool) {
+		for entry, err := range b.Entries() {
+			if (entry.Op != nil || err != nil) && !yield(entry.Op, err) {
 				return
 			}
 		}

@@ -41,6 +41,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 |---|---|
 | [checker-search.md](checker-search.md) | how the checker searches |
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
+| [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [torture.md](torture.md) | faults on real processes |

@@ -22,8 +22,8 @@ func init() {
 		Use:   "check FILE...",
 		Short: "Decide whether a recorded history is linearizable",
 		Long: `Checks one history of any key-value store, given in one or more files: JSON Lines, or a Jepsen
-register history, compressed with zstd or not. The answer is valid, a minimal counterexample,
-or inconclusive. A history that could not be checked to the end is never called valid.
+register history, compressed with zstd or not; - is standard input. The answer is valid, a minimal
+counterexample, or inconclusive. A history that could not be checked to the end is never called valid.
 
 Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 		Example: `  tappet check history.jsonl.zst
@@ -57,7 +57,8 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 	flags.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	flags.StringVar(&page, "html", "", "also write it to this file as a page, with a counterexample drawn as a timeline")
 	flags.StringVar((*string)(&options.Format), "format", "", "jsonl or jepsen (default: detected)")
-	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: until more effort seems useless)")
+	flags.TextVar(&options.Initial, "initial", check.Initial{}, "what each key holds at first: absent, any, an integer, or value:TEXT")
+	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: 2 minutes for keys that prove hard)")
 	flags.Var((*size)(&options.MemoryBytesMax), "memory", "memory to plan for; the rest of a history waits in TMPDIR")
 	flags.Lookup("memory").DefValue = humanize.IBytes(check.DefaultMemoryBytesMax)
 	flags.DurationVar(&options.ClockError, "clock-error", 0, "how far a recorded time may be from the truth, if several machines recorded")

@@ -21,11 +21,11 @@ type History interface {
 	Op(i int) *history.Op
 }
 
-// Verify returns nil if order is a linearization of h. Each step is the number of an operation, or
-// -1 and a key that expires. Intervals are widened by clockError at both ends, and an expiry may be
-// early by the share clockRateError.
-func Verify(h History, order iter.Seq2[int, string], clockError time.Duration, clockRateError float64) error {
-	s := store{keys: map[string]entry{}, now: math.MinInt64, clockError: int64(clockError), clockRateError: clockRateError}
+// Verify returns nil if order is a linearization of h, from keys that start as initial says. Each step
+// is the number of an operation, or -1 and a key that expires. Intervals are widened by clockError at
+// both ends, and an expiry may be early by the share clockRateError.
+func Verify(h History, initial func(key string) history.Value, order iter.Seq2[int, string], clockError time.Duration, clockRateError float64) error {
+	s := store{keys: map[string]entry{}, initial: initial, now: math.MinInt64, clockError: int64(clockError), clockRateError: clockRateError}
 	used := make([]bool, h.Len())
 	for i, key := range order {
 		if i < 0 {
@@ -53,6 +53,7 @@ func Verify(h History, order iter.Seq2[int, string], clockError time.Duration, c
 
 type store struct {
 	keys           map[string]entry
+	initial        func(key string) history.Value
 	now            int64 // the earliest instant for the latest step
 	clockError     int64
 	clockRateError float64
@@ -77,10 +78,17 @@ func (s *store) expire(key string) error {
 	s.now = max(s.now, lease.end)
 	for _, key := range lease.keys {
 		if s.keys[key].lease == lease {
-			delete(s.keys, key)
+			s.keys[key] = entry{}
 		}
 	}
 	return nil
+}
+
+func (s *store) find(key string) entry {
+	if e, written := s.keys[key]; written {
+		return e
+	}
+	return entry{value: s.initial(key)}
 }
 
 func (s *store) apply(op *history.Op) error {
@@ -92,7 +100,7 @@ func (s *store) apply(op *history.Op) error {
 
 	found, holds := make([]entry, 0, 4), true
 	for i, key := range op.Keys {
-		found = append(found, s.keys[key])
+		found = append(found, s.find(key))
 		holds = holds && meets(op, found[i].value)
 	}
 	if holds == (op.Outcome == history.Refused) {
@@ -113,11 +121,11 @@ func (s *store) apply(op *history.Op) error {
 		case op.Kind == history.Set:
 			s.keys[key] = entry{history.Some(op.Values[i]), granted}
 		case op.Kind == history.Del:
-			delete(s.keys, key)
+			s.keys[key] = entry{}
 		case op.Kind == history.Expire && e.value.Present:
 			s.keys[key] = entry{e.value, granted}
 		case op.Kind == history.Incr:
-			if shown = increment(e.value, op.By); !shown.Present {
+			if shown = increment(e.value, op.Step(i).By); !shown.Present {
 				return errors.New("the value cannot be incremented")
 			}
 			s.keys[key] = entry{shown, e.lease}

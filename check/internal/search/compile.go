@@ -23,7 +23,7 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 		return
 	}
 	o := op{
-		id: int32(id), first: int32(len(p.cells)), required: required, repeats: role == Repeatable, by: h.By,
+		id: int32(id), first: int32(len(p.cells)), required: required, repeats: role == Repeatable, by: h.Step(0).By,
 		lo: shift(h.Call, -p.config.ClockError), hi: forever,
 		either: h.Outcome == history.Refused && len(h.Saw) == 0 && len(h.Keys) > 1,
 	}
@@ -38,9 +38,9 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 		o.lease = dropLease
 	}
 
-	possible := !h.Answered() || agreesWithItself(h)
+	possible := !h.Answered() || p.agreesWithItself(h)
 	for i, name := range h.Keys {
-		if p.config.Only != nil && !p.config.Only[name] {
+		if !p.takes(name) {
 			if o.either {
 				p.cells = p.cells[:o.first]
 				return
@@ -61,6 +61,8 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 	p.cells = p.cells[:o.first]
 }
 
+func (p *Problem) takes(key string) bool { return p.config.Only == nil || p.config.Only[key] }
+
 // appendCell reports false if the operation names a key twice and found two things there.
 func (p *Problem) appendCell(first int32, c cell) bool {
 	for i := int(first); i < len(p.cells); i++ {
@@ -75,13 +77,17 @@ func (p *Problem) appendCell(first int32, c cell) bool {
 }
 
 // agreesWithItself reports whether what an operation found fits its condition and its outcome.
-func agreesWithItself(h *history.Op) bool {
+func (p *Problem) agreesWithItself(h *history.Op) bool {
 	if len(h.Saw) == 0 || h.Kind == history.Incr && h.Outcome == history.OK {
 		return true
 	}
 	holds := true
-	for _, v := range h.Saw {
-		holds = holds && meets(h, v)
+	for i, v := range h.Saw {
+		if p.takes(h.Keys[i]) {
+			holds = holds && meets(h, v)
+		} else if h.Outcome == history.Refused {
+			return true
+		}
 	}
 	return holds == (h.Outcome == history.OK)
 }
@@ -124,18 +130,19 @@ func (p *Problem) compile(h *history.Op, i int) cell {
 	case h.Kind == history.Incr:
 		c.effect = add
 	}
-	p.keys[k].mayFall = p.keys[k].mayFall || c.effect == put || c.effect == add && h.By <= 0
+	p.keys[k].mayFall = p.keys[k].mayFall || c.effect == put || c.effect == add && h.Step(i).By <= 0
 	return c
 }
 
 // compileCount turns an increment that returned n into a swap of n-by for n.
 func (p *Problem) compileCount(h *history.Op, saw history.Value, c cell) cell {
 	after, numeric := parseNumber(saw.Text)
-	before := after - h.By
+	by := h.Step(0).By
+	before := after - by
 	fromNumber := meets(h, history.Some(strconv.FormatInt(before, 10)))
 	fromAbsent := before == 0 && meets(h, history.Value{})
 	switch {
-	case !numeric || (before < after) != (h.By > 0) || !fromNumber && !fromAbsent:
+	case !numeric || (before < after) != (by > 0) || !fromNumber && !fromAbsent:
 		c.test = impossible
 	case fromNumber && fromAbsent:
 		c.test, c.want = isZero, p.numberID(c.key, 0)
@@ -145,7 +152,7 @@ func (p *Problem) compileCount(h *history.Op, saw history.Value, c cell) cell {
 		c.test, c.want = is, p.keys[c.key].absent
 	}
 	c.effect, c.put = put, p.numberID(c.key, after)
-	p.keys[c.key].mayFall = p.keys[c.key].mayFall || h.By <= 0
+	p.keys[c.key].mayFall = p.keys[c.key].mayFall || by <= 0
 	return c
 }
 
@@ -157,10 +164,11 @@ func (p *Problem) keyID(name string) int32 {
 	if !known {
 		k = int32(len(p.keys))
 		p.keyIDs[name] = k
-		p.keys = append(p.keys, key{
-			name: name, absent: int32(len(p.values)), start: none, exit: forever,
-			leased: p.config.AnyStart && p.config.Expiring[name],
-		})
+		var initial Start
+		if p.config.Start != nil {
+			initial = p.config.Start(name)
+		}
+		p.keys = append(p.keys, key{name: name, initial: initial, absent: int32(len(p.values)), start: none, exit: forever, leased: initial.Expiring})
 		for range 3 {
 			p.newValue(k)
 		}

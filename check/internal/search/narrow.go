@@ -81,7 +81,7 @@ func (p *Problem) findsWritten() func(*cell) bool {
 		switch {
 		case c.test != is || o.either:
 			return false
-		case !p.config.AnyStart && c.want != p.keys[c.key].absent:
+		case !p.keys[c.key].initial.Any && c.want != p.keys[c.key].absent:
 			return true
 		case c.want == f.value:
 			return o.lo > f.other

@@ -13,7 +13,11 @@
 //	search.go        backtracking
 package search
 
-import "math"
+import (
+	"math"
+
+	"github.com/harrowgate/tappet/history"
+)
 
 const (
 	none    = -1
@@ -30,10 +34,17 @@ type Config struct {
 
 	// Only, if not nil, leaves out all other keys. That can only make an order easier to find.
 	Only map[string]bool
-	// AnyStart lets keys start with any value, and not just absent. Those in Expiring may then
-	// also lose that value at any time.
-	AnyStart bool
-	Expiring map[string]bool
+	// Start says what a key holds before the operations. If it is nil, keys are absent.
+	Start func(key string) Start
+	// Refuting says that no order is expected, so that looking for one in haste is a waste.
+	Refuting bool
+}
+
+// Start is what a key holds at first.
+type Start struct {
+	Value    history.Value
+	Any      bool // any value, or none, instead of Value
+	Expiring bool // with Any: it may lose that value at any time
 }
 
 // A Problem is a set of operations to put in order.
@@ -109,6 +120,7 @@ func (c *cell) pins() bool { return c.test == is || c.changes() }
 
 type key struct {
 	name    string
+	initial Start
 	absent  int32   // the first of its three special values
 	start   int32   // the value that it must start with, or none
 	starts  []int32 // the values that it could start with

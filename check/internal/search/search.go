@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"slices"
+
+	"github.com/harrowgate/tappet/history"
 )
 
 // Limits bound a search.
@@ -29,7 +31,9 @@ type Answer struct {
 	Outcome Outcome
 	// Order yields an operation's id, or -1 and a key that expires at that point.
 	Order iter.Seq2[int, string]
-	Clue  Clue
+	// Chosen has what the keys that could start with any value start with in that order.
+	Chosen map[string]history.Value
+	Clue   Clue
 }
 
 // A Clue says where to look for the reason that no order was found. It proves nothing.
@@ -40,6 +44,7 @@ type Clue struct {
 
 // Solve looks for an order. A Problem can be solved only once.
 func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
+	p.writeStarts()
 	p.survey()
 	p.narrow()
 	if p.contradiction != nil {
@@ -48,7 +53,7 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	everyStart := p.listStarts()
 	s := &searcher{state: newState(p), limits: limits, walk: newWalk(p), inner: newWalk(p)}
 	start, outcome := s.position, OutOfEffort
-	if s.hasty = len(s.optional) > 0 && !p.config.AnyStart; s.hasty {
+	if s.hasty = len(s.optional) > 0 && !p.config.Refuting; s.hasty {
 		outcome = s.run(ctx)
 	}
 	if s.hasty = false; outcome != Ordered {
@@ -59,14 +64,20 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 		outcome = OutOfEffort
 	}
 	if outcome == Ordered {
-		return Answer{Outcome: Ordered, Order: s.order}
+		return Answer{Outcome: Ordered, Order: s.order, Chosen: s.chosen()}
 	}
 	return Answer{Outcome: outcome, Clue: s.clue}
 }
 
 func (s *searcher) order(yield func(int, string) bool) {
 	for _, m := range s.moveLog {
-		if m.kind == apply && !yield(int(s.ops[m.id].id), "") || m.kind == expire && !yield(-1, s.keys[m.id].name) {
+		more := true
+		if m.kind == apply && s.ops[m.id].id != none {
+			more = yield(int(s.ops[m.id].id), "")
+		} else if m.kind == expire {
+			more = yield(-1, s.keys[m.id].name)
+		}
+		if !more {
 			return
 		}
 	}

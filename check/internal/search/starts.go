@@ -2,8 +2,51 @@ package search
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"strconv"
+
+	"github.com/harrowgate/tappet/history"
 )
+
+// writeStarts adds an operation, before all others, for each key that starts with a given value.
+func (p *Problem) writeStarts() {
+	for i := range p.keys {
+		k := &p.keys[i]
+		if k.initial.Any || !k.initial.Value.Present {
+			continue
+		}
+		first := int32(len(p.cells))
+		p.cells = append(p.cells, cell{op: int32(len(p.ops)), key: int32(i), want: none, effect: put, put: p.valueID(int32(i), k.initial.Value)})
+		p.ops = append(p.ops, op{id: none, lo: dawn, hi: dawn, first: first, end: first + 1, required: true})
+	}
+}
+
+// chosen spells the starting values that the moves so far have chosen.
+func (s *state) chosen() map[string]history.Value {
+	var chosen map[string]history.Value
+	var texts map[int32]string
+	for _, m := range s.moveLog {
+		if m.kind != choose {
+			continue
+		}
+		if chosen == nil {
+			chosen, texts = map[string]history.Value{}, map[int32]string{}
+			for text, id := range s.texts {
+				texts[id] = text.text
+			}
+		}
+		switch v, k := &s.values[m.id], &s.keys[s.values[m.id].key]; {
+		case v.numeric:
+			chosen[k.name] = history.Some(strconv.FormatInt(v.number, 10))
+		case m.id == k.junk():
+			chosen[k.name] = history.Some("a value that no operation mentions")
+		case m.id != k.absent:
+			chosen[k.name] = history.Some(texts[m.id])
+		}
+	}
+	return chosen
+}
 
 // startsMax bounds the starting values of a counter whose increments nobody saw.
 const startsMax = 4096
@@ -11,7 +54,7 @@ const startsMax = 4096
 // listStarts gives each key one starting value of every kind that the operations can tell apart.
 // It reports false if there were too many, so that some are missing.
 func (p *Problem) listStarts() (complete bool) {
-	if !p.config.AnyStart {
+	if !slices.ContainsFunc(p.keys, func(k key) bool { return k.initial.Any }) {
 		return true
 	}
 	// Junk does as well as any value that nobody can find before the key has certainly changed.
@@ -45,7 +88,7 @@ func (p *Problem) listStarts() (complete bool) {
 	}
 	complete = true
 	for k := range p.keys {
-		if len(steps[k]) > 0 {
+		if len(steps[k]) > 0 && p.keys[k].initial.Any {
 			complete = p.addNumericStarts(int32(k), steps[k]) && complete
 		}
 	}
@@ -67,7 +110,12 @@ func (p *Problem) addNumericStarts(k int32, steps []int64) (complete bool) {
 			numbers[n-by] = true
 		}
 	}
-	complete = len(numbers) <= startsMax
+	// One number stands for all the others only if no sum can overflow from it.
+	reach := 0.0
+	for _, by := range steps {
+		reach += math.Abs(float64(by))
+	}
+	complete = len(numbers) <= startsMax && reach < 1<<62
 	unrelated := int64(0)
 	for numbers[unrelated] {
 		unrelated++

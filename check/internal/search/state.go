@@ -77,7 +77,7 @@ func newState(p *Problem) *state {
 	}
 	for i, k := range p.keys {
 		s.slots[i] = slot{k.absent, none}
-		if p.config.AnyStart {
+		if k.initial.Any {
 			s.slots[i].value = k.unchosen()
 		}
 	}
@@ -257,7 +257,7 @@ func (s *state) play(m move) {
 	case choose:
 		k := s.values[m.id].key
 		next := slot{m.id, none}
-		if key := &s.keys[k]; m.id != key.absent && s.config.Expiring[key.name] {
+		if key := &s.keys[k]; m.id != key.absent && key.initial.Expiring {
 			next.lease = ripeLease
 		}
 		s.set(k, next)

@@ -1,0 +1,142 @@
+package check_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/history"
+)
+
+// A spelling is a file, and its verdict or a part of the error that it must get.
+type spelling struct{ name, text, want string }
+
+func checkSpellings(t *testing.T, spellings []spelling) {
+	for _, s := range spellings {
+		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", s.text)}, check.Options{})
+		isVerdict := new(check.Verdict).UnmarshalText([]byte(s.want)) == nil
+		if isVerdict && (err != nil || result.Verdict.String() != s.want) || !isVerdict && (err == nil || !strings.Contains(err.Error(), s.want)) {
+			t.Errorf("%s: want %s, got %v\n%s", s.name, s.want, err, result)
+		}
+	}
+}
+
+func TestALineThatCouldBeMisreadIsRefused(t *testing.T) {
+	const set = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n"
+	then := func(fields string) string { return set + `{"keys":["k"],"call":3,"return":4,` + fields + "}\n" }
+	setB := func(fields string) string { return then(`"op":"set","values":["b"],"outcome":"ok",` + fields) }
+	checkSpellings(t, []spelling{
+		{"two outcomes", then(`"op":"get","outcome":"ok","saw":["zz"],"outcome":"failed"`), `"outcome" is given twice`},
+		{"two lists of keys", then(`"op":"get","keys":["j"],"outcome":"ok","saw":["a"],"saw":[null]`), `"keys" is given twice`},
+		{"two lines run together", then(`"op":"get","outcome":"ok","saw":["zz"],"op":"get","outcome":"unknown"`), `"op" is given twice`},
+		{"a condition taken back", setB(`"if":"absent","if":null`), `"if" is given twice`},
+		{"a name repeated in other letters", setB(`"if":"absent","\u0069f":"none"`), `"if" is given twice`},
+		{"cond for if", setB(`"cond":"absent"`), `no field "cond"`},
+		{"If for if", setB(`"If":"absent"`), `no field "If"`},
+		{"ttl for ttl_ms", setB(`"ttl":1`), `no field "ttl"`},
+		{"an empty if", setB(`"if":""`), `"if" is ""`},
+		{"expect with no if", setB(`"expect":"z"`), `"expect" means nothing`},
+		{"an empty expect with another if", setB(`"if":"present","expect":""`), `"expect" means nothing`},
+		{"an expiry of 0", setB(`"ttl_ms":0`), `"ttl_ms" must be positive`},
+		{"by on a set", setB(`"by":1`), `"by" means nothing for set`},
+		{"a count in values", then(`"op":"incr","values":["1"],"outcome":"ok"`), `"values" means nothing for incr`},
+		{"keep_ttl on a del", then(`"op":"del","keep_ttl":false,"outcome":"ok"`), `"keep_ttl" means nothing for del`},
+		{"a failed read that saw something", then(`"op":"get","outcome":"failed","saw":["zz"]`), `"saw" means nothing`},
+		{"a number for a text", then(`"op":"incr","outcome":"ok","saw":[1]`), `expected '"'`},
+		{"one key counted twice", `{"op":"incr","keys":["k","k"],"call":3,"return":4,"outcome":"ok","saw":["1","2"]}`, "a key twice"},
+		{"an operation in a watermark", then(`"watermark":9,"op":"get","outcome":"ok","saw":["zz"]`), "means nothing for a watermark"},
+
+		{"fields of one's own, and nulls", setB(`"x_node":{"id":[1]},"if":null,"by":null`), "valid"},
+		{"a watermark", set + `{"watermark":2}`, "valid"},
+		{"a byte order mark", "\ufeff" + set, "valid"},
+		{"an escape", then(`"op":"get","outcome":"ok","saw":["\u0061"]`), "valid"},
+		{"a count that wraps round", strings.Replace(then(`"op":"incr","outcome":"ok","saw":["-9223372036854775808"]`), `"a"`, `"9223372036854775807"`, 1), "invalid"},
+	})
+}
+
+func edn(process, kind, f, value string) string {
+	return "{:process " + process + ", :type :" + kind + ", :f :" + f + ", :value " + value + "}\n"
+}
+
+// ednOp is an invocation and its completion. A value may be followed by more fields.
+func ednOp(f, asked, got string) string { return edn("0", "invoke", f, asked) + edn("0", "ok", f, got) }
+
+func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
+	write := func(value string) string { return ednOp("write", value, value) }
+	read := func(value string) string { return ednOp("read", "nil", value) }
+	readKey := func(key, value string) string { return ednOp("read", "nil, :key "+key, value+", :key "+key) }
+	const log = "0 :invoke :write 1\n0 :ok :write 1\n"
+	checkSpellings(t, []spelling{
+		{"plain", write("1") + read("1"), "valid"},
+		{"a big integer", write("1") + read("1N"), "valid"},
+		{"a string for a number", write("1") + read(`"1"`), "invalid"},
+		{"a fraction for an integer", write("1") + read("1.0"), "invalid"},
+		{"a string for a symbol", write("a") + read(`"a"`), "invalid"},
+		{"a number for a letter", write(`\a`) + read("97"), "invalid"},
+		{"a map", write("{:x 1}") + write("{:y 2}") + read("{:x 1}"), "a collection"},
+		{"a versioned register", ednOp("write", "[0 [nil 3]]", "[0 [1 3]]"), "a collection"},
+		{"a register of pairs", write("[1 2]") + read("[1 2]"), "earlier ones have"},
+		{"a stale pair", write("[1 2]") + write("[3 4]") + ednOp("read", "[1 2]", "[1 2]"), "holds a pair"},
+
+		{"two keys", write(`1, :key "x"`) + write(`2, :key "y"`) + readKey(`"x"`, "1"), "valid"},
+		{"another key's value", write(`1, :key "x"`) + readKey(`"y"`, "1"), "invalid"},
+		{"a key by another name", write(`1, :register "x"`), "the meaning of :register"},
+		{"two values", write("1") + read("2, :value 1"), ":value is given twice"},
+
+		{"the nemesis last", write("1") + "{:process :nemesis,:type :info,:f :start}", "valid"},
+		{"the nemesis first", strings.Repeat(edn(":nemesis", "info", "start", "nil"), 30_000) + write("1"), "valid"},
+		{"a client with a name", write("1") + edn(":c1", "invoke", "get", "nil") + edn(":c1", "ok", "get", "7"), "must be a number or :nemesis"},
+		{"a client with a string", write("1") + edn(`"c1"`, "invoke", "read", "nil") + edn(`"c1"`, "ok", "read", "7"), "must be a number or :nemesis"},
+		{"two at once", edn("0", "invoke", "write", "1") + write("2"), "has not completed"},
+
+		{"indexes out of order", edn("1", "invoke", "read", "nil, :index 2") + write("1, :index 0") + edn("1", "ok", "read", "nil, :index 3"), "sort the events"},
+		{"times out of order", edn("1", "invoke", "read", "nil, :time 30") + write("1, :time 10") + edn("1", "ok", "read", "nil, :time 40"), "sort the events"},
+
+		{"a cas that did not happen", write("1") + edn("0", "invoke", "cas", "[1 2]") + edn("0", "fail", "cas", "[1 2]"), "valid"},
+		{"a cas that found another value", log + "0 :invoke :cas [1 2]\n0 :fail :cas [1 2]\n", "invalid"},
+		{"the nemesis in a log", log + ":nemesis :info :start nil\n", "valid"},
+		{"perhaps cut from 12", log + "1 :invoke :read nil\n1 :ok :read 1", "cut off"},
+		{"a name in a log", log + "n1 :invoke :get nil\nn1 :ok :get 7\n", "looks like an operation"},
+		{"JSON in a log", log + `{"op":"get","keys":["register"]}` + "\n", "looks like an operation"},
+		{"EDN in a log", log + read("2"), "looks like an operation"},
+		{"another value", log + "1 :invoke :write 2\n1 :ok :write 3\n", "not what process 1 invoked"},
+		{"another function", log + "1 :invoke :write 2\n1 :ok :read 2\n", "not what process 1 invoked"},
+		{"another key", "0 :invoke :read [:a nil]\n0 :ok :read [:b nil]\n", "not what process 0 invoked"},
+	})
+}
+
+func TestAnOpInMemoryIsHeldToTheSameRules(t *testing.T) {
+	k := []string{"k"}
+	counted := []history.Op{{Kind: history.Incr, Keys: k, Outcome: history.OK, Saw: []history.Value{history.Some("1")}}}
+	if result, err := check.Ops(t.Context(), counted, check.Options{}); result.Verdict != check.Valid {
+		t.Errorf("an Incr with no By must add 1: %v\n%s", err, result)
+	}
+	for _, op := range []history.Op{
+		{Kind: history.Del, Keys: k, Expect: "a", Outcome: history.OK},
+		{Kind: history.Incr, Keys: k, Values: []string{"1"}, Outcome: history.OK},
+	} {
+		line, _ := op.MarshalJSON()
+		_, inMemory := check.Ops(t.Context(), []history.Op{op}, check.Options{})
+		_, inFile := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", string(line))}, check.Options{})
+		if inMemory == nil || inFile == nil {
+			t.Errorf("%s: %v, and from a file %v", line, inMemory, inFile)
+		}
+	}
+}
+
+func TestADashIsStandardInput(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func(stdin *os.File) { os.Stdin = stdin }(os.Stdin)
+	os.Stdin = reader
+	long := strings.Repeat("x", 64)
+	writer.WriteString(`{"client":5,"op":"get","keys":["k"],"call":3,"return":4,"outcome":"ok","saw":["` + long + `"]}`)
+	writer.Close()
+	result, err := check.Files(t.Context(), []string{"-"}, check.Options{})
+	if result.Verdict != check.Invalid || result.Core[0].Client != 5 || result.Core[0].Saw[0].Text != long {
+		t.Errorf("%v\n%s", err, result)
+	}
+}

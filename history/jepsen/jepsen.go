@@ -1,0 +1,142 @@
+// Package jepsen reads the histories that Jepsen records.
+//
+// Jepsen leaves the meaning of an event to each test, so this package knows a few workloads by their
+// shape, and refuses whatever it could take in two ways.
+//
+//	syntax.go     EDN or log lines become events
+//	jepsen.go     an invocation and its completion become one operation
+//	workloads.go  what each :f and :value means
+package jepsen
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+
+	"olympos.io/encoding/edn"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// A History is what a file holds. Time is the order in the file, and an operation's Line is that
+// of its :invoke.
+type History struct {
+	Ops []history.Op
+}
+
+// Parse reads a whole file. Errors call it name.
+func Parse(name, text string) (History, error) {
+	p := parser{pending: map[int64]int{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
+	if err := p.parse(text); err != nil {
+		return History{}, &history.Error{File: name, Line: p.line, Err: err}
+	}
+	return p.History, nil
+}
+
+type parser struct {
+	History
+	workload
+	pending map[int64]int // by process
+	line    int
+	time    int64
+
+	index  int64    // the latest :index
+	latest [2]int64 // the latest :time of an invocation, and of a completion
+}
+
+// An event is one entry of a history, by the names of its fields.
+type event map[string]any
+
+func (p *parser) add(e event) error {
+	p.time++
+	process, numbered := e["process"].(int64)
+	switch {
+	case e["process"] == edn.Keyword("nemesis"):
+		return nil
+	case !numbered:
+		return fmt.Errorf(":process is %v, but must be a number or :nemesis", e["process"])
+	}
+	if err := p.checkOrder(e); err != nil {
+		return err
+	}
+	if e["type"] == edn.Keyword("invoke") {
+		return p.invoke(process, e)
+	}
+	i, invoked := p.pending[process]
+	if !invoked {
+		return fmt.Errorf("process %d has invoked nothing", process)
+	}
+	delete(p.pending, process)
+	return p.complete(&p.Ops[i], e)
+}
+
+// checkOrder refuses a file that was shuffled or merged. Jepsen itself may write two invocations, or
+// two completions, against the order of their times, but that changes nothing.
+func (p *parser) checkOrder(e event) error {
+	if index, has := e["index"].(int64); has {
+		if index <= p.index {
+			return fmt.Errorf(":index %d follows %d; sort the events by :index", index, p.index)
+		}
+		p.index = index
+		return nil
+	}
+	time, has := e["time"].(int64)
+	if !has {
+		return nil
+	}
+	own, other := &p.latest[0], &p.latest[1]
+	if e["type"] != edn.Keyword("invoke") {
+		own, other = other, own
+	}
+	if time < *other {
+		return fmt.Errorf(":time %d follows %d; sort the events, or give each an :index if this order is right", time, *other)
+	}
+	*own = max(*own, time)
+	return nil
+}
+
+func (p *parser) invoke(process int64, e event) error {
+	if i, busy := p.pending[process]; busy {
+		return fmt.Errorf("process %d has not completed what it invoked on line %d", process, p.Ops[i].Line)
+	}
+	op, err := p.translate(e)
+	op.Client, op.Call, op.Line, op.Outcome = int(process), p.time, p.line, history.Unknown
+	p.pending[process] = len(p.Ops)
+	p.Ops = append(p.Ops, request(op))
+	return err
+}
+
+func (p *parser) complete(op *history.Op, e event) error {
+	op.Return = p.time
+	switch e["type"] {
+	case edn.Keyword("info"):
+	case edn.Keyword("fail"):
+		op.Outcome = history.Failed
+	case mismatch:
+		op.Outcome = history.Refused
+		if op.If == history.Always {
+			return fmt.Errorf("this is not what process %d invoked on line %d", op.Client, op.Line)
+		}
+	case edn.Keyword("ok"):
+		done, err := p.translate(e)
+		if err != nil {
+			return err
+		}
+		done.Client, done.Call, done.Return, done.Line, done.Outcome = op.Client, op.Call, op.Return, op.Line, op.Outcome
+		if !reflect.DeepEqual(request(done), *op) {
+			return fmt.Errorf("this is not what process %d invoked on line %d", op.Client, op.Line)
+		}
+		*op = done
+		op.Outcome = history.OK
+	default:
+		return errors.New(":type must be :invoke, :ok, :fail or :info")
+	}
+	return nil
+}
+
+// request returns op without its answer.
+func request(op history.Op) history.Op {
+	op.Saw = nil
+	return op
+}
