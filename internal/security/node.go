@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -122,10 +123,18 @@ func load(files [][]byte) (*loaded, error) {
 	}
 	toPeers := forClients.Clone()
 	toPeers.MinVersion, toPeers.RootCAs, toPeers.ServerName = tls.VersionTLS13, authority, peerName
+	toPeers.VerifyConnection = func(s tls.ConnectionState) error { return requirePeerName(s.PeerCertificates[0]) }
 	forPeers := toPeers.Clone()
 	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAndVerifyClientCert
-	forPeers.VerifyConnection = func(s tls.ConnectionState) error { return s.PeerCertificates[0].VerifyHostname(peerName) }
 	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
+}
+
+// requirePeerName wants the name itself. TLS's own check would let a wildcard stand for it.
+func requirePeerName(c *x509.Certificate) error {
+	if !slices.ContainsFunc(c.DNSNames, func(name string) bool { return strings.EqualFold(name, peerName) }) {
+		return fmt.Errorf("the certificate is not a node's, as it lacks the name %s", peerName)
+	}
+	return nil
 }
 
 // verify refuses a certificate that peers would refuse.
@@ -144,7 +153,7 @@ func verify(identity tls.Certificate, authority *x509.CertPool) error {
 			return err
 		}
 	}
-	return nil
+	return requirePeerName(identity.Leaf)
 }
 
 // Users returns the users now. The pointer changes when the files do.

@@ -22,7 +22,7 @@ type Port struct {
 }
 
 func newPort(config func() *tls.Config, advice string) *Port {
-	return &Port{config, advice, make(chan struct{}, max(1, min(runtime.NumCPU()/2, 2)))}
+	return &Port{config, advice, make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/2, 2)))}
 }
 
 // Secure does no I/O: the handshake comes with the connection's first use.

@@ -72,6 +72,7 @@ func TestOnlyNodesArePeers(t *testing.T) {
 		"no certificate":        {},
 		"another cluster's":     &foreign.current.Load().toPeers.Certificates[0],
 		"ours, but not a node":  signed("laptop.example.com", time.Hour),
+		"ours, for a wildcard":  signed("*.tappet.invalid", time.Hour),
 		"a node's, but expired": signed(peerName, -time.Hour),
 	} {
 		err, _ := shake(t, ours.PeerPort().Listener, as(&tls.Config{InsecureSkipVerify: true,
@@ -82,6 +83,9 @@ func TestOnlyNodesArePeers(t *testing.T) {
 		if _, err = shake(t, serving(&tls.Config{Certificates: []tls.Certificate{*certificate}}), ours.ToPeer); err == nil {
 			t.Errorf("%s was taken for a peer", name)
 		}
+	}
+	if verify(*signed("*.tappet.invalid", time.Hour), ours.current.Load().toPeers.RootCAs) == nil {
+		t.Error("a node would start with a certificate that its peers refuse")
 	}
 }
 
