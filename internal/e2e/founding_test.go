@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/placement"
 )
 
 // plantKeys writes a key to each of some slots, and returns a test that all are still there.
@@ -165,10 +166,35 @@ func TestEveryAddressChangesAcrossARestart(t *testing.T) {
 	}
 	noError(t, c.WaitServing(t.Context()))
 	intact()
-	s := awaitStatus(t, c.Nodes[4], func(s *admin.Status) bool { return s.Version > 2 })
-	if want := strings.Replace(c.Nodes[1].Addr, "127.0.0.1", "localhost", 1); s.Nodes[1].Client != want {
+
+	// Status has its addresses from gossip. They must reach the map too, which is all that a node has at its next start.
+	eventually(t, func() error {
+		saved := savedMap(t, c.Nodes[4])
+		for _, n := range c.Nodes {
+			got := saved.Named(n.Name)
+			if got.Client != onLocalhost(n.Addr) || got.Peer != onLocalhost(n.Peer) {
+				return fmt.Errorf("map %d has %s at %+v", saved.Version, n.Name, got.Addrs)
+			}
+		}
+		return nil
+	})
+	s, err := admin.Admin{}.Status(t.Context(), c.Nodes[4].Addr)
+	noError(t, err)
+	if want := onLocalhost(c.Nodes[1].Addr); s.Nodes[1].Client != want {
 		t.Errorf("n2 is advertised at %s, not %s", s.Nodes[1].Client, want)
 	}
+}
+
+func onLocalhost(addr string) string { return strings.Replace(addr, "127.0.0.1", "localhost", 1) }
+
+// savedMap returns the map in the node's directory.
+func savedMap(t *testing.T, n *lab.Node) *placement.Map {
+	const headerBytes = 7
+	record, err := os.ReadFile(filepath.Join(n.Dir, "member"))
+	noError(t, err)
+	m, err := placement.Decode(record[headerBytes:])
+	noError(t, err)
+	return m
 }
 
 func TestThreeRebootedNodesWaitForAVouch(t *testing.T) {
