@@ -19,6 +19,11 @@ Time stands still while there is no leader, so failures lengthen holds and never
 Expiries are whole milliseconds, rounded up. Nanoseconds would have been simpler, but overflow at 292 years, and Redis
 accepts longer.
 
+Turning `PXAT` into a length afresh each time made `PEXPIREAT k t GT` say 1 for an unchanged `t`: the two clocks' milliseconds begin
+at different moments, so the sum wavered by one. Ignoring a difference of 1 ms would have refused `t + 1` as often. Instead the state
+keeps the lead of log time over Unix time, and changes it only when a stamp disagrees by more than rounding could explain. After a change of
+leader or a step of its clock, the same `t` really is another length, and `GT` and `LT` say so.
+
 ## Gone at once, freed slowly
 
 Deleting every due key while applying the entry is the simple way, and a stall in proportion to their number. So being

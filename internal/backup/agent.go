@@ -147,6 +147,8 @@ type refusal kv.Error
 func (r refusal) Error() string {
 	const elsewhere = "restore into a cluster that 'tappet init' has just founded"
 	switch kv.Error(r) {
+	case kv.Malformed:
+		return "a node does not understand this program; use the version of tappet that the nodes run"
 	case kv.Restoring:
 		return "the cluster is being restored, and has only part of its data until 'tappet restore' has finished"
 	case kv.NotEmpty:
@@ -167,6 +169,13 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 	}
 	if view := a.View(); view == nil || view.Map.Cluster != b.Cluster {
 		return nil, fmt.Errorf("this node does not belong to cluster %q", b.Cluster)
+	}
+	// A write of a later version must not reach the log, where it would stop every replica.
+	var c kv.Command
+	for _, op := range b.Ops {
+		if !c.Decode(op) {
+			return batchResult{Refusal: kv.Malformed}, nil
+		}
 	}
 	requests, err := a.submit(b.Group, b.Ops...)
 	var result batchResult

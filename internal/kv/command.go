@@ -48,6 +48,8 @@ const (
 	Open  // ends a restore. From now on no token made before Unix millisecond N runs
 	Close // begins a restore, or goes on with it. Int: the highest Mark
 	Mark  // records that the restore has got as far as N
+
+	verbsEnd
 )
 
 // CursorBits is the width of a Scan cursor; the bits above are free to name the group.
@@ -67,6 +69,8 @@ const (
 	IfExtends    // the new expiry is later; no expiry counts as the latest (EXPIRE GT, or XX GT)
 	IfShortens   // the new expiry is sooner (EXPIRE LT)
 	IfShortensXX // both IfExpiring and IfShortens (EXPIRE XX LT)
+
+	conditionsEnd
 )
 
 // An Expiry says when the keys that a command writes will go. One in the past removes them.
@@ -78,6 +82,8 @@ const (
 	After             // N milliseconds from now
 	At                // at Unix millisecond N, by the leader's wall clock as it is now
 	AfterClose        // N milliseconds after the group's Close, so that keys restored by separate ops still go together
+
+	expiriesEnd
 )
 
 // A Token is a UUIDv7: it begins with the time at which it was made.
@@ -106,6 +112,15 @@ func (op Op) Writes() bool { return len(op) > 0 && Verb(op[0]) >= Set }
 
 // Grows reports whether op can add a key or lengthen a value.
 func (op Op) Grows() bool { return len(op) > 0 && (Verb(op[0]) == Set || Verb(op[0]) == Incr) }
+
+// newer reports whether op has a number or a flag that this version has yet to give a meaning.
+// Every new kind of write must have one, or old versions could not tell it from a malformed op.
+func (op Op) newer() bool {
+	if len(op) < opHeaderBytes {
+		return false
+	}
+	return Verb(op[0]) >= verbsEnd || Condition(op[1]) >= conditionsEnd || Expiry(op[2]) >= expiriesEnd || op[3]&^flagsKnown != 0
+}
 
 // Append appends the encoding of c to op, which then shares no memory with c.
 func (c *Command) Append(op Op) Op {
@@ -142,7 +157,7 @@ func (c *Command) Append(op Op) Op {
 // Decode sets c from op and reports whether op is well formed.
 // It reuses c's slices, and their elements point into op.
 func (c *Command) Decode(op Op) bool {
-	if len(op) < opHeaderBytes {
+	if len(op) < opHeaderBytes || op.newer() {
 		return false
 	}
 	flags := op[3]
@@ -166,7 +181,7 @@ func (c *Command) Decode(op Op) bool {
 			c.Values = append(c.Values, d.Bytes())
 		}
 	}
-	return d.Err() == nil && !d.More() && flags <= flagsKnown && c.If <= IfShortensXX && c.Expiry <= AfterClose && c.hasItsParts()
+	return d.Err() == nil && !d.More() && c.hasItsParts()
 }
 
 func (c *Command) hasItsParts() bool {

@@ -18,12 +18,16 @@ import (
 // model is the state machine written as plainly as possible, with times in whole milliseconds.
 type model struct {
 	now, wall int64
+	lead      int64 // of now over wall, unless that has fallen by only a millisecond
 	values    map[string]string
 	expiries  map[string]int64
 }
 
 func (m *model) advance(now, wall int64) {
 	m.now, m.wall = now, wall
+	if change := now - wall - m.lead; change != 0 && change != -1 {
+		m.lead = now - wall
+	}
 	for key, at := range m.expiries {
 		if at <= now {
 			delete(m.values, key)
@@ -40,7 +44,10 @@ func (m *model) run(c Command) (r Reply) {
 		}
 	}
 	millis := min(max(c.N, -1<<62), 1<<62) // so that the sums below cannot overflow
-	proposed := map[Expiry]int64{Never: never, Keep: never, After: m.now + millis, At: m.now + millis - m.wall}[c.Expiry]
+	proposed := map[Expiry]int64{Never: never, Keep: never, After: m.now + millis, At: millis + m.lead}[c.Expiry]
+	if c.Expiry == At && millis <= m.wall {
+		proposed = 0
+	}
 	for _, key := range c.Keys {
 		value, present := m.values[string(key)]
 		at, expiring := m.expiries[string(key)]

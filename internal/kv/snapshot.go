@@ -19,7 +19,7 @@ import (
 // two is a series of (size, expiry, key length, key, value) in table order, closed by a size of zero. It
 // leaves out what has expired and says nothing of pages, so equal states have equal snapshots.
 //
-// Version 1 has no restoration. Backups outlive programs, so it is still read.
+// Version 1 lacks the restoration and one clock. Backups outlive programs, so it is still read.
 const snapshotVersion = 2
 
 // A Frozen is a state as it was at one instant. It is safe for concurrent use.
@@ -68,7 +68,7 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		buffer = append(buffer, 0)
 	}
-	for _, clock := range f.fields() {
+	for _, clock := range f.fields(snapshotVersion) {
 		buffer = binary.AppendUvarint(buffer, uint64(*clock))
 	}
 	buffer = f.restoration.append(buffer)
@@ -78,8 +78,12 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 	return written, err
 }
 
-func (c *clocks) fields() [5]*int64 {
-	return [...]*int64{(*int64)(&c.Log), &c.Wall, &c.Agreed, &c.watermark, &c.newestToken}
+func (c *clocks) fields(version uint64) []*int64 {
+	fields := []*int64{(*int64)(&c.Log), &c.Wall, &c.Agreed, &c.watermark, &c.newestToken}
+	if version > 1 {
+		fields = append(fields, &c.wallToLog)
+	}
+	return fields
 }
 
 func (r *restoration) append(b []byte) []byte {
@@ -95,7 +99,7 @@ func Load(r io.Reader) (*State, error) {
 		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", version, snapshotVersion)
 	}
 	in.require(version > 0)
-	for _, clock := range s.fields() {
+	for _, clock := range s.fields(version) {
 		*clock = int64(in.number())
 	}
 	in.require(s.Log >= 0 && s.Log < math.MaxInt64-time.Minute)

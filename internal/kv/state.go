@@ -41,6 +41,7 @@ type clocks struct {
 	Stamp
 	watermark   int64 // a token made before this Unix millisecond never runs; it only rises
 	newestToken int64 // when the newest token that ever ran was made
+	wallToLog   int64 // log time less Unix time, in milliseconds; see followWall
 }
 
 // New returns an empty state.
@@ -51,6 +52,9 @@ func (s *State) Now() time.Duration { return s.Log }
 
 // Keys returns the number of keys in memory, which for a moment can include expired ones.
 func (s *State) Keys() int { return s.keys.records }
+
+// Expiring returns how many of those have an expiry.
+func (s *State) Expiring() int { return s.keys.expiring }
 
 // Size returns the bytes of keys, values and retry records in memory, with their index.
 // Room for growth adds about a third.
@@ -64,12 +68,24 @@ func (s *State) Advance(to Stamp) {
 		s.Agreed = to.Agreed
 	}
 	s.raiseWatermark()
+	s.followWall()
 
 	for n := s.keys.allowance(); n > 0 && s.expired(s.keys.schedule.soonest()); n-- {
 		s.keys.sweep(s.keys.schedule[0], s.Log.Milliseconds())
 	}
 	for n := s.retries.allowance(); n > 0 && s.canForgetPage(); n-- {
 		s.retries.sweep(s.retries.pages[0], s.Log.Milliseconds())
+	}
+}
+
+// followWall keeps wallToLog still for as long as the stamps agree with it, so that one Unix time is one log
+// time. Wall is cut to milliseconds, so steady clocks show a lead of Log over it that wavers within one.
+// The true lead is at most that, so rounding up never shortens a hold.
+func (c *clocks) followWall() {
+	wall := max(c.Wall, 0)
+	least, most := c.Log.Milliseconds()-wall, millisUp(c.Log)+1-wall
+	if c.wallToLog < least || c.wallToLog > most {
+		c.wallToLog = millisUp(c.Log) - wall
 	}
 }
 

@@ -42,6 +42,47 @@ func TestHoldNeverEndsEarly(t *testing.T) {
 	expect(t, s, Command{Verb: Exists, Keys: keys("a", "b", "far")}, "1")
 }
 
+// The two clocks run together, but their milliseconds begin at different moments.
+func TestOneUnixTimeIsOneExpiry(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Millisecond; phase += 125 * time.Microsecond {
+		s := New()
+		advance := func(elapsed time.Duration) {
+			s.Advance(Stamp{Log: phase + elapsed, Wall: today + elapsed.Milliseconds()})
+		}
+		expireAt := func(at int64, when Condition) Command {
+			return Command{Verb: Expire, Keys: keys("a"), If: when, Expiry: At, N: at}
+		}
+		advance(0)
+		expect(t, s, Command{Verb: Set, Keys: keys("a"), Values: keys("ann"), Expiry: At, N: today + 100}, "1")
+		for i := range int64(50) {
+			advance(time.Duration(i) * 330 * time.Microsecond)
+			s = reload(t, s)
+			expect(t, s, expireAt(today+100+i, IfExtends), "0")
+			expect(t, s, expireAt(today+100+i, IfShortens), "0")
+			expect(t, s, expireAt(today+101+i, IfExtends), "1")
+		}
+		advance(150*time.Millisecond - 1)
+		expect(t, s, Command{Verb: Count}, "1")
+		advance(152 * time.Millisecond)
+		expect(t, s, Command{Verb: Count}, "0")
+	}
+}
+
+func TestWriteOfALaterVersionStopsTheReplica(t *testing.T) {
+	for at, unknown := range [opHeaderBytes]byte{byte(verbsEnd), byte(conditionsEnd), byte(expiriesEnd), flagsKnown + 1} {
+		op := (&Command{Verb: Set, Keys: keys("a"), Values: keys("ann")}).Append(nil)
+		op[at] = unknown
+		func() {
+			defer func() {
+				if got := recover(); got != errNewerWrite {
+					t.Errorf("with %d at byte %d: %v", unknown, at, got)
+				}
+			}()
+			New().Apply(op, nil)
+		}()
+	}
+}
+
 // Ticking only when Due says so ends every hold on time, frees all memory in small steps, and stops.
 func TestIdleGroupEmptiesItself(t *testing.T) {
 	s := holdSeats(50_000)
@@ -136,7 +177,7 @@ func TestLoadRefusesAnythingButAWholeSnapshot(t *testing.T) {
 }
 
 func FuzzOp(f *testing.F) {
-	for verb := Get; verb <= Mark; verb++ {
+	for verb := Get; verb < verbsEnd; verb++ {
 		c := Command{Verb: verb, Keys: [][]byte{seat(0)}, Values: keys("1"), N: 5, Expiry: After, Token: tokenAt(today, 9)}
 		f.Add([]byte(c.Append(nil)))
 	}
@@ -145,6 +186,9 @@ func FuzzOp(f *testing.F) {
 		before := s.Digest()
 		if s.Read(op, 0, r); s.Digest() != before {
 			t.Fatal("a read changed the state")
+		}
+		if Op(op).newer() {
+			return
 		}
 		if s.Apply(op, r); r.Err == Malformed && s.Digest() != before {
 			t.Fatal("a malformed op changed the state")

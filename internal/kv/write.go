@@ -6,8 +6,15 @@ import (
 	"strconv"
 )
 
-// Apply runs a committed write. The reply r may be nil.
+// errNewerWrite ends the process. Other replicas have run the write, so one that went on would answer differently.
+const errNewerWrite = "the log holds a kind of write that this version of Tappet does not know, so this node stops; " +
+	"its data is sound: start it with the newer version that the other nodes run"
+
+// Apply runs a committed write. The reply r may be nil. It panics if only a later version could have made op.
 func (s *State) Apply(op Op, r *Reply) {
+	if op.newer() {
+		panic(errNewerWrite)
+	}
 	if r == nil {
 		r = &s.unheard // a retry record needs the reply on every replica
 		r.Budget = noBudget{}
@@ -127,7 +134,8 @@ func (s *State) expiryOf(c *Command) int64 {
 	case AfterClose:
 		from = s.restoration.closedAt
 	case At:
-		millis = max(c.N, 0) - max(s.Wall, 0)
+		wall := max(s.Wall, 0)
+		from, millis = wall+s.wallToLog, max(c.N, 0)-wall
 	}
 	if millis <= 0 {
 		return 0
