@@ -87,19 +87,20 @@ type Member struct {
 	store   Store
 	ledger  *ledger
 
-	view      atomic.Pointer[placement.View]
-	newMap    chan struct{} // the view has a map that the store lacks
-	streams   *streams
-	lobby     security.Lobby
-	strangers rate.Sometimes // they try twice a second
+	view    atomic.Pointer[placement.View]
+	newMap  chan struct{} // the view has a map that the store lacks
+	streams *streams
+	lobby   security.Lobby
+
+	strangers, otherBuilds rate.Sometimes // they try twice a second
 }
 
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
-		strangers: rate.Sometimes{Interval: time.Minute},
-		admitted:  make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
+		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
+		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
 	if errors.Is(err, errDamaged) {

@@ -105,6 +105,10 @@ func (m *Member) greet(ctx context.Context, conn net.Conn) {
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	if h.Protocol != protocol {
+		m.otherBuilds.Do(func() {
+			m.config.Log.Warn("turned away a node that speaks another peer protocol; run one version of Tappet on all nodes",
+				"from", h.FromAddr, "its", h.Protocol, "ours", protocol)
+		})
 		return answer{}, fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
 	}
 	if !closed(m.admitted) {

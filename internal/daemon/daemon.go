@@ -20,6 +20,7 @@ import (
 	"github.com/harrowgate/tappet/internal/backup"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/server"
 )
 
@@ -33,6 +34,7 @@ const (
 type daemon struct {
 	config Config
 	world  world
+	cpus   cpus
 	member *cluster.Member
 	server *server.Server
 
@@ -54,13 +56,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer ports.close()
 
-	d := &daemon{config: config, world: realWorld(ports.peer)}
+	d := &daemon{config: config, world: realWorld(ports.peer), cpus: cpus{machine: runtime.NumCPU(), allowed: runtime.GOMAXPROCS(0)}}
 	if config.FaultsFile != "" {
 		if err := d.world.misbehave(ctx, &config); err != nil {
 			return err
 		}
 	}
-	clients := server.Config{Admin: map[string]server.AdminFunc{}, Log: config.Log}
+	clients := server.Config{Admin: map[string]server.AdminFunc{}, Loops: d.cpus.loops(), Keys: d.keys, Log: config.Log}
 	if c := config.Credentials; c != nil {
 		d.world, clients.TLS, clients.Users = d.world.secure(c), c.ClientPort(), c.Users
 		go c.Watch(ctx, config.Log)
@@ -144,11 +146,7 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	if err != nil {
 		return err
 	}
-	// Go's processors are counted by what needs one, not by cores. Each loop
-	// keeps its own while it naps, as does the log's writer while it syncs; and
-	// with one for each of many cores, a collection would crowd the loops out.
-	const nodeLoop, logWriter, everythingElse = 1, 1, 3
-	runtime.GOMAXPROCS(server.Loops() + nodeLoop + logWriter + everythingElse)
+	runtime.GOMAXPROCS(d.cpus.processors())
 	d.node.Store(n)
 	d.server.Attach(n, d.member.View)
 	parts.Go(func() error { return d.member.Run(ctx, n) })
@@ -161,6 +159,21 @@ func (d *daemon) store() server.Store {
 		return n
 	}
 	return nil
+}
+
+// keys counts those of the groups that the node leads.
+func (d *daemon) keys() (all, expiring int) {
+	n := d.node.Load()
+	if n == nil {
+		return 0, 0
+	}
+	for _, r := range n.Status().Groups {
+		if r.Serving && r.Group != placement.Meta {
+			all += r.Keys
+			expiring += r.Expiring
+		}
+	}
+	return all, expiring
 }
 
 func (d *daemon) ready() error {

@@ -21,13 +21,14 @@ type machine struct {
 
 	bytes     int64 // as last measured
 	keys      int
+	expiring  int
 	restoring bool
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (r *Replica) Measure() {
 	state := r.State()
-	r.bytes, r.keys, r.restoring = state.Size(), state.Keys(), state.Restoring()
+	r.bytes, r.keys, r.expiring, r.restoring = state.Size(), state.Keys(), state.Expiring(), state.Restoring()
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.

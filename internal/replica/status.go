@@ -27,6 +27,7 @@ type Status struct {
 	Settled   bool       `json:"settled"`
 	Followers []Follower `json:"followers,omitempty"` // known to the leader only
 	Keys      int        `json:"keys"`
+	Expiring  int        `json:"expiring"` // of those keys
 	Bytes     int64      `json:"bytes"`
 	// Restoring means that the group is closed to clients until a restore has finished.
 	Restoring bool `json:"restoring,omitempty"`
@@ -50,7 +51,7 @@ func (r *Replica) Status() Status {
 		Voters: nodesOf(r.config.Voters), Learners: nodesOf(r.config.Learners),
 		Changing: r.config.joint() || r.lead != nil && r.applied.Index < r.lead.settlesAt,
 		Settled:  len(r.config.members()) == len(r.wanted.Members) && !r.config.joint() && r.hasWantedVoters(),
-		Keys:     r.keys, Bytes: r.bytes, Restoring: r.restoring, Counts: r.counts, Waiting: r.waitingFor(),
+		Keys:     r.keys, Expiring: r.expiring, Bytes: r.bytes, Restoring: r.restoring, Counts: r.counts, Waiting: r.waitingFor(),
 	}
 	if r.lead != nil {
 		s.Settled = s.Settled && r.settled()

@@ -28,6 +28,7 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 		{"Replication", "role:master connected_slaves:0"},
 		{"CPU", fmt.Sprintf("used_cpu_sys:%f used_cpu_user:%f", float64(usage.Stime.Nano())/1e9, float64(usage.Utime.Nano())/1e9)},
 		{"Cluster", "cluster_enabled:1"},
+		{"Keyspace", s.keyspace()},
 	}
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args[1:], func(arg []byte) bool { return bytes.EqualFold(arg, []byte(name)) })
@@ -36,10 +37,23 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 	var parts []string
 	for _, section := range sections {
 		if all || asked(section.name) {
-			parts = append(parts, "# "+section.name+"\r\n"+strings.ReplaceAll(section.fields, " ", "\r\n")+"\r\n")
+			lines := append([]string{"# " + section.name}, strings.Fields(section.fields)...)
+			parts = append(parts, strings.Join(lines, "\r\n")+"\r\n")
 		}
 	}
 	return c.version.AppendText(b, strings.Join(parts, "\r\n"))
+}
+
+// keyspace has no line for an empty database, as in Redis. There too, an avg_ttl of 0 means unknown.
+func (s *Server) keyspace() string {
+	if s.config.Keys == nil {
+		return ""
+	}
+	all, expiring := s.config.Keys()
+	if all == 0 {
+		return ""
+	}
+	return fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=0", all, expiring)
 }
 
 // residentBytes is 0 where there is no /proc.

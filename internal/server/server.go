@@ -36,7 +36,11 @@ type Config struct {
 	Users func() *security.Users
 	// ConnectionsMax is 65,536 by default. The limit on open files may lower it.
 	ConnectionsMax int
-	Log            *slog.Logger
+	// Loops is how many event loops to run; by default, as many as suit the cores.
+	Loops int
+	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
+	Keys func() (all, expiring int)
+	Log  *slog.Logger
 
 	tick time.Duration // tests shorten it
 }
@@ -81,12 +85,13 @@ const (
 	stopWaitMax   = 5 * time.Second
 )
 
-// Loops is how many event loops a server runs.
-func Loops() int { return min(1+runtime.NumCPU()/4, loopsMax) }
+// LoopsFor is how many event loops suit this many cores.
+func LoopsFor(cores int) int { return min(1+cores/4, loopsMax) }
 
 // New returns a server that answers everything but data commands, until Attach.
 func New(config Config) (*Server, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Loops = cmp.Or(config.Loops, LoopsFor(runtime.GOMAXPROCS(0)))
 	config.tick = cmp.Or(config.tick, time.Second)
 	s := &Server{config: config, started: time.Now()}
 	if err := s.door.init(config); err != nil {
@@ -110,7 +115,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	var running sync.WaitGroup
 	defer running.Wait()
-	for range Loops() {
+	for range s.config.Loops {
 		l, err := newLoop(s)
 		if err != nil {
 			stop()

@@ -13,6 +13,10 @@ const redisVersion = "7.2.0"
 
 const clientNameBytesMax = 256
 
+// errNoPassword has Redis's words, by which ioredis knows to carry on.
+const errNoPassword resp.ServerError = "ERR AUTH <password> called without any password configured for the default user. " +
+	"Are you sure your configuration is correct?"
+
 func hello(c *conn, args [][]byte, b []byte) []byte {
 	version := c.version
 	if args = args[1:]; len(args) > 0 {
@@ -47,10 +51,12 @@ func hello(c *conn, args [][]byte, b []byte) []byte {
 
 func auth(c *conn, args [][]byte, b []byte) []byte {
 	var err error = errSyntax
-	switch len(args) {
-	case 2:
+	switch {
+	case len(args) == 2 && c.loop.server.config.Users == nil:
+		err = errNoPassword
+	case len(args) == 2:
 		err = c.logIn(nil, args[1])
-	case 3:
+	case len(args) == 3:
 		err = c.logIn(args[1], args[2])
 	}
 	return appendResult(b, err)
@@ -58,11 +64,12 @@ func auth(c *conn, args [][]byte, b []byte) []byte {
 
 func (c *conn) logIn(name, password []byte) error {
 	server := c.loop.server
-	if server.config.Users == nil {
-		return resp.ServerError("ERR AUTH was sent, but this node has no users and lets anyone in")
+	login, role := security.NewLogin(string(name), string(password)), security.Nobody
+	if server.config.Users != nil {
+		role = server.config.Users().RoleOf(login)
+	} else if string(name) == "default" {
+		role = security.Admin // Redis without users has this one, who takes any password
 	}
-	login := security.NewLogin(string(name), string(password))
-	role := server.config.Users().RoleOf(login)
 	if role == security.Nobody {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
