@@ -34,14 +34,16 @@ var layers = [][]string{
 	{"cluster", "node"},
 	{"disk", "peer", "gossip", "security", "check"},
 	{"engine", "wal", "check/confirm", "check/replay", "check/search", "check/synth", "history/jepsen"},
-	{"replica"},
-	{"kv"},
+	{"core/group"},
+	{"core/consensus", "kv"},
+	{"core/recovery"},
+	{"core/membership"},
 	{"placement", "wire", "resp", "poll", "tcp", "pause", "history"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
-	core    = []string{"engine", "replica", "kv", "placement", "wire"}
+	core    = []string{"engine", "core/group", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire"}
 	checker = []string{"check", "check/confirm", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.

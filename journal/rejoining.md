@@ -1,5 +1,7 @@
 # A disk that may have forgotten
 
+This design lost writes, and is gone. [suspects.md](suspects.md) has its successor.
+
 ## The problem
 
 Raft is safe only if members remember their votes and acknowledgements. A node that comes back with an empty disk, or

@@ -35,18 +35,24 @@ To replace a node, first start the new one with --join.`,
 	vouch := &cobra.Command{
 		Use:   "vouch ADDRESS",
 		Short: "Tell a waiting node that its disk is current",
-		Long: `After a reboot, a node takes no part until enough of the others show that its disk was not
+		Long: `After a reboot, a node does not count until enough of the others show that its disk was not
 rolled back. When they cannot, this gives your word instead.
 
 Use it only if the disk was not restored from a backup or a snapshot, and loses nothing that
 was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.`,
 		Args: needs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			err := operator().Vouch(cmd.Context(), args[0])
-			if err == nil {
-				fmt.Printf("%s now trusts its disk. See 'tappet status %[1]s' for anything that still waits.\n", args[0])
+			doubted, err := operator().Vouch(cmd.Context(), args[0])
+			switch {
+			case err != nil:
+				return err
+			case doubted == 0:
+				fmt.Printf("%s did not doubt its disk, so nothing has changed.", args[0])
+			default:
+				fmt.Printf("%s now trusts its disk, in %d groups.", args[0], doubted)
 			}
-			return err
+			fmt.Printf(" See 'tappet status %s' for anything that still waits.\n", args[0])
+			return nil
 		},
 	}
 	root.AddCommand(family("node", "Remove a node, or vouch for its disk", remove, vouch))

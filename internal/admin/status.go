@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // detailTimeout keeps one node that hangs from holding up the whole picture.
@@ -61,7 +61,7 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 	for i, g := range o.Groups {
 		s.Groups[i].GroupOverview = g
 	}
-	held := make([][]replica.Status, len(o.Nodes))
+	held := make([][]group.Status, len(o.Nodes))
 	_ = each(len(o.Nodes), func(i int) error {
 		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 		defer cancel()
@@ -97,7 +97,7 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 	return s, ctx.Err()
 }
 
-func (g *GroupStatus) ledBy(leader placement.NodeID, r replica.Status, nodeLag map[placement.NodeID]uint64) {
+func (g *GroupStatus) ledBy(leader placement.NodeID, r group.Status, nodeLag map[placement.NodeID]uint64) {
 	g.Leader, g.Term, g.Voters, g.Learners = leader, r.Term, r.Voters, r.Learners
 	g.Commit, g.Keys, g.Bytes, g.Live, g.Lag = r.Commit, r.Keys, r.Bytes, 1, 0
 	g.Restoring = r.Restoring

@@ -17,9 +17,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/server"
 )
 
@@ -87,13 +87,13 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	return chunk{Data: data, Transfer: req.Transfer}, err
 }
 
-func (a *Agent) begin(group placement.GroupID) (id string, _ error) {
-	requests, err := a.submit(group, (&kv.Command{Verb: kv.Freeze}).Append(nil))
+func (a *Agent) begin(g placement.GroupID) (id string, _ error) {
+	requests, err := a.submit(g, (&kv.Command{Verb: kv.Freeze}).Append(nil))
 	if err != nil {
 		return "", err
 	}
-	if requests[0].Outcome != replica.Done {
-		return "", errNotServed(group)
+	if requests[0].Outcome != group.Done {
+		return "", errNotServed(g)
 	}
 	if why := requests[0].Reply.Err; why != kv.OK {
 		return "", refusal(why)
@@ -181,9 +181,9 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 	var result batchResult
 	for _, req := range requests {
 		switch {
-		case req.Outcome == replica.Full:
+		case req.Outcome == group.Full:
 			return batchResult{Full: true}, nil
-		case req.Outcome != replica.Done:
+		case req.Outcome != group.Done:
 			return nil, errNotServed(b.Group)
 		case req.Reply.Err != kv.OK:
 			return batchResult{Refusal: req.Reply.Err}, nil
@@ -198,15 +198,15 @@ func errNotServed(group placement.GroupID) error {
 }
 
 // submit returns once every op is answered, which a replica does by its deadline.
-func (a *Agent) submit(group placement.GroupID, ops ...kv.Op) ([]*replica.Request, error) {
+func (a *Agent) submit(g placement.GroupID, ops ...kv.Op) ([]*group.Request, error) {
 	store := a.Store()
-	if store == nil || group == placement.Meta {
-		return nil, errNotServed(group)
+	if store == nil || g == placement.Meta {
+		return nil, errNotServed(g)
 	}
-	answered := make(replica.Signal, len(ops))
-	requests := make([]*replica.Request, len(ops))
+	answered := make(group.Signal, len(ops))
+	requests := make([]*group.Request, len(ops))
 	for i, op := range ops {
-		requests[i] = &replica.Request{Group: group, Op: op, Caller: answered}
+		requests[i] = &group.Request{Group: g, Op: op, Caller: answered}
 	}
 	store.Submit(requests...)
 	for range requests {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 var (
@@ -87,15 +87,15 @@ func allLed(news *gossip.News) bool {
 }
 
 func (l *ledger) do(ctx context.Context, c kv.Command) (*kv.Reply, error) {
-	done := make(replica.Signal, 1)
-	req := &replica.Request{Group: placement.Meta, Op: c.Append(nil), Caller: done}
+	done := make(group.Signal, 1)
+	req := &group.Request{Group: placement.Meta, Op: c.Append(nil), Caller: done}
 	l.store.Submit(req)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-done:
 	}
-	if req.Outcome != replica.Done || req.Reply.Err != kv.OK {
+	if req.Outcome != group.Done || req.Reply.Err != kv.OK {
 		return nil, errNoController
 	}
 	return &req.Reply, nil

@@ -22,11 +22,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/security"
 	"github.com/harrowgate/tappet/internal/wal"
 )
@@ -54,7 +54,7 @@ type Config struct {
 
 // A Store is the node's replicas.
 type Store interface {
-	Submit(...*replica.Request)
+	Submit(...*group.Request)
 	SetMap(*placement.Map)
 	Status() *engine.Status
 	Vouch()

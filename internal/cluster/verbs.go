@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -69,8 +71,9 @@ func (m *Member) Verbs() map[string]verb {
 		"remove":   running(withArg(m.remove)),
 		"vouch": running(func(context.Context, []byte) (any, error) {
 			m.config.Log.Warn("an operator vouches that this disk is current")
+			doubted := slices.DeleteFunc(slices.Clone(m.store.Status().Groups), func(g group.Status) bool { return !g.Doubted })
 			m.store.Vouch()
-			return nil, nil
+			return len(doubted), nil
 		}),
 	}
 }

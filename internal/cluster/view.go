@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/poll"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const (
@@ -102,7 +102,7 @@ type meter struct {
 	load  int
 }
 
-func claims(replicas []replica.Status, meters map[placement.GroupID]*meter, heard []lead) (claims []gossip.Claim) {
+func claims(replicas []group.Status, meters map[placement.GroupID]*meter, heard []lead) (claims []gossip.Claim) {
 	for _, r := range replicas {
 		if !r.Serving {
 			delete(meters, r.Group)
@@ -120,17 +120,13 @@ func claims(replicas []replica.Status, meters map[placement.GroupID]*meter, hear
 			}
 			m.since, m.ops = time.Now(), r.Ops
 		}
-		c := gossip.Claim{Group: r.Group, Term: r.Term, Sighting: placement.Sighting{Load: m.load}}
-		if r.Settled {
-			c.Voters = slices.Sorted(slices.Values(r.Voters))
-		}
-		claims = append(claims, c)
+		claims = append(claims, gossip.Claim{Group: r.Group, Term: r.Term, Sighting: placement.Sighting{Arrived: r.Arrived, Load: m.load}})
 	}
 	return claims
 }
 
 // nextView returns the view that follows from the news, which may be last.
-func nextView(last *placement.View, news *gossip.News, heard []lead, replicas []replica.Status) *placement.View {
+func nextView(last *placement.View, news *gossip.News, heard []lead, replicas []group.Status) *placement.View {
 	v := &placement.View{
 		Map: news.Map, Self: last.Self,
 		Leaders: slices.Clone(last.Leaders), Peers: make([]placement.Presence, len(news.Map.Nodes)),
@@ -176,7 +172,7 @@ func (m *Member) Ready() error {
 	}
 	news, self := m.gossip.News(), m.admission.Self
 	heard := leadsIn(news)
-	held := map[placement.GroupID]replica.Status{}
+	held := map[placement.GroupID]group.Status{}
 	for _, r := range m.store.Status().Groups {
 		held[r.Group] = r
 	}

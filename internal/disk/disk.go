@@ -21,19 +21,22 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // formatVersion covers the log's frames and records and the snapshots' framing.
-const formatVersion = 1
+const formatVersion = 2
+
+// keepAdvice goes with all that is set aside: the other copies may be damaged too.
+const keepAdvice = "The old files may be the last copy of some writes: keep them until 'tappet status' shows that every group serves"
 
 // ErrFatal marks an error after which the process must end.
 var ErrFatal = errors.New("cannot go on")
-
-var errOld = errors.New("older than what this node has already acknowledged")
 
 // Config says whose disk it is and where.
 type Config struct {
@@ -67,19 +70,18 @@ type identity struct {
 	ID      string           `json:"id"`
 }
 
-// Open returns the disk and the replicas on it. Those that no witness vouches
-// for are marked suspect. A directory that is damaged or known to be old is set
-// aside whole, and the node starts empty.
-func Open(c Config) (*Disk, []*replica.Stored, error) {
+// Open returns the disk and the replicas on it, with the standing that the witness
+// gives them. A directory that is damaged is set aside whole, and the node starts empty.
+func Open(c Config) (*Disk, []*group.Stored, error) {
 	d, replicas, err := open(c)
-	if !errors.Is(err, wire.ErrDamaged) && !errors.Is(err, errOld) {
+	if !errors.Is(err, wire.ErrDamaged) {
 		return d, replicas, err
 	}
 	if c.Sole {
 		return nil, nil, fmt.Errorf("%w; no other node has this data, so nothing was changed: restore a backup", err)
 	}
 	aside := fmt.Sprintf("%s.set-aside-%08x", c.Dir, uint32(c.Random()))
-	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others, and the old files can then be deleted",
+	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others. "+keepAdvice,
 		"reason", err, "old_files", aside)
 	if err := c.FS.Rename(c.Dir, aside); err != nil {
 		return nil, nil, err
@@ -87,7 +89,7 @@ func Open(c Config) (*Disk, []*replica.Stored, error) {
 	return open(c)
 }
 
-func open(c Config) (_ *Disk, _ []*replica.Stored, err error) {
+func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	d := &Disk{Config: c}
 	defer func() {
 		if err != nil {
@@ -106,28 +108,31 @@ func open(c Config) (_ *Disk, _ []*replica.Stored, err error) {
 		return nil, nil, err
 	}
 
-	recovery, vouched := replica.Recovery{}, false
+	replay, testimony := consensus.Replay{}, testimony{witnessed: witnessed}
 	d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: id, SegmentBytes: c.SegmentBytes}, func(m wal.Mark, records []byte) error {
-		vouched = vouched || m == witnessed
-		return recovery.Replay(m.Batch, records)
+		testimony.add(m)
+		return replay.Add(m.Batch, records)
 	})
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case !vouched && witnessed.Batch != 0:
-		return nil, nil, fmt.Errorf("the log in %s is %w", c.Dir, errOld)
-	case !vouched:
-		// The doubt goes on disk before the witness vouches for the disk again.
-		doubt := replica.DoubtRecord()
-		err = errors.Join(recovery.Replay(d.LastBatch()+1, doubt), d.Append(d.LastBatch()+1, doubt))
-	default:
-		err = d.witness.write(d.log.Last())
-	}
 	if err != nil {
 		return nil, nil, err
 	}
-	replicas, err := d.loadStates(recovery.Replicas())
-	return d, replicas, err
+	if err := d.judge(testimony.standing(), replay); err != nil {
+		return nil, nil, err
+	}
+	groups, err := d.loadStates(replay.Replicas())
+	return d, groups, err
+}
+
+// judge puts any doubt on the disk before the witness speaks for that disk again.
+func (d *Disk) judge(standing recovery.Standing, replay consensus.Replay) error {
+	if standing == recovery.Sound {
+		return d.witness.write(d.log.Last())
+	}
+	if standing == recovery.Amnesiac {
+		d.Log.Error("this disk is older than its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
+	}
+	batch, doubt := d.LastBatch()+1, consensus.DoubtRecord(standing)
+	return errors.Join(replay.Add(batch, doubt), d.Append(batch, doubt))
 }
 
 // identify returns the directory's id, after making the directory if it is new.
@@ -171,7 +176,8 @@ func (d *Disk) identify() (string, error) {
 	case err != nil:
 		return "", fmt.Errorf("%s: %w", name, err)
 	case who.Format != formatVersion:
-		return "", fmt.Errorf("%s is in format %d, and this program reads only format %d: run the version that wrote it", d.Dir, who.Format, formatVersion)
+		return "", fmt.Errorf("%s is in format %d, and this program reads only format %d: "+
+			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", d.Dir, who.Format, formatVersion)
 	case who.Cluster != d.Cluster || who.Node != d.Node:
 		return "", fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)

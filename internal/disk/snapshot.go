@@ -10,9 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -43,14 +44,15 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) error {
 
 // loadStates gives each replica its snapshot and the writes since. It gives up
 // one whose snapshot is damaged, so that the node rejoins only that group.
-func (d *Disk) loadStates(replicas []*replica.Stored) ([]*replica.Stored, error) {
+func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error) {
+	groups := make([]*group.Stored, len(replicas))
 	var loaders errgroup.Group
 	loaders.SetLimit(d.Loaders)
-	for _, s := range replicas {
+	for i, s := range replicas {
 		loaders.Go(func() error {
-			err := d.loadSnapshot(s)
-			if err == nil && s.State != nil {
-				s.ReplayWrites()
+			state, err := d.loadSnapshot(s)
+			if state != nil {
+				groups[i] = group.Load(s, state)
 			}
 			return err
 		})
@@ -59,43 +61,43 @@ func (d *Disk) loadStates(replicas []*replica.Stored) ([]*replica.Stored, error)
 		return nil, err
 	}
 	var drops []byte
-	replicas = slices.DeleteFunc(replicas, func(s *replica.Stored) bool {
-		if s.State == nil {
-			drops = replica.AppendDropRecord(drops, s.Group)
+	for i, s := range replicas {
+		if groups[i] == nil {
+			drops = consensus.AppendDropRecord(drops, s.Group)
 		}
-		return s.State == nil
-	})
-	if len(drops) > 0 {
-		return replicas, d.Append(d.LastBatch()+1, drops)
 	}
-	return replicas, nil
+	groups = slices.DeleteFunc(groups, func(s *group.Stored) bool { return s == nil })
+	if len(drops) > 0 {
+		return groups, d.Append(d.LastBatch()+1, drops)
+	}
+	return groups, nil
 }
 
-func (d *Disk) loadSnapshot(s *replica.Stored) error {
+// loadSnapshot returns no state, and no error, if it has set a damaged file aside.
+func (d *Disk) loadSnapshot(s *consensus.Stored) (state *kv.State, err error) {
 	index, ok := s.SnapshotIndex()
 	if !ok {
-		return nil
+		return kv.New(), nil
 	}
 	name := fmt.Sprintf(snapshotName, s.Group, index)
 	path := filepath.Join(d.Dir, name)
-	err := wal.ReadFile(d.FS, path, func(r *io.SectionReader) (err error) {
-		s.State, err = kv.Load(wire.ReadChecked(r, name))
+	err = wal.ReadFile(d.FS, path, func(r *io.SectionReader) (err error) {
+		state, err = kv.Load(wire.ReadChecked(r, name))
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: it is missing", wire.ErrDamaged)
 	}
 	if err == nil {
-		return nil
+		return state, nil
 	}
 	if d.Sole || !errors.Is(err, wire.ErrDamaged) {
-		return fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	d.Log.Error("a snapshot cannot be trusted; the node will copy that group from the others, and the old file can then be deleted",
-		"group", s.Group, "reason", err, "old_file", path+".set-aside")
-	s.State = nil
+	d.Log.Error("a snapshot cannot be trusted; the node will copy that group from the others. "+keepAdvice,
+		"group", s.Group, "reason", err, "old_files", path+".set-aside")
 	if err := d.FS.Rename(path, path+".set-aside"); !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
-	return nil
+	return nil, nil
 }

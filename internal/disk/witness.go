@@ -7,14 +7,15 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A witness is a note of the log's last synced frame, kept outside the data
 // directory and never synced. It outlives the process but not the machine's
-// boot, and whatever rolls the directory back leaves it alone. A log that holds
-// the frame it names has forgotten nothing that the node ever said.
+// boot, and whatever rolls the directory back leaves it alone. A log that ends
+// with the frame it names has forgotten nothing that the node ever said.
 type witness struct {
 	file wal.File
 	seed uint32 // ties the note to one boot
@@ -51,4 +52,33 @@ func (w *witness) write(m wal.Mark) error {
 	b := le.AppendUint32(le.AppendUint64(make([]byte, 0, witnessBytes), m.Batch), m.Sum)
 	_, err := w.file.WriteAt(le.AppendUint32(b, wire.Checksum(w.seed, b)), 0)
 	return err
+}
+
+// A testimony compares a log, frame by frame, with what the witness noted.
+type testimony struct {
+	witnessed wal.Mark
+	found     bool
+	earlier   bool // the log has a frame from no later than the witnessed batch
+	later     int  // frames
+}
+
+func (t *testimony) add(frame wal.Mark) {
+	t.found = t.found || frame == t.witnessed
+	if frame.Batch <= t.witnessed.Batch {
+		t.earlier = true
+	} else {
+		t.later++
+	}
+}
+
+func (t *testimony) standing() recovery.Standing {
+	switch {
+	case t.found && t.later <= 1: // the process may have died between a sync and its note
+		return recovery.Sound
+	case t.witnessed.Batch == 0:
+		return recovery.Suspect
+	case t.found || !t.earlier && t.later > 0: // the node has since run without this witness
+		return recovery.Suspect
+	}
+	return recovery.Amnesiac
 }

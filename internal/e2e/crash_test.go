@@ -15,8 +15,8 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // losingUnsyncedWrites makes a kill as hard on the disk as a power cut.
@@ -137,8 +137,8 @@ func TestAResentWriteAppliesOnce(t *testing.T) {
 			t.Fatalf("%s, the write was answered %d and left %q", when, reply.Int, value.Text)
 		}
 	}
-	group := func(n *lab.Node) replica.Status {
-		var replicas []replica.Status
+	group := func(n *lab.Node) group.Status {
+		var replicas []group.Status
 		noError(t, admin.Admin{}.Call(t.Context(), n.Addr, "replicas", nil, &replicas))
 		return replicas[1]
 	}

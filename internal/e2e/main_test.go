@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // binary is the tappet command, built once for all tests.
@@ -47,6 +49,19 @@ func startCluster(t *testing.T, config lab.Config) *lab.Cluster {
 			}
 		}
 		c.Close()
+	})
+	// A node that starts first may miss its turn to stand, and its groups are handed to it seconds later.
+	eventually(t, func() error {
+		o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(t.Context(), c.Addrs()[0])
+		if err != nil {
+			return err
+		}
+		for _, g := range o.Groups {
+			if g.Leader != g.Preferred {
+				return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
+			}
+		}
+		return nil
 	})
 	return c
 }

@@ -31,9 +31,6 @@ func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 		setFlag(n, "--unsafe-faults", n.Dir+".faults")
 	}})
 	small, large := zones[0], slices.Concat(zones[1], zones[2])
-	awaitStatus(t, small[0], func(s *admin.Status) bool {
-		return !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Leader != g.Preferred })
-	})
 	early := everyKindOfClient(t, small)
 	writeEveryGroup(t, "before the split", early, time.Now())
 

@@ -16,9 +16,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
 
-	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // theJob is what every stock client must get right, on a train of its own in each of many groups.
@@ -84,16 +82,6 @@ func TestStockClientsDoTheJob(t *testing.T) {
 	for name, secure := range map[string]bool{"plain": false, "secure": true} {
 		t.Run(name, func(t *testing.T) {
 			c := stockClients{startCluster(t, lab.Config{Secure: secure})}
-			// A scan can miss a group whose leader changes, as some do in the first seconds.
-			eventually(t, func() error {
-				o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(t.Context(), c.Addrs()[0])
-				for _, g := range o.Groups {
-					if g.Leader != g.Preferred {
-						return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
-					}
-				}
-				return err
-			})
 			t.Run("go-redis", c.goRedis)
 			t.Run("rueidis", c.rueidis)
 			t.Run("redis-cli", c.redisCLI)

@@ -13,9 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // The World is what an engine acts on. No call may wait for I/O or call back,
@@ -27,7 +28,7 @@ type World interface {
 	Reconnect(to placement.NodeID)
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.
-	Transfer(install *replica.Message, state *kv.Frozen)
+	Transfer(install *consensus.Message, state *kv.Frozen)
 
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
 	Aside(jobs []func())
@@ -38,7 +39,7 @@ type World interface {
 	// Release gives up the log before the batch.
 	Release(batch uint64)
 	// Save writes a snapshot file and leads to Saved.
-	Save(*replica.Snapshot)
+	Save(*Snapshot)
 	// Discard deletes a group's snapshot files from before the index.
 	Discard(group placement.GroupID, index uint64)
 }
@@ -55,13 +56,13 @@ type Config struct {
 	Map   *placement.Map
 	World World
 	// Stored and LastBatch are what the disk holds.
-	Stored    []*replica.Stored
+	Stored    []*group.Stored
 	LastBatch uint64
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so; any other joins empty.
 	Found bool
 	// Leases lets leaders answer reads without asking, at the price of an
-	// assumption about clocks: see replica.DriftMax.
+	// assumption about clocks: see consensus.DriftMax.
 	Leases bool
 	// LogBytesMin is the least that the write-ahead log grows by between two
 	// snapshots of a group.
@@ -81,7 +82,7 @@ type Engine struct {
 	replicas []*hosted // in order of group
 	byGroup  []*hosted // indexed by group; nil where there is none
 	touched  []*hosted // this turn
-	message  replica.Message
+	message  consensus.Message
 	jobs     []func() // for World.Aside
 
 	peers
@@ -91,7 +92,8 @@ type Engine struct {
 }
 
 type hosted struct {
-	*replica.Replica
+	*group.Group
+	id      placement.GroupID
 	touched bool
 }
 
@@ -105,17 +107,17 @@ func New(c Config, now Time) *Engine {
 	}
 	for id, g := range c.Map.Groups {
 		if c.Found && c.Map.Version == 1 && len(c.Stored) == 0 && g.Has(c.Self) {
-			e.start(replica.Founding(placement.GroupID(id), c.Self, g.Members))
+			e.start(group.Load(consensus.Founding(placement.GroupID(id), c.Self, g), kv.New()))
 		}
 	}
 	e.SetMap(c.Map)
 	return e
 }
 
-func (e *Engine) start(s *replica.Stored) {
-	h := &hosted{Replica: replica.New(host{e}, s, e.Map.Groups[s.Group])}
+func (e *Engine) start(s *group.Stored) {
+	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group}
 	e.byGroup[s.Group] = h
-	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.Group()) - int(g) })
+	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
 }
 
@@ -139,14 +141,14 @@ func (e *Engine) Begin(now Time) { e.now = now }
 func (e *Engine) NextTick() time.Duration { return e.nextTick }
 
 // Submit takes in a client's request.
-func (e *Engine) Submit(req *replica.Request) {
+func (e *Engine) Submit(req *group.Request) {
 	switch h := e.touch(req.Group); {
 	case h == nil:
-		req.Answer(replica.Moved, 0)
-	case e.backedUp() && h.Leads() && req.Op.Writes():
-		req.Answer(replica.Busy, 0)
-	case e.full() && h.Leads() && req.Group != placement.Meta && req.Op.Grows() && !h.State().Remembers(req.Op):
-		req.Answer(replica.Full, 0)
+		req.Answer(group.Moved, 0)
+	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
+		req.Answer(group.Busy, 0)
+	case e.full() && h.Replica().Leads() && req.Group != placement.Meta && req.Op.Grows() && !h.State().Remembers(req.Op):
+		req.Answer(group.Full, 0)
 	default:
 		h.Submit(req)
 	}
@@ -160,9 +162,9 @@ func (e *Engine) SetMap(m *placement.Map) {
 	e.Map = m
 	for id, g := range m.Groups {
 		if h := e.byGroup[id]; h != nil {
-			h.Want(g)
+			h.Replica().Want(g)
 		} else if g.Has(e.Self) {
-			e.start(replica.Empty(placement.GroupID(id)))
+			e.start(group.Load(consensus.Empty(placement.GroupID(id), e.Self, e.Random()), kv.New()))
 		}
 	}
 	e.findNeighbours()
@@ -171,7 +173,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 // Vouch takes an operator's word that this node's disk has forgotten nothing.
 func (e *Engine) Vouch() {
 	for _, h := range e.replicas {
-		e.touch(h.Group()).Vouch()
+		e.touch(h.id).Replica().Vouch()
 	}
 }
 
@@ -199,14 +201,15 @@ func (e *Engine) Flush() {
 func (e *Engine) tick() {
 	e.tickPunctuality()
 	// Missed ticks are not made up.
-	e.nextTick = max(e.nextTick+replica.TickInterval, e.now.Monotonic+replica.TickInterval/2)
+	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
 	e.tickPeers()
 	before := len(e.replicas)
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
-		if !h.touched && h.Retire() {
-			e.Log.Info("the group has moved off this node", "group", h.Group())
-			e.byGroup[h.Group()] = nil
+		if !h.touched && h.Replica().Retire() {
+			h.Close()
+			e.Log.Info("the group has moved off this node", "group", h.id)
+			e.byGroup[h.id] = nil
 			return true
 		}
 		return false
@@ -215,7 +218,7 @@ func (e *Engine) tick() {
 		e.findNeighbours()
 	}
 	for _, h := range e.replicas {
-		e.touch(h.Group()).Tick()
+		e.touch(h.id).Tick()
 	}
 	e.tickStorage()
 	e.flushJobs()
@@ -228,17 +231,17 @@ func (e *Engine) Close() {
 	}
 }
 
-// Replica returns the node's replica of a group for a look, or nil.
-func (e *Engine) Replica(group placement.GroupID) *replica.Replica {
-	if int(group) >= len(e.byGroup) || e.byGroup[group] == nil {
+// Group returns the node's replica of a group for a look, or nil.
+func (e *Engine) Group(id placement.GroupID) *group.Group {
+	if int(id) >= len(e.byGroup) || e.byGroup[id] == nil {
 		return nil
 	}
-	return e.byGroup[group].Replica
+	return e.byGroup[id].Group
 }
 
 // Status is a node as people and the cluster's controller see it.
 type Status struct {
-	Groups []replica.Status `json:"groups"` // those with a replica here, in order
+	Groups []group.Status `json:"groups"` // those with a replica here, in order
 	// Unfit says, in words, why the node avoids leading.
 	Unfit    string        `json:"unfit,omitempty"`
 	Bytes    int64         `json:"bytes"`     // of keys, values and retry records
@@ -249,7 +252,7 @@ type Status struct {
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
-	s := &Status{Groups: make([]replica.Status, 0, len(e.replicas)), Unfit: e.unfitness(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.lateness}
+	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.unfitness(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.lateness}
 	for _, h := range e.replicas {
 		s.Groups = append(s.Groups, h.Status())
 	}
@@ -265,7 +268,6 @@ type host struct{ *Engine }
 func (h host) Self() placement.NodeID { return h.Config.Self }
 func (h host) Now() time.Duration     { return h.now.Monotonic }
 func (h host) Ticks() int             { return h.ticks }
-func (h host) MapVersion() uint64     { return h.Map.Version }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -79,7 +79,7 @@ func (e *Engine) peer(id placement.NodeID) *peer {
 func (e *Engine) findNeighbours() {
 	var members, former []placement.NodeID
 	for _, h := range e.replicas {
-		g := &e.Map.Groups[h.Group()]
+		g := &e.Map.Groups[h.id]
 		members, former = append(members, g.Members...), append(former, g.Former...)
 	}
 	e.neighbours, e.partners = e.peersAmong(append(former, members...)), e.peersAmong(members)
@@ -115,7 +115,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 			continue // the leader will send them again
 		}
 		if h := e.touch(m.Group); h != nil {
-			h.Step(m)
+			h.Replica().Step(m)
 		}
 	}
 	return nil
@@ -125,7 +125,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 func (e *Engine) Lost(node placement.NodeID) {
 	e.peer(node).quietTicks = quietTicksMax
 	for _, h := range e.replicas {
-		e.touch(h.Group()).Lost(node)
+		e.touch(h.id).Replica().Lost(node)
 	}
 }
 
@@ -172,12 +172,12 @@ func (e *Engine) unfitness() string {
 	return ""
 }
 
-func (h host) Health(node placement.NodeID) replica.Health {
+func (h host) Health(node placement.NodeID) consensus.Health {
 	if node == h.Self() {
-		return replica.Health{Linked: true, Fit: h.fit, Leaving: h.draining, Leases: h.Leases, Wall: h.now.Wall}
+		return consensus.Health{Linked: true, Fit: h.fit, Leaving: h.draining, Leases: h.Leases, Wall: h.now.Wall}
 	}
 	p := h.peer(node)
-	health := replica.Health{Linked: p.linked(), Fit: p.linked() && p.fit, Leases: p.leases}
+	health := consensus.Health{Linked: p.linked(), Fit: p.linked() && p.fit, Leases: p.leases}
 	health.Steady = health.Fit && p.fitTicks >= steadyTicks
 	if p.wall != 0 {
 		health.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
@@ -189,7 +189,7 @@ func (h host) MapIsOld() bool {
 	return slices.ContainsFunc(h.neighbours, func(p *peer) bool { return p.linked() && p.mapVersion > h.Map.Version })
 }
 
-func (h host) Send(m *replica.Message) {
+func (h host) Send(m *consensus.Message) {
 	p := h.peer(m.To.Node())
 	h.beginFrame(p)
 	if p.frame = m.Append(p.frame); len(p.frame) >= frameBytesFull {

@@ -57,7 +57,7 @@ func (e *Engine) tickPunctuality() {
 func (e *Engine) giveOneAway() {
 	for _, h := range e.replicas {
 		if h.GiveWay() {
-			e.Log.Warn("this node gives a group away", "group", h.Group(), "reason", starvedReason)
+			e.Log.Warn("this node gives a group away", "group", h.id, "reason", starvedReason)
 			e.restUntil = e.ticks + restTicks
 			return
 		}

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const (
@@ -40,6 +40,13 @@ type storage struct {
 	spareAt    time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
 	saving     *hosted       // whose snapshot is being written
 	transfers  int
+}
+
+// A Snapshot is a group's state at one position, on its way to this node's disk.
+type Snapshot struct {
+	Group placement.GroupID
+	*consensus.Checkpoint
+	State *kv.Frozen
 }
 
 type unsyncedBatch struct {
@@ -91,8 +98,8 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 		return u.batch <= batch
 	})
 	for _, h := range e.replicas {
-		if h.AwaitsDisk() {
-			e.touch(h.Group())
+		if h.Replica().AwaitsDisk() {
+			e.touch(h.id)
 		}
 	}
 	// Every new base comes with a discard. With none left waiting, all the
@@ -101,7 +108,7 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 		e.World.Discard(e.discards[0].group, e.discards[0].index)
 		if e.discards = e.discards[1:]; len(e.discards) == 0 {
 			if oldest := e.oldest(); oldest != nil {
-				e.World.Release(oldest.BaseBatch())
+				e.World.Release(oldest.Replica().BaseBatch())
 			}
 		}
 	}
@@ -149,16 +156,16 @@ func (e *Engine) tickStorage() {
 	}
 	e.logDebt = min(e.logDebt-share, roundBytes)
 	if h := e.oldest(); h != nil {
-		if snapshot := e.touch(h.Group()).Checkpoint(); snapshot != nil {
+		if at := e.touch(h.id).Replica().Checkpoint(); at != nil {
 			e.saving, e.spareAt = h, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond)
-			e.World.Save(snapshot)
+			e.World.Save(&Snapshot{h.id, at, h.State().Freeze()})
 		}
 	}
 }
 
 func (e *Engine) oldest() (oldest *hosted) {
 	for _, h := range e.replicas {
-		if h.BaseBatch() != 0 && (oldest == nil || h.BaseBatch() < oldest.BaseBatch()) {
+		if oldest == nil || h.Replica().BaseBatch() < oldest.Replica().BaseBatch() {
 			oldest = h
 		}
 	}
@@ -166,31 +173,31 @@ func (e *Engine) oldest() (oldest *hosted) {
 }
 
 // Saved ends what World.Save began.
-func (e *Engine) Saved(s *replica.Snapshot, ok bool) {
+func (e *Engine) Saved(s *Snapshot, ok bool) {
 	if h := e.touch(s.Group); h == e.saving {
-		h.SnapshotSaved(s, ok)
+		h.Replica().Checkpointed(s.Checkpoint, ok)
 	}
 	e.saving = nil
 }
 
 func (h host) CanSendSnapshot() bool { return h.transfers < transfersMax }
 
-func (h host) SendSnapshot(install *replica.Message, state *kv.Frozen) {
+func (h host) SendSnapshot(install *consensus.Message) {
 	h.transfers++
-	h.World.Transfer(install, state)
+	h.World.Transfer(install, h.byGroup[install.Group].State().Freeze())
 }
 
 // Transferred ends what World.Transfer began.
-func (e *Engine) Transferred(install *replica.Message, ok bool) {
+func (e *Engine) Transferred(install *consensus.Message, ok bool) {
 	e.transfers--
 	if h := e.touch(install.Group); h != nil {
-		h.SnapshotSent(install.To, ok)
+		h.Replica().SnapshotSent(install.To, ok)
 	}
 }
 
-// Install takes in a leader's snapshot. Its State must be set, and its file saved.
-func (e *Engine) Install(install *replica.Message) {
-	if h := e.touch(install.Group); h != nil && install.Kind == replica.Install {
-		h.Step(install)
+// Install takes in a leader's snapshot, whose file must have been saved.
+func (e *Engine) Install(install *consensus.Message, state *kv.State) {
+	if h := e.touch(install.Group); h != nil {
+		h.Install(install, state)
 	}
 }

@@ -133,7 +133,7 @@ func (g *Gossip) Report(claims []Claim) {
 	defer g.mu.Unlock()
 	self, hears := g.config.Self, g.linked()
 	last := g.reports[self]
-	if last != nil && last.seq == g.seqSeen && slices.Equal(last.Hears, hears) && slices.EqualFunc(last.Leads, claims, sameClaim) {
+	if last != nil && last.seq == g.seqSeen && slices.Equal(last.Hears, hears) && slices.Equal(last.Leads, claims) {
 		return
 	}
 	g.share.SetLimit(clusterReportsPerSecond / rate.Limit(len(g.m.Nodes)))
@@ -143,10 +143,6 @@ func (g *Gossip) Report(claims []Claim) {
 	g.seqSeen++
 	g.reports[self] = (&Report{Addrs: g.config.Addrs, Hears: hears, Leads: claims}).seal(self, g.seqSeen)
 	g.changed()
-}
-
-func sameClaim(a, b Claim) bool {
-	return a.Group == b.Group && a.Term == b.Term && a.Load == b.Load && slices.Equal(a.Voters, b.Voters)
 }
 
 func (g *Gossip) changed() {

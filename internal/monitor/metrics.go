@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/server"
 )
 
@@ -63,7 +63,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 
 type sink chan<- prometheus.Metric
 
-func (out sink) replica(r *replica.Status) {
+func (out sink) replica(r *group.Status) {
 	group := []string{"group", strconv.Itoa(int(r.Group))}
 	out.gauge("replica_leading", "1 if this replica leads its group.", bit(r.Serving), group...)
 	out.gauge("replica_waiting", "1 while this replica takes no part; the log and the status page say why.", bit(r.Waiting != ""), group...)
@@ -76,7 +76,7 @@ func (out sink) replica(r *replica.Status) {
 	out.counter("replica_read_rounds_total", "Rounds in which a majority was asked to confirm those reads.", float64(r.Rounds), group...)
 }
 
-func liveLag(r *replica.Status) (lag uint64) {
+func liveLag(r *group.Status) (lag uint64) {
 	for _, f := range r.Followers {
 		if f.Live {
 			lag = max(lag, f.Lag)

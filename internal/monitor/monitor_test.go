@@ -13,8 +13,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/server"
 )
 
@@ -39,7 +40,7 @@ func sampleOf(nodes, groups int, down ...placement.NodeID) Sample {
 		}
 		s.Cluster.Groups = append(s.Cluster.Groups, g)
 	}
-	s.Node.Groups = []replica.Status{{Group: 1}}
+	s.Node.Groups = []group.Status{{Status: consensus.Status{Group: 1}}}
 	return s
 }
 

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/engine"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -20,7 +20,7 @@ const (
 
 // inputs are what other goroutines have for one turn.
 type inputs struct {
-	requests []*replica.Request
+	requests []*group.Request
 	// events each end some work that is itself bounded.
 	events []func(*engine.Engine)
 }
@@ -37,7 +37,7 @@ type inbox struct {
 }
 
 // addRequests returns those for which there is no room.
-func (in *inbox) addRequests(requests []*replica.Request) (refused []*replica.Request) {
+func (in *inbox) addRequests(requests []*group.Request) (refused []*group.Request) {
 	in.mu.Lock()
 	limit := burstRequestsMax
 	if in.closed {
@@ -73,7 +73,7 @@ func (in *inbox) swap(turn *inputs, now time.Time) {
 }
 
 // close returns the requests that no turn will take.
-func (in *inbox) close() []*replica.Request {
+func (in *inbox) close() []*group.Request {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.closed = true

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -13,7 +13,7 @@ func TestABurstIsTakenAndOverloadIsRefused(t *testing.T) {
 	in, turn := &inbox{wake: func() {}, calmAt: now}, &inputs{}
 	offer := func(requests, wantRefused int, took time.Duration) {
 		t.Helper()
-		if refused := len(in.addRequests(make([]*replica.Request, requests))); refused != wantRefused {
+		if refused := len(in.addRequests(make([]*group.Request, requests))); refused != wantRefused {
 			t.Fatalf("%d of %d were refused, not %d", refused, requests, wantRefused)
 		}
 		now = now.Add(took)

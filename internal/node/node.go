@@ -19,12 +19,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/peer"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wal"
 )
 
@@ -98,7 +99,7 @@ func Open(c Config) (*Node, error) {
 	}
 	d, stored, err := disk.Open(disk.Config{
 		FS: c.FS, Dir: filepath.Join(c.Dir, "store"), WitnessDir: c.WitnessDir, Boot: bootID(),
-		Cluster: c.Map.Cluster, Node: c.Self, Sole: len(c.Map.Nodes) == 1,
+		Cluster: c.Map.Cluster, Node: c.Self, Sole: c.Map.Sole(),
 		SegmentBytes: c.LogBytesMin / 4, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
 	})
 	if err != nil {
@@ -144,7 +145,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.workers.Go(n.logWaits)
 	n.loop()
 	for _, req := range n.inbox.close() {
-		req.Answer(replica.Busy, 0)
+		req.Answer(group.Busy, 0)
 	}
 	n.engine.Close()
 	close(n.aside.jobs)
@@ -208,9 +209,9 @@ func (n *Node) logWaits() {
 
 // Submit hands requests to their groups, in order. One that finds no room is
 // answered at once, on the caller's goroutine.
-func (n *Node) Submit(requests ...*replica.Request) {
+func (n *Node) Submit(requests ...*group.Request) {
 	for _, req := range n.inbox.addRequests(requests) {
-		req.Answer(replica.Busy, 0)
+		req.Answer(group.Busy, 0)
 	}
 }
 
@@ -227,8 +228,8 @@ func (n *Node) Status() *engine.Status { return n.status.Load() }
 // done, when nobody is there to take them, or when ctx ends.
 func (n *Node) Drain(ctx context.Context) {
 	n.inbox.addEvent((*engine.Engine).Drain)
-	couldHandOver := func(g replica.Status) bool {
-		return g.Leader == n.config.Self && slices.ContainsFunc(g.Followers, func(f replica.Follower) bool { return f.Live })
+	couldHandOver := func(g group.Status) bool {
+		return g.Leader == n.config.Self && slices.ContainsFunc(g.Followers, func(f consensus.Follower) bool { return f.Live })
 	}
 	for n.ctx.Err() == nil && slices.ContainsFunc(n.Status().Groups, couldHandOver) && pause.For(ctx, statusInterval) {
 	}

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const groups = 4
@@ -81,17 +81,17 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 }
 
 // do tries node after node until one has done the command.
-func (c *cluster) do(group int, command kv.Command) *kv.Reply {
+func (c *cluster) do(g int, command kv.Command) *kv.Reply {
 	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
-		w := make(replica.Signal, 1)
-		req := &replica.Request{Group: placement.GroupID(group), Op: command.Append(nil), Caller: w}
+		w := make(group.Signal, 1)
+		req := &group.Request{Group: placement.GroupID(g), Op: command.Append(nil), Caller: w}
 		c.nodes[1+i%5].Submit(req)
-		if <-w; req.Outcome == replica.Done {
+		if <-w; req.Outcome == group.Done {
 			return &req.Reply
 		}
 		time.Sleep(time.Duration(i/5) * time.Millisecond)
 	}
-	c.Fatalf("group %d does not serve", group)
+	c.Fatalf("group %d does not serve", g)
 	return nil
 }
 
@@ -112,8 +112,8 @@ func (c *cluster) verify(to int) {
 	}
 }
 
-func (c *cluster) await(id placement.NodeID, what string, holds func(replica.Status) bool) {
-	fails := func(s replica.Status) bool { return !holds(s) }
+func (c *cluster) await(id placement.NodeID, what string, holds func(group.Status) bool) {
+	fails := func(s group.Status) bool { return !holds(s) }
 	for end := time.Now().Add(30 * time.Second); slices.ContainsFunc(c.nodes[id].Status().Groups, fails); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			c.Fatalf("node %d never %s: %+v", id, what, c.nodes[id].Status())
@@ -127,7 +127,7 @@ func (c *cluster) remove(kind string, id placement.NodeID) {
 	}
 }
 
-func votes(s replica.Status) bool { return s.Voting && s.Settled && s.Leader != 0 }
+func votes(s group.Status) bool { return s.Voting && s.Settled && s.Leader != 0 }
 
 func TestWipedNodesCatchUpAndThenCarryTheMajority(t *testing.T) {
 	c := newCluster(t)
@@ -160,7 +160,7 @@ func TestLogStaysBoundedAndSurvivesARebootOfAll(t *testing.T) {
 		c.start(id, false)
 	}
 	time.Sleep(time.Second) // time enough to go wrong
-	c.await(1, "names the way out", func(s replica.Status) bool { return !s.Voting && strings.Contains(s.Waiting, "tappet node vouch") })
+	c.await(1, "names the way out", func(s group.Status) bool { return !s.Voting && strings.Contains(s.Waiting, "tappet node vouch") })
 	c.start(4, false)
 	c.verify(200)
 }
@@ -181,7 +181,7 @@ func TestDrainHandsEveryGroupOver(t *testing.T) {
 	c := newCluster(t)
 	c.write(0, 20)
 	leader := c.m.Groups[1].Leader
-	c.await(leader, "leads group 1", func(s replica.Status) bool { return s.Group != 1 || s.Serving })
+	c.await(leader, "leads group 1", func(s group.Status) bool { return s.Group != 1 || s.Serving })
 	c.nodes[leader].Drain(t.Context())
-	c.await(leader, "follows", func(s replica.Status) bool { return s.Leader != leader && s.Leader != 0 })
+	c.await(leader, "follows", func(s group.Status) bool { return s.Leader != leader && s.Leader != 0 })
 }

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -22,7 +22,7 @@ type world struct{ *Node }
 func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(to, frame) }
 func (w world) Reconnect(to placement.NodeID)          { w.transport.Reconnect(to) }
 
-func (w world) Transfer(install *replica.Message, state *kv.Frozen) {
+func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
 		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
 		w.warnIf(err, "cannot send a snapshot", install.Group)
@@ -30,7 +30,7 @@ func (w world) Transfer(install *replica.Message, state *kv.Frozen) {
 	})
 }
 
-func (w world) Save(s *replica.Snapshot) {
+func (w world) Save(s *engine.Snapshot) {
 	w.workers.Go(func() {
 		err := w.disk.SaveSnapshot(s.Group, s.Index, s.State)
 		w.warnIf(err, "cannot save a snapshot", s.Group)
@@ -144,17 +144,18 @@ func (n *Node) append(batch uint64, records []byte) bool {
 
 // receiveSnapshot loads a leader's snapshot and saves it before the engine hears of it.
 func (n *Node) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
-	install, d := &replica.Message{}, wire.NewDecoder(head)
-	if install.Decode(&d) != nil || install.Kind != replica.Install || install.From.Node() != from {
+	install, d := &consensus.Message{}, wire.NewDecoder(head)
+	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
 		return wire.ErrMalformed
 	}
 	defer func() { n.warnIf(err, "cannot take in a snapshot", install.Group) }()
-	if install.State, err = kv.Load(body); err != nil {
+	state, err := kv.Load(body)
+	if err != nil {
 		return err
 	}
-	if err = n.disk.SaveSnapshot(install.Group, install.Index, install.State.Freeze()); err != nil {
+	if err = n.disk.SaveSnapshot(install.Group, install.Index, state.Freeze()); err != nil {
 		return err
 	}
-	n.inbox.addEvent(func(e *engine.Engine) { e.Install(install) })
+	n.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state) })
 	return nil
 }

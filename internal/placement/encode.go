@@ -63,6 +63,6 @@ func (m *Map) decode(b []byte) error {
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
-		return a.Leader == b.Leader && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
+		return a.Leader == b.Leader && a.Epoch == b.Epoch && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})
 }

@@ -58,7 +58,7 @@ func (l *layout) suggest(g GroupID) []NodeID {
 // set changes the group's members in the map.
 func (l *layout) set(g GroupID, members []NodeID) {
 	l.count(g, -1)
-	l.m.Groups[g].Members = members
+	l.m.Groups[g].Members, l.m.Groups[g].Epoch = members, l.m.Version
 	l.count(g, +1)
 }
 

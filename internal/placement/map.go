@@ -69,6 +69,8 @@ const (
 type Group struct {
 	Members []NodeID `json:"members"` // where its replicas should be, ascending
 	Leader  NodeID   `json:"leader"`  // the member that should lead while it is fit
+	// Epoch is the version of the map in which Members last changed. It names the move.
+	Epoch uint64 `json:"epoch"`
 	// Former lists the members before a move, until the move is seen to be over.
 	Former []NodeID `json:"former,omitempty"`
 }
@@ -99,6 +101,11 @@ func (m *Map) Named(name string) *Node {
 		}
 	}
 	return nil
+}
+
+// Sole reports whether the cluster has only one node, and so only one copy of its data.
+func (m *Map) Sole() bool {
+	return len(slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.State == Removed })) == 1
 }
 
 // DataGroups is the number of groups that have slots.

@@ -8,17 +8,18 @@ const movesPerNodeMax = 2
 
 // A Sighting is what a group's leader last said of it.
 type Sighting struct {
-	// Voters are its members, ascending; none while they are changing.
-	Voters []NodeID `json:"voters,omitempty"`
+	// Arrived is the epoch of a move that the group's log shows to be over, or 0. That stays
+	// true however old the sighting is, so gossip may carry it.
+	Arrived uint64 `json:"arrived,omitempty"`
 	// Load is in operations a second.
 	Load int `json:"load,omitempty"`
 }
 
-// FinishMoves notes the groups that were seen at their members, and removes
+// FinishMoves notes the groups that have arrived, and removes
 // the leaving nodes that hold nothing any more.
 func (m *Map) FinishMoves(seen []Sighting) {
 	for g := range m.Groups {
-		if slices.Equal(seen[g].Voters, m.Groups[g].Members) {
+		if seen[g].Arrived == m.Groups[g].Epoch {
 			m.Groups[g].Former = nil
 		}
 	}

@@ -35,7 +35,7 @@ func settle(t *testing.T, m *Map, down ...NodeID) (_ *Map, replicasMoved int) {
 	for range 10_000 {
 		seen := make([]Sighting, len(m.Groups))
 		for g := range seen {
-			seen[g].Voters = m.Groups[g].Members
+			seen[g].Arrived = m.Groups[g].Epoch
 		}
 		v, next := viewWithDown(m, down...), m.Next()
 		next.FinishMoves(seen)

@@ -5,15 +5,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A call is one command on its way to a reply.
 type call struct {
-	replica.Request
+	group.Request
 	conn    *conn
 	next    *call
 	shape   shape
@@ -77,7 +77,7 @@ func (k *call) Spend(bytes int) bool {
 	return true
 }
 
-func (k *call) Answered(*replica.Request) {
+func (k *call) Answered(*group.Request) {
 	k.conn.loop.post(func(in *inbox) { in.answered = append(in.answered, k) })
 }
 
@@ -96,7 +96,7 @@ func (k *call) release() {
 		k.Reply = kv.Reply{}
 	}
 	k.Reply.Reset()
-	*k = call{Request: replica.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
+	*k = call{Request: group.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
 	callPool.Put(k)
 }
 
@@ -153,13 +153,13 @@ func (k *call) appendValue(b []byte, i int) []byte {
 
 // failure returns the error for an answered request, or "". Clients resend on
 // every code but UNCERTAIN, so that is the one for any outcome not listed.
-func (s *Server) failure(r *replica.Request) string {
+func (s *Server) failure(r *group.Request) string {
 	switch {
-	case r.Outcome == replica.Done && r.Reply.Err != kv.OK:
+	case r.Outcome == group.Done && r.Reply.Err != kv.OK:
 		return r.Reply.Err.String()
-	case r.Outcome == replica.Done && !r.Reply.Withheld:
+	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""
-	case r.Outcome == replica.Moved || r.Outcome == replica.CutOff:
+	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
 			s.moved.Add(1)
@@ -168,23 +168,23 @@ func (s *Server) failure(r *replica.Request) string {
 	}
 	s.failed.Add(1)
 	switch r.Outcome {
-	case replica.Done:
+	case group.Done:
 		if r.Op.Writes() {
 			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
 		}
 		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
-	case replica.Unavailable, replica.Moved, replica.CutOff:
+	case group.Unavailable, group.Moved, group.CutOff:
 		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
-	case replica.Busy:
+	case group.Busy:
 		return "TRYAGAIN the node is busy; nothing was done"
-	case replica.Full:
+	case group.Full:
 		return "OOM the node is at its memory limit; reads and deletes still work"
 	}
 	return "UNCERTAIN the write may or may not take effect; resend it with the same ONCE token, or read the key"
 }
 
 // whomToAsk returns the best guess at a group's leader that is not this node, or 0.
-func whomToAsk(view *placement.View, r *replica.Request) placement.NodeID {
+func whomToAsk(view *placement.View, r *group.Request) placement.NodeID {
 	if r.Leader != 0 && r.Leader != view.Self {
 		return r.Leader
 	}

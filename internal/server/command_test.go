@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -137,20 +137,20 @@ func TestOutcomes(t *testing.T) {
 	u := r.dial()
 	for _, c := range []struct {
 		key     string
-		outcome replica.Outcome
+		outcome group.Outcome
 		leader  placement.NodeID
 		want    string
 	}{
-		{"foo", replica.Moved, 3, "MOVED 12182 10.0.0.3:7001"},
-		{"foo", replica.Moved, 0, "MOVED 12182 10.0.0.2:7001"},
-		{"b", replica.Moved, 0, "MOVED 3300 10.0.0.2:7001"}, // never to itself, though the view says so
-		{"foo", replica.CutOff, 3, "MOVED 12182 10.0.0.3:7001"},
-		{"foo", replica.Unavailable, 0, "CLUSTERDOWN…"},
-		{"foo", replica.Busy, 0, "TRYAGAIN…"},
-		{"foo", replica.Full, 0, "OOM…"},
-		{"foo", replica.Uncertain, 0, "UNCERTAIN…"},
+		{"foo", group.Moved, 3, "MOVED 12182 10.0.0.3:7001"},
+		{"foo", group.Moved, 0, "MOVED 12182 10.0.0.2:7001"},
+		{"b", group.Moved, 0, "MOVED 3300 10.0.0.2:7001"}, // never to itself, though the view says so
+		{"foo", group.CutOff, 3, "MOVED 12182 10.0.0.3:7001"},
+		{"foo", group.Unavailable, 0, "CLUSTERDOWN…"},
+		{"foo", group.Busy, 0, "TRYAGAIN…"},
+		{"foo", group.Full, 0, "OOM…"},
+		{"foo", group.Uncertain, 0, "UNCERTAIN…"},
 	} {
-		r.setIntercept(func(req *replica.Request) bool { req.Answer(c.outcome, c.leader); return true })
+		r.setIntercept(func(req *group.Request) bool { req.Answer(c.outcome, c.leader); return true })
 		u.play("SET " + c.key + " v -> " + c.want)
 	}
 }
@@ -158,7 +158,7 @@ func TestOutcomes(t *testing.T) {
 // Taking the group to be another node's, or sending the client there, would give a wrong count.
 func TestCutOffNodeRefusesToCountOrScan(t *testing.T) {
 	r := newRig(t, Config{})
-	r.setIntercept(func(req *replica.Request) bool { req.Answer(replica.CutOff, 3); return true })
+	r.setIntercept(func(req *group.Request) bool { req.Answer(group.CutOff, 3); return true })
 	r.dial().play(`
 		DBSIZE -> CLUSTERDOWN…
 		SCAN 0 -> CLUSTERDOWN…`)
@@ -213,11 +213,11 @@ func TestScanCoversTheGroupsThatTheNodeLeads(t *testing.T) {
 			}
 		}
 	}
-	r.setIntercept(func(req *replica.Request) bool {
+	r.setIntercept(func(req *group.Request) bool {
 		if r.view.Leaders[req.Group] == 1 {
 			return false
 		}
-		req.Answer(replica.Moved, 2)
+		req.Answer(group.Moved, 2)
 		return true
 	})
 	u.play(fmt.Sprint("DBSIZE -> ", led))

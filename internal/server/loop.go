@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/poll"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/security"
 )
 
@@ -33,7 +33,7 @@ type loop struct {
 	spare     inbox
 	conns     map[int]*conn // by descriptor
 	touched   []*conn       // those with something to settle in this turn
-	batch     []*replica.Request
+	batch     []*group.Request
 	calls     int // taken and not yet replied to
 	heldBytes int
 	commands  uint64 // taken in this turn

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -27,7 +27,7 @@ type rig struct {
 
 	mu        sync.Mutex
 	states    map[placement.GroupID]*kv.State
-	intercept func(*replica.Request) bool // true if it will answer the request itself
+	intercept func(*group.Request) bool // true if it will answer the request itself
 	submits   int
 }
 
@@ -82,7 +82,7 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	return r
 }
 
-func (r *rig) Submit(requests ...*replica.Request) {
+func (r *rig) Submit(requests ...*group.Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.submits++
@@ -93,16 +93,16 @@ func (r *rig) Submit(requests ...*replica.Request) {
 	}
 }
 
-func (r *rig) execute(req *replica.Request) {
+func (r *rig) execute(req *group.Request) {
 	if state := r.states[req.Group]; req.Op.Writes() {
 		state.Apply(req.Op, &req.Reply)
 	} else {
 		state.Read(req.Op, state.Now(), &req.Reply)
 	}
-	req.Answer(replica.Done, 0)
+	req.Answer(group.Done, 0)
 }
 
-func (r *rig) setIntercept(f func(*replica.Request) bool) {
+func (r *rig) setIntercept(f func(*group.Request) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.intercept = f
@@ -110,9 +110,9 @@ func (r *rig) setIntercept(f func(*replica.Request) bool) {
 
 // stall holds the key's group, as an election does. It counts the requests for all groups.
 func (r *rig) stall(key string) (seen func() int, release func()) {
-	var held []*replica.Request
+	var held []*group.Request
 	count := 0
-	r.setIntercept(func(req *replica.Request) bool {
+	r.setIntercept(func(req *group.Request) bool {
 		count++
 		if req.Group != r.view.Map.GroupOf(placement.Slot([]byte(key))) {
 			return false

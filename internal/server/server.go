@@ -21,8 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/security"
 )
 
@@ -50,7 +50,7 @@ type AdminFunc func(ctx context.Context, argument []byte) (any, error)
 
 // A Store runs requests, and answers each exactly once. Submit never blocks,
 // and does not keep the slice.
-type Store interface{ Submit(...*replica.Request) }
+type Store interface{ Submit(...*group.Request) }
 
 // A Server serves one client port.
 type Server struct {

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -73,16 +73,16 @@ func (t task) groupsHere() (groups []placement.GroupID, err error) {
 }
 
 // ask reads from a group. One that another node leads gives an empty reply.
-func (t task) ask(group placement.GroupID, read kv.Command) (kv.Reply, error) {
-	member, answered := t.member.Load(), make(replica.Signal, 1)
-	slot, _ := member.view().Map.SlotsOf(group)
-	r := &replica.Request{Group: group, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
+func (t task) ask(g placement.GroupID, read kv.Command) (kv.Reply, error) {
+	member, answered := t.member.Load(), make(group.Signal, 1)
+	slot, _ := member.view().Map.SlotsOf(g)
+	r := &group.Request{Group: g, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
 	member.store.Submit(r)
 	switch <-answered; r.Outcome {
-	case replica.Moved:
+	case group.Moved:
 		return kv.Reply{}, nil
-	case replica.CutOff:
-		r.Outcome = replica.Unavailable // the question is about this node, so no other can answer it
+	case group.CutOff:
+		r.Outcome = group.Unavailable // the question is about this node, so no other can answer it
 	}
 	if why := t.failure(r); why != "" {
 		return kv.Reply{}, resp.ServerError(why)

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // Clients reach every machine, whatever has been cut: a deposed leader always has callers.
@@ -38,8 +38,8 @@ type call struct {
 	ended func()
 
 	attempts, refusals, committed int
-	doubtful                      bool            // some attempt may have been applied
-	answer                        replica.Outcome // to the last attempt; 0 if none came
+	doubtful                      bool          // some attempt may have been applied
+	answer                        group.Outcome // to the last attempt; 0 if none came
 }
 
 func (c *call) String() string {
@@ -47,7 +47,7 @@ func (c *call) String() string {
 }
 
 type attempt struct {
-	replica.Request
+	group.Request
 	*call
 	to              *machine
 	floor           uint64        // what had been applied anywhere when it arrived
@@ -97,7 +97,7 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	}
 	for _, c := range calls {
 		a := &attempt{call: c, to: m}
-		a.Request = replica.Request{Group: placement.GroupID(c.group), Session: s.sessions, Op: c.encoded, Caller: a}
+		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Op: c.encoded, Caller: a}
 		c.attempts++
 		s.after(c.patience, func() { s.conclude(a, 0) })
 		s.after(delay, a.arrive)
@@ -113,7 +113,7 @@ func (s *simulation) echo(c *call, m *machine) *attempt {
 		return nil // then no copy was left
 	}
 	a := &attempt{call: c, to: m, ended: true}
-	a.Request = replica.Request{Group: placement.GroupID(c.group), Op: c.encoded, Caller: a}
+	a.Request = group.Request{Group: placement.GroupID(c.group), Op: c.encoded, Caller: a}
 	c.attempts, c.doubtful = c.attempts+1, true
 	a.arrive()
 	return a
@@ -122,7 +122,7 @@ func (s *simulation) echo(c *call, m *machine) *attempt {
 func (a *attempt) arrive() {
 	s, p := a.to.sim, a.to.process
 	if p == nil {
-		a.Answer(replica.Unavailable, 0) // the connection is refused
+		a.Answer(group.Unavailable, 0) // the connection is refused
 		return
 	}
 	a.floor = s.ledgers[a.group].top
@@ -133,7 +133,7 @@ func (a *attempt) arrive() {
 	})
 }
 
-func (a *attempt) Answered(*replica.Request) {
+func (a *attempt) Answered(*group.Request) {
 	s, outcome := a.to.sim, a.Request.Outcome
 	if s.trace != nil {
 		s.note("  %v answers %v: outcome %d", a.to, a.call, outcome)
@@ -144,9 +144,9 @@ func (a *attempt) Answered(*replica.Request) {
 	a.answered = true
 	s.witness([]byte{byte(outcome), byte(a.Reply.Int)})
 	switch outcome {
-	case replica.Done:
+	case group.Done:
 		s.auditServed(a)
-	case replica.Uncertain:
+	case group.Uncertain:
 		s.marks["write left uncertain"]++
 	default:
 		a.refusals++
@@ -158,20 +158,20 @@ func (a *attempt) Answered(*replica.Request) {
 }
 
 // conclude ends an attempt, with its answer or with 0 when patience has run out.
-func (s *simulation) conclude(a *attempt, answer replica.Outcome) {
+func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	if a.ended {
 		return
 	}
 	c := a.call
 	a.ended, c.answer = true, answer
-	if answer == replica.Done && a.Reply.Err == kv.OK {
+	if answer == group.Done && a.Reply.Err == kv.OK {
 		s.end(c, c.read(&a.Reply))
 		return
 	}
-	if answer == replica.Done && a.Reply.Err != kv.TokenTooOld && a.Reply.Err != kv.TokenTooNew {
+	if answer == group.Done && a.Reply.Err != kv.TokenTooOld && a.Reply.Err != kv.TokenTooNew {
 		s.violated("%v got %v", c, a.Reply.Err)
 	}
-	if c.Kind != history.Get && (answer == 0 || answer == replica.Uncertain || answer == replica.Done && a.Reply.Err == kv.TokenTooOld) {
+	if c.Kind != history.Get && (answer == 0 || answer == group.Uncertain || answer == group.Done && a.Reply.Err == kv.TokenTooOld) {
 		c.doubtful = true
 	}
 	var next *machine

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
 // A fault strikes a machine, or around it, and arranges its own end.
@@ -97,7 +97,8 @@ func (s *simulation) stopPolitely(m *machine) {
 		s.inSpell(s.upTo(300*ms), func() {
 			p.input(func() {
 				p.engine.Close()
-				s.after(0, func() { m.kill(); s.later(m.start) })
+				m.kill()
+				s.later(m.start)
 			})
 		})
 	}
@@ -174,7 +175,7 @@ func (s *simulation) forget(m *machine) {
 		return
 	}
 	m.backUp()
-	s.onNext(kind(oneOf(s.dice, replica.VoteReply, replica.AppendReply)).from(m), func(promise *replica.Message) {
+	s.onNext(kind(oneOf(s.dice, consensus.VoteReply, consensus.AppendReply)).from(m), func(promise *consensus.Message) {
 		promisee := s.machine(promise.To.Node())
 		s.inSpell(s.moments(), func() {
 			if len(m.backups) == 0 || !m.mayDeceive() {

@@ -11,8 +11,10 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -27,8 +29,8 @@ type audit struct {
 // A ledger is all that is known of one group.
 type ledger struct {
 	leaders   map[uint64]reign // by term
-	votes     map[ballot]replica.ID
-	entries   map[replica.Position]logEntry
+	votes     map[ballot]membership.ID
+	entries   map[consensus.Position]logEntry
 	committed map[uint64]uint64 // index to term
 	top       uint64            // the highest index applied anywhere
 	digests   map[uint64]uint64 // by index
@@ -37,13 +39,15 @@ type ledger struct {
 }
 
 type reign struct {
-	id      replica.ID
+	id      membership.ID
 	process *process
 }
 
 type ballot struct {
-	voter replica.ID
+	voter membership.ID
 	term  uint64
+	// A disk that goes back may forget a vote. The candidate that had it must then never win.
+	rollbacks int
 }
 
 type logEntry struct {
@@ -56,7 +60,7 @@ func newAudit(groups int) audit {
 	a := audit{marks: map[string]int{}}
 	for range groups {
 		a.ledgers = append(a.ledgers, ledger{
-			leaders: map[uint64]reign{}, votes: map[ballot]replica.ID{}, entries: map[replica.Position]logEntry{},
+			leaders: map[uint64]reign{}, votes: map[ballot]membership.ID{}, entries: map[consensus.Position]logEntry{},
 			committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
 		})
 	}
@@ -68,13 +72,13 @@ func (s *simulation) witness(b []byte) {
 	s.fingerprint = (s.fingerprint ^ uint64(s.now) ^ uint64(wire.Checksum(0, b))<<32) * 0x9E3779B97F4A7C15
 }
 
-func (s *simulation) auditMessage(from *process, m *replica.Message) {
+func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 	if s.trace != nil {
 		s.note("  %v", m)
 	}
 	l := &s.ledgers[m.Group]
 	switch m.Kind {
-	case replica.Append, replica.Heartbeat, replica.Install, replica.Confirm, replica.TimeoutNow:
+	case consensus.Append, consensus.Heartbeat, consensus.Install, consensus.Confirm, consensus.TimeoutNow:
 		now := reign{m.From, from}
 		if first, ok := l.leaders[m.Term]; !ok {
 			l.leaders[m.Term] = now
@@ -82,20 +86,14 @@ func (s *simulation) auditMessage(from *process, m *replica.Message) {
 		} else if first != now {
 			s.violated("two leaders in a term: group %d, term %d: %v, and now %v", m.Group, m.Term, first.id, m.From)
 		}
-	case replica.Vote:
-		s.auditVote(l, ballot{m.From, m.Term}, m.From)
-	case replica.VoteReply:
+	case consensus.VoteReply:
 		if !m.Reject {
-			s.auditVote(l, ballot{m.From, m.Term}, m.To)
-		}
-	case replica.Ask:
-		if m.Term != 0 {
-			s.marks["fence raised"]++
+			s.auditVote(l, ballot{m.From, m.Term, from.rollbacks}, m.To)
 		}
 	}
 	previousTerm := m.LogTerm
 	for _, e := range m.Entries {
-		at := replica.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		at := consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		if first, ok := l.entries[at]; !ok {
 			l.entries[at] = logEntry{previousTerm, e.GetType(), e.Data}
 		} else if first.previousTerm != previousTerm || !bytes.Equal(first.data, e.Data) {
@@ -105,7 +103,7 @@ func (s *simulation) auditMessage(from *process, m *replica.Message) {
 	}
 }
 
-func (s *simulation) auditVote(l *ledger, b ballot, candidate replica.ID) {
+func (s *simulation) auditVote(l *ledger, b ballot, candidate membership.ID) {
 	if first, ok := l.votes[b]; ok && first != candidate {
 		s.violated("two votes in a term: %v voted in term %d for %v, and now for %v", b.voter, b.term, first, candidate)
 	}
@@ -114,11 +112,11 @@ func (s *simulation) auditVote(l *ledger, b ballot, candidate replica.ID) {
 
 func (s *simulation) auditTurn(p *process) {
 	for g := range s.ledgers {
-		r := p.engine.Replica(placement.GroupID(g))
-		if r == nil || r.Applied() == p.applied[g] {
+		r := p.engine.Group(placement.GroupID(g))
+		if r == nil || r.Replica().Applied() == p.applied[g] {
 			continue
 		}
-		l, at := &s.ledgers[g], r.Applied()
+		l, at := &s.ledgers[g], r.Replica().Applied()
 		p.applied[g], l.top = at, max(l.top, at.Index)
 		s.auditCommitted(p, g, at)
 		if at.Index%4 == 0 { // a digest reads the whole state
@@ -133,7 +131,7 @@ func (s *simulation) auditTurn(p *process) {
 }
 
 // auditCommitted follows the chain of entries back from one that has been applied.
-func (s *simulation) auditCommitted(p *process, group int, at replica.Position) {
+func (s *simulation) auditCommitted(p *process, group int, at consensus.Position) {
 	for l := &s.ledgers[group]; ; {
 		if term, ok := l.committed[at.Index]; ok {
 			if term != at.Term {
@@ -151,7 +149,7 @@ func (s *simulation) auditCommitted(p *process, group int, at replica.Position) 
 		} else {
 			s.auditWrites(e.data)
 		}
-		at = replica.Position{Term: e.previousTerm, Index: at.Index - 1}
+		at = consensus.Position{Term: e.previousTerm, Index: at.Index - 1}
 	}
 }
 
@@ -180,7 +178,7 @@ func (s *simulation) auditServed(a *attempt) {
 		l.wroteAt = s.now
 		return
 	}
-	if l.readAt = s.now; a.to.replica(a.group).Applied().Index < a.floor {
+	if l.readAt = s.now; a.to.replica(a.group).Replica().Applied().Index < a.floor {
 		s.violated("a stale read: %v answered %v without entry %d", a.to, a.call, a.floor)
 	}
 }
@@ -193,12 +191,12 @@ func (s *simulation) auditRefusals(c *call) {
 
 // auditDeadlines judges by the node's own clock. One that has just been resumed gets a moment.
 func (s *simulation) auditDeadlines(p *process) {
-	const grace = 2 * replica.TickInterval
+	const grace = 2 * consensus.TickInterval
 	for len(p.outstanding) > 0 && p.outstanding[0].answered {
 		p.outstanding = p.outstanding[1:]
 	}
 	if len(p.outstanding) > 0 && s.now > p.resumedAt+grace {
-		if a := p.outstanding[0]; p.clock.read(s.now).Monotonic > a.submitted+replica.Deadline+grace {
+		if a := p.outstanding[0]; p.clock.read(s.now).Monotonic > a.submitted+group.Deadline+grace {
 			s.violated("a request outlived its deadline: %v on %v", a.call, p)
 		}
 	}
@@ -252,10 +250,10 @@ func (s *simulation) auditHistory() {
 // agreed reports whether each group's members are at one position, where they must have one state.
 func (s *simulation) agreed() bool {
 	for g, wanted := range s.plan.Groups {
-		var first *replica.Replica
+		var first *group.Group
 		for _, id := range wanted.Members {
 			r := s.machine(id).replica(g)
-			if r == nil || r.Applied().Index != s.ledgers[g].top {
+			if r == nil || r.Replica().Applied().Index != s.ledgers[g].top {
 				return false
 			}
 			if first == nil {
@@ -269,11 +267,11 @@ func (s *simulation) agreed() bool {
 }
 
 // replica returns nil if the machine is down or has none of the group.
-func (m *machine) replica(group int) *replica.Replica {
+func (m *machine) replica(g int) *group.Group {
 	if m.process == nil {
 		return nil
 	}
-	return m.process.engine.Replica(placement.GroupID(group))
+	return m.process.engine.Group(placement.GroupID(g))
 }
 
 func (s *simulation) describe() string {

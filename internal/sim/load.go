@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 // The load is open: calls begin whether or not earlier ones have ended.
@@ -43,14 +43,14 @@ func (s *simulation) startLoad() {
 	}
 }
 
-func (s *simulation) callOnce(group int, hint **machine) {
+func (s *simulation) callOnce(g int, hint **machine) {
 	if s.chance(0.08) {
-		s.pipeline(group, *hint)
+		s.pipeline(g, *hint)
 		return
 	}
-	op := s.someOp(group)
-	c := s.newCall(group, op, op.Kind != history.Get && s.chance(0.8))
-	c.patience = oneOf(s.dice, 200*ms, 500*ms, replica.Deadline+200*ms)
+	op := s.someOp(g)
+	c := s.newCall(g, op, op.Kind != history.Get && s.chance(0.8))
+	c.patience = oneOf(s.dice, 200*ms, 500*ms, group.Deadline+200*ms)
 	c.retry, c.ended = s.followHints(c, hint, callLength), func() { s.learn(c) }
 	s.try(*hint, c)
 	if c.token && s.chance(0.05) {
@@ -60,7 +60,7 @@ func (s *simulation) callOnce(group int, hint **machine) {
 
 // readFromRivals pesters a group's leaders while it has more than one.
 func (s *simulation) readFromRivals(group int) {
-	rivals := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.replica(group) == nil || !m.replica(group).Leads() })
+	rivals := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.replica(group) == nil || !m.replica(group).Replica().Leads() })
 	if len(rivals) > 1 {
 		for _, m := range rivals {
 			s.try(m, s.newCall(group, history.Op{Kind: history.Get, Keys: []string{key(group, "counter")}}, false))
@@ -71,7 +71,7 @@ func (s *simulation) readFromRivals(group int) {
 // followHints retries where the last answer pointed, or else anywhere.
 func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) func(*attempt) *machine {
 	return func(last *attempt) *machine {
-		if c.answer == replica.Moved && last.Leader != 0 {
+		if c.answer == group.Moved && last.Leader != 0 {
 			*hint = s.machine(last.Leader)
 		} else if *hint == last.to && (c.answer != 0 || s.chance(0.5)) {
 			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.group].Members...))

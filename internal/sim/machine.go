@@ -7,10 +7,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const (
@@ -24,14 +25,15 @@ const (
 
 // A machine is what outlives a node's process.
 type machine struct {
-	sim     *simulation
-	id      placement.NodeID
-	process *process // nil while it is down
-	fs      fileSystem
-	leases  bool
-	boots   int
-	plan    *placement.Map // the newest that has reached it
-	backups []backup
+	sim       *simulation
+	id        placement.NodeID
+	process   *process // nil while it is down
+	fs        fileSystem
+	leases    bool
+	boots     int
+	rollbacks int            // and other harm that may make a disk forget
+	plan      *placement.Map // the newest that has reached it
+	backups   []backup
 
 	clock     clock
 	cpuWait   time.Duration // a turn may be put off this much longer
@@ -106,7 +108,7 @@ func (m *machine) open(found bool) {
 	m.mark("started")
 	s.auditRecovery(m, d.LastBatch(), len(stored))
 	m.clock.setAt, m.clock.reading = s.now, s.upTo(10*sec) // a new process has a new origin
-	p := &process{machine: m, disk: d, applied: make([]replica.Position, s.groups)}
+	p := &process{machine: m, disk: d, applied: make([]consensus.Position, s.groups)}
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Found: found,
@@ -115,10 +117,10 @@ func (m *machine) open(found bool) {
 	p.wake()
 }
 
-func (m *machine) openDisk() (*disk.Disk, []*replica.Stored, error) {
+func (m *machine) openDisk() (*disk.Disk, []*group.Stored, error) {
 	return disk.Open(disk.Config{
 		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
-		Cluster: m.plan.Cluster, Node: m.id, Sole: len(m.plan.Nodes) == 1,
+		Cluster: m.plan.Cluster, Node: m.id, Sole: m.plan.Sole(),
 		SegmentBytes: 4 * m.sim.logBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
 	})
 }

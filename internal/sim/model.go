@@ -27,6 +27,7 @@ type health struct {
 func (m *machine) tamper(what string, mayDeceive bool) {
 	m.kill()
 	m.mark(what)
+	m.rollbacks++
 	m.lost, m.deceives = true, m.deceives || mayDeceive
 }
 
@@ -79,7 +80,7 @@ func (m *machine) recovered() bool {
 		if r == nil {
 			return false
 		}
-		if status := r.Status(); !status.Voting || !status.Settled || r.Applied().Term != status.Term {
+		if status := r.Status(); !status.Voting || !status.Settled || r.Replica().Applied().Term != status.Term {
 			return false
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
 // A run is a few spells of faults, each followed by healing. A spell draws on
@@ -132,13 +132,13 @@ func (s *simulation) exposed(m *machine) bool {
 
 // delicate returns a kind of message that marks a delicate moment.
 func (s *simulation) delicate() pattern {
-	return kind(oneOf(s.dice, replica.PreVote, replica.PreVoteReply, replica.Vote, replica.VoteReply, replica.Append, replica.AppendReply,
-		replica.Heartbeat, replica.TimeoutNow, replica.ConfirmReply, replica.Ask, replica.Report, replica.Join))
+	return kind(oneOf(s.dice, consensus.PreVote, consensus.PreVoteReply, consensus.Vote, consensus.VoteReply, consensus.Append, consensus.AppendReply,
+		consensus.Heartbeat, consensus.TimeoutNow, consensus.ConfirmReply, consensus.Ask, consensus.Report))
 }
 
 // ambush strikes the sender or the receiver of a message, just after it is sent.
 func (s *simulation) ambush(p pattern, strike fault) {
-	s.onNext(p, func(message *replica.Message) {
+	s.onNext(p, func(message *consensus.Message) {
 		m := s.machine(oneOf(s.dice, message.From, message.To).Node())
 		s.inSpell(s.moments(), func() {
 			if s.exposed(m) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/engine"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 const machinesMax = 16
@@ -24,7 +24,7 @@ type network struct {
 	withheld []pattern // a frame with a message that matches is held back
 	held     []func()
 	traps    []trap
-	message  replica.Message
+	message  consensus.Message
 }
 
 func (s *simulation) link(from, to *machine) *link { return &s.links[from.id][to.id] }

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // This file plays the people and the controller that run a cluster. The map
@@ -70,9 +70,8 @@ func (s *simulation) steer() {
 	}
 	seen := make([]placement.Sighting, s.groups)
 	for g := range seen {
-		if _, status := s.leader(g); status.Settled {
-			seen[g].Voters = status.Voters
-		}
+		_, status := s.leader(g)
+		seen[g].Arrived = status.Arrived
 	}
 	next := s.plan.Next()
 	next.FinishMoves(seen)
@@ -94,9 +93,9 @@ func (s *simulation) steer() {
 }
 
 // leader returns the running machine that serves the group in the highest term, or nil.
-func (s *simulation) leader(group int) (leader *machine, status replica.Status) {
+func (s *simulation) leader(g int) (leader *machine, status group.Status) {
 	for _, m := range s.machines {
-		if r := m.replica(group); r != nil && r.Leads() && m.process.paused == nil {
+		if r := m.replica(g); r != nil && r.Replica().Leads() && m.process.paused == nil {
 			if st := r.Status(); st.Serving && st.Term > status.Term {
 				leader, status = m, st
 			}
@@ -161,7 +160,7 @@ func (s *simulation) settled(group int) bool {
 	leader, led := s.leader(group)
 	return leader != nil && !slices.ContainsFunc(wanted.Members, func(id placement.NodeID) bool {
 		r := s.machine(id).replica(group)
-		if r == nil || r.Applied().Term != led.Term {
+		if r == nil || r.Replica().Applied().Term != led.Term {
 			return true
 		}
 		status := r.Status()
@@ -192,7 +191,7 @@ func (s *simulation) awaitSettled() {
 }
 
 func (s *simulation) vouch() {
-	asks := func(g replica.Status) bool { return strings.Contains(g.Waiting, "tappet node vouch") }
+	asks := func(g group.Status) bool { return strings.Contains(g.Waiting, "tappet node vouch") }
 	for _, m := range s.machines {
 		if p := m.process; p != nil && !m.deceives && slices.ContainsFunc(p.engine.Status().Groups, asks) {
 			m.mark("was vouched for")

@@ -3,43 +3,44 @@ package sim
 import (
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/membership"
 )
 
 // A pattern picks out messages.
-type pattern func(*replica.Message) bool
+type pattern func(*consensus.Message) bool
 
-func kind(kinds ...replica.Kind) pattern {
-	return func(m *replica.Message) bool { return slices.Contains(kinds, m.Kind) }
+func kind(kinds ...consensus.Kind) pattern {
+	return func(m *consensus.Message) bool { return slices.Contains(kinds, m.Kind) }
 }
 
 func (p pattern) from(senders ...*machine) pattern {
-	return func(m *replica.Message) bool { return p(m) && among(m.From, senders) }
+	return func(m *consensus.Message) bool { return p(m) && among(m.From, senders) }
 }
 
 func (p pattern) to(receivers ...*machine) pattern {
-	return func(m *replica.Message) bool { return p(m) && among(m.To, receivers) }
+	return func(m *consensus.Message) bool { return p(m) && among(m.To, receivers) }
 }
 
 func (p pattern) unless(q pattern) pattern {
-	return func(m *replica.Message) bool { return p(m) && !q(m) }
+	return func(m *consensus.Message) bool { return p(m) && !q(m) }
 }
 
-func among(id replica.ID, machines []*machine) bool {
+func among(id membership.ID, machines []*machine) bool {
 	return slices.ContainsFunc(machines, func(m *machine) bool { return m.id == id.Node() })
 }
 
 type trap struct {
 	pattern
-	spring func(*replica.Message)
+	spring func(*consensus.Message)
 }
 
 // onNext calls spring in the midst of the turn that next sends a match.
-func (s *simulation) onNext(p pattern, spring func(*replica.Message)) {
+func (s *simulation) onNext(p pattern, spring func(*consensus.Message)) {
 	s.traps = append(s.traps, trap{p, spring})
 }
 
-func (s *simulation) springTraps(m *replica.Message) {
+func (s *simulation) springTraps(m *consensus.Message) {
 	s.traps = slices.DeleteFunc(s.traps, func(t trap) bool {
 		sprung := t.pattern(m)
 		if sprung {

@@ -6,11 +6,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -35,7 +35,7 @@ type process struct {
 	resumedAt   time.Duration
 	draining    bool
 	outstanding []*attempt
-	applied     []replica.Position // by group, as last audited
+	applied     []consensus.Position // by group, as last audited
 
 	records         []byte // that wait for the disk
 	batch, released uint64
@@ -71,6 +71,9 @@ func (p *process) run(inputs []func(), now engine.Time) {
 	p.engine.Begin(now)
 	for _, feed := range inputs {
 		feed()
+		if !p.alive() {
+			return
+		}
 	}
 	p.engine.Flush()
 	p.sim.auditTurn(p)
@@ -169,7 +172,7 @@ func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, 
 	p.onDisk(p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
 }
 
-func (p *process) Save(s *replica.Snapshot) {
+func (p *process) Save(s *engine.Snapshot) {
 	p.save(s.Group, s.Index, s.State, func(err error) {
 		p.sim.marks["snapshot saved"]++
 		p.input(func() { p.engine.Saved(s, err == nil) })
@@ -197,7 +200,7 @@ func (p *process) AwaitAside() {
 func (p *process) Reconnect(placement.NodeID) {}
 
 // Transfer may report a failure though the snapshot arrives, even much later.
-func (p *process) Transfer(install *replica.Message, state *kv.Frozen) {
+func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	s, to, reported := p.sim, p.sim.machine(install.To.Node()), false
 	report := func(ok bool) {
 		if !reported {
@@ -212,18 +215,19 @@ func (p *process) Transfer(install *replica.Message, state *kv.Frozen) {
 	head := wire.NewDecoder(install.Append(nil))
 	s.auditMessage(p, install)
 	s.carry(p.machine, to, func(receiver *process) {
-		head, arrived := head, &replica.Message{}
+		head, arrived := head, &consensus.Message{}
+		var state *kv.State
 		err := arrived.Decode(&head)
 		if err == nil {
-			arrived.State, err = kv.Load(bytes.NewReader(body.Bytes()))
+			state, err = kv.Load(bytes.NewReader(body.Bytes()))
 		}
 		if err != nil {
 			s.violated("%v cannot read a snapshot: %v", to, err)
 		}
-		receiver.save(arrived.Group, arrived.Index, arrived.State.Freeze(), func(err error) {
+		receiver.save(arrived.Group, arrived.Index, state.Freeze(), func(err error) {
 			if err == nil {
 				to.mark("took in a snapshot")
-				receiver.input(func() { receiver.engine.Install(arrived) })
+				receiver.input(func() { receiver.engine.Install(arrived, state) })
 			}
 			s.carry(to, p.machine, func(*process) { report(err == nil) })
 		})

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
 // Ways to get a stale read.
@@ -33,7 +33,7 @@ func TestLeadersClockLoses500ms(t *testing.T) {
 		c.set(c.n1, "old")
 		c.split(c.n1)
 		c.n1.clock.setRate(c.now, 0)
-		c.after(replica.DriftMax, func() { c.n1.clock.setRate(c.now, 1) })
+		c.after(consensus.DriftMax, func() { c.n1.clock.setRate(c.now, 1) })
 		c.overtake(c.n1)
 	})
 }
@@ -41,11 +41,11 @@ func TestLeadersClockLoses500ms(t *testing.T) {
 func TestFollowersClocksGain500ms(t *testing.T) {
 	inBothReadModes(t, func(c stage) {
 		c.set(c.n1, "old")
-		c.awaitMessage(kind(replica.Heartbeat))
+		c.awaitMessage(kind(consensus.Heartbeat))
 		c.wait(5 * ms)
 		c.split(c.n1)
 		for _, m := range c.allBut(c.n1) {
-			m.clock.reading += replica.DriftMax
+			m.clock.reading += consensus.DriftMax
 			m.process.input(func() { m.process.engine.Lost(c.n1.id) })
 		}
 		c.overtake(c.n1)
@@ -75,9 +75,9 @@ func TestRestartedFollowersKeepTheirPromise(t *testing.T) {
 func TestHandOverArrivesLate(t *testing.T) {
 	inBothReadModes(t, func(c stage) {
 		c.set(c.n1, "old")
-		c.hold(kind(replica.TimeoutNow))
+		c.hold(kind(consensus.TimeoutNow))
 		c.move(c.n2, c.n1, c.n3, c.n4, c.n5)
-		c.awaitMessage(kind(replica.TimeoutNow))
+		c.awaitMessage(kind(consensus.TimeoutNow))
 		c.wait(sec)
 		c.split(c.n1)
 		c.release()
@@ -89,7 +89,7 @@ func TestHandOverArrivesLate(t *testing.T) {
 func TestConfirmationsArriveLate(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
-		c.hold(kind(replica.ConfirmReply))
+		c.hold(kind(consensus.ConfirmReply))
 		c.begin(c.n1, reading)
 		c.wait(10 * ms)
 		c.n1.pause()
@@ -107,11 +107,11 @@ func TestConfirmationsArriveLate(t *testing.T) {
 // A new leader has the write, but not yet the news that it is committed (etcd issue 7331, Redis-Raft 19).
 func TestReadBeforeTheTermsFirstCommit(t *testing.T) {
 	scenario(t, five, func(c stage) {
-		c.hold(func(m *replica.Message) bool { return m.Kind == replica.Append && len(m.Entries) == 0 }, kind(replica.Heartbeat))
+		c.hold(func(m *consensus.Message) bool { return m.Kind == consensus.Append && len(m.Entries) == 0 }, kind(consensus.Heartbeat))
 		c.set(c.n1, "acknowledged")
 		c.n1.kill()
 		c.take()
-		c.hold(kind(replica.AppendReply))
+		c.hold(kind(consensus.AppendReply))
 		for _, m := range c.allBut(c.n1) {
 			c.keepReading(m, 500*ms)
 		}
@@ -140,5 +140,133 @@ func TestNewMembersNeverAnswerFromAnEmptyState(t *testing.T) {
 		each(func(m *machine) { c.keepReading(m, 4*sec) }, c.machines...)
 		c.elected(a, b, d)
 		c.wait(4 * sec)
+	})
+}
+
+// A candidate's own pre-vote waits for its disk, and it makes a promise meanwhile.
+func TestOwnPreVoteDoesNotBreakAPromise(t *testing.T) {
+	scenario(t, with(three, func(s *settings) { s.leases = 1 }), func(c stage) {
+		c.wait(sec)
+		c.n2.diskHangs = true
+		c.set(c.n1, "old")
+		c.wait(200 * ms)
+		c.n1.pause()
+		c.split(c.n1)
+		c.hold(preVotes.from(c.n3))
+		c.awaitMessage(kind(consensus.PreVoteReply).from(c.n3))
+		c.wait(5 * ms)
+		c.take()
+		// n1 wakes, and one round of confirmation gets through to n2 and back.
+		c.hold(preVotes.from(c.n3), kind(consensus.Heartbeat, consensus.Append).from(c.n1))
+		c.link(c.n1, c.n2).cut, c.link(c.n2, c.n1).cut = false, false
+		c.n1.resume()
+		c.do(c.n1, reading)
+		c.split(c.n1)
+		c.n2.diskHangs = false
+		if c.within(300*ms, ms, func() bool { return c.status(c.n2).Serving }) {
+			c.set(c.n2, "new")
+			c.end(c.begin(c.n1, reading))
+		}
+	})
+}
+
+// The followers are only one term ahead, and know no leader in it.
+func TestConfirmedByThoseWhoLostTheNextLeader(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.n1.pause()
+		c.split(c.n1)
+		next := c.elected(c.n2, c.n3, c.n4, c.n5)
+		c.set(next, "new")
+		c.hold(preVotes, kind(consensus.AppendReply).to(c.n1))
+		next.kill()
+		c.wait(10 * ms)
+		c.links = network{}.links
+		c.keepReading(c.n1, 300*ms)
+		c.n1.resume()
+		c.wait(sec)
+	})
+}
+
+// Rounds are numbered afresh in each term.
+func TestConfirmationsOfAnEarlierReign(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.hold(kind(consensus.ConfirmReply))
+		c.begin(c.n1, reading)
+		c.wait(10 * ms)
+		late := c.take()
+		c.n1.kill()
+		c.hold(preVotes.unless(preVotes.from(c.n1)))
+		c.n1.start()
+		c.elected(c.n1)
+		c.take()
+		c.release()
+		c.n1.pause()
+		c.split(c.n1)
+		c.set(c.elected(c.n2, c.n3, c.n4, c.n5), "new")
+		c.begin(c.n1, reading)
+		c.wait(10 * ms)
+		c.n1.resume()
+		c.wait(ms)
+		late()
+		c.wait(sec)
+	})
+}
+
+// n3 has forgotten the term in which the new value was written.
+func TestRolledBackNodeConfirmsTheOldLeader(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.n3.backUp()
+		c.n1.pause()
+		c.split(c.n1, c.n2)
+		c.set(c.elected(c.n3, c.n4, c.n5), "new")
+		c.links = network{}.links
+		c.split(c.n4, c.n5)
+		c.wait(10 * ms) // so that nothing on its way tells n3 of the new term
+		c.rollBackUnseen(c.n3)
+		c.keepReading(c.n1, 300*ms)
+		c.n1.resume()
+		c.wait(sec)
+	})
+}
+
+// n3 gave its pre-vote before the promise, and is asked for its vote after it.
+func TestVoteArrivesAfterAPromise(t *testing.T) {
+	scenario(t, with(three, func(s *settings) { s.leases = 1 }), func(c stage) {
+		c.wait(sec)
+		c.set(c.n1, "old")
+		c.n1.pause()
+		c.split(c.n1)
+		c.hold(preVotes.from(c.n3), votes)
+		c.awaitMessage(votes)
+		vote := c.take()
+		c.hold(preVotes.from(c.n3), kind(consensus.Heartbeat, consensus.Append).from(c.n1))
+		c.link(c.n1, c.n3).cut, c.link(c.n3, c.n1).cut = false, false
+		c.n1.resume()
+		c.do(c.n1, reading)
+		c.split(c.n1)
+		vote()
+		c.keepReading(c.n1, 300*ms)
+		c.wait(sec)
+	})
+}
+
+// Followers without leases confirm, but promise nothing.
+func TestLeaderAloneHasLeasesOn(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n1.kill()
+		c.n1.leases = true
+		c.n1.start()
+		c.elected(c.n1)
+		c.wait(sec)
+		c.set(c.n1, "old")
+		c.split(c.n1)
+		c.wait(5 * ms)
+		for _, m := range c.allBut(c.n1) {
+			m.process.input(func() { m.process.engine.Lost(c.n1.id) })
+		}
+		c.overtake(c.n1)
 	})
 }

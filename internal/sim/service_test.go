@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // Ways to stop a majority from serving, or to make a minority serve.
@@ -77,7 +78,7 @@ func TestSmallSideSendsClientsAcross(t *testing.T) {
 				call := c.newCall(0, reading, false)
 				call.retry = func(a *attempt) *machine { named[a.Leader] = true; return nil }
 				c.try(m, call)
-				c.expect(c.end(call).answer == replica.CutOff, "%v did not say that it is cut off", m)
+				c.expect(c.end(call).answer == group.CutOff, "%v did not say that it is cut off", m)
 			}
 			c.expect(len(named) == 3 && named[3] && named[4] && named[5], "%v sent clients to %v", m, named)
 			took := c.now - began
@@ -114,7 +115,7 @@ func (c stage) findsServiceThrough(m *machine, patience, limit time.Duration) {
 		call, asked := c.newCall(0, reading, false), to
 		call.patience, to = patience, m
 		call.retry = func(a *attempt) *machine {
-			if call.answer == replica.Moved || call.answer == replica.CutOff {
+			if call.answer == group.Moved || call.answer == group.CutOff {
 				to = c.machine(a.Leader)
 			}
 			return nil
@@ -148,9 +149,9 @@ func TestSmallSideSendsAWholePipelineToOneNode(t *testing.T) {
 
 func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
 	scenario(t, five, func(c stage) {
-		c.hold(kind(replica.PreVote))
+		c.hold(kind(consensus.PreVote))
 		each((*machine).kill, c.n1, c.n2)
-		c.expect(c.end(c.begin(c.n3, reading)).answer == replica.Unavailable, "a request was not held")
+		c.expect(c.end(c.begin(c.n3, reading)).answer == group.Unavailable, "a request was not held")
 		c.release()
 	})
 }
@@ -180,7 +181,7 @@ func TestOneWayAndPartialSplits(t *testing.T) {
 func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
 	inBothReadModes(t, func(c stage) {
 		each((*machine).kill, c.n4, c.n5)
-		c.hold(kind(replica.Heartbeat, replica.Confirm).to(c.n2))
+		c.hold(kind(consensus.Heartbeat, consensus.Confirm).to(c.n2))
 		var stragglers []func()
 		for range 15 {
 			c.wait(100 * ms)
@@ -198,17 +199,17 @@ func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
 	})
 }
 
-// Each fence that a rebooting node raised ended the election that the others were holding.
+// A rebooting node once raised the term, which ended the election that the others were holding.
 func TestRebootedNodeLeavesASoundMajorityToItsElection(t *testing.T) {
 	scenario(t, five, func(c stage) {
-		c.hold(kind(replica.VoteReply))
+		term := c.status(c.n1).Term
+		c.hold(kind(consensus.VoteReply))
 		c.n1.reboot()
 		c.n1.start()
-		c.awaitMessage(kind(replica.VoteReply))
+		c.awaitMessage(kind(consensus.VoteReply))
 		c.wait(200 * ms)
 		c.release()
-		c.elected(c.machines...)
-		c.expect(c.marks["fence raised"] == 0, "a fence spoiled the election")
+		c.expect(c.status(c.elected(c.machines...)).Term == term+1, "the election was spoiled")
 	})
 }
 
@@ -216,7 +217,7 @@ func TestRebootedNodeLeavesASoundMajorityToItsElection(t *testing.T) {
 func TestRivalsOnASlowNetworkDoNotSplitTheVote(t *testing.T) {
 	scenario(t, with(three, func(s *settings) { s.sync = 10 * ms }), func(c stage) {
 		term := c.status(c.n1).Term
-		c.hold(kind(replica.PreVote, replica.PreVoteReply))
+		c.hold(kind(consensus.PreVote, consensus.PreVoteReply))
 		c.n1.kill()
 		c.wait(200 * ms) // both have stood
 		c.take()()
@@ -230,7 +231,7 @@ func TestRivalsOnASlowNetworkDoNotSplitTheVote(t *testing.T) {
 func TestNobodyWithdrawsForARivalThatCannotWin(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.cut(c.allBut(c.n2), c.allBut(c.n2))
-		c.hold(kind(replica.PreVoteReply).to(c.n2))
+		c.hold(kind(consensus.PreVoteReply).to(c.n2))
 		c.wait(3 * sec) // all have stood
 		c.awaitMessage(preVotes.from(c.n1))
 		c.wait(5 * ms)
@@ -244,8 +245,8 @@ func TestNobodyWithdrawsForARivalThatCannotWin(t *testing.T) {
 // A leader that had stepped down was ignored by its own followers, until they missed its heartbeats.
 func TestFollowersGiveUpALeaderThatStandsAgain(t *testing.T) {
 	scenario(t, three, func(c stage) {
-		c.hold(kind(replica.HeartbeatReply, replica.AppendReply))
-		c.await("n1 to step down", func() bool { return !c.n1.replica(0).Leads() })
+		c.hold(kind(consensus.HeartbeatReply, consensus.AppendReply))
+		c.await("n1 to step down", func() bool { return !c.n1.replica(0).Replica().Leads() })
 		c.reconnect()
 		since := c.now
 		c.elected(c.machines...)
@@ -437,7 +438,7 @@ func TestLeaderWithABadDiskDoesNotKeepChoosingAFlappingNode(t *testing.T) {
 			flapping := c.machines[i]
 			c.startLoad()
 			c.wait(3 * sec)
-			c.hold(kind(replica.TimeoutNow).to(flapping))
+			c.hold(kind(consensus.TimeoutNow).to(flapping))
 			for at := time.Duration(0); at < 8*sec; at += sec {
 				c.after(at, func() { c.split(flapping) })
 				c.after(at+400*ms, func() { c.mendLinks(flapping) })
@@ -491,17 +492,16 @@ func TestLeaderWithAnOldMapDoesNotMoveTheGroupBack(t *testing.T) {
 	})
 }
 
-// The library leaves a joint configuration by itself, but not during a hand-over,
-// and tries again only when it next applies an entry.
+// No change of members can be proposed during a hand-over, and an idle group has nothing else to prompt one.
 func TestIdleGroupFinishesAChangeAfterAFailedHandOver(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.wait(2 * sec)
-		c.hold(kind(replica.AppendReply), kind(replica.TimeoutNow))
+		c.hold(kind(consensus.AppendReply), kind(consensus.TimeoutNow))
 		c.move(c.n1, c.n2)
-		c.awaitMessage(kind(replica.AppendReply))
+		c.awaitMessage(kind(consensus.AppendReply))
 		c.move(c.n2, c.n1)
 		c.wait(50 * ms)
-		c.hold(kind(replica.TimeoutNow))
+		c.hold(kind(consensus.TimeoutNow))
 		c.take()()
 		c.wait(100 * ms)
 		c.take()

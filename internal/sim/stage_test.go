@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // A stage is a simulation that follows a script: one group, led by n1, and one
@@ -39,7 +40,7 @@ func scenario(t *testing.T, set settings, script func(c stage)) {
 	t.Helper()
 	s := newSimulation(newDice(*first), set, audience())
 	err := s.play(func() {
-		plan := &placement.Map{Cluster: "sim", Version: 1, Groups: []placement.Group{{Leader: 1}}}
+		plan := &placement.Map{Cluster: "sim", Version: 1, Groups: []placement.Group{{Leader: 1, Epoch: 1}}}
 		for id := 1; id <= set.nodes; id++ {
 			_ = plan.Add(node(id))
 			plan.Groups[0].Members = append(plan.Groups[0].Members, placement.NodeID(id))
@@ -112,7 +113,7 @@ func (c stage) keepReading(m *machine, length time.Duration) {
 	}
 }
 
-func (c stage) status(m *machine) replica.Status { return m.replica(0).Status() }
+func (c stage) status(m *machine) group.Status { return m.replica(0).Status() }
 
 // elected returns the one of the machines that serves, which must be within 5 s.
 func (c stage) elected(among ...*machine) (leader *machine) {
@@ -149,7 +150,7 @@ func (c stage) rollBackUnseen(m *machine) {
 // move gives every machine a map that wants the group on the given ones, led by the first.
 func (c stage) move(members ...*machine) {
 	next := c.plan.Next()
-	next.Groups[0] = placement.Group{Leader: members[0].id}
+	next.Groups[0] = placement.Group{Leader: members[0].id, Epoch: next.Version}
 	for _, m := range members {
 		next.Groups[0].Members = append(next.Groups[0].Members, m.id)
 	}
@@ -193,6 +194,6 @@ func (c stage) take() (deliver func()) {
 // awaitMessage returns once a match has been sent.
 func (c stage) awaitMessage(p pattern) {
 	seen := false
-	c.onNext(p, func(*replica.Message) { seen = true })
+	c.onNext(p, func(*consensus.Message) { seen = true })
 	c.await("a message", func() bool { return seen })
 }

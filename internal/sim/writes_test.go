@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 // Ways to lose a write, apply it twice, or misreport it.
@@ -30,12 +31,12 @@ func TestPowerFailsEverywhereJustAfterAnAcknowledgement(t *testing.T) {
 	})
 }
 
-// The library would ask for votes before the term is on disk. A candidate that
-// crashes could then win the same term again, with another log.
+// A candidate asks for votes before its term is on disk. If it crashes, the
+// library would let it win the same term again, with another log.
 func TestCandidateCrashesBeforeItsTermIsSynced(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		rivals := preVotes.unless(preVotes.from(c.n2))
-		c.hold(rivals, kind(replica.Append).to(c.n3, c.n4))
+		c.hold(rivals, kind(consensus.Append).to(c.n3, c.n4))
 		c.n2.diskHangs = true
 		c.n1.kill()
 		c.wait(400 * ms)
@@ -126,7 +127,7 @@ func TestDeposedLeadersWriteIsCommittedByTheNext(t *testing.T) {
 
 func TestWriteIsCommittedAfterItsDeadline(t *testing.T) {
 	scenario(t, three, func(c stage) {
-		c.hold(kind(replica.AppendReply))
+		c.hold(kind(consensus.AppendReply))
 		c.refuses(c.n1, setting("late"))
 	})
 }
@@ -134,7 +135,7 @@ func TestWriteIsCommittedAfterItsDeadline(t *testing.T) {
 // Redis-Raft 13 applied a forwarded write for ever. Tappet forwards nothing.
 func TestFollowerRedirectsAndAppliesNothing(t *testing.T) {
 	scenario(t, five, func(c stage) {
-		c.expect(c.end(c.begin(c.n2, counting)).answer == replica.Moved, "a follower did not redirect")
+		c.expect(c.end(c.begin(c.n2, counting)).answer == group.Moved, "a follower did not redirect")
 	})
 }
 
@@ -242,7 +243,7 @@ func TestPipelineAcrossAChangeOfLeader(t *testing.T) {
 // A write refused for lack of room must not let a read overtake the write before it.
 func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
 	scenario(t, three, func(c stage) {
-		c.hold(kind(replica.Append))
+		c.hold(kind(consensus.Append))
 		calls := c.pipelined(0, history.Incr, history.Get)
 		pipeline := []*call{calls[0]}
 		for range 6 {
@@ -250,7 +251,7 @@ func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
 		}
 		c.try(c.n1, append(pipeline, calls[1])...)
 		c.wait(500 * ms)
-		c.expect(pipeline[6].answer == replica.Busy, "a leader took in more than it may hold")
+		c.expect(pipeline[6].answer == group.Busy, "a leader took in more than it may hold")
 	})
 }
 
@@ -262,11 +263,11 @@ func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 		func(c stage) { c.split(c.n1) },
 		// A node that still reaches the others holds requests for as long as it may.
 		func(c stage) {
-			c.hold(kind(replica.AppendReply, replica.HeartbeatReply, replica.ConfirmReply, replica.PreVote))
+			c.hold(kind(consensus.AppendReply, consensus.HeartbeatReply, consensus.ConfirmReply, consensus.PreVote))
 		},
 	} {
 		scenario(t, three, func(c stage) {
-			c.hold(kind(replica.AppendReply))
+			c.hold(kind(consensus.AppendReply))
 			c.try(c.n1, c.pipelined(0, history.Incr, history.Get)...)
 			c.wait(500 * ms)
 			depose(c)
@@ -278,17 +279,36 @@ func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 // The same, where the write is committed and the read then waits to be confirmed, behind a later one.
 func TestReadBehindACommittedWriteIsAnsweredByItsDeadline(t *testing.T) {
 	scenario(t, three, func(c stage) {
-		c.hold(kind(replica.AppendReply, replica.ConfirmReply))
+		c.hold(kind(consensus.AppendReply, consensus.ConfirmReply))
 		calls := c.pipelined(0, history.Incr, history.Get)
 		c.try(c.n1, calls...)
 		c.wait(200 * ms)
 		later := c.begin(c.n1, reading)
 		c.wait(10 * ms)
-		c.hold(kind(replica.ConfirmReply))
+		c.hold(kind(consensus.ConfirmReply))
 		for later.Outcome == 0 {
 			c.begin(c.n1, counting) // replies to heartbeats are held too, so these keep it leading
 			c.wait(30 * ms)
 		}
-		c.expect(calls[0].Answered() && calls[1].answer == replica.Unavailable, "the read did not wait for its round: %v", calls)
+		c.expect(calls[0].Answered() && calls[1].answer == group.Unavailable, "the read did not wait for its round: %v", calls)
+	})
+}
+
+// n2's log ends at the index that the new leader's append follows, but with another entry.
+func TestDivergentTailOfTheSameLength(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.split(c.n1, c.n2)
+		c.begin(c.n1, setting("never committed"))
+		second := c.elected(c.n3, c.n4, c.n5)
+		c.wait(200 * ms)
+		c.n1.kill()
+		second.kill()
+		second.start()
+		c.hold(kind(consensus.Append).to(c.n2), preVotes.from(c.n2))
+		c.links = network{}.links
+		c.elected(c.n3, c.n4, c.n5)
+		c.wait(300 * ms)
+		c.release()
+		c.wait(sec)
 	})
 }

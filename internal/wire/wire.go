@@ -101,3 +101,12 @@ func (d *Decoder) Take(n uint64) []byte {
 
 // Rest returns all that has not been read.
 func (d *Decoder) Rest() []byte { return d.rest }
+
+// Reusable empties a buffer, and lets go of one that a rare burst has swollen.
+func Reusable(b []byte) []byte {
+	const idleBytesMax = 512 << 10
+	if cap(b) > idleBytesMax {
+		return nil
+	}
+	return b[:0]
+}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // Servers is what the measured time cost the servers, and how the machine behaved.
@@ -66,7 +66,7 @@ type Raft struct {
 }
 
 // raftBetween compares two accounts of each node's replicas.
-func raftBetween(before, after map[string][]replica.Status) *Raft {
+func raftBetween(before, after map[string][]group.Status) *Raft {
 	if len(before) == 0 || len(after) == 0 {
 		return nil
 	}
@@ -74,7 +74,7 @@ func raftBetween(before, after map[string][]replica.Status) *Raft {
 		terms         map[placement.GroupID]uint64
 		reads, rounds int64
 	}
-	sum := func(nodes map[string][]replica.Status) totals {
+	sum := func(nodes map[string][]group.Status) totals {
 		t := totals{terms: map[placement.GroupID]uint64{}}
 		for _, replicas := range nodes {
 			for _, r := range replicas {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/replica"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/tcp"
 )
@@ -91,10 +91,10 @@ func (t *Target) crashed() error {
 }
 
 // groups returns each node's replicas, if the target is Tappet.
-func (t *Target) groups(ctx context.Context) map[string][]replica.Status {
-	groups := map[string][]replica.Status{}
+func (t *Target) groups(ctx context.Context) map[string][]group.Status {
+	groups := map[string][]group.Status{}
 	for addr, text := range t.nodes.ask(ctx, "TAPPET", "replicas") {
-		var replicas []replica.Status
+		var replicas []group.Status
 		if json.Unmarshal([]byte(text), &replicas) == nil {
 			groups[addr] = replicas
 		}

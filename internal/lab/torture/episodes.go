@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/pause"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // calm is the time without faults before each episode.
@@ -130,12 +131,12 @@ func (s *scene) whole(ctx context.Context) error {
 	}
 	led, members := 0, s.everyone()
 	for _, m := range members {
-		var replicas []replica.Status
+		var replicas []group.Status
 		if err := m.administer(ctx, "replicas", nil, &replicas); err != nil {
 			return err
 		}
 		for _, r := range replicas {
-			lagging := slices.ContainsFunc(r.Followers, func(f replica.Follower) bool { return !f.Live || f.Lag > lagMax })
+			lagging := slices.ContainsFunc(r.Followers, func(f consensus.Follower) bool { return !f.Live || f.Lag > lagMax })
 			if !r.Voting || r.Serving && (!r.Settled || lagging) {
 				return fmt.Errorf("%s has %+v", m.Name, r)
 			}

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/fault"
-	"github.com/harrowgate/tappet/internal/replica"
 )
 
 // ailDisk gives the victim a disk on which it must not go on leading.
@@ -45,7 +45,7 @@ func (a *attack) fillAllDisks() string {
 	defer a.noMajority.begin()()
 	i := a.impose(a.ctx, func(_ *member, c *fault.Conditions) { c.DiskFull = true })
 	defer i.lift()
-	a.wait(replica.Deadline) // for what was already synced to be answered
+	a.wait(group.Deadline) // for what was already synced to be answered
 	before := a.counted()
 	a.wait(time.Second)
 	a.promises.durable.check(a.counted() == before, "writes were acknowledged while every disk was full")

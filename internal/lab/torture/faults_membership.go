@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 // interruptRejoin strikes again while the victim is on its way back, when its groups
@@ -22,9 +22,9 @@ func (a *attack) interruptRejoin() (evidence string) {
 		}
 		voting, midway := a.random.IntN(len(a.groups)/2+1), false // strike when this many of its replicas are back
 		a.await(a.ctx, a.victim.Name+" to start catching up", func() error {
-			var replicas []replica.Status
+			var replicas []group.Status
 			err := a.victim.administer(a.ctx, "replicas", nil, &replicas)
-			waiting := len(slices.DeleteFunc(slices.Clone(replicas), func(r replica.Status) bool { return r.Voting }))
+			waiting := len(slices.DeleteFunc(slices.Clone(replicas), func(r group.Status) bool { return r.Voting }))
 			if midway = waiting > 0; err == nil && midway && len(replicas)-waiting < voting {
 				return errors.New("few of its replicas vote")
 			}

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/replica"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 // outage takes nodes down at one moment, and starts them again after a while.
@@ -93,7 +93,7 @@ func (a *attack) depose() string {
 	a.wait(3 * time.Second)
 	a.victim.Resume()
 	awake()
-	a.wait(replica.Deadline + 200*time.Millisecond) // until it must have answered them
+	a.wait(group.Deadline + 200*time.Millisecond) // until it must have answered them
 	defer heal()
 	return moved()
 }

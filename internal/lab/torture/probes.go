@@ -25,13 +25,13 @@ const (
 )
 
 // findGroups returns a tag for each group.
-func findGroups(count int) []*group {
+func findGroups(count int) []*probedGroup {
 	layout := placement.Map{Groups: make([]placement.Group, count+1)}
-	groups := make([]*group, count)
+	groups := make([]*probedGroup, count)
 	for i := 0; count > 0; i++ {
 		tag := "probe" + strconv.Itoa(i)
 		if g := layout.GroupOf(placement.Slot([]byte(tag))) - 1; groups[g] == nil {
-			groups[g] = &group{tag: tag}
+			groups[g] = &probedGroup{tag: tag}
 			count--
 		}
 	}
@@ -92,7 +92,7 @@ func (s *scene) increment(c *client.Client, k *counter) (done bool) {
 
 // keepCounting writes to a group all the time, and so finds its longest outage.
 // Its last increment comes after the last fault.
-func (s *scene) keepCounting(c *client.Client, g *group) {
+func (s *scene) keepCounting(c *client.Client, g *probedGroup) {
 	k, served := counter{key: g.key("count")}, time.Now()
 	for last := false; !last; pause.For(s.probing, countEvery) {
 		last = s.probing.Err() != nil
@@ -146,7 +146,7 @@ func (s *scene) watchHold(c *client.Client, key string, ttl, every time.Duration
 
 // A query is a command that has been sent to one node, and what was known by then.
 type query struct {
-	group *group
+	group *probedGroup
 	kind  queryKind
 	sent  time.Time
 	count int64
@@ -176,7 +176,7 @@ func (s *scene) question(ctx context.Context, m *member, kinds ...queryKind) {
 			defer close(asked)
 			s.ask(ctx, m, kinds, conn, asked)
 		})
-		own := map[*group]int64{}
+		own := map[*probedGroup]int64{}
 		for q := range asked {
 			if reply, err := conn.Replies.Read(); err != nil {
 				hangUp()
@@ -207,7 +207,7 @@ func (s *scene) ask(ctx context.Context, m *member, kinds []queryKind, conn *res
 }
 
 // judge checks one reply. Own has the last values of the node's own keys that this connection saw.
-func (s *scene) judge(m *member, q query, reply resp.Value, own map[*group]int64) {
+func (s *scene) judge(m *member, q query, reply resp.Value, own map[*probedGroup]int64) {
 	p, now, served := &s.promises, time.Now(), reply.Kind != resp.Error
 	refuseAfter := s.lease // a leased read needs no peers, though it must be fresh all the same
 	if q.kind == incrOwn {

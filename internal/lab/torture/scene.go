@@ -25,7 +25,7 @@ type scene struct {
 	probes   sync.WaitGroup
 	probing  context.Context
 
-	groups []*group
+	groups []*probedGroup
 	lease  time.Duration // the longest that one lasts, if the nodes use them
 
 	troubled   spans // from the start of an episode until the cluster is whole again
@@ -48,14 +48,14 @@ type member struct {
 	stopProbing context.CancelFunc
 }
 
-// A group is one Raft group, as the probes see it from outside.
-type group struct {
+// A probedGroup is one Raft group, as the probes see it from outside.
+type probedGroup struct {
 	tag    string                 // puts a key in the group
 	leader atomic.Pointer[member] // who last served it
 	count  atomic.Int64           // its counter's last acknowledged value
 }
 
-func (g *group) key(name string) string { return "{" + g.tag + "}:" + name }
+func (g *probedGroup) key(name string) string { return "{" + g.tag + "}:" + name }
 
 func faultsFile(n *lab.Node) string { return n.Dir + ".faults" }
 
@@ -181,7 +181,7 @@ func (s *scene) await(ctx context.Context, what string, ready func() error) bool
 }
 
 // ledBy returns the groups that these nodes were the last to serve.
-func (s *scene) ledBy(nodes ...*member) (led []*group) {
+func (s *scene) ledBy(nodes ...*member) (led []*probedGroup) {
 	for _, g := range s.groups {
 		if slices.Contains(nodes, g.leader.Load()) {
 			led = append(led, g)

@@ -62,12 +62,12 @@ func TestWrongRepliesAreBreaches(t *testing.T) {
 		{"a minority that serves", true, query{kind: incrOwn}, time.Second, number(6), true},
 		{"a minority that keeps silent", true, query{kind: incrOwn}, 4 * time.Second, refusal, true},
 	} {
-		s, m, g := &scene{}, &member{Node: &lab.Node{}}, &group{}
+		s, m, g := &scene{}, &member{Node: &lab.Node{}}, &probedGroup{}
 		if tc.cutOff {
 			m.cutOff.all = []span{{time.Now().Add(-time.Minute), endOfTime}}
 		}
 		tc.query.group, tc.query.sent = g, time.Now().Add(-tc.age)
-		if s.judge(m, tc.query, tc.reply, map[*group]int64{g: 5}); s.promises.anyBroken() != tc.broken {
+		if s.judge(m, tc.query, tc.reply, map[*probedGroup]int64{g: 5}); s.promises.anyBroken() != tc.broken {
 			t.Errorf("%s: broken is %v", tc.name, !tc.broken)
 		}
 	}
@@ -85,9 +85,9 @@ func TestALeaseExcusesOnlyFreshReadsWhileItLasts(t *testing.T) {
 		{query{kind: incrOwn}, time.Millisecond, true},
 	} {
 		s, m := &scene{lease: 400 * time.Millisecond}, &member{Node: &lab.Node{}}
-		tc.query.group, tc.query.sent = &group{}, time.Now()
+		tc.query.group, tc.query.sent = &probedGroup{}, time.Now()
 		m.cutOff.all = []span{{tc.query.sent.Add(-tc.sinceCut), endOfTime}}
-		if s.judge(m, tc.query, resp.Value{Kind: resp.Int, Int: 7}, map[*group]int64{}); s.promises.anyBroken() != tc.broken {
+		if s.judge(m, tc.query, resp.Value{Kind: resp.Int, Int: 7}, map[*probedGroup]int64{}); s.promises.anyBroken() != tc.broken {
 			t.Errorf("%+v", tc)
 		}
 	}

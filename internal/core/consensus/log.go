@@ -1,11 +1,20 @@
-package replica
+package consensus
 
 import (
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
+
+// A Position names one entry of a group's log.
+type Position struct{ Term, Index uint64 }
+
+// behind reports whether a log that ends at p is less up to date than one that ends at q.
+func (p Position) behind(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
 
 type entry struct {
 	term uint64
@@ -16,6 +25,7 @@ type entry struct {
 const (
 	entryBytesOverhead = 40
 	chunkBytesMax      = 32 << 10
+	noLimit            = math.MaxUint64
 )
 
 func (e entry) size() int64 { return int64(len(e.data)) + entryBytesOverhead }
@@ -34,6 +44,17 @@ func (l *log) last() Position {
 		return Position{l.entries[n-1].term, l.base.Index + uint64(n)}
 	}
 	return l.base
+}
+
+// termAt returns 0 for an index that is outside the log and its base.
+func (l *log) termAt(index uint64) uint64 {
+	switch {
+	case index < l.base.Index || index > l.last().Index:
+		return 0
+	case index == l.base.Index:
+		return l.base.Term
+	}
+	return l.entries[index-l.base.Index-1].term
 }
 
 // append copies the entries in, in place of any from the same index on.
@@ -106,7 +127,7 @@ func raftEntries(first uint64, n int, at func(i int) entry) []*pb.Entry {
 type storage struct{ *Replica }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, s.config.confState(), nil
+	return &pb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, confState(&s.config), nil
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil }
@@ -120,16 +141,13 @@ func (s storage) Entries(lo, hi, bytesMax uint64) ([]*pb.Entry, error) {
 }
 
 func (s storage) Term(index uint64) (uint64, error) {
-	switch l := &s.log; {
-	case index < l.base.Index:
+	switch {
+	case index < s.log.base.Index:
 		return 0, raft.ErrCompacted
-	case index == l.base.Index:
-		return l.base.Term, nil
-	case index > l.last().Index:
+	case index > s.log.last().Index:
 		return 0, raft.ErrUnavailable
-	default:
-		return l.entries[index-l.base.Index-1].term, nil
 	}
+	return s.log.termAt(index), nil
 }
 
 // Snapshot promises the state as it is now. The message that follows is sent

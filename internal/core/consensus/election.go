@@ -1,11 +1,10 @@
-package replica
+package consensus
 
 import (
-	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -27,6 +26,8 @@ type election struct {
 	candidacies   uint          // terms that it has stood in since it last knew a leader
 	withdrawn     bool          // from its latest attempt, in favour of a rival
 	settledTerm   uint64        // the term at the last call of setLeader
+
+	preVotes, votes recovery.Tally // for the latest attempt, and in this term
 }
 
 func (r *Replica) tickElection() {
@@ -40,19 +41,18 @@ func (r *Replica) tickElection() {
 	if r.promised() {
 		return
 	}
-	if r.campaignIn--; r.campaignIn <= 0 {
+	r.campaignIn--
+	if r.campaignIn <= 0 {
 		r.postponeCampaign()
-		r.withdrawn = false
-		if !r.belowFloor() {
-			must(r.raft.Campaign())
-		}
+		r.withdrawn, r.preVotes = false, recovery.Tally{}
+		must(r.raft.Campaign())
 	}
 }
 
 // Lost tells the replica that a node's connection has closed, as it does when
 // the process dies. If that is wrong, the others will ignore its pre-vote.
 func (r *Replica) Lost(node placement.NodeID) {
-	if r.lead == nil && r.leader.Node() == node && !r.silent() {
+	if r.lead == nil && r.leader.Node() == node {
 		r.forgetLeader()
 	}
 }
@@ -72,13 +72,13 @@ func (r *Replica) postponeCampaign() {
 // standAside lets a rival that has just been given a pre-vote go first. On a slow
 // network both may be standing already. If both went on, neither could win a bare majority.
 // An unfit rival may reach no majority and ask for ever, so nobody withdraws for one.
-func (r *Replica) standAside(rival ID) {
+func (r *Replica) standAside(rival membership.ID) {
 	r.campaignIn = max(r.campaignIn, heartbeatTicks)
 	r.withdrawn = r.withdrawn || r.order(rival) < r.order(r.id) && r.host.Health(rival.Node()).Fit
 }
 
 // order is the agreed one in which replicas stand, lowest first.
-func (r *Replica) order(id ID) uint64 {
+func (r *Replica) order(id membership.ID) uint64 {
 	if id.Node() == r.wanted.Leader {
 		return 0
 	}
@@ -101,18 +101,22 @@ func (r *Replica) turnToStand() int {
 
 // shuffled orders nodes the same way on every replica, and differently for each
 // group, so that a failed node's groups are shared out among the rest.
-func (r *Replica) shuffled(id ID) uint64 {
-	x := (uint64(r.group)<<nodeBits | uint64(id.Node())) * 0x9E3779B97F4A7C15
+func (r *Replica) shuffled(id membership.ID) uint64 {
+	x := (uint64(r.group)<<16 | uint64(id.Node())) * 0x9E3779B97F4A7C15
 	return (x ^ x>>29) * 0xBF58476D1CE4E5B9
 }
 
 // setLeader is called whenever the leader, the role or the term has changed.
-func (r *Replica) setLeader(leader ID) {
+func (r *Replica) setLeader(leader membership.ID) {
 	had := r.leader
 	r.leader = leader
 	if r.lead != nil && (leader != r.id || r.lead.term != r.term) {
 		r.logger().Debug("no longer leads")
-		r.stepDown()
+		r.lead = nil
+		r.machine.Deposed()
+	}
+	if r.term != r.settledTerm {
+		r.preVotes, r.votes = recovery.Tally{}, recovery.Tally{}
 	}
 	switch {
 	case leader == r.id && r.lead == nil:
@@ -137,10 +141,13 @@ func (r *Replica) setLeader(leader ID) {
 // overtaken reports whether the leader has been heard since it sent m. Such
 // stragglers would keep followers loyal to a leader that is gone.
 func (r *Replica) overtaken(m *Message) bool {
-	if sent := (Position{m.Term, m.Hint}); m.leads() && r.lastHeard.behind(sent) {
+	if !m.leads() {
+		return false
+	}
+	if sent := (Position{m.Term, m.Hint}); r.lastHeard.behind(sent) {
 		r.lastHeard = sent
 	}
-	return m.leads() && m.Term == r.lastHeard.Term && m.Hint < r.lastHeard.Index
+	return m.Term == r.lastHeard.Term && m.Hint < r.lastHeard.Index
 }
 
 // heard notes a message of the current term or a later one.
@@ -152,53 +159,5 @@ func (r *Replica) heard(m *Message) {
 		if f := r.follower(m.From); f != nil {
 			f.quietTicks, f.acknowledging = 0, m.Kind == AppendReply && !m.Reject
 		}
-	}
-}
-
-// admit applies the rules that Tappet adds to Raft's. It reports whether the
-// library may see the message.
-func (r *Replica) admit(m *Message) bool {
-	if elects := m.Kind == PreVote || m.Kind == PreVoteReply || m.Kind == Vote; elects && !m.Transfer && r.promised() {
-		return false
-	}
-	switch m.Kind {
-	case PreVote:
-		if m.From == r.leader && m.Term > r.term {
-			r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
-		}
-		// Granting from the candidate's own term keeps the bound that fences
-		// rest on: nobody stands in term T+1 until a majority has T on disk.
-		if r.leader == 0 {
-			r.raiseTerm(m.Term - 1)
-		}
-		return !m.position().behind(r.floor)
-	case PreVoteReply:
-		if r.withdrawn && !m.Reject {
-			return false
-		}
-		return m.Reject || m.Term == r.term+1 // the library would count a grant for an older term
-	case Vote:
-		return !m.position().behind(r.floor)
-	case TimeoutNow:
-		return !r.belowFloor()
-	case Heartbeat:
-		if m.Term >= r.term && m.Commit > r.log.last().Index {
-			r.logger().Error("the leader has an acknowledgement that this disk has forgotten; rejoining under a new id")
-			r.suspect = true
-			r.writeStanding()
-			return false
-		}
-	case Install:
-		return m.State != nil && slices.Contains(m.Config.members(), r.id)
-	}
-	return true
-}
-
-// raiseTerm moves the replica to a later term, with no vote and no leader.
-func (r *Replica) raiseTerm(term uint64) {
-	if term > r.term {
-		// The library has no call for this, but adopts the term of any message.
-		must(r.raft.Step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term}))
-		r.process()
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"fmt"
@@ -6,7 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -18,7 +19,7 @@ type Kind uint8
 const (
 	Append Kind = iota + 1
 	AppendReply
-	Heartbeat
+	Heartbeat // LogTerm is that of the entry at Commit
 	HeartbeatReply
 	PreVote
 	PreVoteReply
@@ -32,9 +33,8 @@ const (
 const (
 	Confirm      Kind = iota + 32 // "is Term still the newest?" Index is the round
 	ConfirmReply                  // "it is"
-	Ask                           // "what do you know?" Hint is a nonce; Term, if set, is a fence to pass first
-	Report                        // the answer: Term, the log's end (LogTerm, Index), applied (Commit), Config, Leader; Reject if it would not stand
-	Join                          // "make From a member"
+	Ask                           // "who are the members? Make me one, if I should be"
+	Report                        // the answer: Term, Config and Leader
 )
 
 var raftTypes = [...]pb.MessageType{
@@ -53,7 +53,11 @@ var transferContext = []byte("CampaignTransfer")
 type Message struct {
 	Kind     Kind
 	Group    placement.GroupID
-	From, To ID
+	From, To membership.ID
+	Mark     recovery.Mark // the sender's
+	// Addressee is an incarnation of To: the one that a vote is for, or that a heartbeat clears of doubt.
+	Addressee uint64
+
 	Term     uint64
 	LogTerm  uint64
 	Index    uint64
@@ -62,10 +66,8 @@ type Message struct {
 	Reject   bool
 	Transfer bool
 	Entries  []*pb.Entry
-	Config   Config
-	Leader   ID
-
-	State *kv.State // for Install, set by the receiving node
+	Config   membership.Config
+	Leader   membership.ID
 }
 
 // leads reports whether m is a leader's sign of life. Its Hint is then the leader's tick.
@@ -77,12 +79,12 @@ var kindNames = [...]string{
 	Append: "Append", AppendReply: "AppendReply", Heartbeat: "Heartbeat", HeartbeatReply: "HeartbeatReply",
 	PreVote: "PreVote", PreVoteReply: "PreVoteReply", Vote: "Vote", VoteReply: "VoteReply",
 	TimeoutNow: "TimeoutNow", Install: "Install",
-	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report", Join: "Join",
+	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report",
 }
 
 func (m *Message) String() string {
-	return fmt.Sprintf("group %d %v->%v %s term %d log %d/%d +%d commit %d reject %v leader %v %v",
-		m.Group, m.From, m.To, kindNames[m.Kind], m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.Leader, m.Config)
+	return fmt.Sprintf("group %d %v->%v %s term %d log %d/%d +%d commit %d reject %v standing %d leader %v %v",
+		m.Group, m.From, m.To, kindNames[m.Kind], m.Term, m.LogTerm, m.Index, len(m.Entries), m.Commit, m.Reject, m.Mark.Standing, m.Leader, m.Config)
 }
 
 // Append appends the encoding of m to b.
@@ -91,12 +93,13 @@ func (m *Message) Append(b []byte) []byte {
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return b
 	}
+	b = wire.AppendUints(b, m.Mark.Incarnation, uint64(m.Mark.Standing), m.Addressee)
 	b = wire.AppendUints(b, m.LogTerm, m.Commit, m.Hint, wire.Bit(m.Reject), wire.Bit(m.Transfer))
 	switch m.Kind {
 	case Append:
 		b = appendEntries(b, m.Entries)
 	case Install, Report:
-		b = wire.AppendUints(m.Config.append(b), uint64(m.Leader))
+		b = wire.AppendUints(m.Config.Append(b), uint64(m.Leader))
 	}
 	return b
 }
@@ -104,21 +107,23 @@ func (m *Message) Append(b []byte) []byte {
 // Decode sets m to the next message of d. Its entries point into d's input.
 func (m *Message) Decode(d *wire.Decoder) error {
 	*m = Message{
-		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: ID(d.Uint()), To: ID(d.Uint()),
+		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: membership.ID(d.Uint()), To: membership.ID(d.Uint()),
 		Term: d.Uint(), Index: d.Uint(),
 	}
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return d.Err()
 	}
+	m.Mark, m.Addressee = recovery.Mark{Incarnation: d.Uint(), Standing: decodeStanding(d)}, d.Uint()
 	m.LogTerm, m.Commit, m.Hint, m.Reject, m.Transfer = d.Uint(), d.Uint(), d.Uint(), d.Bool(), d.Bool()
 	switch m.Kind {
 	case Append:
 		m.Entries = decodeEntries(d, m.Index+1)
 	case Install, Report:
-		m.Config, m.Leader = decodeConfig(d), ID(d.Uint())
+		m.Config, m.Leader = membership.DecodeConfig(d), membership.ID(d.Uint())
 	}
-	// The library takes a message without a term for one of its own.
-	if ofRaft := m.Kind >= Append && m.Kind <= Install; ofRaft && m.Term == 0 || !ofRaft && (m.Kind < Ask || m.Kind > Join) {
+	// The library would take a message without a term for one of its own.
+	ofRaft := m.Kind >= Append && m.Kind <= Install && m.Term != 0
+	if !ofRaft && m.Kind != Ask && m.Kind != Report {
 		d.Fail()
 	}
 	return d.Err()
@@ -150,14 +155,14 @@ func (m *Message) toRaft() *pb.Message {
 
 func fromRaft(m *pb.Message) Message {
 	return Message{
-		Kind: Kind(slices.Index(raftTypes[:], m.GetType())), To: ID(m.GetTo()),
+		Kind: Kind(slices.Index(raftTypes[:], m.GetType())), To: membership.ID(m.GetTo()),
 		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(), Hint: m.GetRejectHint(),
 		Reject: m.GetReject(), Transfer: len(m.Context) > 0, Entries: m.Entries,
 	}
 }
 
-func raftSnapshot(at Position, c *Config) *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: c.confState()}}
+func raftSnapshot(at Position, c *membership.Config) *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: confState(c)}}
 }
 
 func appendEntries(b []byte, entries []*pb.Entry) []byte {

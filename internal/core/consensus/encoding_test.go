@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -14,11 +16,11 @@ func someEntries() []*pb.Entry {
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	config := Config{Voters: []ID{1, 2}, Outgoing: []ID{1, 3}, Learners: []ID{4}}
+	config := membership.Config{Voters: []membership.ID{1, 2}, Outgoing: []membership.ID{1, 3}, Learners: []membership.ID{4}}
 	for _, m := range []Message{
 		{Kind: Append, Group: 7, From: 1, To: 2, Term: 3, Index: 1, Commit: 1, Entries: someEntries()},
 		{Kind: Confirm, Term: 3, Index: 9},
-		{Kind: Report, Hint: 5, Config: config, Leader: 2},
+		{Kind: Report, Config: config, Leader: 2},
 	} {
 		f.Add(m.Append(nil))
 	}
@@ -35,15 +37,15 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func FuzzReplay(f *testing.F) {
-	base := (&Config{Voters: []ID{1}}).append(wire.AppendUints(nil, recordBase, 7, 1, 1))
-	base = appendEntries(wire.AppendUints(base, 1, 0, 0, 0, 3, 1, 2, 2), someEntries())
-	if rec := (Recovery{}); rec.Replay(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
+	base := (&membership.Config{Voters: []membership.ID{1}}).Append(wire.AppendUints(nil, recordBase, 7, 1, 0, 1, 1))
+	base = appendEntries(wire.AppendUints(base, 3, 1, 2, 2), someEntries())
+	if rec := (Replay{}); rec.Add(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
 		f.Fatal("the seed is not a valid record")
 	}
-	f.Add(append(base, DoubtRecord()...))
+	f.Add(append(base, DoubtRecord(recovery.Suspect)...))
 	f.Fuzz(func(t *testing.T, records []byte) {
-		rec := Recovery{}
-		if rec.Replay(1, records) != nil {
+		rec := Replay{}
+		if rec.Add(1, records) != nil {
 			return
 		}
 		for _, s := range rec.Replicas() {

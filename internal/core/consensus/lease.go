@@ -1,6 +1,10 @@
-package replica
+package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+)
 
 // With leases on, a follower that confirms a round also promises to help elect
 // nobody for promiseTime, by its own clock. A leader that a majority has
@@ -31,9 +35,11 @@ func (r *Replica) promiseFor(round Position) {
 
 func (r *Replica) promised() bool { return r.host.Now() < r.promisedUntil }
 
-// leased may use the turn's clock, however old a pause has made it: it was read
+// Leased reports whether no later term can have a leader yet. The replica must lead.
+//
+// It may use the turn's clock, however old a pause has made it: it was read
 // after the request arrived, and nothing that arrived since has been applied.
-func (r *Replica) leased() bool { return r.host.Now() < r.lead.leasedUntil }
+func (r *Replica) Leased() bool { return r.host.Now() < r.lead.leasedUntil }
 
 // renewLease is called when a promise has arrived, or the voters have changed.
 func (r *Replica) renewLease() {
@@ -42,7 +48,7 @@ func (r *Replica) renewLease() {
 	if !l.leases {
 		return
 	}
-	start := r.config.reached(func(id ID) uint64 {
+	start := r.config.Reached(func(id membership.ID) uint64 {
 		if id == r.id {
 			return l.round // it stops leading before it votes
 		}

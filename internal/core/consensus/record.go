@@ -1,14 +1,16 @@
-package replica
+package consensus
 
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -19,23 +21,17 @@ const (
 	recordEntries             // term, vote, commit and new entries
 	recordStanding            // a new standing
 	recordDrop                // the replica is gone
-	recordDoubt               // every replica so far is suspect
+	recordDoubt               // no replica so far has a better standing than this
 )
-
-// standing is how far a replica may trust its own memory; see rejoin.go.
-type standing struct {
-	id      ID       // 0 until it first hears from a leader
-	suspect bool     // its disk may have been rolled back, so it must keep silent
-	floor   Position // it helps to elect no log that is behind this, its own included
-}
 
 // kept is the part of a replica that outlives its process.
 type kept struct {
-	standing
+	id           membership.ID
+	standing     recovery.Standing
 	term, commit uint64
-	vote         ID
+	vote         membership.ID
 	snapshot     Position // where the snapshot file ends and the log's records take over
-	config       Config
+	config       membership.Config
 	log          log
 	baseBatch    uint64 // the batch that holds its latest base record
 }
@@ -43,11 +39,7 @@ type kept struct {
 // Stored is a replica as read from the disk.
 type Stored struct {
 	Group placement.GroupID
-	// State is what the snapshot holds. If SnapshotIndex names a file, the
-	// reader of the disk loads it.
-	State *kv.State
 	kept
-	replayed uint64
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -60,34 +52,39 @@ func (s *Stored) SnapshotIndex() (index uint64, ok bool) {
 	return s.snapshot.Index, s.snapshot.Index > foundingPosition.Index
 }
 
-// ReplayWrites brings State from the snapshot up to the commit index. That is
-// most of the work of a start, and replicas may do it side by side.
-func (s *Stored) ReplayWrites() {
-	for _, e := range s.log.entries[:s.commit-s.log.base.Index] {
-		if e.kind == pb.EntryNormal {
-			applyUnheard(s.State, e.data)
+// Committed yields the index and data of what was proposed and committed since the snapshot.
+func (s *Stored) Committed() iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for i, e := range s.log.entries[:s.commit-s.log.base.Index] {
+			if e.kind == pb.EntryNormal && !yield(s.log.base.Index+1+uint64(i), e.data) {
+				return
+			}
 		}
 	}
-	s.replayed = s.commit
 }
 
 // Founding returns a new group's first replica on the node. It must be called
 // at most once for each node and group in the life of a cluster.
-func Founding(group placement.GroupID, node placement.NodeID, members []placement.NodeID) *Stored {
-	s := &Stored{Group: group, State: kv.New()}
-	s.id, s.term, s.commit = newID(node, 0), foundingPosition.Term, foundingPosition.Index
-	s.snapshot, s.log.base = foundingPosition, foundingPosition
-	for _, member := range members {
-		s.config.Voters = append(s.config.Voters, newID(member, 0))
+func Founding(group placement.GroupID, node placement.NodeID, first placement.Group) *Stored {
+	s, at := &Stored{Group: group}, foundingPosition
+	s.id, s.term, s.commit, s.snapshot, s.log.base = membership.Founder(node), at.Term, at.Index, at, at
+	s.config = membership.Config{Term: at.Term, Index: at.Index, Target: membership.Target{Epoch: first.Epoch, Nodes: first.Members}}
+	for _, member := range first.Members {
+		s.config.Voters = append(s.config.Voters, membership.Founder(member))
 	}
 	return s
 }
 
-// Empty returns a replica that knows nothing, and will ask to join.
-func Empty(group placement.GroupID) *Stored { return &Stored{Group: group, State: kv.New()} }
+// Empty returns a replica that knows nothing, and will ask to join. Under a new
+// ID it has promised nothing, so it is sound (R1).
+func Empty(group placement.GroupID, node placement.NodeID, random uint64) *Stored {
+	return &Stored{Group: group, kept: kept{id: membership.NewID(node, random)}}
+}
 
-// DoubtRecord makes suspects of all the replicas that the log held before it.
-func DoubtRecord() []byte { return wire.AppendUints(nil, recordDoubt, 0) }
+// DoubtRecord lowers all the replicas that the log held before it to the standing.
+func DoubtRecord(standing recovery.Standing) []byte {
+	return wire.AppendUints(nil, recordDoubt, 0, uint64(standing))
+}
 
 // AppendDropRecord appends the record that ends a group's replica.
 func AppendDropRecord(b []byte, group placement.GroupID) []byte {
@@ -100,11 +97,7 @@ func (r *Replica) record(kind uint64) []byte {
 
 func (r *Replica) write(record []byte) {
 	r.written = r.host.Write(record)
-	r.scratch = reusable(record)
-}
-
-func (r *Replica) appendStanding(b []byte) []byte {
-	return wire.AppendUints(b, uint64(r.id), wire.Bit(r.suspect), r.floor.Term, r.floor.Index)
+	r.scratch = wire.Reusable(record)
 }
 
 // The commit index goes with the entries: one that follows a change of members
@@ -114,26 +107,28 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, first), entries)
 }
 
-func (r *Replica) writeStanding() { r.write(r.appendStanding(r.record(recordStanding))) }
+func (r *Replica) writeStanding() {
+	r.write(wire.AppendUints(r.record(recordStanding), uint64(r.standing)))
+}
 
 func (r *Replica) writeEntries(entries []*pb.Entry) {
 	r.write(r.appendProgress(r.record(recordEntries), entries))
 }
 
 // writeBase restates the replica on top of a snapshot that is already on disk.
-func (r *Replica) writeBase(snapshot Position, config *Config) {
-	b := config.append(wire.AppendUints(r.record(recordBase), snapshot.Term, snapshot.Index))
-	r.write(r.appendProgress(r.appendStanding(b), r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
+func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
+	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), snapshot.Term, snapshot.Index))
+	r.write(r.appendProgress(b, r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
 	r.snapshot, r.baseBatch = snapshot, r.written
 	r.host.DiscardSnapshots(r.group, snapshot.Index)
 }
 
-// A Recovery rebuilds a node's replicas from its write-ahead log.
-type Recovery map[placement.GroupID]*Stored
+// A Replay rebuilds a node's replicas from its write-ahead log.
+type Replay map[placement.GroupID]*Stored
 
-// Replay takes in one batch of records. The log's oldest batches are deleted
+// Add takes in one batch of records. The log's oldest batches are deleted
 // over time, so records that come before their replica's base are skipped.
-func (rec Recovery) Replay(batch uint64, records []byte) error {
+func (rec Replay) Add(batch uint64, records []byte) error {
 	d := wire.NewDecoder(records)
 	for d.More() {
 		kind, group := d.Uint(), placement.GroupID(d.Uint())
@@ -144,8 +139,9 @@ func (rec Recovery) Replay(batch uint64, records []byte) error {
 		var err error
 		switch kind {
 		case recordBase:
-			s.snapshot, s.config = Position{d.Uint(), d.Uint()}, decodeConfig(&d)
-			s.standing, s.log.base, s.baseBatch, s.State = decodeStanding(&d), s.snapshot, batch, kv.New()
+			s.id, s.standing = membership.ID(d.Uint()), decodeStanding(&d)
+			s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(&d)
+			s.log.base, s.baseBatch = s.snapshot, batch
 			rec[group] = s
 			err = s.replayProgress(&d)
 		case recordEntries:
@@ -155,8 +151,9 @@ func (rec Recovery) Replay(batch uint64, records []byte) error {
 		case recordDrop:
 			delete(rec, group)
 		case recordDoubt:
+			doubt := decodeStanding(&d)
 			for _, s := range rec {
-				s.suspect = true
+				s.standing = max(s.standing, doubt)
 			}
 		default:
 			d.Fail()
@@ -169,16 +166,20 @@ func (rec Recovery) Replay(batch uint64, records []byte) error {
 }
 
 // Replicas returns what the log holds, in order of group.
-func (rec Recovery) Replicas() []*Stored {
+func (rec Replay) Replicas() []*Stored {
 	return slices.SortedFunc(maps.Values(rec), func(a, b *Stored) int { return cmp.Compare(a.Group, b.Group) })
 }
 
-func decodeStanding(d *wire.Decoder) standing {
-	return standing{ID(d.Uint()), d.Bool(), Position{d.Uint(), d.Uint()}}
+func decodeStanding(d *wire.Decoder) recovery.Standing {
+	standing := d.Uint()
+	if standing > uint64(recovery.Amnesiac) {
+		d.Fail()
+	}
+	return recovery.Standing(standing)
 }
 
 func (s *Stored) replayProgress(d *wire.Decoder) error {
-	s.term, s.vote, s.commit = d.Uint(), ID(d.Uint()), d.Uint()
+	s.term, s.vote, s.commit = d.Uint(), membership.ID(d.Uint()), d.Uint()
 	if err := s.log.append(decodeEntries(d, d.Uint())); err != nil {
 		return err
 	}

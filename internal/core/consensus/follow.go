@@ -1,10 +1,6 @@
-package replica
+package consensus
 
-import (
-	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-)
+import "slices"
 
 // Nearly every message that a follower gets is the next entry from the leader
 // that it knows, which Raft has only one answer to: store it, and acknowledge it
@@ -18,36 +14,37 @@ const runEntriesMax = 16
 // A run is the end of the log that the library has not seen.
 type run struct {
 	entries uint64
-	commit  uint64 // as the leader last gave it
+	commit  uint64 // the highest that the leader gave with them
 }
 
-// extendRun takes in an append, if it is of that plain kind. A change of members
-// is not: it must go to disk with the commit index that permitted it. And nothing
-// is put off while such a change, or a client, waits for this replica to apply it.
+// extendRun takes in an append, if it is of that plain kind.
 func (r *Replica) extendRun(m *Message) bool {
-	if m.Kind != Append || m.Term != r.term || m.From != r.leader || m.position() != r.log.last() ||
-		len(m.Entries) == 0 || slices.ContainsFunc(m.Entries, changesMembers) || r.commit < r.lastChange || r.proposed.head != nil {
+	fromLeader := m.Kind == Append && m.Term == r.term && m.From == r.leader
+	if !fromLeader || len(m.Entries) == 0 || m.position() != r.log.last() {
+		return false
+	}
+	// A change of members must go to disk with the commit index that permitted it.
+	// And nothing is put off while such a change, or a client, waits to be applied.
+	if slices.ContainsFunc(m.Entries, changesMembers) || r.commit < r.lastChange || r.machine.Impatient() {
 		return false
 	}
 	r.heard(m)
 	must(r.log.append(m.Entries))
 	r.writeEntries(m.Entries)
 	r.hold(Message{Kind: AppendReply, To: m.From, Term: r.term, Index: r.log.last().Index})
-	if r.run = (run{r.run.entries + uint64(len(m.Entries)), m.Commit}); r.run.entries >= runEntriesMax {
+	r.run = run{r.run.entries + uint64(len(m.Entries)), max(r.run.commit, m.Commit)}
+	if r.run.entries >= runEntriesMax {
 		r.endRun()
 	}
 	return true
 }
 
-func changesMembers(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
-
 // endRun brings the library up to date with everything.
 func (r *Replica) endRun() {
 	if r.run.entries > 0 {
 		seen := r.seenIndex()
-		term, _ := storage{r}.Term(seen)
 		merged := Message{
-			Kind: Append, From: r.leader, To: r.id, Term: r.term, LogTerm: term, Index: seen, Commit: r.run.commit,
+			Kind: Append, From: r.leader, To: r.id, Term: r.term, LogTerm: r.log.termAt(seen), Index: seen, Commit: r.run.commit,
 			Entries: r.log.slice(seen+1, r.log.last().Index+1, noLimit),
 		}
 		must(r.raft.Step(merged.toRaft()))

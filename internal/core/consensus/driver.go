@@ -1,0 +1,229 @@
+package consensus
+
+import (
+	"io"
+	"iter"
+	stdlog "log"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+)
+
+const (
+	messageBytesMax     = 64 << 10
+	inflightBytesMax    = 256 << 10 // a node that returns catches up in all its groups at once
+	inflightMessagesMax = 1024
+	heldMessagesMax     = 1024
+)
+
+// The driver is what lies between the library and the host.
+type driver struct {
+	raft       *raft.RawNode
+	showing    *Message // the latest that the library was shown
+	lastChange uint64   // no change of members in the log is later than this index
+	run        run
+
+	written  uint64 // the batch of the replica's latest record
+	held     []heldMessage
+	released []heldMessage
+	scratch  []byte
+	out      Message
+}
+
+// A heldMessage promises something, so it waits until its batch is synced.
+type heldMessage struct {
+	batch uint64
+	Message
+}
+
+// quietLogger keeps the library's panics and drops its chatter: what matters is logged here.
+var quietLogger = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
+
+// startRaft starts the library from what the replica keeps, as a follower with no leader.
+// That is also the only way to make it step down, or learn of a commit from a non-leader.
+func (r *Replica) startRaft() {
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.id),
+		Storage:                   storage{r},
+		Applied:                   r.applied.Index,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             messageBytesMax,
+		MaxInflightMsgs:           inflightMessagesMax,
+		MaxInflightBytes:          inflightBytesMax,
+		Logger:                    quietLogger,
+	})
+	must(err)
+	r.lastChange, r.settledTerm = r.log.last().Index, r.term
+	r.setLeader(0)
+}
+
+// show passes a message to the library.
+func (r *Replica) show(m *Message) {
+	r.showing = m
+	_ = r.raft.Step(m.toRaft()) // fails only for a reply from one who is no longer a member
+}
+
+// process does the work that the library has ready.
+//
+// The library is told at once that entries are stored, which only lets it read
+// and apply them. What makes them count, the acknowledgement, is held until
+// they are synced. So a leader's answer waits for the fastest three disks, and
+// its own need not be among them.
+func (r *Replica) process() {
+	for r.raft.HasReady() {
+		ready, termBefore := r.raft.Ready(), r.term
+		if m := find(ready.Messages, pb.MsgStorageAppend); m != nil {
+			r.store(m)
+		}
+		if ready.SoftState != nil {
+			r.setLeader(membership.ID(ready.Lead))
+		} else if r.term != termBefore {
+			r.setLeader(r.leader)
+		}
+		for _, m := range ready.Messages {
+			r.sendRaft(m)
+		}
+		if m := find(ready.Messages, pb.MsgStorageApply); m != nil {
+			r.apply(m.Entries)
+			must(r.raft.Step(m.Responses[0]))
+		}
+	}
+}
+
+func find(messages []*pb.Message, kind pb.MessageType) *pb.Message {
+	for _, m := range messages {
+		if m.GetType() == kind {
+			return m
+		}
+	}
+	return nil
+}
+
+func (r *Replica) store(m *pb.Message) {
+	promised := false
+	if m.Term != nil {
+		vote := membership.ID(m.GetVote())
+		promised = m.GetTerm() != r.term || vote != r.vote
+		r.term, r.vote, r.commit = m.GetTerm(), vote, m.GetCommit()
+	}
+	if m.Snapshot != nil {
+		r.install(r.showing)
+	}
+	if r.run.entries > 0 && len(m.Entries) > 0 {
+		r.run, m.Entries = run{}, nil // they are the run, which is stored already
+	}
+	must(r.log.append(m.Entries))
+	if slices.ContainsFunc(m.Entries, changesMembers) {
+		r.lastChange = r.log.last().Index
+	}
+	switch {
+	case m.Snapshot != nil:
+		r.writeBase(r.applied, &r.config)
+	case promised || len(m.Entries) > 0:
+		r.writeEntries(m.Entries)
+	}
+	for _, response := range m.Responses {
+		if response.GetType() == pb.MsgStorageAppendResp {
+			must(r.raft.Step(response))
+		} else {
+			r.hold(r.addressReply(fromRaft(response)))
+		}
+	}
+}
+
+// Entries are consecutive entries of the log. They never change, so they may be kept.
+type Entries struct{ entries []*pb.Entry }
+
+// All yields each entry's position and the data that was proposed, if any was.
+func (es Entries) All() iter.Seq2[Position, []byte] {
+	return func(yield func(Position, []byte) bool) {
+		for _, e := range es.entries {
+			data := e.Data
+			if changesMembers(e) {
+				data = nil
+			}
+			if !yield(positionOf(e), data) {
+				return
+			}
+		}
+	}
+}
+
+func positionOf(e *pb.Entry) Position { return Position{e.GetTerm(), e.GetIndex()} }
+
+func (r *Replica) apply(entries []*pb.Entry) {
+	for _, e := range entries {
+		if changesMembers(e) {
+			r.applyChange(e)
+		}
+	}
+	r.applied = positionOf(entries[len(entries)-1])
+	if r.Current() {
+		r.clearDoubt() // R5: it made that entry itself
+	}
+	r.machine.Apply(Entries{entries})
+}
+
+func (r *Replica) hold(m Message) {
+	if len(r.held) == heldMessagesMax { // the disk hangs; Raft survives a lost message
+		r.held = r.held[1:]
+	}
+	r.held = append(r.held, heldMessage{r.written, r.signed(m)})
+}
+
+// AwaitsDisk reports whether a sync would give Flush something to do.
+func (r *Replica) AwaitsDisk() bool { return len(r.held) > 0 }
+
+// releaseHeld sends what has been synced. Stepping a message of its own may hold more.
+func (r *Replica) releaseHeld() {
+	n := 0
+	for n < len(r.held) && r.held[n].batch <= r.host.Synced() {
+		n++
+	}
+	r.released = append(r.released[:0], r.held[:n]...)
+	r.held = slices.Delete(r.held, 0, n)
+	for i := range r.released {
+		if m := &r.released[i].Message; m.To == r.id {
+			r.stepRaft(m)
+		} else {
+			r.post(*m)
+		}
+	}
+}
+
+func (r *Replica) sendRaft(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgStorageAppend, pb.MsgStorageApply:
+	case pb.MsgSnap:
+		r.sendPromisedSnapshot(m)
+	case pb.MsgApp, pb.MsgHeartbeat:
+		r.sendAsLeader(fromRaft(m))
+	default:
+		r.send(fromRaft(m))
+	}
+}
+
+// signed marks a message with the standing that the replica has as it makes it.
+func (r *Replica) signed(m Message) Message {
+	m.Group, m.From, m.Mark = r.group, r.id, r.mark()
+	return m
+}
+
+func (r *Replica) send(m Message) { r.post(r.signed(m)) }
+
+func (r *Replica) post(m Message) {
+	if m.To.Node() != r.host.Self() { // another ID of this node is not running here
+		r.out = m
+		r.host.Send(&r.out)
+	}
+}

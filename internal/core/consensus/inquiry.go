@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+// M3. A replica that has no leader asks the others what they know of the group's
+// members. That is how it joins, how it learns that it has been let go, and how
+// it hears of a change that was committed just before the leader failed. Without
+// the last, the one replica whose log could win might think itself no voter.
+
+const (
+	askTicks    = 5
+	rumourTicks = 25 // a reported leader is believed this long
+)
+
+type inquiry struct {
+	lostTicks  int           // without a leader
+	rumoured   membership.ID // the leader that others report
+	rumouredAt int
+	dismissed  bool // a configuration that serves the newest target does not need this replica
+}
+
+func (r *Replica) tickInquiry() {
+	if r.leader != 0 {
+		r.inquiry = inquiry{}
+		return
+	}
+	if r.lostTicks > r.rumouredAt+rumourTicks {
+		r.rumoured = 0
+	}
+	// One that is to stay gives an election its time first. One that is not has clients to send elsewhere.
+	patient := r.lostTicks == 0 && r.target.Has(r.host.Self())
+	if r.lostTicks%askTicks == 0 && !patient {
+		nodes := slices.Concat(r.target.Nodes, r.wanted.Former, membership.Nodes(slices.Concat(r.config.Members(), r.config.Former)))
+		slices.Sort(nodes)
+		for _, node := range slices.Compact(nodes) {
+			r.send(Message{Kind: Ask, To: membership.ID(node)})
+		}
+	}
+	r.lostTicks++
+}
+
+func (r *Replica) onAsk(m *Message) {
+	r.process()
+	r.send(Message{Kind: Report, To: m.From, Term: r.term, Config: r.config, Leader: r.leader})
+	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
+		r.proposeChange(change)
+	}
+}
+
+func (r *Replica) onReport(m *Message) {
+	r.process()
+	if r.leader != 0 {
+		return
+	}
+	if m.Leader != 0 && m.Leader.Node() != r.host.Self() && m.Term >= r.term {
+		r.rumoured, r.rumouredAt = m.Leader, r.lostTicks
+	}
+	r.aimAt(m.Config.Target)
+	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.Needs(r.id) {
+		r.dismissed = true
+	}
+	if made := (Position{m.Config.Term, m.Config.Index}); made.Index > r.commit && r.holds(made) {
+		r.learnCommit(m.Term, made.Index)
+	}
+}
+
+// learnCommit takes the informant's term too. The library acknowledges anything up
+// to its commit index unseen, and a leader from before the commit may have other entries.
+func (r *Replica) learnCommit(term, index uint64) {
+	if term > r.term {
+		r.term, r.vote = term, 0
+	}
+	r.commit, r.preVotes, r.votes = index, recovery.Tally{}, recovery.Tally{}
+	r.startRaft()
+	r.process()
+}
+
+func (r *Replica) aimAt(target membership.Target) {
+	if target.Epoch > r.target.Epoch {
+		r.target, r.dismissed = target, false
+	}
+}
+
+// Retire reports whether the group has moved off this node. If so the
+// replica's data has been given up, and it must not be used again.
+func (r *Replica) Retire() bool {
+	if !r.dismissed || r.target.Has(r.host.Self()) {
+		return false
+	}
+	r.write(AppendDropRecord(nil, r.group))
+	r.host.DiscardSnapshots(r.group, r.applied.Index+1)
+	return true
+}

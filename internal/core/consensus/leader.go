@@ -1,0 +1,205 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+const liveTicks = 3 * heartbeatTicks // a follower heard this recently is up
+
+// leadership is what a replica knows while it leads, for one term.
+type leadership struct {
+	term      uint64
+	ticks     int
+	followers []follower
+	acks      recovery.Tally
+
+	round, wantedRound uint64 // of confirmation: the latest begun, and the latest waited for
+	leases             bool
+	leasedUntil        time.Duration
+
+	successor  membership.ID // set while it hands over
+	handOverAt int           // the earliest tick for that
+}
+
+type follower struct {
+	id            membership.ID
+	votes         bool
+	acknowledging bool   // its latest message acknowledged entries
+	restoring     bool   // a snapshot is on its way to replace what it has forgotten
+	round         uint64 // the latest that it confirmed
+	promised      uint64 // the latest that it confirmed with a promise; see lease.go
+	quietTicks    int
+	goal          uint64 // a learner that has the log up to here has caught up
+}
+
+// follower returns nil unless this replica leads and id is another member.
+func (r *Replica) follower(id membership.ID) *follower {
+	if r.lead != nil {
+		for i := range r.lead.followers {
+			if f := &r.lead.followers[i]; f.id == id {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+// trackFollowers keeps the leader's followers in step with the configuration.
+func (r *Replica) trackFollowers() {
+	if r.lead == nil {
+		return
+	}
+	var followers []follower
+	for _, id := range r.config.Members() {
+		f := follower{id: id, goal: r.commit}
+		if known := r.follower(id); known != nil {
+			f = *known
+		}
+		f.votes = r.config.Votes(id)
+		if id != r.id {
+			followers = append(followers, f)
+		}
+	}
+	r.lead.followers = followers
+	r.renewLease()
+}
+
+func (r *Replica) live(f *follower) bool {
+	return f.quietTicks < liveTicks && r.roll.Latest(f.id) == recovery.Sound
+}
+
+// tracked returns what the library knows of a member's log.
+func (r *Replica) tracked(member membership.ID) (progress tracker.Progress) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if membership.ID(id) == member {
+			progress = p
+		}
+	})
+	return progress
+}
+
+// flowedTo returns how much of the log a member has, or 0 if entries are not flowing to it.
+func (r *Replica) flowedTo(member membership.ID) (index uint64) {
+	if p := r.tracked(member); p.State == tracker.StateReplicate {
+		return p.Match
+	}
+	return 0
+}
+
+// onAppendReply is R4, for acknowledgements.
+func (r *Replica) onAppendReply(m *Message) {
+	r.heard(m)
+	acks, sound := &r.lead.acks, m.Mark.Standing == recovery.Sound
+	if m.Reject {
+		if sound || !r.restoreForgotten(m) {
+			r.show(m)
+		}
+		return
+	}
+	acks.Add(m.From, r.roll.Weigh(m.From, m.Mark.Standing, r.term), m.Index)
+	if !sound {
+		m.Index = min(m.Index, acks.Harmless(&r.config, r.commit))
+	}
+	r.show(m)
+	acks.Release(&r.config, r.commit, func(from membership.ID, index uint64) {
+		r.show(&Message{Kind: AppendReply, From: from, To: r.id, Term: r.term, Index: index})
+	})
+}
+
+// sendAsLeader sends an append or a heartbeat.
+func (r *Replica) sendAsLeader(m Message) {
+	if r.lead == nil {
+		return // it has been deposed since
+	}
+	m.Hint = uint64(r.lead.ticks)
+	switch {
+	case m.Kind == Heartbeat:
+		r.sendHeartbeat(m)
+	case len(m.Entries) > 0 || !r.onlyAnnouncesCommit(m.To):
+		r.send(m)
+	}
+}
+
+// sendHeartbeat is R5 and R6.
+func (r *Replica) sendHeartbeat(m Message) {
+	m.LogTerm = r.log.termAt(m.Commit)
+	switch m.LogTerm {
+	case 0: // that entry has been trimmed, so the follower could not check it
+		m.Commit = 0
+	case r.term:
+		m.Addressee = r.roll.Clears(m.To, recovery.Moment{Term: r.term, Index: m.Commit})
+	}
+	r.send(m)
+}
+
+// onlyAnnouncesCommit picks out the library's empty appends that are not worth
+// sending: the next entry or heartbeat carries the commit index too. One that
+// follows a heartbeat's reply looks for lost entries, and must go. So must a new
+// leader's first, since clients of the old one are waiting for it.
+func (r *Replica) onlyAnnouncesCommit(to membership.ID) bool {
+	f := r.follower(to)
+	return f != nil && f.acknowledging && r.Serving() && r.lead.ticks > heartbeatTicks
+}
+
+func (r *Replica) tickLeader() {
+	l := r.lead
+	l.ticks++
+	if l.ticks == 1 {
+		// Fall in step with the host's other groups, so that their heartbeats share a frame.
+		for range (r.host.Ticks() - 1) % heartbeatTicks {
+			r.raft.Tick()
+		}
+	}
+	for i := range l.followers {
+		l.followers[i].quietTicks++
+	}
+	if l.ticks%heartbeatTicks == 0 {
+		if !r.hasQuorum() {
+			r.process()
+			r.startRaft()
+			return
+		}
+		if l.leases || l.wantedRound > r.Confirmed() {
+			r.startRound() // to renew the lease, or in case the last was lost
+		}
+	}
+	if l.successor != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
+		l.successor = 0 // it did not take over in time
+	}
+	r.raft.Tick()
+	r.process()
+	if r.Serving() && !r.handOver(!r.host.Health(r.host.Self()).Fit) {
+		r.proposeForDoubters()
+		r.changeMembers()
+	}
+}
+
+// hasQuorum is R7. The library checks only that a majority answers. Suspects that have come
+// since the term began do not count in it, but would in the next, so the leader makes way for that.
+func (r *Replica) hasQuorum() bool {
+	var heard recovery.Tally
+	hear := func(id membership.ID) { heard.Add(id, r.roll.Weigh(id, r.roll.Latest(id), r.term), 1) }
+	hear(r.id)
+	for _, f := range r.lead.followers {
+		if f.quietTicks < 2*electionTicks {
+			hear(f.id)
+		}
+	}
+	return heard.Reached(&r.config) == 1
+}
+
+// proposeForDoubters makes the entry that R5 needs, if clients do not.
+func (r *Replica) proposeForDoubters() {
+	for _, f := range r.lead.followers {
+		if r.roll.Latest(f.id) != recovery.Sound && r.roll.Clears(f.id, r.moment()) == 0 {
+			r.Propose(nil)
+			return
+		}
+	}
+}

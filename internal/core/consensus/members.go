@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// Package membership chooses each change; this file takes it through the log.
+
+const (
+	learnerQuietTicksMax = 150
+	goalTicks            = 50 // a learner has caught up if it is less than this behind
+)
+
+func changesMembers(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
+
+// mayChangeMembers reports whether the library would take a change. It allows one at a time.
+func (r *Replica) mayChangeMembers() bool { return r.Serving() && r.lastChange <= r.applied.Index }
+
+func (r *Replica) changeMembers() {
+	if !r.mayChangeMembers() {
+		return
+	}
+	if change, ok := r.config.Next(r.id, r.target, r.progress); ok {
+		r.proposeChange(change)
+	} else if r.lead.ticks%goalTicks == 0 {
+		for i := range r.lead.followers {
+			r.lead.followers[i].goal = r.commit
+		}
+	}
+}
+
+func (r *Replica) progress(id membership.ID) membership.Progress {
+	f := r.follower(id)
+	if f == nil {
+		return membership.Progress{Live: true} // the leader itself
+	}
+	return membership.Progress{Live: r.live(f), Lost: f.quietTicks > learnerQuietTicksMax, CaughtUp: !f.votes && r.flowedTo(id) >= f.goal}
+}
+
+func (r *Replica) proposeChange(change membership.Change) {
+	c := &pb.ConfChangeV2{Context: r.target.Append(nil)}
+	add := func(kind pb.ConfChangeType, id membership.ID) {
+		if id != 0 {
+			c.Changes = append(c.Changes, &pb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))})
+		}
+	}
+	switch change.Step {
+	case membership.AddLearner:
+		add(pb.ConfChangeAddLearnerNode, change.Add)
+	case membership.RemoveLearner:
+		add(pb.ConfChangeRemoveNode, change.Remove)
+	case membership.EnterJoint:
+		c.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+		add(pb.ConfChangeAddNode, change.Add)
+		add(pb.ConfChangeRemoveNode, change.Remove)
+	case membership.LeaveJoint: // to the library, a change with nothing in it
+	case membership.Seal:
+		add(pb.ConfChangeUpdateNode, r.id)
+	}
+	must(r.raft.ProposeConfChange(c))
+	r.process()
+}
+
+func (r *Replica) applyChange(e *pb.Entry) {
+	change := &pb.ConfChangeV2{}
+	must(proto.Unmarshal(e.Data, change))
+	context, members := wire.NewDecoder(change.Context), r.raft.ApplyConfChange(change)
+	r.setConfig(membership.Config{
+		Term: e.GetTerm(), Index: e.GetIndex(),
+		Voters:   convert[membership.ID](members.Voters),
+		Outgoing: convert[membership.ID](members.VotersOutgoing),
+		Learners: convert[membership.ID](members.Learners),
+		Former:   r.config.Outgoing,
+		Target:   membership.DecodeTarget(&context),
+	})
+	r.writeEntries(nil) // the commit index, or a restart could bring back voters that are gone
+}
+
+func (r *Replica) setConfig(c membership.Config) {
+	r.config = c
+	r.aimAt(c.Target)
+	r.trackFollowers()
+}
+
+// confState shows a configuration to the library. No change of ours demotes a voter.
+func confState(c *membership.Config) *pb.ConfState {
+	return &pb.ConfState{
+		Voters: convert[uint64](c.Voters), VotersOutgoing: convert[uint64](c.Outgoing), Learners: convert[uint64](c.Learners),
+		AutoLeave: new(false),
+	}
+}
+
+func convert[To, From ~uint64](from []From) (to []To) {
+	for _, id := range from {
+		to = append(to, To(id))
+	}
+	return to
+}

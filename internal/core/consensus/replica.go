@@ -1,0 +1,233 @@
+// Package consensus is one member of one Raft group: the Raft library, and what
+// drives it. It keeps a log of opaque entries, elects leaders, confirms that a
+// term is still the newest, and changes members. It knows no keys and no clients.
+// Rules such as R3 and M3 are those of spec/README.md.
+//
+// It has no I/O, no clock and no goroutines. It is fed with Propose, Step and
+// Tick, and each turn ends with Flush.
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// TickInterval is how often Tick is called. Timeouts count ticks, not time,
+// so a process that was paused does not wake up accusing its peers.
+const TickInterval = 20 * time.Millisecond
+
+const (
+	heartbeatTicks = 5
+	electionTicks  = 30
+)
+
+// A Host is the node around a replica. What it is handed is valid only during the call.
+type Host interface {
+	Self() placement.NodeID
+	// Now is the monotonic clock, read after this turn's inputs had arrived.
+	Now() time.Duration
+	Ticks() int // so far, the present one included
+	Random() uint64
+	MapIsOld() bool // a peer has a newer one
+	Health(placement.NodeID) Health
+	Logger() *slog.Logger
+
+	// Send may lose, delay, repeat and reorder.
+	Send(*Message)
+	// Write adds a record to the write-ahead log and returns its batch.
+	Write(record []byte) (batch uint64)
+	// Synced is the newest batch that is safe on disk, with all before it.
+	Synced() (batch uint64)
+
+	CanSendSnapshot() bool
+	// SendSnapshot sends the machine's state as it is now, and leads to a call of SnapshotSent.
+	SendSnapshot(install *Message)
+	// DiscardSnapshots deletes files before the index once all written so far is synced.
+	DiscardSnapshots(group placement.GroupID, index uint64)
+}
+
+// Health is what a host knows of a node, itself included. It steers; no
+// answer's correctness rests on it.
+type Health struct {
+	Linked  bool  // messages get through, both ways
+	Fit     bool  // it is linked, its disk keeps up, and it is not shutting down
+	Leaving bool  // it is shutting down; known only of the host itself
+	Steady  bool  // it has been fit for a while, and is not short of CPU
+	Leases  bool  // it reads by lease, and keeps the promises that leases need
+	Wall    int64 // its wall clock in Unix milliseconds; 0 if never heard
+}
+
+// A Machine is what the log drives. Its methods may look at the replica, but not propose.
+type Machine interface {
+	// Apply is given every committed entry, in order.
+	Apply(Entries)
+	// Restore replaces the state with the snapshot that is being installed.
+	Restore()
+	// Deposed ends a leadership.
+	Deposed()
+	// Impatient reports whether someone waits for the next entries to be applied.
+	Impatient() bool
+}
+
+// A Replica is one group's member on one node.
+type Replica struct {
+	host    Host
+	machine Machine
+	group   placement.GroupID
+	wanted  placement.Group   // by this node's map
+	target  membership.Target // the newest heard of, from any source
+
+	kept
+	driver
+	applied Position
+
+	incarnation uint64
+	roll        recovery.Roll
+
+	leader membership.ID // 0 if unknown
+	lead   *leadership   // nil unless it is the leader
+	election
+	inquiry
+
+	saving *Checkpoint // being written to disk
+	rounds uint64      // of confirmation, begun by this process
+}
+
+// New starts a replica. What it knows to be committed is applied by its first Flush.
+func New(host Host, machine Machine, s *Stored, wanted placement.Group) *Replica {
+	r := &Replica{host: host, machine: machine, group: s.Group, kept: s.kept, applied: s.snapshot}
+	r.target = r.config.Target
+	r.Want(wanted)
+	r.incarnate()
+	r.promise()
+	if r.baseBatch == 0 {
+		r.writeBase(r.snapshot, &r.config)
+	}
+	r.startRaft()
+	return r
+}
+
+// Want tells the replica where the cluster's map would now have its group.
+func (r *Replica) Want(wanted placement.Group) {
+	r.wanted = wanted
+	r.aimAt(membership.Target{Epoch: wanted.Epoch, Nodes: wanted.Members})
+}
+
+// Step takes in a message from another replica. Its entries must stay untouched until Flush.
+func (r *Replica) Step(m *Message) {
+	switch {
+	case m.Kind == Ask: // its sender may know only the node
+		r.onAsk(m)
+	case m.To != r.id:
+	case m.Kind == Report:
+		r.onReport(m)
+	case m.Kind == Confirm:
+		r.onConfirm(m)
+	case m.Kind == ConfirmReply:
+		r.onConfirmReply(m)
+	case m.Kind != Install: // which is nothing without its state
+		r.stepRaft(m)
+	}
+}
+
+// stepRaft is the one way into the library, for the replica's messages to itself too.
+func (r *Replica) stepRaft(m *Message) {
+	r.roll.Hear(m.From, m.Mark, r.moment())
+	if r.overtaken(m) || r.extendRun(m) {
+		return
+	}
+	if m.Kind == AppendReply && r.lead != nil && m.Term == r.term {
+		r.onAppendReply(m) // Flush processes all of a turn's at once
+		return
+	}
+	// Anything else finds the replica up to date, and leaves it so.
+	r.endRun()
+	if m.Term >= r.term {
+		r.heard(m)
+	}
+	switch m.Kind {
+	case PreVote, Vote:
+		r.onVoteRequest(m)
+	case PreVoteReply, VoteReply:
+		r.onVoteReply(m)
+	case Heartbeat:
+		r.onHeartbeat(m)
+	default:
+		r.show(m)
+	}
+	r.process()
+}
+
+// Propose appends an entry, and copies its data. The replica must be Serving.
+func (r *Replica) Propose(data []byte) { must(r.raft.Propose(data)) }
+
+// Tick moves the replica's timers on.
+func (r *Replica) Tick() {
+	r.process()
+	if r.lead != nil {
+		r.tickLeader()
+	} else {
+		r.tickElection()
+	}
+	r.process()
+	r.tickInquiry()
+}
+
+// Flush ends a turn: it sends, stores and applies all that is ready.
+func (r *Replica) Flush() {
+	r.releaseHeld()
+	r.process()
+	for len(r.held) > 0 && r.held[0].batch <= r.host.Synced() { // promises that needed no new record
+		r.releaseHeld()
+		r.process()
+	}
+	if l := r.lead; l != nil && l.wantedRound > l.round {
+		r.startRound()
+	}
+}
+
+// Group returns the group that the replica belongs to.
+func (r *Replica) Group() placement.GroupID { return r.group }
+
+// Config returns the members, as of the last entry applied.
+func (r *Replica) Config() *membership.Config { return &r.config }
+
+// Applied returns the position of the last entry given to the machine.
+func (r *Replica) Applied() Position { return r.applied }
+
+// Idle reports whether the whole log has been applied.
+func (r *Replica) Idle() bool { return r.applied == r.log.last() }
+
+// Leads reports whether the replica believes that it is the leader.
+func (r *Replica) Leads() bool { return r.lead != nil }
+
+// Current reports whether the replica leads, and has applied an entry of its
+// own term, and so everything committed before it.
+func (r *Replica) Current() bool { return r.lead != nil && r.applied.Term == r.lead.term }
+
+// Serving reports whether the replica is Current, and is not handing over.
+func (r *Replica) Serving() bool { return r.Current() && r.lead.successor == 0 }
+
+// Leader returns the node that is thought to lead, or 0.
+func (r *Replica) Leader() placement.NodeID {
+	if r.leader == 0 {
+		return r.rumoured.Node()
+	}
+	return r.leader.Node()
+}
+
+func (r *Replica) logger() *slog.Logger {
+	return r.host.Logger().With("group", r.group, "term", r.term)
+}
+
+// must stops a replica whose own invariants are broken, before it can spread the damage.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("consensus: %w", err))
+	}
+}

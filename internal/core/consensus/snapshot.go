@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+)
+
+// A Checkpoint is a position at which the machine's state is being saved.
+type Checkpoint struct {
+	Position
+	config membership.Config
+}
+
+// BaseBatch is the oldest batch of the write-ahead log that the replica needs.
+func (r *Replica) BaseBatch() uint64 { return r.baseBatch }
+
+// Checkpoint begins to move BaseBatch up to the present. Unless it returns nil, the
+// caller saves the machine's state as it is now, and then calls Checkpointed.
+func (r *Replica) Checkpoint() *Checkpoint {
+	r.process()
+	if r.applied == r.snapshot {
+		r.writeBase(r.snapshot, &r.config)
+		return nil
+	}
+	r.saving = &Checkpoint{r.applied, r.config}
+	return r.saving
+}
+
+// Checkpointed ends what Checkpoint began.
+func (r *Replica) Checkpointed(c *Checkpoint, saved bool) {
+	r.process()
+	if r.saving == c && saved {
+		r.writeBase(c.Position, &c.config)
+	}
+	r.saving = nil
+}
+
+// TrimLog forgets the oldest applied entries until the rest fit. A follower that needs them gets a snapshot.
+func (r *Replica) TrimLog(bytesMax int64) {
+	index := r.applied.Index
+	if r.saving != nil {
+		index = r.saving.Index
+	}
+	r.log.trim(index, bytesMax)
+}
+
+func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
+	if m.Snapshot.Metadata.GetIndex() != r.applied.Index {
+		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // promised in the midst of applying; it will ask again
+		return
+	}
+	r.sendSnapshot(membership.ID(m.GetTo()), m.GetTerm())
+}
+
+func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
+	r.host.SendSnapshot(new(r.signed(Message{
+		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: r.config,
+	})))
+}
+
+// restoreForgotten is R6. It reports whether a follower has rejected entries that it once acknowledged.
+// The library never goes back to those within a term, so the follower is sent a snapshot that is past them.
+func (r *Replica) restoreForgotten(rejection *Message) bool {
+	f, acknowledged := r.follower(rejection.From), r.tracked(rejection.From).Match
+	if f == nil || rejection.Index > acknowledged {
+		return false
+	}
+	if !f.restoring && r.applied.Index >= acknowledged && r.host.CanSendSnapshot() {
+		f.restoring = true
+		r.sendSnapshot(f.id, r.term)
+	}
+	return true
+}
+
+// SnapshotSent ends what Host.SendSnapshot began.
+func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
+	f := r.follower(to)
+	if f == nil {
+		return
+	}
+	f.restoring = false
+	status := raft.SnapshotFailure
+	if ok {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(uint64(to), status)
+}
+
+// Install takes in a leader's snapshot, whose file the host has already saved.
+// If the replica needs it, Machine.Restore is called before Install returns.
+func (r *Replica) Install(m *Message) {
+	if m.Kind == Install && m.To == r.id {
+		r.stepRaft(m)
+	}
+}
+
+func (r *Replica) install(m *Message) {
+	r.applied, r.log, r.saving = m.position(), log{base: m.position()}, nil
+	r.setConfig(m.Config)
+	r.machine.Restore()
+}

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// Status is a replica as people and the cluster's controller see it.
+type Status struct {
+	Group    placement.GroupID  `json:"group"`
+	Leader   placement.NodeID   `json:"leader"`            // 0 if unknown
+	Serving  bool               `json:"serving"`           // it leads, and takes requests
+	Voting   bool               `json:"voting"`            // it counts towards a majority
+	Doubted  bool               `json:"doubted,omitempty"` // its disk is, or may be, old
+	Term     uint64             `json:"term"`
+	Commit   uint64             `json:"commit"`
+	Applied  uint64             `json:"applied"`
+	Snapshot uint64             `json:"snapshot"` // the index of its snapshot on disk
+	Rounds   uint64             `json:"rounds"`   // of confirmation, begun by this process
+	Voters   []placement.NodeID `json:"voters"`
+	Learners []placement.NodeID `json:"learners,omitempty"`
+	// Changing means that the group may still need a majority of its old voters, as well as of its new ones.
+	Changing bool `json:"changing,omitempty"`
+	// Arrived is the epoch of the move that the group's log shows to be over; 0 while one is under way.
+	Arrived uint64 `json:"arrived,omitempty"`
+	// Settled means that the group is where this node's map wants it, and has no learners.
+	Settled   bool       `json:"settled"`
+	Followers []Follower `json:"followers,omitempty"` // known to the leader only
+	// Waiting says, in words, why the replica does not count yet.
+	Waiting string `json:"waiting,omitempty"`
+}
+
+// A Follower is another member as the leader sees it.
+type Follower struct {
+	Node placement.NodeID `json:"node"`
+	Lag  uint64           `json:"lag"` // committed entries that it lacks
+	Live bool             `json:"live"`
+}
+
+// Status describes the replica. The result shares no memory with it.
+func (r *Replica) Status() Status {
+	c, sound := &r.config, r.standing == recovery.Sound
+	s := Status{
+		Group: r.group, Leader: r.Leader(), Serving: r.Serving(), Voting: sound && c.Votes(r.id), Doubted: !sound,
+		Term: r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
+		Voters: membership.Nodes(c.Voters), Learners: membership.Nodes(c.Learners), Changing: c.Changing(), Waiting: r.waitingFor(),
+	}
+	if c.Arrived() {
+		s.Arrived = c.Target.Epoch
+		s.Settled = s.Arrived == r.wanted.Epoch && len(c.Learners) == 0
+	}
+	if r.lead != nil {
+		for _, f := range r.lead.followers {
+			s.Followers = append(s.Followers, Follower{f.id.Node(), r.commit - min(r.tracked(f.id).Match, r.commit), r.live(&f)})
+		}
+	}
+	return s
+}
+
+func (r *Replica) waitingFor() string {
+	led, voters := r.Leader() != 0, len(r.config.Voters)
+	switch {
+	case r.standing == recovery.Sound && r.config.Votes(r.id):
+		return ""
+	case led && r.standing != recovery.Sound:
+		return "to catch up, as its disk may be old"
+	case led:
+		return "to catch up and be made a voter"
+	case voters == 0:
+		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
+	case r.standing == recovery.Suspect:
+		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: "+
+			"start them or, if you are sure of this disk, run 'tappet node vouch' with this node's address", recovery.Quorum(voters), voters)
+	case r.standing == recovery.Amnesiac:
+		return "for a leader to catch up from, as this disk is older than its witness: start the group's other nodes, or put the newer directory back"
+	}
+	return "for a leader to make it a voter: start a majority of the group's nodes"
+}

@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+// What stands between the library and a vote. Each rule only drops or delays a
+// message, as the network might, so none can break what Raft itself guarantees.
+
+func (r *Replica) onVoteRequest(m *Message) {
+	if r.promised() && !m.Transfer {
+		return
+	}
+	// R3. The library would grant the same ID again, though it may have forgotten that it has led this term.
+	if m.Kind == Vote && m.Term == r.term && m.From == r.vote {
+		return
+	}
+	if m.From == r.leader && m.Term > r.term {
+		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
+	}
+	r.show(m)
+}
+
+// addressReply completes a reply that the library has made.
+func (r *Replica) addressReply(m Message) Message {
+	switch {
+	case m.Kind == VoteReply && m.To == r.id:
+		m.Addressee = r.incarnation
+	case m.Kind == VoteReply:
+		m.Addressee = r.showing.Mark.Incarnation
+	case m.Kind == PreVoteReply && !m.Reject:
+		r.standAside(m.To)
+	}
+	return m
+}
+
+func (r *Replica) onVoteReply(m *Message) {
+	switch {
+	case m.Reject:
+		r.show(m)
+	case m.Kind == VoteReply:
+		if m.Term == r.term && m.Addressee == r.incarnation { // R3
+			r.count(&r.votes, m)
+		}
+	case m.Term == r.term+1 && !r.withdrawn && !r.promised(): // to go on would be to vote for itself
+		r.count(&r.preVotes, m)
+	}
+}
+
+// count is R4, for a vote that was granted.
+func (r *Replica) count(votes *recovery.Tally, m *Message) {
+	votes.Add(m.From, r.roll.Weigh(m.From, m.Mark.Standing, m.Term), 1)
+	if m.Mark.Standing == recovery.Sound {
+		r.show(m)
+	}
+	votes.Release(&r.config, 0, func(from membership.ID, _ uint64) {
+		r.show(&Message{Kind: m.Kind, From: from, To: r.id, Term: m.Term})
+	})
+}

@@ -1,0 +1,191 @@
+// Package group serves requests on one replica of a group: it orders them, turns
+// writes into log entries and entries into replies, holds reads until they are
+// confirmed, and ends each request by its deadline.
+//
+// It has no I/O, no clock and no goroutines. It is fed with Submit and Tick, and
+// each turn ends with Flush.
+package group
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+const requestsMax = 1 << 16 // unanswered, in one group
+
+// A Host is the node around a group.
+type Host interface {
+	consensus.Host
+	// Aside runs jobs in order, at any time before AwaitAside next returns.
+	Aside(job func())
+	AwaitAside()
+	// LogBytesMin is how much of its applied log a replica keeps at least.
+	LogBytesMin() int64
+}
+
+// A Group is one replica, its state, and the requests that wait on it.
+type Group struct {
+	host    Host
+	replica *consensus.Replica
+	store
+	reign *reign // nil unless the replica is the current leader
+
+	waiting  queue // for a leader that can serve them
+	proposed queue // writes in the log; they outlast the reign that proposed them
+	bounced  queue // certainly not applied; they wait only to learn where to go
+	// lastWrites has each stream's latest unanswered write. A read that follows it must see it.
+	lastWrites map[stream]*Request
+	unanswered int
+	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
+	counts     Counts
+}
+
+// A reign is what lasts from a leader's first commit until it is deposed.
+type reign struct {
+	term        uint64
+	clockOffset time.Duration // log time less the monotonic clock
+
+	entry      []byte // to be proposed at the end of this turn
+	unproposed queue  // the writes in it
+	serial     uint64 // of the next write
+	// uncommittedBytes is kept here, not by the library: refusing a write that
+	// had been taken in would let later reads overtake the writes before it.
+	uncommittedBytes int
+
+	unconfirmed queue // reads
+}
+
+// A stream is the requests whose order must be kept.
+type stream struct{ session, slot uint64 }
+
+func streamOf(req *Request) stream { return stream{req.Session, uint64(req.Slot)} }
+
+// New starts a group from what the disk holds.
+func New(host Host, s *Stored, wanted placement.Group) *Group {
+	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}, lastWrites: map[stream]*Request{}}
+	g.replica = consensus.New(host, machine{g}, s.Stored, wanted)
+	g.replica.Flush()
+	g.Measure()
+	return g
+}
+
+// Replica is for messages from peers, and for snapshots. Tick and Flush go through the group.
+func (g *Group) Replica() *consensus.Replica { return g.replica }
+
+// Submit takes in a request, which is answered within Deadline.
+func (g *Group) Submit(req *Request) {
+	if g.unanswered == requestsMax {
+		req.Answer(Busy, 0)
+		return
+	}
+	g.unanswered++
+	req.deadline = g.host.Now() + Deadline
+	if g.waiting.head == nil && g.replica.Serving() {
+		g.serve(req)
+	} else {
+		g.waiting.push(req)
+	}
+}
+
+func (g *Group) serve(req *Request) {
+	if req.Op.Writes() {
+		g.addWrite(req)
+	} else if write := g.lastWrites[streamOf(req)]; write != nil {
+		write.behind.push(req)
+	} else {
+		g.read(req)
+	}
+}
+
+// Tick moves the timers on.
+func (g *Group) Tick() {
+	if g.replica.Serving() {
+		g.proposeTime()
+	}
+	g.propose() // a hand-over may begin, and would refuse it
+	g.replica.Tick()
+	g.turnAway()
+	g.expireRequests()
+	// Entries are kept for followers that lag, up to the point where a snapshot would be as cheap to send.
+	g.replica.TrimLog(max(g.host.LogBytesMin(), g.Bytes()/4))
+}
+
+// GiveWay begins to pass the leadership on, and reports whether it could.
+func (g *Group) GiveWay() bool {
+	g.propose()
+	return g.replica.GiveWay()
+}
+
+// Flush ends a turn: the writes submitted since the last one become one
+// entry, and the reads join one round of confirmation.
+func (g *Group) Flush() {
+	if g.waiting.head != nil || g.bounced.head != nil {
+		g.replica.Flush()
+		g.dispatchWaiting()
+	}
+	g.propose()
+	g.replica.Flush()
+	g.answerConfirmed()
+}
+
+// Close answers every request that the group still holds. It must not be used again.
+func (g *Group) Close() {
+	g.endReign()
+	g.giveUpOnWrites()
+	g.answerAll(&g.bounced, Busy)
+	g.answerAll(&g.waiting, Busy)
+}
+
+// endReign leaves the proposed writes waiting, as the next leader may still commit them.
+func (g *Group) endReign() {
+	ended := g.reign
+	if ended == nil {
+		return
+	}
+	g.reign = nil
+	for ended.unconfirmed.head != nil {
+		g.bounced.push(ended.unconfirmed.pop())
+	}
+	for ended.unproposed.head != nil {
+		g.endWrite(ended.unproposed.pop(), Moved)
+	}
+}
+
+// Status is a group on one node, as people and the cluster's controller see it.
+type Status struct {
+	consensus.Status
+	Contents
+	Counts
+}
+
+// Counts only rise, for as long as the process lives.
+type Counts struct {
+	Ops   uint64 `json:"ops"`   // requests served
+	Reads uint64 `json:"reads"` // of which reads
+}
+
+// Status describes the group. The result shares no memory with it.
+func (g *Group) Status() Status {
+	return Status{g.replica.Status(), g.contents, g.counts}
+}
+
+// Stored is a group as read from the disk.
+type Stored struct {
+	*consensus.Stored
+	State    *kv.State
+	replayed uint64
+}
+
+// Load brings the state from the replica's snapshot up to its commit index. That
+// is most of the work of a start, and groups may do it side by side.
+func Load(replica *consensus.Stored, snapshot *kv.State) *Stored {
+	s := &Stored{Stored: replica, State: snapshot}
+	for index, entry := range replica.Committed() {
+		applyUnheard(s.State, entry)
+		s.replayed = index
+	}
+	return s
+}

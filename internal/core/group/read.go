@@ -1,0 +1,30 @@
+package group
+
+// A read is taken from the leader's state at once, and its answer is held until
+// a majority has confirmed, in a round begun afterwards, that no later term had
+// started. The read then took effect at the moment it was taken: every write
+// acknowledged by then had been applied here, and nothing else had been seen.
+func (g *Group) read(req *Request) {
+	g.state.Read(req.Op, g.logTime(), &req.Reply)
+	if g.replica.Leased() {
+		g.answerRead(req)
+		return
+	}
+	req.serial = g.replica.NextRound()
+	g.reign.unconfirmed.push(req)
+}
+
+func (g *Group) answerConfirmed() {
+	if g.reign == nil || g.reign.unconfirmed.head == nil {
+		return
+	}
+	reads, confirmed := &g.reign.unconfirmed, g.replica.Confirmed()
+	for reads.head != nil && reads.head.serial <= confirmed {
+		g.answerRead(reads.pop())
+	}
+}
+
+func (g *Group) answerRead(req *Request) {
+	g.counts.Reads++
+	g.answer(req, Done)
+}

@@ -1,0 +1,93 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// turnAwayTicks paces the answers of a replica that is cut off. If no side has
+// a majority, each sends clients to another, and some follow for ever.
+const turnAwayTicks = 10
+
+// dispatchWaiting serves or redirects the requests that had nowhere to go.
+func (g *Group) dispatchWaiting() {
+	switch leader := g.replica.Leader(); {
+	case g.replica.Serving():
+		g.answerAll(&g.bounced, Busy) // running one now could put it after a later one of its stream
+		for g.waiting.head != nil {
+			g.serve(g.waiting.pop())
+		}
+	case leader != 0 && leader != g.host.Self():
+		g.answerAll(&g.bounced, Moved)
+		g.answerAll(&g.waiting, Moved)
+	}
+}
+
+// turnAway ends the wait for a leader while no majority is within reach. If the group has
+// a leader, it is among the voters that are not, and the client may be able to reach those.
+func (g *Group) turnAway() {
+	if g.host.Ticks()%turnAwayTicks != 0 || g.waiting.head == nil && g.bounced.head == nil || g.replica.Leader() != 0 {
+		return
+	}
+	voters := g.replica.Config().Voters
+	beyond := slices.DeleteFunc(membership.Nodes(voters), func(n placement.NodeID) bool { return g.host.Health(n).Linked })
+	if len(beyond) == 0 || 2*len(beyond) < len(voters) {
+		return
+	}
+	// All go to one voter, or a client would resend a pipeline in parts, and out of order. Some may be
+	// dead, so each has its turn; in an order that changes, or a client's timeout could fall in step.
+	g.toName = slices.DeleteFunc(g.toName, func(n placement.NodeID) bool { return !slices.Contains(beyond, n) })
+	if len(g.toName) == 0 {
+		g.toName = beyond
+	}
+	i := int(g.host.Random() % uint64(len(g.toName)))
+	next := g.toName[i]
+	g.toName = slices.Delete(g.toName, i, i+1)
+	for _, q := range []*queue{&g.bounced, &g.waiting} {
+		for q.head != nil {
+			g.unanswered--
+			q.pop().Answer(CutOff, next)
+		}
+	}
+}
+
+func (g *Group) expireRequests() {
+	now := g.host.Now()
+	for g.proposed.overdue(now) {
+		g.endWrite(g.proposed.pop(), Uncertain)
+	}
+	for g.waiting.overdue(now) {
+		g.answer(g.waiting.pop(), Unavailable)
+	}
+	// Requests join these two after waiting elsewhere, so not in order of deadline.
+	expire := func(q *queue) {
+		all := *q
+		for *q = (queue{}); all.head != nil; {
+			if all.overdue(now) {
+				g.answer(all.pop(), Unavailable)
+			} else {
+				q.push(all.pop())
+			}
+		}
+	}
+	expire(&g.bounced)
+	if g.reign != nil {
+		expire(&g.reign.unconfirmed)
+	}
+}
+
+func (g *Group) answerAll(q *queue, outcome Outcome) {
+	for q.head != nil {
+		g.answer(q.pop(), outcome)
+	}
+}
+
+func (g *Group) answer(req *Request, outcome Outcome) {
+	g.unanswered--
+	if outcome == Done {
+		g.counts.Ops++
+	}
+	req.Answer(outcome, g.replica.Leader())
+}

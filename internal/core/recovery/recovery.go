@@ -1,0 +1,100 @@
+// Package recovery decides what the word of a replica is worth when its disk
+// may have gone back in time. It is rules R2, R4 and R5 of spec/README.md.
+//
+// Raft assumes that a member remembers its votes and acknowledgements. One that
+// cannot be sure goes on as before, but marks all that it says. Since at most
+// one disk deceives at a time, a quorum is trusted if it would hold with any
+// one such member left out: Raft then runs as if the deceiver were down.
+//
+// The doubt ends when the replica holds a committed entry that was made after it
+// started. Whatever it has forgotten that it acknowledged is before that entry.
+// Whoever it has forgotten that it voted for lacks that entry, and cannot win.
+package recovery
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+)
+
+// A Standing is how far a replica may trust its memory. The values are on disks and wires.
+type Standing uint8
+
+const (
+	Sound    Standing = iota // it has forgotten nothing that matters
+	Suspect                  // it may have, and cannot tell
+	Amnesiac                 // it knows that it has, so its word counts for nothing
+)
+
+// A Mark is on all that a replica says.
+type Mark struct {
+	// Incarnation is drawn at random at each start, and is never 0.
+	Incarnation uint64
+	Standing    Standing
+}
+
+// A Moment is a point in one replica's life: its term, and the end of its log.
+type Moment struct{ Term, Index uint64 }
+
+// A Roll notes when one replica first heard of each unsound incarnation, its own included.
+type Roll struct{ notes []note }
+
+// There is at most one note for a node.
+type note struct {
+	id membership.ID
+	Mark
+	since Moment
+}
+
+func (r *Roll) find(id membership.ID) *note {
+	for i := range r.notes {
+		if r.notes[i].id == id {
+			return &r.notes[i]
+		}
+	}
+	return nil
+}
+
+// Hear takes note of the mark on a message, before the message has any effect.
+func (r *Roll) Hear(from membership.ID, mark Mark, now Moment) {
+	known := r.find(from)
+	switch {
+	case known != nil && known.Incarnation == mark.Incarnation:
+		known.Standing = min(known.Standing, mark.Standing) // it only improves, but messages overtake
+	case known != nil || mark.Standing != Sound:
+		r.notes = slices.DeleteFunc(r.notes, func(n note) bool { return n.id.Node() == from.Node() })
+		r.notes = append(r.notes, note{from, mark, now})
+	}
+}
+
+// Latest returns the standing that the member was last heard to have.
+func (r *Roll) Latest(id membership.ID) Standing {
+	if known := r.find(id); known != nil {
+		return known.Standing
+	}
+	return Sound
+}
+
+// Weigh returns what an answer counts as in a term. Its mark must be the last one heard.
+//
+// A suspect counts only if it was heard of before the term began. All that count
+// were then suspects at one instant, and only one of them can be deceiving.
+func (r *Roll) Weigh(from membership.ID, standing Standing, term uint64) Standing {
+	if standing == Suspect && r.find(from).since.Term >= term {
+		return Amnesiac
+	}
+	return standing
+}
+
+// Clears returns the member's incarnation if it is unsound, and would be sound once it
+// held the entry as committed; otherwise 0. This replica must have made the entry.
+func (r *Roll) Clears(id membership.ID, entry Moment) (incarnation uint64) {
+	known := r.find(id)
+	if known == nil || known.Standing == Sound {
+		return 0
+	}
+	if known.since.Term < entry.Term || known.since.Index < entry.Index {
+		return known.Incarnation
+	}
+	return 0
+}
