@@ -32,8 +32,9 @@ var layers = [][]string{
 	{"backup", "monitor", "fault"},
 	{"admin", "server"},
 	{"cluster", "node"},
-	{"disk", "peer", "gossip", "security", "check"},
-	{"engine", "wal", "check/confirm", "check/replay", "check/search", "check/synth", "history/jepsen"},
+	{"disk", "peer", "gossip", "security", "check", "cluster/controller"},
+	{"cluster/view"},
+	{"gossip/news", "engine", "wal", "check/confirm", "check/replay", "check/search", "check/synth", "history/jepsen"},
 	{"core/group"},
 	{"core/consensus", "kv"},
 	{"core/recovery"},
@@ -43,7 +44,10 @@ var layers = [][]string{
 
 // A package of one of these sets imports none of ours from outside it.
 var (
-	core    = []string{"engine", "core/group", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire"}
+	core = []string{
+		"engine", "core/group", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire",
+		"cluster/controller", "cluster/view", "gossip/news",
+	}
 	checker = []string{"check", "check/confirm", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.

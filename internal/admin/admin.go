@@ -86,28 +86,30 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 	if err != nil {
 		return 0, err
 	}
-	if err := a.Call(ctx, addr, "remove", name, nil); err != nil {
+	// The overview may be from before the node joined, so only this answer says what to wait for.
+	var removal cluster.Removal
+	if err := a.Call(ctx, addr, "remove", name, &removal); err != nil {
 		return 0, err
 	}
 	// Any node may die meanwhile, and the one that is removed ends itself.
 	addrs := []string{addr}
-	var id placement.NodeID
 	for _, n := range o.Nodes {
-		if n.Name == name {
-			id = n.ID
-		} else {
+		if n.ID != removal.Node {
 			addrs = append(addrs, n.Client)
 		}
 	}
 	err = a.await(ctx, addrs, func(now *cluster.Overview) (string, bool) {
 		left = len(now.Nodes)
-		i := slices.IndexFunc(now.Nodes, func(n cluster.NodeOverview) bool { return n.ID == id })
-		if i < 0 {
-			return name + " holds no replicas", now.Version >= o.Version
+		i := slices.IndexFunc(now.Nodes, func(n cluster.NodeOverview) bool { return n.ID == removal.Node })
+		switch {
+		case now.Cluster != o.Cluster || now.Version < removal.Version:
+			return "", false
+		case i < 0:
+			return name + " holds no replicas", true
 		}
 		line := fmt.Sprintf("%s still holds %d replicas", name, now.Nodes[i].Replicas)
 		for _, n := range now.Nodes {
-			if !n.Up && n.State == placement.Active && n.ID != id {
+			if !n.Up && n.State == placement.Active && n.ID != removal.Node {
 				return line + fmt.Sprintf("; moves onto %s wait until it is back, or is removed too", n.Name), false
 			}
 		}

@@ -1,9 +1,8 @@
 // Package cluster makes a process a member of a cluster and keeps it informed.
 //
 // It gets the node its identity (member.go, record.go), guards the peer port
-// (port.go), turns gossip into a view for routing (view.go), and, on the node
-// that leads the meta group, keeps the map up to date (controller.go). None of
-// this is on the path of a request.
+// (port.go), and gives packages view (watch.go) and controller (control.go) their
+// clock, store and gossip. None of this is on the path of a request.
 package cluster
 
 import (
@@ -22,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/gossip"
@@ -73,6 +73,7 @@ type Admission struct {
 // for Admission, open the store, and Run.
 type Member struct {
 	config Config
+	opened time.Time
 	// nonce exists only in this process's memory, and only if it started empty.
 	// No later process can have it, so none can found the same replicas again.
 	nonce string
@@ -83,9 +84,10 @@ type Member struct {
 	gossip    *gossip.Gossip
 	caller    chan string // the address of a member that has asked for this node by name
 
-	running chan struct{} // closed once the next two are set
-	store   Store
-	ledger  *ledger
+	running    chan struct{} // closed once the next two are set
+	store      Store
+	controller *controller.Controller
+	updating   sync.Mutex // guards the controller
 
 	view    atomic.Pointer[placement.View]
 	newMap  chan struct{} // the view has a map that the store lacks
@@ -98,7 +100,7 @@ type Member struct {
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
-		config: config, streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
+		config: config, opened: time.Now(), streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}
@@ -166,7 +168,7 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 
 func (m *Member) join(ctx context.Context, addr string) error {
 	me := &placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}
-	answer, err := m.ask(ctx, addr, hello{Purpose: forChange, Change: change{Join: me, Returning: m.config.HasData}})
+	answer, err := m.ask(ctx, addr, hello{Purpose: forChange, Change: change{Change: controller.Change{Join: me, Returning: m.config.HasData}}})
 	if err != nil {
 		return err
 	}
@@ -211,7 +213,7 @@ func (m *Member) enter(a Admission) {
 // Run keeps the store and the view in step with the cluster, until ctx ends or
 // the node is removed.
 func (m *Member) Run(ctx context.Context, store Store) error {
-	m.store, m.ledger = store, &ledger{store: store, gossip: m.gossip}
+	m.store, m.controller = store, controller.New(host{m})
 	close(m.running)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/gossip"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
@@ -86,7 +87,7 @@ func (m *Member) greet(ctx context.Context, conn net.Conn) {
 		}
 		a, err := m.consider(ctx, &h)
 		if err != nil {
-			a.Error, a.Refused = err.Error(), errors.As(err, new(refusal))
+			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
 		}
 		return errors.Join(err, gossip.WriteFrame(conn, a))
 	})
@@ -164,7 +165,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
 	if a.Refused {
-		err = refusal{errors.New(a.Error)}
+		err = controller.Refuse(a.Error)
 	} else if a.Error != "" {
 		err = errors.New(a.Error)
 	}

@@ -65,7 +65,7 @@ func (m *Member) Verbs() map[string]verb {
 	}
 	return map[string]verb{
 		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
-		"found":    withArg(func(_ context.Context, encoded []byte) error { return m.admit(encoded) }),
+		"found":    withArg(func(_ context.Context, encoded []byte) (any, error) { return nil, m.admit(encoded) }),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
 		"remove":   running(withArg(m.remove)),
@@ -78,13 +78,13 @@ func (m *Member) Verbs() map[string]verb {
 	}
 }
 
-func withArg[T any](do func(context.Context, T) error) verb {
+func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) verb {
 	return func(ctx context.Context, raw []byte) (any, error) {
-		var arg T
+		var arg Arg
 		if err := json.Unmarshal(raw, &arg); err != nil {
 			return nil, fmt.Errorf("bad argument: %w", err)
 		}
-		return nil, do(ctx, arg)
+		return do(ctx, arg)
 	}
 }
 
@@ -109,7 +109,7 @@ func (m *Member) Overview() *Overview {
 	for id, l := range liveLeads(m.gossip.News(), v) {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
-			ID: placement.GroupID(id), Leader: l.node, Preferred: planned.Leader, Term: l.Term,
+			ID: placement.GroupID(id), Leader: l.Node, Preferred: planned.Leader, Term: l.Term,
 			Members: planned.Members, Moving: planned.Moving(), Load: l.Load,
 		}
 		if g.ID != placement.Meta {

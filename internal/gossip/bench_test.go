@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/gossip/news"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -18,7 +19,7 @@ func BenchmarkSpread(b *testing.B) {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			start := time.Now()
 			all := startOnLoopback(b, size)
-			await := func(holds func(*News) bool) {
+			await := func(holds func(*news.News) bool) {
 				for _, g := range all {
 					for !holds(g.News()) {
 						time.Sleep(time.Millisecond)
@@ -32,15 +33,15 @@ func BenchmarkSpread(b *testing.B) {
 					}
 				}()
 			}
-			await(func(news *News) bool { return len(news.Up) == size })
+			await(func(heard *news.News) bool { return len(heard.Up) == size })
 			formed := time.Since(start)
 			time.Sleep(2 * spareAfter)
 
 			for term := uint64(1); b.Loop(); term++ {
 				from := all[int(term)%size]
-				from.Report([]Claim{{Term: term}})
-				await(func(news *News) bool {
-					r := news.Reports[from.config.Self]
+				from.Report([]news.Claim{{Term: term}})
+				await(func(heard *news.News) bool {
+					r := heard.Reports[from.config.Self]
 					return r != nil && len(r.Leads) > 0 && r.Leads[0].Term == term
 				})
 			}

@@ -12,7 +12,6 @@ package gossip
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -20,30 +19,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/gossip/news"
 	"github.com/harrowgate/tappet/internal/placement"
 )
-
-// A Report is what one node says of itself. It is immutable.
-type Report struct {
-	sealed `json:"-"`
-	Addrs  placement.Addrs    `json:"addrs"`
-	Hears  []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
-	Leads  []Claim            `json:"leads,omitempty"`
-}
-
-// A Claim says that the reporting node leads a group. The highest term wins.
-type Claim struct {
-	Group placement.GroupID `json:"group"`
-	Term  uint64            `json:"term"`
-	placement.Sighting
-}
-
-// News is all that a node has heard. It is immutable.
-type News struct {
-	Map     *placement.Map
-	Reports map[placement.NodeID]*Report // the last of each node, up or not
-	Up      map[placement.NodeID]bool
-}
 
 // Config describes the node that gossips.
 type Config struct {
@@ -63,36 +41,34 @@ type Gossip struct {
 	config Config
 
 	mu      sync.Mutex
-	m       *placement.Map
-	encoded []byte // of m
-	reports map[placement.NodeID]*Report
-	seqSeen uint64 // the highest of this node's own, from any of its lives
+	board   *news.Board
+	encoded []byte                      // the board's map, as it travels
+	reports map[placement.NodeID]sealed // and its reports
 	share   *rate.Limiter
 	links   map[*link]bool
 	dialing map[placement.NodeID]bool
-	changes uint64 // to the map and the reports, so far
-	news    *News  // nil once out of date
+	changes uint64     // to the map and the reports, so far
+	news    *news.News // nil once out of date
 }
 
 // New returns a Gossip that is silent until Run.
 func New(config Config) *Gossip {
 	g := &Gossip{
-		config: config, m: config.Map, encoded: config.Map.Encode(),
-		reports: map[placement.NodeID]*Report{}, links: map[*link]bool{}, dialing: map[placement.NodeID]bool{},
+		config: config, encoded: config.Map.Encode(),
+		reports: map[placement.NodeID]sealed{}, links: map[*link]bool{}, dialing: map[placement.NodeID]bool{},
 		share: rate.NewLimiter(0, reportBurst),
-		// The clock is only a guess at being ahead of the last life; receive corrects it.
-		seqSeen: uint64(max(0, time.Now().UnixMicro())),
+		board: news.NewBoard(config.Self, config.Addrs, config.Map, uint64(max(0, time.Now().UnixMicro()))),
 	}
 	g.Report(nil)
 	return g
 }
 
 // News returns what has been heard: the same pointer, until there is more.
-func (g *Gossip) News() *News {
+func (g *Gossip) News() *news.News {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.news == nil {
-		g.news = &News{g.m, maps.Clone(g.reports), g.reachable(0)}
+		g.news = g.board.News(g.linked())
 	}
 	return g.news
 }
@@ -107,14 +83,14 @@ func (g *Gossip) Offer(m *placement.Map) {
 func (g *Gossip) version() uint64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.m.Version
+	return g.board.Map().Version
 }
 
 func (g *Gossip) adopt(m *placement.Map, encoded []byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if m.Cluster == g.m.Cluster && m.Version > g.m.Version {
-		g.m, g.encoded = m, encoded
+	if g.board.Adopt(m) {
+		g.encoded = encoded
 		g.changed()
 	}
 }
@@ -128,20 +104,18 @@ const (
 
 // Report publishes the node's claims and links if they have changed, unless it has
 // used up its share. It is to be called again and again.
-func (g *Gossip) Report(claims []Claim) {
+func (g *Gossip) Report(claims []news.Claim) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	self, hears := g.config.Self, g.linked()
-	last := g.reports[self]
-	if last != nil && last.seq == g.seqSeen && slices.Equal(last.Hears, hears) && slices.Equal(last.Leads, claims) {
+	linked := g.linked()
+	if g.board.Said(linked, claims) {
 		return
 	}
-	g.share.SetLimit(clusterReportsPerSecond / rate.Limit(len(g.m.Nodes)))
+	g.share.SetLimit(clusterReportsPerSecond / rate.Limit(len(g.board.Map().Nodes)))
 	if !g.share.Allow() {
 		return
 	}
-	g.seqSeen++
-	g.reports[self] = (&Report{Addrs: g.config.Addrs, Hears: hears, Leads: claims}).seal(self, g.seqSeen)
+	g.reports[g.config.Self] = seal(g.board.Say(linked, claims))
 	g.changed()
 }
 
@@ -161,19 +135,7 @@ func (g *Gossip) linked() (nodes []placement.NodeID) {
 	return slices.Compact(nodes)
 }
 
-// reachable follows links outwards from this node, leaving out its own with
-// except. The last report of a dead node is never consulted: nobody hears it.
-func (g *Gossip) reachable(except placement.NodeID) map[placement.NodeID]bool {
-	up := make(map[placement.NodeID]bool, len(g.reports))
-	up[g.config.Self] = true
-	todo := slices.DeleteFunc(g.linked(), func(id placement.NodeID) bool { return id == except })
-	for ; len(todo) > 0; todo = todo[1:] {
-		if id := todo[0]; !up[id] {
-			up[id] = true
-			if r := g.reports[id]; r != nil {
-				todo = append(todo, r.Hears...)
-			}
-		}
-	}
-	return up
+// reachableWithout returns the nodes that would be up if this one had no link with the given one.
+func (g *Gossip) reachableWithout(peer placement.NodeID) map[placement.NodeID]bool {
+	return g.board.Reachable(slices.DeleteFunc(g.linked(), func(id placement.NodeID) bool { return id == peer }))
 }

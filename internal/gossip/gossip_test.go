@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/gossip/news"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -31,7 +32,7 @@ type life struct {
 	*Gossip
 	ctx    context.Context
 	stop   func()
-	claims atomic.Pointer[[]Claim]
+	claims atomic.Pointer[[]news.Claim]
 }
 
 func newWorld(t *testing.T, size int) *world {
@@ -58,7 +59,7 @@ func newWorld(t *testing.T, size int) *world {
 func (w *world) start(id placement.NodeID, addr string, seeds ...string) *life {
 	l := new(life)
 	l.ctx, l.stop = context.WithCancel(w.t.Context())
-	l.claims.Store(new([]Claim))
+	l.claims.Store(new([]news.Claim))
 	dial := func(_ context.Context, addr string, want placement.NodeID) (net.Conn, placement.NodeID, error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -108,7 +109,7 @@ func (w *world) split(apart func(a, b placement.NodeID) bool) {
 }
 
 // after lets time pass, then requires something of every running node.
-func (w *world) after(d time.Duration, what string, holds func(placement.NodeID, *News) bool) {
+func (w *world) after(d time.Duration, what string, holds func(placement.NodeID, *news.News) bool) {
 	w.t.Helper()
 	time.Sleep(d)
 	for id, l := range w.nodes {
@@ -118,18 +119,18 @@ func (w *world) after(d time.Duration, what string, holds func(placement.NodeID,
 	}
 }
 
-func up(n int) func(placement.NodeID, *News) bool {
-	return func(_ placement.NodeID, news *News) bool { return len(news.Up) == n }
+func up(n int) func(placement.NodeID, *news.News) bool {
+	return func(_ placement.NodeID, heard *news.News) bool { return len(heard.Up) == n }
 }
 
 func TestNewsSpreadsAndThenItIsQuiet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 50)
 		w.after(0, "all are up", up(50))
-		w.nodes[7].claims.Store(&[]Claim{{Group: 3, Term: 9}})
+		w.nodes[7].claims.Store(&[]news.Claim{{Group: 3, Term: 9}})
 		w.nodes[50].Offer(w.m.Next())
-		w.after(300*time.Millisecond, "there is a new leader and map", func(_ placement.NodeID, news *News) bool {
-			return len(news.Reports[7].Leads) == 1 && news.Map.Version == 2
+		w.after(300*time.Millisecond, "there is a new leader and map", func(_ placement.NodeID, heard *news.News) bool {
+			return len(heard.Reports[7].Leads) == 1 && heard.Map.Version == 2
 		})
 		time.Sleep(20 * time.Second)
 		w.bytes.Store(0)
@@ -143,16 +144,16 @@ func TestNewsSpreadsAndThenItIsQuiet(t *testing.T) {
 func TestANodeOfALargeClusterReportsOnlyItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Config{Self: 1, Map: &placement.Map{Nodes: make([]placement.Node, clusterReportsPerSecond)}})
-		first := g.News().Reports[1].seq
+		first := g.News().Reports[1].Seq
 		for term := range uint64(100) {
 			time.Sleep(100 * time.Millisecond)
-			g.Report([]Claim{{Term: term}})
+			g.Report([]news.Claim{{Term: term}})
 		}
-		if reports := g.News().Reports[1].seq - first; reports > 10+reportBurst {
+		if reports := g.News().Reports[1].Seq - first; reports > 10+reportBurst {
 			t.Errorf("%d reports in 10 s", reports)
 		}
 		time.Sleep(time.Second)
-		if g.Report([]Claim{{Term: 100}}); g.News().Reports[1].Leads[0].Term != 100 {
+		if g.Report([]news.Claim{{Term: 100}}); g.News().Reports[1].Leads[0].Term != 100 {
 			t.Error("news was held back for over a second")
 		}
 	})
@@ -166,8 +167,8 @@ func TestLongSplitHeals(t *testing.T) {
 		w.nodes[1].Offer(w.m.Next())
 		time.Sleep(5 * time.Minute)
 		w.split(func(_, _ placement.NodeID) bool { return false })
-		w.after(2*time.Second, "the split is over", func(_ placement.NodeID, news *News) bool {
-			return len(news.Up) == 20 && news.Map.Version == 2
+		w.after(2*time.Second, "the split is over", func(_ placement.NodeID, heard *news.News) bool {
+			return len(heard.Up) == 20 && heard.Map.Version == 2
 		})
 	})
 }
@@ -195,8 +196,8 @@ func TestEveryAddressChanges(t *testing.T) {
 		for _, n := range w.m.Nodes {
 			w.start(n.ID, fmt.Sprint("new", n.ID), "new1")
 		}
-		w.after(20*time.Second, "all have moved", func(_ placement.NodeID, news *News) bool {
-			return len(news.Up) == 10 && news.Addrs(9).Peer == "new9"
+		w.after(20*time.Second, "all have moved", func(_ placement.NodeID, heard *news.News) bool {
+			return len(heard.Up) == 10 && heard.Addrs(9).Peer == "new9"
 		})
 	})
 }
@@ -206,11 +207,11 @@ func TestRestartWithClockSetBack(t *testing.T) {
 		w := newWorld(t, 10)
 		old := w.nodes[4]
 		old.mu.Lock()
-		old.seqSeen += uint64(time.Hour.Microseconds())
+		old.board.Offered(4, uint64(time.Now().Add(time.Hour).UnixMicro()))
 		old.mu.Unlock()
 		time.Sleep(time.Second)
 		old.stop()
 		w.start(4, "elsewhere")
-		w.after(time.Second, "it is back", func(_ placement.NodeID, news *News) bool { return news.Addrs(4).Peer == "elsewhere" })
+		w.after(time.Second, "it is back", func(_ placement.NodeID, heard *news.News) bool { return heard.Addrs(4).Peer == "elsewhere" })
 	})
 }

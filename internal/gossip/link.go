@@ -2,11 +2,13 @@ package gossip
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/gossip/news"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
@@ -96,15 +98,15 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 func (g *Gossip) lacking(l *link) *message {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	msg := &message{version: g.m.Version}
-	if l.version != 0 && l.version < g.m.Version {
-		msg.encodedMap, l.version = g.encoded, g.m.Version
+	msg := &message{version: g.board.Map().Version}
+	if l.version != 0 && l.version < msg.version {
+		msg.encodedMap, l.version = g.encoded, msg.version
 	}
 	if l.changes != g.changes { // or every heartbeat would look at every node
 		l.changes = g.changes
 		for id, r := range g.reports {
 			if r.seq > l.seqs[id] {
-				msg.reports, l.seqs[id] = append(msg.reports, r.sealed), r.seq
+				msg.reports, l.seqs[id] = append(msg.reports, r), r.seq
 			}
 		}
 	}
@@ -134,21 +136,23 @@ func (g *Gossip) listen(l *link) error {
 func (g *Gossip) receive(l *link, msg *message) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.version = max(l.version, msg.version); l.version < g.m.Version {
+	l.version = max(l.version, msg.version)
+	if l.version < g.board.Map().Version {
 		l.wake()
 	}
 	fresh := false
 	for _, s := range msg.reports {
 		l.seqs[s.node] = max(l.seqs[s.node], s.seq)
-		if s.node == g.config.Self {
-			g.seqSeen = max(g.seqSeen, s.seq) // the next report outbids an earlier life
-		} else if last := g.reports[s.node]; last == nil || s.seq > last.seq {
-			var r *Report
-			if r, err = s.open(); err != nil {
-				break
-			}
-			g.reports[s.node], fresh = r, true
+		if !g.board.Offered(s.node, s.seq) {
+			continue
 		}
+		s.body = bytes.Clone(s.body) // or it would keep its whole message in memory
+		var r *news.Report
+		if r, err = s.open(); err != nil {
+			break
+		}
+		g.board.Pin(r)
+		g.reports[s.node], fresh = s, true
 	}
 	if fresh {
 		g.changed()

@@ -1,12 +1,12 @@
 package gossip
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
 
+	"github.com/harrowgate/tappet/internal/gossip/news"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -24,19 +24,17 @@ type message struct {
 // over the rest, so only its author encodes it, and only its first copy is opened.
 type sealed struct {
 	node placement.NodeID
-	seq  uint64 // a higher one replaces a lower
+	seq  uint64
 	body []byte
 }
 
-func (r *Report) seal(node placement.NodeID, seq uint64) *Report {
+func seal(r *news.Report) sealed {
 	body, _ := json.Marshal(r) // plain data
-	r.sealed = sealed{node, seq, body}
-	return r
+	return sealed{r.Node, r.Seq, body}
 }
 
-func (s sealed) open() (*Report, error) {
-	s.body = bytes.Clone(s.body) // or it would keep its whole message in memory
-	r := &Report{sealed: s}
+func (s sealed) open() (*news.Report, error) {
+	r := &news.Report{Node: s.node, Seq: s.seq}
 	return r, json.Unmarshal(s.body, r)
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/gossip/news"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 )
@@ -31,20 +32,20 @@ func (g *Gossip) Run(ctx context.Context) {
 	var m *placement.Map
 	var wanted []placement.NodeID
 	for {
-		news := g.News()
-		if news.Map != m {
-			m, wanted = news.Map, neighbours(news.Map, g.config.Self)
+		heard := g.News()
+		if heard.Map != m {
+			m, wanted = heard.Map, neighbours(heard.Map, g.config.Self)
 		}
 		for _, id := range g.mend(wanted) {
 			calls.Go(func() {
-				g.call(ctx, news.peerAddr(id), id)
+				g.call(ctx, heard.Addrs(id).Peer, id)
 				g.mu.Lock()
 				defer g.mu.Unlock()
 				delete(g.dialing, id)
 			})
 		}
-		if rand.IntN(len(news.Up)) < searchersMax {
-			if addr, id := g.search(news); addr != "" {
+		if rand.IntN(len(heard.Up)) < searchersMax {
+			if addr, id := g.search(heard); addr != "" {
 				calls.Go(func() { g.call(ctx, addr, id) })
 			}
 		}
@@ -89,7 +90,7 @@ func (g *Gossip) mend(wanted []placement.NodeID) (missing []placement.NodeID) {
 	defer g.mu.Unlock()
 	for l := range g.links {
 		if l.dialled && time.Since(l.since) > spareAfter {
-			if g.doubled(l) || !slices.Contains(wanted, l.peer) && g.reachable(l.peer)[l.peer] {
+			if g.doubled(l) || !slices.Contains(wanted, l.peer) && g.reachableWithout(l.peer)[l.peer] {
 				l.conn.Close()
 			}
 		}
@@ -118,12 +119,12 @@ func (g *Gossip) doubled(l *link) bool {
 
 // search picks an address at which a node that is down might answer. It finds
 // one whose neighbours are all gone, or have all moved.
-func (g *Gossip) search(news *News) (addr string, id placement.NodeID) {
+func (g *Gossip) search(heard *news.News) (addr string, id placement.NodeID) {
 	var down []placement.NodeID
 	seeds := slices.Clone(g.config.Seeds)
-	for _, n := range news.Map.Nodes {
-		if news.Up[n.ID] {
-			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == news.peerAddr(n.ID) })
+	for _, n := range heard.Map.Nodes {
+		if heard.Up[n.ID] {
+			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == heard.Addrs(n.ID).Peer })
 		} else if n.State != placement.Removed {
 			down = append(down, n.ID)
 		}
@@ -135,15 +136,5 @@ func (g *Gossip) search(news *News) (addr string, id placement.NodeID) {
 		return seeds[rand.IntN(len(seeds))], 0
 	}
 	id = down[rand.IntN(len(down))]
-	return news.peerAddr(id), id
+	return heard.Addrs(id).Peer, id
 }
-
-// Addrs returns where a node of the map was last known to listen.
-func (n *News) Addrs(id placement.NodeID) placement.Addrs {
-	if r := n.Reports[id]; r != nil {
-		return r.Addrs
-	}
-	return n.Map.Node(id).Addrs
-}
-
-func (n *News) peerAddr(id placement.NodeID) string { return n.Addrs(id).Peer }

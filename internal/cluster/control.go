@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+const removeEvery, removeTimeout = 200 * time.Millisecond, 8 * time.Second
+
+// host shows a member to its controller.
+type host struct{ *Member }
+
+func (h host) News() *news.News       { return h.gossip.News() }
+func (h host) Offer(m *placement.Map) { h.gossip.Offer(m) }
+func (h host) Now() time.Duration     { return time.Since(h.opened) }
+
+func (m *Member) control(ctx context.Context) {
+	for rest := m.controller.Rest(); pause.Until(ctx, pause.Beat(rest)); {
+		m.updating.Lock()
+		if u := m.controller.Round(); u != nil {
+			if _, err := m.update(ctx, u); err != nil {
+				m.config.Log.Debug("cannot update the map", "reason", err)
+			}
+		}
+		rest = m.controller.Rest()
+		m.updating.Unlock()
+	}
+}
+
+// update sees one through. The caller holds m.updating.
+func (m *Member) update(ctx context.Context, u *controller.Update) (*placement.Map, error) {
+	for req := u.Next(); req != nil; req = u.Next() {
+		answered := make(group.Signal, 1)
+		req.Caller = answered
+		m.store.Submit(req)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-answered:
+		}
+	}
+	if u.Changed {
+		m.config.Log.Info("changed the map", "version", u.Map.Version)
+	}
+	return u.Map, u.Err
+}
+
+// A Removal is the answer to "remove". The node is out once a map of this version or later lacks it.
+type Removal struct {
+	Node    placement.NodeID `json:"node"`
+	Version uint64           `json:"version"`
+}
+
+// remove begins a node's removal, sitting out an election if the dead node led the meta group.
+func (m *Member) remove(ctx context.Context, name string) (Removal, error) {
+	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
+	defer cancel()
+	for {
+		leaving, err := m.request(ctx, change{Change: controller.Change{Remove: name}})
+		switch {
+		case err == nil:
+			return Removal{leaving.Named(name).ID, leaving.Version}, nil
+		case errors.As(err, new(controller.Refusal)):
+			return Removal{}, err
+		case !pause.For(ctx, removeEvery):
+			return Removal{}, fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)
+		}
+	}
+}
+
+// A change is passed on at most once, to whoever is thought to lead the meta group.
+type change struct {
+	controller.Change
+	Forwarded bool `json:"forwarded,omitempty"`
+}
+
+// request carries out a change through any member, and returns a map that has it.
+func (m *Member) request(ctx context.Context, c change) (*placement.Map, error) {
+	v := m.View()
+	if c.Rejoins(v) {
+		return v.Map, nil
+	}
+	if !closed(m.running) {
+		return nil, errStarting
+	}
+	if leader := v.Leaders[placement.Meta]; leader != v.Self && !c.Forwarded {
+		c.Forwarded = true
+		a, err := m.ask(ctx, v.Peer(leader).Peer, hello{Purpose: forChange, To: leader, Change: c})
+		if err != nil {
+			return nil, err
+		}
+		changed, err := placement.Decode(a.Map)
+		if err == nil {
+			m.gossip.Offer(changed)
+		}
+		return changed, err
+	}
+	m.updating.Lock()
+	defer m.updating.Unlock()
+	return m.update(ctx, m.controller.Request(c.Change))
+}

@@ -1,0 +1,119 @@
+// Package controller changes the cluster's map: it lets nodes in and out, and
+// starts and ends moves. Every node has one, and it works only on the node that
+// leads the meta group. All that matters is in the map, so a successor simply carries on.
+//
+// It has no I/O and no clock. Each piece of work is an Update, whose requests
+// the caller submits to its own replica of the meta group.
+package controller
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/view"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+const (
+	// The controller looks again soon while it has work, and seldom otherwise.
+	busyRest, idleRest = 200 * time.Millisecond, time.Second
+	// newcomersQuiet lets nodes that are started together form cells together,
+	// instead of each drawing groups that must then move again.
+	newcomersQuiet = 2 * time.Second
+	// unevenFor is how long load must stay uneven before a leader is moved. It
+	// outlasts two measurements, as nodes do not all take theirs at once.
+	unevenFor = 2*view.LoadWindow + time.Second
+)
+
+// A Host is the node around a controller.
+type Host interface {
+	News() *news.News
+	View() *placement.View
+	// Offer spreads a map that is committed. From then on News has none that is older.
+	Offer(*placement.Map)
+	Now() time.Duration // the monotonic clock
+}
+
+// A Controller and its updates are for one goroutine at a time.
+type Controller struct {
+	host   Host
+	stored []byte // the map as last read or written, already offered
+	steering
+}
+
+// steering is what a controller remembers from one round to the next.
+type steering struct {
+	newcomers      int
+	newcomersSince time.Duration
+	uneven         bool
+	unevenSince    time.Duration
+	busy           bool
+	content        knowledge // with which the last round found nothing to do or to wait for
+}
+
+// knowledge is all that steering goes by, apart from time.
+type knowledge struct {
+	news *news.News
+	view *placement.View
+}
+
+// New returns a node's controller.
+func New(host Host) *Controller { return &Controller{host: host} }
+
+// Round returns the next step of steering, or nil if another node leads the meta group.
+func (c *Controller) Round() *Update {
+	if v := c.host.View(); v.Leaders[placement.Meta] != v.Self {
+		c.steering = steering{}
+		return nil
+	}
+	return c.Edit(func(next *placement.Map) error {
+		known := knowledge{c.host.News(), c.host.View()}
+		if known == c.content {
+			return nil // steering looks at every group
+		}
+		c.steer(next, known)
+		changed := !next.SamePlaces(known.news.Map)
+		c.busy, c.content = changed || next.Moving() > 0, known
+		if changed || c.newcomers > 0 || c.uneven {
+			c.content = knowledge{}
+		}
+		return nil
+	})
+}
+
+// Rest is how long to wait before the next Round.
+func (c *Controller) Rest() time.Duration {
+	if c.busy {
+		return busyRest
+	}
+	return idleRest
+}
+
+func (c *Controller) steer(next *placement.Map, known knowledge) {
+	v, now := known.view, c.host.Now()
+	seen := make([]placement.Sighting, len(next.Groups))
+	for g, l := range known.news.Leads() {
+		seen[g] = l.Sighting
+	}
+	for i, n := range next.Nodes {
+		if p := v.Peer(n.ID); !p.Down && n.State != placement.Removed {
+			next.Nodes[i].Addrs = p.Addrs
+		}
+	}
+	next.FinishMoves(seen)
+	if n := next.Newcomers(); n != c.newcomers {
+		c.newcomers, c.newcomersSince = n, now
+	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {
+		next.ArrangeCells()
+	}
+	next.StartMoves(v)
+
+	switch {
+	case !next.Next().BalanceLeaders(v, seen): // a trial, on a copy
+		c.uneven = false
+	case !c.uneven:
+		c.uneven, c.unevenSince = true, now
+	case now-c.unevenSince >= unevenFor:
+		next.BalanceLeaders(v, seen)
+	}
+}

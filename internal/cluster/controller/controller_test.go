@@ -1,0 +1,161 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/view"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// A node believes that it leads the meta group, and that all nodes are up.
+type node struct {
+	*Controller
+	meta  *kv.State
+	heard *news.News
+	now   time.Duration
+}
+
+func newNode(m *placement.Map, meta *kv.State) *node {
+	n := &node{meta: meta, heard: &news.News{Map: m}}
+	n.Controller = New(n)
+	return n
+}
+
+func (n *node) News() *news.News   { return n.heard }
+func (n *node) Now() time.Duration { return n.now }
+
+func (n *node) View() *placement.View {
+	return placement.NewView(n.heard.Map, n.heard.Map.Groups[placement.Meta].Leader)
+}
+
+func (n *node) Offer(m *placement.Map) {
+	if m.Version > n.heard.Map.Version {
+		n.heard = &news.News{Map: m, Reports: n.heard.Reports}
+	}
+}
+
+func (n *node) hear(from placement.NodeID, claims ...news.Claim) {
+	n.heard = &news.News{Map: n.heard.Map, Reports: map[placement.NodeID]*news.Report{from: {Leads: claims}}}
+}
+
+func (n *node) answer(req *group.Request) {
+	req.Outcome = group.Done
+	if req.Op.Writes() {
+		n.meta.Apply(req.Op, &req.Reply)
+	} else {
+		n.meta.Read(req.Op, 0, &req.Reply)
+	}
+}
+
+func (n *node) run(u *Update) *Update {
+	for req := u.Next(); req != nil; req = u.Next() {
+		n.answer(req)
+	}
+	return u
+}
+
+// fiveNodes returns the map of a cluster that has been founded.
+func fiveNodes(t *testing.T) *placement.Map {
+	t.Helper()
+	nodes := make([]placement.Node, 5)
+	for i := range nodes {
+		nodes[i].Name = fmt.Sprint("n", i+1)
+	}
+	m, err := placement.Found("c", nodes, 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m.Next()
+}
+
+func joining(name string) Change { return Change{Join: &placement.Node{Name: name}} }
+
+// Node 1 died leading group 1. The group has since moved to node 6, is on its way back, and has no leader just now.
+func TestADeadNodesReportDoesNotEndAMove(t *testing.T) {
+	home := []placement.NodeID{1, 2, 3, 4, 5}
+	m := &placement.Map{Version: 9, Groups: []placement.Group{
+		{Members: home, Leader: 3, Epoch: 1},
+		{Members: home, Leader: 1, Epoch: 9, Former: []placement.NodeID{1, 2, 3, 4, 6}},
+	}}
+	for id := range placement.NodeID(6) {
+		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Cell: 1})
+	}
+	m.Node(6).State = placement.Leaving
+	n := newNode(m, kv.New())
+
+	n.hear(1, news.Claim{Group: 1, Term: 2, Sighting: placement.Sighting{Arrived: 1}})
+	if m := n.run(n.Round()).Map; m.Node(6).State == placement.Removed || !m.Groups[1].Moving() {
+		t.Fatal("the move is ended while group 1 still counts node 6 as a voter")
+	}
+	n.hear(2, news.Claim{Group: 1, Term: 3, Sighting: placement.Sighting{Arrived: 9}})
+	if n.run(n.Round()).Map.Node(6).State != placement.Removed {
+		t.Error("node 6 stays though group 1 has left it")
+	}
+}
+
+func TestOfTwoControllersAtOnceOneWrites(t *testing.T) {
+	m, meta := fiveNodes(t), kv.New()
+	a, b := newNode(m, meta), newNode(m, meta)
+	for round := range 2 { // with no value stored, and with one
+		late := a.Request(joining(fmt.Sprint("late", round)))
+		a.answer(late.Next())
+		early := b.run(b.Request(joining(fmt.Sprint("early", round))))
+		if a.run(late).Err == nil || !early.Changed {
+			t.Fatalf("in round %d the errors are %v and %v", round, late.Err, early.Err)
+		}
+	}
+	if last := a.run(a.Request(joining("last"))).Map; last.Version != m.Version+3 || last.Named("early1") == nil {
+		t.Errorf("the map does not build on the other controller's: %+v", last.Nodes)
+	}
+}
+
+func TestOnlyTheStoredMapTurnsAwayANodeWithData(t *testing.T) {
+	m, meta := fiveNodes(t), kv.New()
+	current, behind := newNode(m, meta), newNode(m, meta)
+	current.run(current.Request(joining("n6")))
+
+	back := joining("n6")
+	back.Returning = true
+	if back.Rejoins(behind.View()) {
+		t.Error("a map without the node let it in")
+	}
+	if u := behind.run(behind.Request(back)); u.Err != nil || u.Map.Named("n6") == nil {
+		t.Errorf("an old map turned a member away: %v", u.Err)
+	}
+	back.Join.Name = "stranger"
+	if err := behind.run(behind.Request(back)).Err; !errors.As(err, new(Refusal)) {
+		t.Errorf("a stranger with data got %v", err)
+	}
+}
+
+func TestOnlyLastingLoadMovesALeader(t *testing.T) {
+	n := newNode(fiveNodes(t), kv.New())
+	moved := func(hot int, d time.Duration) bool {
+		claims := make([]news.Claim, len(n.heard.Map.Groups))
+		for g := range claims {
+			claims[g] = news.Claim{Group: placement.GroupID(g), Term: 2, Sighting: placement.Sighting{Load: 1000}}
+		}
+		claims[1].Load += hot
+		n.hear(1, claims...)
+		for end := n.now + d; n.now < end; n.now += idleRest {
+			if n.run(n.Round()).Changed {
+				return true
+			}
+		}
+		return false
+	}
+	for range 5 {
+		if moved(10_000, 2*view.LoadWindow) || moved(0, view.LoadWindow) {
+			t.Fatal("a burst moved a leader")
+		}
+	}
+	if !moved(10_000, 3*view.LoadWindow) {
+		t.Error("a lasting load moved none")
+	}
+}

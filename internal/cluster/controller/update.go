@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// The map is one value in the meta group. Changing it only by compare-and-set
+// makes the versions one line, even if two nodes both believe that they lead.
+// Version 1 is never stored: it is what no value means.
+var mapKey = [][]byte{[]byte("map")}
+
+var (
+	errNoLeader = errors.New("group 0, which holds the map, has no settled leader")
+	errForming  = errors.New("the cluster is still being founded")
+)
+
+// A Refusal is an error that asking again would not change.
+type Refusal struct{ error }
+
+// Refuse returns the Refusal that another node has put into words.
+func Refuse(reason string) error { return Refusal{errors.New(reason)} }
+
+// An Update reads the map, edits it, writes it back unless someone else has
+// meanwhile, and spreads the result. It may be abandoned at any step.
+type Update struct {
+	// These are set once Next has returned nil.
+	Map     *placement.Map // one that is committed, and needs the edit no more
+	Changed bool
+	Err     error
+
+	controller *Controller
+	edit       func(next *placement.Map) error
+	request    *group.Request // the latest
+	next       *placement.Map // being written
+	encoded    []byte
+}
+
+// Edit returns an update that applies edit to a copy of the latest map.
+func (c *Controller) Edit(edit func(next *placement.Map) error) *Update {
+	return &Update{controller: c, edit: edit}
+}
+
+// Next returns a request that the caller gives a Caller and submits, or nil if
+// the update is over. The request before it must have been answered.
+func (u *Update) Next() *group.Request {
+	switch last := u.request; {
+	case last == nil:
+		return u.ask(kv.Command{Verb: kv.Get, Keys: mapKey})
+	case last.Outcome != group.Done || last.Reply.Err != kv.OK:
+		return u.fail(errNoLeader)
+	case u.next == nil:
+		return u.revise(last.Reply.Value(0))
+	case last.Reply.Int != 1:
+		return u.fail(errNoLeader)
+	}
+	u.controller.spread(u.next, u.encoded)
+	u.Map, u.Changed = u.next, true
+	return nil
+}
+
+func (u *Update) revise(stored []byte, present bool) *group.Request {
+	c := u.controller
+	if present && !bytes.Equal(stored, c.stored) {
+		m, err := placement.Decode(stored)
+		if err != nil {
+			return u.fail(err)
+		}
+		c.spread(m, stored) // its writer may have died before telling anyone
+	}
+	latest := c.host.News()
+	if latest.Map.Version == 1 && slices.Contains(latest.Leads(), news.Lead{}) {
+		return u.fail(errForming) // a founder that heard of version 2 first would not create its replicas
+	}
+	next := latest.Map.Next()
+	if err := u.edit(next); err != nil {
+		return u.fail(Refusal{err})
+	}
+	if next.SamePlaces(latest.Map) {
+		u.Map = latest.Map
+		return nil
+	}
+	u.next, u.encoded = next, next.Encode()
+	set := kv.Command{Verb: kv.Set, Keys: mapKey, Values: [][]byte{u.encoded}, If: kv.IfAbsent}
+	if present {
+		set.If, set.Expect = kv.IfEqual, stored
+	}
+	return u.ask(set)
+}
+
+func (u *Update) ask(c kv.Command) *group.Request {
+	u.request = &group.Request{Group: placement.Meta, Op: c.Append(nil)}
+	return u.request
+}
+
+func (u *Update) fail(err error) *group.Request {
+	u.Err = err
+	return nil
+}
+
+func (c *Controller) spread(m *placement.Map, encoded []byte) {
+	c.host.Offer(m)
+	c.stored = encoded
+}

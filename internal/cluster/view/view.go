@@ -1,0 +1,126 @@
+// Package view turns the news and a node's own replicas into a view for
+// routing, and into what the node tells the others. It has no I/O and no clock.
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+const (
+	// LookEvery is how often a node calls Look.
+	LookEvery = 100 * time.Millisecond
+
+	// LoadWindow is the time over which a group's load is measured. It is told to the cluster
+	// only when it has changed by both of the next two, so steady traffic makes no gossip.
+	LoadWindow        = 5 * time.Second
+	loadChangePercent = 15
+	loadChangeMin     = 100 // operations a second
+)
+
+// A Watcher keeps one node's view fresh.
+type Watcher struct {
+	view    *placement.View
+	news    *news.News
+	heard   []news.Lead
+	leaders []placement.NodeID // as the local replicas saw them
+	meters  map[placement.GroupID]*meter
+}
+
+// NewWatcher starts from the view of a node that knows only the map.
+func NewWatcher(first *placement.View) *Watcher {
+	return &Watcher{view: first, meters: map[placement.GroupID]*meter{}}
+}
+
+// Look returns the view, which is the same pointer for as long as its content
+// is the same, and the claims that the node should report.
+func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Duration) (*placement.View, []news.Claim) {
+	leaders := make([]placement.NodeID, len(replicas))
+	for i, r := range replicas {
+		leaders[i] = r.Leader
+	}
+	// Work that grows with the cluster is done only when there is news.
+	if latest != w.news || !slices.Equal(leaders, w.leaders) {
+		w.news, w.heard, w.leaders = latest, latest.Leads(), leaders
+		w.view = w.nextView(replicas)
+	}
+	return w.view, w.claims(replicas, now)
+}
+
+func (w *Watcher) nextView(replicas []group.Status) *placement.View {
+	last := w.view
+	v := &placement.View{
+		Map: w.news.Map, Self: last.Self,
+		Leaders: slices.Clone(last.Leaders), Peers: make([]placement.Presence, len(w.news.Map.Nodes)),
+	}
+	for i, n := range v.Map.Nodes {
+		v.Peers[i] = placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed}
+	}
+	for g, l := range w.heard {
+		if l.Node != 0 {
+			v.Leaders[g] = l.Node
+		}
+	}
+	for _, r := range replicas {
+		if r.Leader != 0 && r.Term >= w.heard[r.Group].Term {
+			v.Leaders[r.Group] = r.Leader
+		}
+	}
+	// In place of a leader that is down, any live member will do: it holds a
+	// request through the election, and then redirects it. But without a majority
+	// none of them can be elected. This may be the small side of a split, and if it
+	// named only itself, clients would forget the side that serves.
+	up := func(id placement.NodeID) bool { return !v.Peer(id).Down }
+	for g, group := range v.Map.Groups {
+		if leader := v.Leaders[g]; !up(leader) && (v.MajorityUp(group.Members) || !group.Has(leader)) {
+			v.Leaders[g] = group.Leader
+			if i := slices.IndexFunc(group.Members, up); i >= 0 && !up(group.Leader) {
+				v.Leaders[g] = group.Members[i]
+			}
+		}
+	}
+	if v.Map == last.Map && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) {
+		return last
+	}
+	return v
+}
+
+// A meter measures the load of a group while this node leads it.
+type meter struct {
+	since time.Duration
+	ops   uint64
+	load  int
+}
+
+func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []news.Claim) {
+	for _, r := range replicas {
+		if !r.Serving {
+			delete(w.meters, r.Group)
+			continue
+		}
+		m := w.meters[r.Group]
+		if m == nil || r.Ops < m.ops {
+			// Until there is a measurement, the last leader's will do.
+			m = &meter{now, r.Ops, w.heard[r.Group].Load}
+			w.meters[r.Group] = m
+		}
+		m.measure(r.Ops, now)
+		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: placement.Sighting{Arrived: r.Arrived, Load: m.load}})
+	}
+	return claims
+}
+
+func (m *meter) measure(ops uint64, now time.Duration) {
+	if now-m.since < LoadWindow {
+		return
+	}
+	load := int(float64(ops-m.ops) / (now - m.since).Seconds())
+	if change := max(load-m.load, m.load-load); change > max(loadChangeMin, m.load*loadChangePercent/100) {
+		m.load = load
+	}
+	m.since, m.ops = now, ops
+}

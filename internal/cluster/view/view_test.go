@@ -1,0 +1,40 @@
+package view
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+func TestViewNamesTheBestLiveLeader(t *testing.T) {
+	m, err := placement.Found("c", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}, 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	claim := func(term uint64) *news.Report { return &news.Report{Leads: []news.Claim{{Group: 1, Term: term}}} }
+	heard := &news.News{
+		Map: m, Reports: map[placement.NodeID]*news.Report{2: claim(7), 3: claim(8), 4: claim(6)},
+		Up: map[placement.NodeID]bool{2: true, 3: true, 4: true, 5: true},
+	}
+	leader := func(local consensus.Status) placement.NodeID {
+		v, _ := NewWatcher(placement.NewView(m, 5)).Look(heard, []group.Status{{Status: local}}, 0)
+		return v.Leaders[1]
+	}
+	if got := leader(consensus.Status{Group: 1, Leader: 2, Term: 7}); got != 3 {
+		t.Errorf("the highest term is node 3's, not %d's", got)
+	}
+	if got := leader(consensus.Status{Group: 1, Leader: 4, Term: 9}); got != 4 {
+		t.Errorf("the local replica knows that node 4 leads, not %d", got)
+	}
+	delete(heard.Up, 3)
+	if got := leader(consensus.Status{}); !heard.Up[got] {
+		t.Errorf("clients are sent to node %d, which is down", got)
+	}
+	delete(heard.Up, 2)
+	if got := leader(consensus.Status{}); got != 3 {
+		t.Errorf("the small side of a split names node %d, and not the last leader", got)
+	}
+}
