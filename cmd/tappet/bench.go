@@ -64,6 +64,8 @@ Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags; 3 inconclus
 	root.AddCommand(cmd)
 }
 
+const impatientUsage = "let the calls of one booking overlap, as a second click does"
+
 func planFlags(flags *pflag.FlagSet, p *load.Plan) {
 	flags.DurationVar(&p.Duration, "duration", p.Duration, "how long to measure")
 	flags.DurationVar(&p.Warmup, "warmup", p.Warmup, "load before that")
@@ -80,6 +82,7 @@ func planFlags(flags *pflag.FlagSet, p *load.Plan) {
 	flags.IntVar(&p.ValueBytes, "value-bytes", p.ValueBytes, "size of a value")
 	flags.DurationVar(&p.Hold, "hold", p.Hold, "how long a hold lasts")
 	flags.DurationVar(&p.Timeout, "timeout", p.Timeout, "when a request is given up")
+	flags.BoolVar(&p.Impatient, "impatient", p.Impatient, impatientUsage)
 	flags.BoolVar(&p.OneGroup, "one-group", false, "put every seat in one group")
 	flags.Float64Var(&p.HotRate, "hot-rate", 0, "further requests a second for one hot seat, reported apart")
 	flags.Float64Var(&p.HotReads, "hot-reads", p.HotReads, "share of those that are reads")

@@ -61,6 +61,7 @@ Faults:` + catalogue.String(),
 	flags.IntVar(&plan.Load.Seats, "seats", plan.Load.Seats, "number of seats")
 	flags.IntVar(&plan.Load.Clients, "clients", plan.Load.Clients, "number of booking clients")
 	flags.IntVar(&plan.Load.Party, "party", plan.Load.Party, "most seats in one booking")
+	flags.BoolVar(&plan.Load.Impatient, "impatient", plan.Load.Impatient, impatientUsage)
 	flags.StringVar(&page, "html", "tappet-torture.html", "where to write the page")
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	root.AddCommand(cmd)

@@ -35,6 +35,7 @@ func whileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	defer store.Close()
 	plan := load.Peak()
 	plan.Seats, plan.Rate, plan.Clients, plan.Warmup, plan.Duration = 20_000, 1000, 10_000, 0, 3*time.Minute
+	plan.Impatient = true
 	run, err := load.Prepare(t.Context(), plan, store)
 	noError(t, err)
 	ctx, stop := context.WithCancel(t.Context())

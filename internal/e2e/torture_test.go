@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +43,34 @@ func TestADeposedLeaderPaused3Seconds(t *testing.T) { inBothReadModes(t, planOf(
 func Test500MillisecondsOfDrift(t *testing.T) { inBothReadModes(t, planOf(t, "drifting-leader")) }
 
 func Test5PercentTimeoutsWithRetries(t *testing.T) { survive(t, planOf(t, "timeouts")) }
+
+func TestLateDeliveries(t *testing.T) { survive(t, planOf(t, "late-delivery")) }
+
+// The old Confirm kept the hold's value. Owners are patient here, so that only a request that
+// comes late can follow a sale. One strike nearly always shows it, and two leave little to chance.
+func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
+	const sound, planted = `soldPrefix = "held:", "sold:"`, `soldPrefix = "sold:", "sold:"`
+	file, err := filepath.Abs("../../client/booking/claim.go")
+	noError(t, err)
+	text, err := os.ReadFile(file)
+	noError(t, err)
+	if !strings.Contains(string(text), sound) {
+		t.Fatalf("%s has changed: plant the bug anew", file)
+	}
+	dir := t.TempDir()
+	altered, overlay, tappet := filepath.Join(dir, "claim.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tappet")
+	noError(t, os.WriteFile(altered, []byte(strings.Replace(string(text), sound, planted, 1)), 0o600))
+	noError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, altered), 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", tappet, "../../cmd/tappet").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	run := exec.CommandContext(t.Context(), tappet, strings.Fields(
+		"torture --faults late-delivery,late-delivery --duration 0 --overlap=false --impatient=false --seats 500 --rate 3000 --dir run")...)
+	run.Dir = dir
+	if out, _ := run.CombinedOutput(); !regexp.MustCompile(`BROKEN +No seat is sold twice.*\n.* was sold:`).Match(out) {
+		t.Fatalf("not caught:\n%s", out)
+	}
+}
 
 func Test200ClientsOnOneKey(t *testing.T) {
 	plan := planOf(t, "timeouts", "kill")

@@ -38,19 +38,16 @@ func (run *Run) preload(ctx context.Context) error {
 }
 
 func (run *Run) preloadCoach(first, end int) error {
-	c := &customer{run: run}
-	c.Kind = client.Set
-	now := run.now()
+	command, now := client.Command{Kind: client.Set}, run.now()
 	for i := first; i < end; i++ {
-		r := &run.table[i]
-		r.client, r.call = 1, now
-		c.Keys, c.TTL = run.seats.appendKeys(c.Keys, r), run.ttl(r)
-		for seat := r.seat; seat < r.end(); seat++ {
-			c.Values = append(c.Values, c.value(booking(i+1)))
-			run.beliefs[seat].Store(uint32(i + 1))
+		r, text := &run.table[i], string(run.plan.appendPreloaded(nil, row(i+1)))
+		r.client, r.call, r.other = 1, now, checksumOf(text)
+		command.Keys, command.TTL = run.seats.appendKeys(command.Keys, r), run.ttl(r)
+		for range r.seats {
+			command.Values = append(command.Values, text)
 		}
 	}
-	if err := c.sendAndWait(); err != nil {
+	if err := run.sendAndWait(command).Err; err != nil {
 		return err
 	}
 	now = run.now()
@@ -60,54 +57,48 @@ func (run *Run) preloadCoach(first, end int) error {
 	return nil
 }
 
-// A sweptCoach is what a coach held after the run.
-type sweptCoach struct {
-	request
-	saw [coachSeats]booking
-}
-
 // Sweep reads every seat into the history, so that a lost write shows even if the load never came
 // back to its seat. It returns the number of seats that are taken.
 func (run *Run) Sweep(ctx context.Context) (taken int, err error) {
-	run.swept = make([]sweptCoach, run.seats.hot()/coachSeats+1)
+	run.swept = make([]request, run.seats.hot()/coachSeats+1)
+	before := len(run.seen)
+	run.seen = append(run.seen, make([]value, len(run.swept)*coachSeats)...)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(coachesAtOnce)
 	for i := 0; i < len(run.swept) && ctx.Err() == nil; i++ {
-		group.Go(func() error { return run.sweepCoach(uint32(i*coachSeats), &run.swept[i]) })
+		first, end := run.seats.coach(uint32(i * coachSeats))
+		run.swept[i] = request{action: readCoach, seat: first, seats: uint8(end - first), other: value(before + i*coachSeats), client: 1}
+		group.Go(func() error { return run.sweepCoach(&run.swept[i]) })
 	}
 	interrupted := context.Cause(ctx)
 	if err := group.Wait(); err != nil {
 		return 0, fmt.Errorf("reading the seats back: %w", err)
 	}
-	for i := range run.swept {
-		for _, b := range run.swept[i].saw {
-			if b != free {
-				taken++
-			}
+	for _, saw := range run.seen[before:] {
+		if saw != free {
+			taken++
 		}
 	}
 	return taken, interrupted
 }
 
-func (run *Run) sweepCoach(seat uint32, s *sweptCoach) error {
-	first, end := run.seats.coach(seat)
-	s.request = request{action: readCoach, seat: first, seats: uint8(end - first), client: 1, call: run.now()}
-	c := &customer{run: run}
-	c.Kind, c.Keys = client.Get, run.seats.appendKeys(nil, &s.request)
-	if err := c.sendAndWait(); err != nil {
-		return err
+func (run *Run) sweepCoach(r *request) error {
+	r.call = run.now()
+	result := run.sendAndWait(client.Command{Kind: client.Get, Keys: run.seats.appendKeys(nil, r)})
+	if result.Err != nil {
+		return result.Err
 	}
-	s.returned, s.outcome = run.now(), history.OK
-	for i, value := range c.Saw {
-		s.saw[i] = c.recognise(value)
+	r.returned, r.outcome = run.now(), history.OK
+	for i, saw := range result.Saw {
+		*run.saw(r, i) = run.recognise(saw)
 	}
 	return nil
 }
 
-func (c *customer) sendAndWait() error {
+func (run *Run) sendAndWait(command client.Command) client.Result {
 	done := make(chan struct{})
-	c.Caller, c.Deadline, c.Finished = 1, time.Now().Add(coachTimeout), func(*client.Call) { close(done) }
-	c.run.store.Go(&c.Call)
+	call := &client.Call{Command: command, Caller: 1, Deadline: time.Now().Add(coachTimeout), Finished: func(*client.Call) { close(done) }}
+	run.store.Go(call)
 	<-done
-	return c.Err
+	return call.Result
 }

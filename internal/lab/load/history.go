@@ -22,7 +22,7 @@ func (run *Run) Record(write func(*history.Op)) {
 			for first := worker * stretch; first < len(run.table); first += workers * stretch {
 				for i := first; i < min(first+stretch, len(run.table)); i++ {
 					if r := &run.table[i]; r.client != 0 {
-						write(run.describe(r, booking(i+1), &op))
+						write(run.describe(r, row(i+1), &op))
 					}
 				}
 			}
@@ -33,49 +33,42 @@ func (run *Run) Record(write func(*history.Op)) {
 	var op history.Op
 	for i := range run.swept {
 		coach := &run.swept[i]
-		for place, saw := range coach.saw[:coach.seats] {
-			r := coach.request
-			r.action, r.seat, r.seats, r.other = readSeat, r.seat+uint32(place), 1, saw
-			if r.outcome == history.OK {
-				write(run.describe(&r, free, &op))
-			}
+		for place := 0; coach.answered() && place < int(coach.seats); place++ {
+			r := coach.narrowed(place)
+			r.other = *run.saw(coach, place)
+			write(run.describe(&r, 0, &op))
 		}
 	}
 }
 
-// describe fills in op for a request that writes b, if it writes.
-func (run *Run) describe(r *request, b booking, op *history.Op) *history.Op {
+// describe fills in op for the request in a row. It says what docs/commands.md has each
+// step of a booking do, so the checker holds the desk to that as well as the store.
+func (run *Run) describe(r *request, at row, op *history.Op) *history.Op {
 	*op = history.Op{
 		Client: int(r.client), Kind: history.Set, TTL: run.ttl(r),
 		Keys: run.seats.appendKeys(op.Keys[:0], r), Values: op.Values[:0], Saw: op.Saw[:0],
 		Call: int64(r.call), Return: int64(r.returned), Outcome: r.outcome,
 	}
+	booking := at
 	switch r.action {
 	case readSeat, readCoach:
 		op.Kind = history.Get
 	case hold:
 		op.If = history.IfAbsent
-	case extend, sell:
-		op.If, op.Expect = history.IfEquals, r.other.String()
-	case release:
+	case extend, confirm:
+		op.If, op.Expect, booking = history.IfEquals, r.other.String(), r.other.booking()
+	case release, refund:
 		op.Kind, op.If, op.Expect = history.Del, history.IfEquals, r.other.String()
 	}
-	for i := range uint32(r.seats) {
+	for place := range int(r.seats) {
 		switch {
+		case op.Kind == history.Set && op.TTL > 0:
+			op.Values = append(op.Values, held(booking).String())
 		case op.Kind == history.Set:
-			op.Values = append(op.Values, b.String())
-		case r.action == readSeat && r.answered():
-			op.Saw = append(op.Saw, r.other.seen())
-		case r.action == readCoach && r.answered():
-			op.Saw = append(op.Saw, run.seen[uint32(r.other)+i].seen())
+			op.Values = append(op.Values, sold(booking).String())
+		case op.Kind == history.Get && r.answered():
+			op.Saw = append(op.Saw, run.saw(r, place).seen())
 		}
 	}
 	return op
-}
-
-func (b booking) seen() history.Value {
-	if b == free {
-		return history.Value{}
-	}
-	return history.Some(b.String())
 }

@@ -81,7 +81,13 @@ func drive(t *testing.T, plan Plan, flaw func(*client.Call)) *Run {
 }
 
 func TestTheLoadHasItsPlannedShape(t *testing.T) {
-	run := drive(t, smallPlan(), nil)
+	run := drive(t, smallPlan(), func(call *client.Call) {
+		for _, value := range call.Values {
+			if len(value) != smallPlan().ValueBytes {
+				t.Errorf("wrote %q, of %d bytes", value, len(value))
+			}
+		}
+	})
 	report := run.Report()
 	if n := report.Answered(); n < 5700 || n > 6300 || report.Failed() != 0 {
 		t.Errorf("%d answered and %d failed, want about 6000 and none", n, report.Failed())
@@ -99,7 +105,7 @@ func TestTheLoadHasItsPlannedShape(t *testing.T) {
 			parties++
 		}
 	}
-	for a := readSeat; a <= release; a++ {
+	for a := readSeat; a <= refund; a++ {
 		if !done[a] {
 			t.Errorf("action %d never succeeded", a)
 		}
@@ -115,7 +121,7 @@ func TestTheLoadHasItsPlannedShape(t *testing.T) {
 func TestTheAuditFindsAStoreThatIgnoresACondition(t *testing.T) {
 	for _, ignored := range []client.Condition{client.Always, client.IfAbsent, client.IfEquals} {
 		plan := smallPlan()
-		plan.LostReplies = 0.05
+		plan.LostReplies, plan.Impatient = 0.05, true
 		run := drive(t, plan, func(call *client.Call) {
 			if call.If == ignored {
 				call.If = client.Always
@@ -133,27 +139,64 @@ func TestTheAuditFindsAStoreThatIgnoresACondition(t *testing.T) {
 	}
 }
 
-func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
-	const ok, unknown, failed = history.OK, history.Unknown, history.Failed
-	// Each request takes 1 ms, and a hold lasts for 50. The first is booking 1.
-	at := func(millis time.Duration, a action, expect booking, outcome history.Outcome) request {
-		call := millis * time.Millisecond
-		return request{call: call, returned: call + time.Millisecond, seats: 1, action: a, other: expect, outcome: outcome}
+func TestAValueThatDiffersInAnyByteIsGarbled(t *testing.T) {
+	run := drive(t, smallPlan(), nil)
+	text := run.plan.appendPreloaded(nil, 7)
+	if got := run.recognise(client.Value{Data: string(text), Found: true}); got != sold(7) {
+		t.Fatalf("%s was taken for %v", text, got)
 	}
+	for i := range text {
+		text[i] ^= 1
+		if got := run.recognise(client.Value{Data: string(text), Found: true}); got != garbled {
+			t.Errorf("%s was taken for %v", text, got)
+		}
+		text[i] ^= 1
+	}
+}
+
+func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
+	const ok, refused, unknown, failed = history.OK, history.Refused, history.Unknown, history.Failed
+	// Each request takes 1 ms, and a hold lasts for 50. Owners' calls are for the hold at 0, which is booking 1.
+	at := func(millis time.Duration, a action, outcome history.Outcome, told news) request {
+		call, expects := millis*time.Millisecond, held(1)
+		if a == refund {
+			expects = sold(1)
+		}
+		return request{call: call, returned: call + time.Millisecond, seats: 1, action: a, other: expects, outcome: outcome, told: told}
+	}
+	rival := func(millis time.Duration) request { return at(millis, hold, ok, toldHeld) }
+	read := func(millis time.Duration, saw value) request {
+		r := at(millis, readSeat, ok, toldNothing)
+		r.other = saw
+		return r
+	}
+	bought := at(10, confirm, ok, toldSold)
 	for _, test := range []struct {
 		name  string
 		sound bool
-		table []request
+		then  []request
 	}{
-		{"held after a hold ended", true, []request{at(0, hold, free, ok), at(51, hold, free, ok)}},
-		{"held while held", false, []request{at(0, hold, free, ok), at(40, hold, free, ok)}},
-		{"held after a release that may have happened", true, []request{at(0, hold, free, ok), at(10, release, 1, unknown), at(20, hold, free, ok)}},
-		{"held after a release that failed", false, []request{at(0, hold, free, ok), at(10, release, 1, failed), at(20, hold, free, ok)}},
-		{"held while sold", false, []request{at(0, hold, free, ok), at(10, sell, 1, ok), at(900, hold, free, ok)}},
-		{"sold on a hold that a rival has replaced", false, []request{at(0, hold, free, ok), at(60, hold, free, ok), at(70, sell, 1, ok)}},
-		{"released, and then sold all the same", false, []request{at(0, hold, free, ok), at(10, release, 1, ok), at(20, sell, 1, ok)}},
+		{"held after a hold ended", true, []request{rival(51)}},
+		{"held while held", false, []request{rival(40)}},
+		{"held while extended", false, []request{at(40, extend, ok, toldHeld), rival(80)}},
+		{"held after an extension that may not have happened", true, []request{at(40, extend, unknown, toldNothing), rival(80)}},
+		{"held after a release that may have happened", true, []request{at(10, release, unknown, toldNothing), rival(20)}},
+		{"held after a release that failed", false, []request{at(10, release, failed, toldNothing), rival(20)}},
+		{"held while sold", false, []request{bought, rival(900)}},
+		{"sold on a hold that a rival has replaced", false, []request{rival(60), at(70, confirm, ok, toldSold)}},
+		{"released, and then sold all the same", false, []request{at(5, release, ok, toldEnded), bought}},
+		{"released, and then extended", false, []request{at(5, release, ok, toldEnded), at(10, extend, ok, toldHeld)}},
+		{"refunded twice", false, []request{bought, at(20, refund, ok, toldEnded), at(20, refund, ok, toldEnded)}},
+		{"a hold that ended early", false, []request{at(10, confirm, refused, toldEnded)}},
+		{"a hold that ended in time", true, []request{at(60, confirm, refused, toldEnded), read(70, free)}},
+		{"a sale that a late release freed", false, []request{at(5, release, unknown, toldNothing), bought, read(900, free)}},
+		{"a sale that a late extension made expire", false, []request{at(5, extend, unknown, toldNothing), bought, rival(900)}},
+		{"a sale that was gone before its refund", false, []request{bought, at(900, refund, refused, toldEnded)}},
+		{"a sale that a refund may have freed", true, []request{bought, read(15, sold(1)), at(20, refund, unknown, toldNothing), rival(30)}},
+		{"a sale that was only heard of", false, []request{at(10, confirm, unknown, toldNothing), at(20, release, refused, toldSold), read(900, free)}},
+		{"told that it had ended, and then that it was sold", false, []request{at(60, confirm, refused, toldEnded), at(70, confirm, refused, toldSold)}},
 	} {
-		run := &Run{plan: smallPlan(), table: test.table}
+		run := &Run{plan: smallPlan(), table: append([]request{rival(0)}, test.then...)}
 		run.seats = newSeats(&run.plan)
 		if err := run.Audit(); (err == nil) != test.sound {
 			t.Errorf("%s: the audit said %v", test.name, err)

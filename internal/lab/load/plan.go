@@ -1,9 +1,10 @@
 // Package load is the booking load: customers who read, hold, extend, buy and give back seats.
+// Every write is a call of package booking, whichever store and client carry it.
 //
 // It is open loop. Every request is given the time at which it is due before the run starts, and
 // its wait counts from then, so a store that stalls cannot slow the clock by which it is judged.
 //
-// A run only fills in a table of requests that is allocated beforehand and holds no pointers.
+// A run fills in a table of requests that is allocated beforehand and holds no pointers.
 // Percentiles, the audit and the history are all worked out from that table afterwards, which
 // keeps the generator's own garbage, page faults and disk writes out of the waits.
 package load
@@ -36,6 +37,7 @@ type Plan struct {
 	Hold       time.Duration // how long a hold lasts
 	Timeout    time.Duration // for a free client, and again for the answer
 
+	Impatient   bool    // an owner may make a call before its last is answered, as a second click does
 	OneGroup    bool    // all keys share a slot
 	HotRate     float64 // further requests a second, all for one seat, and reported apart
 	HotReads    float64 // share of those
@@ -81,12 +83,12 @@ func (p *Plan) Validate() error {
 	case p.Party < 1 || p.Party > coachSeats:
 		return fmt.Errorf("a party must be from 1 to %d seats, which is a coach", coachSeats)
 	case p.ValueBytes < valueBytesMin:
-		return fmt.Errorf("values must be at least %d bytes, to be unique", valueBytesMin)
+		return fmt.Errorf("values must be at least %d bytes, to name a booking and its buyer", valueBytesMin)
 	case p.Part < 0 || p.Part >= p.Parts:
 		return fmt.Errorf("there is no part %d of %d: parts count from 0", p.Part, p.Parts)
 	case float64(p.OnSales)*float64(p.Seats) > coachesMax*coachSeats/2:
 		return fmt.Errorf("there may be at most %d seats in all", coachesMax*coachSeats/2)
-	case p.requests()*(1+p.CoachReads*coachSeats) > math.MaxInt32:
+	case p.requests()*(1+p.CoachReads*coachSeats)+float64(p.OnSales*p.Seats/p.Parts) > 0.99*math.MaxInt32:
 		return errors.New("that is too many requests for one process to keep: shorten the run, or use more processes")
 	}
 	return nil
@@ -95,6 +97,8 @@ func (p *Plan) Validate() error {
 // Third returns the time, from the start, of the end of the nth third of the run.
 // Whatever disturbs a run does so at Third(1), and is undone at Third(2).
 func (p *Plan) Third(n int) time.Duration { return p.Duration * time.Duration(n) / 3 }
+
+func (p *Plan) preloadsHolds() bool { return !p.PreloadEnds.IsZero() }
 
 // requests estimates the length of this part's schedule.
 func (p *Plan) requests() float64 {

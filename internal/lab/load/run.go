@@ -36,11 +36,12 @@ type Run struct {
 
 	table     []request // the preload, and then the load in the order due
 	preloads  int
-	seen      []booking       // by reads of coaches
-	beliefs   []atomic.Uint32 // by seat: the booking last heard of
-	pacers    []chan uint32   // each holds its idle clients
+	preloadOf []row                   // by seat
+	owners    []atomic.Pointer[owner] // by seat: the last to get it
+	seen      []value                 // by reads of coaches, and by the sweep
+	pacers    []chan uint32           // each holds its idle clients
 	customers sync.Pool
-	swept     []sweptCoach
+	swept     []request
 
 	start   time.Duration // of the measured time, from the epoch
 	elapsed time.Duration // of the measured time: the plan's duration, unless it was cut short
@@ -57,7 +58,8 @@ func Prepare(ctx context.Context, plan Plan, store Store) (*Run, error) {
 	}
 	run := &Run{plan: plan, store: store, epoch: time.Now()}
 	run.seats = newSeats(&run.plan)
-	run.beliefs = make([]atomic.Uint32, run.seats.hot()+1)
+	run.owners = make([]atomic.Pointer[owner], run.seats.hot()+1)
+	clear(run.owners) // take the page faults now
 	run.schedule()
 	run.shareOutClients()
 	run.customers.New = run.newCustomer
@@ -130,7 +132,7 @@ func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
 		if now := run.now(); now-due <= run.plan.Timeout {
 			c := run.customers.Get().(*customer)
 			c.Caller, c.idle = int(caller), idle
-			c.send(booking(i+1), now)
+			c.send(row(i+1), now)
 		} else {
 			r.call, r.returned, r.outcome = now, now, history.Failed
 			run.count(r, errNeverSent)

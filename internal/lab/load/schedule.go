@@ -15,33 +15,69 @@ type request struct {
 	returned time.Duration // likewise
 
 	seat uint32
-	// other is the booking that a write expects, or that a read of one seat saw.
-	// For a read of a coach it is where in Run.seen the bookings are.
-	other  booking
+	// other is the value that an owner's call expects, or that a read of one seat saw. For a read of
+	// a coach it is where in Run.seen the values are, and for a new booking the checksum of its value.
+	other  value
 	client uint32 // from 1; 0 if it was never sent
 
 	seats   uint8
 	action  action
-	dice    uint8           // 0 to 99: picks a write's action, once the seat's state is known
-	outcome history.Outcome // 0 until it has ended
+	outcome history.Outcome // of the store's command; 0 until it has ended
+	told    news            // by the desk
 }
 
 func (r *request) end() uint32    { return r.seat + uint32(r.seats) }
 func (r *request) answered() bool { return r.outcome == history.OK || r.outcome == history.Refused }
+
+// narrowed returns a read as if it had asked for only one of its seats.
+func (r request) narrowed(place int) request {
+	r.action, r.seat, r.seats = readSeat, r.seat+uint32(place), 1
+	return r
+}
+
+// saw returns where a read keeps what it saw of one of its seats.
+func (run *Run) saw(r *request, place int) *value {
+	if r.action == readSeat {
+		return &r.other
+	}
+	return &run.seen[int(r.other)+place]
+}
+
+// ttl returns how long what the request writes is to last, or 0 for ever.
+func (run *Run) ttl(r *request) time.Duration {
+	switch {
+	case r.action == hold || r.action == extend:
+		return run.plan.Hold.Truncate(time.Millisecond)
+	case r.action == preload && run.plan.preloadsHolds():
+		return max(run.plan.PreloadEnds.Sub(run.epoch)-r.call, time.Millisecond).Truncate(time.Millisecond)
+	}
+	return 0
+}
 
 type action uint8
 
 const (
 	readSeat action = iota
 	readCoach
-	preload // sell, whatever is there
-	hold    // if the seats are free
-	extend  // this and the rest: if the seats have the expected booking
-	sell
+	preload // a booking made elsewhere, and copied in
+	hold    // this and the rest are the calls of a booking.Desk
+	extend  // this and the rest are an owner's
+	confirm
 	release
+	refund
 )
 
 func (a action) writes() bool { return a >= preload }
+
+// news is what a call's result says of its booking.
+type news uint8
+
+const (
+	toldNothing news = iota
+	toldHeld
+	toldSold
+	toldEnded
+)
 
 // schedule fills the table: first the preload, which books every seat, and then the load.
 // Every write starts out as a hold.
@@ -53,6 +89,9 @@ func (run *Run) schedule() {
 		_, end := seats.coach(seat)
 		party := min(1+random.Uint32N(uint32(plan.Party)), end-seat)
 		run.table = append(run.table, request{action: preload, seat: seat, seats: uint8(party)})
+		for range party {
+			run.preloadOf = append(run.preloadOf, row(len(run.table)))
+		}
 		seat += party
 	}
 	run.preloads = len(run.table)
@@ -70,7 +109,7 @@ func (run *Run) schedule() {
 		if due += time.Duration(math.Round(random.ExpFloat64() / rate * float64(time.Second))); due >= plan.Duration {
 			break
 		}
-		r := request{due: due, action: hold, dice: uint8(random.UintN(100)), seats: uint8(1 + random.IntN(plan.Party))}
+		r := request{due: due, action: hold, seats: uint8(1 + random.IntN(plan.Party))}
 		own, reads := plan.Part == 0, plan.HotReads
 		if random.Float64()*rate < plan.HotRate {
 			r.seat = seats.hot()
@@ -84,14 +123,14 @@ func (run *Run) schedule() {
 			continue
 		case x < reads*plan.CoachReads:
 			first, end := seats.coach(r.seat)
-			r.action, r.seat, r.seats, r.other = readCoach, first, uint8(end-first), booking(coachReads*coachSeats)
+			r.action, r.seat, r.seats, r.other = readCoach, first, uint8(end-first), value(coachReads*coachSeats)
 			coachReads++
 		case x < reads:
 			r.action, r.seats = readSeat, 1
 		}
 		run.table = append(run.table, r)
 	}
-	run.seen = make([]booking, coachReads*coachSeats)
+	run.seen = make([]value, coachReads*coachSeats)
 	clear(run.seen) // take the page faults now
 }
 

@@ -2,10 +2,7 @@ package load
 
 import (
 	"crypto/rand"
-	"encoding/binary"
-	"encoding/hex"
 	"fmt"
-	"strconv"
 	"strings"
 )
 
@@ -72,36 +69,4 @@ func (s *seats) appendKeys(keys []string, r *request) []string {
 		keys = append(keys, s.key(seat))
 	}
 	return keys
-}
-
-// A booking is the value that one request wrote, named by the request's place in the table, from 1.
-type booking uint32
-
-const (
-	free    booking = 0
-	garbled booking = 1<<32 - 1 // a value that no request wrote
-
-	valueBytesMin = 8
-)
-
-// String is the booking's name in a history. It can stand for the value there, which keeps
-// histories small, because every value read is compared in full with the one that was written.
-func (b booking) String() string {
-	if b == garbled {
-		return "garbled"
-	}
-	return "b" + strconv.FormatUint(uint64(b), 10)
-}
-
-// appendValue appends the booking's number, and then filler that depends on it.
-func (b booking) appendValue(to []byte, size int) []byte {
-	end := len(to) + size
-	var word [8]byte
-	binary.BigEndian.PutUint32(word[:], uint32(b))
-	to = hex.AppendEncode(to, word[:4])
-	for x := uint64(b); len(to) < end; {
-		x = (x^x>>29)*0xbf58476d1ce4e5b9 + 1
-		to = binary.LittleEndian.AppendUint64(to, x&0x1f1f1f1f1f1f1f1f|0x4040404040404040)
-	}
-	return to[:end]
 }

@@ -106,16 +106,30 @@ func (a *attack) drop() string {
 	return a.suffer(func(_ *member, c *fault.Conditions) { c.DropRate, c.ResetRate = 0.005, 0.001 }, faultLasts, fault.Dropped)
 }
 
-func (a *attack) loseReplies() string {
+// divert keeps a detour in force for a while, and returns once its calls have ended.
+func (a *attack) divert(d *detour) (calls, timedOut, unknown int64) {
 	a.detail = "clients"
-	s := a.losing
-	s.losing.Store(true)
+	a.router.inForce.Store(d)
 	a.wait(faultLasts)
-	s.losing.Store(false)
-	a.wait(lossyDeadline)
-	calls, timedOut, unknown := s.calls.Swap(0), s.timedOut.Swap(0), s.unknown.Swap(0)
+	a.router.inForce.Store(nil)
+	a.wait(detourDeadline)
+	return d.calls.Swap(0), d.timedOut.Swap(0), d.unknown.Swap(0)
+}
+
+func (a *attack) loseReplies() string {
+	calls, timedOut, unknown := a.divert(&a.router.lossy)
 	if timedOut == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%.1f%% of requests timed out; %d writes stayed unknown", 100*float64(timedOut)/float64(calls), unknown)
+}
+
+func (a *attack) deliverLate() string {
+	_, _, unknown := a.divert(&a.router.late)
+	a.wait(lateMax)
+	arrived := a.router.arrivedLate.Swap(0)
+	if arrived == 0 || unknown == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d writes arrived late; %d had been given up", arrived, unknown)
 }

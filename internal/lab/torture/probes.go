@@ -52,7 +52,7 @@ func (s *scene) startProbes(c *client.Client) {
 		s.probes.Go(func() {
 			k := counter{key: s.groups[i%len(s.groups)].key("lossy" + strconv.Itoa(i))}
 			for ; s.probing.Err() == nil; pause.For(s.probing, countEvery) {
-				s.increment(s.losing.lossy, &k)
+				s.increment(s.router.lossy.Client, &k)
 			}
 		})
 	}

@@ -76,7 +76,7 @@ func (t *tally) state(name, evidence string, args ...any) Promise {
 func (p *promises) list(r *Report) []Promise {
 	return []Promise{
 		p.linearizable.state("Every operation takes effect at one instant", "the checker's verdict on %d operations: %s", r.Operations, r.Verdict),
-		p.soldOnce.state("No seat is sold twice", "audit of %d writes that changed a seat", r.Load.Changed),
+		p.soldOnce.state("No seat is sold twice, and no sale is lost", "audit of %d writes that changed a seat", r.Load.Changed),
 		p.durable.state("An acknowledged write survives", "%d increments each found all that came before", p.durable.Checks),
 		p.once.state("A retried write applies once or not at all", "%d increments were resent or followed an unknown one", p.once.Checks),
 		p.fresh.state("No node answers with old data", "%d reads served to a client that asks every node", p.fresh.Checks),

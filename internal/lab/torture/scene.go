@@ -21,7 +21,7 @@ import (
 type scene struct {
 	cluster  *lab.Cluster
 	promises promises
-	losing   *losingStore
+	router   router
 	probes   sync.WaitGroup
 	probing  context.Context
 

@@ -61,7 +61,7 @@ type Plan struct {
 func DefaultLoad() load.Plan {
 	plan := load.Peak()
 	plan.Seats, plan.Rate = 100_000, 10_000
-	plan.Warmup, plan.Hold = 0, 2*time.Second
+	plan.Warmup, plan.Hold, plan.Impatient = 0, 2*time.Second, true
 	return plan
 }
 
@@ -158,18 +158,13 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load
 		return nil, err
 	}
 	defer prober.Close()
-	s.losing = &losingStore{}
-	if s.losing.sound, err = client.Dial(ctx, options); err != nil {
+	defer s.router.close()
+	if err := s.router.dial(ctx, options); err != nil {
 		return nil, err
 	}
-	defer s.losing.sound.Close()
-	if s.losing.lossy, err = dialLossy(ctx, options); err != nil {
-		return nil, err
-	}
-	defer s.losing.lossy.Close()
 
 	plan.Progress("Loading %d seats ...", plan.Load.Seats)
-	run, err := load.Prepare(ctx, plan.Load, s.losing)
+	run, err := load.Prepare(ctx, plan.Load, &s.router)
 	if err != nil {
 		return nil, err
 	}
