@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"disk", "peer", "gossip", "security", "check", "cluster/controller"},
 	{"cluster/view"},
 	{"gossip/news", "engine", "wal", "check/confirm", "check/replay", "check/search", "check/synth", "history/jepsen"},
-	{"core/group"},
+	{"core/group", "core/health"},
 	{"core/consensus", "kv"},
 	{"core/recovery"},
 	{"core/membership"},
@@ -45,7 +45,7 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"engine", "core/group", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire",
+		"engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire",
 		"cluster/controller", "cluster/view", "gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/health"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
 )
@@ -26,6 +27,8 @@ type World interface {
 	Send(to placement.NodeID, frame []byte)
 	// Reconnect hints that the connection to a node may be dead without knowing it.
 	Reconnect(to placement.NodeID)
+	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
+	Hangup(to placement.NodeID)
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
@@ -87,8 +90,8 @@ type Engine struct {
 
 	peers
 	storage
-	punctuality
-	draining bool
+	health health.Monitor
+	unfit  string // as last logged
 }
 
 type hosted struct {
@@ -101,7 +104,6 @@ type hosted struct {
 func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
-	e.fit = true
 	for _, s := range c.Stored {
 		e.start(s)
 	}
@@ -178,7 +180,7 @@ func (e *Engine) Vouch() {
 }
 
 // Drain has the node hand over every group that it leads, and avoid leading again.
-func (e *Engine) Drain() { e.draining = true }
+func (e *Engine) Drain() { e.health.Leave() }
 
 // Flush ends a turn.
 func (e *Engine) Flush() {
@@ -199,7 +201,7 @@ func (e *Engine) Flush() {
 }
 
 func (e *Engine) tick() {
-	e.tickPunctuality()
+	e.tickHealth()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
@@ -252,12 +254,9 @@ type Status struct {
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
-	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.unfitness(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.lateness}
+	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.health.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.health.Lateness()}
 	for _, h := range e.replicas {
 		s.Groups = append(s.Groups, h.Status())
-	}
-	if s.Unfit == "" && e.starved {
-		s.Unfit = starvedReason
 	}
 	return s
 }

@@ -12,16 +12,10 @@ import (
 const (
 	unsyncedBytesMax = 64 << 20
 	measureTicks     = 25 // each time, the loop waits for what is being applied aside
-	transfersMax     = 2
+	transfersMax     = 2  // to each peer, so that a sick one holds up no other
 
 	// spareBytesPerSecond is what snapshots may write merely to shorten the next start.
 	spareBytesPerSecond = 12 << 20
-
-	hangTime = 500 * time.Millisecond
-	// A disk crawls if even the best of its recent syncs took this long, and
-	// several times as long as most of its peers'.
-	crawlTime   = 15 * time.Millisecond
-	crawlFactor = 3
 )
 
 type storage struct {
@@ -31,15 +25,13 @@ type storage struct {
 	unsyncedBytes int
 	discards      []discard
 
-	syncs       uint64
-	syncTime    time.Duration
-	recentSyncs [8]time.Duration
+	syncs    uint64
+	syncTime time.Duration
 
 	stateBytes int64
 	logDebt    int64         // bytes of log that no snapshot has yet made up for
 	spareAt    time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
 	saving     *hosted       // whose snapshot is being written
-	transfers  int
 }
 
 // A Snapshot is a group's state at one position, on its way to this node's disk.
@@ -89,7 +81,7 @@ func (e *Engine) flushRecords() {
 // Synced says that the log is durable up to the batch, and how long that sync took.
 func (e *Engine) Synced(batch uint64, took time.Duration) {
 	e.synced = batch
-	e.recentSyncs[e.syncs%uint64(len(e.recentSyncs))] = took
+	e.health.Synced(took)
 	e.syncs, e.syncTime = e.syncs+1, e.syncTime+took
 	e.unsynced = slices.DeleteFunc(e.unsynced, func(u unsyncedBatch) bool {
 		if u.batch <= batch {
@@ -118,22 +110,6 @@ func (e *Engine) backedUp() bool { return e.unsyncedBytes > unsyncedBytesMax }
 
 func (e *Engine) full() bool { return e.MemoryBytesMax > 0 && e.stateBytes >= e.MemoryBytesMax }
 
-func (e *Engine) diskHangs() bool {
-	return len(e.unsynced) > 0 && e.now.Monotonic-e.unsynced[0].since > hangTime
-}
-
-func (e *Engine) bestSyncTime() time.Duration { return slices.Min(e.recentSyncs[:]) }
-
-func (e *Engine) diskCrawls() bool {
-	own, faster := e.bestSyncTime(), 0
-	for _, p := range e.neighbours {
-		if p.linked() && p.syncTime*crawlFactor < own {
-			faster++
-		}
-	}
-	return own >= crawlTime && faster > 0 && 2*faster >= len(e.neighbours)
-}
-
 // tickStorage takes snapshots one at a time, evenly spaced through the log, and
 // always of the group that holds back its oldest part. One round of them costs
 // the size of the state, so twice as much log is allowed for it. But a start must
@@ -156,12 +132,17 @@ func (e *Engine) tickStorage() {
 	}
 	e.logDebt = min(e.logDebt-share, roundBytes)
 	if h := e.oldest(); h != nil {
+		defer e.payForRestating(len(e.records))
 		if at := e.touch(h.id).Replica().Checkpoint(); at != nil {
 			e.saving, e.spareAt = h, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond)
 			e.World.Save(&Snapshot{h.id, at, h.State().Freeze()})
 		}
 	}
 }
+
+// payForRestating is for the records since the given length. A checkpoint writes the entries that are not
+// applied yet again. Those bytes put the next checkpoint off; were they to bring it on, it would never end.
+func (e *Engine) payForRestating(since int) { e.logDebt -= 2 * int64(len(e.records)-since) }
 
 func (e *Engine) oldest() (oldest *hosted) {
 	for _, h := range e.replicas {
@@ -175,21 +156,25 @@ func (e *Engine) oldest() (oldest *hosted) {
 // Saved ends what World.Save began.
 func (e *Engine) Saved(s *Snapshot, ok bool) {
 	if h := e.touch(s.Group); h == e.saving {
+		defer e.payForRestating(len(e.records))
 		h.Replica().Checkpointed(s.Checkpoint, ok)
 	}
 	e.saving = nil
 }
 
-func (h host) CanSendSnapshot() bool { return h.transfers < transfersMax }
+// CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
+func (h host) CanSendSnapshot(to placement.NodeID) bool {
+	return h.peer(to).transfers < transfersMax && h.health.Of(to).Stores
+}
 
 func (h host) SendSnapshot(install *consensus.Message) {
-	h.transfers++
+	h.peer(install.To.Node()).transfers++
 	h.World.Transfer(install, h.byGroup[install.Group].State().Freeze())
 }
 
 // Transferred ends what World.Transfer began.
 func (e *Engine) Transferred(install *consensus.Message, ok bool) {
-	e.transfers--
+	e.peer(install.To.Node()).transfers--
 	if h := e.touch(install.Group); h != nil {
 		h.Replica().SnapshotSent(install.To, ok)
 	}

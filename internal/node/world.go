@@ -22,6 +22,8 @@ type world struct{ *Node }
 func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(to, frame) }
 func (w world) Reconnect(to placement.NodeID)          { w.transport.Reconnect(to) }
 
+func (w world) Hangup(to placement.NodeID) { w.transport.Hangup(to) }
+
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
 		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)

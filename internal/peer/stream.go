@@ -161,6 +161,14 @@ func (t *Transport) Reconnect(to placement.NodeID) {
 	}
 }
 
+// Hangup closes the stream to a node, and throws away what waits to go on it, in the kernel too.
+func (t *Transport) Hangup(to placement.NodeID) {
+	if s := t.route(to).stream; s != nil {
+		s.socket.Abandon()
+		t.drop(s)
+	}
+}
+
 func (t *Transport) adoptDialled(s *stream) {
 	r := t.route(s.node)
 	switch r.dials--; {
@@ -168,9 +176,7 @@ func (t *Transport) adoptDialled(s *stream) {
 	case r.stream != nil && r.stream.dialledAt.After(s.dialledAt):
 		s.socket.Release()
 	default:
-		if r.stream != nil {
-			t.drop(r.stream)
-		}
+		t.Hangup(s.node)
 		queued := r.queued
 		r.stream, r.queued, t.byFD[s.socket.FD()] = s, nil, s
 		t.write(s, queued)

@@ -17,7 +17,14 @@ type link struct {
 	delay           time.Duration
 	straggle        float64 // the share of frames that are seconds late
 	lastArrival     time.Duration
+
+	bytesPerSecond int           // 0 for no limit
+	busyUntil      time.Duration // with what is queued
+	hangups        int
 }
+
+// abandon throws away what is queued.
+func (l *link) abandon() { l.busyUntil, l.hangups = 0, l.hangups+1 }
 
 type network struct {
 	links    [machinesMax + 1][machinesMax + 1]link
@@ -50,8 +57,24 @@ func (s *simulation) send(from *process, to *machine, frame []byte) {
 	if hold {
 		s.held = append(s.held, func() { s.arrive(to, arrive) })
 	} else {
-		s.carry(from.machine, to, arrive)
+		s.queue(from.machine, to, len(frame), arrive)
 	}
+}
+
+// queue has a frame wait its turn on a link that is throttled.
+func (s *simulation) queue(from, to *machine, bytes int, arrive func(*process)) {
+	l := s.link(from, to)
+	if l.bytesPerSecond == 0 {
+		s.carry(from, to, arrive)
+		return
+	}
+	hangups := l.hangups
+	l.busyUntil = max(l.busyUntil, s.now) + time.Duration(bytes)*sec/time.Duration(l.bytesPerSecond)
+	s.after(l.busyUntil-s.now, func() {
+		if l.hangups == hangups {
+			s.carry(from, to, arrive)
+		}
+	})
 }
 
 // carry takes something over a link, to whichever process is there when it arrives.

@@ -199,6 +199,11 @@ func (p *process) AwaitAside() {
 
 func (p *process) Reconnect(placement.NodeID) {}
 
+func (p *process) Hangup(to placement.NodeID) {
+	p.sim.link(p.machine, p.sim.machine(to)).abandon()
+	p.sim.hangUp(p.machine, p.sim.machine(to))
+}
+
 // Transfer may report a failure though the snapshot arrives, even much later.
 func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	s, to, reported := p.sim, p.sim.machine(install.To.Node()), false

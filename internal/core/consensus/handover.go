@@ -13,6 +13,16 @@ func (r *Replica) GiveWay() bool {
 	return r.Serving() && r.handOver(true)
 }
 
+// Resign ends a leadership without a word to anyone, and reports whether there was one.
+func (r *Replica) Resign() bool {
+	r.process()
+	led := r.lead != nil
+	if led {
+		r.startRaft()
+	}
+	return led
+}
+
 // handOver passes the leadership on if this node is unfit for it, or if the
 // map would have it elsewhere. It reports whether it began to.
 func (r *Replica) handOver(unfit bool) bool {
@@ -25,7 +35,8 @@ func (r *Replica) handOver(unfit bool) bool {
 	}
 	for i := range l.followers {
 		f := &l.followers[i]
-		health, preferred := r.host.Health(f.id.Node()), f.id.Node() == r.wanted.Leader
+		health := r.host.Health(f.id.Node())
+		preferred := f.id.Node() == r.wanted.Leader && int(r.shuffled(f.id)>>32%100) < health.Welcome
 		// When all are struggling, passing the group back and forth would only add to it.
 		better := health.Steady && (preferred || mustLeave) || health.Fit && going
 		if better && r.couldSucceed(f) && (l.successor == 0 || r.order(f.id) < r.order(l.successor)) {

@@ -161,8 +161,7 @@ func (r *Replica) tickLeader() {
 	}
 	if l.ticks%heartbeatTicks == 0 {
 		if !r.hasQuorum() {
-			r.process()
-			r.startRaft()
+			r.Resign()
 			return
 		}
 		if l.leases || l.wantedRound > r.Confirmed() {
@@ -174,7 +173,7 @@ func (r *Replica) tickLeader() {
 	}
 	r.raft.Tick()
 	r.process()
-	if r.Serving() && !r.handOver(!r.host.Health(r.host.Self()).Fit) {
+	if r.Serving() && !r.handOver(false) {
 		r.proposeForDoubters()
 		r.changeMembers()
 	}

@@ -150,11 +150,5 @@ func (s storage) Term(index uint64) (uint64, error) {
 	return s.log.termAt(index), nil
 }
 
-// Snapshot promises the state as it is now. The message that follows is sent
-// before anything more is applied; see Replica.process.
-func (s storage) Snapshot() (*pb.Snapshot, error) {
-	if !s.host.CanSendSnapshot() {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
-	return raftSnapshot(s.applied, &s.config), nil
-}
+// Snapshot promises the state as it is now; see sendPromisedSnapshot.
+func (s storage) Snapshot() (*pb.Snapshot, error) { return raftSnapshot(s.applied, &s.config), nil }

@@ -44,7 +44,7 @@ type Host interface {
 	// Synced is the newest batch that is safe on disk, with all before it.
 	Synced() (batch uint64)
 
-	CanSendSnapshot() bool
+	CanSendSnapshot(to placement.NodeID) bool
 	// SendSnapshot sends the machine's state as it is now, and leads to a call of SnapshotSent.
 	SendSnapshot(install *Message)
 	// DiscardSnapshots deletes files before the index once all written so far is synced.
@@ -55,9 +55,11 @@ type Host interface {
 // answer's correctness rests on it.
 type Health struct {
 	Linked  bool  // messages get through, both ways
-	Fit     bool  // it is linked, its disk keeps up, and it is not shutting down
+	Stores  bool  // its disk takes writes, as far as was last heard
+	Fit     bool  // it is linked, and has no reason to avoid leading
 	Leaving bool  // it is shutting down; known only of the host itself
-	Steady  bool  // it has been fit for a while, and is not short of CPU
+	Steady  bool  // it has been fit for a while
+	Welcome int   // the percentage of the groups that the map gives it that it would have back
 	Leases  bool  // it reads by lease, and keeps the promises that leases need
 	Wall    int64 // its wall clock in Unix milliseconds; 0 if never heard
 }

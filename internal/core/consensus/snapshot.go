@@ -46,12 +46,14 @@ func (r *Replica) TrimLog(bytesMax int64) {
 	r.log.trim(index, bytesMax)
 }
 
+// sendPromisedSnapshot may break the promise. The library then asks again after the next heartbeat.
 func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
-	if m.Snapshot.Metadata.GetIndex() != r.applied.Index {
-		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // promised in the midst of applying; it will ask again
+	to, appliedSince := membership.ID(m.GetTo()), m.Snapshot.Metadata.GetIndex() != r.applied.Index
+	if appliedSince || !r.host.CanSendSnapshot(to.Node()) {
+		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
-	r.sendSnapshot(membership.ID(m.GetTo()), m.GetTerm())
+	r.sendSnapshot(to, m.GetTerm())
 }
 
 func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
@@ -67,7 +69,7 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 	if f == nil || rejection.Index > acknowledged {
 		return false
 	}
-	if !f.restoring && r.applied.Index >= acknowledged && r.host.CanSendSnapshot() {
+	if !f.restoring && r.applied.Index >= acknowledged && r.host.CanSendSnapshot(f.id.Node()) {
 		f.restoring = true
 		r.sendSnapshot(f.id, r.term)
 	}

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// stepsPerNode is how many steps it takes a node to give away its share of the groups.
+const stepsPerNode = 12
+
+// tickHealth does what package health orders.
+func (e *Engine) tickHealth() {
+	var unsynced time.Duration
+	if len(e.unsynced) > 0 {
+		unsynced = e.now.Monotonic - e.unsynced[0].since
+	}
+	order := e.health.Tick(e.now.Monotonic-e.nextTick, unsynced)
+	if order.Jammed {
+		for _, h := range e.replicas {
+			if h.Replica().Resign() {
+				e.health.GaveWay()
+			}
+		}
+		for _, p := range e.neighbours {
+			e.World.Hangup(p.id)
+		}
+	}
+	e.giveAway(order.Steps * max(1, len(e.replicas)/placement.Replicas/stepsPerNode))
+
+	if unfit := e.health.Unfit(); unfit != e.unfit {
+		if unfit == "" {
+			e.Log.Info("this node is fit to lead again")
+		} else {
+			e.Log.Warn("this node avoids leading", "reason", unfit)
+		}
+		e.unfit = unfit
+	}
+}
+
+func (e *Engine) giveAway(groups int) {
+	for i := 0; i < len(e.replicas) && groups > 0; i++ {
+		if e.replicas[i].GiveWay() {
+			e.health.GaveWay()
+			groups--
+		}
+	}
+}
+
+func (h host) Health(node placement.NodeID) consensus.Health {
+	if node == h.Self() {
+		own := h.health.Own()
+		own.Leases, own.Wall = h.Leases, h.now.Wall
+		return own
+	}
+	p, its := h.peer(node), h.health.Of(node)
+	its.Leases = p.leases
+	if p.wall != 0 {
+		its.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
+	}
+	return its
+}
