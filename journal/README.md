@@ -14,6 +14,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [members.md](members.md) | changing members without losing the leader, and ending a move |
 | [recovery.md](recovery.md) | where the five seconds of an outage went |
 | [retries.md](retries.md) | a retry applies once |
+| [booking.md](booking.md) | selling a seat once, though requests come late |
 | [expiry.md](expiry.md) | when a hold ends |
 | [founding.md](founding.md) | founding a cluster exactly once |
 

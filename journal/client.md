@@ -61,4 +61,4 @@ share a slot. So plain `Go` promises no order, and a `Session` holds each call b
 keys have ended.
 
 One gap remains, and no client can close it: an attempt already sent for a write that ended *unknown* may take effect
-after the caller's next write. Conditions such as `IfEquals` are the guard.
+after the caller's next write. Conditions such as `IfEquals` are the guard. (Our own helpers then got theirs wrong: [booking.md](booking.md).)

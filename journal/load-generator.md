@@ -59,6 +59,7 @@ seat. A write on a free seat is a hold. On a taken seat, 35% are a rival's hold 
 owner's: extend, sell or release, each conditional on the booking. Every kind of write keeps the full
 skew, and 56% of the peak's writes change something. The share falls as more writes race for one
 seat: it was 35% in a surge to 1M a second, and 3% with 200 clients on a single seat.
+[booking.md](booking.md#making-the-load-use-it) says how this mix changed when the load took up the users' own calls.
 
 At 2,000 and at 8,000 requests a second, the same plan left exactly as many seats taken on Tappet,
 Redis and etcd (49,707 and 49,141 of 50,000), a fair sign that the three drivers do the same thing
