@@ -10,7 +10,6 @@ import (
 // A blur builds a looser problem, in which all values that the core does not test for are one.
 // The writes that deal only in those become a handful on each key, free to happen any number of
 // times. Every real order survives that, but there are far fewer orders to rule out.
-// It does not suit increments, which tell all numbers apart.
 type blur struct {
 	problem    *search.Problem
 	tested     map[string]bool
@@ -27,18 +26,24 @@ type backgroundKind struct {
 
 const blurredValue = "longer than any value in a record"
 
+// blurs leaves out increments and appends, which tell all values apart, and transactions.
+func blurs(write *history.Op) bool {
+	return write.Kind == history.Set || write.Kind == history.Del || write.Kind == history.Expire
+}
+
 func newBlur(problem *search.Problem) *blur {
 	return &blur{problem: problem, tested: map[string]bool{}, kinds: map[backgroundKind]int{}}
 }
 
 // note must see all of the core before add sees anything.
 func (b *blur) note(op *history.Op) {
-	if op.If == history.IfEquals || op.If == history.IfDiffers {
-		b.tested[op.Expect] = true
-	}
-	for _, v := range op.Saw {
-		if v.Present {
-			b.tested[v.Text] = true
+	for i := range op.Keys {
+		step := op.Step(i)
+		if step.If.Compares() {
+			b.tested[step.Expect] = true
+		}
+		if step.Saw.Present {
+			b.tested[step.Saw.Text] = true
 		}
 	}
 }
@@ -55,7 +60,7 @@ func (b *blur) add(id int, op *history.Op, role search.Role) {
 	}
 	if op.If == history.IfDiffers && !b.tested[op.Expect] {
 		op.If = history.Always
-	} else if op.If == history.IfEquals || op.If == history.IfDiffers {
+	} else if op.If.Compares() {
 		blur(&op.Expect)
 	}
 	for k := range op.Values {

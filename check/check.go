@@ -95,6 +95,7 @@ func Files(ctx context.Context, paths []string, options Options) (Result, error)
 // A checker is one check under way.
 type checker struct {
 	Options
+	encoder
 	spool *spool
 
 	stage       atomic.Pointer[string]
@@ -118,9 +119,8 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	c.begin("reading", in.size())
 	defer c.reportProgress()()
 
-	c.spool = newSpool(c.MemoryBytesMax / 8)
+	err := c.read(ctx, in)
 	defer c.spool.close()
-	err := forEachChunk(ctx, in, &c.done, c.spool.add)
 	if ctx.Err() != nil {
 		return Result{Unfinished: []Unfinished{{Reason: whyEnded(ctx) + " while the history was being read"}}}, nil
 	} else if errors.Is(err, errSpool) {
@@ -144,6 +144,20 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 		result.Verdict = Valid
 	}
 	return result, nil
+}
+
+func (c *checker) read(ctx context.Context, in input) error {
+	for {
+		c.spool = newSpool(c.MemoryBytesMax/8, c.encoder)
+		err := forEachChunk(ctx, in, &c.done, c.spool.add)
+		if !errors.Is(err, errAppends) {
+			c.Initial = cmp.Or(c.Initial, in.initial())
+			return err
+		}
+		c.spool.close()
+		c.verbatim = true
+		c.begin("reading", in.size())
+	}
 }
 
 const (

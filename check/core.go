@@ -37,7 +37,7 @@ func (c *checker) prove(ctx context.Context, r *refutation) error {
 		ClockError: c.ClockError, ClockRateError: c.ClockRateError,
 	}
 	if !c.Initial.Any {
-		claim.Initial = new(recorded(c.Initial.Value))
+		claim.Initial = new(c.recorded(c.Initial.Value))
 	}
 	return confirm.Verify(confirming, r.records, claim, min(c.MemoryBytesMax/4, 256<<20))
 }
@@ -220,26 +220,26 @@ func (r *refutation) sources(core []int) []int {
 
 // found returns the value that op must have found in its k-th key, if that is one that is present.
 func found(op *history.Op, k int) history.Value {
-	switch {
-	case len(op.Saw) > 0 && op.Kind == history.Incr && op.Outcome == history.OK:
-		n, _ := strconv.ParseInt(op.Saw[k].Text, 10, 64)
-		return history.Some(strconv.FormatInt(n-op.Step(k).By, 10))
-	case len(op.Saw) > 0:
-		return op.Saw[k]
-	case op.If == history.IfEquals && op.Outcome == history.OK:
-		return history.Some(op.Expect)
+	switch step := op.Step(k); {
+	case step.Shown && step.Kind == history.Incr && op.Outcome == history.OK:
+		n, _ := strconv.ParseInt(step.Saw.Text, 10, 64)
+		return history.Some(strconv.FormatInt(n-step.By, 10))
+	case step.Shown:
+		return step.Saw
+	case step.If == history.IfEquals && op.Outcome == history.OK:
+		return history.Some(step.Expect)
 	}
 	return history.Value{}
 }
 
 // wrote returns what op put in its k-th key, if that is known.
 func wrote(op *history.Op, k int) history.Value {
-	switch {
+	switch step := op.Step(k); {
 	case op.Outcome == history.Refused:
-	case op.Kind == history.Set:
-		return history.Some(op.Values[k])
-	case op.Kind == history.Incr && len(op.Saw) > 0:
-		return op.Saw[k]
+	case step.Kind == history.Set:
+		return history.Some(step.Value)
+	case step.Kind == history.Incr:
+		return step.Saw
 	}
 	return history.Value{}
 }

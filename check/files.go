@@ -20,12 +20,19 @@ type filesInput struct {
 	paths  []string
 	copies []*os.File // of those that can be read only once
 	format Format
-	jepsen atomic.Bool
+	jepsen *jepsen.History // if that is what the file is
 }
 
 func (in *filesInput) parts() int           { return len(in.paths) }
 func (in *filesInput) name(part int) string { return in.paths[part] }
-func (in *filesInput) untimed() bool        { return in.jepsen.Load() }
+func (in *filesInput) untimed() bool        { return in.jepsen != nil }
+
+func (in *filesInput) initial() Initial {
+	if in.jepsen == nil {
+		return Initial{}
+	}
+	return Initial{Value: in.jepsen.Initial}
+}
 
 func (in *filesInput) size() (bytes int64) {
 	for _, path := range in.paths {
@@ -94,6 +101,9 @@ func temporaryFile() (*os.File, error) {
 }
 
 func (in *filesInput) read(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error {
+	if in.jepsen != nil {
+		return opsInput(in.jepsen.Ops).read(ctx, part, nil, emit)
+	}
 	path := in.paths[part]
 	file, err := in.open(ctx, part, bytes)
 	if err != nil {
@@ -133,7 +143,6 @@ func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, bl
 	if len(in.paths) > 1 {
 		return fmt.Errorf("%s: a Jepsen history has no times to merge by; check one file at a time", in.paths[part])
 	}
-	in.jepsen.Store(true)
 	var text strings.Builder
 	var err error
 	for ; err == nil; block, err = reader.Next() {
@@ -146,6 +155,12 @@ func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, bl
 	if err != nil {
 		return err
 	}
+	for i := range h.Ops {
+		if err := h.Ops[i].Validate(); err != nil {
+			return &history.Error{File: in.paths[part], Line: h.Ops[i].Line, Err: err}
+		}
+	}
+	in.jepsen = &h
 	return opsInput(h.Ops).read(ctx, part, nil, emit)
 }
 

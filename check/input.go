@@ -28,7 +28,8 @@ type input interface {
 	size() int64
 	// read emits the chunks of a part in order, and counts its bytes.
 	read(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
-	untimed() bool // its times are only places in an order
+	initial() Initial // what its keys start with, unless the caller says
+	untimed() bool    // its times are only places in an order
 }
 
 // A chunk is some thousands of operations, yet to be parsed.
@@ -77,10 +78,11 @@ func precedes(a, b error) bool {
 
 type opsInput []history.Op
 
-func (opsInput) parts() int      { return 1 }
-func (opsInput) name(int) string { return "history" }
-func (opsInput) size() int64     { return 0 }
-func (opsInput) untimed() bool   { return false }
+func (opsInput) parts() int       { return 1 }
+func (opsInput) name(int) string  { return "history" }
+func (opsInput) size() int64      { return 0 }
+func (opsInput) initial() Initial { return Initial{} }
+func (opsInput) untimed() bool    { return false }
 
 func (in opsInput) read(ctx context.Context, part int, _ *atomic.Int64, emit func(chunk)) error {
 	const chunkOps = 8192

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -40,55 +41,71 @@ func (w world) next(e event) (world, bool) {
 		return w, true
 	}
 	after, op := w.run(e.op)
-	return after, !e.op.Answered() || op.Outcome == e.op.Outcome && (len(e.op.Saw) == 0 || slices.Equal(op.Saw, e.op.Saw))
+	right := op.Outcome == e.op.Outcome
+	for i := range op.Keys {
+		right = right && (!e.op.Step(i).Shown || op.Step(i).Saw == e.op.Step(i).Saw)
+	}
+	return after, right || !e.op.Answered()
 }
 
 // run returns the world after op, and op with the answer that a correct store gives.
-func (w world) run(op history.Op) (world, history.Op) {
-	before := w
+func (w world) run(asked history.Op) (world, history.Op) {
+	before, op := w, asked.Clone()
 	op.Outcome, op.Saw = history.OK, nil
-	for _, key := range op.Keys {
-		v := w.values[keyIndex(key)]
-		op.Saw = append(op.Saw, v)
-		equal := v.Present && v.Text == op.Expect
+	for i, key := range op.Keys {
+		step, v := asked.Step(i), w.values[keyIndex(key)]
+		equal := v.Present && v.Text == step.Expect
 		if ![...]bool{
 			history.Always: true, history.IfAbsent: !v.Present, history.IfPresent: v.Present,
 			history.IfEquals: equal, history.IfDiffers: !equal,
-		}[op.If] {
+		}[step.If] {
 			op.Outcome = history.Refused
 		}
-	}
-	if op.Outcome == history.Refused {
-		return before, op
 	}
 	lease := 0
 	if op.TTL > 0 {
 		lease = op.Line
 	}
 	for i, key := range op.Keys {
-		k := keyIndex(key)
-		switch v := before.values[k]; op.Kind {
-		case history.Set:
-			if w.values[k] = history.Some(op.Values[i]); !op.KeepTTL {
+		k, step := keyIndex(key), asked.Step(i)
+		v := w.values[k]
+		switch {
+		case op.Outcome == history.Refused:
+		case step.Kind == history.Set:
+			if w.values[k] = history.Some(step.Value); !op.KeepTTL {
 				w.leases[k] = lease
 			}
-		case history.Del:
+		case step.Kind == history.Del:
 			w.values[k], w.leases[k] = history.Value{}, 0
-		case history.Expire:
-			if v.Present {
-				w.leases[k] = lease
-			}
-		case history.Incr:
+		case step.Kind == history.Expire && v.Present:
+			w.leases[k] = lease
+		case step.Kind == history.Append:
+			w.values[k] = history.Some(v.Text + step.Value)
+		case step.Kind == history.Incr:
 			n, err := strconv.Atoi(v.Text)
 			if v.Present && err != nil {
-				op.Outcome, op.Saw = history.Failed, nil
-				return before, op
+				return before, unanswered(asked, history.Failed)
 			}
-			w.values[k] = history.Some(strconv.Itoa(n + int(op.By)))
-			op.Saw[i] = w.values[k]
+			v = history.Some(strconv.Itoa(n + int(step.By)))
+			w.values[k] = v
+		}
+		if op.Kind != history.Txn {
+			op.Saw = append(op.Saw, v)
+		} else if op.Outcome == history.OK {
+			op.Steps[i].Saw, op.Steps[i].Shown = v, true
 		}
 	}
 	return w, op
+}
+
+// unanswered returns op with another outcome, and with nothing seen.
+func unanswered(op history.Op, outcome history.Outcome) history.Op {
+	op = op.Clone()
+	op.Outcome, op.Saw = outcome, nil
+	for i := range op.Steps {
+		op.Steps[i].Saw, op.Steps[i].Shown = history.Value{}, false
+	}
+	return op
 }
 
 func (e *event) end() int64 {
@@ -233,19 +250,30 @@ func everyStart(events []event, expiring [3]bool) []world {
 // startingValues returns one of each kind of value that the events can tell apart in key k.
 func startingValues(events []event, k int) (texts []string) {
 	var sums []int
+	var suffixes []string
 	for _, e := range events {
 		for i, key := range e.op.Keys {
 			if keyIndex(key) != k {
 				continue
 			}
-			if texts = append(texts, "1000000"); e.op.Expect != "" {
-				texts = append(texts, e.op.Expect)
+			step := e.op.Step(i)
+			if texts = append(texts, "1000000"); step.If.Compares() {
+				texts = append(texts, step.Expect)
 			}
-			if len(e.op.Saw) > 0 && e.op.Saw[i].Present {
-				texts = append(texts, e.op.Saw[i].Text)
+			if step.Saw.Present {
+				texts = append(texts, step.Saw.Text)
 			}
-			if e.op.Kind == history.Incr {
-				sums = append(sums, int(e.op.By))
+			if step.Kind == history.Incr {
+				sums = append(sums, int(step.By))
+			} else if step.Kind == history.Append {
+				suffixes = append(suffixes, step.Value)
+			}
+		}
+	}
+	for i := 0; i < len(texts); i++ {
+		for _, suffix := range suffixes {
+			if before, ends := strings.CutSuffix(texts[i], suffix); ends && !slices.Contains(texts, before) {
+				texts = append(texts, before)
 			}
 		}
 	}

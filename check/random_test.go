@@ -35,7 +35,10 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 		{history.Get, history.Set, history.Set, history.Del, history.Expire},
 		{history.Get, history.Incr},
 		{history.Get, history.Set, history.Del, history.Incr, history.Expire},
-	}[r.IntN(5)]
+		{history.Get, history.Append, history.Append},
+		{history.Get, history.Set, history.Del, history.Append, history.Incr, history.Expire},
+	}[r.IntN(7)]
+	transactions := pick(0, 0, 0.5, 1)
 	keys := []string{"a", "b", "c"}[:int(pick(1, 1, 2, 2, 3))]
 	conditional, seats, expiring, shows := pick(0, 0.5, 1), chance(0.5), pick(0, 0, 0.3, 0.8), pick(0, 0.5, 1)
 	unknown, repeats, unevenSteps, width := pick(0, 0.1, 0.3), pick(0, 0, 0.3, 1), chance(0.3), 1+r.IntN(8)
@@ -54,63 +57,100 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 		}
 	}
 	anyText := func() string { return texts[max(len(texts)-1-r.IntN(4), 0)] }
-	for line := range 2 + r.IntN(11) {
-		now += int64(r.IntN(3))
-		if lease := w.leases[r.IntN(len(keys))]; lease != 0 && ops[lease-1].Call+int64(ops[lease-1].TTL) <= now && chance(0.6) {
-			w, _ = w.next(event{lease: lease})
-		}
-		op := history.Op{Line: line + 1, Kind: kinds[r.IntN(len(kinds))], Call: now - int64(r.IntN(width)), Return: now + int64(r.IntN(width))}
-		for op.Keys == nil || len(keys) > 1 && len(op.Keys) < 3 && chance(0.4) {
-			op.Keys = append(op.Keys, keys[r.IntN(len(keys))])
-		}
-		distinct := slices.Compact(slices.Sorted(slices.Values(op.Keys)))
-		if op.Kind == history.Incr {
-			op.Keys = distinct
-		}
-		if op.Kind != history.Get && chance(conditional) {
+	// draw returns a request of one kind.
+	draw := func(line int, kind history.Kind, keys []string) history.Op {
+		op := history.Op{Kind: kind, Keys: keys}
+		if kind != history.Get && chance(conditional) {
 			op.If = history.Condition(1 + r.IntN(4))
 			if seats {
 				op.If = []history.Condition{history.IfAbsent, history.IfEquals}[r.IntN(2)]
 			}
 			if op.If >= history.IfEquals {
-				op.Expect = cmp.Or(w.values[keyIndex(op.Keys[0])].Text, anyText())
+				op.Expect = cmp.Or(w.values[keyIndex(keys[0])].Text, anyText())
 				if chance(0.3) {
 					op.Expect = anyText()
 				}
 			}
 		}
-		switch op.Kind {
+		switch kind {
 		case history.Set:
 			texts = append(texts, "v"+strconv.Itoa(line))
-			for range op.Keys {
+			for range keys {
 				op.Values = append(op.Values, texts[len(texts)-1])
 				if chance(repeats) {
 					op.Values[len(op.Values)-1] = cmp.Or(op.Expect, texts[r.IntN(3)])
 				}
 			}
-			op.KeepTTL = expiring > 0 && chance(0.2)
+		case history.Append:
+			for range keys {
+				op.Values = append(op.Values, "+"+strconv.Itoa(line)+".")
+				if chance(repeats) {
+					op.Values[len(op.Values)-1] = oneOf(r, "x", "x", "xx", "")
+				}
+			}
 		case history.Incr:
 			if op.By = 1; unevenSteps {
 				op.By = int64(pick(-1, 0, 1, 2, 2, 3))
 				op.ByZero = op.By == 0
 			}
 		}
+		return op
+	}
+	drawTransaction := func(line int) history.Op {
+		op := history.Op{Kind: history.Txn}
+		for range 1 + r.IntN(4) {
+			one := draw(line, oneOf(r, kinds...), []string{oneOf(r, keys...)})
+			more := op.Clone()
+			more.Keys, more.Steps, more.Outcome = append(more.Keys, one.Keys[0]), append(more.Steps, one.Step(0)), history.Unknown
+			if more.Validate() == nil {
+				op = more
+			}
+		}
+		return op
+	}
+	for line := range 2 + r.IntN(11) {
+		now += int64(r.IntN(3))
+		if lease := w.leases[r.IntN(len(keys))]; lease != 0 && ops[lease-1].Call+int64(ops[lease-1].TTL) <= now && chance(0.6) {
+			w, _ = w.next(event{lease: lease})
+		}
+		var op history.Op
+		if chance(transactions) {
+			op = drawTransaction(line)
+		}
+		var repeatsKey bool
+		if op.Keys == nil {
+			var named []string
+			for named == nil || len(keys) > 1 && len(named) < 3 && chance(0.4) {
+				named = append(named, oneOf(r, keys...))
+			}
+			kind, distinct := oneOf(r, kinds...), slices.Compact(slices.Sorted(slices.Values(named)))
+			if kind == history.Incr || kind == history.Append {
+				named = distinct
+			}
+			op, repeatsKey = draw(line, kind, named), len(distinct) < len(named)
+		}
+		op.Line, op.Call, op.Return = line+1, now-int64(r.IntN(width)), now+int64(r.IntN(width))
+		op.KeepTTL = op.Kind == history.Set && expiring > 0 && chance(0.2)
 		if (op.Kind == history.Set && !op.KeepTTL || op.Kind == history.Expire) && chance(expiring) {
 			op.TTL = time.Duration(1 + r.IntN(8))
 		}
 
 		after, op := w.run(op)
-		if op.Kind == history.Incr && len(op.Saw) > 0 && op.Saw[0].Present {
-			texts = append(texts, op.Saw[0].Text)
+		for i, key := range op.Keys {
+			kind := op.Step(i).Kind
+			if kind == history.Incr || kind == history.Append {
+				texts = append(texts, after.values[keyIndex(key)].Text)
+			}
+			if op.Kind == history.Txn && kind != history.Get && !chance(shows) {
+				op.Steps[i].Saw, op.Steps[i].Shown = history.Value{}, false
+			}
 		}
-		if op.Kind != history.Get && !chance(shows) && (op.Kind != history.Incr || chance(0.2)) {
-			op.Saw = nil
-		}
-		if op.Kind != history.Get && len(distinct) < len(op.Keys) {
+		if op.Kind != history.Get && (repeatsKey || !chance(shows) && (op.Kind != history.Incr || chance(0.2))) {
 			op.Saw = nil
 		}
 		if chance(unknown) {
-			op.Outcome, op.Saw, op.Return = history.Unknown, nil, op.Call
+			op = unanswered(op, history.Unknown)
+			op.Return = op.Call
 		}
 		if op.Outcome != history.Unknown || chance(0.5) {
 			w = after
@@ -118,6 +158,9 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 		ops = append(ops, op)
 	}
 
+	wrongValue := func() history.Value {
+		return oneOf(r, history.Value{}, history.Some(oneOf(r, texts...)), history.Some(oneOf(r, texts...)))
+	}
 	for range r.IntN(4) {
 		switch op := &ops[r.IntN(len(ops))]; {
 		case !op.Answered():
@@ -125,13 +168,16 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 			op.Call += int64(r.IntN(11) - 5)
 			op.Return = op.Call + int64(r.IntN(2))
 		case len(op.Saw) > 0 && chance(0.8):
-			op.Saw[r.IntN(len(op.Saw))] = []history.Value{{}, history.Some(texts[r.IntN(len(texts))])}[min(r.IntN(3), 1)]
-		case op.If != history.Always:
-			op.Outcome, op.Saw = history.OK+history.Refused-op.Outcome, nil
+			op.Saw[r.IntN(len(op.Saw))] = wrongValue()
+		case op.Kind == history.Txn && op.Outcome == history.OK && chance(0.7):
+			step := &op.Steps[r.IntN(len(op.Steps))]
+			step.Saw, step.Shown = wrongValue(), true
+		case op.Conditional() && (op.Kind != history.Txn || op.Outcome == history.OK):
+			*op = unanswered(*op, history.OK+history.Refused-op.Outcome)
 		case op.TTL > 0:
 			op.TTL += 5
 		default:
-			op.Outcome, op.Saw = history.Failed, nil
+			*op = unanswered(*op, history.Failed)
 		}
 	}
 	return ops, initial

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -19,10 +20,21 @@ const verbatimBytesMax = 20
 const (
 	flagKeepTTL = 1 << iota
 	flagTTL
-	flagSaw
 )
 
-func appendRecord(b []byte, op *history.Op, part int, keys []uint32) []byte {
+// An encoder makes records.
+type encoder struct {
+	// verbatim keeps long values whole, as appending needs.
+	verbatim bool
+}
+
+func appends(op *history.Op) bool {
+	return op.Kind == history.Append || slices.ContainsFunc(op.Steps, func(s history.Step) bool { return s.Kind == history.Append })
+}
+
+func hasValue(kind history.Kind) bool { return kind == history.Set || kind == history.Append }
+
+func (e encoder) appendRecord(b []byte, op *history.Op, part int, keys []uint32) []byte {
 	var flags byte
 	if op.KeepTTL {
 		flags |= flagKeepTTL
@@ -30,48 +42,58 @@ func appendRecord(b []byte, op *history.Op, part int, keys []uint32) []byte {
 	if op.TTL > 0 {
 		flags |= flagTTL
 	}
-	if op.Answered() && len(op.Saw) > 0 {
-		flags |= flagSaw
-	}
-	b = append(b, byte(op.Kind)|byte(op.If)<<4, byte(op.Outcome)|flags<<4)
+	b = append(b, byte(op.Outcome)|flags<<4)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(part)), uint64(op.Line))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(op.Call)), uint64(op.Return-op.Call))
 	if op.TTL > 0 {
 		b = binary.AppendUvarint(b, uint64(op.TTL))
 	}
-	if op.Kind == history.Incr {
-		b = binary.AppendUvarint(b, uint64(op.Step(0).By))
-	}
-	if op.If.Compares() {
-		b = appendValue(b, history.Some(op.Expect))
-	}
-	b = binary.AppendUvarint(b, uint64(len(keys)))
+	b = binary.AppendUvarint(append(b, byte(op.Kind)), uint64(len(keys)))
 	for i, key := range keys {
-		b = binary.AppendUvarint(b, uint64(key))
-		if op.Kind == history.Set {
-			b = appendValue(b, history.Some(op.Values[i]))
+		step := op.Step(i)
+		if i == 0 || op.Kind == history.Txn { // the steps of any other are alike
+			b = e.appendRequest(b, step)
 		}
-		if flags&flagSaw != 0 {
-			b = appendValue(b, op.Saw[i])
+		b = binary.AppendUvarint(b, uint64(key))
+		if hasValue(step.Kind) {
+			b = e.appendValue(b, history.Some(step.Value))
+		}
+		if step.Shown {
+			b = e.appendValue(b, step.Saw)
 		}
 	}
 	return b
 }
 
-func appendValue(b []byte, v history.Value) []byte {
+func (e encoder) appendRequest(b []byte, step history.Step) []byte {
+	head := byte(step.Kind) | byte(step.If)<<4
+	if step.Shown {
+		head |= 1 << 7
+	}
+	b = append(b, head)
+	if step.Kind == history.Incr {
+		b = binary.AppendUvarint(b, uint64(step.By))
+	}
+	if step.If.Compares() {
+		b = e.appendValue(b, history.Some(step.Expect))
+	}
+	return b
+}
+
+func (e encoder) appendValue(b []byte, v history.Value) []byte {
 	switch {
 	case !v.Present:
 		return append(b, 0)
-	case len(v.Text) <= verbatimBytesMax:
-		return append(append(b, byte(len(v.Text)+1)), v.Text...)
+	case len(v.Text) <= verbatimBytesMax || e.verbatim:
+		return append(binary.AppendUvarint(b, uint64(len(v.Text)+1)), v.Text...)
 	}
 	digest := xxh3.HashString128(v.Text).Bytes()
 	return append(append(append(b, 1+verbatimBytesMax+1), v.Text[:5]...), digest[:]...)
 }
 
 // recorded returns v as a record holds it.
-func recorded(v history.Value) history.Value {
-	d := decoder(appendValue(nil, v))
+func (e encoder) recorded(v history.Value) history.Value {
+	d := decoder(e.appendValue(nil, v))
 	return d.value()
 }
 
@@ -81,45 +103,73 @@ type records struct {
 	starts []int
 	names  []string // of all keys, by number
 	op     history.Op
-	part   int // of op
+	part   int      // of op
+	keys   []uint32 // of op
 }
 
 func (r *records) Len() int { return len(r.starts) }
 
 // Op decodes operation i over the one before.
-func (r *records) Op(i int) *history.Op {
-	d, op := decoder(r.data[r.starts[i]:]), &r.op
-	flags := d[1] >> 4
+func (r *records) Op(i int) *history.Op { return r.decode(r.data[r.starts[i]:]) }
+
+func (r *records) decode(d decoder) *history.Op {
+	op, head := &r.op, d.take(1)[0]
 	*op = history.Op{
-		Kind: history.Kind(d[0] & 15), If: history.Condition(d[0] >> 4), Outcome: history.Outcome(d[1] & 15),
-		KeepTTL: flags&flagKeepTTL != 0, Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0],
+		Outcome: history.Outcome(head & 15), KeepTTL: head>>4&flagKeepTTL != 0,
+		Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], Steps: op.Steps[:0],
 	}
-	d = d[2:]
 	r.part, op.Line, op.Call = int(d.number()), int(d.number()), d.number()
 	op.Return = op.Call + d.number()
-	if flags&flagTTL != 0 {
+	if head>>4&flagTTL != 0 {
 		op.TTL = time.Duration(d.number())
 	}
-	if op.Kind == history.Incr {
-		op.By = d.number()
-		op.ByZero = op.By == 0
-	}
-	if op.If.Compares() {
-		op.Expect = d.value().Text
-	}
-	for range d.number() {
-		op.Keys = append(op.Keys, r.names[d.number()])
-		if op.Kind == history.Set {
-			op.Values = append(op.Values, d.value().Text)
+	op.Kind, r.keys = history.Kind(d.take(1)[0]), r.keys[:0]
+	var step history.Step
+	for i := range d.number() {
+		if i == 0 || op.Kind == history.Txn {
+			step = d.request()
 		}
-		if flags&flagSaw != 0 {
-			op.Saw = append(op.Saw, d.value())
+		key := uint32(d.number())
+		op.Keys, r.keys = append(op.Keys, r.names[key]), append(r.keys, key)
+		if hasValue(step.Kind) {
+			step.Value = d.value().Text
 		}
+		if step.Shown {
+			step.Saw = d.value()
+		}
+		addStep(op, step)
 	}
 	return op
 }
 
+// addStep is the reverse of op.Step.
+func addStep(op *history.Op, step history.Step) {
+	if op.Kind == history.Txn {
+		op.Steps = append(op.Steps, step)
+		return
+	}
+	op.If, op.Expect, op.By, op.ByZero = step.If, step.Expect, step.By, step.Kind == history.Incr && step.By == 0
+	if hasValue(step.Kind) {
+		op.Values = append(op.Values, step.Value)
+	}
+	if step.Shown {
+		op.Saw = append(op.Saw, step.Saw)
+	}
+}
+
 type decoder []byte
+
+func (d *decoder) request() history.Step {
+	head := d.take(1)[0]
+	step := history.Step{Kind: history.Kind(head & 15), If: history.Condition(head >> 4 & 7), Shown: head>>7 != 0}
+	if step.Kind == history.Incr {
+		step.By = d.number()
+	}
+	if step.If.Compares() {
+		step.Expect = d.value().Text
+	}
+	return step
+}
 
 func (d *decoder) number() int64 {
 	n, size := binary.Uvarint(*d)
@@ -134,7 +184,7 @@ func (d *decoder) take(n int) []byte {
 }
 
 func (d *decoder) value() history.Value {
-	size := int(d.take(1)[0])
+	size := int(d.number())
 	if size == 0 {
 		return history.Value{}
 	}

@@ -21,7 +21,7 @@ type refutation struct {
 	records  *records
 	spans    []span
 	writes   []int           // all that may matter to the core and its subsets
-	counts   bool            // some write is an increment
+	sharp    bool            // some write is of a kind that cannot be blurred
 	expiring map[string]bool // keys that are ever given an expiry
 }
 
@@ -38,12 +38,12 @@ func newRefutation(config search.Config, records *records) *refutation {
 	r := &refutation{config: config, records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}}
 	for i := range r.spans {
 		op := records.Op(i)
-		r.spans[i] = span{op.Call, math.MaxInt64, op.Answered(), op.Kind != history.Get && op.Outcome != history.Refused}
+		r.spans[i] = span{op.Call, math.MaxInt64, op.Answered(), op.Writes()}
 		if op.Answered() {
 			r.spans[i].to = op.Return
 		}
 		if r.spans[i].writes {
-			r.writes, r.counts = append(r.writes, i), r.counts || op.Kind == history.Incr
+			r.writes, r.sharp = append(r.writes, i), r.sharp || !blurs(op)
 			for _, key := range op.Keys {
 				if op.TTL > 0 {
 					r.expiring[key] = true
@@ -184,7 +184,7 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 		}
 	}
 
-	if !r.counts {
+	if !r.sharp {
 		b := newBlur(search.New(config, len(core), len(core)))
 		b.tested[r.config.Start("").Value.Text] = true
 		for _, i := range core {

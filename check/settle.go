@@ -25,7 +25,7 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}
 	answer := problem.Solve(ctx, limits)
 	if answer.Outcome == search.Ordered {
-		start := recorded(c.Initial.Value)
+		start := c.recorded(c.Initial.Value)
 		initial := func(string) history.Value { return start }
 		if c.Initial.Any {
 			initial = func(key string) history.Value { return answer.Chosen[key] }
@@ -62,7 +62,7 @@ func (r *refutation) lines() string {
 }
 
 func (c *checker) searchConfig() search.Config {
-	start := search.Start{Value: recorded(c.Initial.Value), Any: c.Initial.Any}
+	start := search.Start{Value: c.recorded(c.Initial.Value), Any: c.Initial.Any}
 	return search.Config{
 		ClockError: int64(c.ClockError), ClockRateError: c.ClockRateError,
 		Start: func(string) search.Start { return start },

@@ -36,8 +36,8 @@ func TestALineThatCouldBeMisreadIsRefused(t *testing.T) {
 		{"If for if", setB(`"If":"absent"`), `no field "If"`},
 		{"ttl for ttl_ms", setB(`"ttl":1`), `no field "ttl"`},
 		{"an empty if", setB(`"if":""`), `"if" is ""`},
-		{"expect with no if", setB(`"expect":"z"`), `"expect" means nothing`},
-		{"an empty expect with another if", setB(`"if":"present","expect":""`), `"expect" means nothing`},
+		{"expect with no if", setB(`"expect":"z"`), `"expect" goes with`},
+		{"an empty expect with another if", setB(`"if":"present","expect":""`), `"expect" goes with`},
 		{"an expiry of 0", setB(`"ttl_ms":0`), `"ttl_ms" must be positive`},
 		{"by on a set", setB(`"by":1`), `"by" means nothing for set`},
 		{"a count in values", then(`"op":"incr","values":["1"],"outcome":"ok"`), `"values" means nothing for incr`},
@@ -139,4 +139,62 @@ func TestADashIsStandardInput(t *testing.T) {
 	if result.Verdict != check.Invalid || result.Core[0].Client != 5 || result.Core[0].Saw[0].Text != long {
 		t.Errorf("%v\n%s", err, result)
 	}
+}
+
+func TestATransactionThatCouldBeMisreadIsRefused(t *testing.T) {
+	txn := func(outcome string, steps ...string) string {
+		return `{"op":"txn","steps":[{` + strings.Join(steps, "},{") + `}],"call":1,"return":2,"outcome":"` + outcome + `"}`
+	}
+	const set, get = `"op":"set","key":"k","value":"a"`, `"op":"get","key":"k"`
+	checkSpellings(t, []spelling{
+		{"its own write", txn("ok", set, get+`,"saw":"a"`), "valid"},
+		{"not its own write", txn("ok", set, get+`,"saw":null`), "invalid"},
+		{"a guard", txn("ok", `"op":"get","key":"j","if":"present"`, set), "invalid"},
+		{"a count", txn("ok", `"op":"incr","key":"k","saw":"1"`), "valid"},
+		{"a read of nothing", txn("ok", get), `needs "saw"`},
+		{"values for value", txn("ok", `"op":"set","key":"k","values":["a"]`), `"values" means nothing`},
+		{"no value", txn("ok", `"op":"set","key":"k"`), `"value" is missing`},
+		{"an expiry", txn("ok", set+`,"ttl_ms":5`), `"ttl_ms" means nothing`},
+		{"expect with no if", txn("ok", set+`,"expect":"b"`), `"expect" goes with`},
+		{"a condition on its own write", txn("ok", set, set+`,"if":"absent"`), "only the first step"},
+		{"a read that was not answered", txn("unknown", get+`,"saw":"z"`), `"saw" means nothing`},
+		{"keys beside steps", `{"keys":["j"],` + txn("ok", set)[1:], `"keys" means nothing`},
+	})
+}
+
+func TestJepsensOtherWorkloads(t *testing.T) {
+	same := func(f, value string) string { return ednOp(f, value, value) }
+	get := func(value string) string { return ednOp("get", `nil, :key "0"`, value+`, :key "0"`) }
+	long := strings.Repeat("x", 30)
+	appended := get(`""`) + same("put", `"`+long+`", :key "0"`) + same("append", `"1", :key "0"`) + same("append", `"2", :key "0"`)
+	list := ednOp("txn", "[[:append :x 1] [:r :x nil] [:append :x 11]]", "[[:append :x 1] [:r :x [1]] [:append :x 11]]")
+	registers := same("txn", "[[:write :x 1] [:write :y 1]]")
+	json := func(separator, saw string) string {
+		return strings.Join([]string{
+			`{"process":"nemesis","type":"info","f":"start"}`,
+			`{"process":0,"type":"invoke","f":"txn","value":[["append",7,1],["r",7,null]]}`,
+			`{"process":0,"type":"ok","f":"txn","value":[["append",7,1],["r",7,` + saw + `]]}`,
+		}, separator)
+	}
+	checkSpellings(t, []spelling{
+		{"a counter", ednOp("read", "nil", "0") + same("add", "3") + same("add", "-5") + ednOp("read", "nil", "-2"), "valid"},
+		{"a counter that loses", same("add", "3") + same("add", "-5") + ednOp("read", "nil", "3"), "invalid"},
+		{"a set", same("add", "3") + ednOp("read", "nil", "#{3}"), "a collection"},
+		{"a counter that is written", same("add", "3") + same("write", "3"), "earlier events are for a counter"},
+		{"a mutex", same("acquire", "nil") + same("release", "nil") + same("acquire", "nil"), "valid"},
+		{"a mutex held twice", same("acquire", "nil") + same("acquire", "nil"), "invalid"},
+		{"a mutex with a value", same("acquire", "1") + same("acquire", "2"), "has no value"},
+		{"appends", appended + get(`"`+long+`12"`), "valid"},
+		{"appends out of order", appended + get(`"`+long+`21"`), "invalid"},
+		{"a list", list + ednOp("txn", "[[:r :x nil] [:r :y nil]]", "[[:r :x [1 11]] [:r :y []]]"), "valid"},
+		{"a list cut otherwise", list + ednOp("txn", "[[:r :x nil]]", "[[:r :x [11 1]]]"), "invalid"},
+		{"registers", registers + ednOp("txn", "[[:read :x nil] [:read :y nil]]", "[[:read :x 1] [:read :y 1]]"), "valid"},
+		{"registers, torn", registers + ednOp("txn", "[[:read :x nil] [:read :y nil]]", "[[:read :x 1] [:read :y nil]]"), "invalid"},
+		{"two sets of registers", same("txn", "[1 [[:w :x 1]]]") + same("txn", "[2 [[:r :x nil]]]"), "valid"},
+		{"another step", same("txn", "[[:cas :x 1]]"), "must be :r, :w or :append"},
+		{"a JSON array", "[" + json(",\n", "[1]") + "]", "valid"},
+		{"JSON lines", json("\n", "[]"), "invalid"},
+		{"JSON cut off", "[" + json(",\n", "[1]"), "cut off"},
+		{"JSON with two values", json("\n", `[]]],"value":[["append",7,1],["r",7,[1]`), "h:3: \"value\" is given twice"},
+	})
 }

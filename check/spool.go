@@ -15,14 +15,16 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/harrowgate/tappet/history"
 )
 
 var errSpool = errors.New("the temporary file failed (TMPDIR says where it goes)")
 
+// errAppends asks for a history to be read again, with its values kept whole.
+var errAppends = errors.New("the history has an append")
+
 // A spool holds a history as records, in memory up to a limit and in a temporary file beyond it.
 type spool struct {
+	encoder
 	bytesMax int64 // kept in memory, and loaded in one batch
 	keys     keyTable
 
@@ -60,8 +62,8 @@ type group struct {
 // memoryBytes estimates what settling the group takes.
 func (g *group) memoryBytes() int64 { return int64(g.bytes + 200*g.ops + 50*g.cells) }
 
-func newSpool(bytesMax int64) *spool {
-	return &spool{bytesMax: bytesMax, keys: keyTable{seed: maphash.MakeSeed()}}
+func newSpool(bytesMax int64, e encoder) *spool {
+	return &spool{encoder: e, bytesMax: bytesMax, keys: keyTable{seed: maphash.MakeSeed()}}
 }
 
 func (s *spool) close() {
@@ -91,8 +93,11 @@ func (s *spool) add(c chunk) error {
 		}
 		if ops++; op.Answered() {
 			answered++
-		} else if op.Outcome == history.Failed || op.Kind == history.Get {
+		} else if !op.Writes() {
 			continue
+		}
+		if !s.verbatim && appends(op) {
+			return errAppends
 		}
 		first := len(w.keys)
 		for _, name := range op.Keys {
@@ -102,7 +107,7 @@ func (s *spool) add(c chunk) error {
 				w.keys, lastName = append(w.keys, s.keys.number(name)), name
 			}
 		}
-		w.record = appendRecord(w.record[:0], op, c.part, w.keys[first:])
+		w.record = s.appendRecord(w.record[:0], op, c.part, w.keys[first:])
 		w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, uint64(w.keys[first])), uint64(len(w.record)))
 		w.data = append(w.data, w.record...)
 		w.tallies = append(w.tallies, tally{1, len(op.Keys), len(w.record)})

@@ -133,6 +133,30 @@ func (r Result) reasons(core []Quote) (reasons []string) {
 
 // sentence tells what an operation did to the keys that matter; no keys means all.
 func sentence(op *history.Op, matter []string) string {
+	if op.Kind != history.Txn {
+		return fmt.Sprintf("Client %d %s.", op.Client, clause(op, matter))
+	}
+	var clauses []string
+	for k, key := range op.Keys {
+		if len(matter) == 0 || slices.Contains(matter, key) {
+			step := history.Op{Kind: op.Steps[k].Kind, Keys: op.Keys[k : k+1], Outcome: op.Outcome}
+			addStep(&step, op.Steps[k])
+			if op.Outcome == history.Refused {
+				step.Outcome = history.Unknown
+			}
+			clauses = append(clauses, clause(&step, nil))
+		}
+	}
+	if others := len(op.Keys) - len(clauses); others > 0 {
+		clauses = append(clauses, "took "+plural(others, "other step"))
+	}
+	if op.Outcome == history.Refused {
+		clauses = append(clauses, "was refused")
+	}
+	return fmt.Sprintf("Client %d, in one transaction, %s.", op.Client, list(clauses))
+}
+
+func clause(op *history.Op, matter []string) string {
 	var shown []int
 	for k, key := range op.Keys {
 		if len(matter) == 0 || slices.Contains(matter, key) {
@@ -146,7 +170,13 @@ func sentence(op *history.Op, matter []string) string {
 	var did, do, object string
 	switch op.Kind {
 	case history.Get:
-		did, object = "read", tell(func(k int) string { return strconv.Quote(op.Keys[k]) + " as " + saw(k) })
+		did, do, object = "read", "read", keys
+		if len(op.Saw) > 0 {
+			object = tell(func(k int) string { return strconv.Quote(op.Keys[k]) + " as " + saw(k) })
+		}
+	case history.Append:
+		did, do = "appended", "append"
+		object = tell(func(k int) string { return spell(history.Some(op.Values[k])) + " to " + strconv.Quote(op.Keys[k]) })
 	case history.Set:
 		did, do = "set", "set"
 		object = tell(func(k int) string { return strconv.Quote(op.Keys[k]) + " to " + spell(history.Some(op.Values[k])) })
@@ -188,7 +218,7 @@ func sentence(op *history.Op, matter []string) string {
 	default:
 		text += ", finding " + tell(saw)
 	}
-	return fmt.Sprintf("Client %d %s.", op.Client, text)
+	return text
 }
 
 // spell keeps both ends of a long value, since unique values often share a start or a padding.

@@ -27,12 +27,16 @@ const (
 	fieldReturn
 	fieldOutcome
 	fieldSaw
+	fieldSteps
+	fieldKey
+	fieldValue
 	fieldWatermark
+	fieldFault
 )
 
 var fieldNames = []string{
 	"client", "op", "keys", "values", "if", "expect", "by", "ttl_ms", "keep_ttl", "call", "return", "outcome", "saw",
-	"watermark",
+	"steps", "key", "value", "watermark", "fault",
 }
 
 // first returns the name of a field in the set.
@@ -50,6 +54,8 @@ var fieldsOf = []fields{
 	Del:    fieldsOfWrites,
 	Incr:   fieldsOfWrites | fieldBy,
 	Expire: fieldsOfWrites | fieldTTL,
+	Append: fieldsOfWrites | fieldValues,
+	Txn:    fieldsOfAll&^(fieldKeys|fieldSaw) | fieldSteps,
 }
 
 // object calls read for each field of an object, and returns those for which it reported a value.
@@ -91,7 +97,8 @@ func (op *Op) UnmarshalJSON(line []byte) error {
 
 // parse reuses op's slices and points its strings into line, so that it allocates nothing.
 func parse(line string, op *Op) (entry Entry, err error) {
-	*op = Op{Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0]}
+	*op = Op{Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], Steps: op.Steps[:0]}
+	var fault string
 	s := scanner{text: line}
 	given := s.object(func(field fields) bool {
 		switch {
@@ -99,6 +106,8 @@ func parse(line string, op *Op) (entry Entry, err error) {
 			return false
 		case field == fieldWatermark:
 			entry.Watermark = s.integer()
+		case field == fieldFault:
+			fault = s.string()
 		default:
 			op.read(&s, field)
 		}
@@ -110,6 +119,14 @@ func parse(line string, op *Op) (entry Entry, err error) {
 		return entry, s.err
 	case given&fieldWatermark != 0:
 		return entry, only(given, fieldWatermark, "a watermark")
+	case given&fieldFault != 0 && given&fieldCall == 0:
+		return entry, errNoCall
+	case given&fieldFault != 0:
+		entry.Fault = &Fault{strings.Clone(fault), op.Call, math.MaxInt64}
+		if given&fieldReturn != 0 {
+			entry.Fault.End = op.Return
+		}
+		return entry, only(given, fieldFault|fieldCall|fieldReturn, "a fault")
 	}
 	return Entry{Op: op}, op.complete(given)
 }
@@ -149,6 +166,13 @@ func (op *Op) read(s *scanner, field fields) {
 		for more := s.open('[', ']'); more; more = s.next(']') {
 			op.Saw = append(op.Saw, s.value())
 		}
+	case fieldSteps:
+		for more := s.open('[', ']'); more; more = s.next(']') {
+			key, step := s.step()
+			op.Keys, op.Steps = append(op.Keys, key), append(op.Steps, step)
+		}
+	default:
+		s.skip() // no operation has it, as complete will say
 	}
 }
 
@@ -173,13 +197,11 @@ func (op *Op) complete(given fields) error {
 	}
 	switch {
 	case !has(fieldCall):
-		return errors.New(`"call" is missing`)
+		return errNoCall
 	case !has(fieldReturn) && op.Answered():
 		return fmt.Errorf(`"return" is missing, though the outcome is %s`, op.Outcome)
-	case !has(fieldExpect) && op.If.Compares():
-		return fmt.Errorf(`"expect" is missing, though "if" is %s`, op.If)
-	case has(fieldExpect) && !op.If.Compares():
-		return errStrayExpect
+	case has(fieldExpect) != op.If.Compares():
+		return errExpect
 	case has(fieldTTL) && op.TTL == 0:
 		return errTTL
 	}

@@ -12,16 +12,15 @@ func (op Op) MarshalJSON() ([]byte, error) { return op.appendJSON(nil), nil }
 func (op *Op) appendJSON(b []byte) []byte {
 	b = strconv.AppendInt(append(b, `{"client":`...), int64(op.Client), 10)
 	b = appendString(append(b, `,"op":`...), op.Kind.String())
-	b = appendStrings(append(b, `,"keys":`...), op.Keys)
+	if len(op.Steps) == len(op.Keys) {
+		b = op.appendSteps(append(b, `,"steps":`...))
+	} else {
+		b = appendStrings(append(b, `,"keys":`...), op.Keys)
+	}
 	if len(op.Values) > 0 {
 		b = appendStrings(append(b, `,"values":`...), op.Values)
 	}
-	if op.If != Always {
-		b = appendString(append(b, `,"if":`...), op.If.String())
-	}
-	if op.If.Compares() || op.Expect != "" {
-		b = appendString(append(b, `,"expect":`...), op.Expect)
-	}
+	b = appendCondition(b, op.If, op.Expect)
 	if op.Kind == Incr || op.By != 0 {
 		b = strconv.AppendInt(append(b, `,"by":`...), op.amount(), 10)
 	}
@@ -39,15 +38,28 @@ func (op *Op) appendJSON(b []byte) []byte {
 	if len(op.Saw) > 0 {
 		b = append(b, `,"saw":[`...)
 		for _, v := range op.Saw {
-			if v.Present {
-				b = append(appendString(b, v.Text), ',')
-			} else {
-				b = append(b, "null,"...)
-			}
+			b = append(appendValue(b, v), ',')
 		}
 		b[len(b)-1] = ']'
 	}
 	return append(b, '}')
+}
+
+func appendCondition(b []byte, c Condition, expect string) []byte {
+	if c != Always {
+		b = appendString(append(b, `,"if":`...), c.String())
+	}
+	if c.Compares() || expect != "" {
+		b = appendString(append(b, `,"expect":`...), expect)
+	}
+	return b
+}
+
+func appendValue(b []byte, v Value) []byte {
+	if !v.Present {
+		return append(b, "null"...)
+	}
+	return appendString(b, v.Text)
 }
 
 func appendStrings(b []byte, texts []string) []byte {

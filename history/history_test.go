@@ -20,6 +20,10 @@ var samples = []Op{
 	{Kind: Incr, Keys: []string{"n"}, ByZero: true, Call: 1, Return: 2, Outcome: OK, Saw: []Value{Some("0")}},
 	{Kind: Set, Keys: []string{"a"}, Values: []string{"x"}, If: IfDiffers, Expect: "y", KeepTTL: true, Call: 1, Return: 2, Outcome: Refused},
 	{Kind: Expire, Keys: []string{"a"}, Call: 1, Return: 2, Outcome: Failed},
+	{Kind: Append, Keys: []string{"a"}, Values: []string{""}, Call: 1, Return: 2, Outcome: OK},
+	{Kind: Txn, Keys: []string{"a", "a", "n", "b"}, Call: 1, Return: 2, Outcome: OK, Steps: []Step{
+		{Kind: Get, If: IfDiffers, Shown: true}, {Kind: Append, Value: "x"}, {Kind: Incr, By: -2, Saw: Some("1"), Shown: true}, {Kind: Set},
+	}},
 }
 
 func TestConcurrentWritesAreAllReadBack(t *testing.T) {
@@ -89,7 +93,7 @@ func TestBadLinesAreNamed(t *testing.T) {
 		`{"op":"get","keys":["a"],"call":1,"return":1,"outcome":"ok"}`:                    `"saw" must have`,
 		`{"op":"set","keys":["a"],"call":1,"return":1,"outcome":"ok"}`:                    `"values" must have`,
 		`{"op":"del","keys":["a"],"call":1,"return":1,"outcome":"refused"}`:               `can be refused`,
-		`{"op":"del","keys":["a"],"if":"equals","call":1,"return":1,"outcome":"refused"}`: `"expect" is missing`,
+		`{"op":"del","keys":["a"],"if":"equals","call":1,"return":1,"outcome":"refused"}`: `"expect" goes with`,
 	} {
 		r, _ := NewReader("h", strings.NewReader(good+line))
 		if _, err := r.ReadAll(); err == nil || !strings.HasPrefix(err.Error(), "h:3: ") || !strings.Contains(err.Error(), want) {

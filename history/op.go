@@ -11,14 +11,18 @@
 // lone surrogate \udc80 to \udcff, as Python's surrogateescape does.
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Op is one operation on all of Keys at one instant. It covers every attempt of one retry token.
 type Op struct {
 	Client  int // for display only
 	Kind    Kind
 	Keys    []string
-	Values  []string  // for Set, one for each key
+	Values  []string  // for Set and Append, one for each key
+	Steps   []Step    // for Txn, one for each key, instead of Values, If, Expect, By and Saw
 	If      Condition // must hold for every key
 	Expect  string    // for IfEquals and IfDiffers
 	By      int64     // for Incr; zero means 1, unless ByZero
@@ -60,6 +64,8 @@ const (
 	Del
 	Incr
 	Expire // replaces the expiry of the keys that are present; with no TTL, removes it
+	Append // adds to the end of what the keys hold, or of nothing; keeps their expiry
+	Txn    // tests the conditions of all its Steps, and if they hold takes the Steps in order
 )
 
 // Condition is what must be true of every key for a write to take effect.
@@ -84,7 +90,7 @@ const (
 )
 
 var (
-	kindNames      = []string{Get: "get", Set: "set", Del: "del", Incr: "incr", Expire: "expire"}
+	kindNames      = []string{Get: "get", Set: "set", Del: "del", Incr: "incr", Expire: "expire", Append: "append", Txn: "txn"}
 	conditionNames = []string{IfAbsent: "absent", IfPresent: "present", IfEquals: "equals", IfDiffers: "differs"}
 	outcomeNames   = []string{OK: "ok", Refused: "refused", Failed: "failed", Unknown: "unknown"}
 )
@@ -103,13 +109,29 @@ func name(names []string, i uint8) string {
 // Answered reports whether the store said what the operation did.
 func (op *Op) Answered() bool { return op.Outcome == OK || op.Outcome == Refused }
 
+// Writes reports whether op may have changed anything.
+func (op *Op) Writes() bool {
+	switch {
+	case op.Outcome == Refused || op.Outcome == Failed:
+		return false
+	case op.Kind == Txn:
+		return slices.ContainsFunc(op.Steps, func(s Step) bool { return s.Kind != Get })
+	}
+	return op.Kind != Get
+}
+
+// Conditional reports whether op could be refused.
+func (op *Op) Conditional() bool {
+	return op.If != Always || slices.ContainsFunc(op.Steps, func(s Step) bool { return s.If != Always })
+}
+
 // Compares reports whether the condition has a value to compare with.
 func (c Condition) Compares() bool { return c == IfEquals || c == IfDiffers }
 
 // A Step is what an operation does to one of its keys.
 type Step struct {
-	Kind   Kind
-	Value  string // for Set
+	Kind   Kind   // in a Txn: Get, Set, Del, Incr or Append
+	Value  string // for Set and Append
 	If     Condition
 	Expect string
 	By     int64 // for Incr
@@ -119,6 +141,9 @@ type Step struct {
 
 // Step returns what op does to Keys[i].
 func (op *Op) Step(i int) Step {
+	if op.Kind == Txn {
+		return op.Steps[i]
+	}
 	step := Step{Kind: op.Kind, If: op.If, Expect: op.Expect, By: op.amount()}
 	if len(op.Values) > 0 {
 		step.Value = op.Values[i]
@@ -134,4 +159,12 @@ func (op *Op) amount() int64 {
 		return 1
 	}
 	return op.By
+}
+
+// A Fault is something that was done to the store, on the clock of the operations. It has no part
+// in a verdict, and is shown beside a counterexample of its time.
+type Fault struct {
+	What  string `json:"fault"`
+	Start int64  `json:"call"`
+	End   int64  `json:"return"` // math.MaxInt64, or left out of a line, if it has not ended
 }

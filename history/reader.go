@@ -106,9 +106,10 @@ func (r *Reader) errorAtEnd(err error) error {
 	return &Error{r.name, r.line + bytes.Count(r.buffer, []byte{'\n'}), err}
 }
 
-// An Entry is one line of a history: an operation, or else a watermark.
+// An Entry is one line of a history: an operation, a fault, or else a watermark.
 type Entry struct {
-	Op *Op
+	Op    *Op
+	Fault *Fault
 	// Watermark says that every operation called before this time is on an earlier line.
 	Watermark int64
 }
@@ -153,6 +154,7 @@ func (op *Op) Clone() Op {
 	clone := *op
 	clone.Keys = append([]string(nil), op.Keys...)
 	clone.Values = append([]string(nil), op.Values...)
+	clone.Steps = append([]Step(nil), op.Steps...)
 	clone.Saw = append([]Value(nil), op.Saw...)
 	return clone
 }

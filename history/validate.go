@@ -7,19 +7,21 @@ import (
 )
 
 var (
-	errStrayExpect = errors.New(`"expect" means nothing without an "if" of equals or differs`)
-	errTTL         = errors.New(`"ttl_ms" must be positive; leave it out for no expiry`)
+	errCondition = errors.New(`"if" must be absent, present, equals or differs`)
+	errNoCall    = errors.New(`"call" is missing`)
+	errExpect    = errors.New(`"expect" goes with an "if" of equals or differs, and with no other`)
+	errTTL       = errors.New(`"ttl_ms" must be positive; leave it out for no expiry`)
 )
 
 // Validate returns an error if op makes no sense whatever the store did, or could be read in two ways.
 func (op *Op) Validate() error {
 	switch {
 	case op.Kind.String() == "":
-		return errors.New(`"op" must be get, set, del, incr or expire`)
+		return errors.New(`"op" must be get, set, del, incr, expire, append or txn`)
 	case op.Outcome.String() == "":
 		return errors.New(`"outcome" must be ok, refused, failed or unknown`)
 	case op.If > IfDiffers:
-		return errors.New(`"if" must be absent, present, equals or differs`)
+		return errCondition
 	case len(op.Keys) == 0:
 		return errors.New(`"keys" must name at least one key`)
 	}
@@ -27,6 +29,9 @@ func (op *Op) Validate() error {
 		return err
 	}
 	if err := op.validateRequest(); err != nil {
+		return err
+	}
+	if err := op.validateSteps(); err != nil {
 		return err
 	}
 	return op.validateAnswer()
@@ -44,6 +49,8 @@ func (op *Op) given() (given fields) {
 	note(fieldBy, op.By != 0 || op.ByZero)
 	note(fieldTTL, op.TTL != 0)
 	note(fieldKeepTTL, op.KeepTTL)
+	note(fieldSaw, len(op.Saw) > 0)
+	note(fieldSteps, len(op.Steps) > 0)
 	return given
 }
 
@@ -52,12 +59,12 @@ func (op *Op) validateRequest() error {
 	case fieldsOf[op.Kind]&fieldValues != 0 && len(op.Values) != len(op.Keys):
 		return fmt.Errorf(`"values" must have one value for each of the %d keys, not %d`, len(op.Keys), len(op.Values))
 	case op.Expect != "" && !op.If.Compares():
-		return errStrayExpect
+		return errExpect
 	case op.TTL < 0:
 		return errTTL
 	case op.TTL > 0 && op.KeepTTL:
 		return errors.New(`"ttl_ms" and "keep_ttl" exclude each other`)
-	case op.Kind == Incr && repeats(op.Keys):
+	case (op.Kind == Incr || op.Kind == Append) && repeats(op.Keys):
 		return fmt.Errorf("%s must not name a key twice", op.Kind)
 	}
 	return nil
@@ -70,7 +77,7 @@ func (op *Op) validateAnswer() error {
 		return fmt.Errorf(`"saw" means nothing when the outcome is %s`, op.Outcome)
 	case !op.Answered():
 		return nil
-	case op.Outcome == Refused && op.If == Always:
+	case op.Outcome == Refused && !op.Conditional():
 		return errors.New(`only an operation with an "if" can be refused`)
 	case op.Return < op.Call:
 		return fmt.Errorf(`"return" %d is before "call" %d`, op.Return, op.Call)

@@ -3,9 +3,9 @@
 // Jepsen leaves the meaning of an event to each test, so this package knows a few workloads by their
 // shape, and refuses whatever it could take in two ways.
 //
-//	syntax.go     EDN or log lines become events
+//	syntax.go     EDN or log lines become events, as JSON does in json.go
 //	jepsen.go     an invocation and its completion become one operation
-//	workloads.go  what each :f and :value means
+//	workloads.go  what each :f and :value means; texts.go spells the values
 package jepsen
 
 import (
@@ -23,6 +23,9 @@ import (
 // of its :invoke.
 type History struct {
 	Ops []history.Op
+	// Initial is what the workload's keys start with: 0 for a counter, "" for :get and :put.
+	Initial history.Value
+	Faults  []history.Fault // from each event of the nemesis to its next
 }
 
 // Parse reads a whole file. Errors call it name.
@@ -31,6 +34,7 @@ func Parse(name, text string) (History, error) {
 	if err := p.parse(text); err != nil {
 		return History{}, &history.Error{File: name, Line: p.line, Err: err}
 	}
+	p.Initial = initials[p.family]
 	return p.History, nil
 }
 
@@ -53,6 +57,7 @@ func (p *parser) add(e event) error {
 	process, numbered := e["process"].(int64)
 	switch {
 	case e["process"] == edn.Keyword("nemesis"):
+		p.noteFault(e)
 		return nil
 	case !numbered:
 		return fmt.Errorf(":process is %v, but must be a number or :nemesis", e["process"])
@@ -69,6 +74,17 @@ func (p *parser) add(e event) error {
 	}
 	delete(p.pending, process)
 	return p.complete(&p.Ops[i], e)
+}
+
+func (p *parser) noteFault(e event) {
+	if n := len(p.Faults); n > 0 {
+		p.Faults[n-1].End = min(p.Faults[n-1].End, p.time)
+	}
+	what := fmt.Sprint("nemesis ", e["f"])
+	if text, isText := e["value"].(string); isText {
+		what += " " + text
+	}
+	p.Faults = append(p.Faults, history.Fault{What: what, Start: p.time, End: math.MaxInt64})
 }
 
 // checkOrder refuses a file that was shuffled or merged. Jepsen itself may write two invocations, or
@@ -137,6 +153,10 @@ func (p *parser) complete(op *history.Op, e event) error {
 
 // request returns op without its answer.
 func request(op history.Op) history.Op {
+	op = op.Clone()
 	op.Saw = nil
+	for i := range op.Steps {
+		op.Steps[i].Saw, op.Steps[i].Shown = history.Value{}, false
+	}
 	return op
 }

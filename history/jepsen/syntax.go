@@ -12,7 +12,9 @@ import (
 
 var (
 	jsonLine = regexp.MustCompile(`^\s*\{\s*"`)
-	anyEvent = regexp.MustCompile(`:(invoke|nemesis|process)\b`)
+	// None of these names is one of ours.
+	jsonEvent = regexp.MustCompile(`^\s*(\[\s*\{\s*"|\{\s*"(process|type|f|value|key|index|time|node|error)")`)
+	anyEvent  = regexp.MustCompile(`:(invoke|nemesis|process)\b`)
 
 	logLine = regexp.MustCompile(`(?:^|\s)(\d+|:nemesis)\s+:(invoke|ok|fail|info)\b\s*(.*)`)
 	// A log's other lines are skipped, but to skip an operation could make a bad history pass.
@@ -23,9 +25,14 @@ var (
 )
 
 // Detect reports whether a file that begins with start is for Parse.
-func Detect(start string) bool { return !jsonLine.MatchString(start) && anyEvent.MatchString(start) }
+func Detect(start string) bool {
+	return jsonEvent.MatchString(start) || !jsonLine.MatchString(start) && anyEvent.MatchString(start)
+}
 
 func (p *parser) parse(text string) error {
+	if jsonEvent.MatchString(text) {
+		return p.parseJSON(text)
+	}
 	if start := skipSpace(text); start != "" && strings.ContainsRune("[({#", rune(start[0])) {
 		return p.parseEDN(text)
 	}

@@ -4,10 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/big"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"olympos.io/encoding/edn"
@@ -21,8 +18,16 @@ var knownFields = []string{"process", "type", "f", "value", "key", "index", "tim
 // soleKey is the key of a history that names none.
 const soleKey = "register"
 
-// A workload remembers how a history names its keys, which must not change.
-type workload struct{ naming string }
+// families has the workload of each :f. Several have :read.
+var families = map[edn.Keyword]string{
+	"write": "register", "cas": "register", "add": "counter", "acquire": "mutex", "release": "mutex",
+	"get": "text", "put": "text", "append": "text", "txn": "transaction",
+}
+
+var initials = map[string]history.Value{"counter": history.Some("0"), "text": history.Some("")}
+
+// A workload remembers what a history is of, and how it names its keys. Neither may change.
+type workload struct{ family, naming string }
 
 // translate returns what an :invoke or an :ok asks for, and what it saw.
 func (w *workload) translate(e event) (history.Op, error) {
@@ -32,15 +37,34 @@ func (w *workload) translate(e event) (history.Op, error) {
 		}
 	}
 	f, _ := e["f"].(edn.Keyword)
-	key, value, err := w.splitKey(e, f == "cas")
+	family, known := families[f]
+	switch {
+	case f == "read":
+	case !known:
+		return history.Op{}, fmt.Errorf(":f is %v, but must be :read, :write, :cas, :add, :acquire, :release, :get, :put, :append or :txn", e["f"])
+	case w.family != "" && w.family != family:
+		return history.Op{}, fmt.Errorf("%s is for a %s, but earlier events are for a %s", f, family, w.family)
+	default:
+		w.family = family
+	}
+	key, value, err := w.splitKey(e, f)
 	if err != nil {
 		return history.Op{}, err
 	}
 	var t texts
-	op := history.Op{Keys: []string{t.of(key).Text}}
-	if key == nil {
-		op.Keys[0] = soleKey
+	if f == "txn" {
+		op := t.transaction(key, value)
+		return op, t.err
 	}
+	op := t.single(f, value)
+	op.Keys = []string{soleKey}
+	if key != nil {
+		op.Keys[0] = t.of(key).Text
+	}
+	return op, t.err
+}
+
+func (t *texts) single(f edn.Keyword, value any) (op history.Op) {
 	switch f {
 	case "read":
 		op.Kind, op.Saw = history.Get, []history.Value{t.of(value)}
@@ -48,18 +72,69 @@ func (w *workload) translate(e event) (history.Op, error) {
 		write(&op, t.of(value))
 	case "cas":
 		pair, _ := value.([]any)
-		if len(pair) != 2 {
-			return op, errors.New("the value of a :cas must be [old new]")
+		if !t.require(len(pair) == 2, "the value of a :cas must be [old new]") {
+			break
 		}
 		op.If = history.IfAbsent
 		if old := t.of(pair[0]); old.Present {
 			op.If, op.Expect = history.IfEquals, old.Text
 		}
 		write(&op, t.of(pair[1]))
-	default:
-		return op, fmt.Errorf(":f is %v, but only :read, :write and :cas can be checked", e["f"])
+	case "add":
+		by, isInteger := value.(int64)
+		t.require(isInteger, "the value of an :add must be an integer")
+		op.Kind, op.By, op.ByZero = history.Incr, by, by == 0
+	case "acquire":
+		op.Kind, op.If, op.Values = history.Set, history.IfAbsent, []string{"held"}
+	case "release":
+		op.Kind, op.If = history.Del, history.IfPresent
+	case "get":
+		op.Kind, op.Saw = history.Get, []history.Value{history.Some(t.text(value))}
+	case "put":
+		op.Kind, op.Values = history.Set, []string{t.text(value)}
+	case "append":
+		op.Kind, op.Values = history.Append, []string{t.text(value)}
 	}
-	return op, t.err
+	t.require(families[f] != "mutex" || value == nil, "a mutex has no value; if this names one of several, put it in :key")
+	return op
+}
+
+// transaction takes a list of [f key value]. A list becomes a text, with a space before each element.
+func (t *texts) transaction(system, value any) history.Op {
+	op := history.Op{Kind: history.Txn}
+	steps, _ := value.([]any)
+	for _, step := range steps {
+		words, _ := step.([]any)
+		if !t.require(len(words) == 3 && words[1] != nil, "a step of a :txn must be [f key value]") {
+			break
+		}
+		key := t.of(words[1]).Text
+		if system != nil {
+			key = t.element(system)[1:] + t.element(words[1])
+		}
+		op.Keys, op.Steps = append(op.Keys, key), append(op.Steps, t.step(words[0], words[2]))
+	}
+	return op
+}
+
+func (t *texts) step(f, value any) history.Step {
+	list, isList := value.([]any)
+	switch name := strings.TrimPrefix(fmt.Sprint(f), ":"); {
+	case name == "append":
+		return history.Step{Kind: history.Append, Value: t.element(value)}
+	case (name == "w" || name == "write") && value == nil:
+		return history.Step{Kind: history.Del}
+	case name == "w" || name == "write":
+		return history.Step{Kind: history.Set, Value: t.of(value).Text}
+	case !t.require(name == "r" || name == "read", "a step of a :txn must be :r, :w or :append"):
+	case !isList:
+		return history.Step{Kind: history.Get, Saw: t.of(value), Shown: true}
+	}
+	var text strings.Builder
+	for _, element := range list {
+		text.WriteString(t.element(element))
+	}
+	return history.Step{Kind: history.Get, Saw: history.Value{Text: text.String(), Present: len(list) > 0}, Shown: true}
 }
 
 func write(op *history.Op, v history.Value) {
@@ -70,12 +145,12 @@ func write(op *history.Op, v history.Value) {
 }
 
 // splitKey finds an event's key in :key, or in a value of [key value]. It is nil if there is none.
-func (w *workload) splitKey(e event, valueIsPair bool) (key, value any, err error) {
+func (w *workload) splitKey(e event, f edn.Keyword) (key, value any, err error) {
 	key, value = e["key"], e["value"]
 	pair, _ := value.([]any)
 	wrapped := len(pair) == 2
-	if wrapped && valueIsPair {
-		_, wrapped = pair[1].([]any)
+	if wrapped && (f == "cas" || f == "txn") {
+		wrapped = !isList(pair[0]) && isList(pair[1])
 	}
 	naming := "no key"
 	switch {
@@ -83,7 +158,7 @@ func (w *workload) splitKey(e event, valueIsPair bool) (key, value any, err erro
 		naming = ":key"
 	case wrapped:
 		key, value, naming = pair[0], pair[1], "a value of [key value]"
-		asks := e["type"] == edn.Keyword("invoke") && e["f"] == edn.Keyword("read")
+		asks := e["type"] == edn.Keyword("invoke") && f == "read"
 		if key == nil || asks && value != nil {
 			return nil, nil, errors.New("this may be a register that holds a pair; a read of one of several registers is invoked with [key nil]")
 		}
@@ -95,35 +170,7 @@ func (w *workload) splitKey(e event, valueIsPair bool) (key, value any, err erro
 	return key, value, nil
 }
 
-// texts spells values, and remembers the first that it could not.
-type texts struct{ err error }
-
-// word matches the strings that need no quotes to differ from values of other types.
-var word = regexp.MustCompile(`^[a-z]`)
-
-// of keeps apart what Clojure does: 1, 1.0, "1", :a, a and \a.
-func (t *texts) of(value any) history.Value {
-	switch v := value.(type) {
-	case nil:
-		return history.Value{}
-	case int64, bool, edn.Keyword, *big.Int:
-		return history.Some(fmt.Sprint(v))
-	case big.Int:
-		return history.Some(v.String())
-	case float64:
-		return history.Some(strconv.FormatFloat(v, 'e', -1, 64))
-	case string:
-		if !word.MatchString(v) || v == "true" || v == "false" {
-			v = `"` + v + `"`
-		}
-		return history.Some(v)
-	case edn.Symbol:
-		return history.Some("'" + string(v))
-	case rune:
-		return history.Some(`\` + string(v))
-	}
-	if t.err == nil {
-		t.err = errors.New("a key or value is a collection, which could be meant as one value or as several")
-	}
-	return history.Value{}
+func isList(value any) bool {
+	_, is := value.([]any)
+	return is
 }

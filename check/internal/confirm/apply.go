@@ -76,15 +76,21 @@ func (p *problem) outcomes(m *move, s *step, c cell) (values []value, lease int3
 		}
 		return values, c.lease
 	}
-	if values = []value{c.value}; s.shown {
+	values = []value{c.value}
+	if s.shown {
 		values = equal(nil, c.value, s.saw)
+	}
+	if len(values) > 0 && values[0].kind == absent {
+		c.lease = noLease
 	}
 	switch {
 	case len(values) == 0 || s.kind == history.Get:
 		return values, c.lease
+	case s.kind == history.Append:
+		return p.keys[s.key].extend(nil, values[0], s.suffix), c.lease
 	case s.kind == history.Expire:
 		return p.keys[s.key].split(nil, values[0]), m.lease
-	case s.keepsExpiry && values[0].kind != absent:
+	case s.keepsExpiry:
 		return []value{s.put}, c.lease
 	}
 	return []value{s.put}, m.lease // a Del puts the absent value

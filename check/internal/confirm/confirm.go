@@ -113,7 +113,7 @@ func gather(h History, claim Claim) (ops []*op, expiring map[string]bool) {
 	expiring = map[string]bool{}
 	for i := range h.Len() {
 		o := timed(i)
-		if o.Kind == history.Get || o.Outcome == history.Refused || o.Outcome == history.Failed {
+		if !o.Writes() {
 			continue
 		}
 		for _, key := range o.Keys {

@@ -33,6 +33,7 @@ type step struct {
 	condition          history.Condition
 	put, expect, saw   value
 	by                 int64
+	suffix             string
 	shown, keepsExpiry bool
 }
 
@@ -88,7 +89,12 @@ func (p *problem) nameValues(ops []*op, numbered map[string]int, initial *histor
 			}
 		}
 	}
-	eachStep(func(_ *op, k *key, s history.Step) { k.counted = k.counted || s.Kind == history.Incr })
+	eachStep(func(_ *op, k *key, s history.Step) {
+		k.counted = k.counted || s.Kind == history.Incr
+		if s.Kind == history.Append {
+			k.suffixes = append(k.suffixes, s.Value)
+		}
+	})
 	eachStep(func(o *op, k *key, s history.Step) {
 		if !o.exact {
 			return
@@ -141,7 +147,7 @@ func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError fl
 			m.lease = int32(len(p.ripe))
 		}
 		if m.loose {
-			likeness = fmt.Sprint(m.lease, m.steps)
+			likeness = fmt.Sprintf("%d %#v", m.lease, m.steps)
 		}
 		if likeness != "" {
 			m = cmp.Or(shared[likeness], m)
@@ -173,7 +179,7 @@ func bit(b bool) int {
 // newMove returns nil if o says nothing of the keys that are taken.
 func (p *problem) newMove(o *op, numbered map[string]int) *move {
 	m := &move{required: o.required, refused: o.Outcome == history.Refused}
-	m.reads = m.refused || o.Kind == history.Get
+	m.reads = !o.Writes()
 	for i, name := range o.Keys {
 		s := o.Step(i)
 		n, taken := numbered[name]
@@ -186,6 +192,9 @@ func (p *problem) newMove(o *op, numbered map[string]int) *move {
 		next := step{key: n, kind: s.Kind, condition: s.If, by: s.By, shown: s.Shown, saw: k.valueOf(s.Saw), keepsExpiry: o.KeepTTL}
 		if s.Kind == history.Set {
 			next.put = k.valueOf(history.Some(s.Value))
+		}
+		if s.Kind == history.Append {
+			next.suffix = s.Value
 		}
 		if s.If.Compares() {
 			next.expect = k.valueOf(history.Some(s.Expect))

@@ -3,6 +3,7 @@ package confirm
 import (
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -29,13 +30,22 @@ func (v value) single() bool { return v.kind <= named || v.kind == numbers && v.
 
 // A key knows which of its values are told apart.
 type key struct {
-	counted bool
-	names   map[string]int64
+	counted  bool
+	suffixes []string // that are appended
+	names    map[string]int64
+	texts    []string // by index
 }
 
+// name tells text apart from all others, and so too whatever could become it by appending.
 func (k *key) name(text string) {
-	if k.valueOf(history.Some(text)).kind == unnamed {
-		k.names[text] = int64(len(k.names))
+	if k.valueOf(history.Some(text)).kind != unnamed {
+		return
+	}
+	k.names[text], k.texts = int64(len(k.texts)), append(k.texts, text)
+	for _, suffix := range k.suffixes {
+		if before, ends := strings.CutSuffix(text, suffix); ends {
+			k.name(before)
+		}
 	}
 }
 
@@ -127,4 +137,27 @@ func widen(v value, by int64) value {
 		v.lo, v.hi = math.MinInt64, v.hi-by
 	}
 	return v
+}
+
+// extend appends what v could be with suffix at its end.
+func (k *key) extend(to []value, v value, suffix string) []value {
+	switch {
+	case v.kind == absent:
+		return append(to, k.valueOf(history.Some(suffix)))
+	case v.kind == named:
+		return append(to, k.valueOf(history.Some(k.texts[v.lo]+suffix)))
+	case v.single():
+		return append(to, k.valueOf(history.Some(strconv.FormatInt(v.lo, 10)+suffix)))
+	}
+	to = append(to, value{kind: unnamed})
+	for i, text := range k.texts {
+		before, ends := strings.CutSuffix(text, suffix)
+		if ends && len(equal(nil, v, k.valueOf(history.Some(before)))) > 0 {
+			to = append(to, value{kind: named, lo: int64(i)})
+		}
+	}
+	if k.counted && strings.Trim(suffix, "-0123456789") == "" {
+		to = append(to, allNumbers)
+	}
+	return to
 }

@@ -98,10 +98,9 @@ func (s *store) apply(op *history.Op) error {
 		return errors.New("it cannot take effect this late")
 	}
 
-	found, holds := make([]entry, 0, 4), true
+	holds := true
 	for i, key := range op.Keys {
-		found = append(found, s.find(key))
-		holds = holds && meets(op, found[i].value)
+		holds = holds && meets(op.Step(i), s.find(key).value)
 	}
 	if holds == (op.Outcome == history.Refused) {
 		return errors.New("its condition disagrees with its outcome")
@@ -113,40 +112,43 @@ func (s *store) apply(op *history.Op) error {
 		granted = &lease{append([]string(nil), op.Keys...), sum(call, int64(op.TTL)-early)}
 	}
 	for i, key := range op.Keys {
-		e, shown := found[i], found[i].value
+		step, e := op.Step(i), s.find(key)
+		shown := e.value
 		switch {
-		case !holds || op.Kind == history.Get:
-		case op.Kind == history.Set && op.KeepTTL:
-			s.keys[key] = entry{history.Some(op.Values[i]), e.lease}
-		case op.Kind == history.Set:
-			s.keys[key] = entry{history.Some(op.Values[i]), granted}
-		case op.Kind == history.Del:
+		case !holds || step.Kind == history.Get:
+		case step.Kind == history.Set && op.KeepTTL:
+			s.keys[key] = entry{history.Some(step.Value), e.lease}
+		case step.Kind == history.Set:
+			s.keys[key] = entry{history.Some(step.Value), granted}
+		case step.Kind == history.Del:
 			s.keys[key] = entry{}
-		case op.Kind == history.Expire && e.value.Present:
+		case step.Kind == history.Expire && e.value.Present:
 			s.keys[key] = entry{e.value, granted}
-		case op.Kind == history.Incr:
-			if shown = increment(e.value, op.Step(i).By); !shown.Present {
+		case step.Kind == history.Append:
+			s.keys[key] = entry{history.Some(e.value.Text + step.Value), e.lease}
+		case step.Kind == history.Incr:
+			if shown = increment(e.value, step.By); !shown.Present {
 				return errors.New("the value cannot be incremented")
 			}
 			s.keys[key] = entry{shown, e.lease}
 		}
-		if op.Answered() && len(op.Saw) > 0 && op.Saw[i] != shown {
-			return fmt.Errorf("it saw %v, not %v", op.Saw[i], shown)
+		if step.Shown && step.Saw != shown {
+			return fmt.Errorf("it saw %v, not %v", step.Saw, shown)
 		}
 	}
 	return nil
 }
 
-func meets(op *history.Op, v history.Value) bool {
-	switch op.If {
+func meets(step history.Step, v history.Value) bool {
+	switch step.If {
 	case history.IfAbsent:
 		return !v.Present
 	case history.IfPresent:
 		return v.Present
 	case history.IfEquals:
-		return v == history.Some(op.Expect)
+		return v == history.Some(step.Expect)
 	case history.IfDiffers:
-		return v != history.Some(op.Expect)
+		return v != history.Some(step.Expect)
 	}
 	return true
 }

@@ -82,7 +82,7 @@ func (s *searcher) wastesLastMove(m move) bool {
 	last, next := &s.ops[s.moveLog[len(s.moveLog)-1].id], &s.ops[m.id]
 	c := &s.cells[next.first]
 	return !last.required && last.end-last.first == 1 && s.cells[last.first].key == c.key &&
-		c.test == anything && c.effect == put && next.lease != keepLease
+		c.test == anything && c.effect == put && c.lease != keepLease
 }
 
 // withoutTwins keeps, of writes that nothing can tell apart any more, the one that is least use
@@ -127,13 +127,15 @@ func (s *searcher) withoutTwins(moves []move, tried move) []move {
 
 // appendLikeness describes what o does from now on.
 func (s *searcher) appendLikeness(b []byte, o *op) []byte {
-	b = binary.AppendVarint(append(b, byte(o.lease)), o.by)
-	if o.lease == grantLease {
-		b = binary.AppendVarint(b, max(o.ripe, s.horizon()))
-	}
 	for ci := o.first; ci < o.end; ci++ {
 		c := &s.cells[ci]
-		b = append(b, byte(c.test), byte(c.effect))
+		b = append(b, byte(c.test), byte(c.effect), byte(c.lease))
+		if c.lease == grantLease {
+			b = binary.AppendVarint(b, max(o.ripe, s.horizon()))
+		}
+		if c.effect >= add {
+			b = binary.AppendVarint(b, int64(c.put))
+		}
 		for _, n := range [...]int32{c.key, c.want, s.result(c)} {
 			b = binary.LittleEndian.AppendUint32(b, uint32(n))
 		}

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/harrowgate/tappet/history"
@@ -17,40 +18,44 @@ const (
 
 // Add adds an operation under the given id. The Problem keeps h's strings, but not its slices.
 func (p *Problem) Add(id int, h *history.Op, role Role) {
-	required := role == Required && h.Answered()
-	reads := h.Kind == history.Get || h.Outcome == history.Refused
-	if h.Outcome == history.Failed || reads && !required {
+	required, refused := role == Required && h.Answered(), h.Outcome == history.Refused
+	if h.Outcome == history.Failed || !h.Writes() && !required {
 		return
 	}
 	o := op{
-		id: int32(id), first: int32(len(p.cells)), required: required, repeats: role == Repeatable, by: h.Step(0).By,
+		id: int32(id), first: int32(len(p.cells)), required: required, repeats: role == Repeatable,
 		lo: shift(h.Call, -p.config.ClockError), hi: forever,
-		either: h.Outcome == history.Refused && len(h.Saw) == 0 && len(h.Keys) > 1,
 	}
 	if h.Answered() {
 		o.hi = shift(h.Return, p.config.ClockError)
 	}
-	switch {
-	case reads || h.Kind == history.Incr || h.Kind == history.Set && h.KeepTTL:
-	case h.TTL > 0:
-		o.lease, o.ripe = grantLease, shift(o.lo, int64(h.TTL)-int64(float64(h.TTL)*p.config.ClockRateError))
-	default:
-		o.lease = dropLease
-	}
+	o.ripe = shift(o.lo, int64(h.TTL)-int64(float64(h.TTL)*p.config.ClockRateError))
 
-	possible := !h.Answered() || p.agreesWithItself(h)
+	blind := refused && len(h.Saw) == 0 // it shows only that some condition was false
+	possible, excused := true, !refused || blind
 	for i, name := range h.Keys {
-		if !p.takes(name) {
-			if o.either {
-				p.cells = p.cells[:o.first]
-				return
-			}
+		a := action{Step: h.Step(i)}
+		switch {
+		case blind && a.If == history.Always:
 			continue
+		case blind && !p.takes(name):
+			p.cells = p.cells[:o.first]
+			return
+		case !p.takes(name):
+			excused = true
+			continue
+		case h.Kind == history.Txn && slices.Index(h.Keys, name) < i:
+			continue
+		case h.Kind == history.Txn && !refused:
+			a = fold(h, i)
 		}
-		c := p.compile(h, i)
+		excused = excused || !meets(a.Step, a.Saw)
+		c := p.compile(p.keyID(name), a, refused)
+		c.lease = leaseEffectOf(h, a.Kind)
 		possible = p.appendCell(o.first, c) && c.test != impossible && possible
 	}
 	o.end = int32(len(p.cells))
+	o.either, possible = blind && o.end-o.first > 1, possible && excused
 	if possible && o.first < o.end {
 		p.ops = append(p.ops, o)
 		return
@@ -59,6 +64,17 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 		p.contradict(o.lo, o.hi, p.cellsOf(&o)...)
 	}
 	p.cells = p.cells[:o.first]
+}
+
+func leaseEffectOf(h *history.Op, kind history.Kind) leaseEffect {
+	replaces := kind == history.Del || kind == history.Expire || kind == history.Set && !h.KeepTTL
+	switch {
+	case !replaces || h.Outcome == history.Refused:
+		return keepLease
+	case h.TTL > 0:
+		return grantLease
+	}
+	return dropLease
 }
 
 func (p *Problem) takes(key string) bool { return p.config.Only == nil || p.config.Only[key] }
@@ -76,84 +92,97 @@ func (p *Problem) appendCell(first int32, c cell) bool {
 	return true
 }
 
-// agreesWithItself reports whether what an operation found fits its condition and its outcome.
-func (p *Problem) agreesWithItself(h *history.Op) bool {
-	if len(h.Saw) == 0 || h.Kind == history.Incr && h.Outcome == history.OK {
-		return true
-	}
-	holds := true
-	for i, v := range h.Saw {
-		if p.takes(h.Keys[i]) {
-			holds = holds && meets(h, v)
-		} else if h.Outcome == history.Refused {
-			return true
-		}
-	}
-	return holds == (h.Outcome == history.OK)
-}
-
-func meets(h *history.Op, v history.Value) bool {
-	switch h.If {
+func meets(s history.Step, v history.Value) bool {
+	switch s.If {
 	case history.IfAbsent, history.IfPresent:
-		return v.Present == (h.If == history.IfPresent)
+		return v.Present == (s.If == history.IfPresent)
 	case history.IfEquals, history.IfDiffers:
-		return (v == history.Some(h.Expect)) == (h.If == history.IfEquals)
+		return (v == history.Some(s.Expect)) == (s.If == history.IfEquals)
 	}
 	return true
 }
 
-func (p *Problem) compile(h *history.Op, i int) cell {
-	k := p.keyID(h.Keys[i])
+func (p *Problem) compile(k int32, a action, refused bool) cell {
 	c := cell{op: int32(len(p.ops)), key: k, want: none, put: none}
-	saw, refused := h.Answered() && len(h.Saw) > 0, h.Outcome == history.Refused
-	if h.Kind == history.Incr && saw && !refused {
-		return p.compileCount(h, h.Saw[i], c)
+	if a.Kind == history.Incr && a.Shown && !refused {
+		return p.compileCount(a.Step, c)
 	}
 	switch {
-	case saw:
-		c.test, c.want = is, p.valueID(k, h.Saw[i])
-	case h.If != history.Always:
+	case a.impossible || a.Shown && !refused && !meets(a.Step, a.Saw):
+		c.test = impossible
+	case a.Shown:
+		c.test, c.want = is, p.valueID(k, a.Saw)
+	case a.foundBlank:
+		p.wantOrAbsent(&c, a.Step, "")
+	case a.If != history.Always:
 		c.test, c.want = isNot, p.keys[k].absent
-		if h.If == history.IfEquals || h.If == history.IfDiffers {
-			c.want = p.valueID(k, history.Some(h.Expect))
+		if a.If.Compares() {
+			c.want = p.valueID(k, history.Some(a.Expect))
 		}
-		if (h.If == history.IfAbsent || h.If == history.IfEquals) != refused {
+		if (a.If == history.IfAbsent || a.If == history.IfEquals) != refused {
 			c.test = is
 		}
 	}
 	switch {
 	case refused:
-	case h.Kind == history.Set:
-		c.effect, c.put = put, p.valueID(k, history.Some(h.Values[i]))
-	case h.Kind == history.Del:
+	case a.Kind == history.Set:
+		c.effect, c.put = put, p.valueID(k, history.Some(a.Value))
+	case a.Kind == history.Del:
 		c.effect, c.put = put, p.keys[k].absent
-	case h.Kind == history.Incr:
-		c.effect = add
+	case a.Kind == history.Incr:
+		c.effect, c.put = add, p.operandID(operand{by: a.By})
+	case a.Kind == history.Append:
+		c.effect, c.put = extend, p.operandID(operand{suffix: a.Value})
+		p.keys[k].extended = true
 	}
-	p.keys[k].mayFall = p.keys[k].mayFall || c.effect == put || c.effect == add && h.Step(i).By <= 0
+	rises := c.effect == keep || c.effect == add && a.By > 0
+	p.keys[k].mayFall = p.keys[k].mayFall || !rises
 	return c
 }
 
 // compileCount turns an increment that returned n into a swap of n-by for n.
-func (p *Problem) compileCount(h *history.Op, saw history.Value, c cell) cell {
-	after, numeric := parseNumber(saw.Text)
-	by := h.Step(0).By
-	before := after - by
-	fromNumber := meets(h, history.Some(strconv.FormatInt(before, 10)))
-	fromAbsent := before == 0 && meets(h, history.Value{})
+func (p *Problem) compileCount(s history.Step, c cell) cell {
+	after, numeric := parseNumber(s.Saw.Text)
+	before := after - s.By
 	switch {
-	case !numeric || (before < after) != (by > 0) || !fromNumber && !fromAbsent:
+	case !numeric || (before < after) != (s.By > 0):
 		c.test = impossible
-	case fromNumber && fromAbsent:
-		c.test, c.want = isZero, p.numberID(c.key, 0)
-	case fromNumber:
+	case before == 0:
+		p.wantOrAbsent(&c, s, "0")
+	case meets(s, history.Some(strconv.FormatInt(before, 10))):
 		c.test, c.want = is, p.numberID(c.key, before)
 	default:
-		c.test, c.want = is, p.keys[c.key].absent
+		c.test = impossible
 	}
 	c.effect, c.put = put, p.numberID(c.key, after)
-	p.keys[c.key].mayFall = p.keys[c.key].mayFall || by <= 0
+	p.keys[c.key].mayFall = p.keys[c.key].mayFall || s.By <= 0
 	return c
+}
+
+// wantOrAbsent has c find text or nothing, as far as the step's condition lets it.
+func (p *Problem) wantOrAbsent(c *cell, s history.Step, text string) {
+	switch fromText, fromAbsent := meets(s, history.Some(text)), meets(s, history.Value{}); {
+	case fromText && fromAbsent:
+		c.test, c.want = isOrAbsent, p.valueID(c.key, history.Some(text))
+	case fromText:
+		c.test, c.want = is, p.valueID(c.key, history.Some(text))
+	case fromAbsent:
+		c.test, c.want = is, p.keys[c.key].absent
+	default:
+		c.test = impossible
+	}
+}
+
+func (p *Problem) operandID(o operand) int32 {
+	id, known := p.operandIDs[o]
+	if !known {
+		if p.operandIDs == nil {
+			p.operandIDs = map[operand]int32{}
+		}
+		id, p.operands = int32(len(p.operands)), append(p.operands, o)
+		p.operandIDs[o] = id
+	}
+	return id
 }
 
 func (p *Problem) keyID(name string) int32 {

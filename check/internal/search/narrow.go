@@ -183,9 +183,9 @@ func (p *Problem) traceTenures() {
 func (p *Problem) heldUntil(c *cell) int64 {
 	o, k, v := &p.ops[c.op], &p.keys[c.key], &p.values[c.put]
 	exit := min(v.exit, k.exit)
-	if o.lease == grantLease {
+	if c.lease == grantLease {
 		exit = min(exit, o.ripe)
-	} else if o.lease == keepLease && k.leased {
+	} else if c.lease == keepLease && k.leased {
 		exit = dawn
 	}
 	return max(v.until, exit)

@@ -4,6 +4,7 @@
 // keys at once. It never tries what cannot work, and tries first what nearly always does:
 //
 //	problem.go       operations as tests and effects on numbered values; compile.go makes them
+//	appends.go       an append that a read shows to have happened becomes a plain write
 //	narrow.go        what the values prove about time: shorter intervals, or a contradiction
 //	starts.go        what a key could hold when a search begins in the middle of a history
 //	state.go         the moves, how to take them back, and the reads that follow at once
@@ -59,6 +60,10 @@ type Problem struct {
 	texts   map[keyedText]int32
 	numbers map[keyedNumber]int32
 
+	operands   []operand
+	operandIDs map[operand]int32
+	extensions map[extension]int32 // the values that appends can make and that matter
+
 	narrowed      bool // the latest round of narrowing learned something
 	contradiction *Clue
 }
@@ -66,12 +71,10 @@ type Problem struct {
 type op struct {
 	lo, hi     int64 // it takes effect between these times
 	ripe       int64 // when the lease that it grants may end
-	by         int64
 	id         int32 // the caller's
 	first, end int32 // its cells
-	lease      leaseEffect
-	required   bool // it must take effect
-	repeats    bool // it is not done by taking effect
+	required   bool  // it must take effect
+	repeats    bool  // it is not done by taking effect
 	writes     bool
 	either     bool // one passed test is enough: a refusal does not say which key was at fault
 }
@@ -79,9 +82,10 @@ type op struct {
 // A cell is an operation's dealings with one key.
 type cell struct {
 	op, key   int32
-	want, put int32 // values
+	want, put int32 // values; but put is an operand if the effect is add or extend
 	test      test
 	effect    effect
+	lease     leaseEffect
 }
 
 type (
@@ -94,14 +98,15 @@ const (
 	anything test = iota
 	is
 	isNot
-	isZero // absent or "0"
+	isOrAbsent // "0" to an increment, "" to an append
 	impossible
 )
 
 const (
 	keep effect = iota
 	put
-	add // an increment whose result nobody saw
+	add    // an increment whose result nobody saw
+	extend // an append
 )
 
 const (
@@ -112,23 +117,24 @@ const (
 
 // changes reports whether the cell can leave its key with another value.
 func (c *cell) changes() bool {
-	return c.effect == add || c.effect == put && (c.test != is || c.want != c.put)
+	return c.effect >= add || c.effect == put && (c.test != is || c.want != c.put)
 }
 
 // pins reports whether the cell rules out the key's holding any one value all through it.
 func (c *cell) pins() bool { return c.test == is || c.changes() }
 
 type key struct {
-	name    string
-	initial Start
-	absent  int32   // the first of its three special values
-	start   int32   // the value that it must start with, or none
-	starts  []int32 // the values that it could start with
-	exit    int64   // no write that accepts several values can change it before this
-	counts  []int32 // if it only rises: the numbers that required operations find, in order
-	leased  bool    // it can expire
-	added   bool    // some cell adds to it
-	mayFall bool    // something other than a positive increment changes it
+	name     string
+	initial  Start
+	absent   int32   // the first of its three special values
+	start    int32   // the value that it must start with, or none
+	starts   []int32 // the values that it could start with
+	exit     int64   // no write that accepts several values can change it before this
+	counts   []int32 // if it only rises: the numbers that required operations find, in order
+	leased   bool    // it can expire
+	added    bool    // some cell adds to it
+	extended bool    // some operation appends to it
+	mayFall  bool    // something other than a positive increment changes it
 }
 
 // junk stands for every value that nobody will test for again.
@@ -153,6 +159,12 @@ type value struct {
 	consumer int32 // the required cell that replaces what its only writer wrote, or none
 	tenure   int32 // the first of a run of values, each replaced by its consumer with the next
 	numeric  bool
+}
+
+// An operand is what is added or appended.
+type operand struct {
+	by     int64
+	suffix string
 }
 
 type keyedText struct {
@@ -180,19 +192,19 @@ func (p *Problem) cellsOf(o *op) []cell { return p.cells[o.first:o.end] }
 func (p *Problem) survey() {
 	for _, c := range p.cells {
 		k := &p.keys[c.key]
-		k.leased = k.leased || p.ops[c.op].lease == grantLease
+		k.leased = k.leased || c.lease == grantLease
 		k.added = k.added || c.effect == add
 	}
 	for i, c := range p.cells {
 		o, k := &p.ops[c.op], &p.keys[c.key]
-		o.writes = o.writes || c.changes() || o.lease != keepLease && k.leased
+		o.writes = o.writes || c.changes() || c.lease != keepLease && k.leased
 		exit := &k.exit
 		if c.test == is {
 			exit = &p.values[c.want].exit
 		}
 		if c.changes() {
 			*exit = min(*exit, o.lo)
-		} else if o.lease == grantLease {
+		} else if c.lease == grantLease {
 			*exit = min(*exit, o.ripe)
 		}
 		if c.want != none {

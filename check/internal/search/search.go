@@ -45,6 +45,7 @@ type Clue struct {
 // Solve looks for an order. A Problem can be solved only once.
 func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	p.writeStarts()
+	p.resolveAppends()
 	p.survey()
 	p.narrow()
 	if p.contradiction != nil {

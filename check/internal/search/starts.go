@@ -31,14 +31,9 @@ func (s *state) chosen() map[string]history.Value {
 			continue
 		}
 		if chosen == nil {
-			chosen, texts = map[string]history.Value{}, map[int32]string{}
-			for text, id := range s.texts {
-				texts[id] = text.text
-			}
+			chosen, texts = map[string]history.Value{}, s.spellings()
 		}
-		switch v, k := &s.values[m.id], &s.keys[s.values[m.id].key]; {
-		case v.numeric:
-			chosen[k.name] = history.Some(strconv.FormatInt(v.number, 10))
+		switch k := &s.keys[s.values[m.id].key]; {
 		case m.id == k.junk():
 			chosen[k.name] = history.Some("a value that no operation mentions")
 		case m.id != k.absent:
@@ -46,6 +41,18 @@ func (s *state) chosen() map[string]history.Value {
 		}
 	}
 	return chosen
+}
+
+// spellings returns the text of every value that has one.
+func (p *Problem) spellings() map[int32]string {
+	texts := make(map[int32]string, len(p.values))
+	for text, id := range p.texts {
+		texts[id] = text.text
+	}
+	for n, id := range p.numbers {
+		texts[id] = strconv.FormatInt(n.number, 10)
+	}
+	return texts
 }
 
 // startsMax bounds the starting values of a counter whose increments nobody saw.
@@ -74,6 +81,10 @@ func (p *Problem) listStarts() (complete bool) {
 		}
 	}
 
+	for _, from := range slices.SortedFunc(maps.Keys(p.extensions), func(a, b extension) int { return int(a.from - b.from) }) {
+		list(from.from)
+	}
+
 	// Unseen increments can lead up to a number that is tested for. An optional one on a single
 	// key gains nothing over starting higher, unless the key had to differ from that number first.
 	differs := make([]bool, len(p.keys))
@@ -83,7 +94,7 @@ func (p *Problem) listStarts() (complete bool) {
 	steps := make([][]int64, len(p.keys))
 	for _, c := range p.cells {
 		if o := &p.ops[c.op]; c.effect == add && (o.required || o.end-o.first > 1 || differs[c.key]) {
-			steps[c.key] = append(steps[c.key], o.by)
+			steps[c.key] = append(steps[c.key], p.operands[c.put].by)
 		}
 	}
 	complete = true

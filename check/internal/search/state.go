@@ -181,12 +181,12 @@ func (s *state) accepts(c *cell, v int32) bool {
 	case v == k.unchosen(),
 		c.test == is && v != c.want,
 		c.test == isNot && v == c.want,
-		c.test == isZero && v != c.want && v != k.absent:
+		c.test == isOrAbsent && v != c.want && v != k.absent:
 		return false
 	case c.effect != add || v == k.absent:
 		return true
 	}
-	n, by := s.values[v].number, s.ops[c.op].by
+	n, by := s.values[v].number, s.operands[c.put].by
 	return s.values[v].numeric && (n+by > n) == (by > 0)
 }
 
@@ -213,12 +213,14 @@ func (s *state) result(c *cell) int32 {
 	switch {
 	case c.effect == keep:
 		return v
-	case c.effect == put && (c.put == k.absent || k.added || s.values[c.put].tested >= s.horizon()):
+	case c.effect == put && (c.put == k.absent || k.added || k.extended || s.values[c.put].tested >= s.horizon()):
 		return c.put
 	case c.effect == put:
 		return k.junk()
+	case c.effect == extend:
+		return cmp.Or(s.extensions[extension{v, c.put}], k.junk())
 	}
-	sum := s.numberID(c.key, s.values[v].number+s.ops[c.op].by)
+	sum := s.numberID(c.key, s.values[v].number+s.operands[c.put].by)
 	s.waiting.grow(len(s.values))
 	return sum
 }
@@ -280,11 +282,11 @@ func (s *state) write(id int32) {
 		c := &s.cells[ci]
 		next := slot{s.result(c), s.slots[c.key].lease}
 		switch {
-		case o.lease == dropLease || next.value == s.keys[c.key].absent:
+		case c.lease == dropLease || next.value == s.keys[c.key].absent:
 			next.lease = none
-		case o.lease == grantLease && o.end-o.first == 1 && o.ripe <= s.horizon():
+		case c.lease == grantLease && o.end-o.first == 1 && o.ripe <= s.horizon():
 			next.lease = ripeLease
-		case o.lease == grantLease:
+		case c.lease == grantLease:
 			next.lease = id
 		}
 		s.set(c.key, next)

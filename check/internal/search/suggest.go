@@ -187,7 +187,7 @@ func (s *searcher) likelyStart(c *cell) int32 {
 		return k.start
 	case len(k.counts) > 0:
 		return k.counts[0]
-	case c.test == is || c.test == isZero:
+	case c.test == is || c.test == isOrAbsent:
 		return c.want
 	}
 	return k.junk()

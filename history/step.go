@@ -1,0 +1,123 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+const fieldsOfSteps = fieldOp | fieldKey | fieldIf | fieldExpect | fieldSaw
+
+// stepFieldsOf has the fields of each Kind that a step of a Txn can be.
+var stepFieldsOf = map[Kind]fields{
+	Get: fieldsOfSteps, Del: fieldsOfSteps, Incr: fieldsOfSteps | fieldBy,
+	Set: fieldsOfSteps | fieldValue, Append: fieldsOfSteps | fieldValue,
+}
+
+var errStepKind = errors.New(`a step's "op" must be get, set, del, incr or append`)
+
+func (s *scanner) step() (key string, step Step) {
+	given := s.object(func(field fields) bool {
+		switch {
+		case field == fieldSaw: // here null is a value
+			step.Saw, step.Shown = s.value(), true
+		case s.accept("null"):
+			return false
+		case field == fieldOp:
+			step.Kind = Kind(s.oneOf("op", kindNames))
+		case field == fieldKey:
+			key = s.string()
+		case field == fieldValue:
+			step.Value = s.string()
+		case field == fieldIf:
+			step.If = s.condition()
+		case field == fieldExpect:
+			step.Expect = s.string()
+		case field == fieldBy:
+			step.By = s.integer()
+		default:
+			s.skip()
+		}
+		return true
+	})
+	allowed, isStep := stepFieldsOf[step.Kind]
+	missing := allowed & (fieldKey | fieldValue) &^ given
+	switch err := only(given, allowed, "a step"); {
+	case !isStep:
+		s.fail("%w", errStepKind)
+	case err != nil:
+		s.fail("%w that is a %s", err, step.Kind)
+	case missing != 0:
+		s.fail("a step's %q is missing", missing.first())
+	case (given&fieldExpect != 0) != step.If.Compares():
+		s.fail("%w", errExpect)
+	case step.Kind == Incr && given&fieldBy == 0:
+		step.By = 1
+	}
+	return key, step
+}
+
+func (op *Op) appendSteps(b []byte) []byte {
+	b = append(b, '[')
+	for i, step := range op.Steps {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendString(append(b, `{"op":`...), step.Kind.String())
+		b = appendString(append(b, `,"key":`...), op.Keys[i])
+		if stepFieldsOf[step.Kind]&fieldValue != 0 || step.Value != "" {
+			b = appendString(append(b, `,"value":`...), step.Value)
+		}
+		if step.Kind == Incr || step.By != 0 {
+			b = strconv.AppendInt(append(b, `,"by":`...), step.By, 10)
+		}
+		b = appendCondition(b, step.If, step.Expect)
+		if step.Shown || step.Saw.Present {
+			b = appendValue(append(b, `,"saw":`...), step.Saw)
+		}
+		b = append(b, '}')
+	}
+	return append(b, ']')
+}
+
+func (op *Op) validateSteps() error {
+	if op.Kind == Txn && len(op.Steps) != len(op.Keys) {
+		return fmt.Errorf("a txn must have one step for each of its %d keys, not %d", len(op.Keys), len(op.Steps))
+	}
+	for i := range op.Steps {
+		if err := op.validateStep(i); err != nil {
+			return fmt.Errorf("step %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+func (op *Op) validateStep(i int) error {
+	step, key := op.Steps[i], op.Keys[i]
+	allowed, isStep := stepFieldsOf[step.Kind]
+	first := slices.Index(op.Keys, key)
+	switch {
+	case !isStep:
+		return errStepKind
+	case step.If > IfDiffers:
+		return errCondition
+	case step.Value != "" && allowed&fieldValue == 0:
+		return fmt.Errorf(`"value" means nothing for %s`, step.Kind)
+	case (step.By != 0) != (step.Kind == Incr):
+		return errors.New(`an incr needs a "by" other than 0, and nothing else has one`)
+	case step.Expect != "" && !step.If.Compares():
+		return errExpect
+	case step.Saw.Present && !step.Shown:
+		return errors.New("it has Saw without Shown")
+	case step.Shown && op.Outcome != OK:
+		return fmt.Errorf(`"saw" means nothing when the outcome is %s`, op.Outcome)
+	case !step.Shown && op.Outcome == OK && step.Kind == Get && step.If == Always:
+		return errors.New(`a get needs "saw", unless it is only there for its "if"`)
+	case first < i && step.If != Always:
+		return errors.New(`only the first step on a key may have an "if"`)
+	case first < i && (step.Kind == Incr || op.Steps[first].Kind == Incr):
+		return errors.New("an incr must be the only step on its key")
+	}
+	return nil
+}
