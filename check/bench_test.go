@@ -69,7 +69,7 @@ func BenchmarkPeak(b *testing.B) {
 	b.Run("parties", func(b *testing.B) { checkFile(b, "peak-parties.jsonl.zst", check.Valid, w.Stream()) })
 }
 
-func checkFile(b *testing.B, name string, want check.Verdict, ops iter.Seq[*history.Op]) {
+func writeOnce(b *testing.B, name string, write func(*history.Writer)) string {
 	path := filepath.Join(*keepDir, name)
 	if *keepDir == "" {
 		path = filepath.Join(b.TempDir(), name)
@@ -79,13 +79,20 @@ func checkFile(b *testing.B, name string, want check.Verdict, ops iter.Seq[*hist
 		if err != nil {
 			b.Fatal(err)
 		}
-		for op := range ops {
-			w.Write(op)
-		}
+		write(w)
 		if err := w.Close(); err != nil {
 			b.Fatal(err)
 		}
 	}
+	return path
+}
+
+func checkFile(b *testing.B, name string, want check.Verdict, ops iter.Seq[*history.Op]) {
+	path := writeOnce(b, name, func(w *history.Writer) {
+		for op := range ops {
+			w.Write(op)
+		}
+	})
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(check.DefaultMemoryBytesMax)) // as the command does
 	defer reportMemory(b)()
 	for b.Loop() {
@@ -164,4 +171,32 @@ func checkPatiently(b *testing.B, ops []history.Op) {
 		}
 	}
 	b.ReportMetric(finished/float64(b.N), "finished")
+}
+
+// BenchmarkFollow streams the peak, as fast as it can be made, with -ops for its length.
+func BenchmarkFollow(b *testing.B) {
+	w := synth.Workload{
+		Mix: synth.Seats, Ops: *loadOps, Keys: 2_000_000, Clients: 40_000, Rate: 150_000, Hold: 5 * time.Second, Unknown: 0.001,
+		Outage: 3 * time.Second, OutageEvery: 30 * time.Second,
+	}
+	b.Run("seats", func(b *testing.B) { followFile(b, "stream.jsonl.zst", w) })
+	w.Party, w.CoachReads = 4, 0.02
+	b.Run("parties", func(b *testing.B) { followFile(b, "stream-parties.jsonl.zst", w) })
+}
+
+func followFile(b *testing.B, name string, w synth.Workload) {
+	path := writeOnce(b, name, w.Record)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(check.DefaultFollowMemoryBytesMax)) // as the command does
+	defer reportMemory(b)()
+	for b.Loop() {
+		file, err := os.Open(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		result, err := check.Follow(b.Context(), path, file, check.Options{})
+		if file.Close(); result.Verdict != check.Valid {
+			b.Fatalf("%v\n%s", err, result)
+		}
+	}
+	b.ReportMetric(float64(w.Ops*b.N)/b.Elapsed().Seconds(), "ops/s")
 }

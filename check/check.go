@@ -11,6 +11,7 @@
 //	settle.go  search for an order and replay it, or else find a window that has none
 //	refute.go  what a window assumes of the rest of the history; blur.go loosens that further
 //	core.go    shrink the window to a core; words.go and page.go tell it to a person
+//	follow.go  the same for a stream, a window at a time
 package check
 
 import (
@@ -31,46 +32,6 @@ import (
 	"github.com/harrowgate/tappet/check/internal/search"
 	"github.com/harrowgate/tappet/history"
 )
-
-// DefaultMemoryBytesMax is the memory that a check plans for unless told otherwise.
-const DefaultMemoryBytesMax = 7 << 30
-
-// Options adjust a check. The zero value is ready to use.
-type Options struct {
-	// Initial is what each key holds before the history.
-	Initial Initial
-	// Timeout, if not zero, ends the check as the context does. With neither, keys that prove hard
-	// are given up after two minutes.
-	Timeout time.Duration
-	// MemoryBytesMax is what the check plans for. More of a history than fits goes to a temporary file.
-	MemoryBytesMax int64
-	// ClockError is how far any recorded time may be from the truth. It widens every interval.
-	ClockError time.Duration
-	// ClockRateError is the share, such as 0.001, by which the store may end an expiry early.
-	ClockRateError float64
-	// Format applies to Files.
-	Format Format
-	// Progress, if not nil, is called five times a second, from one goroutine.
-	Progress func(Progress)
-}
-
-func (o *Options) validate() error {
-	switch {
-	case o.ClockError < 0 || o.ClockError > 24*time.Hour:
-		return errors.New("the clock error must be from 0 to 24h")
-	case !(o.ClockRateError >= 0 && o.ClockRateError < 1):
-		return errors.New("the clock rate error must be from 0 to below 1")
-	case o.Initial.Any && o.Initial.Value.Present:
-		return errors.New("keys start with any value or with one value, not both")
-	}
-	return nil
-}
-
-// Progress is how far a stage of a check has come. Total is 0 if it is not known.
-type Progress struct {
-	Stage       string // "reading" counts bytes; "checking" counts operations
-	Done, Total int64
-}
 
 // Ops checks a history that is in memory. An operation's Line, if zero, is its index plus one.
 // An error means that the history is unusable: malformed or empty.
@@ -111,13 +72,10 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	}
 	c := &checker{Options: options}
 	c.MemoryBytesMax = cmp.Or(c.MemoryBytesMax, DefaultMemoryBytesMax)
-	if c.Timeout > 0 {
-		var cancel func()
-		ctx, cancel = context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("the time limit of %s passed", c.Timeout))
-		defer cancel()
-	}
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
 	c.begin("reading", in.size())
-	defer c.reportProgress()()
+	defer c.reportProgress(func() Progress { return Progress{Stage: *c.stage.Load(), Done: c.done.Load(), Total: c.total.Load()} })()
 
 	err := c.read(ctx, in)
 	defer c.spool.close()
@@ -275,7 +233,7 @@ func (c *checker) begin(stage string, total int64) {
 	c.stage.Store(&stage)
 }
 
-func (c *checker) reportProgress() (stop func()) {
+func (c *checker) reportProgress(now func() Progress) (stop func()) {
 	if c.Progress == nil {
 		return func() {}
 	}
@@ -284,7 +242,7 @@ func (c *checker) reportProgress() (stop func()) {
 		for tick := time.Tick(200 * time.Millisecond); ; {
 			select {
 			case <-tick:
-				c.Progress(Progress{*c.stage.Load(), c.done.Load(), c.total.Load()})
+				c.Progress(now())
 			case <-end:
 				return
 			}

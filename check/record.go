@@ -44,6 +44,7 @@ func (e encoder) appendRecord(b []byte, op *history.Op, part int, keys []uint32)
 	}
 	b = append(b, byte(op.Outcome)|flags<<4)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(part)), uint64(op.Line))
+	b = binary.AppendUvarint(b, uint64(op.Client))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(op.Call)), uint64(op.Return-op.Call))
 	if op.TTL > 0 {
 		b = binary.AppendUvarint(b, uint64(op.TTL))
@@ -109,6 +110,10 @@ type records struct {
 
 func (r *records) Len() int { return len(r.starts) }
 
+func (r *records) add(record []byte) {
+	r.starts, r.data = append(r.starts, len(r.data)), append(r.data, record...)
+}
+
 // Op decodes operation i over the one before.
 func (r *records) Op(i int) *history.Op { return r.decode(r.data[r.starts[i]:]) }
 
@@ -118,7 +123,7 @@ func (r *records) decode(d decoder) *history.Op {
 		Outcome: history.Outcome(head & 15), KeepTTL: head>>4&flagKeepTTL != 0,
 		Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], Steps: op.Steps[:0],
 	}
-	r.part, op.Line, op.Call = int(d.number()), int(d.number()), d.number()
+	r.part, op.Line, op.Client, op.Call = int(d.number()), int(d.number()), int(d.number()), d.number()
 	op.Return = op.Call + d.number()
 	if head>>4&flagTTL != 0 {
 		op.TTL = time.Duration(d.number())

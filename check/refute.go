@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/check/internal/search"
 	"github.com/harrowgate/tappet/history"
@@ -23,6 +24,10 @@ type refutation struct {
 	writes   []int           // all that may matter to the core and its subsets
 	sharp    bool            // some write is of a kind that cannot be blurred
 	expiring map[string]bool // keys that are ever given an expiry
+
+	// Of a stream, only a part is known. See confirm.Claim.
+	missing map[string]int64
+	unread  *int64
 }
 
 // initialState stands, in a core, for what keys hold before the history.
@@ -34,14 +39,11 @@ type span struct {
 	answered, writes bool
 }
 
-func newRefutation(config search.Config, records *records) *refutation {
-	r := &refutation{config: config, records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}}
+func (c *checker) newRefutation(records *records) *refutation {
+	r := &refutation{config: c.searchConfig(), records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}}
 	for i := range r.spans {
 		op := records.Op(i)
-		r.spans[i] = span{op.Call, math.MaxInt64, op.Answered(), op.Writes()}
-		if op.Answered() {
-			r.spans[i].to = op.Return
-		}
+		r.spans[i] = span{op.Call, c.deadline(op), op.Answered(), op.Writes()}
 		if r.spans[i].writes {
 			r.writes, r.sharp = append(r.writes, i), r.sharp || !blurs(op)
 			for _, key := range op.Keys {
@@ -54,12 +56,51 @@ func newRefutation(config search.Config, records *records) *refutation {
 	return r
 }
 
-func (r *refutation) takeAll() {
-	r.core, r.keys = []int{initialState}, nil
+// deadline returns the latest recorded time at which op can take effect.
+func (o *Options) deadline(op *history.Op) int64 {
+	switch {
+	case op.Answered():
+		return op.Return
+	case o.UnknownWithin > 0:
+		return later(op.Call, o.UnknownWithin)
+	}
+	return math.MaxInt64
+}
+
+// later and earlier stop at the ends of the range.
+func later(t int64, d time.Duration) int64   { return min(t, math.MaxInt64-int64(d)) + int64(d) }
+func earlier(t int64, d time.Duration) int64 { return max(t, math.MinInt64+int64(d)) - int64(d) }
+
+// takeAll makes a core of all that can be in one on the given keys.
+func (r *refutation) takeAll(keys map[string]bool) {
+	r.core, r.keys = nil, keys
+	known := r.known(keys)
+	if known(initialState) {
+		r.core = append(r.core, initialState)
+	}
 	for i, s := range r.spans {
-		if s.answered {
+		if s.answered && known(i) {
 			r.core = append(r.core, i)
 		}
+	}
+}
+
+// known returns a test for whether all writes of some keys are known for the time of an operation.
+func (r *refutation) known(keys map[string]bool) func(i int) bool {
+	var floor int64 = math.MinInt64
+	whole := true
+	for key, until := range r.missing {
+		if keys == nil || keys[key] {
+			floor, whole = max(floor, until), false
+		}
+	}
+	slack := time.Duration(r.config.ClockError)
+	return func(i int) bool {
+		if i == initialState {
+			return whole
+		}
+		s := r.spans[i]
+		return (whole || earlier(s.from, slack) > floor) && (r.unread == nil || later(s.to, slack) < *r.unread)
 	}
 }
 
@@ -126,8 +167,9 @@ func (r *refutation) nearest(t int64, keys map[string]bool, count int) []int {
 		op       int
 	}
 	candidates := make([]candidate, 0, len(r.spans))
+	known := r.known(keys)
 	for i, s := range r.spans {
-		if s.answered {
+		if s.answered && known(i) {
 			candidates = append(candidates, candidate{min(gap(s.from, t), gap(s.to, t)), i})
 		}
 	}
@@ -153,13 +195,14 @@ func (r *refutation) window(core []int) (from, to int64) {
 			from, to = min(from, r.spans[i].from), max(to, r.spans[i].to)
 		}
 	}
-	slack := 2 * r.config.ClockError
-	return max(from, math.MinInt64+slack) - slack, min(to, math.MaxInt64-slack) + slack
+	slack := 2 * time.Duration(r.config.ClockError)
+	return earlier(from, slack), later(to, slack)
 }
 
 // solve searches for an order of a core in which any other write of its time may take part.
 func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool, limits search.Limits) search.Outcome {
-	if len(core) == 0 {
+	known := r.known(keys)
+	if len(core) == 0 || slices.ContainsFunc(core, func(i int) bool { return !known(i) }) {
 		return search.Ordered
 	}
 	core = slices.Sorted(slices.Values(core))

@@ -57,6 +57,9 @@ type Result struct {
 	// Sources are the writes of the values that the core found. They are for people, not part of the proof.
 	Sources []Quote `json:"sources,omitempty"`
 
+	// ValidUpTo, for a stream that is not valid, is a time before which all answers had an order.
+	ValidUpTo *int64 `json:"valid_up_to,omitempty"`
+
 	// Unfinished says why the verdict is Inconclusive.
 	Unfinished []Unfinished `json:"unfinished,omitempty"`
 
@@ -73,8 +76,9 @@ type Unfinished struct {
 // A Quote is an operation and where it stands in the input.
 type Quote struct {
 	history.Op
-	File string
-	part int
+	File     string
+	part     int
+	restored bool // from the input; a record has digests for long values
 }
 
 // MarshalJSON returns the operation's line with "file" and "line" added.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
-	"github.com/harrowgate/tappet/history"
 )
 
 // settle marks a group as valid, or returns the proof that it is not, or neither.
@@ -26,11 +25,11 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	answer := problem.Solve(ctx, limits)
 	if answer.Outcome == search.Ordered {
 		start := c.recorded(c.Initial.Value)
-		initial := func(string) history.Value { return start }
+		initial := func(string) replay.Key { return replay.Key{Value: start} }
 		if c.Initial.Any {
-			initial = func(key string) history.Value { return answer.Chosen[key] }
+			initial = func(key string) replay.Key { return replay.Key{Value: answer.Chosen[key]} }
 		}
-		if err := replay.Verify(g.records, initial, answer.Order, c.ClockError, c.ClockRateError); err != nil {
+		if err := replay.Verify(g.records, initial, answer.Order, c.clock()); err != nil {
 			g.gaveUp = "internal error: the replayer rejected the order that the search found: " + err.Error()
 		} else {
 			g.valid = true
@@ -38,19 +37,19 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 		return nil
 	}
 
-	r := newRefutation(c.searchConfig(), g.records)
+	r := c.newRefutation(g.records)
 	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
 	switch {
 	case r.findWindow(ctx, answer.Clue, limits):
 	case answer.Outcome == search.Impossible:
-		r.takeAll()
+		r.takeAll(nil)
 	case answer.Outcome == search.OutOfMemory:
 		g.gaveUp = "the search reached the memory limit"
 		return nil
 	default:
 		return nil
 	}
-	if err := c.prove(ctx, r); err != nil {
+	if err := c.prove(ctx, r, shrinkTime(ctx)); err != nil {
 		g.gaveUp = fmt.Sprintf("the search found no order for %s, but that is not confirmed: %v", r.lines(), err)
 		return nil
 	}
@@ -64,7 +63,11 @@ func (r *refutation) lines() string {
 func (c *checker) searchConfig() search.Config {
 	start := search.Start{Value: c.recorded(c.Initial.Value), Any: c.Initial.Any}
 	return search.Config{
-		ClockError: int64(c.ClockError), ClockRateError: c.ClockRateError,
+		ClockError: int64(c.ClockError), ClockRateError: c.ClockRateError, UnknownWithin: int64(c.UnknownWithin),
 		Start: func(string) search.Start { return start },
 	}
+}
+
+func (o *Options) clock() replay.Clock {
+	return replay.Clock{Error: o.ClockError, RateError: o.ClockRateError, UnknownWithin: o.UnknownWithin}
 }

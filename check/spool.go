@@ -231,8 +231,7 @@ func (s *spool) fill(ctx context.Context, groups []*group) error {
 		for len(d) > 0 {
 			g := byKey[d.number()]
 			if record := d.take(int(d.number())); g != nil {
-				r := g.records
-				r.starts, r.data = append(r.starts, len(r.data)), append(r.data, record...)
+				g.records.add(record)
 			}
 		}
 	}

@@ -31,6 +31,9 @@ func (r Result) String() string {
 			}
 			b.WriteString(u.Reason)
 		}
+		if r.ValidUpTo != nil {
+			fmt.Fprintf(&b, "\n  It is valid up to %s.", elapsed(*r.ValidUpTo))
+		}
 	case Invalid:
 		s := r.story()
 		fmt.Fprintf(&b, "invalid: %s\n", s.Headline)

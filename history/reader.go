@@ -67,17 +67,25 @@ type Block struct {
 }
 
 // Next returns the next block, of about a megabyte, or io.EOF.
-func (r *Reader) Next() (Block, error) {
+func (r *Reader) Next() (Block, error) { return r.next(blockBytes) }
+
+// NextReady is like Next, but returns as soon as there is a whole line.
+func (r *Reader) NextReady() (Block, error) { return r.next(1) }
+
+func (r *Reader) next(bytesMin int) (Block, error) {
 	for {
 		had := len(r.buffer)
 		r.buffer = slices.Grow(r.buffer, blockBytes)
 		var err error
-		for len(r.buffer) < had+blockBytes && err == nil {
+		for len(r.buffer) < had+bytesMin && err == nil {
 			var n int
 			n, err = r.in.Read(r.buffer[len(r.buffer) : had+blockBytes])
 			r.buffer = r.buffer[:len(r.buffer)+n]
 		}
-		end := bytes.LastIndexByte(r.buffer, '\n') + 1
+		end := bytes.LastIndexByte(r.buffer[had:], '\n') + 1 // what was left over has no newline
+		if end > 0 {
+			end += had
+		}
 		switch {
 		case err == io.EOF && len(r.buffer) == 0:
 			return Block{}, io.EOF

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -72,22 +73,41 @@ func newWriter(out io.Writer, closers ...io.Closer) *Writer {
 // It panics after Close: a history with an operation missing can give a wrong verdict.
 func (w *Writer) Write(op *Op) {
 	var scratch [1024]byte
-	line := append(op.appendJSON(scratch[:0]), '\n')
+	w.writeLine(op.appendJSON(scratch[:0]), false)
+}
 
+// Watermark says that every operation called before t has been written, and sends on all that
+// has. A check that follows the history gets only as far as the latest watermark.
+func (w *Writer) Watermark(t int64) { w.writeLine(fmt.Appendf(nil, `{"watermark":%d}`, t), true) }
+
+// Fault records what was done to the store. To record its end, write it again with the same Start.
+func (w *Writer) Fault(f Fault) {
+	line := appendString([]byte(`{"fault":`), f.What)
+	w.writeLine(fmt.Appendf(line, `,"call":%d,"return":%d}`, f.Start, f.End), false)
+}
+
+func (w *Writer) writeLine(line []byte, flush bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.block == nil {
 		panic("history: Write after Close")
 	}
-	if len(w.block)+len(line) > blockBytes {
-		w.full <- w.block
-		select {
-		case w.block = <-w.spare:
-		default:
-			w.block = slices.Grow([]byte{}, blockBytes)
-		}
+	if len(w.block)+len(line) >= blockBytes {
+		w.flush()
 	}
-	w.block = append(w.block, line...)
+	w.block = append(append(w.block, line...), '\n')
+	if flush {
+		w.flush()
+	}
+}
+
+func (w *Writer) flush() {
+	w.full <- w.block
+	select {
+	case w.block = <-w.spare:
+	default:
+		w.block = slices.Grow([]byte{}, blockBytes)
+	}
 }
 
 // Close writes what is left and returns the first error. It may be called again.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,23 +17,31 @@ import (
 
 func init() {
 	options := check.Options{MemoryBytesMax: check.DefaultMemoryBytesMax}
-	var asJSON bool
+	var asJSON, follow bool
 	var page string
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Decide whether a recorded history is linearizable",
 		Long: `Checks one history of any key-value store, given in one or more files: JSON Lines, or a Jepsen
-register history, compressed with zstd or not; - is standard input. The answer is valid, a minimal
+history, compressed with zstd or not; - is standard input. The answer is valid, a minimal
 counterexample, or inconclusive. A history that could not be checked to the end is never called valid.
 
 Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 		Example: `  tappet check history.jsonl.zst
   tappet check --html why.html etcd_000.log
+  my-test | tappet check --follow --initial any -
   tappet check --clock-error 2ms machine-*.jsonl`,
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			run := check.Files
+			if follow {
+				run = followFile
+			}
+			if follow && !cmd.Flags().Changed("memory") {
+				options.MemoryBytesMax = check.DefaultFollowMemoryBytesMax
+			}
 			debug.SetMemoryLimit(options.MemoryBytesMax)
 			options.Progress = showProgress()
-			result, err := check.Files(cmd.Context(), paths, options)
+			result, err := run(cmd.Context(), paths, options)
 			if err != nil {
 				return exitError{2, err}
 			}
@@ -56,13 +65,16 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 	flags.SortFlags = false
 	flags.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	flags.StringVar(&page, "html", "", "also write it to this file as a page, with a counterexample drawn as a timeline")
+	flags.BoolVar(&follow, "follow", false, "check a stream as it comes, as far as its latest watermark, and stop at the first fault")
+	flags.DurationVar(&options.LagMax, "max-lag", time.Minute, "with --follow, give up when this far behind; 0 makes the writer wait instead")
 	flags.StringVar((*string)(&options.Format), "format", "", "jsonl or jepsen (default: detected)")
 	flags.TextVar(&options.Initial, "initial", check.Initial{}, "what each key holds at first: absent, any, an integer, or value:TEXT")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: 2 minutes for keys that prove hard)")
-	flags.Var((*size)(&options.MemoryBytesMax), "memory", "memory to plan for; the rest of a history waits in TMPDIR")
+	flags.Var((*size)(&options.MemoryBytesMax), "memory", "memory to plan for; the rest of a history waits in TMPDIR (with --follow, 900 MiB and no file)")
 	flags.Lookup("memory").DefValue = humanize.IBytes(check.DefaultMemoryBytesMax)
 	flags.DurationVar(&options.ClockError, "clock-error", 0, "how far a recorded time may be from the truth, if several machines recorded")
 	flags.Float64Var(&options.ClockRateError, "clock-rate-error", 0, "the share, such as 0.001, by which the store's clock may run fast and end an expiry early")
+	flags.DurationVar(&options.UnknownWithin, "unknown-within", 0, "how long after its call a write of unknown outcome can still take effect (default: for ever)")
 	root.AddCommand(cmd)
 }
 
@@ -75,15 +87,23 @@ func showProgress() func(check.Progress) {
 			return
 		}
 		shown = time.Now()
-		amount := humanize.Comma(p.Done) + " of " + humanize.Comma(p.Total) + " operations"
-		if p.Stage == "reading" {
-			amount = humanize.Bytes(uint64(p.Done))
-			if p.Total > 0 {
-				amount += " of " + humanize.Bytes(uint64(p.Total))
-			}
-		}
-		fmt.Fprintf(os.Stderr, "%4s  %s: %s\n", time.Since(start).Round(time.Second), p.Stage, amount)
+		fmt.Fprintf(os.Stderr, "%4s  %s\n", time.Since(start).Round(time.Second), p)
 	}
+}
+
+func followFile(ctx context.Context, paths []string, options check.Options) (check.Result, error) {
+	if len(paths) != 1 || options.Format == check.Jepsen {
+		return check.Result{}, errors.New("--follow takes one stream of JSON Lines; - is standard input")
+	}
+	if paths[0] == "-" {
+		return check.Follow(ctx, "-", os.Stdin, options)
+	}
+	file, err := os.Open(paths[0])
+	if err != nil {
+		return check.Result{}, err
+	}
+	defer file.Close()
+	return check.Follow(ctx, paths[0], file, options)
 }
 
 func writePage(path string, result check.Result) error {

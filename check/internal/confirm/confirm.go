@@ -18,6 +18,7 @@ package confirm
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -44,17 +45,27 @@ type Claim struct {
 
 	ClockError     time.Duration
 	ClockRateError float64
+	UnknownWithin  time.Duration // if not zero, how long after its call an unanswered write can take effect
+
+	// Of a history whose beginning has been forgotten:
+	Missing  map[string]int64 // a write of this key is missing that could take effect up to this time
+	Expiring map[string]bool  // a missing write gave this key an expiry
+	Unread   *int64           // writes that could take effect from this time on may be missing too
 }
 
 // The reasons for which a claim is not confirmed.
 var (
 	ErrOrdered = errors.New("a second search found an order")
 	ErrTooHard = errors.New("a second search did not finish")
+	ErrMissing = errors.New("some writes of their time are not known")
 )
 
 // Verify returns nil if the claim holds. It plans for about memoryBytes of states.
 func Verify(ctx context.Context, h History, claim Claim, memoryBytes int64) error {
-	ops, expiring := gather(h, claim)
+	ops, expiring, err := gather(h, claim)
+	if err != nil {
+		return err
+	}
 	for {
 		loose, err := sweep(ctx, compile(ops, expiring, claim), memoryBytes)
 		if errors.Is(err, errNoneLeft) {
@@ -85,12 +96,14 @@ const (
 )
 
 // gather returns the core with every write of its time, and the keys that are ever given an expiry.
-func gather(h History, claim Claim) (ops []*op, expiring map[string]bool) {
+func gather(h History, claim Claim) (ops []*op, expiring map[string]bool, err error) {
 	timed := func(i int) op {
 		o := op{Op: *h.Op(i), to: forever}
 		o.from = sum(o.Call, -int64(claim.ClockError))
 		if o.Answered() {
 			o.to = sum(o.Return, int64(claim.ClockError))
+		} else if claim.UnknownWithin > 0 {
+			o.to = sum(sum(o.Call, int64(claim.UnknownWithin)), int64(claim.ClockError))
 		}
 		return o
 	}
@@ -110,7 +123,16 @@ func gather(h History, claim Claim) (ops []*op, expiring map[string]bool) {
 	if claim.FromStart {
 		from = dawn
 	}
+	for key, until := range claim.Missing {
+		if claim.matters(key) && until >= from {
+			return nil, nil, ErrMissing
+		}
+	}
+	if claim.Unread != nil && *claim.Unread <= to {
+		return nil, nil, ErrMissing
+	}
 	expiring = map[string]bool{}
+	maps.Copy(expiring, claim.Expiring)
 	for i := range h.Len() {
 		o := timed(i)
 		if !o.Writes() {
@@ -126,7 +148,7 @@ func gather(h History, claim Claim) (ops []*op, expiring map[string]bool) {
 			keep(o)
 		}
 	}
-	return ops, expiring
+	return ops, expiring, nil
 }
 
 func (c Claim) matters(key string) bool { return c.Keys == nil || c.Keys[key] }

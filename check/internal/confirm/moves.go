@@ -116,11 +116,11 @@ func (p *problem) nameValues(ops []*op, numbered map[string]int, initial *histor
 	}
 }
 
-// schedule makes one move of loose writes that are alike, and one of unanswered writes that are the
+// schedule makes one move of loose writes that are alike, and one of open-ended writes that are the
 // same in all but their calls. If one of the latter is exact, all are.
 func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError float64) {
 	twinsOf := func(o *op) string {
-		if o.Answered() || o.TTL > 0 {
+		if o.to != forever || o.required || o.TTL > 0 {
 			return ""
 		}
 		return fmt.Sprintf("%q %v", o.Keys, o.KeepTTL) + spellSteps(&o.Op)
@@ -154,7 +154,7 @@ func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError fl
 			shared[likeness] = m
 		}
 		p.events = append(p.events, event{at: o.from, move: m, op: o})
-		if o.Answered() {
+		if o.to != forever || o.required {
 			p.events = append(p.events, event{at: o.to, closes: true, move: m, op: o})
 		}
 	}

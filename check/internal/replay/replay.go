@@ -21,122 +21,171 @@ type History interface {
 	Op(i int) *history.Op
 }
 
+// Clock says how far times can be trusted.
+type Clock struct {
+	Error     time.Duration // widens intervals at both ends
+	RateError float64       // the share by which an expiry may be early
+	// UnknownWithin, if not zero, is how long after its call an unanswered write can take effect.
+	UnknownWithin time.Duration
+}
+
 // Verify returns nil if order is a linearization of h, from keys that start as initial says. Each step
-// is the number of an operation, or -1 and a key that expires. Intervals are widened by clockError at
-// both ends, and an expiry may be early by the share clockRateError.
-func Verify(h History, initial func(key string) history.Value, order iter.Seq2[int, string], clockError time.Duration, clockRateError float64) error {
-	s := store{keys: map[string]entry{}, initial: initial, now: math.MinInt64, clockError: int64(clockError), clockRateError: clockRateError}
-	used := make([]bool, h.Len())
+// is the number of an operation, or -1 and a key that expires.
+func Verify(h History, initial func(key string) Key, order iter.Seq2[int, string], clock Clock) error {
+	r := New(h, initial, clock)
 	for i, key := range order {
-		if i < 0 {
-			if err := s.expire(key); err != nil {
-				return fmt.Errorf("key %q: %w", key, err)
-			}
-			continue
-		}
-		op := h.Op(i)
-		if used[i] {
-			return fmt.Errorf("line %d takes effect twice", op.Line)
-		}
-		used[i] = true
-		if err := s.apply(op); err != nil {
-			return fmt.Errorf("line %d: %w", op.Line, err)
+		if err := r.Step(i, key); err != nil {
+			return err
 		}
 	}
-	for i := range used {
-		if !used[i] && h.Op(i).Answered() {
-			return fmt.Errorf("line %d is left out", h.Op(i).Line)
+	return r.Finish(math.MaxInt64)
+}
+
+// A Key is what a key holds. The zero Key is absent.
+type Key struct {
+	Value history.Value
+	Lease *Lease
+	// Since, if not nil, is when an earlier replay left the key so. No step on it can be earlier.
+	Since *int64
+}
+
+// A Lease is the expiry that one write gave to its keys.
+type Lease struct {
+	Keys []string
+	End  int64
+}
+
+// A Replay is an order that has been verified so far.
+type Replay struct {
+	h       History
+	clock   Clock
+	initial func(key string) Key
+	keys    map[string]Key // that have been written
+	used    []bool
+	now     int64
+}
+
+// New begins a replay, for a caller that needs the keys on the way.
+func New(h History, initial func(key string) Key, clock Clock) *Replay {
+	return &Replay{h: h, clock: clock, initial: initial, keys: map[string]Key{}, used: make([]bool, h.Len()), now: math.MinInt64}
+}
+
+// Now returns the earliest instant for the latest step.
+func (r *Replay) Now() int64 { return r.now }
+
+// Key returns what a key holds now.
+func (r *Replay) Key(key string) Key {
+	if k, written := r.keys[key]; written {
+		return k
+	}
+	return r.initial(key)
+}
+
+// Step takes operation i, or if that is -1 lets key expire.
+func (r *Replay) Step(i int, key string) error {
+	if i < 0 {
+		return r.expire(key)
+	}
+	op := r.h.Op(i)
+	if r.used[i] {
+		return fmt.Errorf("line %d takes effect twice", op.Line)
+	}
+	r.used[i] = true
+	if err := r.apply(op); err != nil {
+		return fmt.Errorf("line %d: %w", op.Line, err)
+	}
+	return nil
+}
+
+// Finish returns nil if every operation that was answered by the given time has been taken.
+func (r *Replay) Finish(by int64) error {
+	for i, used := range r.used {
+		if !used && r.h.Op(i).Answered() && r.h.Op(i).Return <= by {
+			return fmt.Errorf("line %d is left out", r.h.Op(i).Line)
 		}
 	}
 	return nil
 }
 
-type store struct {
-	keys           map[string]entry
-	initial        func(key string) history.Value
-	now            int64 // the earliest instant for the latest step
-	clockError     int64
-	clockRateError float64
+// find is Key for a step that is being taken.
+func (r *Replay) find(key string) Key {
+	k := r.Key(key)
+	if k.Since != nil {
+		r.now = max(r.now, *k.Since)
+	}
+	return k
 }
 
-type entry struct {
-	value history.Value
-	lease *lease
-}
-
-// A lease is the expiry that one write gave to its keys.
-type lease struct {
-	keys []string
-	end  int64
-}
-
-func (s *store) expire(key string) error {
-	lease := s.keys[key].lease
+func (r *Replay) expire(key string) error {
+	lease := r.find(key).Lease
 	if lease == nil {
-		return errors.New("it has no expiry")
+		return fmt.Errorf("key %q has no expiry", key)
 	}
-	s.now = max(s.now, lease.end)
-	for _, key := range lease.keys {
-		if s.keys[key].lease == lease {
-			s.keys[key] = entry{}
+	r.now = max(r.now, lease.End)
+	for _, key := range lease.Keys {
+		if r.Key(key).Lease == lease {
+			r.find(key)
+			r.keys[key] = Key{}
 		}
 	}
 	return nil
 }
 
-func (s *store) find(key string) entry {
-	if e, written := s.keys[key]; written {
-		return e
-	}
-	return entry{value: s.initial(key)}
-}
-
-func (s *store) apply(op *history.Op) error {
-	call := sum(op.Call, -s.clockError)
-	s.now = max(s.now, call)
-	if op.Outcome == history.Failed || op.Answered() && s.now > sum(op.Return, s.clockError) {
-		return errors.New("it cannot take effect this late")
-	}
-
+func (r *Replay) apply(op *history.Op) error {
 	holds := true
 	for i, key := range op.Keys {
-		holds = holds && meets(op.Step(i), s.find(key).value)
+		holds = holds && meets(op.Step(i), r.find(key).Value)
+	}
+	call := sum(op.Call, -int64(r.clock.Error))
+	r.now = max(r.now, call)
+	if op.Outcome == history.Failed || r.now > r.deadline(op) {
+		return errors.New("it cannot take effect this late")
 	}
 	if holds == (op.Outcome == history.Refused) {
 		return errors.New("its condition disagrees with its outcome")
 	}
 
-	var granted *lease
+	var granted *Lease
 	if op.TTL > 0 && holds {
-		early := int64(float64(op.TTL) * s.clockRateError)
-		granted = &lease{append([]string(nil), op.Keys...), sum(call, int64(op.TTL)-early)}
+		early := int64(float64(op.TTL) * r.clock.RateError)
+		granted = &Lease{append([]string(nil), op.Keys...), sum(call, int64(op.TTL)-early)}
 	}
 	for i, key := range op.Keys {
-		step, e := op.Step(i), s.find(key)
-		shown := e.value
+		step, e := op.Step(i), r.find(key)
+		shown := e.Value
 		switch {
 		case !holds || step.Kind == history.Get:
 		case step.Kind == history.Set && op.KeepTTL:
-			s.keys[key] = entry{history.Some(step.Value), e.lease}
+			r.keys[key] = Key{Value: history.Some(step.Value), Lease: e.Lease}
 		case step.Kind == history.Set:
-			s.keys[key] = entry{history.Some(step.Value), granted}
+			r.keys[key] = Key{Value: history.Some(step.Value), Lease: granted}
 		case step.Kind == history.Del:
-			s.keys[key] = entry{}
-		case step.Kind == history.Expire && e.value.Present:
-			s.keys[key] = entry{e.value, granted}
+			r.keys[key] = Key{}
+		case step.Kind == history.Expire && e.Value.Present:
+			r.keys[key] = Key{Value: e.Value, Lease: granted}
 		case step.Kind == history.Append:
-			s.keys[key] = entry{history.Some(e.value.Text + step.Value), e.lease}
+			r.keys[key] = Key{Value: history.Some(e.Value.Text + step.Value), Lease: e.Lease}
 		case step.Kind == history.Incr:
-			if shown = increment(e.value, step.By); !shown.Present {
+			if shown = increment(e.Value, step.By); !shown.Present {
 				return errors.New("the value cannot be incremented")
 			}
-			s.keys[key] = entry{shown, e.lease}
+			r.keys[key] = Key{Value: shown, Lease: e.Lease}
 		}
 		if step.Shown && step.Saw != shown {
 			return fmt.Errorf("it saw %v, not %v", step.Saw, shown)
 		}
 	}
 	return nil
+}
+
+func (r *Replay) deadline(op *history.Op) int64 {
+	switch {
+	case op.Answered():
+		return sum(op.Return, int64(r.clock.Error))
+	case r.clock.UnknownWithin > 0:
+		return sum(sum(op.Call, int64(r.clock.UnknownWithin)), int64(r.clock.Error))
+	}
+	return math.MaxInt64
 }
 
 func meets(step history.Step, v history.Value) bool {

@@ -46,15 +46,35 @@ func TestWrongOrdersAreRejected(t *testing.T) {
 		{"0124a3", 0, "no expiry"},
 		{"0126a3", 0, "cannot be incremented"},
 	} {
-		err := Verify(h, func(string) history.Value { return history.Value{} }, func(yield func(int, string) bool) {
+		err := Verify(h, func(string) Key { return Key{} }, func(yield func(int, string) bool) {
 			for _, step := range c.order {
 				if step == 'a' && !yield(-1, "a") || step != 'a' && !yield(int(step-'0'), "") {
 					return
 				}
 			}
-		}, c.clockError, 0)
+		}, Clock{Error: c.clockError})
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", c.order, err, c.want)
+		}
+	}
+}
+
+func TestAReplayGoesOnFromWhereAnotherEnded(t *testing.T) {
+	h := ops{
+		0: {Kind: history.Get, Keys: []string{"a"}, Call: 0, Return: 9, Outcome: history.OK, Saw: []history.Value{{}}},
+		1: {Kind: history.Del, Keys: []string{"a"}, Call: 0, Outcome: history.Unknown},
+	}
+	for _, c := range []struct {
+		op            int
+		since, within int64
+		late          bool
+	}{{0, 9, 0, false}, {0, 10, 0, true}, {1, 10, 0, false}, {1, 10, 10, false}, {1, 10, 9, true}} {
+		r := New(h, func(string) Key { return Key{Since: &c.since} }, Clock{UnknownWithin: time.Duration(c.within)})
+		if err := r.Step(c.op, ""); (err != nil) != c.late {
+			t.Errorf("%+v: %v", c, err)
+		}
+		if r.Finish(8) != nil || (r.Finish(9) != nil) != (c.op == 1) {
+			t.Errorf("%+v: the read is due at 9", c)
 		}
 	}
 }

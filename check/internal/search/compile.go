@@ -28,6 +28,8 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 	}
 	if h.Answered() {
 		o.hi = shift(h.Return, p.config.ClockError)
+	} else if p.config.UnknownWithin > 0 {
+		o.hi = shift(shift(h.Call, p.config.UnknownWithin), p.config.ClockError)
 	}
 	o.ripe = shift(o.lo, int64(h.TTL)-int64(float64(h.TTL)*p.config.ClockRateError))
 
@@ -52,10 +54,13 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 		excused = excused || !meets(a.Step, a.Saw)
 		c := p.compile(p.keyID(name), a, refused)
 		c.lease = leaseEffectOf(h, a.Kind)
+		if since := p.keys[c.key].initial.Since; since != nil {
+			o.lo = max(o.lo, *since)
+		}
 		possible = p.appendCell(o.first, c) && c.test != impossible && possible
 	}
 	o.end = int32(len(p.cells))
-	o.either, possible = blind && o.end-o.first > 1, possible && excused
+	o.either, possible = blind && o.end-o.first > 1, possible && excused && o.lo <= o.hi
 	if possible && o.first < o.end {
 		p.ops = append(p.ops, o)
 		return

@@ -32,6 +32,7 @@ const (
 type Config struct {
 	ClockError     int64   // nanoseconds added to both ends of every interval
 	ClockRateError float64 // the share by which an expiry may come early
+	UnknownWithin  int64   // if not zero, how long after its call an unanswered write can take effect
 
 	// Only, if not nil, leaves out all other keys. That can only make an order easier to find.
 	Only map[string]bool
@@ -46,6 +47,11 @@ type Start struct {
 	Value    history.Value
 	Any      bool // any value, or none, instead of Value
 	Expiring bool // with Any: it may lose that value at any time
+
+	// Lease, if not nil, lets Value vanish from Ripe on, together with the keys that have the same Lease.
+	Lease any
+	Ripe  int64
+	Since *int64 // if not nil, nothing happens to the key before this
 }
 
 // A Problem is a set of operations to put in order.

@@ -9,16 +9,37 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// writeStarts adds an operation, before all others, for each key that starts with a given value.
+// writeStarts adds an operation, before all others, for each key that starts with a given value,
+// or for all the keys on one lease.
 func (p *Problem) writeStarts() {
-	for i := range p.keys {
-		k := &p.keys[i]
-		if k.initial.Any || !k.initial.Value.Present {
-			continue
+	write := func(keys ...int32) {
+		o := op{id: none, lo: dawn, hi: dawn, ripe: p.keys[keys[0]].initial.Ripe, first: int32(len(p.cells)), required: true}
+		for _, k := range keys {
+			c := cell{op: int32(len(p.ops)), key: k, want: none, effect: put, put: p.valueID(k, p.keys[k].initial.Value)}
+			if p.keys[k].initial.Lease != nil {
+				c.lease = grantLease
+			}
+			p.cells = append(p.cells, c)
 		}
-		first := int32(len(p.cells))
-		p.cells = append(p.cells, cell{op: int32(len(p.ops)), key: int32(i), want: none, effect: put, put: p.valueID(int32(i), k.initial.Value)})
-		p.ops = append(p.ops, op{id: none, lo: dawn, hi: dawn, first: first, end: first + 1, required: true})
+		o.end = int32(len(p.cells))
+		p.ops = append(p.ops, o)
+	}
+	var leases []any
+	mates := map[any][]int32{}
+	for k := range int32(len(p.keys)) {
+		switch initial := p.keys[k].initial; {
+		case initial.Any || !initial.Value.Present:
+		case initial.Lease == nil:
+			write(k)
+		default:
+			if mates[initial.Lease] == nil {
+				leases = append(leases, initial.Lease)
+			}
+			mates[initial.Lease] = append(mates[initial.Lease], k)
+		}
+	}
+	for _, lease := range leases {
+		write(mates[lease]...)
 	}
 }
 

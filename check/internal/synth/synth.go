@@ -79,30 +79,53 @@ type simulation struct {
 // Stream yields the operations as they end. Each is valid until the next.
 func (w Workload) Stream() iter.Seq[*history.Op] {
 	return func(yield func(*history.Op) bool) {
-		w.Keys = max(w.Keys, 1)
-		s := simulation{Workload: w, random: rand.New(rand.NewPCG(w.Seed, 1)), store: make([]*booking, w.Keys), beliefs: make([]*booking, w.Keys)}
-		var clients queue
-		for id := range w.Clients {
-			heap.Push(&clients, &client{at: s.pause(), op: history.Op{Client: id}})
-		}
-		for called := 0; len(clients) > 0; {
-			switch c := clients[0]; {
-			case c.stage == calling && called == w.Ops:
-				heap.Pop(&clients)
-				continue
-			case c.stage == calling:
-				called++
-				s.call(c)
-			case c.stage == arriving:
-				s.arrive(c)
-			default:
-				if s.finish(c); !yield(&c.op) {
-					return
-				}
-			}
-			heap.Fix(&clients, 0)
-		}
+		w.run(func(op *history.Op, _ queue, _ int) bool { return yield(op) })
 	}
+}
+
+func (w Workload) run(yield func(op *history.Op, clients queue, ended int) bool) {
+	w.Keys = max(w.Keys, 1)
+	s := simulation{Workload: w, random: rand.New(rand.NewPCG(w.Seed, 1)), store: make([]*booking, w.Keys), beliefs: make([]*booking, w.Keys)}
+	var clients queue
+	for id := range w.Clients {
+		heap.Push(&clients, &client{at: s.pause(), op: history.Op{Client: id}})
+	}
+	for called, ended := 0, 0; len(clients) > 0; {
+		switch c := clients[0]; {
+		case c.stage == calling && called == w.Ops:
+			heap.Pop(&clients)
+			continue
+		case c.stage == calling:
+			called++
+			s.call(c)
+		case c.stage == arriving:
+			s.arrive(c)
+		default:
+			s.finish(c)
+			if ended++; !yield(&c.op, clients, ended) {
+				return
+			}
+		}
+		heap.Fix(&clients, 0)
+	}
+}
+
+// Record writes the operations as they end, and now and then a watermark.
+func (w Workload) Record(to *history.Writer) {
+	w.run(func(op *history.Op, clients queue, ended int) bool {
+		to.Write(op)
+		if ended%10_000 == 0 {
+			oldest := clients[0].at
+			for _, c := range clients {
+				if c.stage != calling {
+					oldest = min(oldest, c.op.Call)
+				}
+				oldest = min(oldest, c.at)
+			}
+			to.Watermark(oldest)
+		}
+		return true
+	})
 }
 
 // History returns all the operations, with their lines.

@@ -1,0 +1,227 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// Following a stream is checking it a window at a time:
+//
+//	stream.go   lines become batches of pending operations, each up to a watermark
+//	follow.go   when to check, and when to give up
+//	windows.go  pending operations that share keys form a window
+//	window.go   order a window from what its keys hold, or find a core
+//	commit.go   commit as much of the order as is not in doubt
+//	memo.go     what is kept of a key after that
+//
+// The committed orders join into one order of the whole stream, so valid is as sure as for a file.
+// But each is a guess, and to be stuck after one proves nothing. Invalid still needs a core.
+
+// Follow checks a stream of JSON Lines as it comes, and returns at its end or at the first fault.
+// It gets as far as the latest watermark. Errors call the stream name, and mean that it is unusable.
+// If Follow returns before the end, one read of in may still be under way.
+func Follow(ctx context.Context, name string, in io.Reader, options Options) (Result, error) {
+	return follow(ctx, name, in, options, pace{every: 200 * time.Millisecond, hindsight: time.Second, shortOps: 100_000})
+}
+
+// A pace says how eagerly a stream is checked and committed. No verdict is wrong at any pace.
+type pace struct {
+	every time.Duration
+	// hindsight is how long it takes to learn which unanswered writes took effect.
+	hindsight time.Duration
+	// shortOps is how long a stream gets before anything is committed. Till then it is as good as a file.
+	shortOps int
+	appends  bool // are expected, however late
+}
+
+type follower struct {
+	*checker
+	pace
+	stream *stream
+	result Result
+
+	live    []liveKey // by key
+	names   []string
+	pending []pendingOp
+	links   forest
+	// No operation that can take effect before unread is still to come. Those that must take effect
+	// before checked have an order, unless they were given up.
+	unread, checked int64
+	memoBytes       atomic.Int64
+	crowded         bool // so many operations are pending that doubts must give way
+
+	mu       sync.Mutex
+	progress Progress
+}
+
+func follow(ctx context.Context, name string, in io.Reader, options Options, pace pace) (Result, error) {
+	if err := options.validate(); err != nil {
+		return Result{}, err
+	}
+	c := &checker{Options: options, encoder: encoder{verbatim: true}}
+	c.MemoryBytesMax = cmp.Or(c.MemoryBytesMax, DefaultFollowMemoryBytesMax)
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	f := &follower{checker: c, pace: pace, unread: math.MinInt64, checked: math.MinInt64, progress: Progress{Stage: "following"}}
+	f.stream = startStream(ctx, name, in, &c.Options, pace)
+	defer c.reportProgress(f.report)()
+
+	err := f.run(ctx)
+	var unusable *history.Error
+	switch {
+	case c.refutation != nil:
+		f.result.Verdict, f.result.Unfinished = Invalid, nil
+		c.explain(ctx, f.stream, c.refutation, &f.result)
+	case errors.As(err, &unusable):
+		return Result{}, err
+	case ctx.Err() != nil:
+		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: whyEnded(ctx)})
+	case err != nil:
+		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: err.Error()})
+	case len(f.result.Unfinished) == 0:
+		f.result.Verdict, f.result.ValidUpTo = Valid, nil
+	}
+	return f.result, nil
+}
+
+// batchOpsMax bounds what one check takes on when a stream comes faster than it was recorded.
+const batchOpsMax = 100_000
+
+func (f *follower) run(ctx context.Context) error {
+	var due <-chan time.Time // while there is something to check
+	var last time.Time
+	for checkedOps := 0; f.refutation == nil; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case b := <-f.stream.batches:
+			f.absorb(b)
+			if b.err != nil {
+				return f.finish(ctx, b.err)
+			}
+			if err := f.keepUp(); err != nil {
+				return err
+			}
+			if f.unread == f.checked {
+				continue
+			}
+			if wait := f.every - time.Since(last); wait > 0 && f.result.Ops-checkedOps < batchOpsMax {
+				due = time.After(wait)
+				continue
+			}
+			if f.every > 0 && len(f.stream.batches) > 0 && f.result.Ops-checkedOps < batchOpsMax {
+				continue
+			}
+		case <-due:
+		}
+		due, last, checkedOps = nil, time.Now(), f.result.Ops
+		f.advance(ctx)
+	}
+	return nil
+}
+
+func (f *follower) absorb(b batch) {
+	f.stream.release(b)
+	f.result.Ops, f.result.Answered = f.result.Ops+b.ops, f.result.Answered+b.answered
+	if f.verbatim && !b.verbatim {
+		f.digest()
+	}
+	f.names, f.result.Keys = b.names, len(b.names)
+	for len(f.live) < len(f.names) {
+		f.live = append(f.live, f.newKey())
+	}
+	f.pending = append(f.pending, b.pending...)
+	f.unread = earlier(b.watermark, f.ClockError)
+}
+
+// digest gives up long values for their digests. Nothing has been committed yet.
+func (f *follower) digest() {
+	f.verbatim = false
+	for i := range f.live {
+		k := &f.live[i]
+		k.memo = string(f.appendValue(nil, k.value()))
+	}
+	reader := records{names: f.names}
+	for i := range f.pending {
+		o := &f.pending[i]
+		op, before := reader.decode(o.record), o.bytes()
+		o.record = f.appendRecord(nil, op, 0, reader.keys)
+		f.stream.pendingBytes.Add(o.bytes() - before)
+	}
+}
+
+// finish checks what is left. Lines that prove a fault count even if a later one is unusable.
+func (f *follower) finish(ctx context.Context, err error) error {
+	switch {
+	case err != io.EOF:
+		f.advance(ctx)
+		return err
+	case f.result.Ops == 0:
+		return &history.Error{File: f.stream.name(0), Line: 1, Err: errors.New("the history is empty")}
+	}
+	f.unread = math.MaxInt64
+	f.advance(ctx)
+	return ctx.Err()
+}
+
+// keyBytes estimates what a key takes besides its memo.
+const keyBytes = 170
+
+// keepUp returns an error if following has to end.
+func (f *follower) keepUp() error {
+	held := int64(len(f.live))*keyBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load()
+	if held > f.MemoryBytesMax/8*7 {
+		return fmt.Errorf("%s and %s would pass the memory limit; raise it, or write watermarks more often",
+			plural(len(f.live), "key"), plural(len(f.pending), "undecided operation"))
+	}
+	if lag := f.stream.backlog(); f.LagMax > 0 && lag > f.LagMax {
+		return fmt.Errorf("the check fell %s behind the stream; give it more cores, or check a file", lag.Round(time.Second))
+	}
+	return nil
+}
+
+func (f *follower) report() Progress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := f.progress
+	if p.Done = f.stream.ops.Load(); p.ValidUpTo != nil {
+		p.Lag = f.stream.age(*p.ValidUpTo)
+	}
+	return p
+}
+
+// advance checks all that has come since it was last called.
+func (f *follower) advance(ctx context.Context) {
+	fresh := func(o *pendingOp) bool { return f.isDue(o) && o.standing == unchecked }
+	overdue := func(o *pendingOp) bool { return f.crowded && o.to < f.checked }
+	stuck := f.settleWindows(ctx, f.windows(active, func(o *pendingOp) bool { return fresh(o) || overdue(o) }), false)
+	if len(stuck) > 0 {
+		// An old unanswered write may be the explanation, and a core has to reckon with all of them.
+		f.giveUp(f.settleWindows(ctx, f.windows(spent, func(o *pendingOp) bool { return stuck[o.key] != "" }), true))
+	}
+	if ctx.Err() != nil || f.refutation != nil {
+		return
+	}
+	f.tidy()
+	f.checked = f.unread
+	if len(f.result.Unfinished) == 0 && f.checked != math.MinInt64 {
+		f.result.ValidUpTo = new(earlier(f.checked, f.ClockError))
+		f.mu.Lock()
+		f.progress.ValidUpTo = f.result.ValidUpTo
+		f.mu.Unlock()
+	}
+}
+
+// isDue reports whether o was answered, and all that could explain the answer has been read.
+func (f *follower) isDue(o *pendingOp) bool {
+	return o.answered && (o.to < f.unread || f.unread == math.MaxInt64)
+}

@@ -1,0 +1,178 @@
+package check_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/check/internal/synth"
+	"github.com/harrowgate/tappet/history"
+)
+
+// streamOf writes ops in their order, with a watermark after every so many. It sets their lines.
+func streamOf(ops []history.Op, every int) string {
+	marks := make([]int64, len(ops))
+	mark := int64(math.MaxInt64)
+	for i := len(ops) - 1; i >= 0; i-- {
+		marks[i], mark = mark, min(mark, ops[i].Call)
+	}
+	var stream strings.Builder
+	for i := range ops {
+		line, _ := ops[i].MarshalJSON()
+		ops[i].Line = i + 1 + i/every
+		fmt.Fprintf(&stream, "%s\n", line)
+		if (i+1)%every == 0 {
+			fmt.Fprintf(&stream, `{"watermark":%d}`+"\n", marks[i])
+		}
+	}
+	return stream.String()
+}
+
+func TestFollowingAgreesWithPorcupine(t *testing.T) {
+	var undecided atomic.Uint64
+	eachSeed(t, func(seed uint64) (bool, error) {
+		ops, initial := randomHistory(seed)
+		want := map[bool]check.Verdict{true: check.Valid, false: check.Invalid}[hasOrder(ops, initial)]
+		for i := range ops { // a line has its expiry in milliseconds
+			op := &ops[i]
+			op.Call, op.Return, op.TTL = op.Call*1e6, op.Return*1e6, op.TTL*1e6
+		}
+		r := rand.New(rand.NewPCG(seed, 2))
+		if r.IntN(2) == 0 {
+			slices.SortStableFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Call, b.Call) })
+		}
+		stream, options := streamOf(ops, 1+r.IntN(2)), check.Options{Initial: initial}
+		result, err := check.Follow(t.Context(), "stream", strings.NewReader(stream), options)
+		if err != nil || result.Verdict != want {
+			return false, fmt.Errorf("Porcupine says %s: %v\n%+v\n%s\n%s", want, err, initial, stream, result)
+		}
+		// Committing at once, with no hindsight, guesses wrong as often as can be.
+		result, err = check.FollowEagerly(t.Context(), stream, options, 0)
+		if err != nil || result.Verdict != want && result.Verdict != check.Inconclusive || strings.Contains(result.String(), "internal") {
+			return false, fmt.Errorf("Porcupine says %s; eagerly: %v\n%+v\n%s\n%s", want, err, initial, stream, result)
+		}
+		if result.Verdict == check.Inconclusive {
+			undecided.Add(1)
+		}
+		return want == check.Invalid, nil
+	})
+	if t.Logf("%d undecided when committed eagerly", undecided.Load()); undecided.Load() > *historyCount/50+1 {
+		t.Error("that is too many")
+	}
+}
+
+func TestLargeStreamsEndInAVerdict(t *testing.T) {
+	for _, w := range slices.Concat(hotKeys, harder) {
+		t.Run(w.name, func(t *testing.T) {
+			t.Parallel()
+			ops := w.history()
+			hindsight := max(20*ms, w.Outage/2)
+			if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1000), check.Options{}, hindsight); result.Verdict != check.Valid {
+				t.Errorf("%v\n%s", err, result)
+			}
+			stale := &ops[synth.MakeStale(ops, len(ops)*9/10)]
+			result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1000), check.Options{}, hindsight)
+			if !slices.ContainsFunc(result.Core, func(q check.Quote) bool { return q.Line == stale.Line && q.Saw[0] == stale.Saw[0] }) {
+				t.Errorf("the fault is on line %d: %v\n%s", stale.Line, err, result)
+			}
+		})
+	}
+}
+
+func TestAFaultIsReportedWhileTheStreamIsOpen(t *testing.T) {
+	in, out := io.Pipe()
+	w := history.NewWriter(out)
+	defer w.Close()
+	defer in.Close()
+	k, sold := []string{"k"}, strings.Repeat("sold", 16)
+	w.Write(&history.Op{Kind: history.Set, Keys: k, Values: []string{sold}, Call: 1, Return: 2, Outcome: history.OK})
+	w.Watermark(3)
+	wrong := false
+	result, err := check.Follow(t.Context(), "stream", in, check.Options{Progress: func(p check.Progress) {
+		if p.ValidUpTo != nil && *p.ValidUpTo == 3 && !wrong {
+			wrong = true
+			w.Write(&history.Op{Kind: history.Get, Keys: k, Saw: []history.Value{{}}, Call: 3, Return: 4, Outcome: history.OK})
+			w.Watermark(5)
+		}
+	}})
+	if result.Verdict != check.Invalid || *result.ValidUpTo != 3 || result.Core[0].Values[0] != sold {
+		t.Errorf("%v\n%s", err, result)
+	}
+}
+
+func TestAStreamThatCannotBeFollowedIsNotValid(t *testing.T) {
+	const set = `{"op":"set","keys":["k"],"values":["a long value, longer than a digest"],"call":1,"return":2,"outcome":"ok"}` + "\n"
+	interrupted, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	open, _ := io.Pipe()
+	defer open.Close()
+	for want, c := range map[string]struct {
+		ctx     context.Context
+		in      io.Reader
+		options check.Options
+	}{
+		"is before the watermark": {t.Context(), strings.NewReader(`{"watermark":2}` + "\n" + set), check.Options{}},
+		"cut off":                 {t.Context(), strings.NewReader(set + set[:20]), check.Options{}},
+		"empty":                   {t.Context(), strings.NewReader(`{"watermark":2}`), check.Options{}},
+		"memory limit":            {t.Context(), strings.NewReader(strings.Repeat(set, 20_000)), check.Options{MemoryBytesMax: 1 << 20}},
+		"begin the stream with":   {t.Context(), strings.NewReader(strings.Repeat(set, 100_001) + strings.Replace(set, "set", "append", 1)), check.Options{}},
+		"interrupted": {interrupted, io.MultiReader(strings.NewReader(set+`{"watermark":3}`+"\n"), open), check.Options{Progress: func(check.Progress) {
+			interrupt()
+		}}},
+	} {
+		result, err := check.Follow(c.ctx, "stream", c.in, c.options)
+		if result.Verdict != check.Inconclusive || !strings.Contains(fmt.Sprint(err, result), want) {
+			t.Errorf("want %q: %v\n%s", want, err, result)
+		}
+	}
+}
+
+func TestAStreamThatOutrunsTheCheckIsInconclusive(t *testing.T) {
+	// Every line is of the same instant, and the first window takes seconds.
+	hard := pigeonholes("hard")
+	const read = `{"op":"get","keys":["k"],"saw":[null],"call":1000,"return":1000,"outcome":"ok"}` + "\n"
+	in := strings.NewReader(streamOf(hard, len(hard)+1) + `{"watermark":1000}` + "\n" + strings.Repeat(read, 1_000_000))
+	result, err := check.Follow(t.Context(), "stream", in, check.Options{LagMax: time.Nanosecond})
+	if result.Verdict != check.Inconclusive || !strings.Contains(result.String(), "behind the stream") {
+		t.Errorf("%v\n%s", err, result)
+	}
+}
+
+// A write that was never answered may land at any time, so once it is forgotten nothing can be proved of its key.
+func TestAForgottenWriteIsNotTakenForAFault(t *testing.T) {
+	var ops []history.Op
+	for i := range int64(5000) {
+		ops = append(ops,
+			history.Op{Kind: history.Set, Keys: []string{"k"}, Values: []string{fmt.Sprint("lost", i)}, Call: 4 * i, Outcome: history.Unknown},
+			history.Op{Kind: history.Set, Keys: []string{"k"}, Values: []string{fmt.Sprint(i)}, Call: 4 * i, Return: 4*i + 1, Outcome: history.OK})
+	}
+	ops = append(ops, history.Op{Kind: history.Get, Keys: []string{"k"}, Saw: []history.Value{history.Some("lost0")}, Call: 1e6, Return: 1e6, Outcome: history.OK})
+	for _, c := range []struct {
+		options check.Options
+		want    check.Verdict
+	}{
+		{check.Options{}, check.Valid},
+		{check.Options{MemoryBytesMax: 2 << 20}, check.Inconclusive},
+		{check.Options{MemoryBytesMax: 2 << 20, UnknownWithin: 10}, check.Invalid},
+	} {
+		if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 100), c.options, 10); result.Verdict != c.want {
+			t.Errorf("%+v: %v\n%s", c.options, err, result)
+		}
+	}
+}
+
+func TestLongValuesAreStillKnownOnceAStreamIsNoLongerShort(t *testing.T) {
+	ops := synth.Workload{Mix: synth.Seats, Ops: 150_000, Clients: 100, Keys: 1000, Party: 3, Hold: 20 * ms, Unknown: 0.01}.History()
+	if result, err := check.Follow(t.Context(), "stream", strings.NewReader(streamOf(ops, 1000)), check.Options{}); result.Verdict != check.Valid {
+		t.Errorf("%v\n%s", err, result)
+	}
+}

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"unsafe"
+
+	"github.com/harrowgate/tappet/check/internal/replay"
+	"github.com/harrowgate/tappet/history"
+)
+
+// A liveKey is what is kept of a key of a stream. There may be millions, so it is small.
+type liveKey struct {
+	// memo is its value, and then a few records of it alone, each after its length.
+	memo  string
+	lease *replay.Lease
+	since int64 // when its last committed step can have been
+
+	missingUntil int64
+	missing      bool // a write has been forgotten that could take effect up to missingUntil
+	missedExpiry bool // and one of those gave it an expiry
+	unknown      bool // it may hold anything
+}
+
+func (f *follower) newKey() liveKey {
+	k := liveKey{memo: "\x00", since: math.MinInt64, missingUntil: math.MinInt64, unknown: f.Initial.Any}
+	if f.Initial.Value.Present {
+		k.memo = string(f.appendValue(nil, f.Initial.Value))
+	}
+	return k
+}
+
+func (k *liveKey) miss(until int64, expiry bool) {
+	k.missing, k.missingUntil, k.missedExpiry = true, max(k.missingUntil, until), k.missedExpiry || expiry
+}
+
+func (k *liveKey) decoder() decoder { return unsafe.Slice(unsafe.StringData(k.memo), len(k.memo)) }
+
+func (k *liveKey) value() history.Value {
+	d := k.decoder()
+	return d.value()
+}
+
+func (k *liveKey) records() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		d := k.decoder()
+		for d.value(); len(d) > 0 && yield(d.take(int(d.number()))); {
+		}
+	}
+}
+
+// appendToMemo keeps what op did to one key. That claims less than op does, so a core may use it.
+func appendToMemo(memo []byte, op *history.Op, name string, number uint32) []byte {
+	part := history.Op{
+		Client: op.Client, Kind: op.Kind, KeepTTL: op.KeepTTL, TTL: op.TTL, Call: op.Call, Return: op.Return, Outcome: op.Outcome, Line: op.Line,
+	}
+	var numbers []uint32
+	for i, key := range op.Keys {
+		if key != name {
+			continue
+		}
+		step := op.Step(i)
+		if op.Outcome == history.Refused { // perhaps for another key's sake
+			part.Kind, part.Outcome, part.TTL, part.KeepTTL = history.Get, history.OK, 0, false
+			step = history.Step{Kind: history.Get, Saw: step.Saw, Shown: true}
+		}
+		part.Keys, numbers = append(part.Keys, key), append(numbers, number)
+		addStep(&part, step)
+	}
+	var scratch [128]byte
+	record := encoder{verbatim: true}.appendRecord(scratch[:0], &part, 0, numbers) // its values are digests already
+	return append(binary.AppendUvarint(memo, uint64(len(record))), record...)
+}

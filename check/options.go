@@ -1,0 +1,85 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// The memory that a check plans for unless told otherwise.
+const (
+	DefaultMemoryBytesMax       = 7 << 30
+	DefaultFollowMemoryBytesMax = 900 << 20
+)
+
+// Options adjust a check. The zero value is ready to use.
+type Options struct {
+	// Initial is what each key holds before the history.
+	Initial Initial
+	// Timeout, if not zero, ends the check as the context does. With neither, keys that prove hard
+	// are given up after two minutes.
+	Timeout time.Duration
+	// MemoryBytesMax is what the check plans for. More of a history than fits goes to a temporary file.
+	MemoryBytesMax int64
+	// ClockError is how far any recorded time may be from the truth. It widens every interval.
+	ClockError time.Duration
+	// ClockRateError is the share, such as 0.001, by which the store may end an expiry early.
+	ClockRateError float64
+	// UnknownWithin, if not zero, is how long after its call a write of unknown outcome can still take
+	// effect. Without it, one from long ago can excuse a stale read of a value that repeats.
+	UnknownWithin time.Duration
+	// LagMax, if not zero, makes Follow give up when it is this far behind its stream.
+	LagMax time.Duration
+	// Format applies to Files.
+	Format Format
+	// Progress, if not nil, is called five times a second, from one goroutine.
+	Progress func(Progress)
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.ClockError < 0 || o.ClockError > 24*time.Hour:
+		return errors.New("the clock error must be from 0 to 24h")
+	case !(o.ClockRateError >= 0 && o.ClockRateError < 1):
+		return errors.New("the clock rate error must be from 0 to below 1")
+	case o.UnknownWithin < 0 || o.LagMax < 0:
+		return errors.New("a duration must not be negative")
+	case o.Initial.Any && o.Initial.Value.Present:
+		return errors.New("keys start with any value or with one value, not both")
+	}
+	return nil
+}
+
+func (o *Options) limit(ctx context.Context) (context.Context, func()) {
+	if o.Timeout <= 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeoutCause(ctx, o.Timeout, fmt.Errorf("the time limit of %s passed", o.Timeout))
+}
+
+// Progress is how far a stage of a check has come. Total is 0 if it is not known.
+type Progress struct {
+	Stage       string // "reading" counts bytes; "checking" and "following" count operations
+	Done, Total int64
+
+	// While following, all that was answered before ValidUpTo has an order, and that time is Lag ago.
+	ValidUpTo *int64
+	Lag       time.Duration
+}
+
+func (p Progress) String() string {
+	switch {
+	case p.Stage == "following" && p.ValidUpTo == nil:
+		return "following: " + plural(int(p.Done), "operation") + ", waiting for a watermark"
+	case p.Stage == "following":
+		return fmt.Sprintf("following: %s, valid up to %s, %s behind", plural(int(p.Done), "operation"), elapsed(*p.ValidUpTo), p.Lag.Round(10*time.Millisecond))
+	case p.Stage != "reading":
+		return p.Stage + ": " + humanize.Comma(p.Done) + " of " + plural(int(p.Total), "operation")
+	case p.Total == 0:
+		return "reading: " + humanize.Bytes(uint64(p.Done))
+	}
+	return "reading: " + humanize.Bytes(uint64(p.Done)) + " of " + humanize.Bytes(uint64(p.Total))
+}

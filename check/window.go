@@ -1,0 +1,225 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/check/internal/replay"
+	"github.com/harrowgate/tappet/check/internal/search"
+	"github.com/harrowgate/tappet/history"
+)
+
+// A windowSolver settles one window after another, and keeps its scratch space between them.
+type windowSolver struct {
+	*follower
+	lastAttempt bool
+
+	window
+	records     *records // of window.ops
+	local       map[string]*windowKey
+	scratch     []windowKey
+	order       []orderStep
+	reader      records // for memos
+	memoScratch []byte
+}
+
+// A windowKey is a key of the window at hand.
+type windowKey struct {
+	*liveKey
+	number uint32
+
+	// Going backwards through the order:
+	pinned    bool  // a later operation shows or replaces its value
+	pinCall   int64 // the latest call of one
+	writeCall int64 // the earliest call of a later answered write
+
+	committed [][]byte // records that show or change it, in order
+	touched   bool     // by a committed step
+}
+
+// An orderStep is an index in window.ops, or -1 and a key that expires.
+type orderStep struct {
+	op  int
+	key string
+}
+
+var (
+	errNoOrder = errors.New("no order goes on from what was committed, and no core is among what was kept; check a file")
+	errTooHard = errors.New("the search found neither an order nor a contradiction in the time that a stream allows; check a file")
+)
+
+// settle commits a part of the window, or returns the proof that it has no order, or an error.
+func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, err error) {
+	defer func() {
+		if bug := recover(); bug != nil {
+			err = fmt.Errorf("internal error: %v", bug)
+		}
+	}()
+	s.load(w)
+	limits := search.Limits{Effort: firstEffort, MemoryBytes: s.MemoryBytesMax / 16}
+	for ; ; limits.Effort *= effortGrowth {
+		answer := s.problem().Solve(ctx, limits)
+		if answer.Outcome == search.Ordered {
+			return nil, s.replay(answer)
+		}
+		if !s.lastAttempt {
+			return nil, errNoOrder
+		}
+		if r := s.refute(ctx, answer.Clue, limits); r != nil {
+			return r, nil
+		}
+		if answer.Outcome == search.Impossible {
+			return nil, errNoOrder
+		}
+		if limits.Effort >= effortMax || ctx.Err() != nil {
+			return nil, errTooHard
+		}
+	}
+}
+
+func (s *windowSolver) load(w window) {
+	s.window, s.reader.names = w, s.names
+	if s.records == nil {
+		s.records = &records{}
+	}
+	s.records.data, s.records.starts, s.records.names = s.records.data[:0], s.records.starts[:0], s.names
+	for _, o := range w.ops {
+		s.records.add(o.record)
+	}
+	if len(s.local) > 8 {
+		s.local = map[string]*windowKey{} // to clear a large one would be slow for ever after
+	}
+	clear(s.local)
+	s.scratch = slices.Grow(s.scratch[:0], len(w.keys))[:len(w.keys)]
+	for i, key := range w.keys {
+		k := &s.scratch[i]
+		*k = windowKey{liveKey: &s.live[key], number: key, pinCall: math.MinInt64, writeCall: math.MaxInt64, committed: k.committed[:0]}
+		s.local[s.names[key]] = k
+	}
+}
+
+func (s *windowSolver) problem() *search.Problem {
+	config := s.searchConfig()
+	config.Start = func(name string) search.Start {
+		k := s.local[name]
+		start := search.Start{Value: k.value(), Any: k.unknown, Since: &k.since}
+		if k.lease != nil {
+			start.Lease, start.Ripe = k.lease, max(k.lease.End, k.since)
+		}
+		return start
+	}
+	problem := search.New(config, len(s.ops)+len(s.keys), len(s.ops)+len(s.keys))
+	for i, o := range s.ops {
+		if s.isDue(o) {
+			problem.Add(i, s.records.Op(i), search.Required)
+		} else if o.standing != spent {
+			problem.Add(i, s.records.Op(i), search.Optional)
+		}
+	}
+	return problem
+}
+
+// replay verifies an order, and commits its beginning.
+func (s *windowSolver) replay(answer search.Answer) error {
+	s.order = s.order[:0]
+	for i, key := range answer.Order {
+		if i >= 0 && s.ops[i].standing == spent {
+			return errors.New("internal error: the search took a write twice")
+		}
+		s.order = append(s.order, orderStep{i, key})
+	}
+	r := replay.New(s.records, func(name string) replay.Key {
+		k := s.local[name]
+		if k.unknown {
+			return replay.Key{Value: answer.Chosen[name], Since: &k.since}
+		}
+		return replay.Key{Value: k.value(), Lease: k.lease, Since: &k.since}
+	}, s.clock())
+	take := func(steps []orderStep) error {
+		for _, step := range steps {
+			if err := r.Step(step.op, step.key); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+
+	sure := s.sureSteps()
+	err := take(s.order[:sure])
+	now, held := r.Now(), make([]replay.Key, len(s.scratch))
+	for i, k := range s.scratch {
+		held[i] = r.Key(s.names[k.number])
+	}
+	if err = errors.Join(err, take(s.order[sure:]), r.Finish(s.dueBy())); err != nil {
+		return fmt.Errorf("internal error: the replayer rejected the order that the search found: %w", err)
+	}
+
+	for _, o := range s.ops {
+		if o.standing == ordered {
+			o.standing = unchecked
+		}
+	}
+	for _, step := range s.order[sure:] {
+		if step.op >= 0 {
+			s.ops[step.op].standing = ordered
+		}
+	}
+	if sure > 0 {
+		s.commit(s.order[:sure], held, now)
+	}
+	return nil
+}
+
+// dueBy returns the latest recorded return of an operation that is due.
+func (f *follower) dueBy() int64 {
+	if f.unread == math.MaxInt64 {
+		return f.unread
+	}
+	return earlier(f.unread, f.ClockError+1)
+}
+
+// refute looks for a core among the window and all that its keys remember.
+func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits search.Limits) *refutation {
+	const shrinkTime = 500 * time.Millisecond // a fault is to be reported within two seconds
+	all := &records{data: slices.Clone(s.records.data), starts: slices.Clone(s.records.starts), names: s.names}
+	for _, k := range s.scratch {
+		for record := range k.records() {
+			all.add(record)
+		}
+	}
+	r := s.newRefutation(all)
+	r.missing = map[string]int64{}
+	if s.unread != math.MaxInt64 {
+		r.unread = new(s.unread)
+	}
+	for name, k := range s.local {
+		if k.missing {
+			r.missing[name] = k.missingUntil
+		}
+		r.expiring[name] = r.expiring[name] || k.missedExpiry
+	}
+	limits.Effort = max(limits.Effort/8, firstEffort)
+	found := r.findWindow(ctx, clue, limits)
+	for _, keys := range keySets(clue.Keys) {
+		if !found {
+			r.takeAll(keys)
+			found = r.solve(ctx, r.core, keys, limits) == search.Impossible
+		}
+	}
+	if !found || s.prove(ctx, r, shrinkTime) != nil {
+		return nil
+	}
+	return r
+}
+
+// pins reports whether an operation shows what its i-th key held, or makes that irrelevant.
+func pins(op *history.Op, i int) bool {
+	step := op.Step(i)
+	exact := step.If == history.IfAbsent || step.If == history.IfEquals
+	replaces := step.Kind == history.Set || step.Kind == history.Del
+	return step.Shown || op.Outcome == history.OK && (exact || replaces)
+}
