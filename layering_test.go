@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"cluster", "node"},
 	{"disk", "peer", "gossip", "security", "check", "cluster/controller"},
 	{"cluster/view"},
-	{"gossip/news", "engine", "wal", "check/confirm", "check/replay", "check/search", "check/synth", "history/jepsen"},
+	{"gossip/news", "engine", "wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history/jepsen"},
 	{"core/group", "core/health"},
 	{"core/consensus", "kv"},
 	{"core/recovery"},
@@ -48,7 +48,7 @@ var (
 		"engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire",
 		"cluster/controller", "cluster/view", "gossip/news",
 	}
-	checker = []string{"check", "check/confirm", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
+	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
 	client = []string{"client", "client/booking", "history", "pause", "placement", "resp", "security", "tcp", "wal", "wire"}

@@ -10,7 +10,7 @@
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none
 //	refute.go  what a window assumes of the rest of the history; blur.go loosens that further
-//	core.go    shrink the window to a core; words.go and page.go tell it to a person
+//	core.go    shrink the window to a core; quote.go picks what to show with it
 //	follow.go  the same for a stream, a window at a time
 package check
 
@@ -95,7 +95,7 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	unsettled := c.settleAll(ctx, c.spool.groups())
 	if r := c.refutation; r != nil {
 		result.Verdict = Invalid
-		c.explain(ctx, in, r, &result)
+		c.report(ctx, in, r, c.spool.faults, &result)
 		return result, nil
 	}
 	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 {

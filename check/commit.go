@@ -129,7 +129,7 @@ func (s *windowSolver) rewriteMemo(k *windowKey, v history.Value) (grown int64) 
 			continue
 		}
 		lastWrite = i
-		if at := slices.Index(op.Keys, name); op.Kind != history.Txn && v.Present && wrote(op, at) == v {
+		if op.Kind == history.Set && v == history.Some(op.Values[slices.Index(op.Keys, name)]) {
 			lastSight = -1
 		}
 	}

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -34,5 +35,20 @@ func TestRecordedJepsenHistories(t *testing.T) {
 	}
 	if t.Logf("%d histories", count); count == 0 {
 		t.Error("TAPPET_HISTORIES names no histories")
+	}
+}
+
+// Porcupine's own key-value histories come with its module. Their names end in their verdicts.
+func TestPorcupinesHistoriesOfAppends(t *testing.T) {
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/anishathalye/porcupine").Output()
+	paths, _ := filepath.Glob(filepath.Join(strings.TrimSpace(string(dir)), "test_data", "kv", "*.txt"))
+	if len(paths) == 0 {
+		t.Fatal("they are not there: ", err)
+	}
+	for _, path := range paths {
+		want := map[bool]check.Verdict{true: check.Valid, false: check.Invalid}[strings.HasSuffix(path, "-ok.txt")]
+		if result, err := check.Files(t.Context(), []string{path}, check.Options{}); result.Verdict != want {
+			t.Errorf("%s should be %s: %v\n%s", path, want, err, result)
+		}
 	}
 }

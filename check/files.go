@@ -102,7 +102,7 @@ func temporaryFile() (*os.File, error) {
 
 func (in *filesInput) read(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error {
 	if in.jepsen != nil {
-		return opsInput(in.jepsen.Ops).read(ctx, part, nil, emit)
+		return in.emitJepsen(ctx, emit)
 	}
 	path := in.paths[part]
 	file, err := in.open(ctx, part, bytes)
@@ -134,7 +134,7 @@ func (in *filesInput) read(ctx context.Context, part int, bytes *atomic.Int64, e
 }
 
 func chunkOf(block history.Block, part, index int) chunk {
-	return chunk{part, index, block.Ops(), func(line int) bool {
+	return chunk{part, index, block.Entries(), func(line int) bool {
 		return line >= block.FirstLine && line <= block.FirstLine+strings.Count(block.Text, "\n")
 	}}
 }
@@ -161,7 +161,15 @@ func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, bl
 		}
 	}
 	in.jepsen = &h
-	return opsInput(h.Ops).read(ctx, part, nil, emit)
+	return in.emitJepsen(ctx, emit)
+}
+
+func (in *filesInput) emitJepsen(ctx context.Context, emit func(chunk)) error {
+	emit(chunk{index: -1, mayHold: func(int) bool { return false }, entries: func(yield func(history.Entry, error) bool) {
+		for i := 0; i < len(in.jepsen.Faults) && yield(history.Entry{Fault: &in.jepsen.Faults[i]}, nil); i++ {
+		}
+	}})
+	return opsInput(in.jepsen.Ops).read(ctx, 0, nil, emit)
 }
 
 type countingReader struct {

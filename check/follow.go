@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -73,14 +74,14 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	defer cancel()
 	f := &follower{checker: c, pace: pace, unread: math.MinInt64, checked: math.MinInt64, progress: Progress{Stage: "following"}}
 	f.stream = startStream(ctx, name, in, &c.Options, pace)
-	defer c.reportProgress(f.report)()
+	defer c.reportProgress(f.progressNow)()
 
 	err := f.run(ctx)
 	var unusable *history.Error
 	switch {
 	case c.refutation != nil:
 		f.result.Verdict, f.result.Unfinished = Invalid, nil
-		c.explain(ctx, f.stream, c.refutation, &f.result)
+		c.report(ctx, f.stream, c.refutation, f.stream.recentFaults(), &f.result)
 	case errors.As(err, &unusable):
 		return Result{}, err
 	case ctx.Err() != nil:
@@ -181,7 +182,7 @@ func (f *follower) keepUp() error {
 	held := int64(len(f.live))*keyBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load()
 	if held > f.MemoryBytesMax/8*7 {
 		return fmt.Errorf("%s and %s would pass the memory limit; raise it, or write watermarks more often",
-			plural(len(f.live), "key"), plural(len(f.pending), "undecided operation"))
+			explain.Plural(len(f.live), "key"), explain.Plural(len(f.pending), "undecided operation"))
 	}
 	if lag := f.stream.backlog(); f.LagMax > 0 && lag > f.LagMax {
 		return fmt.Errorf("the check fell %s behind the stream; give it more cores, or check a file", lag.Round(time.Second))
@@ -189,7 +190,7 @@ func (f *follower) keepUp() error {
 	return nil
 }
 
-func (f *follower) report() Progress {
+func (f *follower) progressNow() Progress {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p := f.progress

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -47,7 +48,7 @@ func (i Initial) describe() string {
 	case i.Any:
 		return "What keys start with has no expiry"
 	case i.Value.Present:
-		return "Keys start as " + spell(i.Value)
+		return "Keys start as " + explain.Spell(i.Value)
 	}
 	return "Keys start absent"
 }

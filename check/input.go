@@ -35,7 +35,7 @@ type input interface {
 // A chunk is some thousands of operations, yet to be parsed.
 type chunk struct {
 	part, index int
-	ops         iter.Seq2[*history.Op, error]
+	entries     iter.Seq2[history.Entry, error]
 	mayHold     func(line int) bool
 }
 
@@ -87,17 +87,17 @@ func (opsInput) untimed() bool    { return false }
 func (in opsInput) read(ctx context.Context, part int, _ *atomic.Int64, emit func(chunk)) error {
 	const chunkOps = 8192
 	for first := 0; first < len(in) && ctx.Err() == nil; first += chunkOps {
-		emit(chunk{part, first, func(yield func(*history.Op, error) bool) {
+		emit(chunk{part, first, func(yield func(history.Entry, error) bool) {
 			var op history.Op
 			for i := first; i < min(first+chunkOps, len(in)); i++ {
 				if op = in[i]; op.Line == 0 {
 					op.Line = i + 1
 				}
 				if err := op.Validate(); err != nil {
-					yield(nil, &history.Error{File: in.name(part), Line: op.Line, Err: err})
+					yield(history.Entry{}, &history.Error{File: in.name(part), Line: op.Line, Err: err})
 					return
 				}
-				if !yield(&op, nil) {
+				if !yield(history.Entry{Op: &op}, nil) {
 					return
 				}
 			}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/harrowgate/tappet/check/internal/explain"
 )
 
 // The memory that a check plans for unless told otherwise.
@@ -73,11 +75,11 @@ type Progress struct {
 func (p Progress) String() string {
 	switch {
 	case p.Stage == "following" && p.ValidUpTo == nil:
-		return "following: " + plural(int(p.Done), "operation") + ", waiting for a watermark"
+		return "following: " + explain.Plural(int(p.Done), "operation") + ", waiting for a watermark"
 	case p.Stage == "following":
-		return fmt.Sprintf("following: %s, valid up to %s, %s behind", plural(int(p.Done), "operation"), elapsed(*p.ValidUpTo), p.Lag.Round(10*time.Millisecond))
+		return fmt.Sprintf("following: %s, valid up to %s, %s behind", explain.Plural(int(p.Done), "operation"), explain.Elapsed(*p.ValidUpTo), p.Lag.Round(10*time.Millisecond))
 	case p.Stage != "reading":
-		return p.Stage + ": " + humanize.Comma(p.Done) + " of " + plural(int(p.Total), "operation")
+		return p.Stage + ": " + humanize.Comma(p.Done) + " of " + explain.Plural(int(p.Total), "operation")
 	case p.Total == 0:
 		return "reading: " + humanize.Bytes(uint64(p.Done))
 	}

@@ -3,20 +3,17 @@ package check
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/history"
 )
 
-// explain fills in the counterexample.
-func (c *checker) explain(ctx context.Context, in input, r *refutation, result *Result) {
-	result.Minimal, result.initial = r.minimal, c.Initial
+// report fills in the counterexample.
+func (c *checker) report(ctx context.Context, in input, r *refutation, faults []history.Fault, result *Result) {
+	result.Minimal, result.initial, result.untimed = r.minimal, c.Initial, in.untimed()
 	result.CoreKeys = slices.Sorted(maps.Keys(r.keys))
 	result.NeedsInitial = slices.Contains(r.core, initialState)
 	core := r.operations()
@@ -30,156 +27,118 @@ func (c *checker) explain(ctx context.Context, in input, r *refutation, result *
 		return quotes
 	}
 	result.Core = quote(core)
-	if len(core) <= shownOpsMax {
-		result.Sources = quote(r.sources(core))
+	shown := core[max(len(core)-explain.CoreOpsMax, 0):]
+	if len(shown) == len(core) {
+		sources := r.sources(core)
+		result.Sources, result.Around = quote(sources), quote(r.around(core, sources))
 	}
+	from, to := r.window(shown)
+	result.Faults = faultsAbout(faults, from, to)
+
 	if ctx.Err() != nil {
 		var cancel func()
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second) // enough for most files
 		defer cancel()
 	}
-	result.untimed = in.untimed()
-	restore(ctx, in, result.Core, result.Sources)
-	c.spellDigests(result.Core, result.Sources)
+	restore(ctx, in, result.Core, result.Sources, result.Around)
+	c.spellDigests(result.Core, result.Sources, result.Around)
+
+	story := result.story()
+	result.Anomaly, result.Argument = story.Anomaly, story.Argument
+	for i := range result.Core {
+		result.Core[i].Guilty = &story.Lines[i] == story.Guilty
+	}
 }
 
-// sources returns, for each value that the core found or expected and did not write itself, the
-// latest write that could have put it there.
+func (r *refutation) matters(key string) bool { return r.keys == nil || r.keys[key] }
+
+// sources returns, for each value that the core found and did not write itself, the latest write
+// that could have put it there. For a list, those are the appends of the core's time, and the last before.
 func (r *refutation) sources(core []int) []int {
-	type fact struct{ key, value string }
-	wanted := map[fact]int64{} // by when
+	type fact struct {
+		value  history.Value
+		by     int64 // when it was found
+		latest int   // write
+	}
+	facts := map[string][]*fact{}
 	for _, i := range core {
 		op := r.records.Op(i)
 		for k, key := range op.Keys {
-			if v := found(op, k); v.Present && (r.keys == nil || r.keys[key]) {
-				wanted[fact{key, v.Text}] = op.Return
+			if v, _ := explain.Found(op, k); v.Present && r.matters(key) {
+				facts[key] = append(facts[key], &fact{v, op.Return, -1})
 			}
 		}
 	}
-	latest := map[fact]int{}
+	from, to := r.window(r.operations())
+	var sources []int
 	for i, s := range r.spans {
 		if !s.writes {
 			continue
 		}
 		op := r.records.Op(i)
 		for k, key := range op.Keys {
-			f := fact{key, wrote(op, k).Text}
-			by, isWanted := wanted[f]
-			if !isWanted || !wrote(op, k).Present {
-				continue
-			}
-			// A write that came too late is still worth showing if there is no other.
-			if best, any := latest[f]; !any || s.from <= by && (s.from > r.spans[best].from || r.spans[best].from > by) {
-				latest[f] = i
-			}
-		}
-	}
-	sources := slices.Compact(slices.Sorted(maps.Values(latest)))
-	return slices.DeleteFunc(sources, func(i int) bool { return slices.Contains(core, i) })
-}
-
-// found returns the value that op must have found in its k-th key, if that is one that is present.
-func found(op *history.Op, k int) history.Value {
-	switch step := op.Step(k); {
-	case step.Shown && step.Kind == history.Incr && op.Outcome == history.OK:
-		n, _ := strconv.ParseInt(step.Saw.Text, 10, 64)
-		return history.Some(strconv.FormatInt(n-step.By, 10))
-	case step.Shown:
-		return step.Saw
-	case step.If == history.IfEquals && op.Outcome == history.OK:
-		return history.Some(step.Expect)
-	}
-	return history.Value{}
-}
-
-// wrote returns what op put in its k-th key, if that is known.
-func wrote(op *history.Op, k int) history.Value {
-	switch step := op.Step(k); {
-	case op.Outcome == history.Refused:
-	case step.Kind == history.Set:
-		return history.Some(step.Value)
-	case step.Kind == history.Incr:
-		return step.Saw
-	}
-	return history.Value{}
-}
-
-// restore replaces operations decoded from records, which lack their long values,
-// with the originals.
-func restore(ctx context.Context, in input, lists ...[]Quote) {
-	type place struct {
-		part, line int
-		call       int64
-	}
-	quotes := map[place]*Quote{}
-	for _, list := range lists {
-		for i := range list {
-			quotes[place{list[i].part, list[i].Line, list[i].Call}] = &list[i]
-		}
-	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var mu sync.Mutex
-	left := len(quotes)
-	_ = forEachChunk(ctx, in, new(atomic.Int64), func(c chunk) error {
-		needed := len(quotes) > shownOpsMax
-		for at := range quotes {
-			if needed = needed || at.part == c.part && c.mayHold(at.line); needed {
-				break
-			}
-		}
-		if !needed {
-			return nil
-		}
-		for op, err := range c.ops {
-			if err != nil {
-				return err
-			}
-			if q := quotes[place{c.part, op.Line, op.Call}]; q != nil {
-				mu.Lock()
-				q.Op, q.restored = op.Clone(), true
-				if left--; left == 0 {
-					stop()
+			for _, f := range facts[key] {
+				if !explain.Made(op, k, f.value) {
+					continue
 				}
-				mu.Unlock()
-			}
-		}
-		return nil
-	})
-}
-
-// spellDigests deals with operations of a stream whose lines are gone. A digest becomes its value if
-// another operation has that, and otherwise something that can be printed.
-func (c *checker) spellDigests(lists ...[]Quote) {
-	eachText := func(restored bool, visit func(*string)) {
-		for _, list := range lists {
-			for i := range list {
-				if list[i].restored == restored {
-					eachText(&list[i].Op, visit)
+				if op.Step(k).Kind == history.Append && s.from <= to && s.to >= from && len(sources) < explain.CoreOpsMax/4 {
+					sources = append(sources, i)
+				}
+				// A write that came too late is still worth showing if there is no other.
+				if f.latest < 0 || s.from <= f.by && (s.from > r.spans[f.latest].from || r.spans[f.latest].from > f.by) {
+					f.latest = i
 				}
 			}
 		}
 	}
-	values := map[string]string{}
-	eachText(true, func(text *string) { values[encoder{}.recorded(history.Some(*text)).Text] = *text })
-	eachText(false, func(text *string) {
-		if len(*text) == verbatimBytesMax+1 && !c.verbatim {
-			*text = cmp.Or(values[*text], fmt.Sprintf("%s…#%x", (*text)[:5], (*text)[5:9]))
-		}
-	})
+	for _, f := range slices.Concat(slices.Collect(maps.Values(facts))...) {
+		sources = append(sources, f.latest)
+	}
+	slices.Sort(sources)
+	return slices.DeleteFunc(slices.Compact(sources), func(i int) bool { return i < 0 || slices.Contains(core, i) })
 }
 
-func eachText(op *history.Op, visit func(*string)) {
-	visit(&op.Expect)
-	for i := range op.Values {
-		visit(&op.Values[i])
+// around returns a few more operations on the core's keys: the last before it, the writes during
+// it, and the first after it that show what the keys went on to hold.
+func (r *refutation) around(core, sources []int) []int {
+	const beforeMax, duringMax, afterMax = 1, 3, 2
+	from, to := r.window(core)
+	var before, during, after []int
+	for i, s := range r.spans {
+		op, shows, touches := r.records.Op(i), false, false
+		for k, key := range op.Keys {
+			_, shown := explain.Found(op, k)
+			touches, shows = touches || r.matters(key), shows || shown && r.matters(key)
+		}
+		switch {
+		case !touches || slices.Contains(core, i) || slices.Contains(sources, i):
+		case s.to < from:
+			before = append(before, i)
+		case s.from <= to && s.writes:
+			during = append(during, i)
+		case s.from > to && shows:
+			after = append(after, i)
+		}
 	}
-	for i := range op.Saw {
-		visit(&op.Saw[i].Text)
+	nearest := func(ops []int, count int) []int {
+		slices.SortStableFunc(ops, func(a, b int) int { return cmp.Compare(gap(r.spans[a].from, to), gap(r.spans[b].from, to)) })
+		return ops[:min(len(ops), count)]
 	}
-	for i := range op.Steps {
-		visit(&op.Steps[i].Value)
-		visit(&op.Steps[i].Expect)
-		visit(&op.Steps[i].Saw.Text)
+	return slices.Concat(nearest(before, beforeMax), nearest(during, duringMax), nearest(after, afterMax))
+}
+
+// faultsAbout returns the faults in force at some time from one instant to another, or else the last
+// before. Of several lines with the same start and name, the one that ends first counts.
+func faultsAbout(faults []history.Fault, from, to int64) []history.Fault {
+	const faultsMax = 4
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Start > to })
+	slices.SortFunc(faults, func(a, b history.Fault) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.What, b.What), cmp.Compare(a.End, b.End))
+	})
+	faults = slices.CompactFunc(faults, func(a, b history.Fault) bool { return a.Start == b.Start && a.What == b.What })
+	inForce := slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.End < from })
+	if len(inForce) == 0 {
+		return faults[max(len(faults)-1, 0):]
 	}
+	return inForce[max(len(inForce)-faultsMax, 0):]
 }

@@ -2,7 +2,9 @@ package check
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -54,8 +56,17 @@ type Result struct {
 	// Minimal says that taking any one thing out of the core was shown to leave an order of CoreKeys.
 	// It is false only if shrinking was cut short. There may be smaller cores elsewhere.
 	Minimal bool `json:"minimal,omitempty"`
-	// Sources are the writes of the values that the core found. They are for people, not part of the proof.
-	Sources []Quote `json:"sources,omitempty"`
+
+	// What follows is for people, and no part of the proof.
+
+	// Anomaly is "stale read", "lost write", "applied twice", "torn write", "early expiry", "cycle",
+	// "phantom value" or, if it is none of those, "contradiction".
+	Anomaly string `json:"anomaly,omitempty"`
+	// Argument says why, step by step. In it "(1)" is Core[0], and a letter is as String shows.
+	Argument []string        `json:"argument,omitempty"`
+	Sources  []Quote         `json:"sources,omitempty"` // the writes of the values that the core found
+	Around   []Quote         `json:"around,omitempty"`  // a few more operations of its keys and time
+	Faults   []history.Fault `json:"faults,omitempty"`  // those in force during it, or else the last before
 
 	// ValidUpTo, for a stream that is not valid, is a time before which all answers had an order.
 	ValidUpTo *int64 `json:"valid_up_to,omitempty"`
@@ -64,6 +75,7 @@ type Result struct {
 	Unfinished []Unfinished `json:"unfinished,omitempty"`
 
 	untimed bool
+	counted bool
 	initial Initial
 }
 
@@ -76,12 +88,13 @@ type Unfinished struct {
 // A Quote is an operation and where it stands in the input.
 type Quote struct {
 	history.Op
+	Guilty   bool // its answer is the likeliest of the core to be the wrong one
 	File     string
 	part     int
 	restored bool // from the input; a record has digests for long values
 }
 
-// MarshalJSON returns the operation's line with "file" and "line" added.
+// MarshalJSON returns the operation's line with "file", "line" and perhaps "guilty" added.
 func (q Quote) MarshalJSON() ([]byte, error) {
 	file, err := json.Marshal(q.File)
 	if err != nil {
@@ -91,5 +104,27 @@ func (q Quote) MarshalJSON() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fmt.Appendf(nil, `{"file":%s,"line":%d,%s`, file, q.Line, op[1:]), nil
+	guilty := map[bool]string{true: `"guilty":true,`}[q.Guilty]
+	return fmt.Appendf(nil, `{"file":%s,"line":%d,%s%s`, file, q.Line, guilty, op[1:]), nil
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (q *Quote) UnmarshalJSON(text []byte) error {
+	var added struct {
+		File   string
+		Line   int
+		Guilty bool
+	}
+	var fields map[string]json.RawMessage
+	if err := errors.Join(json.Unmarshal(text, &added), json.Unmarshal(text, &fields)); err != nil {
+		return err
+	}
+	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return name == "file" || name == "line" || name == "guilty" })
+	line, err := json.Marshal(fields)
+	if err != nil {
+		return err
+	}
+	err = q.Op.UnmarshalJSON(line)
+	q.File, q.Line, q.Guilty = added.File, added.Line, added.Guilty
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
 )
@@ -57,7 +58,7 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 }
 
 func (r *refutation) lines() string {
-	return "the operations on line " + list(each(r.operations(), func(i int) string { return fmt.Sprint(r.records.Op(i).Line) }))
+	return "the operations on line " + explain.List(explain.Each(r.operations(), func(i int) string { return fmt.Sprint(r.records.Op(i).Line) }))
 }
 
 func (c *checker) searchConfig() search.Config {

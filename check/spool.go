@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/history"
 )
 
 var errSpool = errors.New("the temporary file failed (TMPDIR says where it goes)")
@@ -34,6 +36,7 @@ type spool struct {
 	file          *os.File
 	fileBytes     int64
 	ops, answered int
+	faults        []history.Fault
 	tallies       []tally  // by key, of the operations that name it first
 	leaders       []uint32 // by key: a union-find forest of the keys that share operations
 }
@@ -87,9 +90,16 @@ func (s *spool) add(c chunk) error {
 	w.data, w.keys, w.tallies = w.data[:0], w.keys[:0], w.tallies[:0]
 	var ops, answered int
 	var lastName string
-	for op, err := range c.ops {
+	var faults []history.Fault
+	for entry, err := range c.entries {
+		op := entry.Op
 		if err != nil {
 			return err
+		} else if entry.Fault != nil {
+			faults = append(faults, *entry.Fault)
+		}
+		if op == nil {
+			continue
 		}
 		if ops++; op.Answered() {
 			answered++
@@ -115,7 +125,7 @@ func (s *spool) add(c chunk) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ops, s.answered = s.ops+ops, s.answered+answered
+	s.ops, s.answered, s.faults = s.ops+ops, s.answered+answered, append(s.faults, faults...)
 	for count := s.keys.count(); len(s.leaders) < count; {
 		s.leaders, s.tallies = append(s.leaders, uint32(len(s.leaders))), append(s.tallies, tally{})
 	}

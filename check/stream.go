@@ -225,6 +225,12 @@ func (s *stream) noteFault(fault history.Fault) {
 	s.faults = append(s.faults[max(len(s.faults)-faultsMax, 0):], fault)
 }
 
+func (s *stream) recentFaults() []history.Fault {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.faults)
+}
+
 func (s *stream) parts() int       { return 1 }
 func (s *stream) name(int) string  { return s.path }
 func (s *stream) size() int64      { return 0 }

@@ -146,17 +146,6 @@ func (b Block) Entries() iter.Seq2[Entry, error] {
 	}
 }
 
-// Ops is like Entries, but yields only the operations.
-func (b Block) Ops() iter.Seq2[*Op, error] {
-	return func(yield func(*Op, error) bool) {
-		for entry, err := range b.Entries() {
-			if (entry.Op != nil || err != nil) && !yield(entry.Op, err) {
-				return
-			}
-		}
-	}
-}
-
 // Clone returns a copy of op that shares no slice with it.
 func (op *Op) Clone() Op {
 	clone := *op
@@ -177,11 +166,12 @@ func (r *Reader) ReadAll() ([]Op, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		for op, err := range block.Ops() {
+		for entry, err := range block.Entries() {
 			if err != nil {
 				return nil, err
+			} else if entry.Op != nil {
+				ops = append(ops, entry.Op.Clone())
 			}
-			ops = append(ops, op.Clone())
 		}
 	}
 }

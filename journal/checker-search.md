@@ -12,7 +12,7 @@ cannot be checked one by one.
 An earlier prototype swept through time, keeping every state that the key could be in, with one bit for each of up to 320
 pending operations. It was fast on one key. We did not build on it, for reasons argued and not measured: 320 bits do not
 cover an outage; the states of 64 keys multiply; and it produced no order to verify, which is how it once passed an
-invalid history (now a transcript in `check/testdata/registers`).
+invalid history (now a transcript in `check/testdata/transcripts/registers`).
 
 Merging the orders of single keys was also rejected unbuilt. Each key picks its own moment for a read that found it
 absent, so the merge can fail on a valid history, and the joint search is needed anyway.

@@ -23,10 +23,14 @@ func TestCheckSaysItsVerdictInItsExitStatus(t *testing.T) {
 		{write + stale, "--clock-error=1ns", "valid", 0},
 		{write + stale[:30], "--timeout=1m", "", 2},
 		{write, "--format=xml", "", 2},
+		{strings.Replace(stale, "null", `"old"`, 1), "--initial=any", "valid", 0},
+		{write + `{"watermark":3}` + "\n" + stale[:30], "--follow", "", 2},
+		{write + stale, "--follow", "invalid", 1},
+		{write, "--follow", "valid", 0},
 		{write, "--memory=10", "inconclusive", 3},
 	} {
 		page := filepath.Join(t.TempDir(), "page.html")
-		cmd := exec.CommandContext(t.Context(), binary, "check", "--json", "--html", page, c.flag, "/dev/stdin")
+		cmd := exec.CommandContext(t.Context(), binary, "check", "--json", "--html", page, c.flag, "-")
 		cmd.Stdin = strings.NewReader(c.history)
 		out, err := cmd.Output()
 		var result struct {

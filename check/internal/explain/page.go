@@ -1,0 +1,61 @@
+package explain
+
+import (
+	_ "embed"
+	"html/template"
+	"io"
+	"strings"
+)
+
+//go:embed page.html
+var pageSource string
+
+var pageTemplate = template.Must(template.New("page").Parse(pageSource))
+
+// A Page is a result as one page that needs no other file and no script.
+type Page struct {
+	Verdict string
+	Checked string
+	Text    string // the result, if it is not a story
+	Story   *Story
+}
+
+type pageLine struct{ Mark, Class, Sentence, Place string }
+
+// Write writes the page as HTML.
+func (p Page) Write(w io.Writer) error {
+	headline, details, _ := strings.Cut(p.Text, "\n")
+	data := struct {
+		Page
+		Title, Headline string
+		Chart           *chart
+		Lines           []pageLine
+		Notes           []string
+	}{Page: p, Title: capital(headline), Notes: strings.FieldsFunc(details, func(r rune) bool { return r == '\n' })}
+	if s := p.Story; s != nil {
+		data.Title, data.Headline, data.Chart, data.Notes = capital(s.Anomaly), capital(s.headline()), s.chart(), s.notes()
+		for _, l := range s.lines {
+			if l.mark != "" {
+				data.Lines = append(data.Lines, pageLine{l.mark, s.class(l), sentence(&l.Op, s.Keys), s.place(l)})
+			}
+		}
+	}
+	return pageTemplate.Execute(w, data)
+}
+
+func capital(text string) string {
+	n := min(len(text), 1)
+	return strings.ToUpper(text[:n]) + text[n:]
+}
+
+func (s *Story) class(l *Line) string {
+	switch {
+	case l == s.Guilty:
+		return "guilty"
+	case l.Role == Core:
+		return "core"
+	case l.mark != "":
+		return "cited"
+	}
+	return "around"
+}

@@ -1,0 +1,95 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harrowgate/tappet/check/internal/explain"
+	"github.com/harrowgate/tappet/history"
+)
+
+// restore replaces operations decoded from records, which lack their long values,
+// with the originals.
+func restore(ctx context.Context, in input, lists ...[]Quote) {
+	type place struct {
+		part, line int
+		call       int64
+	}
+	quotes := map[place]*Quote{}
+	for _, list := range lists {
+		for i := range list {
+			quotes[place{list[i].part, list[i].Line, list[i].Call}] = &list[i]
+		}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var mu sync.Mutex
+	left := len(quotes)
+	_ = forEachChunk(ctx, in, new(atomic.Int64), func(c chunk) error {
+		needed := len(quotes) > 2*explain.CoreOpsMax
+		for at := range quotes {
+			if needed = needed || at.part == c.part && c.mayHold(at.line); needed {
+				break
+			}
+		}
+		if !needed {
+			return nil
+		}
+		for entry, err := range c.entries {
+			op := entry.Op
+			if err != nil {
+				return err
+			} else if op == nil {
+				continue
+			}
+			if q := quotes[place{c.part, op.Line, op.Call}]; q != nil {
+				mu.Lock()
+				q.Op, q.restored = op.Clone(), true
+				if left--; left == 0 {
+					stop()
+				}
+				mu.Unlock()
+			}
+		}
+		return nil
+	})
+}
+
+// spellDigests deals with operations of a stream whose lines are gone. A digest becomes its value if
+// another operation has that, and otherwise something that can be printed.
+func (c *checker) spellDigests(lists ...[]Quote) {
+	eachText := func(restored bool, visit func(*string)) {
+		for _, list := range lists {
+			for i := range list {
+				if list[i].restored == restored {
+					eachText(&list[i].Op, visit)
+				}
+			}
+		}
+	}
+	values := map[string]string{}
+	eachText(true, func(text *string) { values[encoder{}.recorded(history.Some(*text)).Text] = *text })
+	eachText(false, func(text *string) {
+		if len(*text) == verbatimBytesMax+1 && !c.verbatim {
+			*text = cmp.Or(values[*text], fmt.Sprintf("%s…#%x", (*text)[:5], (*text)[5:9]))
+		}
+	})
+}
+
+func eachText(op *history.Op, visit func(*string)) {
+	visit(&op.Expect)
+	for i := range op.Values {
+		visit(&op.Values[i])
+	}
+	for i := range op.Saw {
+		visit(&op.Saw[i].Text)
+	}
+	for i := range op.Steps {
+		visit(&op.Steps[i].Value)
+		visit(&op.Steps[i].Expect)
+		visit(&op.Steps[i].Saw.Text)
+	}
+}
