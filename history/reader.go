@@ -75,11 +75,12 @@ func (r *Reader) NextReady() (Block, error) { return r.next(1) }
 func (r *Reader) next(bytesMin int) (Block, error) {
 	for {
 		had := len(r.buffer)
-		r.buffer = slices.Grow(r.buffer, blockBytes)
+		room := max(bytesMin, 64<<10)
+		r.buffer = slices.Grow(r.buffer, room)
 		var err error
 		for len(r.buffer) < had+bytesMin && err == nil {
 			var n int
-			n, err = r.in.Read(r.buffer[len(r.buffer) : had+blockBytes])
+			n, err = r.in.Read(r.buffer[len(r.buffer) : had+room])
 			r.buffer = r.buffer[:len(r.buffer)+n]
 		}
 		end := bytes.LastIndexByte(r.buffer[had:], '\n') + 1 // what was left over has no newline
