@@ -76,7 +76,8 @@ type Member struct {
 	opened time.Time
 	// nonce exists only in this process's memory, and only if it started empty.
 	// No later process can have it, so none can found the same replicas again.
-	nonce string
+	nonce   string
+	process string // tells this one from any other of the same node
 
 	admitting sync.Mutex
 	admitted  chan struct{} // closed once the next two are set
@@ -100,7 +101,7 @@ type Member struct {
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
-		config: config, opened: time.Now(), streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
+		config: config, process: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}
@@ -211,7 +212,7 @@ func (m *Member) enter(a Admission) {
 }
 
 // Run keeps the store and the view in step with the cluster, until ctx ends or
-// the node is removed.
+// the node is removed or replaced.
 func (m *Member) Run(ctx context.Context, store Store) error {
 	m.store, m.controller = store, controller.New(host{m})
 	close(m.running)
@@ -220,6 +221,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })
+	tasks.Go(func() error { return m.keepName(ctx) })
 	return tasks.Wait()
 }
 

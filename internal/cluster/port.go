@@ -28,9 +28,10 @@ const (
 type purpose string
 
 const (
-	forRaft   purpose = "raft"
-	forGossip purpose = "gossip"
-	forChange purpose = "change" // one request and its answer
+	forRaft     purpose = "raft"
+	forGossip   purpose = "gossip"
+	forIdentity purpose = "identity"
+	forChange   purpose = "change" // one request and its answer
 )
 
 type hello struct {
@@ -48,6 +49,7 @@ type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
 	Node    placement.NodeID `json:"node,omitempty"`
+	Process string           `json:"process,omitempty"`
 	Map     []byte           `json:"map,omitempty"` // after a change
 }
 
@@ -127,6 +129,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
 		})
 		return answer{}, fmt.Errorf("the node belongs to another cluster, %s", ours)
+	case h.Purpose == forIdentity:
+		return answer{Node: self, Process: m.process}, nil
 	case h.To != 0 && h.To != self || h.From == self:
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Purpose == forChange:

@@ -147,3 +147,38 @@ func TestAnOldWitnessCondemnsNoDisk(t *testing.T) {
 		t.Error("a node complains of a healthy disk")
 	}
 }
+
+// n3 is frozen, an operator starts another machine under its name, and then the old one wakes.
+func TestAReplacedNodeThatWakesExits(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 20})
+	intact, old := plantKeys(t, c), c.Nodes[2]
+	old.Pause()
+	awaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return !s.Nodes[2].Up })
+	successor, err := c.AddAs(t.Context(), old.Name)
+	noError(t, err)
+	eventually(t, func() error {
+		if recorded := savedMap(t, c.Nodes[0]).Named(old.Name).Peer; recorded != successor.Peer {
+			return fmt.Errorf("the map has %s at %s", old.Name, recorded)
+		}
+		return nil
+	})
+
+	for _, wake := range []func(){old.Resume, func() { noError(t, old.Start()) }} {
+		wake()
+		setEverywhere(t, c, 5*time.Second, "still served")
+		select {
+		case <-old.Ended():
+		case <-time.After(30 * time.Second):
+			t.Fatal("the old machine goes on")
+		}
+		old.Forgive()
+		if !strings.Contains(old.LogTail(3), "has been replaced") || !successor.Running() {
+			t.Fatalf("the wrong one ended, or did not say why:\n%s", old.LogTail(10))
+		}
+	}
+	c.Nodes = slices.Delete(c.Nodes, 2, 3)
+	noError(t, c.WaitServing(t.Context()))
+	c.Nodes[0].Kill()
+	c.Nodes[1].Kill()
+	intact()
+}

@@ -83,6 +83,8 @@ func TestAMinorityCrash(t *testing.T) { survive(t, planOf(t, "minority-crash")) 
 
 func TestAWholeRestart(t *testing.T) { survive(t, planOf(t, "whole-restart", "power-cut")) }
 
+func TestAHungDiskBesideALaggingNode(t *testing.T) { survive(t, planOf(t, "hung-and-lagging")) }
+
 func TestASplit(t *testing.T) { survive(t, planOf(t, "split")) }
 
 // Here it is a few episodes; CI goes through every fault.

@@ -29,10 +29,11 @@ type Conditions struct {
 	Serial int // tells one file's successive contents apart
 
 	// These act on the streams that the node opens to its peers.
-	Cut       []string      // the peer addresses with which they carry nothing
-	Delay     time.Duration // each write takes from half of this to all of it
-	DropRate  float64       // the share of writes that are lost, and stall the stream until resent
-	ResetRate float64       // the share of writes at which a stream breaks
+	Cut            []string      // the peer addresses with which they carry nothing
+	Delay          time.Duration // each write takes from half of this to all of it
+	DropRate       float64       // the share of writes that are lost, and stall the stream until resent
+	ResetRate      float64       // the share of writes at which a stream breaks
+	BytesPerSecond int           // that each stream carries at most; 0 for no limit
 
 	SyncDelay time.Duration
 	DiskHung  bool

@@ -72,6 +72,7 @@ type conn struct {
 	mu        sync.Mutex
 	held      []packet // while there are any, a goroutine delivers them
 	heldBytes int
+	busyUntil time.Time // with what is held, on a throttled link
 	deadline  time.Time // for writes
 	err       error
 }
@@ -114,6 +115,11 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 
 	c.mu.Lock()
+	if s.BytesPerSecond > 0 {
+		c.in.feel(s, Delayed)
+		queued := max(0, time.Until(c.busyUntil)) + time.Duration(len(p))*time.Second/time.Duration(s.BytesPerSecond)
+		c.busyUntil, delay = time.Now().Add(queued), delay+queued
+	}
 	if delay == 0 && len(c.held) == 0 && c.err == nil && !slices.Contains(s.Cut, c.to) {
 		err := c.Conn.SetWriteDeadline(c.deadline)
 		c.mu.Unlock()
@@ -177,6 +183,9 @@ func (c *conn) Close() error {
 	defer c.mu.Unlock()
 	if c.err != net.ErrClosed {
 		c.err = net.ErrClosed
+		if time.Until(c.busyUntil) > 0 && len(c.held) > 0 { // it has not left this machine, so a reset ends it
+			c.held = c.held[:1]
+		}
 		c.hold(packet{})
 	}
 	return c.Conn.SetDeadline(time.Unix(1, 0)) // wakes this end's reader and writer

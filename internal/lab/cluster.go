@@ -226,11 +226,15 @@ func (c *Cluster) launch(n *Node) error {
 }
 
 // Add starts one more node, which joins by itself, and returns once it listens.
-func (c *Cluster) Add(ctx context.Context) (*Node, error) {
+func (c *Cluster) Add(ctx context.Context) (*Node, error) { return c.AddAs(ctx, "") }
+
+// AddAs is Add for a new machine that takes over a name.
+func (c *Cluster) AddAs(ctx context.Context, name string) (*Node, error) {
 	n, err := c.plan()
 	if err != nil {
 		return nil, err
 	}
+	n.Name = cmp.Or(name, n.Name)
 	if err := c.launch(n); err != nil {
 		return nil, err
 	}

@@ -96,8 +96,12 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		seen[g] = l.Sighting
 	}
 	for i, n := range next.Nodes {
-		if p := v.Peer(n.ID); !p.Down && n.State != placement.Removed {
-			next.Nodes[i].Addrs = p.Addrs
+		r := known.news.Reports[n.ID]
+		if r == nil || v.Peer(n.ID).Down || n.State == placement.Removed {
+			continue
+		}
+		if r.Addrs.Peer == n.Peer || r.Succeeds == n.Peer { // or it is from a machine that has been replaced
+			next.Nodes[i].Addrs = r.Addrs
 		}
 	}
 	next.FinishMoves(seen)

@@ -48,6 +48,7 @@ var Faults = []Fault{
 	{"one-way-split", "a node can hear its peers or be heard, but not both", oneNode, (*attack).splitOneWay},
 	{"partial-split", "two sides can reach each other only through one node", wholeScene, (*attack).splitPartly},
 	{"flapping", "a node's links fail and return, about as fast as an election", oneNode, (*attack).flap},
+	{"congested-uplink", "a node can send each peer only 8 to 256 kB a second", oneNode, (*attack).congest},
 	{"delay", "peers' messages take 5 to 50 ms", weather, (*attack).delay},
 	{"drops", "peers' streams stall and break", weather, (*attack).drop},
 	{"timeouts", "5% of requests lose their replies, and are retried", weather, (*attack).loseReplies},
@@ -59,6 +60,7 @@ var Faults = []Fault{
 
 	{"slow-disk", "each sync takes 20 to 100 ms", oneNode, (*attack).slowDisk},
 	{"hung-disk", "syncs do not return", oneNode, (*attack).hangDisk},
+	{"hung-and-lagging", "one disk hangs, and a node that is far behind returns as another dies", wholeScene, (*attack).hangBesideALaggard},
 	{"full-disk", "writes are cut short for want of space", oneNode, (*attack).fillDisk},
 	{"all-disks-full", "no node has room for a while", wholeScene, (*attack).fillAllDisks},
 	{"failed-fsync", "a sync fails, and tears what it was writing", oneNode, (*attack).failSync},
@@ -68,6 +70,7 @@ var Faults = []Fault{
 	{"power-cut-rollback", "after a power cut, one node returns with an earlier copy of its disk", wholeScene, (*attack).rebootAllRollBackOne},
 
 	{"interrupted-rejoin", "while a wiped or rebooted node catches up, it, another or all fail", wholeScene, (*attack).interruptRejoin},
+	{"replaced-node-wakes", "a frozen node is replaced by a new one of its name, and then wakes", wholeScene, (*attack).wakeReplaced},
 	{"replace-node", "a node joins and another is removed, with a crash during each move", wholeScene, (*attack).replace},
 }
 

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/fault"
 )
@@ -34,6 +36,40 @@ func (a *attack) slowDisk() string {
 
 func (a *attack) hangDisk() string {
 	return a.ailDisk(func(c *fault.Conditions) { c.DiskHung = true }, fault.DiskSlowed)
+}
+
+// hangBesideALaggard leaves three healthy nodes, of which one needs a snapshot of every group, as the sick one does.
+func (a *attack) hangBesideALaggard() string {
+	laggard, dying := a.others[0], a.others[1]
+	a.describe("%s hangs, %s lags, %s dies", a.victim.Name, laggard.Name, dying.Name)
+	i := a.impose(a.ctx, on(a.victim, func(c *fault.Conditions) { c.DiskHung = true }))
+	defer i.lift()
+	laggard.Kill()
+	a.outrunLogs()
+	a.start(laggard)
+	dying.Kill()
+	a.wait(outageMax + time.Second)
+	a.start(dying)
+	return i.felt(fault.DiskSlowed)
+}
+
+// outrunLogs writes more to each group than a leader keeps for a follower that lags, and leaves nothing behind.
+func (a *attack) outrunLogs() {
+	const writes, bytesEach = 20, 100_000
+	store, err := client.Dial(a.ctx, a.cluster.ClientOptions())
+	if err != nil {
+		a.must(err)
+		return
+	}
+	defer store.Close()
+	filler := []string{strings.Repeat("x", bytesEach)}
+	for _, g := range a.groups {
+		key := []string{g.key("filler")}
+		for range writes {
+			store.Do(a.ctx, client.Command{Kind: client.Set, Keys: key, Values: filler})
+		}
+		store.Do(a.ctx, client.Command{Kind: client.Del, Keys: key})
+	}
 }
 
 func (a *attack) fillDisk() string {

@@ -2,6 +2,7 @@ package torture
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -95,4 +96,31 @@ func (a *attack) replace() string {
 		return ""
 	}
 	return "every replica moved off " + a.victim.Name
+}
+
+// wakeReplaced leaves two processes under one name, of which the older must give up.
+func (a *attack) wakeReplaced() string {
+	awake := a.victim.paused.begin()
+	a.victim.Pause()
+	n, err := a.cluster.AddAs(a.ctx, a.victim.Name)
+	if err != nil {
+		a.must(err)
+		return ""
+	}
+	a.await(a.ctx, "a new machine to take over "+n.Name, func() error {
+		if log, _ := os.ReadFile(n.Log); !strings.Contains(string(log), "has this node's name at this address") {
+			return errors.New("its log does not say so")
+		}
+		return nil
+	})
+	a.admit(n)
+	a.victim.Resume()
+	awake()
+	a.wait(outageMax)
+	fenced := !a.victim.Running()
+	a.promises.recovers.check(fenced || a.ctx.Err() != nil, "%s went on for %v after it woke up replaced", n.Name, outageMax)
+	a.dismiss(a.victim)
+	a.must(a.victim.Wipe())
+	a.victim.Forgive()
+	return "the old machine ended itself"
 }

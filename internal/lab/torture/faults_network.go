@@ -95,6 +95,14 @@ func (a *attack) flap() (evidence string) {
 	return evidence
 }
 
+func (a *attack) congest() string {
+	rate := 8000 << a.random.IntN(6)
+	a.describe("%s, %d kB/s", a.victim.Name, rate/1000)
+	moved := a.watchLeaders(a.victim)
+	felt := a.suffer(on(a.victim, func(c *fault.Conditions) { c.BytesPerSecond = rate }), outageMax+time.Second, fault.Delayed)
+	return cmp.Or(moved(), felt)
+}
+
 func (a *attack) delay() string {
 	delay := a.between(5*time.Millisecond, 50*time.Millisecond)
 	a.describe("up to %v", delay)

@@ -1,0 +1,67 @@
+# One health
+
+## The problem
+
+A node had five reasons to avoid leading, each added after its own failure: shutting down, a disk that hangs, a disk that
+crawls, too few links, and too little CPU. An independent review found a sixth that none of them saw. A leader that could
+send each peer only 64 kB a second kept its groups unserved for 13 to 21 s. Its frames still arrived, only ever later,
+so it looked linked to everyone.
+
+## What to go by
+
+The plainest signal is the leader's own wait for commits. We did not use it, for two reasons. A node that leads nothing
+cannot measure it, so it never knows when to come back. And it does not say who is to blame: with three hung disks, the two
+healthy nodes would pass their groups back and forth.
+
+A leader waits for only three things, and each can be measured without leading: its CPU ([slow-nodes.md](slow-nodes.md)),
+its disk, and its links. Links were the gap. Each frame now echoes the time of the last one heard, so a round trip is timed in
+the very queue that entries take. A node goes by the middle one of its links: one slow peer makes one slow, a slow node all.
+
+All three now pass through one rule (`internal/core/health`). A delay is *strain* if it is large enough to matter and a
+majority of the cell has a third of it or less. Groups are given away at a rate in proportion to the strain, so a little
+lateness costs one group and a hung disk costs all of them at once. Only a minority stands aside, the worst off first.
+
+## A hand-over can be stuck too
+
+If a link carries a tenth of what is offered, then after half a second its queue is four seconds long, and the order to take over
+waits at the end of it.
+
+1. **Followers give up on a leader whose frames are stale.** But each stale append makes them loyal again. If they drop
+   those, a group whose only complete log is behind the slow link never catches up.
+2. **The leader resigns, and resets its connections.** Chosen. The reset throws away the queue, in the kernel too, and followers
+   take a closed connection for a dead leader, which they already did.
+
+## Not flapping
+
+Once it leads nothing, a congested node looks well. It used to rest 30 s after a shortage of CPU, and then take everything back.
+A rest that doubles had been tried, and failed torture. Now it rests 25 s, and takes its groups back over the next 10, so a relapse
+is felt by the first one or two. A slow disk needs no rest: a follower writes as much as a leader, so it shows when it is cured.
+
+## Figures
+
+```
+go test ./internal/sim -run CongestedUplink
+tappet torture --faults congested-uplink,congested-uplink,congested-uplink,congested-uplink --duration 0 --overlap=false --seats 10000 --rate 5000
+```
+
+The first requires that no group goes 2 s without a prompt write, at 5% to 90% of the bandwidth needed. In the second, at 8, 64
+and 256 kB a second, the longest was 1.2 s. At 256 the node gave away 2 of its 15 groups, and that cured it.
+
+## What is left
+
+If one frame takes over 300 ms to get through, the link looks cut and not slow. The node loses its groups in time, but does not rest.
+With two of five nodes down, a congested third has no majority to compare itself with, and leads on.
+
+## Beside it
+
+Three other faults from the same review were each one sick part taking what a healthy one needed.
+
+- **Snapshot slots** were two for a node, and a peer with a hung disk kept both. They are now two for each peer, and a peer
+  that says that its disk has stopped is sent none.
+- **A checkpoint** writes a group's uncommitted entries again, and those bytes counted towards the next checkpoint, for ever.
+  They now count against it, so what is written again is never more than what came in.
+- **A replaced machine that wakes** fought its successor for the name. We first meant to number directories in the map. But
+  then a wiped node could not rejoin while group 0 was down, and a directory that came back after a failed mount would be shut
+  out. The map already had an address for each name. That is now the record: it changes only for a process that found nobody
+  answering there, and a process that finds its twin there exits. Two twins that cannot reach each other, but can both
+  reach the rest, still take turns.
