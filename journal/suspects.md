@@ -65,6 +65,20 @@ A disk that the witness shows to be old used to be set aside, which is how an ol
 could simply be a suspect. But then two such disks would be two deceivers, and any number of them is promised. So it has a
 standing of its own, amnesiac, which costs one more case in the count. The witness now moves no file.
 
+## What a reader found in it
+
+The model passed the rules, and so did 10,000 seeds. An independent review then found five faults in half an hour, none in the rule itself.
+
+- **The witness compared batch numbers.** A log whose numbers were all above the witness's was taken for one that had merely run without it.
+  But after a rollback there are two histories, and the one given up can be the longer. That lost a write. A directory now
+  records where it stood at each start that had no witness, and any other mismatch is amnesia.
+- **A sole voter was taken at its word,** also as the incoming half of a joint configuration. That lost a write in a group that had shrunk to one and grown again.
+- **"Those it hears from" included a node with a hung disk,** so the leader never made way for the two suspects that could have replaced it.
+- A note of the last change of members was not lowered when the log was cut, which stopped all changes in an idle group.
+- A message told the operator to put the newer directory back, which by then was doubted too.
+
+It also found that we had weakened the simulator's audit of votes more than the new rule required, and that one ported scenario tested nothing.
+
 ## Why the old tests missed it
 
 The losses need a rollback to *before a change of members*, in the moments when a new id exists but is still empty. The

@@ -2,6 +2,7 @@
 // start how far that directory can be believed.
 //
 //	identity          format version, cluster, node, and a random id
+//	starts            where the log ended when no witness vouched for it
 //	0000…01.log …     the write-ahead log of all groups
 //	7-1234.snapshot   group 7's state at index 1234
 //
@@ -108,15 +109,15 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		return nil, nil, err
 	}
 
-	replay, testimony := consensus.Replay{}, testimony{witnessed: witnessed}
+	replay, last := consensus.Replay{}, end{}
 	d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: id, SegmentBytes: c.SegmentBytes}, func(m wal.Mark, records []byte) error {
-		testimony.add(m)
+		last.add(m)
 		return replay.Add(m.Batch, records)
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := d.judge(testimony.standing(), replay); err != nil {
+	if err := d.judge(witnessed, last, replay); err != nil {
 		return nil, nil, err
 	}
 	groups, err := d.loadStates(replay.Replicas())
@@ -124,13 +125,15 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 }
 
 // judge puts any doubt on the disk before the witness speaks for that disk again.
-func (d *Disk) judge(standing recovery.Standing, replay consensus.Replay) error {
+func (d *Disk) judge(witnessed wal.Mark, last end, replay consensus.Replay) error {
+	standing := d.standing(witnessed, last)
 	if standing == recovery.Sound {
 		return d.witness.write(d.log.Last())
 	}
 	if standing == recovery.Amnesiac {
-		d.Log.Error("this disk is older than its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
+		d.Log.Error("this is not the disk that the node last ran on, by its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
 	}
+	d.noteUnwitnessedStart(last)
 	batch, doubt := d.LastBatch()+1, consensus.DoubtRecord(standing)
 	return errors.Join(replay.Add(batch, doubt), d.Append(batch, doubt))
 }
@@ -165,11 +168,9 @@ func (d *Disk) identify() (string, error) {
 	name := filepath.Join(d.Dir, label)
 	who := identity{formatVersion, d.Cluster, d.Node, fmt.Sprintf("%016x", d.Random())}
 	if empty {
-		text, _ := json.Marshal(who)
-		err := wal.WriteFile(d.FS, name, "", func(w io.Writer) error { return wire.WriteChecked(w, label, bytes.NewReader(text)) })
-		return who.ID, err
+		return who.ID, d.writeJSON(label, who)
 	}
-	err = wal.ReadFile(d.FS, name, func(r *io.SectionReader) error { return json.NewDecoder(wire.ReadChecked(r, label)).Decode(&who) })
+	err = d.readJSON(label, &who)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return "", fmt.Errorf("%w: %s is missing", wire.ErrDamaged, name)
@@ -183,6 +184,17 @@ func (d *Disk) identify() (string, error) {
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)
 	}
 	return who.ID, nil
+}
+
+func (d *Disk) writeJSON(file string, value any) error {
+	text, _ := json.Marshal(value) // plain data
+	return wal.WriteFile(d.FS, filepath.Join(d.Dir, file), "", func(w io.Writer) error { return wire.WriteChecked(w, file, bytes.NewReader(text)) })
+}
+
+func (d *Disk) readJSON(file string, value any) error {
+	return wal.ReadFile(d.FS, filepath.Join(d.Dir, file), func(r *io.SectionReader) error {
+		return json.NewDecoder(wire.ReadChecked(r, file)).Decode(value)
+	})
 }
 
 // LastBatch is the newest durable batch.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wal"
@@ -54,31 +55,40 @@ func (w *witness) write(m wal.Mark) error {
 	return err
 }
 
-// A testimony compares a log, frame by frame, with what the witness noted.
-type testimony struct {
-	witnessed wal.Mark
-	found     bool
-	earlier   bool // the log has a frame from no later than the witnessed batch
-	later     int  // frames
-}
+// An end is a log's last two frames. The witness may name either: the process can die between a sync and its note.
+type end [2]wal.Mark
 
-func (t *testimony) add(frame wal.Mark) {
-	t.found = t.found || frame == t.witnessed
-	if frame.Batch <= t.witnessed.Batch {
-		t.earlier = true
-	} else {
-		t.later++
-	}
-}
+func (e *end) add(frame wal.Mark) { e[0], e[1] = e[1], frame }
 
-func (t *testimony) standing() recovery.Standing {
+// standing compares a log with its witness. Batch numbers do not help: after a
+// rollback there are two histories, and the one that was given up may be the longer.
+func (d *Disk) standing(witnessed wal.Mark, now end) recovery.Standing {
 	switch {
-	case t.found && t.later <= 1: // the process may have died between a sync and its note
-		return recovery.Sound
-	case t.witnessed.Batch == 0:
+	case witnessed.Batch == 0:
 		return recovery.Suspect
-	case t.found || !t.earlier && t.later > 0: // the node has since run without this witness
+	case slices.Contains(now[:], witnessed):
+		return recovery.Sound
+	case slices.Contains(d.unwitnessedStarts(), witnessed): // the node has since run without this witness
 		return recovery.Suspect
 	}
 	return recovery.Amnesiac
+}
+
+// The directory remembers where its log ended at the latest starts that no witness vouched for.
+// Without that it would only be doubted more, so errors are ignored.
+const (
+	startsFile     = "starts"
+	startsMarksMax = 64
+)
+
+func (d *Disk) unwitnessedStarts() (marks []wal.Mark) {
+	if d.readJSON(startsFile, &marks) != nil {
+		return nil
+	}
+	return marks
+}
+
+func (d *Disk) noteUnwitnessedStart(at end) {
+	marks := append(d.unwitnessedStarts(), at[:]...)
+	_ = d.writeJSON(startsFile, marks[max(0, len(marks)-startsMarksMax):])
 }

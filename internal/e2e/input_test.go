@@ -18,7 +18,7 @@ import (
 )
 
 func TestBadInputHarmsNobodyElse(t *testing.T) {
-	c := startCluster(t, lab.Config{Nodes: 3, Groups: 1})
+	c := startSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	store, err := client.Dial(t.Context(), c.ClientOptions())
 	noError(t, err)
 	defer store.Close()
@@ -97,7 +97,7 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 }
 
 func TestMemoryLimit(t *testing.T) {
-	c := startCluster(t, lab.Config{Nodes: 3, Groups: 1, Prepare: func(n *lab.Node) { n.Env = append(n.Env, "TAPPET_MEMORY_BYTES=2MiB") }})
+	c := startSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1, Prepare: func(n *lab.Node) { n.Env = append(n.Env, "TAPPET_MEMORY_BYTES=2MiB") }})
 	conn, err := resp.Dialer{}.Dial(t.Context(), leaderOf(t, c, "k").Addr)
 	noError(t, err)
 	defer conn.Close()

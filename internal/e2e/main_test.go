@@ -50,7 +50,14 @@ func startCluster(t *testing.T, config lab.Config) *lab.Cluster {
 		}
 		c.Close()
 	})
-	// A node that starts first may miss its turn to stand, and its groups are handed to it seconds later.
+	return c
+}
+
+// startSteadyCluster is for tests that no change of leader may disturb. A node that
+// starts first may miss its turn to stand, and its groups are handed to it seconds later.
+func startSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
+	t.Helper()
+	c := startCluster(t, config)
 	eventually(t, func() error {
 		o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(t.Context(), c.Addrs()[0])
 		if err != nil {

@@ -28,7 +28,7 @@ func TestSameRepliesAsRedis(t *testing.T) {
 	noError(t, redis.Start())
 	defer redis.Kill()
 	noError(t, redis.Await(t.Context(), func(ctx context.Context) error { return attempt(ctx, resp.Dialer{}, addr, "PING") }))
-	ours := leaderOf(t, startCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
+	ours := leaderOf(t, startSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
 
 	compared := 0
 	rapid.Check(t, func(t *rapid.T) {

@@ -24,7 +24,7 @@ import (
 func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 	var zones [3][]*lab.Node
 	started := 0
-	c := startCluster(t, lab.Config{Nodes: 15, Prepare: func(n *lab.Node) {
+	c := startSteadyCluster(t, lab.Config{Nodes: 15, Prepare: func(n *lab.Node) {
 		zone := started % len(zones)
 		zones[zone], started = append(zones[zone], n), started+1
 		setFlag(n, "--zone", fmt.Sprint("zone", zone))

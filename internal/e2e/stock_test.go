@@ -81,7 +81,7 @@ func printed(reply any, err error) string {
 func TestStockClientsDoTheJob(t *testing.T) {
 	for name, secure := range map[string]bool{"plain": false, "secure": true} {
 		t.Run(name, func(t *testing.T) {
-			c := stockClients{startCluster(t, lab.Config{Secure: secure})}
+			c := stockClients{startSteadyCluster(t, lab.Config{Secure: secure})}
 			t.Run("go-redis", c.goRedis)
 			t.Run("rueidis", c.rueidis)
 			t.Run("redis-cli", c.redisCLI)

@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -29,7 +30,9 @@ type audit struct {
 // A ledger is all that is known of one group.
 type ledger struct {
 	leaders   map[uint64]reign // by term
-	votes     map[ballot]membership.ID
+	votes     map[ballot]candidate
+	stood     map[candidacy]bool // it asked for votes
+	won, void map[candidacy]bool // void: a sound voter has given its vote again
 	entries   map[consensus.Position]logEntry
 	committed map[uint64]uint64 // index to term
 	top       uint64            // the highest index applied anywhere
@@ -46,9 +49,15 @@ type reign struct {
 type ballot struct {
 	voter membership.ID
 	term  uint64
-	// A disk that goes back may forget a vote. The candidate that had it must then never win.
-	rollbacks int
 }
+
+type candidate struct {
+	candidacy
+	id        membership.ID
+	rollbacks int // the voter's, when it voted
+}
+
+type candidacy struct{ incarnation, term uint64 }
 
 type logEntry struct {
 	previousTerm uint64
@@ -60,7 +69,8 @@ func newAudit(groups int) audit {
 	a := audit{marks: map[string]int{}}
 	for range groups {
 		a.ledgers = append(a.ledgers, ledger{
-			leaders: map[uint64]reign{}, votes: map[ballot]membership.ID{}, entries: map[consensus.Position]logEntry{},
+			leaders: map[uint64]reign{}, votes: map[ballot]candidate{}, entries: map[consensus.Position]logEntry{},
+			stood: map[candidacy]bool{}, won: map[candidacy]bool{}, void: map[candidacy]bool{},
 			committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
 		})
 	}
@@ -79,17 +89,26 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 	l := &s.ledgers[m.Group]
 	switch m.Kind {
 	case consensus.Append, consensus.Heartbeat, consensus.Install, consensus.Confirm, consensus.TimeoutNow:
-		now := reign{m.From, from}
+		now, c := reign{m.From, from}, candidacy{m.Mark.Incarnation, m.Term}
+		l.won[c] = true
+		if l.void[c] {
+			s.violated("a forgotten vote elected %v in term %d", m.From, m.Term)
+		}
 		if first, ok := l.leaders[m.Term]; !ok {
 			l.leaders[m.Term] = now
 			s.marks["leader elected"]++
+			if m.Mark.Standing == recovery.Suspect {
+				s.marks["suspect elected"]++
+			}
 		} else if first != now {
 			s.violated("two leaders in a term: group %d, term %d: %v, and now %v", m.Group, m.Term, first.id, m.From)
 		}
 	case consensus.VoteReply:
 		if !m.Reject {
-			s.auditVote(l, ballot{m.From, m.Term, from.rollbacks}, m.To)
+			s.auditVote(l, m, from.rollbacks)
 		}
+	case consensus.Vote:
+		l.stood[candidacy{m.Mark.Incarnation, m.Term}] = true
 	}
 	previousTerm := m.LogTerm
 	for _, e := range m.Entries {
@@ -103,11 +122,20 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 	}
 }
 
-func (s *simulation) auditVote(l *ledger, b ballot, candidate membership.ID) {
-	if first, ok := l.votes[b]; ok && first != candidate {
-		s.violated("two votes in a term: %v voted in term %d for %v, and now for %v", b.voter, b.term, first, candidate)
+// Only a disk that went back may vote twice. Once it is sound again, the candidate that had its first vote must never win.
+func (s *simulation) auditVote(l *ledger, m *consensus.Message, rollbacks int) {
+	b, now := ballot{m.From, m.Term}, candidate{candidacy{m.Addressee, m.Term}, m.To, rollbacks}
+	if l.stood[candidacy{m.Mark.Incarnation, m.Term}] {
+		s.violated("two votes in a term: %v stood in term %d, and now votes for %v", m.From, m.Term, m.To)
 	}
-	l.votes[b] = candidate
+	if first, ok := l.votes[b]; ok && first.candidacy != now.candidacy {
+		sound := m.Mark.Standing == recovery.Sound
+		if first.rollbacks == rollbacks || sound && l.won[first.candidacy] {
+			s.violated("two votes in a term: %v voted in term %d for %v, and now for %v", b.voter, b.term, first.id, m.To)
+		}
+		l.void[first.candidacy] = l.void[first.candidacy] || sound
+	}
+	l.votes[b] = now
 }
 
 func (s *simulation) auditTurn(p *process) {

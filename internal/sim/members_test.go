@@ -177,7 +177,6 @@ func TestNodeKeepsAGroupWhileItIsAVoter(t *testing.T) {
 		c.n3.reboot()
 		c.wait(2 * sec)
 		c.n3.start()
-		c.wait(sec)
 		c.set(c.elected(c.n1, c.n3), "with no operator")
 		c.replanning = true // to see the move through
 	})
@@ -238,7 +237,7 @@ func TestDepartingNodeHasTheLongestLog(t *testing.T) {
 // The newcomer has the longest log but has not heard that it is a voter, when the power fails
 // everywhere. The others need its vote, it refuses their shorter logs, and it does not stand.
 func TestLongestLogIsOnAVoterThatThinksItIsALearner(t *testing.T) {
-	for name, set := range map[string]settings{"three": three, "five": five} {
+	for name, set := range map[string]settings{"three": three, "five": five, "four of five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
 				old := c.allBut()
@@ -260,7 +259,10 @@ func TestLongestLogIsOnAVoterThatThinksItIsALearner(t *testing.T) {
 				c.take()
 				c.reconnect()
 				c.wait(100 * ms)
-				each((*machine).start, c.allBut(c.n4)...) // of five, one stays down
+				each((*machine).start, c.machines...)
+				if name == "four of five" {
+					c.n4.kill()
+				}
 				c.elected(c.machines...)
 				c.replanning = true // to see the move through
 			})
@@ -283,4 +285,51 @@ func TestSickNodeDoesNotKeepOthersOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// n1 starts with a long tail that is then overwritten.
+func TestLeaderWhoseLogWasCutStillChangesMembers(t *testing.T) {
+	for name, then := range map[string]func(c stage){
+		"a wiped node rejoins": func(c stage) { c.n3.wipe(); c.n3.start() },
+		"a move ends":          func(c stage) { c.move(c.n1, c.n2, c.spare()); c.replanning = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, three, func(c stage) {
+				c.split(c.n1)
+				for range 30 {
+					c.begin(c.n1, counting)
+					c.wait(5 * ms)
+				}
+				c.n1.kill()
+				c.n1.start()
+				c.elected(c.n2, c.n3)
+				c.reconnect()
+				c.wait(5 * sec)
+				c.elected(c.n1)
+				then(c)
+			})
+		})
+	}
+}
+
+// The group shrinks from two to one, and grows again. n1 goes back to when it had two members.
+func TestRollbackAcrossAGroupOfOne(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.nodes = 2 }), func(c stage) {
+		n3, n4, end := c.spare(), c.spare(), endOfJoint()
+		c.n1.backUp()
+		c.hold(func(m *consensus.Message) bool { return end.announced(m) })
+		c.move(c.n1)
+		c.reach(end)
+		c.n2.kill()
+		c.take()
+		c.release()
+		c.move(c.n1, n3, n4)
+		c.await("the move", func() bool { return c.status(c.n1).Settled })
+		c.set(c.n1, "acknowledged")
+		c.split(c.n1, c.n2)
+		c.rollBackUnseen(c.n1)
+		c.n2.start()
+		c.wait(6 * sec)
+		c.end(c.begin(c.n1, reading))
+	})
 }

@@ -495,15 +495,17 @@ func TestLeaderWithAnOldMapDoesNotMoveTheGroupBack(t *testing.T) {
 // No change of members can be proposed during a hand-over, and an idle group has nothing else to prompt one.
 func TestIdleGroupFinishesAChangeAfterAFailedHandOver(t *testing.T) {
 	scenario(t, three, func(c stage) {
+		removal := swapOfVoters()
 		c.wait(2 * sec)
-		c.hold(kind(consensus.AppendReply), kind(consensus.TimeoutNow))
+		c.hold(removal.acknowledged, kind(consensus.TimeoutNow))
 		c.move(c.n1, c.n2)
-		c.awaitMessage(kind(consensus.AppendReply))
+		c.reach(removal)
 		c.move(c.n2, c.n1)
 		c.wait(50 * ms)
 		c.hold(kind(consensus.TimeoutNow))
 		c.take()()
 		c.wait(100 * ms)
+		c.expect(c.joint(c.n1) && !c.status(c.n1).Serving, "the script is stuck: no hand-over in a joint configuration")
 		c.take()
 		c.wait(sec)
 		c.take()

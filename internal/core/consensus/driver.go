@@ -123,8 +123,8 @@ func (r *Replica) store(m *pb.Message) {
 		r.run, m.Entries = run{}, nil // they are the run, which is stored already
 	}
 	must(r.log.append(m.Entries))
-	if slices.ContainsFunc(m.Entries, changesMembers) {
-		r.lastChange = r.log.last().Index
+	if end := r.log.last().Index; end < r.lastChange || slices.ContainsFunc(m.Entries, changesMembers) {
+		r.lastChange = end
 	}
 	switch {
 	case m.Snapshot != nil:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const liveTicks = 3 * heartbeatTicks // a follower heard this recently is up
@@ -179,16 +180,23 @@ func (r *Replica) tickLeader() {
 	}
 }
 
-// hasQuorum is R7. The library checks only that a majority answers. Suspects that have come
-// since the term began do not count in it, but would in the next, so the leader makes way for that.
+// hasQuorum is R7. The library checks only that a majority answers. Suspects that have come since the
+// term began do not count in it, but would in the next: a leader that cannot commit without them makes way.
 func (r *Replica) hasQuorum() bool {
-	var heard recovery.Tally
-	hear := func(id membership.ID) { heard.Add(id, r.roll.Weigh(id, r.roll.Latest(id), r.term), 1) }
-	hear(r.id)
-	for _, f := range r.lead.followers {
-		if f.quietTicks < 2*electionTicks {
-			hear(f.id)
+	var heard, storing recovery.Tally
+	wouldCount := false
+	for _, id := range r.config.Members() {
+		if f := r.follower(id); f != nil && f.quietTicks >= 2*electionTicks {
+			continue
 		}
+		standing := r.roll.Latest(id)
+		weight := r.roll.Weigh(id, standing, r.term)
+		wouldCount = wouldCount || weight != standing
+		heard.Add(id, weight, 1)
+		storing.Add(id, weight, wire.Bit(r.host.Health(id.Node()).Stores))
+	}
+	if wouldCount {
+		return storing.Reached(&r.config) == 1
 	}
 	return heard.Reached(&r.config) == 1
 }

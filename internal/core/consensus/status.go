@@ -75,7 +75,7 @@ func (r *Replica) waitingFor() string {
 		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: "+
 			"start them or, if you are sure of this disk, run 'tappet node vouch' with this node's address", recovery.Quorum(voters), voters)
 	case r.standing == recovery.Amnesiac:
-		return "for a leader to catch up from, as this disk is older than its witness: start the group's other nodes, or put the newer directory back"
+		return "for a leader to catch up from, as this is not the disk that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
 	}
 	return "for a leader to make it a voter: start a majority of the group's nodes"
 }

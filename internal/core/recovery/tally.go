@@ -1,6 +1,10 @@
 package recovery
 
-import "github.com/harrowgate/tappet/internal/core/membership"
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+)
 
 // A Tally counts the answers to one question: 1 for a vote, or the index
 // acknowledged. It keeps those of unsound replicas from Raft until they are harmless.
@@ -36,8 +40,11 @@ func (t *Tally) Reached(c *membership.Config) uint64 {
 		return func(id membership.ID) uint64 { return t.of(id).upTo[weight] }
 	}
 	return c.Agreed(func(voters []membership.ID) uint64 {
-		n := len(voters)
-		return max(membership.ReachedBy(membership.Majority(n), voters, as(Sound)), membership.ReachedBy(Quorum(n), voters, as(Suspect)))
+		sound := membership.ReachedBy(membership.Majority(len(voters)), voters, as(Sound))
+		if len(voters) == 1 && c.Joint() && slices.Equal(voters, c.Voters) {
+			return sound // it may have gone on alone since, and nobody else would know
+		}
+		return max(sound, membership.ReachedBy(Quorum(len(voters)), voters, as(Suspect)))
 	})
 }
 
