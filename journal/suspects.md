@@ -74,6 +74,8 @@ The model passed the rules, and so did 10,000 seeds. An independent review then 
   records where it stood at each start that had no witness, and any other mismatch is amnesia.
 - **A sole voter was taken at its word,** also as the incoming half of a joint configuration. That lost a write in a group that had shrunk to one and grown again.
 - **"Those it hears from" included a node with a hung disk,** so the leader never made way for the two suspects that could have replaced it.
+  Our first fix added that case. Then the simulator found the same hole with no suspect in it, in a partial split, and one rule replaced both:
+  a leader that commits nothing resigns if it has no quorum and the next leader might.
 - A note of the last change of members was not lowered when the log was cut, which stopped all changes in an idle group.
 - A message told the operator to put the newer directory back, which by then was doubted too.
 

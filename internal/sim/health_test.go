@@ -110,3 +110,35 @@ func TestNodeWithNoInputStopsWriting(t *testing.T) {
 		c.expect(c.n2.syncedBatch == before, "n2 wrote %d batches with no input", c.n2.syncedBatch-before)
 	})
 }
+
+// n1 reaches only n4, whose disk hangs, and n5, which stays loyal. Without n5 the other two cannot elect.
+func TestLeaderThatLeansOnAHungDiskMakesWay(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n4.diskHangs = true
+		c.cut([]*machine{c.n1}, []*machine{c.n2, c.n3})
+		c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
+		watches, stop := c.keepWriting(1)
+		c.wait(6 * sec)
+		stop()
+		c.expect(watches[0].longest < 2*sec, "the group was not served for %v", watches[0].longest)
+	})
+}
+
+// No other leader could commit more, and this one can still serve reads, or slow writes.
+func TestLeaderStaysWhenNoOtherCouldDoBetter(t *testing.T) {
+	for name, harm := range map[string]func(c stage){
+		"three hung disks":           func(c stage) { c.n3.diskHangs, c.n4.diskHangs, c.n5.diskHangs = true, true, true },
+		"two down, and a slow third": func(c stage) { each((*machine).kill, c.n4, c.n5); c.n3.syncTime = 600 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, five, func(c stage) {
+				harm(c)
+				for range 10 {
+					c.end(c.begin(c.n1, counting))
+					c.do(c.n1, reading)
+				}
+				c.expect(c.marks["leader elected"] == 1, "the leader gave way for nothing")
+			})
+		})
+	}
+}

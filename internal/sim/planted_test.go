@@ -144,7 +144,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/snapshot.go", "!f.restoring &&", "!BUG && !f.restoring &&",
 		"FollowerReturnsWithABadDisk/rolled_back", "did not settle"},
 	{"a leader that waits for suspects",
-		"core/consensus/leader.go", "!r.hasQuorum()", "!BUG && !r.hasQuorum()",
+		"core/consensus/leader.go", "if r.standsInTheWay()", "if !BUG && r.standsInTheWay()",
 		"LeaderMakesWayForAnElectionInWhichSuspectsCount", "did not serve"},
 	{"one voter removed without joint consensus",
 		"core/consensus/members.go", "c.Transition = pb.ConfChangeTransitionJointExplicit.Enum()", "if !BUG || change.Add != 0 { c.Transition = pb.ConfChangeTransitionJointExplicit.Enum() }",

@@ -8,10 +8,12 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const liveTicks = 3 * heartbeatTicks // a follower heard this recently is up
+const (
+	liveTicks  = 3 * heartbeatTicks // a follower heard this recently is up
+	stallTicks = 2 * electionTicks  // without a commit, while entries wait for one
+)
 
 // leadership is what a replica knows while it leads, for one term.
 type leadership struct {
@@ -19,6 +21,9 @@ type leadership struct {
 	ticks     int
 	followers []follower
 	acks      recovery.Tally
+
+	stalledAt    uint64 // the commit index, as of the last tick
+	stalledTicks int
 
 	round, wantedRound uint64 // of confirmation: the latest begun, and the latest waited for
 	leases             bool
@@ -160,8 +165,12 @@ func (r *Replica) tickLeader() {
 	for i := range l.followers {
 		l.followers[i].quietTicks++
 	}
+	l.stalledTicks++
+	if r.commit != l.stalledAt || r.Idle() {
+		l.stalledAt, l.stalledTicks = r.commit, 0
+	}
 	if l.ticks%heartbeatTicks == 0 {
-		if !r.hasQuorum() {
+		if r.standsInTheWay() {
 			r.Resign()
 			return
 		}
@@ -180,25 +189,25 @@ func (r *Replica) tickLeader() {
 	}
 }
 
-// hasQuorum is R7. The library checks only that a majority answers. Suspects that have come since the
-// term began do not count in it, but would in the next: a leader that cannot commit without them makes way.
-func (r *Replica) hasQuorum() bool {
-	var heard, storing recovery.Tally
-	wouldCount := false
+// standsInTheWay is R7: this leader commits nothing, has no quorum that could, and the next
+// might have one. The library checks only that a majority answers. But a member with a hung disk
+// answers, one that this leader cannot reach may be well, and a suspect that has come since
+// the term began would count in the next.
+func (r *Replica) standsInTheWay() bool {
+	if r.lead.stalledTicks < stallTicks {
+		return false
+	}
+	var now, next recovery.Tally
 	for _, id := range r.config.Members() {
-		if f := r.follower(id); f != nil && f.quietTicks >= 2*electionTicks {
-			continue
+		f, standing := r.follower(id), r.roll.Latest(id)
+		if f != nil && f.quietTicks >= electionTicks {
+			next.Add(id, recovery.Sound, 1)
+		} else if r.host.Health(id.Node()).Stores {
+			now.Add(id, r.roll.Weigh(id, standing, r.term), 1)
+			next.Add(id, standing, 1)
 		}
-		standing := r.roll.Latest(id)
-		weight := r.roll.Weigh(id, standing, r.term)
-		wouldCount = wouldCount || weight != standing
-		heard.Add(id, weight, 1)
-		storing.Add(id, weight, wire.Bit(r.host.Health(id.Node()).Stores))
 	}
-	if wouldCount {
-		return storing.Reached(&r.config) == 1
-	}
-	return heard.Reached(&r.config) == 1
+	return now.Reached(&r.config) == 0 && next.Reached(&r.config) == 1
 }
 
 // proposeForDoubters makes the entry that R5 needs, if clients do not.
