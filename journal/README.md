@@ -11,6 +11,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [routes.md](routes.md) | leading clients out of the small side of a split |
 | [rejoining.md](rejoining.md) | a disk that may have forgotten: the first design, which lost writes |
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
+| [damage.md](damage.md) | what one flipped bit costs |
 | [members.md](members.md) | changing members without losing the leader, and ending a move |
 | [recovery.md](recovery.md) | where the five seconds of an outage went |
 | [retries.md](retries.md) | a retry applies once |

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -20,6 +21,7 @@ import (
 	"github.com/harrowgate/tappet/internal/backup"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/server"
 )
@@ -138,12 +140,12 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 		return nil // stopped while still waiting
 	}
 	c := d.config
-	n, err := node.Open(node.Config{
+	n, err := openWhenThereIsRoom(ctx, node.Config{
 		Dir: c.Dir, WitnessDir: c.WitnessDir, Self: admission.Self, Map: admission.Map, Found: admission.Found,
 		Listener: d.member.Streams(), Dial: d.member.DialStream, FS: d.world.fs, Clock: d.world.clock,
 		Leases: c.Leases, LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Log: c.Log,
 	})
-	if err != nil {
+	if n == nil {
 		return err
 	}
 	runtime.GOMAXPROCS(d.cpus.processors())
@@ -151,6 +153,20 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	d.server.Attach(n, d.member.View)
 	parts.Go(func() error { return d.member.Run(ctx, n) })
 	return n.Run(ctx)
+}
+
+// openWhenThereIsRoom waits out a full disk, as a running node does. If ctx ends first, it returns neither a node nor an error.
+func openWhenThereIsRoom(ctx context.Context, c node.Config) (*node.Node, error) {
+	for {
+		n, err := node.Open(c)
+		if !errors.Is(err, syscall.ENOSPC) {
+			return n, err
+		}
+		c.Log.Error("cannot start on a full disk; the node will go on by itself once there is room", "error", err)
+		if !pause.For(ctx, 2*time.Second) {
+			return nil, nil
+		}
+	}
 }
 
 // store returns nil until the node has read its disk.

@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -34,7 +35,7 @@ import (
 const formatVersion = 2
 
 // keepAdvice goes with all that is set aside: the other copies may be damaged too.
-const keepAdvice = "The old files may be the last copy of some writes: keep them until 'tappet status' shows that every group serves"
+const keepAdvice = "The old files may be the last copy of some writes: leave them. The node deletes them once it has caught up"
 
 // ErrFatal marks an error after which the process must end.
 var ErrFatal = errors.New("cannot go on")
@@ -62,6 +63,8 @@ type Disk struct {
 	log     *wal.Log
 	witness *witness
 	saves   atomic.Uint64
+	summary summary // of the last frame
+	frame   []byte
 }
 
 type identity struct {
@@ -72,7 +75,8 @@ type identity struct {
 }
 
 // Open returns the disk and the replicas on it, with the standing that the witness
-// gives them. A directory that is damaged is set aside whole, and the node starts empty.
+// gives them. Damage costs only the groups that it touches, if that can be told.
+// Otherwise the directory is set aside whole, and the node starts empty.
 func Open(c Config) (*Disk, []*group.Stored, error) {
 	d, replicas, err := open(c)
 	if !errors.Is(err, wire.ErrDamaged) {
@@ -81,7 +85,7 @@ func Open(c Config) (*Disk, []*group.Stored, error) {
 	if c.Sole {
 		return nil, nil, fmt.Errorf("%w; no other node has this data, so nothing was changed: restore a backup", err)
 	}
-	aside := fmt.Sprintf("%s.set-aside-%08x", c.Dir, uint32(c.Random()))
+	aside := fmt.Sprintf("%s%s-%08x", c.Dir, setAside, uint32(c.Random()))
 	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others. "+keepAdvice,
 		"reason", err, "old_files", aside)
 	if err := c.FS.Rename(c.Dir, aside); err != nil {
@@ -109,33 +113,45 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		return nil, nil, err
 	}
 
-	replay, last := consensus.Replay{}, end{}
-	d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: id, SegmentBytes: c.SegmentBytes}, func(m wal.Mark, records []byte) error {
-		last.add(m)
-		return replay.Add(m.Batch, records)
-	})
-	if err != nil {
+	read := &reading{replicas: consensus.Replay{}}
+	log := wal.Config{FS: c.FS, Dir: c.Dir, ID: id, SegmentBytes: c.SegmentBytes}
+	if !c.Sole {
+		log.Skip = read.skip
+	}
+	if d.log, err = wal.Open(log, read.add); err != nil {
 		return nil, nil, err
 	}
-	if err := d.judge(witnessed, last, replay); err != nil {
+	d.summary = read.last
+	if whole := slices.DeleteFunc(read.replicas.Replicas(), (*consensus.Stored).Interrupted); len(whole) < len(read.replicas) {
+		c.Log.Error("part of the log cannot be trusted; in the groups that it held, the node will not count until it has caught up",
+			"groups", len(read.replicas)-len(whole), "reason", read.damage)
+	}
+	if err := d.judge(witnessed, read); err != nil {
 		return nil, nil, err
 	}
-	groups, err := d.loadStates(replay.Replicas())
+	groups, err := d.loadStates(read.replicas.Replicas())
 	return d, groups, err
 }
 
 // judge puts any doubt on the disk before the witness speaks for that disk again.
-func (d *Disk) judge(witnessed wal.Mark, last end, replay consensus.Replay) error {
-	standing := d.standing(witnessed, last)
+func (d *Disk) judge(witnessed wal.Mark, read *reading) error {
+	standing := d.standing(witnessed, read.end)
 	if standing == recovery.Sound {
 		return d.witness.write(d.log.Last())
 	}
 	if standing == recovery.Amnesiac {
 		d.Log.Error("this is not the disk that the node last ran on, by its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
 	}
-	d.noteUnwitnessedStart(last)
-	batch, doubt := d.LastBatch()+1, consensus.DoubtRecord(standing)
-	return errors.Join(replay.Add(batch, doubt), d.Append(batch, doubt))
+	d.noteUnwitnessedStart(read.end)
+	batch, doubts := d.LastBatch()+1, []byte(nil)
+	for _, s := range read.replicas.Replicas() {
+		doubt := consensus.DoubtRecord(s.Group, standing)
+		if err := read.replicas.Add(batch, doubt); err != nil {
+			return err
+		}
+		doubts = wire.AppendBytes(doubts, doubt)
+	}
+	return d.Append(batch, doubts)
 }
 
 // identify returns the directory's id, after making the directory if it is new.
@@ -203,8 +219,11 @@ func (d *Disk) LastBatch() uint64 { return d.log.Last().Batch }
 // Append makes the records durable as the given batch. After an error that is
 // not ErrFatal it may be called again, with the same records and perhaps more.
 func (d *Disk) Append(batch uint64, records []byte) error {
-	err := d.log.Append(batch, records)
+	before := d.log.Last()
+	d.frame = append(d.summary.append(wire.Reusable(d.frame)), records...)
+	err := d.log.Append(batch, d.frame)
 	if err == nil {
+		d.summary.summarise(before, records)
 		// A witness left behind the log would later vouch for a rollback.
 		err = d.witness.write(d.log.Last())
 	} else if !errors.Is(err, wal.ErrSync) {

@@ -63,7 +63,7 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 	var drops []byte
 	for i, s := range replicas {
 		if groups[i] == nil {
-			drops = consensus.AppendDropRecord(drops, s.Group)
+			drops = wire.AppendBytes(drops, consensus.DropRecord(s.Group))
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(s *group.Stored) bool { return s == nil })
@@ -95,8 +95,8 @@ func (d *Disk) loadSnapshot(s *consensus.Stored) (state *kv.State, err error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	d.Log.Error("a snapshot cannot be trusted; the node will copy that group from the others. "+keepAdvice,
-		"group", s.Group, "reason", err, "old_files", path+".set-aside")
-	if err := d.FS.Rename(path, path+".set-aside"); !errors.Is(err, fs.ErrNotExist) {
+		"group", s.Group, "reason", err, "old_files", path+setAside)
+	if err := d.FS.Rename(path, path+setAside); !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return nil, nil

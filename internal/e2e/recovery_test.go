@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -180,5 +181,26 @@ func TestAReplacedNodeThatWakesExits(t *testing.T) {
 	noError(t, c.WaitServing(t.Context()))
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()
+	intact()
+}
+
+// The directory must be set aside, and there is no room for a new one.
+func TestADamagedFullDiskWaitsForRoomAndIsTidied(t *testing.T) {
+	c := startCluster(t, lab.Config{Nodes: 3, Groups: 4, Prepare: withFaults})
+	intact, n := plantKeys(t, c), c.Nodes[2]
+	n.Kill()
+	noError(t, os.WriteFile(filepath.Join(n.Dir, "store", "identity"), []byte("damaged"), 0o600))
+	noError(t, errors.Join(fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, DiskFull: true}), n.Start()))
+	awaitLog(t, &n.Process, "once there is room")
+	setAside := func() []string { names, _ := filepath.Glob(filepath.Join(n.Dir, "*set-aside*")); return names }
+	if len(setAside()) != 1 {
+		t.Fatalf("the damaged files are in %v", setAside())
+	}
+	noError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 2}))
+	awaitLog(t, &n.Process, "deletes the damaged files")
+	if len(setAside()) != 0 {
+		t.Errorf("%v is still there", setAside())
+	}
+	c.Nodes[0].Kill()
 	intact()
 }

@@ -37,7 +37,7 @@ type World interface {
 	Aside(jobs []func())
 	AwaitAside()
 
-	// Append leads to Synced. Batches are numbered upwards.
+	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length.
 	Append(batch uint64, records []byte)
 	// Release gives up the log before the batch.
 	Release(batch uint64)

@@ -7,6 +7,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -55,7 +56,7 @@ type discard struct {
 }
 
 func (h host) Write(record []byte) uint64 {
-	h.records = append(h.records, record...)
+	h.records = wire.AppendBytes(h.records, record)
 	return h.batch
 }
 

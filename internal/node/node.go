@@ -143,6 +143,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.workers.Go(func() { n.transport.Serve(n.config.Listener) })
 	n.workers.Go(n.appendLoop)
 	n.workers.Go(n.logWaits)
+	n.workers.Go(n.tidy)
 	n.loop()
 	for _, req := range n.inbox.close() {
 		req.Answer(group.Busy, 0)
@@ -204,6 +205,24 @@ func (n *Node) logWaits() {
 		for reason, groups := range waiting {
 			n.config.Log.Warn("waiting "+reason, "groups", groups)
 		}
+	}
+}
+
+// tidy deletes the damaged files that were set aside, once each group's log has had the node vote again.
+func (n *Node) tidy() {
+	leaving := func(g placement.Group) bool { return slices.Contains(g.Former, n.config.Self) && !g.Has(n.config.Self) }
+	if slices.ContainsFunc(n.config.Map.Groups, leaving) {
+		return // such a group may have needed those files, and will not say so
+	}
+	behind := func(g group.Status) bool { return !g.Voting || !g.Settled || g.Leader == 0 }
+	for pause.Until(n.ctx, pause.Beat(waitLogInterval)) {
+		if groups := n.Status().Groups; len(groups) == 0 || slices.ContainsFunc(groups, behind) {
+			continue
+		}
+		if deleted, err := n.disk.DeleteSetAside(); len(deleted) > 0 {
+			n.config.Log.Info("has caught up, and deletes the damaged files that it had set aside", "files", deleted, "error", err)
+		}
+		return
 	}
 }
 

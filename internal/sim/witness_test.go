@@ -1,8 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
 
-// Ways to make a witness say the wrong thing of a disk.
+	"github.com/harrowgate/tappet/history"
+)
+
+// Ways to make a witness say the wrong thing of a disk, and to damage one.
 
 func (m *machine) swapDirectory(other *inode) (was *inode) {
 	was = m.fs.find(dataRoot)
@@ -106,5 +113,78 @@ func TestThreeOfFourWithAnAmnesiac(t *testing.T) {
 		c.n2.start()
 		c.rollBackUnseen(c.n3)
 		c.leaderless(c.n2, c.n3, c.n4)
+	})
+}
+
+// damageFrame flips a bit at an offset into the log's frame that holds the text.
+func (m *machine) damageFrame(text string, offset int) {
+	m.tamper("had a bit flipped", false)
+	dir := m.fs.find(storeDir)
+	for _, name := range dir.names() {
+		file := dir.entries[name]
+		if at := bytes.Index(file.stored, []byte(text)); at >= 0 && strings.HasSuffix(name, ".log") {
+			at += offset - at%sectorBytes
+			file.stored[at] ^= 1
+			file.cached[at] ^= 1
+			return
+		}
+	}
+	m.sim.violated("the script is stuck: %v has no frame with %q", m, text)
+}
+
+func (c stage) writeEachGroup() {
+	for g := range c.groups {
+		call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, "a")}, Values: []string{fmt.Sprint("value ", g, ".")}}, false)
+		c.try(c.n1, call)
+		c.expect(c.end(call).Answered(), "group %d does not serve", g)
+		c.wait(20 * ms)
+	}
+}
+
+// Three of five have a damaged log, each in another place.
+func TestADamagedFrameCostsOnlyItsOwnGroups(t *testing.T) {
+	for name, offset := range map[string]int{"header": 2, "data": 30} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.groups = 6 }), func(c stage) {
+				c.writeEachGroup()
+				each((*machine).kill, c.machines...)
+				for g, m := range c.machines[2:] {
+					m.damageFrame(fmt.Sprint("value ", g, "."), offset)
+					m.start()
+					for h := range c.groups {
+						c.expect(m.replica(h).Status().Doubted == (h == g), "%v misjudges group %d", m, h)
+					}
+				}
+				each((*machine).start, c.n1, c.n2)
+				c.wait(3 * sec)
+				c.writeEachGroup()
+			})
+		})
+	}
+}
+
+// The second of two damaged frames held the only word of what was in the first.
+func TestTwoDamagedFramesInARowCostEveryGroup(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
+		c.writeEachGroup()
+		c.n3.damageFrame("value 1.", 30)
+		c.n3.damageFrame("value 2.", 30)
+		c.n3.start()
+		c.expect(c.n3.replica(1).Status().Doubted, "n3 trusts a replica that has lost a record")
+	})
+}
+
+// What n3 lost is the one write that n4 and n5 lack, and its later records must not paper over that.
+func TestAReplicaThatLostARecordDoesNotCount(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.onThreeDisks()
+		c.do(c.n1, counting)
+		each((*machine).kill, c.n1, c.n2)
+		c.n3.damageFrame("acknowledged", 30)
+		for range 2 {
+			c.n3.start()
+			c.leaderless(c.n3, c.n4, c.n5)
+			c.n3.kill()
+		}
 	})
 }

@@ -31,6 +31,8 @@ type Config struct {
 	Dir          string
 	ID           string // unique to this log
 	SegmentBytes int64
+	// Skip, if set, is told of frames that are damaged or missing, and the replay goes on after them.
+	Skip func(damage error)
 }
 
 // A Log is for one goroutine at a time.
@@ -94,8 +96,15 @@ func (l *Log) scan(s segment, contents []byte, replay func(Mark, []byte) error) 
 			at += sectorBytes
 			continue
 		}
-		if at != end || l.last.Batch != 0 && (f.previous != l.last.Sum || f.Batch <= l.last.Batch) {
-			return fmt.Errorf("%w: synced data is missing before offset %d", wire.ErrDamaged, at)
+		if f.Batch <= l.last.Batch {
+			return fmt.Errorf("%w: batch %d is out of order", wire.ErrDamaged, f.Batch)
+		}
+		if chained := l.last.Batch == 0 || f.previous == l.last.Sum; at != end || !chained {
+			damage := fmt.Errorf("%w: synced data is missing before offset %d", wire.ErrDamaged, at)
+			if l.Skip == nil {
+				return damage
+			}
+			l.Skip(fmt.Errorf("%s: %w", l.path(s.number), damage))
 		}
 		if err := replay(f.Mark, f.data); err != nil {
 			return err

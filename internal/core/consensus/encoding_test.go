@@ -42,10 +42,11 @@ func FuzzReplay(f *testing.F) {
 	if rec := (Replay{}); rec.Add(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
 		f.Fatal("the seed is not a valid record")
 	}
-	f.Add(append(base, DoubtRecord(recovery.Suspect)...))
-	f.Fuzz(func(t *testing.T, records []byte) {
+	f.Add(DoubtRecord(7, recovery.Suspect))
+	f.Add(appendEntries(wire.AppendUints(nil, recordEntries, 7, 3, 1, 2, 3), someEntries()))
+	f.Fuzz(func(t *testing.T, record []byte) {
 		rec := Replay{}
-		if rec.Add(1, records) != nil {
+		if rec.Add(1, base) != nil || rec.Add(2, record) != nil {
 			return
 		}
 		for _, s := range rec.Replicas() {

@@ -92,7 +92,7 @@ func (r *Replica) Retire() bool {
 	if !r.dismissed || r.target.Has(r.host.Self()) {
 		return false
 	}
-	r.write(AppendDropRecord(nil, r.group))
+	r.write(DropRecord(r.group))
 	r.host.DiscardSnapshots(r.group, r.applied.Index+1)
 	return true
 }

@@ -21,7 +21,7 @@ const (
 	recordEntries             // term, vote, commit and new entries
 	recordStanding            // a new standing
 	recordDrop                // the replica is gone
-	recordDoubt               // no replica so far has a better standing than this
+	recordDoubt               // its standing is no better than this
 )
 
 // kept is the part of a replica that outlives its process.
@@ -33,7 +33,7 @@ type kept struct {
 	snapshot     Position // where the snapshot file ends and the log's records take over
 	config       membership.Config
 	log          log
-	baseBatch    uint64 // the batch that holds its latest base record
+	baseBatch    uint64 // the batch that holds its latest base record; 0 if it needs one
 }
 
 // Stored is a replica as read from the disk.
@@ -81,14 +81,14 @@ func Empty(group placement.GroupID, node placement.NodeID, random uint64) *Store
 	return &Stored{Group: group, kept: kept{id: membership.NewID(node, random)}}
 }
 
-// DoubtRecord lowers all the replicas that the log held before it to the standing.
-func DoubtRecord(standing recovery.Standing) []byte {
-	return wire.AppendUints(nil, recordDoubt, 0, uint64(standing))
+// DoubtRecord lowers a replica to the standing, unless it is lower.
+func DoubtRecord(group placement.GroupID, standing recovery.Standing) []byte {
+	return wire.AppendUints(nil, recordDoubt, uint64(group), uint64(standing))
 }
 
-// AppendDropRecord appends the record that ends a group's replica.
-func AppendDropRecord(b []byte, group placement.GroupID) []byte {
-	return wire.AppendUints(b, recordDrop, uint64(group))
+// DropRecord ends a group's replica.
+func DropRecord(group placement.GroupID) []byte {
+	return wire.AppendUints(nil, recordDrop, uint64(group))
 }
 
 func (r *Replica) record(kind uint64) []byte {
@@ -126,43 +126,53 @@ func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 // A Replay rebuilds a node's replicas from its write-ahead log.
 type Replay map[placement.GroupID]*Stored
 
-// Add takes in one batch of records. The log's oldest batches are deleted
-// over time, so records that come before their replica's base are skipped.
-func (rec Replay) Add(batch uint64, records []byte) error {
-	d := wire.NewDecoder(records)
-	for d.More() {
-		kind, group := d.Uint(), placement.GroupID(d.Uint())
-		s := rec[group]
-		if s == nil || kind == recordBase {
-			s = &Stored{Group: group}
-		}
-		var err error
-		switch kind {
-		case recordBase:
-			s.id, s.standing = membership.ID(d.Uint()), decodeStanding(&d)
-			s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(&d)
-			s.log.base, s.baseBatch = s.snapshot, batch
-			rec[group] = s
-			err = s.replayProgress(&d)
-		case recordEntries:
-			err = s.replayProgress(&d)
-		case recordStanding:
-			s.standing = decodeStanding(&d)
-		case recordDrop:
-			delete(rec, group)
-		case recordDoubt:
-			doubt := decodeStanding(&d)
-			for _, s := range rec {
-				s.standing = max(s.standing, doubt)
-			}
-		default:
-			d.Fail()
-		}
-		if err != nil && rec[group] == s {
-			return fmt.Errorf("group %d: %w", group, err)
-		}
+// Add takes in one record. The log's oldest batches are deleted over time, so
+// records that come before their replica's base are skipped.
+func (rec Replay) Add(batch uint64, record []byte) error {
+	d := wire.NewDecoder(record)
+	kind, group := d.Uint(), placement.GroupID(d.Uint())
+	var err error
+	switch s := rec[group]; {
+	case kind == recordBase:
+		s = &Stored{Group: group}
+		s.id, s.standing = membership.ID(d.Uint()), decodeStanding(&d)
+		s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(&d)
+		s.log.base, s.baseBatch = s.snapshot, batch
+		rec[group], err = s, s.replayProgress(&d)
+	case kind == recordDrop:
+		delete(rec, group)
+	case s == nil || s.Interrupted():
+	case kind == recordEntries:
+		err = s.replayProgress(&d)
+	case kind == recordStanding:
+		s.standing = decodeStanding(&d)
+	case kind == recordDoubt:
+		s.standing = max(s.standing, decodeStanding(&d))
+	default:
+		d.Fail()
+	}
+	if err != nil {
+		return fmt.Errorf("group %d: %w", group, err)
 	}
 	return d.Err()
+}
+
+// Interrupt says that some of a group's records are lost. Unless a later base restates the
+// replica, it stays as it was before them, like a disk that is known to have gone back.
+func (rec Replay) Interrupt(group placement.GroupID) {
+	if s := rec[group]; s != nil {
+		s.standing, s.baseBatch = recovery.Amnesiac, 0
+	}
+}
+
+// Interrupted reports whether a replica that was read from the log has lost records.
+func (s *Stored) Interrupted() bool { return s.baseBatch == 0 }
+
+// GroupOf returns the group that a record belongs to.
+func GroupOf(record []byte) placement.GroupID {
+	d := wire.NewDecoder(record)
+	d.Uint()
+	return placement.GroupID(d.Uint())
 }
 
 // Replicas returns what the log holds, in order of group.

@@ -1,0 +1,27 @@
+# What one flipped bit costs
+
+## The problem
+
+All of a node's groups share one log, and any damage in it cost the node its whole store. An independent review flipped one bit on
+each of three nodes, in different places, and all 60 groups stopped until a restore, with nearly every byte still there.
+
+## Options
+
+These were weighed on paper. The standing for [a disk that has gone back](suspects.md) made them possible: a replica can now lose
+its newest records and keep the rest.
+
+| | A damaged frame costs | Why not |
+|---|---|---|
+| Keep the log up to the damage | every group its word | That is a rollback of all of them, so three nodes still stop everything |
+| Keep the groups that have had a checkpoint since | about half, and all in a young cluster | It comes free, and is part of the choice |
+| Correct the bit from the checksum | nothing | A torn frame of 1 MB would be "corrected" into a valid one about once in 500 times |
+| Number each group's records | the groups in it, and every idle one | An idle group has no later record to show that it lost none |
+| **Each frame lists the groups of the one before** | the groups in it | Chosen: about a byte for each of them |
+
+The list is in the next frame because the damage may be anywhere in this one. It comes with the checksum of the frame before that, which
+shows that exactly one is missing. Nothing is rewritten: the damaged frame stays until its segment is released, and each start reads it the same way.
+
+## What is left
+
+A busy frame holds a good part of the groups, so three damaged nodes can still have one in common. The records that an interrupted
+replica wrote after the damage are released with their segments, where setting the store aside kept them; no tool could have read them.
