@@ -2,9 +2,7 @@ package disk
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -38,7 +36,7 @@ func openWitness(c *Config, id string) (*witness, error) {
 // read returns the zero Mark if there is no note from this boot.
 func (w *witness) read() (wal.Mark, error) {
 	var b [witnessBytes]byte
-	if _, err := w.file.ReadAt(b[:], 0); err != nil && err != io.EOF && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := w.file.ReadAt(b[:], 0); err != nil && err != io.EOF {
 		return wal.Mark{}, err
 	}
 	le := binary.LittleEndian

@@ -116,7 +116,7 @@ func (r *Replica) setLeader(leader membership.ID) {
 		r.machine.Deposed()
 	}
 	if r.term != r.settledTerm {
-		r.preVotes, r.votes = recovery.Tally{}, recovery.Tally{}
+		r.votes = recovery.Tally{}
 	}
 	switch {
 	case leader == r.id && r.lead == nil:

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
 // M3. A replica that has no leader asks the others what they know of the group's
@@ -75,7 +74,7 @@ func (r *Replica) learnCommit(term, index uint64) {
 	if term > r.term {
 		r.term, r.vote = term, 0
 	}
-	r.commit, r.preVotes, r.votes = index, recovery.Tally{}, recovery.Tally{}
+	r.commit = index
 	r.startRaft()
 	r.process()
 }

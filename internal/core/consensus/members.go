@@ -38,7 +38,7 @@ func (r *Replica) progress(id membership.ID) membership.Progress {
 	if f == nil {
 		return membership.Progress{Live: true} // the leader itself
 	}
-	return membership.Progress{Live: r.live(f), Lost: f.quietTicks > learnerQuietTicksMax, CaughtUp: !f.votes && r.flowedTo(id) >= f.goal}
+	return membership.Progress{Live: r.live(f), Lost: f.quietTicks > learnerQuietTicksMax, CaughtUp: r.flowedTo(id) >= f.goal}
 }
 
 func (r *Replica) proposeChange(change membership.Change) {

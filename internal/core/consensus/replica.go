@@ -184,10 +184,6 @@ func (r *Replica) Tick() {
 func (r *Replica) Flush() {
 	r.releaseHeld()
 	r.process()
-	for len(r.held) > 0 && r.held[0].batch <= r.host.Synced() { // promises that needed no new record
-		r.releaseHeld()
-		r.process()
-	}
 	if l := r.lead; l != nil && l.wantedRound > l.round {
 		r.startRound()
 	}

@@ -48,8 +48,8 @@ func (r *Replica) onHeartbeat(m *Message) {
 		checked.Commit = 0
 		if r.standing == recovery.Sound {
 			r.logger().Error("the leader has an acknowledgement that this disk has forgotten; it will not count until it has caught up")
-			r.incarnate()
 			r.setStanding(recovery.Amnesiac)
+			r.incarnate() // after that, since an incarnation's standing only improves
 		}
 	}
 	r.show(&checked)

@@ -49,14 +49,6 @@ type Target struct {
 // Has reports whether the group should have a replica on the node.
 func (t Target) Has(node placement.NodeID) bool { return slices.Contains(t.Nodes, node) }
 
-// Newer returns the later of the two. Following only that, no group moves back on old news.
-func (t Target) Newer(other Target) Target {
-	if other.Epoch > t.Epoch {
-		return other
-	}
-	return t
-}
-
 // A Config lists a group's members, as of one entry of its log. It is immutable.
 type Config struct {
 	Term, Index uint64 // of the entry that made it
