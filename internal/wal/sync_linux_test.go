@@ -7,6 +7,13 @@ import (
 	"testing"
 )
 
+// Only a failure can show that the kernel was asked.
+func TestSyncDirSyncs(t *testing.T) {
+	if (OS{}).SyncDir(os.DevNull) == nil {
+		t.Error("it synced what cannot be")
+	}
+}
+
 // BenchmarkSync is why segments are reused: it times one write and sync of a
 // frame into a file that grows, is allocated, or is already written.
 func BenchmarkSync(b *testing.B) {

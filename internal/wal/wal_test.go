@@ -3,6 +3,8 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -116,4 +118,114 @@ func FuzzScan(f *testing.F) {
 			return nil
 		})
 	})
+}
+
+// Two directories that were once one have the same id, and may go on to number different batches alike.
+func TestASegmentOfAnotherHistoryIsDamage(t *testing.T) {
+	_, segments := fill(t, 10, 0)
+	fork, _ := fill(t, 3, 0)
+	l, _, err := open(t, fork)
+	if err != nil || l.Append(4, data(40)) != nil || l.Append(5, data(5)) != nil {
+		t.Fatal("cannot make the fork")
+	}
+	if err := os.Rename(filepath.Join(fork, filepath.Base(segments[1])), segments[1]); err != nil {
+		t.Fatal(err)
+	}
+	os.Remove(segments[2])
+	if _, _, err := open(t, filepath.Dir(segments[0])); !errors.Is(err, wire.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestBatchesThatDoNotRiseAreDamage(t *testing.T) {
+	dir, _ := fill(t, 2, 0)
+	l, _, _ := open(t, dir)
+	if _, _, err := open(t, dir); err != nil || l.Append(2, data(2)) != nil {
+		t.Fatal("cannot repeat a batch")
+	}
+	if _, _, err := open(t, dir); !errors.Is(err, wire.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestALogMayEndAnywhereInItsLastFrame(t *testing.T) {
+	for size, want := range map[int64]int{1024 + headerBytes - 1: 1, 1024 + 600: 1, 1024 + headerBytes + 1000: 2} {
+		dir, segments := fill(t, 2, 0)
+		if err := errors.Join(os.Truncate(segments[0], size), os.WriteFile(segments[0]+".copy", data(1), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if _, batches, err := open(t, dir); err != nil || len(batches) != want {
+			t.Errorf("cut at %d, it replayed %v, %v", size, batches, err)
+		}
+	}
+}
+
+func TestARestartedLogReusesOnlyWhatIsReleased(t *testing.T) {
+	dir, segments := fill(t, 12, 0)
+	l, _, _ := open(t, dir)
+	l.Release(5)
+	for batch := uint64(13); batch <= 20; batch++ {
+		if err := l.Append(batch, data(batch)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, batches, err := open(t, dir); err != nil || batches[0] != 5 {
+		t.Fatalf("of %v it replayed %v, %v", segments, batches, err)
+	}
+}
+
+// The newest frame is what the witness is compared with, and what the next one is chained to.
+func TestTheNewestFrameIsNeverReleased(t *testing.T) {
+	dir, segments := fill(t, 4, 0)
+	if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf(segmentName, 2)), nil, 0o600); err != nil { // begun just before a crash
+		t.Fatal(err)
+	}
+	l, _, _ := open(t, dir)
+	l.Release(9)
+	if err := l.nextSegment(); err != nil {
+		t.Fatal(err)
+	}
+	if _, batches, err := open(t, dir); err != nil || !slices.Contains(batches, 4) {
+		t.Fatalf("of %v it replayed %v, %v", segments, batches, err)
+	}
+}
+
+func TestARefusedBatchEndsTheReplay(t *testing.T) {
+	dir, _ := fill(t, 2, 0)
+	refusal := errors.New("no")
+	if _, err := Open(Config{FS: OS{}, Dir: dir, ID: "test"}, func(Mark, []byte) error { return refusal }); !errors.Is(err, refusal) {
+		t.Fatal(err)
+	}
+}
+
+func TestTheRealFileSystemReportsWhatIsMissingOrClosed(t *testing.T) {
+	dir := t.TempDir()
+	_, open := OS{}.Open(dir+"/missing", false)
+	if sync := (OS{}).SyncDir(dir + "/missing"); !errors.Is(open, os.ErrNotExist) || !errors.Is(sync, os.ErrNotExist) {
+		t.Errorf("got %v and %v", open, sync)
+	}
+	f, _ := OS{}.Open(dir+"/file", true)
+	f.Close()
+	if _, err := f.Size(); err == nil || f.Sync() == nil {
+		t.Error("a closed file has a size, or syncs")
+	}
+}
+
+func TestTheSmallestFrames(t *testing.T) {
+	for batch, want := range map[uint64]bool{1: true, 0: false} { // with one salt in 2^32, zeros would pass for the second
+		f, l := frame{Mark: Mark{Batch: batch}}, Log{}
+		unpadded := slices.Clip(f.encode(nil, salt("", 1))[:headerBytes])
+		found := false
+		if err := l.scan(segment{number: 1}, unpadded, func(Mark, []byte) error { found = true; return nil }); err != nil || found != want {
+			t.Errorf("batch %d: found: %v, %v", batch, found, err)
+		}
+	}
+}
+
+func TestAFileTakesNothingFromALeftover(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "file")
+	err := errors.Join(os.WriteFile(name+".tmp", data(1), 0o600), WriteFile(OS{}, name, "", func(io.Writer) error { return nil }))
+	if got, _ := os.ReadFile(name); err != nil || len(got) > 0 {
+		t.Errorf("it has %d bytes: %v", len(got), err)
+	}
 }

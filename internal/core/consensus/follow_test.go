@@ -2,71 +2,20 @@ package consensus
 
 import (
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
-// A rig is the host and the machine of one follower, node 1.
-type rig struct {
-	Host
-	*Replica
-	libraryOnly bool // an impatient machine keeps the replica from the shortcut
-
-	records       [][]byte // one batch each
-	synced        uint64
-	said          map[string]bool
-	appliedValues []string
-}
-
-func newRig(libraryOnly bool) *rig {
-	r := &rig{libraryOnly: libraryOnly, said: map[string]bool{}}
-	first := placement.Group{Members: []placement.NodeID{1, 2, 3}, Epoch: 1}
-	r.Replica = New(r, r, Founding(7, 1, first), first)
-	return r
-}
-
-func (r *rig) Self() placement.NodeID                     { return 1 }
-func (r *rig) Now() time.Duration                         { return 0 }
-func (r *rig) Random() uint64                             { return 1 }
-func (r *rig) Health(placement.NodeID) Health             { return Health{} }
-func (r *rig) Logger() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
-func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
-func (r *rig) Synced() uint64                             { return r.synced }
-func (r *rig) Send(m *Message)                            { r.said[m.String()] = true }
-func (r *rig) Impatient() bool                            { return r.libraryOnly }
-func (r *rig) Restore()                                   {}
-func (r *rig) Deposed()                                   {}
-
-func (r *rig) Write(record []byte) uint64 {
-	r.records = append(r.records, slices.Clone(record))
-	return uint64(len(r.records))
-}
-
-func (r *rig) Apply(entries Entries) {
-	for at, data := range entries.All() {
-		r.appliedValues = append(r.appliedValues, fmt.Sprint(at, data))
-	}
-}
-
 // onDisk describes what a restart would find.
 func (r *rig) onDisk(t *rapid.T) string {
-	replay := Replay{}
-	for i, record := range r.records {
-		if err := replay.Add(uint64(i+1), record); err != nil {
-			t.Fatal(err)
-		}
-	}
-	s, changeBefore := replay[7], uint64(0)
+	s, changeBefore := r.replay()[7], uint64(0)
 	for i, e := range s.log.entries {
 		if e.kind == pb.EntryNormal {
 			continue
@@ -107,10 +56,10 @@ func (p *pretender) append(after, count uint64) Message {
 
 // Two followers hear the same, and only one may take the shortcut. They must say and store the same.
 func TestShortcutAgreesWithTheLibrary(t *testing.T) {
-	seal, _ := proto.Marshal(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(1))}}})
 	shortcuts := 0
 	rapid.Check(t, func(t *rapid.T) {
-		quick, plain := newRig(false), newRig(true)
+		quick, plain := newRig(t, 3), newRig(t, 3)
+		plain.impatient = true // which keeps it from the shortcut
 		leaders := []*pretender{{term: 2, commit: 1}}
 		newest := func() *pretender { return leaders[len(leaders)-1] }
 		someLeader := func() *pretender {
@@ -136,7 +85,7 @@ func TestShortcutAgreesWithTheLibrary(t *testing.T) {
 			},
 			"change members": func(*rapid.T) {
 				if p := newest(); p.lastChange <= p.commit {
-					write(entry{kind: pb.EntryConfChangeV2, data: seal})
+					write(seal)
 					p.lastChange = p.last()
 				}
 			},
@@ -191,4 +140,47 @@ func TestShortcutAgreesWithTheLibrary(t *testing.T) {
 	if shortcuts == 0 {
 		t.Error("the shortcut was never taken")
 	}
+}
+
+func TestARunIsStoredOnceAndAppliedWhenItIsFull(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{})
+	stored := len(r.records)
+	for n := range runEntriesMax {
+		r.expect(r.applied.Index == 1, "a run of %d was shown to the library", n)
+		r.hear(r.next(r.log.last().Index, entry{}))
+	}
+	r.expect(r.applied.Index == 1+runEntriesMax, "a full run was applied only up to %v", r.applied)
+	r.expect(len(r.records) == stored+runEntriesMax, "it took %d records", len(r.records)-stored)
+}
+
+func TestWhatIsWaitedForIsNotPutOff(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, seal)
+	r.restart()
+	r.follow(2)
+	r.hear(r.next(2, entry{}))
+	r.expect(r.config.Index == 2, "a change of members from before the restart waits")
+	r.hear(r.next(3))
+	r.expect(r.applied.Index == 3, "a commit that came alone waits")
+	r.impatient = true
+	r.hear(r.next(4, entry{}))
+	r.expect(r.applied.Index == 4, "a client waits")
+}
+
+func TestOnlyThePresentLeaderKeepsAFollowerLoyal(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(3, entry{})
+	for range 2 * electionTicks {
+		r.hear(r.next(1, entry{}))
+		r.tick(1)
+		r.expect(r.leader == 2, "entries are no sign of life")
+	}
+	r.hear(Message{Kind: PreVote, From: 2, Term: 3})
+	r.expect(r.leader == 2, "the leader's own old campaign unseated it")
+	for range electionTicks {
+		r.hear(Message{Kind: Heartbeat, From: 3, Term: 2})
+		r.tick(1)
+	}
+	r.expect(r.leader == 0, "an earlier leader passes for the present one")
 }

@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// beat lets ticks pass in which only these followers answer.
+func (r *rig) beat(ticks int, ids ...membership.ID) {
+	for range ticks {
+		for _, id := range ids {
+			r.hear(Message{Kind: HeartbeatReply, From: id, Term: r.term})
+		}
+		r.tick(1)
+	}
+}
+
+func TestAnUnsoundAcknowledgementIsWithheldUntilItIsHarmless(t *testing.T) {
+	r := newRig(t, 5)
+	for id := range membership.ID(3) {
+		r.hear(as(recovery.Suspect, Message{Kind: HeartbeatReply, From: id + 3, Term: 1}))
+	}
+	r.stand()
+	r.hear(r.voteOf(2), as(recovery.Suspect, r.voteOf(3)), as(recovery.Suspect, r.voteOf(4)))
+	r.hear(as(recovery.Suspect, r.ackOf(3)), as(recovery.Suspect, r.ackOf(4)))
+	r.expect(r.Leads() && !r.Idle(), "three of five committed")
+	r.hear(as(recovery.Suspect, r.ackOf(5)))
+	r.expect(r.Idle(), "four of five did not")
+}
+
+// The library would count three of five, if it were shown the amnesiac's answer.
+func TestOnlyAnAcknowledgementOfThisTermMakesAQuorum(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.propose()
+	earlier, rival := r.ackOf(2), r.ackOf(2)
+	earlier.Term, rival.Kind = r.term-1, Vote
+	r.hear(earlier, rival, r.ackOf(3), as(recovery.Amnesiac, r.ackOf(4)))
+	r.expect(!r.Idle(), "the entry was committed")
+}
+
+func TestAStalledLeaderResignsOnlyIfTheNextMightCommit(t *testing.T) {
+	type nodes = []placement.NodeID
+	for name, tc := range map[string]struct {
+		standing         recovery.Standing
+		heard, hung      nodes
+		commits, resigns bool
+	}{
+		"slow followers":            {heard: nodes{2, 3, 4, 5}},
+		"hung disks":                {heard: nodes{2, 3, 4, 5}, hung: nodes{2, 3, 4}},
+		"hung disks, and others":    {heard: nodes{2, 3}, hung: nodes{2, 3}, resigns: true},
+		"disks that only seem hung": {heard: nodes{2, 3}, hung: nodes{2, 3}, commits: true},
+		"suspects that came late":   {heard: nodes{2, 3, 4, 5}, standing: recovery.Suspect, resigns: true},
+		"amnesiacs":                 {heard: nodes{2, 3, 4, 5}, standing: recovery.Amnesiac},
+	} {
+		r := newRig(t, 5)
+		r.win()
+		r.hung = tc.hung
+		r.beat(2*stallTicks, 2, 3) // being idle is no stall
+		for ticks := 0; ticks < 2*stallTicks && r.Leads(); ticks++ {
+			for _, node := range tc.heard {
+				r.hear(as(tc.standing, Message{Kind: HeartbeatReply, From: membership.Founder(node), Term: r.term}))
+			}
+			if tc.commits {
+				r.commitWith(2, 3)
+			}
+			r.propose()
+			r.tick(1)
+			r.expect(r.Leads() || ticks >= stallTicks-1, "%s: it resigned after %d ticks", name, ticks)
+		}
+		r.expect(r.Leads() != tc.resigns, "%s: it leads: %v", name, r.Leads())
+	}
+}
+
+func TestOneEntryServesAllDoubters(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	before := r.log.last().Index
+	r.hear(as(recovery.Suspect, r.ackOf(2)), as(recovery.Suspect, r.ackOf(3)))
+	r.tick(3)
+	r.expect(r.log.last().Index == before+1, "it made %d entries", r.log.last().Index-before)
+}
+
+func TestALeaderThatHandsOverProposesNothing(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.hear(as(recovery.Suspect, r.ackOf(2)))
+	r.want(2, 3)
+	r.tick(1)
+	r.expect(!r.Serving() && r.Idle(), "it serves, or has made an entry")
+}
+
+func TestALiveFollowerIsSoundAndWasHeardLately(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.beat(liveTicks, 2, 3, 4)
+	r.hear(as(recovery.Suspect, r.ackOf(4)))
+	r.want(1, 2, 3, 4, 5) // a change of members must not wipe the slate
+	r.tick(1)
+	r.commitWith(2, 3)
+	var live []bool
+	for _, f := range r.Status().Followers {
+		live = append(live, f.Live)
+	}
+	r.expect(r.config.Target.Epoch == 2 && slices.Equal(live, []bool{true, true, false, false}), "the followers are %v in %+v", live, r.config)
+}
+
+func TestACommitIsNotAnnouncedOnItsOwn(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.beat(2*heartbeatTicks, 2)
+	r.commitWith(2, 3)
+	r.sent = nil
+	r.propose()
+	r.expect(len(r.take(Append)) == 2, "the entry was not sent in its turn")
+	r.commitWith(2, 3)
+	r.expect(r.Idle() && len(r.take(Append)) == 0, "its commit cost messages")
+}
+
+// The library refuses a proposal once it has stepped down, and a refusal stops the process.
+func TestALeaderProposesNothingInTheTickInWhichItLosesItsMajority(t *testing.T) {
+	for ticks := range 2 * electionTicks {
+		r := newRig(t, 3)
+		r.ticks = 2 // so that the library's count of silence is ahead of the replica's
+		r.win()
+		r.tick(ticks)
+		r.want(1, 2, 3)
+		r.tick(1)
+	}
+}
+
+func TestHeartbeatsFallInStepWithTheHost(t *testing.T) {
+	r := newRig(t, 3)
+	r.ticks = 2
+	r.win()
+	for range 2 * heartbeatTicks {
+		r.tick(1)
+		r.expect(len(r.take(Heartbeat)) > 0 == (r.ticks%heartbeatTicks == 0), "it is out of step at tick %d", r.ticks)
+	}
+}

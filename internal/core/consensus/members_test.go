@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// admit has the leader of three aim at the nodes, and add a learner on the last.
+func (r *rig) admit(nodes ...placement.NodeID) membership.ID {
+	r.t.Helper()
+	learner := membership.NewID(nodes[len(nodes)-1], 9)
+	r.want(nodes...)
+	r.hear(Message{Kind: Ask, From: learner})
+	r.commitWith(2, 3)
+	r.expect(r.config.Has(learner), "%v is not in %+v", learner, r.config)
+	return learner
+}
+
+func TestOneChangeIsProposedAtATimeEvenUnderLoad(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.hear(Message{Kind: Ask, From: 4})
+	r.expect(r.Idle(), "one who has no place cost an entry")
+	r.propose()
+	before := r.log.last().Index
+	r.want(1, 2, 3, 4)
+	r.tick(3)
+	r.hear(Message{Kind: Ask, From: 4})
+	r.expect(r.log.last().Index == before+1, "it made %d entries", r.log.last().Index-before)
+}
+
+func TestALearnerIsMadeAVoterOnlyOnceItHasCaughtUp(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	learner := r.admit(1, 2, 3, 4)
+	stays := func(why string) {
+		t.Helper()
+		r.tick(1)
+		r.expect(r.lastChange == r.config.Index, "a learner was promoted though %s", why)
+	}
+	ack := r.ackOf(learner)
+	ack.Index--
+	r.hear(ack)
+	stays("it lacks the entry that added it")
+
+	r.propose()
+	r.commitWith(2, 3)
+	ack.Index++
+	r.hear(ack, Message{Kind: AppendReply, From: learner, Term: r.term, Index: ack.Index + 1, Hint: ack.Index, Reject: true})
+	stays("entries do not flow to it")
+
+	r.beat(goalTicks, 2, 3)
+	r.propose()
+	r.commitWith(2, 3)
+	r.hear(ack)
+	stays("it has only what was committed long ago")
+
+	r.beat(1, 2, 3)
+	ack.Index++
+	r.hear(ack) // under load, it is never quite at the end
+	r.tick(1)
+	r.commitWith(2, 3)
+	r.expect(r.config.Votes(learner), "it is no voter of %+v", r.config)
+}
+
+func TestASilentLearnerIsRemoved(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	learner := r.admit(1, 2, 3, 4)
+	r.beat(learnerQuietTicksMax+1, 2, 3)
+	r.commitWith(2)
+	r.expect(!r.config.Has(learner), "it is still in %+v", r.config)
+}
+
+func TestARestartKeepsTheNewestTarget(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.admit(1, 2, 4)
+	r.Checkpointed(r.Checkpoint(), true)
+	r.hear()
+	r.restart()
+	r.expect(r.target.Has(4), "an old map brought back %+v", r.target)
+}

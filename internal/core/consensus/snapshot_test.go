@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+func TestACheckpointMovesTheBaseOnlyOnceItIsSaved(t *testing.T) {
+	r := newRig(t, 3)
+	r.hear()
+	r.restart()
+	r.expect(r.BaseBatch() == 1, "a restart moved the base to batch %d", r.BaseBatch())
+	r.expect(r.Checkpoint() == nil && r.BaseBatch() == 2, "an idle replica holds back the log")
+
+	r.win()
+	r.Checkpointed(r.Checkpoint(), false)
+	r.expect(r.BaseBatch() == 2 && r.discardBefore == 1, "it rests on a file that was not saved")
+
+	c := r.Checkpoint()
+	r.propose()
+	r.commitWith(2)
+	r.TrimLog(0)
+	r.Checkpointed(c, true)
+	r.TrimLog(0)
+	r.expect(r.log.base == r.applied, "the log is still kept from %v", r.log.base)
+	r.hear()
+	applied := r.applied
+	r.restart()
+	r.expect(r.snapshot == c.Position && r.applied == applied, "it restarted from %v, and reached %v", r.snapshot, r.applied)
+}
+
+func TestASnapshotIsInstalledOnlyWithItsStateAndOutranksACheckpoint(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{})
+	r.hear(r.next(2))
+	c := r.Checkpoint()
+	install := Message{Kind: Install, From: 2, To: 1, Term: 2, LogTerm: 2, Index: 9, Config: r.config}
+	misdirected, mislabelled := install, Message{Kind: Heartbeat, From: 2, To: 1, Term: 3}
+	misdirected.To = membership.NewID(1, 9)
+	r.hear(install)
+	r.Install(&misdirected)
+	r.Install(&mislabelled)
+	r.expect(r.applied.Index == 2 && r.term == 2, "it is at %v in term %d", r.applied, r.term)
+
+	r.Install(&install)
+	r.Checkpointed(c, true)
+	r.expect(r.snapshot.Index == 9, "its base is %v", r.snapshot)
+}
+
+func TestAFollowerThatHasForgottenGetsOneSnapshotThatIsPastItsWord(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.propose()
+	r.commitWith(2)
+	rejection := r.ackOf(2)
+	rejection.Reject = true
+	sends := func(snapshots int, m Message, when string) {
+		t.Helper()
+		r.sent = nil
+		r.hear(m)
+		all := len(r.sent)
+		r.expect(len(r.take(Install)) == snapshots && all == snapshots, "%s, it sent %d messages, not %d snapshots", when, all, snapshots)
+	}
+	forgotten := as(recovery.Suspect, rejection)
+	sends(0, forgotten, "before it had applied that much")
+	r.commitWith(3)
+	sends(0, rejection, "for a sound follower's old rejection")
+	sends(0, as(recovery.Suspect, Message{Kind: AppendReply, From: 9, Term: r.term, Reject: true}), "for a stranger")
+
+	r.propose()
+	ahead := forgotten
+	ahead.Index++
+	r.sent = nil
+	r.hear(ahead)
+	r.expect(len(r.take(Append)) == 1, "a rejection of what was never acknowledged is not left to the library")
+	r.busy = true
+	sends(0, forgotten, "with no room for a transfer")
+	r.busy = false
+	sends(1, forgotten, "at last")
+	sends(0, forgotten, "with one under way")
+	r.SnapshotSent(2, false)
+	sends(1, forgotten, "after that one failed")
+}
+
+func TestAFollowerBehindTheLogGetsSnapshotsUntilOneArrives(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	for range 2 {
+		r.propose()
+	}
+	r.commitWith(2)
+	r.TrimLog(0)
+	answer := func() (snapshots int) {
+		r.hear(Message{Kind: HeartbeatReply, From: 3, Term: r.term})
+		return len(r.take(Install))
+	}
+	r.busy = true
+	r.hear(Message{Kind: AppendReply, From: 3, Term: r.term, Index: r.applied.Index, Hint: 2, Reject: true})
+	r.expect(answer() == 0, "one was sent with no room for a transfer")
+	r.busy = false
+	r.expect(answer() == 1, "none was sent")
+	r.SnapshotSent(3, false)
+	r.expect(answer() == 1, "none was sent after a failure")
+	r.SnapshotSent(3, true)
+	r.expect(answer() == 0, "one was sent after a success")
+}

@@ -1,0 +1,209 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/kv"
+)
+
+func TestATurnsWritesLeaveInItAsOneEntry(t *testing.T) {
+	r := newRig(t, false)
+	first, second := r.add(1), r.add(1)
+	r.Flush()
+	r.expect(len(r.log) == 2, "the log has %d entries", len(r.log))
+	r.acknowledge()
+	r.ended(Done, first, second)
+	r.expect(r.Status().Keys == 1, "its status is %+v", r.Status())
+}
+
+func TestAStartAppliesWhatIsKnownToBeCommitted(t *testing.T) {
+	r := newRig(t, false)
+	for range 2 {
+		r.add(1)
+		r.Flush()
+		r.acknowledge()
+	}
+	r.Group = New(r, Load(r.replay[7], kv.New()), plan)
+	r.expect(r.Status().Applied == 3 && r.Status().Keys == 1, "a start left it at %+v", r.Status())
+}
+
+func TestALeaseAnswersAReadAtOnce(t *testing.T) {
+	r := newRig(t, true)
+	first := r.get()
+	r.Flush()
+	r.ended(0, first)
+	r.confirm()
+	r.ended(Done, first, r.get())
+	r.expect(r.Status().Reads == 2, "it counted %d reads", r.Status().Reads)
+}
+
+func TestAWriteThatTimedOutLendsItsReplyToNobody(t *testing.T) {
+	r := newRig(t, false)
+	late, behind := r.add(1), r.get()
+	r.Flush()
+	r.now += Deadline / 2
+	later := r.get()
+	r.now += Deadline / 2
+	r.tick()
+	r.ended(Uncertain, late)
+	r.ended(Unavailable, behind)
+	r.ended(Busy, later) // it can neither see that write, nor rule it out
+
+	next := r.add(10)
+	r.Flush()
+	r.acknowledge()
+	r.expect(next.Reply.Int == 11, "the next write was told %d", next.Reply.Int)
+}
+
+func TestAReadWaitsForTheLatestWriteOfItsStream(t *testing.T) {
+	r := newRig(t, false)
+	first, behind := r.add(1), r.get()
+	r.Flush()
+	onlyTheFirst := r.acknowledgement()
+	r.add(1)
+	r.hear(onlyTheFirst)
+	read := r.get()
+	r.Flush()
+	r.confirm()
+	r.acknowledge()
+	r.confirm()
+	r.found(behind, "1")
+	r.found(read, "2")
+
+	r.Submit(first) // it is the caller's again
+	r.Flush()
+	r.acknowledge()
+	r.expect(r.unanswered == 0 && r.reign.unconfirmed.head == nil, "a read was taken twice")
+}
+
+func TestARequestDoesNotOvertakeOneThatWaitedForTheLeader(t *testing.T) {
+	r := newRig(t, false)
+	r.elect()
+	first := r.add(1)
+	r.step(r.acknowledgement())
+	r.step(consensus.Message{Kind: consensus.HeartbeatReply})
+	r.add(10)
+	r.Flush()
+	r.acknowledge()
+	r.expect(first.Reply.Int == 1, "the first was told %d", first.Reply.Int)
+}
+
+func TestAWaitingRequestIsServedInTheTurnOfTheFirstCommit(t *testing.T) {
+	r := newRig(t, false)
+	r.elect()
+	write := r.add(1)
+	r.acknowledge()
+	r.acknowledge()
+	r.ended(Done, write)
+}
+
+func TestAWriteThatWasNeverProposedWaitsToLearnWhereToGo(t *testing.T) {
+	r := newRig(t, false)
+	write := r.add(1)
+	r.hear(consensus.Message{Kind: consensus.Vote, Term: r.term() + 1, Transfer: true})
+	r.ended(0, write)
+	r.depose()
+	r.expect(write.Outcome == Moved && write.Leader == 2, "it has outcome %d, and leader %d", write.Outcome, write.Leader)
+}
+
+func TestADeposedLeaderServesNoReadBehindItsLastWrite(t *testing.T) {
+	r := newRig(t, false)
+	r.add(1)
+	r.Flush()
+	first := r.last()
+	write, read := r.add(1), r.get()
+	r.Flush()
+	r.depose()
+	for _, e := range []*pb.Entry{first, r.last()} {
+		r.hear(consensus.Message{Kind: consensus.Heartbeat, LogTerm: e.GetTerm(), Commit: e.GetIndex()})
+	}
+	r.ended(Done, write)
+	r.ended(Moved, read)
+}
+
+// The next entry is of a later term, which would otherwise mean that the write had missed its chance.
+func TestAWriteThatASnapshotMayHoldIsUncertain(t *testing.T) {
+	r := newRig(t, false)
+	write := r.add(1)
+	r.Flush()
+	term := r.term() + 1
+	r.Install(&consensus.Message{Kind: consensus.Install, From: 2, To: 1, Term: term, LogTerm: term, Index: 9, Config: *r.replica.Config()}, kv.New())
+	r.ended(Uncertain, write)
+}
+
+func TestAHandOverProposesWhatWasTakenIn(t *testing.T) {
+	r := newRig(t, false)
+	write := r.add(1)
+	r.expect(r.GiveWay(), "it found no successor")
+	r.Flush()
+	r.acknowledge()
+	r.ended(Done, write)
+}
+
+func TestCloseAnswersEveryRequest(t *testing.T) {
+	r := newRig(t, false)
+	read, proposed := r.get(), r.add(1)
+	r.GiveWay()
+	waiting := r.add(1)
+	r.Close()
+	r.ended(Uncertain, proposed)
+	r.ended(Busy, read, waiting)
+}
+
+func TestTheUnansweredAreBounded(t *testing.T) {
+	r := newRig(t, false)
+	for range requestsMax {
+		r.ended(0, r.get())
+	}
+	r.ended(Busy, r.get())
+	r.expect(r.unanswered == requestsMax, "it holds %d", r.unanswered)
+}
+
+func TestAnIdleLeaderMakesOneEntryWhenAHoldIsDue(t *testing.T) {
+	r := newRig(t, false)
+	r.submit(kv.Command{Verb: kv.Set, Values: [][]byte{{1}}, Expiry: kv.After, N: 1000})
+	r.Flush()
+	r.acknowledge()
+	r.tick()
+	r.expect(len(r.log) == 2, "it made an entry with nothing due")
+	r.now += 2 * time.Second
+	r.tick()
+	r.tick()
+	r.expect(len(r.log) == 3, "it made %d entries, not one", len(r.log)-2)
+}
+
+func TestClocksBefore1970AndEmptyEntriesLeaveTheTimeAlone(t *testing.T) {
+	r := newRig(t, false)
+	r.walls[3] = -5
+	r.walls[2] = 900
+	r.add(1)
+	r.Flush()
+	r.acknowledge()
+	stamp := r.State().Stamp
+	r.expect(stamp.Agreed == 900, "the stamp is %+v", stamp)
+	r.elect()
+	r.acknowledge()
+	r.expect(r.State().Stamp == stamp, "an empty entry made it %+v", r.State().Stamp)
+}
+
+func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
+	r := newRig(t, false)
+	r.submit(kv.Command{Verb: kv.Set, Values: [][]byte{make([]byte, 10<<10)}})
+	r.Flush()
+	big := r.acknowledgement()
+	r.add(1)
+	r.Flush()
+	r.acknowledge()
+	r.tick()
+	catchUp := func(has uint64) consensus.Kind {
+		r.replica.Step(&consensus.Message{Kind: consensus.AppendReply, From: 3, To: 1, Term: r.term(), Index: has})
+		r.Flush()
+		return r.sent[len(r.sent)-1].Kind
+	}
+	r.expect(catchUp(big.Index-1) == consensus.Install, "the large entry was kept")
+	r.expect(catchUp(big.Index) == consensus.Append, "the small one was not")
+}

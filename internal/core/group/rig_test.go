@@ -1,0 +1,153 @@
+package group
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+var plan = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: 1, Epoch: 1}
+
+// A rig is the host of one group on node 1, with a disk that syncs at once. The test plays node 2, and node 3 is silent.
+type rig struct {
+	*Group
+	t      *testing.T
+	now    time.Duration
+	leases bool
+	walls  [4]int64
+
+	replay consensus.Replay
+	sent   []consensus.Message
+	log    []*pb.Entry // as it was sent to node 2
+}
+
+// newRig returns a leader.
+func newRig(t *testing.T, leases bool) *rig {
+	r := &rig{t: t, leases: leases, now: time.Second, replay: consensus.Replay{}, walls: [...]int64{0, 1000, 1000, 1000}}
+	r.Group = New(r, Load(consensus.Founding(7, 1, plan), kv.New()), plan)
+	r.elect()
+	r.acknowledge()
+	return r
+}
+
+func (r *rig) Self() placement.NodeID                     { return 1 }
+func (r *rig) Now() time.Duration                         { return r.now }
+func (r *rig) Ticks() int                                 { return 1 }
+func (r *rig) Random() uint64                             { return 1 }
+func (r *rig) MapIsOld() bool                             { return false }
+func (r *rig) Logger() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
+func (r *rig) Synced() uint64                             { return 1 }
+func (r *rig) CanSendSnapshot(placement.NodeID) bool      { return true }
+func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
+func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
+func (r *rig) Aside(job func())                           { job() }
+func (r *rig) AwaitAside()                                {}
+func (r *rig) LogBytesMin() int64                         { return 0 }
+
+func (r *rig) Health(node placement.NodeID) consensus.Health {
+	return consensus.Health{Linked: true, Fit: true, Steady: true, Leases: r.leases, Wall: r.walls[node]}
+}
+
+func (r *rig) Send(m *consensus.Message) {
+	r.sent = append(r.sent, *m)
+	if m.To == 2 && len(m.Entries) > 0 {
+		r.log = append(slices.DeleteFunc(r.log, func(e *pb.Entry) bool { return e.GetIndex() > m.Index }), m.Entries...)
+	}
+}
+
+func (r *rig) Write(record []byte) uint64 {
+	r.expect(r.replay.Add(1, record) == nil, "a record makes no sense")
+	return 1
+}
+
+func (r *rig) expect(holds bool, format string, args ...any) {
+	r.t.Helper()
+	if !holds {
+		r.t.Fatalf(format, args...)
+	}
+}
+
+func (r *rig) term() uint64 { return r.Status().Term }
+
+// step passes on a message from node 2, in the present term unless it names one, and does not end the turn.
+func (r *rig) step(m consensus.Message) {
+	m.From, m.To, m.Term = 2, 1, max(m.Term, r.term())
+	r.replica.Step(&m)
+}
+
+func (r *rig) hear(m consensus.Message) {
+	r.step(m)
+	r.Flush()
+}
+
+func (r *rig) tick() {
+	r.Tick()
+	r.Flush()
+}
+
+// latest returns the latest message of a kind.
+func (r *rig) latest(kind consensus.Kind) consensus.Message {
+	r.t.Helper()
+	for _, m := range slices.Backward(r.sent) {
+		if m.Kind == kind {
+			return m
+		}
+	}
+	r.t.Fatalf("it has sent no message of kind %d", kind)
+	return consensus.Message{}
+}
+
+// depose has node 2 lead the next term.
+func (r *rig) depose() { r.hear(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1}) }
+
+// elect makes the replica a leader that has yet to commit.
+func (r *rig) elect() {
+	r.step(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1})
+	r.hear(consensus.Message{Kind: consensus.TimeoutNow})
+	r.hear(consensus.Message{Kind: consensus.VoteReply, Addressee: r.latest(consensus.Vote).Mark.Incarnation})
+}
+
+func (r *rig) last() *pb.Entry { return r.log[len(r.log)-1] }
+
+func (r *rig) acknowledgement() consensus.Message {
+	return consensus.Message{Kind: consensus.AppendReply, Index: r.last().GetIndex()}
+}
+
+func (r *rig) acknowledge() { r.hear(r.acknowledgement()) }
+
+func (r *rig) confirm() {
+	r.hear(consensus.Message{Kind: consensus.ConfirmReply, Index: r.latest(consensus.Confirm).Index})
+}
+
+// submit does not end the turn. All requests are of one stream.
+func (r *rig) submit(c kv.Command) *Request {
+	c.Keys = [][]byte{[]byte("k")}
+	req := &Request{Op: c.Append(nil), Caller: make(Signal, 2)}
+	r.Submit(req)
+	return req
+}
+
+func (r *rig) add(n int64) *Request { return r.submit(kv.Command{Verb: kv.Incr, N: n}) }
+func (r *rig) get() *Request        { return r.submit(kv.Command{Verb: kv.Get}) }
+
+// ended requires the outcome of each request; 0 for none yet.
+func (r *rig) ended(outcome Outcome, requests ...*Request) {
+	r.t.Helper()
+	for i, req := range requests {
+		r.expect(req.Outcome == outcome, "request %d has outcome %d, not %d", i, req.Outcome, outcome)
+	}
+}
+
+func (r *rig) found(read *Request, want string) {
+	r.t.Helper()
+	r.ended(Done, read)
+	got, _ := read.Reply.Value(0)
+	r.expect(string(got) == want, "it read %q, not %q", got, want)
+}

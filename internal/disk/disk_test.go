@@ -1,0 +1,192 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// live takes a directory through all that can happen to it, up to the first error.
+func (r *rig) live() error {
+	run := func(work func(*Disk) error) error {
+		d, _, err := Open(r.Config)
+		if err == nil {
+			defer d.Close()
+			err = work(d)
+		}
+		return err
+	}
+	idle := func(*Disk) error { return nil }
+	for _, step := range []func() error{
+		func() error {
+			return run(func(d *Disk) (err error) {
+				for index := uint64(2); index < 8 && err == nil; index++ {
+					err = store(d, 1, index)
+					d.Release(index / 6 * 5) // all at once, so that some segments are deleted and one is reused
+				}
+				return err
+			})
+		},
+		func() error {
+			r.damage("left.tmp")
+			return run(func(d *Disk) error { return d.DiscardSnapshots(1, 3) })
+		},
+		func() error { r.damage("1-7.snapshot"); return run(idle) },
+		func() error { r.damage("identity"); return run(idle) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// An error that went unreported could be a write that is not durable, or a good disk taken for a damaged one.
+func TestEveryFailedCallIsReported(t *testing.T) {
+	whole := newRig(t)
+	whole.must(whole.live())
+	for i, call := range whole.calls {
+		r := newRig(t)
+		r.failing = i + 1
+		err := r.live()
+		ancestor := strings.HasPrefix(call, "SyncDir") && !strings.HasPrefix(call, "SyncDir /parent")
+		absent := strings.HasPrefix(call, "Remove") && strings.HasPrefix(whole.calls[i+1], "Open "+call[len("Remove "):])
+		renamedStarts := i > 0 && strings.HasPrefix(whole.calls[i-1], "Rename /parent/store/"+startsFile)
+		hint := strings.HasPrefix(call, "Size") && strings.HasPrefix(whole.calls[i+1], "SyncDir")
+		needless := ancestor || absent || hint || strings.Contains(call, startsFile) || renamedStarts
+		if !needless && !errors.Is(err, errInjected) || errors.Is(err, wire.ErrDamaged) {
+			t.Errorf("call %d, %s, failed, and the error was: %v", r.failing, call, err)
+		}
+		if r.open != 0 || strings.Contains(strings.ReplaceAll(r.files(), "left.tmp", ""), ".tmp") {
+			t.Errorf("call %d, %s, failed, and left %d files open among: %s", r.failing, call, r.open, r.files())
+		}
+	}
+}
+
+func TestWhatIsReliedOnIsSyncedFirst(t *testing.T) {
+	r := newRig(t)
+	r.must(r.live())
+	story := strings.ReplaceAll(strings.Join(r.calls, "\n"), "/parent/store/000000000000000", "")
+	for why, want := range map[string]string{
+		"each directory on the path":           `SyncDir \n(SyncDir .*\n)*SyncDir /parent\n`,
+		"a file, before it gets its name":      `Sync (.*/identity.tmp)\nRename .*\nSyncDir /parent/store\n`,
+		"each deletion, so that no gap opens":  `Remove 1.log\nSyncDir /parent/store\nRemove 2.log\nSyncDir /parent/store\n`,
+		"the last frame, which a start trusts": `Write 7.log\nSync 7.log\nSyncDir /parent/store\nOpen 7.log\n`,
+	} {
+		if !regexp.MustCompile(want).MatchString(story) {
+			t.Errorf("%s: no %q in\n%s", why, want, story)
+		}
+	}
+}
+
+func TestAStartOnAGoodDiskWritesNoRecordAndClearsLeftovers(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	r.damage("1-3.snapshot.1.tmp")
+	again, groups := r.start()
+	if len(groups) != 1 || again.LastBatch() != d.LastBatch() || r.files() != "1-2.snapshot identity" {
+		t.Errorf("it has %d groups, batch %d after %d, and %s", len(groups), again.LastBatch(), d.LastBatch(), r.files())
+	}
+}
+
+func TestAnotherNodesDirectoryIsRefusedAndLeftAlone(t *testing.T) {
+	for want, change := range map[string]func(*rig){
+		"not to node 2":    func(r *rig) { r.Node = 2 },
+		"1 of cluster two": func(r *rig) { r.Cluster = "two" },
+		"is in format 999": func(r *rig) {
+			r.must(wal.WriteFile(r.FS, r.path("identity"), "", func(w io.Writer) error {
+				return wire.WriteChecked(w, "identity", strings.NewReader(`{"format":999}`))
+			}))
+		},
+	} {
+		r := newRig(t)
+		r.start()
+		change(r)
+		if _, _, err := Open(r.Config); err == nil || !strings.Contains(err.Error(), want) || r.logs.Len() > 0 {
+			t.Errorf("got %v, not %q; %s", err, want, &r.logs)
+		}
+	}
+}
+
+func TestDamageIsSetAsideUnlessItIsTheOnlyCopy(t *testing.T) {
+	for _, tc := range []struct {
+		file, aside string
+		groups      int
+	}{
+		{"identity", ".set-aside-*/2-2.snapshot", 0},
+		{"1-2.snapshot", "/1-2.snapshot.set-aside", 1},
+	} {
+		for _, missing := range []bool{false, true} {
+			r := newRig(t)
+			d, _ := r.start()
+			r.must(errors.Join(store(d, 1, 2), store(d, 2, 2)))
+			r.damage(tc.file)
+			if missing {
+				r.must(os.Remove(r.path(tc.file)))
+			}
+			before := r.files()
+			r.Sole = true
+			if _, _, err := Open(r.Config); !errors.Is(err, wire.ErrDamaged) || r.files() != before {
+				t.Errorf("%s: the only copy gave %v, and has %s", tc.file, err, r.files())
+			}
+			r.Sole = false
+			_, groups := r.start()
+			if kept, _ := filepath.Glob(r.Dir + tc.aside); len(groups) != tc.groups || !missing && len(kept) != 1 {
+				t.Errorf("%s: %d groups are left, and %v was kept", tc.file, len(groups), kept)
+			}
+		}
+	}
+}
+
+func TestOnlyAGroupsOwnEarlierSnapshotsAreDiscarded(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), store(d, 1, 3), store(d, 2, 2)))
+	r.damage("1-1.snapshot.set-aside")
+	r.must(d.DiscardSnapshots(1, 3))
+	if got := r.files(); got != "1-1.snapshot.set-aside 1-3.snapshot 2-2.snapshot identity" {
+		t.Errorf("it left %s", got)
+	}
+}
+
+func TestAWitnessSpeaksOnlyOfItsOwnBoot(t *testing.T) {
+	for boot, exposed := range map[string]bool{"": true, "another": false} {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(d.Append(d.LastBatch()+1, filler))
+		logs, _ := filepath.Glob(r.path("*.log"))
+		r.must(os.Remove(slices.Max(logs)))
+		r.Boot = boot
+		r.start()
+		if strings.Contains(r.logs.String(), "by its witness") != exposed {
+			t.Errorf("in boot %q it logged %q", boot, &r.logs)
+		}
+	}
+}
+
+func TestTheWitnessIsComparedWithTheEndOfTheLogAndWithItsStarts(t *testing.T) {
+	d, _ := newRig(t).start()
+	mark := func(n uint64) wal.Mark { return wal.Mark{Batch: n, Sum: 1} }
+	for n := uint64(1); n < startsMarksMax+2; n += 2 {
+		d.noteUnwitnessedStart(end{mark(n), mark(n + 1)})
+	}
+	for witnessed, want := range map[wal.Mark]recovery.Standing{
+		mark(100): recovery.Sound, mark(101): recovery.Sound,
+		{}: recovery.Suspect, mark(3): recovery.Suspect, mark(startsMarksMax + 2): recovery.Suspect,
+		mark(2): recovery.Amnesiac, mark(99): recovery.Amnesiac, mark(102): recovery.Amnesiac, {Batch: 101, Sum: 2}: recovery.Amnesiac,
+	} {
+		if got := d.standing(witnessed, end{mark(100), mark(101)}); got != want {
+			t.Errorf("%v: got %d, not %d", witnessed, got, want)
+		}
+	}
+}
