@@ -24,7 +24,7 @@ const (
 
 // layers lists every package, without "internal/". One imports only from the rows below its own.
 var layers = [][]string{
-	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim"},
+	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim", "mutate", "mutate/mutant"},
 	{"lab/bench", "lab/torture"},
 	{"lab", "lab/load"},
 	{"client/booking"},
