@@ -132,7 +132,7 @@ func (r *rig) restart() {
 }
 
 func (r *rig) restartAs(standing recovery.Standing) {
-	r.synced = r.Write(DoubtRecord(standing))
+	r.synced = r.Write(DoubtRecord(7, standing))
 	r.restart()
 }
 
