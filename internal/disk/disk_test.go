@@ -163,7 +163,7 @@ func TestAWitnessSpeaksOnlyOfItsOwnBoot(t *testing.T) {
 	for boot, exposed := range map[string]bool{"": true, "another": false} {
 		r := newRig(t)
 		d, _ := r.start()
-		r.must(d.Append(d.LastBatch()+1, filler))
+		r.must(d.Append(d.LastBatch()+1, recordsOf(1)))
 		logs, _ := filepath.Glob(r.path("*.log"))
 		r.must(os.Remove(slices.Max(logs)))
 		r.Boot = boot

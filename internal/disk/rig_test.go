@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/kv"
@@ -68,9 +67,6 @@ func store(d *Disk, id placement.GroupID, index uint64) error {
 	base := (&membership.Config{}).Append(wire.AppendUints(nil, recordBase, uint64(id), 1, 0, 1, index))
 	return d.Append(d.LastBatch()+1, wire.AppendBytes(nil, wire.AppendUints(base, 1, 0, index, index+1, 0)))
 }
-
-// filler is a record that changes nothing.
-var filler = wire.AppendBytes(nil, consensus.DropRecord(99))
 
 func (r *rig) path(name string) string { return filepath.Join(r.Dir, name) }
 

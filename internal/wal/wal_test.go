@@ -229,3 +229,13 @@ func TestAFileTakesNothingFromALeftover(t *testing.T) {
 		t.Errorf("it has %d bytes: %v", len(got), err)
 	}
 }
+
+func TestALogOfOneEmptySegmentOpens(t *testing.T) {
+	dir, segments := fill(t, 1, 0)
+	if err := os.Truncate(segments[0], 0); err != nil {
+		t.Fatal(err)
+	}
+	if _, batches, err := open(t, dir); err != nil || len(batches) != 0 {
+		t.Fatalf("replayed %v, %v", batches, err)
+	}
+}

@@ -51,3 +51,19 @@ func TestATrimmedEntryIsStillHeld(t *testing.T) {
 	r.hear(Message{Kind: Heartbeat, From: 2, Term: 2, LogTerm: 2, Commit: 2})
 	r.expect(r.log.base.Index == 3 && r.standing == recovery.Sound, "the log starts at %v, and the standing is %d", r.log.base, r.standing)
 }
+
+func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{})
+	replay, lost := r.replay(), len(r.records)
+	r.hear(r.next(0, entry{}), r.next(0, entry{}, entry{}))
+	r.setStanding(recovery.Sound)
+	replay.Interrupt(7)
+	for i, record := range r.records[lost+1:] {
+		r.expect(replay.Add(uint64(lost+2+i), record) == nil, "a later record was refused")
+	}
+	r.Replica = New(r, r, replay[7], r.plan)
+	r.hear()
+	r.restart()
+	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 2, "it has standing %d, and a log up to %v", r.standing, r.log.last())
+}

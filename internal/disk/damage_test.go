@@ -1,0 +1,88 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// recordsOf returns records that change nothing, one for each group.
+func recordsOf(groups ...placement.GroupID) (records []byte) {
+	for _, g := range groups {
+		records = wire.AppendBytes(records, consensus.DoubtRecord(g, recovery.Sound))
+	}
+	return records
+}
+
+func TestADamagedFrameCostsTheGroupsThatItHeldEvenAcrossARestart(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), store(d, 2, 2), store(d, 3, 2), d.Append(d.LastBatch()+1, recordsOf(3, 1, 3))))
+	logs, _ := filepath.Glob(r.path("*.log")) // a frame in each
+	d, _ = r.start()
+	if !slices.Equal(d.summary.groups, []placement.GroupID{1, 3}) {
+		t.Errorf("the summary is %v", d.summary)
+	}
+	r.must(d.Append(d.LastBatch()+1, recordsOf(2)))
+	r.damage(filepath.Base(slices.Max(logs)))
+
+	r.Sole = true
+	if _, _, err := Open(r.Config); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("the only copy gave %v", err)
+	}
+	r.Sole = false
+	_, groups := r.start()
+	var interrupted []bool
+	for _, g := range groups {
+		interrupted = append(interrupted, g.Interrupted())
+	}
+	if logged := r.logs.String(); fmt.Sprint(interrupted) != "[true false true]" || !strings.Contains(logged, "synced data is missing") {
+		t.Errorf("interrupted: %v; it logged %s", interrupted, logged)
+	}
+}
+
+func TestARecordThatMakesNoSenseIsDamage(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), d.Append(d.LastBatch()+1, wire.AppendBytes(nil, wire.AppendUints(nil, 99, 1)))))
+	r.Sole = true
+	if _, _, err := Open(r.Config); !errors.Is(err, wire.ErrDamaged) {
+		t.Error(err)
+	}
+}
+
+func TestOnlyWhatThisDiskSetAsideIsDeleted(t *testing.T) {
+	for failing := 0; ; failing++ {
+		r := newRig(t)
+		r.start()
+		r.damage("identity")
+		d, _ := r.start()
+		r.must(store(d, 1, 2))
+		r.damage("2-2.snapshot" + setAside)
+		r.damage("../other" + setAside)
+		r.calls, r.failing = nil, failing
+		deleted, err := d.DeleteSetAside()
+		if failing > len(r.calls) {
+			return
+		}
+		if failing > 0 {
+			if listing := strings.HasPrefix(r.calls[failing-1], "List") && strings.Contains(r.calls[failing-1], setAside); !listing && !errors.Is(err, errInjected) {
+				t.Errorf("%s failed, and the error was: %v", r.calls[failing-1], err)
+			}
+			continue
+		}
+		beside, _ := wal.OS{}.List(filepath.Dir(r.Dir))
+		if err != nil || len(deleted) != 2 || r.files() != "1-2.snapshot identity" || !slices.Equal(beside, []string{"other" + setAside, "store"}) {
+			t.Fatalf("it deleted %v, and left %s and %v: %v", deleted, r.files(), beside, err)
+		}
+	}
+}
