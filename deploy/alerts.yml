@@ -15,13 +15,14 @@ groups:
         expr: min by (job) (tappet_cluster_groups{state="stopped"}) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} groups have no leader or no majority. Start the nodes that are down."}
+        annotations: {summary: "{{ $value }} groups take no writes. Any node's status page says why."}
 
       - alert: TappetGroupsAtRisk
+        # Stopped groups count too, or a node that is cut off, and sees only those, would silence this.
         expr: min by (job) (tappet_cluster_groups_at_risk) > 0
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "One more failure would stop {{ $value }} groups. Restart or replace the nodes that are down."}
+        annotations: {summary: "{{ $value }} groups have no node to spare. See to the nodes that are down or ailing, and stop no other."}
 
       - alert: TappetRequestsFailing
         expr: |
@@ -41,7 +42,7 @@ groups:
         expr: tappet_ready == 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} runs, but does not count towards its majorities. Its /readyz says why."}
+        annotations: {summary: "{{ $labels.instance }} runs, but its groups cannot commit, or cannot count on it. Its /readyz says why."}
 
       - alert: TappetNodeUnfit
         expr: tappet_unfit == 1
@@ -60,3 +61,18 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory limit."}
+
+      - alert: TappetDiskNearlyFull
+        expr: tappet_disk_free_bytes / tappet_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."}
+
+      # The nodes of a cell hold the same data, so their disks tend to fill together.
+      - alert: TappetDiskFilling
+        expr: |
+          tappet_disk_free_bytes / tappet_disk_size_bytes < 0.4
+            and predict_linear(tappet_disk_free_bytes[30m], 2 * 3600) <= 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "At this rate the disk of {{ $labels.instance }} is full within two hours."}

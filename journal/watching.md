@@ -18,6 +18,44 @@ A node reports its own replicas, and only totals for the cluster. A series for e
 Every node reports on the whole cluster, and one that is cut off believes that all the rest are down. So the alerts take
 the most hopeful node's word. `promtool test rules` shows that each of them can fire, and that such a node fires none.
 
+## One judgement
+
+Readiness, the metrics and the page each worked out a group's health from who was up, and `tappet status` from who answered
+heartbeats. A node with a full disk is up, and answers. An independent review filled the disks. Five nodes on 32 MiB memory file
+systems (`mount -t tmpfs -o size=32m`), with no client:
+
+| Disks full | Before | Now |
+|---|---|---|
+| two | `/readyz` 200 on all, no group at risk | 503 on those two, 61 groups at risk, and `/ok-to-stop` 503 on the other three |
+| five | "60 of 60 groups serve", exit 0 | "0 of 60", exit 1, every `/readyz` 503 |
+
+| Option | Verdict |
+|---|---|
+| Gossip each node's ailments, and count as before | Each new way to be sick needs a new case. It cannot see one bad link, a voter that is far behind, or a joint configuration |
+| Write a canary to each group every second | The truest answer to "can it commit?", and none to "how many can it lose?". An idle cluster would never stop writing |
+| The leader says it (`consensus/margin.go`) | Chosen. It already hears every acknowledgement, and already gossips a claim |
+
+The leader's main test names no cause: twice a second it notes the end of its log, and a voter that has not acknowledged that half
+a second later does not count. So too for rounds of confirmation. That covers hung disks, congested links and catching up alike. An idle log
+shows nothing, so a node also measures its free space each second, and says in its frames when there is none. A disk that hangs while
+nothing is written stays unseen; only the canary would find it.
+
+The word is a verdict, a number and a list of nodes, with no index or time in it. So it changes only when the group's health does, and
+a healthy cluster gossips no more often than before (`TestMarginIsSteadyUnderLoad`).
+
+**A wrong guess:** that a voter which cannot keep up stays behind. In the simulator, one behind a link with a fifth of the rate that it needed was
+level again after each snapshot. A script that asks until it hears yes would have found that moment. Now a late voter is no spare for 1.5 s.
+It still counts towards committing, or a group that had just recovered would be called stopped.
+
+**Torture** compares what every node says with the probes' writes, half a second at a time. The first version passed a build whose leaders
+ignored their voters' disks: it credited a write to the moment when it was sent, and those sent late in an outage wait and then succeed.
+
+**Readiness cannot be the signal for a restart.** With two of five dead, the other three must not be stopped. Were they unready for that, a load
+balancer would drop the only nodes that serve. So there are two questions, and `/ok-to-stop` is the second. Its test runs the script out of
+`docs/operating.md`, and keeps each node down until every group has taken a write without it.
+
+**At risk includes stopped.** The alerts take the lowest count, and a node that is cut off used to count no group at risk, since to it all had stopped.
+
 ## The status page
 
 A page that asked every node would show more, but would hang exactly when nodes do, and turn one viewer into 1,000

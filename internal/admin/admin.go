@@ -36,7 +36,7 @@ type Admin struct {
 	Progress func(string)
 }
 
-// Init founds a cluster on empty nodes, and returns once every group has a leader.
+// Init founds a cluster on empty nodes, and returns once every group can commit.
 func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement.Map, error) {
 	nodes := make([]placement.Node, len(addrs))
 	err := each(len(addrs), func(i int) error {
@@ -73,9 +73,9 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 
 	return m, a.await(ctx, addrs, func(o *cluster.Overview) (string, bool) {
 		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
-		led := count(o.Groups[1:], func(g cluster.GroupOverview) bool { return g.Leader != 0 })
-		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups have a leader", up, len(o.Nodes), led, groups),
-			led == groups && o.Groups[placement.Meta].Leader != 0
+		led := count(o.Groups[1:], func(g cluster.GroupOverview) bool { return g.Commits })
+		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),
+			led == groups && o.Groups[placement.Meta].Commits
 	})
 }
 

@@ -32,7 +32,7 @@ type NodeStatus struct {
 	Error   string                         `json:"error,omitempty"` // why it could not be asked
 }
 
-// GroupStatus is a group. The details are its leader's, and zero without one.
+// GroupStatus is a group. Its condition and the details are what its leader has just said, and zero without one.
 type GroupStatus struct {
 	cluster.GroupOverview
 	Voters   []placement.NodeID `json:"voters"`
@@ -42,8 +42,11 @@ type GroupStatus struct {
 	Lag      uint64             `json:"lag"` // of the follower furthest behind, in entries
 	Keys     int                `json:"keys"`
 	Bytes    int64              `json:"bytes"`
-	// Restoring means that the group is closed to clients until a restore has finished.
-	Restoring bool `json:"restoring,omitempty"`
+}
+
+// Serves reports whether every group, the map's included, would take a write.
+func (s *Status) Serves() bool {
+	return !slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !g.Serves() })
 }
 
 // Restoring counts the groups that are closed until a restore has finished.
@@ -59,6 +62,7 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 	}
 	s := &Status{o.Cluster, o.Version, o.Unsettled, make([]NodeStatus, len(o.Nodes)), make([]GroupStatus, len(o.Groups))}
 	for i, g := range o.Groups {
+		g.Condition = group.Condition{} // hearsay
 		s.Groups[i].GroupOverview = g
 	}
 	held := make([][]group.Status, len(o.Nodes))
@@ -99,8 +103,7 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 
 func (g *GroupStatus) ledBy(leader placement.NodeID, r group.Status, nodeLag map[placement.NodeID]uint64) {
 	g.Leader, g.Term, g.Voters, g.Learners = leader, r.Term, r.Voters, r.Learners
-	g.Commit, g.Keys, g.Bytes, g.Live, g.Lag = r.Commit, r.Keys, r.Bytes, 1, 0
-	g.Restoring = r.Restoring
+	g.Condition, g.Commit, g.Keys, g.Bytes, g.Live, g.Lag = r.Condition(), r.Commit, r.Keys, r.Bytes, 1, 0
 	for _, f := range r.Followers {
 		g.Lag, nodeLag[f.Node] = max(g.Lag, f.Lag), max(nodeLag[f.Node], f.Lag)
 		if f.Live && !slices.Contains(r.Learners, f.Node) {

@@ -91,7 +91,7 @@ func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
 	}
 	var leads []news.Claim
 	for g := range placement.GroupID(len(first.Groups)) {
-		leads = append(leads, news.Claim{Group: g, Term: 2})
+		leads = append(leads, news.Claim{Group: g, Term: 2, Condition: group.Condition{Margin: consensus.Margin{Commits: true}}})
 		store.status.Groups = append(store.status.Groups, group.Status{Status: consensus.Status{Group: g, Leader: m.admission.Self, Voting: true}})
 	}
 	m.gossip.Report(leads)

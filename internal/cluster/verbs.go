@@ -49,6 +49,7 @@ type GroupOverview struct {
 	Members   []placement.NodeID `json:"members"`
 	Moving    bool               `json:"moving,omitempty"`
 	Load      int                `json:"load"`
+	group.Condition
 }
 
 type verb = func(ctx context.Context, arg []byte) (any, error)
@@ -100,17 +101,17 @@ func (m *Member) identity() Identity {
 
 // Overview describes the cluster, or returns nil before the node belongs to one.
 func (m *Member) Overview() *Overview {
-	v := m.View()
-	if v == nil {
+	if m.View() == nil {
 		return nil
 	}
+	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Unsettled: v.Unsettled(), Load: m.Load()}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
-	for id, l := range liveLeads(m.gossip.News(), v) {
+	for id, l := range v.leads {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
 			ID: placement.GroupID(id), Leader: l.Node, Preferred: planned.Leader, Term: l.Term,
-			Members: planned.Members, Moving: planned.Moving(), Load: l.Load,
+			Members: planned.Members, Moving: planned.Moving(), Load: l.Load, Condition: l.Condition,
 		}
 		if g.ID != placement.Meta {
 			first, last := v.Map.SlotsOf(g.ID)

@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/view"
@@ -35,12 +33,12 @@ func (m *Member) watch(ctx context.Context) error {
 	return nil
 }
 
-// liveLeads is the lead of each group, with no leader and no load where the claimant is down.
+// liveLeads is the lead of each group, with no leader, load or condition where the claimant is down.
 func liveLeads(heard *news.News, v *placement.View) []news.Lead {
 	leads := heard.Leads()
 	for g, l := range leads {
 		if v.Peer(l.Node).Down {
-			leads[g].Node, leads[g].Load = 0, 0
+			leads[g].Node, leads[g].Load, leads[g].Condition = 0, 0, group.Condition{}
 		}
 	}
 	return leads
@@ -54,37 +52,4 @@ func (m *Member) Load() (load int) {
 		}
 	}
 	return load
-}
-
-// Ready returns nil if each of the node's groups has a leader that serves, and
-// counts this node's vote. Otherwise it says what is missing. While all nodes
-// are ready, any one of them can be stopped.
-func (m *Member) Ready() error {
-	if err := m.started(); err != nil {
-		return err
-	}
-	latest, self := m.gossip.News(), m.admission.Self
-	heard := latest.Leads()
-	held := map[placement.GroupID]group.Status{}
-	for _, r := range m.store.Status().Groups {
-		held[r.Group] = r
-	}
-	for id, g := range latest.Map.Groups {
-		r := held[placement.GroupID(id)]
-		switch {
-		case !g.Has(self) || g.Moving():
-		case r.Waiting != "":
-			return fmt.Errorf("group %d waits %s", id, r.Waiting)
-		case !r.Voting || r.Leader == 0 || r.Leader != heard[id].Node:
-			return fmt.Errorf("group %d has no leader", id)
-		case r.Changing:
-			return fmt.Errorf("group %d is changing its voters", id)
-		}
-	}
-	for _, r := range held {
-		if r.Restoring {
-			return errors.New("the cluster is being restored, and serves once 'tappet restore' has finished")
-		}
-	}
-	return nil
 }

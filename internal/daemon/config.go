@@ -49,10 +49,11 @@ type world struct {
 	dial  func(ctx context.Context, addr string) (net.Conn, error)
 	fs    wal.FS
 	clock node.Clock
+	gauge node.Gauge
 }
 
 func realWorld(peers net.Listener) world {
-	return world{peers, tcp.Dial, wal.OS{}, node.RealClock}
+	return world{peers, tcp.Dial, wal.OS{}, node.RealClock, node.RealGauge}
 }
 
 // misbehave is for tests of the store under faults, and for nothing else.
@@ -61,6 +62,7 @@ func (w *world) misbehave(ctx context.Context, c *Config) error {
 	in, err := fault.Follow(ctx, c.FaultsFile)
 	if err == nil {
 		w.dial, w.fs, w.clock = in.Network(w.dial), in.Disk(w.fs, c.Dir), in.Clock(w.clock)
+		w.gauge = in.Gauge(w.gauge)
 	}
 	return err
 }

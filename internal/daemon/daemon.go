@@ -142,7 +142,7 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	c := d.config
 	n, err := openWhenThereIsRoom(ctx, node.Config{
 		Dir: c.Dir, WitnessDir: c.WitnessDir, Self: admission.Self, Map: admission.Map, Found: admission.Found,
-		Listener: d.member.Streams(), Dial: d.member.DialStream, FS: d.world.fs, Clock: d.world.clock,
+		Listener: d.member.Streams(), Dial: d.member.DialStream, FS: d.world.fs, Clock: d.world.clock, Gauge: d.world.gauge,
 		Leases: c.Leases, LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Log: c.Log,
 	})
 	if n == nil {

@@ -11,7 +11,7 @@ import (
 
 // serveHTTP answers the monitoring port, which changes nothing, until ctx ends.
 func (d *daemon) serveHTTP(ctx context.Context, listener net.Listener) error {
-	watcher := monitor.New(d.sample, d.ready)
+	watcher := monitor.New(d.sample, d.ready, d.member.OKToStop)
 	go watcher.Run(ctx, d.server.Stats, d.member.Load)
 
 	s := &http.Server{Handler: watcher, ReadHeaderTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute}

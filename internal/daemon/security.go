@@ -55,6 +55,7 @@ func (d *daemon) guardHTTP(s *http.Server, listener net.Listener) net.Listener {
 	mux := http.NewServeMux()
 	mux.Handle("/healthz", s.Handler)
 	mux.Handle("/readyz", s.Handler)
+	mux.Handle("/ok-to-stop", s.Handler)
 	mux.Handle("/", credentials.RequireUser(s.Handler))
 	s.Handler = mux
 	return credentials.HTTPPort().Listener(listener)

@@ -208,7 +208,7 @@ func TestThreeRebootedNodesWaitForAVouch(t *testing.T) {
 	awaitStatus(t, back[0], func(s *admin.Status) bool { return s.Nodes[1].Up && s.Nodes[2].Up })
 	time.Sleep(2 * time.Second) // time for an election, if they would hold one
 	out, err := c.Tappet(t.Context(), "status", back[0].Addr)
-	noError(t, err)
+	failWith(t, err, "exit status 1")
 	if !strings.Contains(string(out), "tappet node vouch") || !strings.Contains(string(out), " 0 of 6 groups serve") {
 		t.Fatalf("status says:\n%s", out)
 	}

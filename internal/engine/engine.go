@@ -92,6 +92,7 @@ type Engine struct {
 	storage
 	health health.Monitor
 	unfit  string // as last logged
+	space  Space
 }
 
 type hosted struct {
@@ -250,13 +251,17 @@ type Status struct {
 	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
 	SyncTime time.Duration `json:"sync_time"` // spent on them
 	Lateness time.Duration `json:"lateness"`  // of its recent ticks, on average
+	Disk     Space         `json:"disk"`
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.health.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.health.Lateness()}
+	s.Disk = e.space
 	for _, h := range e.replicas {
-		s.Groups = append(s.Groups, h.Status())
+		g := h.Status()
+		g.OutOfMemory = e.full() && h.id != placement.Meta
+		s.Groups = append(s.Groups, g)
 	}
 	return s
 }

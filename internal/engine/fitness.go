@@ -10,6 +10,24 @@ import (
 // stepsPerNode is how many steps it takes a node to give away its share of the groups.
 const stepsPerNode = 12
 
+// freeBytesMin is the least room in which a large write is sure to fit.
+const freeBytesMin = 2 << 20
+
+// Space is that of the file system under a node's directory; the zero value if it is unknown.
+type Space struct {
+	FreeBytes int64 `json:"free_bytes"`
+	SizeBytes int64 `json:"size_bytes"`
+}
+
+// Full reports whether the next write may well fail.
+func (s Space) Full() bool { return s.SizeBytes > 0 && s.FreeBytes < freeBytesMin }
+
+// SetSpace tells the engine how much room its disk has.
+func (e *Engine) SetSpace(s Space) {
+	e.space = s
+	e.health.SetFull(s.Full())
+}
+
 // tickHealth does what package health orders.
 func (e *Engine) tickHealth() {
 	var unsynced time.Duration

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/wal"
 )
 
@@ -16,6 +18,17 @@ import (
 // loses them, as a power cut would.
 func (in *Injector) Disk(real wal.FS, dir string) wal.FS {
 	return disk{real, in, filepath.Clean(dir) + string(filepath.Separator)}
+}
+
+// Gauge returns a gauge that finds no room while the disk is full.
+func (in *Injector) Gauge(real node.Gauge) node.Gauge {
+	return func(dir string) engine.Space {
+		space := real(dir)
+		if in.current.Load().DiskFull {
+			space.FreeBytes = 0
+		}
+		return space
+	}
 }
 
 type disk struct {

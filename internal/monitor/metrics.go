@@ -44,6 +44,10 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("lateness_seconds", "How late the node's timer has lately been, on average: what a request waits for the CPU.", s.Node.Lateness.Seconds())
 	out.gauge("data_bytes", "Keys, values and retry records in all of the node's replicas.", float64(s.Node.Bytes))
 	out.gauge("data_limit_bytes", "The memory limit on tappet_data_bytes; 0 for none.", float64(s.MemoryBytesMax))
+	if disk := s.Node.Disk; disk.SizeBytes > 0 {
+		out.gauge("disk_free_bytes", "Room left on the file system of the node's directory.", float64(disk.FreeBytes))
+		out.gauge("disk_size_bytes", "The size of that file system.", float64(disk.SizeBytes))
+	}
 	metrics <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),
 		s.Node.Syncs, s.Node.SyncTime.Seconds(), nil)
 	for _, r := range s.Node.Groups {
@@ -55,9 +59,12 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("cluster_nodes", nodes, float64(len(c.nodes)-len(c.down)), "state", "up")
 	out.gauge("cluster_nodes", nodes, float64(len(c.down)), "state", "down")
 	for _, h := range []health{whole, degraded, stopped} {
-		out.gauge("cluster_groups", "The cluster's groups, as this node has heard.", float64(len(c.groups[h])), "state", string(h))
+		groups := c.groups(func(g group.Condition) bool { return healthOf(g) == h })
+		out.gauge("cluster_groups", "The cluster's groups, by what this node has heard from their leaders. Stopped ones would not take a write.",
+			float64(len(groups)), "state", string(h))
 	}
-	out.gauge("cluster_groups_at_risk", "Degraded groups that one more failure would stop.", float64(len(c.brink)))
+	out.gauge("cluster_groups_at_risk", "Groups that could not commit after one more failure, or cannot already.", float64(len(c.groups(group.Condition.AtRisk))))
+	out.gauge("cluster_spare_nodes", "How many more nodes could fail, whichever they are; -1 if some group cannot commit.", float64(c.spare()))
 	out.gauge("cluster_groups_unsettled", "Groups that are moving between nodes, or have yet to.", float64(s.Cluster.Unsettled))
 }
 

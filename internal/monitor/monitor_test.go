@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/server"
 )
@@ -37,16 +38,36 @@ func sampleOf(nodes, groups int, down ...placement.NodeID) Sample {
 			if g.Members = append(g.Members, n.ID); n.Up && g.Leader == 0 {
 				g.Leader, n.Leads, n.Load = n.ID, n.Leads+1, n.Load+g.Load
 			}
+			if !n.Up {
+				g.Lacks = append(g.Lacks, n.ID)
+			}
 		}
+		g.Commits, g.Spare = len(g.Lacks) <= 2, max(0, 2-len(g.Lacks))
 		s.Cluster.Groups = append(s.Cluster.Groups, g)
 	}
 	s.Node.Groups = []group.Status{{Status: consensus.Status{Group: 1}}}
+	s.Node.Disk = engine.Space{FreeBytes: 50e9, SizeBytes: 100e9}
 	return s
 }
 
+// allUpBut describes five nodes that are up, whose leaders all say the same.
+func allUpBut(m consensus.Margin) Sample {
+	s := sampleOf(5, 60)
+	for i := range s.Cluster.Groups {
+		s.Cluster.Groups[i].Margin = m
+	}
+	return s
+}
+
+var (
+	twoAiling   = consensus.Margin{Commits: true, Lacks: []placement.NodeID{1, 2}}
+	threeAiling = consensus.Margin{Lacks: []placement.NodeID{1, 2, 3}}
+)
+
 func get(s Sample, path string) (status int, body string) {
 	response := httptest.NewRecorder()
-	New(func() Sample { return s }, func() error { return s.Unready }).ServeHTTP(response, httptest.NewRequest("GET", path, nil))
+	unready := func() error { return s.Unready }
+	New(func() Sample { return s }, unready, unready).ServeHTTP(response, httptest.NewRequest("GET", path, nil))
 	return response.Code, response.Body.String()
 }
 
@@ -58,21 +79,49 @@ func TestPageSaysWhatIsWrong(t *testing.T) {
 	}
 	for want, s := range map[string]Sample{
 		"All is well": sampleOf(5, 60),
-		"Node n2 is down. Every group still serves.":                   sampleOf(5, 60, 2),
-		"Nodes n1 and n2 are down. One more failure would stop groups": sampleOf(5, 60, 1, 2),
-		"Groups 1, 2, 3, 4, 5, 6 and 54 more cannot serve":             sampleOf(5, 60, 1, 2, 3),
-		"It may be the one that is cut off":                            sampleOf(5, 60, 1, 2, 3, 4),
-		"This node serves no data yet: it is starting.":                {Unready: errors.New("it is starting")},
-		"Group 7 cannot serve":                                         with(func(s *Sample) { s.Cluster.Groups[7].Leader = 0 }),
-		"so nodes cannot join or leave":                                with(func(s *Sample) { s.Cluster.Groups[0].Leader = 0 }),
-		"has used 95% of its memory limit":                             with(func(s *Sample) { s.Node.Bytes, s.MemoryBytesMax = 95, 100 }),
-		"is at its memory limit":                                       with(func(s *Sample) { s.Node.Bytes, s.MemoryBytesMax = 100, 100 }),
-		"In group 1, this node waits to catch up.":                     with(func(s *Sample) { s.Node.Groups[0].Waiting = "to catch up" }),
-		"&lt;script&gt; is down":                                       with(func(s *Sample) { s.Cluster.Nodes[0].Name, s.Cluster.Nodes[0].Up = "<script>", false }),
+		"Node n2 is down. Every group still serves.":        sampleOf(5, 60, 2),
+		"Nodes n1 and n2 are down.":                         sampleOf(5, 60, 1, 2),
+		"One more failure would stop groups 0, 1":           sampleOf(5, 60, 1, 2),
+		"One more failure would stop groups":                allUpBut(twoAiling),
+		"Nodes n1 and n2 are ailing":                        allUpBut(twoAiling),
+		">0 of 60</b> groups serving":                       allUpBut(threeAiling),
+		"Group 7 refuses writes that add data":              with(func(s *Sample) { s.Cluster.Groups[7].OutOfMemory = true }),
+		"is being restored":                                 with(func(s *Sample) { s.Cluster.Groups[7].Restoring = true }),
+		"disk has only 9.0 GB free":                         with(func(s *Sample) { s.Node.Disk.FreeBytes = 9e9 }),
+		"disk is full":                                      with(func(s *Sample) { s.Node.Disk.FreeBytes = 0 }),
+		"Groups 1, 2, 3, 4, 5, 6 and 54 more cannot commit": sampleOf(5, 60, 1, 2, 3),
+		"It may be the one that is cut off":                 sampleOf(5, 60, 1, 2, 3, 4),
+		"This node serves no data yet: it is starting.":     {Unready: errors.New("it is starting")},
+		"Group 7 cannot commit":                             with(func(s *Sample) { s.Cluster.Groups[7].Condition = group.Condition{} }),
+		"so nodes cannot join or leave":                     with(func(s *Sample) { s.Cluster.Groups[0].Condition = group.Condition{} }),
+		"has used 95% of its memory limit":                  with(func(s *Sample) { s.Node.Bytes, s.MemoryBytesMax = 95, 100 }),
+		"is at its memory limit":                            with(func(s *Sample) { s.Node.Bytes, s.MemoryBytesMax = 100, 100 }),
+		"In group 1, this node waits to catch up.":          with(func(s *Sample) { s.Node.Groups[0].Waiting = "to catch up" }),
+		"&lt;script&gt; is down":                            with(func(s *Sample) { s.Cluster.Nodes[0].Name, s.Cluster.Nodes[0].Up = "<script>", false }),
 	} {
 		status, page := get(s, "/")
 		if status != 200 || !strings.Contains(page, want) || want != "All is well" && strings.Contains(page, "All is well") {
 			t.Errorf("want %q, got status %d and %q", want, status, regexp.MustCompile(`class="problem .*`).FindAllString(page, -1))
+		}
+	}
+}
+
+func TestMetricsRepeatWhatLeadersSay(t *testing.T) {
+	for _, c := range []struct {
+		sample                 Sample
+		stopped, atRisk, spare int
+	}{
+		{sampleOf(5, 60), 0, 0, 2},
+		{sampleOf(5, 60, 2), 0, 0, 1},
+		{allUpBut(twoAiling), 0, 61, 0},
+		{allUpBut(threeAiling), 61, 61, -1},
+		{allUpBut(consensus.Margin{}), 61, 61, -1}, // as a node that is cut off has it
+	} {
+		_, metrics := get(c.sample, "/metrics")
+		for name, want := range map[string]int{`groups{state="stopped"}`: c.stopped, "groups_at_risk": c.atRisk, "spare_nodes": c.spare} {
+			if line := fmt.Sprintf("\ntappet_cluster_%s %d\n", name, want); !strings.Contains(metrics, line) {
+				t.Errorf("with %+v, there is no %q", c.sample.Cluster.Groups[1].Condition, line)
+			}
 		}
 	}
 }

@@ -65,9 +65,9 @@ type page struct {
 	Problems   []problem
 	Charts     []chart
 
-	NodesUp, GroupsServing int
+	NodesUp, GroupsServing, Spare int
 
-	Nodes   []nodeRow   // those that are down, then the busiest
+	Nodes   []nodeRow   // those that are down or ailing, then the busiest
 	Cells   [][]nodeRow // all nodes, if Nodes leaves some out
 	Groups  []groupRow  // all that have keys
 	Busiest []groupRow
@@ -94,20 +94,19 @@ func newPage(s Sample, t *trend) *page {
 		Problems: problems(&s, c, t.latest()), Charts: t.charts(), NodesUp: len(c.nodes) - len(c.down),
 	}
 	if s.Self != 0 {
-		p.addNodes()
+		p.addNodes(c)
 		p.addGroups(c)
+		p.Spare = max(0, c.spare())
 	}
 	return p
 }
 
-func (p *page) addNodes() {
+var urgency = map[health]int{degraded: 1, stopped: 2}
+
+func (p *page) addNodes(c *census) {
 	most := slices.MaxFunc(p.Cluster.Nodes, func(a, b cluster.NodeOverview) int { return a.Load - b.Load }).Load
 	for _, n := range p.Cluster.Nodes {
-		row := nodeRow{n, whole, 100 * n.Load / max(most, 1)}
-		if !n.Up {
-			row.Health = stopped
-		}
-		p.Nodes = append(p.Nodes, row)
+		p.Nodes = append(p.Nodes, nodeRow{n, c.healthOf(n), 100 * n.Load / max(most, 1)})
 	}
 	if len(p.Nodes) <= nodeRowsMax {
 		return
@@ -116,18 +115,14 @@ func (p *page) addNodes() {
 	for _, n := range p.Nodes {
 		p.Cells[n.Cell] = append(p.Cells[n.Cell], n)
 	}
-	slices.SortStableFunc(p.Nodes, func(a, b nodeRow) int { return cmp.Or(cmp.Compare(bit(a.Up), bit(b.Up)), b.Load-a.Load) })
+	slices.SortStableFunc(p.Nodes, func(a, b nodeRow) int { return cmp.Or(urgency[b.Health]-urgency[a.Health], b.Load-a.Load) })
 	p.Nodes = p.Nodes[:nodeRowsMax]
 }
 
 func (p *page) addGroups(c *census) {
 	most := slices.MaxFunc(p.Cluster.Groups, func(a, b cluster.GroupOverview) int { return a.Load - b.Load }).Load
-	restoring := p.restoring()
 	for _, g := range p.Cluster.Groups[1:] {
-		row := groupRow{g, c.health[g.ID], cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load / max(most, 1)}
-		if restoring[g.ID] {
-			row.Health = stopped
-		}
+		row := groupRow{g, healthOf(g.Condition), cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load / max(most, 1)}
 		p.Groups = append(p.Groups, row)
 		if row.Health != stopped {
 			p.GroupsServing++

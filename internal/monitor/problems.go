@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -31,13 +34,20 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		return all
 	}
 
-	if len(s.restoring()) > 0 {
+	halted := c.groups(func(g group.Condition) bool { return !g.Commits })
+	mapHalted := len(halted) > 0 && halted[0] == placement.Meta
+	if mapHalted {
+		halted = halted[1:]
+	}
+	if len(c.groups(func(g group.Condition) bool { return g.Restoring })) > 0 {
 		say(stopped, "The cluster is being restored, and serves once 'tappet restore' has finished. If that has stopped, run it again.")
 	}
-	stoppedData := slices.DeleteFunc(slices.Clone(c.groups[stopped]), func(g placement.GroupID) bool { return g == placement.Meta })
-	if len(stoppedData) > 0 {
-		say(stopped, "%s cannot serve, for lack of a leader or a majority. An election takes a few seconds; past that, start the nodes that are down.",
-			several("Group", stoppedData))
+	if len(halted) > 0 {
+		say(stopped, "%s cannot commit, for lack of a leader or of a majority that can store. An election takes a few seconds; past that, see to the nodes that are down or ailing.",
+			several("Group", halted))
+	}
+	if full := c.groups(func(g group.Condition) bool { return g.OutOfMemory }); len(full) > 0 {
+		say(stopped, "%s %s writes that add data, for lack of memory.", several("Group", full), plural(len(full), "refuses", "refuse"))
 	}
 	if 2*len(c.down) > len(c.nodes) {
 		say(stopped, "This node hears from only %d of %d. It may be the one that is cut off: compare another node's page.", len(c.nodes)-len(c.down), len(c.nodes))
@@ -50,19 +60,28 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	} else if limit > 0 && used >= limit/10*9 {
 		say(degraded, "This node has used %d%% of its memory limit. At 100%% it will refuse writes that add data.", 100*used/limit)
 	}
+	if disk := s.Node.Disk; disk.Full() {
+		say(stopped, "This node's disk is full. Make room, and it goes on by itself.")
+	} else if disk.FreeBytes < disk.SizeBytes/10 {
+		say(degraded, "This node's disk has only %s free.", humanize.Bytes(uint64(disk.FreeBytes)))
+	}
 
+	if brink := c.groups(func(g group.Condition) bool { return g.Commits && g.AtRisk() }); len(brink) > 0 {
+		say(degraded, "One more failure would stop %s.", several("group", brink))
+	}
 	if len(c.down) > 0 {
 		text := fmt.Sprintf("%s %s down.", several("Node", c.down), plural(len(c.down), "is", "are"))
-		switch {
-		case len(c.brink) > 0:
-			text += fmt.Sprintf(" One more failure would stop %s.", several("group", c.brink))
-		case len(stoppedData) == 0 && len(s.restoring()) == 0:
+		if len(c.groups(group.Condition.Serves)) == len(c.Groups) {
 			text += " Every group still serves."
 		}
 		say(degraded, "%s Restart what is down or, if it is gone for good, run 'tappet node remove'.", text)
 	}
-	if len(stoppedData) < len(c.groups[stopped]) {
-		say(degraded, "The group that holds the cluster's map has no leader, so nodes cannot join or leave.")
+	if n := len(c.ailing); n > 0 {
+		say(degraded, "%s %s ailing: up, but behind, out of touch, or with a full or stalled disk. Groups cannot count on %s.",
+			several("Node", c.ailing), plural(n, "is", "are"), plural(n, "it", "them"))
+	}
+	if mapHalted {
+		say(degraded, "The group that holds the cluster's map cannot commit, so nodes cannot join or leave.")
 	}
 	if s.Node.Unfit != "" {
 		say(degraded, "This node avoids leading, because %s.", s.Node.Unfit)

@@ -60,6 +60,7 @@ type Config struct {
 	Dial     func(context.Context, placement.NodeID) (net.Conn, error)
 	FS       wal.FS // nil for the real one
 	Clock    Clock  // nil for the real one
+	Gauge    Gauge  // nil for the real one
 
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default
@@ -76,7 +77,7 @@ type Node struct {
 	inbox     inbox
 	appender  appender
 	aside     aside
-	status    atomic.Pointer[engine.Status]
+	status    atomic.Pointer[datedStatus]
 
 	ctx     context.Context // ends with Run
 	stop    context.CancelCauseFunc
@@ -90,6 +91,9 @@ func Open(c Config) (*Node, error) {
 	}
 	if c.Clock == nil {
 		c.Clock = RealClock
+	}
+	if c.Gauge == nil {
+		c.Gauge = RealGauge
 	}
 	if c.WitnessDir == "" {
 		c.WitnessDir = defaultWitnessDir()
@@ -119,7 +123,8 @@ func Open(c Config) (*Node, error) {
 		Self: c.Self, Map: c.Map, World: world{n}, Stored: stored, LastBatch: d.LastBatch(), Found: c.Found, Leases: c.Leases,
 		LogBytesMin: c.LogBytesMin, MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
-	n.status.Store(n.engine.Status())
+	n.engine.SetSpace(c.Gauge(c.Dir))
+	n.describe()
 	return n, nil
 }
 
@@ -144,6 +149,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.workers.Go(n.appendLoop)
 	n.workers.Go(n.logWaits)
 	n.workers.Go(n.tidy)
+	n.workers.Go(n.watchSpace)
 	n.loop()
 	for _, req := range n.inbox.close() {
 		req.Answer(group.Busy, 0)
@@ -172,7 +178,7 @@ func (n *Node) loop() {
 		e.Flush()
 
 		if now.Monotonic >= statusDue {
-			n.status.Store(e.Status())
+			n.describe()
 			statusDue = now.Monotonic + statusInterval
 		}
 	}
@@ -239,9 +245,6 @@ func (n *Node) SetMap(m *placement.Map) { n.inbox.addEvent(func(e *engine.Engine
 
 // Vouch takes an operator's word that this node's disk has forgotten nothing.
 func (n *Node) Vouch() { n.inbox.addEvent((*engine.Engine).Vouch) }
-
-// Status returns a recent description, which must not be changed.
-func (n *Node) Status() *engine.Status { return n.status.Load() }
 
 // Drain hands over the groups that the node leads. It returns when that is
 // done, when nobody is there to take them, or when ctx ends.

@@ -75,7 +75,8 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 		c.spread(m, stored) // its writer may have died before telling anyone
 	}
 	latest := c.host.News()
-	if latest.Map.Version == 1 && slices.Contains(latest.Leads(), news.Lead{}) {
+	unclaimed := func(l news.Lead) bool { return l.Node == 0 }
+	if latest.Map.Version == 1 && slices.ContainsFunc(latest.Leads(), unclaimed) {
 		return u.fail(errForming) // a founder that heard of version 2 first would not create its replicas
 	}
 	next := latest.Map.Next()

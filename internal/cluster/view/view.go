@@ -109,7 +109,8 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 			w.meters[r.Group] = m
 		}
 		m.measure(r.Ops, now)
-		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: placement.Sighting{Arrived: r.Arrived, Load: m.load}})
+		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load}
+		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: seen, Condition: r.Condition()})
 	}
 	return claims
 }

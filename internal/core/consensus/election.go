@@ -122,6 +122,7 @@ func (r *Replica) setLeader(leader membership.ID) {
 	case leader == r.id && r.lead == nil:
 		r.logger().Debug("leads")
 		r.lead = &leadership{term: r.term, leases: r.host.Health(r.host.Self()).Leases}
+		r.lead.demands = demands{r.demand(), r.demand()}
 		r.trackFollowers()
 	case leader == 0 && r.vote != 0 && r.term != r.settledTerm:
 		// It has just voted, for itself or for another.

@@ -21,6 +21,7 @@ type leadership struct {
 	ticks     int
 	followers []follower
 	acks      recovery.Tally
+	demands   demands // see margin.go
 
 	stalledAt    uint64 // the commit index, as of the last tick
 	stalledTicks int
@@ -42,6 +43,8 @@ type follower struct {
 	promised      uint64 // the latest that it confirmed with a promise; see lease.go
 	quietTicks    int
 	goal          uint64 // a learner that has the log up to here has caught up
+
+	probationUntil int // a tick; see margin.go
 }
 
 // follower returns nil unless this replica leads and id is another member.
@@ -156,6 +159,7 @@ func (r *Replica) onlyAnnouncesCommit(to membership.ID) bool {
 func (r *Replica) tickLeader() {
 	l := r.lead
 	l.ticks++
+	r.tickDemands()
 	if l.ticks == 1 {
 		// Fall in step with the host's other groups, so that their heartbeats share a frame.
 		for range (r.host.Ticks() - 1) % heartbeatTicks {

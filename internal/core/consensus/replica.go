@@ -56,6 +56,7 @@ type Host interface {
 type Health struct {
 	Linked  bool  // messages get through, both ways
 	Stores  bool  // its disk takes writes, as far as was last heard
+	Full    bool  // its disk has no room, though no write may have found that out
 	Fit     bool  // it is linked, and has no reason to avoid leading
 	Leaving bool  // it is shutting down; known only of the host itself
 	Steady  bool  // it has been fit for a while

@@ -29,6 +29,7 @@ type Status struct {
 	// Settled means that the group is where this node's map wants it, and has no learners.
 	Settled   bool       `json:"settled"`
 	Followers []Follower `json:"followers,omitempty"` // known to the leader only
+	Margin    Margin     `json:"margin,omitzero"`     // likewise
 	// Waiting says, in words, why the replica does not count yet.
 	Waiting string `json:"waiting,omitempty"`
 }
@@ -47,6 +48,7 @@ func (r *Replica) Status() Status {
 		Group: r.group, Leader: r.Leader(), Serving: r.Serving(), Voting: sound && c.Votes(r.id), Doubted: !sound,
 		Term: r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
 		Voters: membership.Nodes(c.Voters), Learners: membership.Nodes(c.Learners), Changing: c.Changing(), Waiting: r.waitingFor(),
+		Margin: r.margin(),
 	}
 	if c.Arrived() {
 		s.Arrived = c.Target.Epoch

@@ -159,6 +159,8 @@ type Status struct {
 	consensus.Status
 	Contents
 	Counts
+	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
+	OutOfMemory bool `json:"out_of_memory,omitempty"`
 }
 
 // Counts only rise, for as long as the process lives.
@@ -169,7 +171,7 @@ type Counts struct {
 
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
-	return Status{g.replica.Status(), g.contents, g.counts}
+	return Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts}
 }
 
 // Stored is a group as read from the disk.

@@ -72,6 +72,7 @@ type Monitor struct {
 	restUntil int           // a tick; 0 if it has had no need
 	cutOff    bool
 	leaving   bool
+	full      bool
 }
 
 // recent is the last few samples of a delay. Even the best of them is slow only if the delay lasts.
@@ -88,6 +89,9 @@ func (r *recent) best() time.Duration { return slices.Min(r.samples[:]) }
 
 // Synced notes how long a sync took.
 func (m *Monitor) Synced(took time.Duration) { m.syncs.add(took) }
+
+// SetFull says whether the disk is out of room. That is only passed on: the node goes on until a write fails.
+func (m *Monitor) SetFull(full bool) { m.full = full }
 
 // Leave has the node avoid leading from now on.
 func (m *Monitor) Leave() { m.leaving = true }
@@ -182,13 +186,13 @@ func (m *Monitor) welcome() int {
 
 // Own returns the health of this node.
 func (m *Monitor) Own() consensus.Health {
-	return consensus.Health{Linked: true, Stores: m.delays[disk] < stall, Fit: m.Unfit() == "", Leaving: m.leaving}
+	return consensus.Health{Linked: true, Stores: m.delays[disk] < stall, Full: m.full, Fit: m.Unfit() == "", Leaving: m.leaving}
 }
 
 // Of returns the health of another node.
 func (m *Monitor) Of(node placement.NodeID) consensus.Health {
 	p := m.peer(node)
-	h := consensus.Health{Linked: p.linked(), Stores: p.delays[disk] < stall, Fit: p.linked() && p.fit, Welcome: p.welcome}
+	h := consensus.Health{Linked: p.linked(), Stores: p.delays[disk] < stall, Full: p.full, Fit: p.linked() && p.fit, Welcome: p.welcome}
 	h.Steady = h.Fit && p.fitTicks >= steadyTicks
 	return h
 }

@@ -23,6 +23,7 @@ type Report struct {
 	strain   time.Duration
 	delays   delays
 	hearsYou bool
+	full     bool
 	// sent is by the sender's clock, and echo by the receiver's: the last sent that
 	// was heard, plus how long ago. They time the way that the node's messages really go.
 	sent, echo time.Duration
@@ -30,7 +31,7 @@ type Report struct {
 
 // Append appends the encoding of r to b.
 func (r Report) Append(b []byte) []byte {
-	b = wire.AppendUints(b, wire.Bit(r.fit), uint64(r.welcome), wire.Bit(r.hearsYou))
+	b = wire.AppendUints(b, wire.Bit(r.fit), uint64(r.welcome), wire.Bit(r.hearsYou), wire.Bit(r.full))
 	for _, d := range append(r.delays[:], r.strain, r.sent, r.echo) {
 		b = wire.AppendUints(b, uint64(d))
 	}
@@ -39,7 +40,7 @@ func (r Report) Append(b []byte) []byte {
 
 // DecodeReport is the inverse of Report.Append.
 func DecodeReport(d *wire.Decoder) Report {
-	r := Report{fit: d.Bool(), welcome: int(d.Uint()), hearsYou: d.Bool()}
+	r := Report{fit: d.Bool(), welcome: int(d.Uint()), hearsYou: d.Bool(), full: d.Bool()}
 	for _, field := range []*time.Duration{&r.delays[cpu], &r.delays[disk], &r.delays[network], &r.strain, &r.sent, &r.echo} {
 		*field = time.Duration(d.Uint())
 	}
@@ -87,7 +88,7 @@ func (l *links) SetPeers(neighbours, cell []placement.NodeID) {
 // ReportTo returns what to tell a peer now.
 func (m *Monitor) ReportTo(node placement.NodeID, now time.Duration) Report {
 	p := m.peer(node)
-	r := Report{fit: m.Unfit() == "", welcome: m.welcome(), strain: m.strain, delays: m.delays, hearsYou: p.heard(), sent: now}
+	r := Report{fit: m.Unfit() == "", welcome: m.welcome(), strain: m.strain, delays: m.delays, hearsYou: p.heard(), full: m.full, sent: now}
 	if p.sent != 0 {
 		r.echo = p.sent + now - p.heardAt
 	}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -30,6 +31,11 @@ type Claim struct {
 	Group placement.GroupID `json:"group"`
 	Term  uint64            `json:"term"`
 	placement.Sighting
+	group.Condition
+}
+
+func (c Claim) equal(d Claim) bool {
+	return c.Group == d.Group && c.Term == d.Term && c.Sighting == d.Sighting && c.Condition.Equal(d.Condition)
 }
 
 // News is all that a node has heard. It is immutable.
@@ -115,7 +121,7 @@ func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 	if last == nil || last.Seq != b.seq {
 		return false
 	}
-	return last.Succeeds == b.succeeds && slices.Equal(last.Hears, linked) && slices.Equal(last.Leads, claims)
+	return last.Succeeds == b.succeeds && slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
 }
 
 // Say makes this node's next report.

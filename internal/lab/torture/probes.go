@@ -96,7 +96,11 @@ func (s *scene) keepCounting(c *client.Client, g *probedGroup) {
 	k, served := counter{key: g.key("count")}, time.Now()
 	for last := false; !last; pause.For(s.probing, countEvery) {
 		last = s.probing.Err() != nil
+		sent := time.Now()
 		done := s.increment(c, &k)
+		if done {
+			g.signals.wrote(sent, time.Now())
+		}
 		if done || last {
 			outage := s.noMajority.longestOutside(served, time.Now())
 			s.promises.available.check(done && outage <= outageMax, "no write to %s succeeded for %v", k.key, outage)
@@ -233,6 +237,9 @@ func (s *scene) judge(m *member, q query, reply resp.Value, own map[*probedGroup
 	if q.kind == readCount {
 		p.fresh.check(value >= q.count, "%s read %d from %s after %d was acknowledged", m.Name, value, q.group.key("count"), q.count)
 		return
+	}
+	if q.kind == incrOwn {
+		q.group.signals.wrote(q.sent, now)
 	}
 	before := own[q.group]
 	p.ordered.check(value > before || value == before && q.kind == readOwn,

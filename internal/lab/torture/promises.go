@@ -38,6 +38,7 @@ func (p Promise) Verdict() string {
 type promises struct {
 	linearizable, soldOnce, durable, once, fresh, minority, available tally
 	notEarly, notLate, ordered, badDisk, recovers, thorough           tally
+	truthful, ownWord                                                 tally
 }
 
 // A tally gathers the checks of one promise from many goroutines.
@@ -86,6 +87,7 @@ func (p *promises) list(r *Report) []Promise {
 		p.notLate.state("A healthy group ends a hold within 1 s", "%d holds, at most %v late; during faults, %v", p.notLate.Checks, p.notLate.worst, p.notEarly.worst),
 		p.ordered.state("Pipelined commands keep their order", "%d replies", p.ordered.Checks),
 		p.badDisk.state("A node with a bad disk stops leading", "%d slow, hung, full or failing disks", p.badDisk.Checks),
+		p.truthful.state("The health signals tell the truth", "a leader's word was wrong for at most %v, and any node's for %v", p.ownWord.worst, p.truthful.worst),
 		p.recovers.state("Every node recovers with no operator", "whole again after %d episodes, within %v of the last fault's end", p.recovers.Checks, p.recovers.worst),
 		p.thorough.state("The faults bit, and the load ran", "%d of %d faults bit; %d of %d requests were answered",
 			r.bitten(), len(r.Strikes), r.Load.Answered(), r.Load.Answered()+r.Load.Failed()),

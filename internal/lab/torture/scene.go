@@ -53,6 +53,8 @@ type probedGroup struct {
 	tag    string                 // puts a key in the group
 	leader atomic.Pointer[member] // who last served it
 	count  atomic.Int64           // its counter's last acknowledged value
+
+	signals signals
 }
 
 func (g *probedGroup) key(name string) string { return "{" + g.tag + "}:" + name }
@@ -68,6 +70,7 @@ func (s *scene) admit(n *lab.Node) *member {
 	// Reads have a connection to themselves, or they would wait safely behind a write that cannot commit.
 	s.probes.Go(func() { s.question(ctx, m, readCount) })
 	s.probes.Go(func() { s.question(ctx, m, incrOwn, readOwn, incrOwn) })
+	s.probes.Go(func() { s.readSignals(ctx, m) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.members = append(s.members, m)

@@ -199,6 +199,9 @@ func (s *scene) weigh(ctx context.Context, run *load.Run, report *Report) error 
 	report.Load = run.Report()
 	answered, failed := report.Load.Answered(), report.Load.Failed()
 	p.weighEffort(report, answered, failed)
+	for _, g := range s.groups {
+		g.signals.weigh(g.tag, p)
+	}
 
 	plan.Progress("Checking the history of %d requests ...", answered+failed)
 	err := run.Audit()

@@ -7,6 +7,9 @@ tests:
       - {series: 'tappet_cluster_groups{job="t", instance="b", state="stopped"}', values: '61x20'}
       - {series: 'tappet_cluster_groups_at_risk{job="t", instance="a"}', values: '0x20'}
       - {series: 'tappet_cluster_nodes{job="t", instance="a", state="down"}', values: '0x20'}
+      - {series: 'tappet_cluster_groups_at_risk{job="t", instance="b"}', values: '61x20'}
+      - {series: 'tappet_disk_free_bytes{job="t", instance="a"}', values: '300x20'}
+      - {series: 'tappet_disk_size_bytes{job="t", instance="a"}', values: '1000x20'}
       - {series: 'tappet_ready{job="t", instance="a"}', values: '1x20'}
       - {series: 'tappet_unfit{job="t", instance="a"}', values: '0x20'}
       - {series: 'tappet_data_bytes{job="t", instance="a"}', values: '95x20'}
@@ -23,6 +26,8 @@ tests:
       - {series: 'tappet_cluster_groups{job="t", instance="a", state="stopped"}', values: '3x20'}
       - {series: 'tappet_cluster_groups_at_risk{job="t", instance="a"}', values: '5x20'}
       - {series: 'tappet_cluster_nodes{job="t", instance="a", state="down"}', values: '3x20'}
+      - {series: 'tappet_disk_free_bytes{job="t", instance="a"}', values: '0x20'}
+      - {series: 'tappet_disk_size_bytes{job="t", instance="a"}', values: '1000x20'}
       - {series: 'tappet_ready{job="t", instance="a"}', values: '0x20'}
       - {series: 'tappet_unfit{job="t", instance="a"}', values: '1x20'}
       - {series: 'tappet_data_bytes{job="t", instance="a"}', values: '95x20'}
@@ -32,7 +37,15 @@ tests:
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="0.05"}', values: '0+5000x20'}
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="+Inf"}', values: '0+6000x20'}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 8}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 10}]}
+  - name: a disk that loses 1% a minute pages with over half an hour to go
+    interval: 1m
+    input_series:
+      - {series: 'tappet_ready{job="t", instance="a"}', values: '1x100'}
+      - {series: 'tappet_disk_free_bytes{job="t", instance="a"}', values: '1000-10x100'}
+      - {series: 'tappet_disk_size_bytes{job="t", instance="a"}', values: '1000x100'}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 68m, exp_samples: [{labels: '{alertname="TappetDiskFilling"}', value: 1}]}
   - name: silence is an alert too
     interval: 1m
     promql_expr_test:

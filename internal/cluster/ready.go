@@ -1,0 +1,101 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/gossip/news"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// A lookout is what one node knows of every group. Nothing here counts who is
+// up: a group's condition is its leader's word, or else it has stopped.
+type lookout struct {
+	*placement.View
+	leads []news.Lead // by GroupID
+	held  map[placement.GroupID]group.Status
+}
+
+// lookout is for a node that belongs to a cluster.
+func (m *Member) lookout() lookout {
+	l := lookout{View: m.View(), held: map[placement.GroupID]group.Status{}}
+	l.leads = liveLeads(m.gossip.News(), l.View)
+	if !closed(m.running) {
+		return l
+	}
+	for _, r := range m.store.Status().Groups {
+		l.held[r.Group] = r
+		// A voter misses a silent leader seconds before gossip does.
+		if lead := &l.leads[r.Group]; r.Voting && r.Leader != lead.Node {
+			lead.Condition = group.Condition{}
+		}
+	}
+	return l
+}
+
+// Ready returns nil if each of the node's groups can commit, and can count
+// on this node to do so. Otherwise it says what is missing.
+func (m *Member) Ready() error {
+	if err := m.started(); err != nil {
+		return err
+	}
+	l := m.lookout()
+	for id, g := range l.Map.Groups {
+		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
+		staying := !g.Moving()
+		switch {
+		case !g.Has(l.Self):
+		case staying && r.Waiting != "":
+			return fmt.Errorf("group %d waits %s", id, r.Waiting)
+		case !c.Commits:
+			return l.cannotCommit(id)
+		case c.Restoring:
+			return errors.New("the cluster is being restored, and serves once 'tappet restore' has finished")
+		case !staying:
+		case !r.Voting || slices.Contains(c.Lacks, l.Self):
+			return fmt.Errorf("group %d cannot count on this node, which is behind, out of touch, or has a full or stalled disk", id)
+		case r.Changing:
+			return fmt.Errorf("group %d is changing its voters", id)
+		}
+	}
+	return nil
+}
+
+// OKToStop returns nil if each group that has a replica here would go on
+// committing without this node. Otherwise it names one that would not.
+func (m *Member) OKToStop() error {
+	if err := m.started(); err != nil {
+		return err
+	}
+	l := m.lookout()
+	for id, g := range l.Map.Groups {
+		_, held := l.held[placement.GroupID(id)]
+		switch c := l.leads[id].Condition; {
+		case !held && !g.Has(l.Self), c.Outlasts(l.Self):
+		case !c.Commits:
+			return l.cannotCommit(id)
+		default:
+			return fmt.Errorf("group %d has no node to spare%s", id, l.lacking(id))
+		}
+	}
+	return nil
+}
+
+func (l lookout) cannotCommit(id int) error {
+	if len(l.leads[id].Lacks) == 0 {
+		return fmt.Errorf("group %d has no leader", id)
+	}
+	return fmt.Errorf("group %d cannot commit%s", id, l.lacking(id))
+}
+
+func (l lookout) lacking(id int) (clause string) {
+	joint := ", as it cannot count on "
+	for _, node := range l.leads[id].Lacks {
+		if int(node) <= len(l.Map.Nodes) { // the leader may have a newer map
+			clause, joint = clause+joint+l.Map.Node(node).Name, " or "
+		}
+	}
+	return clause
+}

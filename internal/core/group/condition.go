@@ -1,0 +1,42 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/placement"
+)
+
+// A Condition is a leader's word on what its group can do now. Readiness, the metrics, the
+// status page and 'tappet status' all judge by its methods. The zero value is no word: a stopped group.
+type Condition struct {
+	consensus.Margin
+	// These refuse clients' writes, though the group commits.
+	Restoring   bool `json:"restoring,omitempty"`
+	OutOfMemory bool `json:"out_of_memory,omitempty"`
+}
+
+// Condition is the zero value unless the replica is Serving.
+func (s *Status) Condition() Condition {
+	if !s.Serving {
+		return Condition{}
+	}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory}
+}
+
+// Serves reports whether the group would take a client's write.
+func (c Condition) Serves() bool { return c.Commits && !c.Restoring && !c.OutOfMemory }
+
+// AtRisk reports whether the group could not commit after one more failure, or cannot already.
+func (c Condition) AtRisk() bool { return c.Spare == 0 }
+
+// Outlasts reports whether the group would go on committing without the node.
+func (c Condition) Outlasts(node placement.NodeID) bool {
+	return c.Commits && (c.Spare > 0 || slices.Contains(c.Lacks, node))
+}
+
+// Equal reports whether two conditions say the same.
+func (c Condition) Equal(d Condition) bool {
+	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
+	return margins && c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/engine"
+)
+
+const statusAgeMax = time.Second
+
+type datedStatus struct {
+	*engine.Status
+	at time.Time
+}
+
+func (n *Node) describe() { n.status.Store(&datedStatus{n.engine.Status(), time.Now()}) }
+
+// Status returns a recent description, which must not be changed. The loop can stick while
+// the rest of the process runs, as on a log that nobody reads. Its groups then commit nothing.
+func (n *Node) Status() *engine.Status {
+	last := n.status.Load()
+	if time.Since(last.at) < statusAgeMax {
+		return last.Status
+	}
+	stuck := *last.Status
+	stuck.Groups = slices.Clone(stuck.Groups)
+	for i := range stuck.Groups {
+		stuck.Groups[i].Margin = consensus.Margin{}
+	}
+	return &stuck
+}
