@@ -47,6 +47,10 @@ tappet torture --faults congested-uplink,congested-uplink,congested-uplink,conge
 The first requires that no group goes 2 s without a prompt write, at 5% to 90% of the bandwidth needed. In the second, at 8, 64
 and 256 kB a second, the longest was 1.2 s. At 256 the node gave away 2 of its 15 groups, and that cured it.
 
+The measured round trip also stretches an election's waits, which had been fixed. In the simulator, with two of five lost, the slowest of 100
+elections went from 4.1 to 2.4 s at round trips of 300 ms, and from 9.0 to 5.8 s at 400 ms (`TestElectionWithRoundTripsOf300ms`, with its
+delay changed). At 500 ms both mostly fail; we suspect the library's own 600 ms limit on a leader's silence.
+
 ## What is left
 
 If one frame takes over 300 ms to get through, the link looks cut and not slow. The node loses its groups in time, but does not rest.
@@ -59,7 +63,8 @@ Three other faults from the same review were each one sick part taking what a he
 - **Snapshot slots** were two for a node, and a peer with a hung disk kept both. They are now two for each peer, and a peer
   that says that its disk has stopped is sent none.
 - **A checkpoint** writes a group's uncommitted entries again, and those bytes counted towards the next checkpoint, for ever.
-  They now count against it, so what is written again is never more than what came in.
+  They now count against it, so what is written again is never more than what came in. And a leader that has committed
+  nothing for 1.2 s takes no more writes: with three disks full, a healthy node had grown to 850 MB in 45 s.
 - **A replaced machine that wakes** fought its successor for the name. We first meant to number directories in the map. But
   then a wiped node could not rejoin while group 0 was down, and a directory that came back after a failed mount would be shut
   out. The map already had an address for each name. That is now the record: it changes only for a process that found nobody

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 // Ways for a node that is sick, but not dead, to hold up the healthy ones.
@@ -139,6 +140,29 @@ func TestLeaderStaysWhenNoOtherCouldDoBetter(t *testing.T) {
 				}
 				c.expect(c.marks["leader elected"] == 1, "the leader gave way for nothing")
 			})
+		})
+	}
+}
+
+func TestLeaderThatCommitsNothingTakesNoMoreWrites(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n3.diskHangs, c.n4.diskHangs, c.n5.diskHangs = true, true, true
+		c.refuses(c.n1, counting)
+		c.expect(c.end(c.begin(c.n1, counting)).answer == group.Busy, "a write was taken in, with no hope of a commit")
+	})
+}
+
+// With waits of a fixed length, candidates gave up on elections that they were about to win.
+func TestElectionWithRoundTripsOf300ms(t *testing.T) {
+	for phase := range time.Duration(30) {
+		scenario(t, five, func(c stage) {
+			c.hop = 150 * ms
+			c.wait(6*sec + phase*7*ms)
+			each((*machine).reboot, c.n1, oneOf(c.dice, c.allBut(c.n1)...))
+			since := c.now
+			c.elected(c.machines...)
+			c.expect(c.now-since < 2500*ms, "the election took %v", c.now-since)
+			c.hop = ms // healing does not do this
 		})
 	}
 }

@@ -66,14 +66,19 @@ func (r *Replica) forgetLeader() {
 // postponeCampaign gives an election in progress time to finish, and more after
 // each one that did not: the disks or the network may be slow.
 func (r *Replica) postponeCampaign() {
-	r.campaignIn = (retryTicks + int(r.host.Random()%retryTicks)) << min(r.candidacies/2, 2)
+	r.campaignIn = 2*r.roundTripTicks() + (retryTicks+int(r.host.Random()%retryTicks))<<min(r.candidacies/2, 2)
+}
+
+// roundTripTicks stretches an election's waits on a slow network. It is bounded, as the slowness may be a queue that has since gone.
+func (r *Replica) roundTripTicks() int {
+	return min(int(r.host.Health(r.host.Self()).RoundTrip/TickInterval), electionTicks)
 }
 
 // standAside lets a rival that has just been given a pre-vote go first. On a slow
 // network both may be standing already. If both went on, neither could win a bare majority.
 // An unfit rival may reach no majority and ask for ever, so nobody withdraws for one.
 func (r *Replica) standAside(rival membership.ID) {
-	r.campaignIn = max(r.campaignIn, heartbeatTicks)
+	r.campaignIn = max(r.campaignIn, heartbeatTicks+2*r.roundTripTicks())
 	r.withdrawn = r.withdrawn || r.order(rival) < r.order(r.id) && r.host.Health(rival.Node()).Fit
 }
 

@@ -193,12 +193,15 @@ func (r *Replica) tickLeader() {
 	}
 }
 
+// Stalled reports whether the leader has long had entries to commit, and has committed none.
+func (r *Replica) Stalled() bool { return r.lead != nil && r.lead.stalledTicks >= stallTicks }
+
 // standsInTheWay is R7: this leader commits nothing, has no quorum that could, and the next
 // might have one. The library checks only that a majority answers. But a member with a hung disk
 // answers, one that this leader cannot reach may be well, and a suspect that has come since
 // the term began would count in the next.
 func (r *Replica) standsInTheWay() bool {
-	if r.lead.stalledTicks < stallTicks {
+	if !r.Stalled() {
 		return false
 	}
 	var now, next recovery.Tally

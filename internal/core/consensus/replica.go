@@ -63,6 +63,8 @@ type Health struct {
 	Welcome int   // the percentage of the groups that the map gives it that it would have back
 	Leases  bool  // it reads by lease, and keeps the promises that leases need
 	Wall    int64 // its wall clock in Unix milliseconds; 0 if never heard
+
+	RoundTrip time.Duration // to most of its peers; known only of the host itself
 }
 
 // A Machine is what the log drives. Its methods may look at the replica, but not propose.

@@ -18,7 +18,8 @@ const (
 // The serial numbers let the proposer find who waits for each.
 func (g *Group) addWrite(req *Request) {
 	reign := g.reign
-	if reign.uncommittedBytes > uncommittedBytesMax {
+	// More could only pile up, in the memory of every replica that is well.
+	if reign.uncommittedBytes > uncommittedBytesMax || g.replica.Stalled() {
 		g.answer(req, Busy)
 		return
 	}

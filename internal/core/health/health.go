@@ -186,7 +186,10 @@ func (m *Monitor) welcome() int {
 
 // Own returns the health of this node.
 func (m *Monitor) Own() consensus.Health {
-	return consensus.Health{Linked: true, Stores: m.delays[disk] < stall, Full: m.full, Fit: m.Unfit() == "", Leaving: m.leaving}
+	return consensus.Health{
+		Linked: true, Stores: m.delays[disk] < stall, Full: m.full, Fit: m.Unfit() == "", Leaving: m.leaving,
+		RoundTrip: m.delays[network],
+	}
 }
 
 // Of returns the health of another node.
