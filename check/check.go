@@ -9,6 +9,7 @@
 //	spool.go   keys that share an operation form a group; groups are kept on disk until needed
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none
+//	find.go    where to look for such a window
 //	refute.go  what a window assumes of the rest of the history; blur.go loosens that further
 //	core.go    shrink the window to a core; quote.go picks what to show with it
 //	follow.go  the same for a stream, a window at a time

@@ -30,6 +30,12 @@ func TestTheSecondSearchConfirmsExactlyTheTrueClaims(t *testing.T) {
 				claim.Core, lines = append(claim.Core, i), append(lines, i+1)
 			}
 		}
+		if r.IntN(2) == 0 {
+			claim.Prices = map[int]int{}
+			for i := range ops {
+				claim.Prices[i] = r.IntN(4) - 1
+			}
+		}
 		var needed *check.Initial
 		if claim.FromStart = r.IntN(2) == 0; claim.FromStart {
 			needed = &initial

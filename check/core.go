@@ -18,20 +18,28 @@ func shrinkTime(ctx context.Context) time.Duration {
 	return time.Minute
 }
 
+// countedShrinkTime is short, since a count cannot show that an operation is needed.
+const countedShrinkTime = time.Second
+
+const confirmTimeMax = time.Minute
+
 // prove shrinks a refutation, and returns nil if a search that shares nothing with the first agrees.
 func (c *checker) prove(ctx context.Context, r *refutation, budget time.Duration) error {
+	if r.prices != nil {
+		budget = min(budget, countedShrinkTime)
+	}
 	shrinking, cancel := context.WithTimeout(ctx, budget)
 	defer cancel()
 	r.minimal = c.shrink(shrinking, r)
 
 	// What was found just before the end is worth one more second.
-	confirming, cancel := context.WithTimeout(context.WithoutCancel(ctx), budget+time.Second)
+	confirming, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmTimeMax)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
 	claim := confirm.Claim{
 		Core: r.operations(), Keys: r.keys, FromStart: slices.Contains(r.core, initialState),
 		ClockError: c.ClockError, ClockRateError: c.ClockRateError, UnknownWithin: c.UnknownWithin,
-		Missing: r.missing, Unread: r.unread,
+		Prices: r.prices, Missing: r.missing, Unread: r.unread,
 	}
 	if r.missing != nil {
 		claim.Expiring = r.expiring
@@ -96,6 +104,9 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 	shrinkKeys()
 	for limits.Effort <= effortMax && ctx.Err() == nil {
 		if !shrinkOps(r.keys) {
+			if r.prices != nil {
+				return false
+			}
 			limits.Effort *= effortGrowth
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 // report fills in the counterexample.
 func (c *checker) report(ctx context.Context, in input, r *refutation, faults []history.Fault, result *Result) {
 	result.Minimal, result.initial, result.untimed = r.minimal, c.Initial, in.untimed()
+	result.counted = r.prices != nil
 	result.CoreKeys = slices.Sorted(maps.Keys(r.keys))
 	result.NeedsInitial = slices.Contains(r.core, initialState)
 	core := r.operations()

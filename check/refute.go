@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -17,6 +16,7 @@ type refutation struct {
 	core    []int           // operations, and perhaps initialState
 	keys    map[string]bool // the only ones that it takes; nil for all
 	minimal bool
+	prices  map[int]int // if it counts unanswered writes: see search.Clue
 
 	config   search.Config
 	records  *records
@@ -71,20 +71,6 @@ func (o *Options) deadline(op *history.Op) int64 {
 func later(t int64, d time.Duration) int64   { return min(t, math.MaxInt64-int64(d)) + int64(d) }
 func earlier(t int64, d time.Duration) int64 { return max(t, math.MinInt64+int64(d)) - int64(d) }
 
-// takeAll makes a core of all that can be in one on the given keys.
-func (r *refutation) takeAll(keys map[string]bool) {
-	r.core, r.keys = nil, keys
-	known := r.known(keys)
-	if known(initialState) {
-		r.core = append(r.core, initialState)
-	}
-	for i, s := range r.spans {
-		if s.answered && known(i) {
-			r.core = append(r.core, i)
-		}
-	}
-}
-
 // known returns a test for whether all writes of some keys are known for the time of an operation.
 func (r *refutation) known(keys map[string]bool) func(i int) bool {
 	var floor int64 = math.MinInt64
@@ -103,87 +89,6 @@ func (r *refutation) known(keys map[string]bool) func(i int) bool {
 		return (whole || earlier(s.from, slack) > floor) && (r.unread == nil || later(s.to, slack) < *r.unread)
 	}
 }
-
-// findWindow looks for a refutation among ever more operations around a clue. Proving that no
-// order exists takes trying them all, which is in reach only for a short time and a few keys.
-func (r *refutation) findWindow(ctx context.Context, clue search.Clue, limits search.Limits) bool {
-	const windowOpsMax = 1 << 16
-	type area struct {
-		keys    map[string]bool
-		nearest [][]int // for each of the clue's times
-	}
-	var areas []area
-	for _, keys := range keySets(clue.Keys) {
-		a := area{keys: keys}
-		for _, t := range clue.Times {
-			a.nearest = append(a.nearest, r.nearest(t, keys, windowOpsMax))
-		}
-		areas = append(areas, a)
-	}
-	for size := 4; size <= windowOpsMax && size < 4*len(r.spans) && ctx.Err() == nil; size *= 4 {
-		for _, a := range areas {
-			var windows [][]int
-			for _, nearest := range a.nearest {
-				windows = append(windows, nearest[:min(size, len(nearest))])
-			}
-			if len(windows) > 1 && size >= 256 {
-				windows = append(windows, slices.Compact(slices.Sorted(slices.Values(slices.Concat(windows...)))))
-			}
-			for _, window := range windows {
-				if r.solve(ctx, window, a.keys, limits) == search.Impossible {
-					r.core, r.keys = window, a.keys
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// keySets returns the sets of keys on which to look for a contradiction, smallest first.
-func keySets(suspects []string) (sets []map[string]bool) {
-	const singlesMax = 4
-	for _, key := range suspects[:min(len(suspects), singlesMax)] {
-		sets = append(sets, setOf(key))
-	}
-	if len(suspects) > 1 {
-		sets = append(sets, setOf(suspects...))
-	}
-	return append(sets, nil)
-}
-
-func setOf(keys ...string) map[string]bool {
-	set := map[string]bool{}
-	for _, key := range keys {
-		set[key] = true
-	}
-	return set
-}
-
-// nearest returns the answered operations on keys that were called or returned closest to t.
-func (r *refutation) nearest(t int64, keys map[string]bool, count int) []int {
-	type candidate struct {
-		distance float64
-		op       int
-	}
-	candidates := make([]candidate, 0, len(r.spans))
-	known := r.known(keys)
-	for i, s := range r.spans {
-		if s.answered && known(i) {
-			candidates = append(candidates, candidate{min(gap(s.from, t), gap(s.to, t)), i})
-		}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
-	var ops []int
-	for _, c := range candidates {
-		if len(ops) < count && (keys == nil || slices.ContainsFunc(r.records.Op(c.op).Keys, func(k string) bool { return keys[k] })) {
-			ops = append(ops, c.op)
-		}
-	}
-	return ops
-}
-
-func gap(a, b int64) float64 { return float64(uint64(max(a, b) - min(a, b))) }
 
 // window returns the time that a core covers, with room for the clock's error.
 func (r *refutation) window(core []int) (from, to int64) {
@@ -207,7 +112,7 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 	}
 	core = slices.Sorted(slices.Values(core))
 	config := r.config
-	config.Only, config.Refuting = keys, true
+	config.Only, config.Refuting, config.Prices = keys, true, r.prices
 	from, to := r.window(core)
 	if core[0] == initialState {
 		core = core[1:]
@@ -227,7 +132,7 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 		}
 	}
 
-	if !r.sharp {
+	if !r.sharp && r.prices == nil {
 		b := newBlur(search.New(config, len(core), len(core)))
 		b.tested[r.config.Start("").Value.Text] = true
 		for _, i := range core {

@@ -42,6 +42,8 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
 	switch {
 	case r.findWindow(ctx, answer.Clue, limits):
+	case answer.Clue.Prices != nil:
+		r.takeSpending(ctx, answer.Clue, limits)
 	case answer.Outcome == search.Impossible:
 		r.takeAll(nil)
 	case answer.Outcome == search.OutOfMemory:

@@ -204,6 +204,10 @@ func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits sear
 	}
 	limits.Effort = max(limits.Effort/8, firstEffort)
 	found := r.findWindow(ctx, clue, limits)
+	if !found && clue.Prices != nil {
+		r.takeSpending(ctx, clue, limits)
+		found = true
+	}
 	for _, keys := range keySets(clue.Keys) {
 		if !found {
 			r.takeAll(keys)

@@ -47,6 +47,10 @@ type Claim struct {
 	ClockRateError float64
 	UnknownWithin  time.Duration // if not zero, how long after its call an unanswered write can take effect
 
+	// Prices are a hint, and none can make a false claim pass. The optional writes that have taken
+	// effect never cost more than all that have been called, whatever each is said to cost.
+	Prices map[int]int
+
 	// Of a history whose beginning has been forgotten:
 	Missing  map[string]int64 // a write of this key is missing that could take effect up to this time
 	Expiring map[string]bool  // a missing write gave this key an expiry
@@ -76,6 +80,11 @@ func Verify(ctx context.Context, h History, claim Claim, memoryBytes int64) erro
 		if len(loose) == 0 {
 			return ErrOrdered
 		}
+		// A price is there to do without being exact.
+		free := slices.DeleteFunc(slices.Clone(loose), func(o *op) bool { return o.price > 0 })
+		if len(free) > 0 {
+			loose = free
+		}
 		for _, o := range loose {
 			o.exact = true
 		}
@@ -88,6 +97,7 @@ type op struct {
 	from, to int64 // when it can take effect
 	required bool
 	exact    bool
+	price    int64
 }
 
 const (
@@ -145,6 +155,7 @@ func gather(h History, claim Claim) (ops []*op, expiring map[string]bool, err er
 		}
 		overlaps := o.from <= to && o.to >= from
 		if overlaps && !inCore[i] && slices.ContainsFunc(o.Keys, claim.matters) {
+			o.price = int64(min(max(claim.Prices[i], 0), math.MaxInt32))
 			keep(o)
 		}
 	}

@@ -13,8 +13,9 @@ type move struct {
 	steps    []step
 	required bool
 	loose    bool
-	refused  bool  // some condition is false, and nothing changes
-	reads    bool  // it changes nothing
+	refused  bool // some condition is false, and nothing changes
+	reads    bool // it changes nothing
+	price    int64
 	lease    int32 // that it grants: one of those below, or 1 + an index in problem.ripe
 
 	open []*op // those that have been called, less some that have returned
@@ -123,7 +124,7 @@ func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError fl
 		if o.to != forever || o.required || o.TTL > 0 {
 			return ""
 		}
-		return fmt.Sprintf("%q %v", o.Keys, o.KeepTTL) + spellSteps(&o.Op)
+		return fmt.Sprintf("%q %v %d", o.Keys, o.KeepTTL, o.price) + spellSteps(&o.Op)
 	}
 	exactTwins := map[string]bool{}
 	for _, o := range ops {
@@ -147,7 +148,7 @@ func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError fl
 			m.lease = int32(len(p.ripe))
 		}
 		if m.loose {
-			likeness = fmt.Sprintf("%d %#v", m.lease, m.steps)
+			likeness = fmt.Sprintf("%d %d %#v", m.lease, m.price, m.steps)
 		}
 		if likeness != "" {
 			m = cmp.Or(shared[likeness], m)
@@ -178,7 +179,7 @@ func bit(b bool) int {
 
 // newMove returns nil if o says nothing of the keys that are taken.
 func (p *problem) newMove(o *op, numbered map[string]int) *move {
-	m := &move{required: o.required, refused: o.Outcome == history.Refused}
+	m := &move{required: o.required, price: o.price, refused: o.Outcome == history.Refused}
 	m.reads = !o.Writes()
 	for i, name := range o.Keys {
 		s := o.Step(i)

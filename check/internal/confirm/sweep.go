@@ -14,6 +14,7 @@ type state struct {
 	cells []cell
 	// counts says how often each open exact move has been made.
 	counts []int32
+	cost   int64
 	trail  *trail
 	beaten bool // by another that can do all that it can
 	tried  bool // with all moves but the fresh ones
@@ -35,10 +36,11 @@ func (t *trail) len() int {
 
 type sweeper struct {
 	*problem
-	now   int64
-	moves []*move // that are open
-	slots []*move // the exact ones, by their index in state.counts; nil if free
-	fresh []*move // that the states have not tried since they opened
+	now    int64
+	budget int64   // the price of all that has opened
+	moves  []*move // that are open
+	slots  []*move // the exact ones, by their index in state.counts; nil if free
+	fresh  []*move // that the states have not tried since they opened
 
 	states []*state
 	alike  map[string][]*state // by cells and required moves
@@ -81,6 +83,13 @@ func sweep(ctx context.Context, p *problem, memoryBytes int64) (loose []*op, err
 
 func (s *sweeper) open(m *move, o *op) {
 	m.open = append(m.open, o)
+	if m.price > 0 {
+		s.budget += m.price
+		for _, st := range s.states {
+			st.tried = false // it can afford more
+		}
+		s.fresh = append(s.fresh, nil)
+	}
 	if len(m.open) > 1 {
 		if !m.loose {
 			s.fresh = append(s.fresh, m) // it can be made once more
@@ -147,12 +156,12 @@ func (s *sweeper) explore(ctx context.Context, memoryBytes int64) error {
 }
 
 func (s *sweeper) try(st *state, m *move) {
-	if m == nil || !m.loose && int(st.counts[m.slot]) >= len(m.open) {
+	if m == nil || st.cost+m.price > s.budget || !m.loose && int(st.counts[m.slot]) >= len(m.open) {
 		return
 	}
 	cells := slices.Clone(st.cells)
 	s.apply(m, cells, func() {
-		next := &state{cells: slices.Clone(cells), counts: slices.Clone(st.counts), trail: st.trail}
+		next := &state{cells: slices.Clone(cells), counts: slices.Clone(st.counts), cost: st.cost + m.price, trail: st.trail}
 		if m.loose {
 			next.trail = &trail{m.open[len(m.open)-1], st.trail, st.trail.len() + 1}
 		} else {
@@ -167,7 +176,7 @@ func (s *sweeper) expire(st *state) {
 		if c.lease == noLease || c.lease != ripeLease && s.ripe[c.lease-1] > s.now {
 			continue
 		}
-		next := &state{cells: slices.Clone(st.cells), counts: slices.Clone(st.counts), trail: st.trail}
+		next := &state{cells: slices.Clone(st.cells), counts: slices.Clone(st.counts), cost: st.cost, trail: st.trail}
 		for other := range next.cells {
 			if other == k || c.lease != ripeLease && next.cells[other].lease == c.lease {
 				next.cells[other] = cell{}
@@ -208,7 +217,7 @@ func thriftier(a, b *state) bool {
 			return false
 		}
 	}
-	return true
+	return a.cost <= b.cost
 }
 
 // read does every open read that is certainly right now. Putting one off gains nothing.

@@ -12,6 +12,7 @@
 //	suggest.go       the first move to try: only speed depends on it
 //	alternatives.go  every other move that could matter: completeness depends on it
 //	search.go        backtracking
+//	sweep.go         for a few values that repeat, every state at once; prices.go steers it
 package search
 
 import (
@@ -40,6 +41,8 @@ type Config struct {
 	Start func(key string) Start
 	// Refuting says that no order is expected, so that looking for one in haste is a waste.
 	Refuting bool
+	// Prices, if not nil, are from a Clue. Then only that proof is tried.
+	Prices map[int]int
 }
 
 // Start is what a key holds at first.

@@ -40,6 +40,11 @@ type Answer struct {
 type Clue struct {
 	Times []int64
 	Keys  []string
+
+	// Prices, by id, are set if any order would take unanswered writes that cost more than all of
+	// them together. Spent has the times at which the cheapest took one.
+	Prices map[int]int
+	Spent  []int64
 }
 
 // Solve looks for an order. A Problem can be solved only once.
@@ -53,14 +58,7 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	}
 	everyStart := p.listStarts()
 	s := &searcher{state: newState(p), limits: limits, walk: newWalk(p), inner: newWalk(p)}
-	start, outcome := s.position, OutOfEffort
-	if s.hasty = len(s.optional) > 0 && !p.config.Refuting; s.hasty {
-		outcome = s.run(ctx)
-	}
-	if s.hasty = false; outcome != Ordered {
-		s.rewind(start)
-		outcome = s.run(ctx)
-	}
+	outcome := s.decide(ctx)
 	if outcome == Impossible && !everyStart {
 		outcome = OutOfEffort
 	}
@@ -68,6 +66,33 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 		return Answer{Outcome: Ordered, Order: s.order, Chosen: s.chosen()}
 	}
 	return Answer{Outcome: outcome, Clue: s.clue}
+}
+
+// effortPerRound is what a round of haggling is counted as.
+const effortPerRound = 10_000
+
+// decide tries each way of searching in turn, the cheapest first.
+func (s *searcher) decide(ctx context.Context) Outcome {
+	start, sweep := s.position, func() *sweep { return newSweep(s.state) }
+	if s.config.Prices != nil {
+		if w := sweep(); w != nil {
+			return s.haggle(ctx, w, 1)
+		}
+		return OutOfEffort
+	}
+	if s.hasty = len(s.optional) > 0 && !s.config.Refuting; s.hasty && s.run(ctx) == Ordered {
+		return Ordered
+	}
+	s.hasty = false
+	s.rewind(start)
+	outcome := s.run(ctx)
+	if outcome == OutOfEffort && !s.config.Refuting {
+		if w := sweep(); w != nil {
+			s.rewind(start)
+			return s.haggle(ctx, w, s.limits.Effort/effortPerRound)
+		}
+	}
+	return outcome
 }
 
 func (s *searcher) order(yield func(int, string) bool) {
