@@ -26,6 +26,7 @@ const (
 var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim", "mutate", "mutate/mutant"},
 	{"lab/bench", "lab/torture"},
+	{"lab/judge"},
 	{"lab", "lab/load"},
 	{"client/booking"},
 	{"daemon", "client"},

@@ -2,15 +2,15 @@ package main
 
 import (
 	"context"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"net"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -20,6 +20,31 @@ const redisShards, redisCopies = 5, 5
 // startRedis starts a cluster in which every copy syncs every write. Its primaries do not wait
 // for their replicas, and its writes carry no token: it is given the easier job.
 func startRedis(ctx context.Context, _ *session, running *servers) (*bench.Target, error) {
+	return startRedisWith(ctx, running, func(int, string, string) ([]string, error) { return nil, nil })
+}
+
+// startQuickRedis suspects a primary after 2 s, and not the default 15, so that it fails over within
+// a run. Its servers are reached through relays, so that one can be cut off.
+func startQuickRedis(ctx context.Context, _ *session, running *servers) (*bench.Target, error) {
+	target, err := startRedisWith(ctx, running, func(server int, addr, bus string) ([]string, error) {
+		addr, addrErr := running.network.relay(server, addr)
+		bus, busErr := running.network.relay(server, bus)
+		return []string{
+			"--cluster-node-timeout", "2000", "--bind-source-addr", sourceOf(server), "--cluster-announce-ip", "127.0.0.1",
+			"--cluster-announce-port", portOf(addr), "--cluster-announce-bus-port", portOf(bus),
+		}, errors.Join(addrErr, busErr)
+	})
+	if err != nil {
+		return nil, err
+	}
+	target.Cut = func(victim *lab.Process) (heal func()) {
+		running.network.cutOff.Store(new(sourceOf(slices.Index(running.processes, victim))))
+		return func() { running.network.cutOff.Store(nil) }
+	}
+	return target, nil
+}
+
+func startRedisWith(ctx context.Context, running *servers, flagsOf func(server int, addr, bus string) ([]string, error)) (*bench.Target, error) {
 	if _, err := exec.LookPath("redis-server"); err != nil {
 		return nil, errors.New("install redis-server and redis-cli (on Debian: apt-get install redis-server)")
 	}
@@ -29,18 +54,20 @@ func startRedis(ctx context.Context, _ *session, running *servers) (*bench.Targe
 	}
 	addrs, buses := all[:len(all)/2], all[len(all)/2:]
 	for i, addr := range addrs {
+		flags, err := flagsOf(i, addr, buses[i])
+		if err != nil {
+			return nil, err
+		}
 		p, err := running.start(func(dir string) []string {
-			return []string{"redis-server", "--dir", dir, "--bind", "127.0.0.1", "--port", portOf(addr),
+			return append([]string{"redis-server", "--dir", dir, "--bind", "127.0.0.1", "--port", portOf(addr),
 				"--cluster-enabled", "yes", "--cluster-port", portOf(buses[i]),
-				"--appendonly", "yes", "--appendfsync", "always", "--save", "", "--repl-diskless-sync-delay", "0"}
+				"--appendonly", "yes", "--appendfsync", "always", "--save", "", "--repl-diskless-sync-delay", "0"}, flags...)
 		})
 		if err != nil {
 			return nil, err
 		}
-		for _, script := range []string{replaceScript, releaseScript} {
-			if err := p.Await(ctx, redisSays(addr, "", "SCRIPT", "LOAD", script)); err != nil {
-				return nil, err
-			}
+		if err := p.Await(ctx, redisSays(addr, "PONG", "PING")); err != nil {
+			return nil, err
 		}
 	}
 	create := append([]string{"--cluster", "create"}, addrs...)
@@ -61,10 +88,9 @@ func startRedis(ctx context.Context, _ *session, running *servers) (*bench.Targe
 			return nil, err
 		}
 	}
-	connect := func(_ context.Context, job bench.Job, dial bench.Dial) (bench.Store, error) {
-		return bench.DialStock(job, dial, resp.Dialer{}, redisDialect)
-	}
-	return &bench.Target{Addrs: addrs[:redisShards], Connect: connect, Usage: bench.UsageOf(running.processes)}, nil
+	return &bench.Target{
+		Addrs: addrs[:redisShards], Connect: bench.Driver(resp.Dialer{}), Usage: bench.UsageOf(running.processes), Processes: running.processes,
+	}, nil
 }
 
 func portOf(addr string) string {
@@ -86,38 +112,4 @@ func redisSays(addr, want string, command ...string) func(context.Context) error
 		}
 		return err
 	}
-}
-
-// Redis 7.0 has no IFEQ. These are the scripts with which its lock libraries do the same.
-// Only the primary runs them: replicas are sent the plain write.
-const (
-	replaceScript = `if redis.call('GET', KEYS[1]) ~= ARGV[1] then return 0 end redis.call('SET', KEYS[1], unpack(ARGV, 2)) return 1`
-	releaseScript = `if redis.call('GET', KEYS[1]) ~= ARGV[1] then return 0 end return redis.call('DEL', KEYS[1])`
-)
-
-var evalReplace, evalRelease = evalSHA(replaceScript), evalSHA(releaseScript)
-
-func evalSHA(script string) []string {
-	return []string{"EVALSHA", fmt.Sprintf("%x", sha1.Sum([]byte(script))), "1"}
-}
-
-// redisDialect covers the peak's mix, whose only write of several seats is the preload.
-func redisDialect(c *client.Command) (before, after []string, repeatable bool) {
-	switch {
-	case c.Kind == client.Del:
-		return evalRelease, []string{c.Expect}, false
-	case c.If == client.IfEquals:
-		before, after = evalReplace, []string{c.Expect, c.Values[0]}
-	case c.If == client.IfAbsent:
-		before, after = []string{"SET"}, []string{c.Values[0], "NX"}
-	default:
-		for i, key := range c.Keys {
-			after = append(after, key, c.Values[i])
-		}
-		return []string{"MSET"}, after[1:], false
-	}
-	if c.TTL > 0 {
-		after = append(after, "PX", strconv.FormatInt(c.TTL.Milliseconds(), 10))
-	}
-	return before, after, false
 }

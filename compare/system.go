@@ -22,8 +22,10 @@ type system struct {
 
 var (
 	tappet = system{"tappet", "Tappet", bench.OwnDriver, []float64{10e3, 50e3, 150e3, 300e3, 500e3, 700e3, 1e6, 1.4e6}, startTappet}
-	redis  = system{"redis", "Redis Cluster (waits for no copy)", bench.StockDriver, tappet.rates, startRedis}
+	redis  = system{"redis", "Redis Cluster (waits for no copy)", bench.RedisDriver, tappet.rates, startRedis}
 	etcd   = system{"etcd", "etcd", "clientv3", []float64{5e3, 10e3, 20e3, 25e3, 30e3, 40e3, 50e3, 70e3}, startEtcd}
+
+	quickRedis = system{redis.name, redis.title, redis.driver, nil, startQuickRedis}
 
 	systems = []system{tappet, redis, etcd}
 )
@@ -31,19 +33,24 @@ var (
 // measure runs the peak's mix at the given rate against a new cluster of the system.
 func (s *session) measure(ctx context.Context, sys system, rate float64) (*bench.Result, error) {
 	fmt.Printf("\n== %s at %.0f a second\n", sys.title, rate)
+	plan := load.Peak()
+	plan.Rate, plan.Duration, plan.Seats = rate, s.duration, s.seats
+	return s.run(ctx, sys, fmt.Sprintf("%s-%.0f", sys.name, rate), bench.Job{Plan: plan})
+}
+
+// run does a job against a new cluster of the system, and keeps the result under a name.
+func (s *session) run(ctx context.Context, sys system, name string, job bench.Job) (*bench.Result, error) {
 	dir, err := os.MkdirTemp("", "compare-")
 	if err != nil {
 		return nil, err
 	}
-	running := &servers{dir: dir}
+	running := &servers{dir: dir, event: job.Event}
 	defer running.close()
 	target, err := sys.start(ctx, s, running)
 	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", sys.name, err)
 	}
-	plan := load.Peak()
-	plan.Rate, plan.Duration, plan.Seats = rate, s.duration, s.seats
-	job := bench.Job{Plan: plan, Driver: sys.driver, Connections: connectionsFor(rate), Check: true}
+	job.Driver, job.Connections, job.Check, job.Checker = sys.driver, connectionsFor(job.Plan.Rate), true, s.tappet
 	result, err := bench.Run(ctx, target, bench.Options{Job: job, Processes: 1})
 	if err != nil {
 		return nil, err
@@ -53,7 +60,7 @@ func (s *session) measure(ctx context.Context, sys system, rate float64) (*bench
 			result.Problems = append(result.Problems, err.Error())
 		}
 	}
-	if err := s.keep(fmt.Sprintf("%s-%.0f", sys.name, rate), result); err != nil {
+	if err := s.keep(name, result); err != nil {
 		return nil, err
 	}
 	return result, ctx.Err()
@@ -81,6 +88,8 @@ type servers struct {
 	dir       string
 	processes []*lab.Process
 	cluster   *lab.Cluster
+	network   network
+	event     bench.Event // that they are in for
 }
 
 // start runs a process, whose arguments may depend on its directory.
@@ -96,6 +105,7 @@ func (s *servers) start(argv func(dir string) []string) (*lab.Process, error) {
 }
 
 func (s *servers) close() {
+	s.network.close()
 	for _, p := range s.processes {
 		p.Kill()
 	}
@@ -114,7 +124,7 @@ func freeAddrs(n int) (addrs []string, err error) {
 }
 
 func startTappet(ctx context.Context, s *session, running *servers) (_ *bench.Target, err error) {
-	if running.cluster, err = lab.Start(ctx, lab.Config{Binary: s.tappet, Dir: running.dir}); err != nil {
+	if running.cluster, err = lab.Start(ctx, lab.Config{Binary: s.tappet, Dir: running.dir, Prepare: running.event.Prepare}); err != nil {
 		return nil, err
 	}
 	return bench.Local(running.cluster, resp.Dialer{}), nil

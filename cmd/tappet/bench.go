@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +33,18 @@ func init() {
 starts. The default is the peak: 2M seats, 40,000 clients, 150,000 requests a second.
 
 The load is open loop: a wait counts from when the request was due, and a request that fails
-or times out counts as never answered. Afterwards bench reads every seat back, audits that none
-was sold twice, and checks the history. The seats stay behind, under keys of their own.
+or times out counts as never answered. The history is checked as it is made, and the run stops at
+the first wrong answer. Afterwards bench reads every seat back, and audits that none was sold
+twice. The seats stay behind, under keys of their own.
+
+The addresses may be those of any Redis or Valkey, clustered or not. Its password, if it has
+one, is taken from REDISCLI_AUTH.
 
 Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags; 3 inconclusive.`,
 		Example: `  tappet bench                                  the peak, on five nodes that it starts
   tappet bench --rate 10000 --seats 100000      on a laptop
   tappet bench --event kill                     and lose the busiest node
+  tappet bench --rate 10000 --html why.html redis:6379
   tappet bench --connections 8000 --processes 4 over 40,000 connections
   tappet bench --on-sales 10 --part 3 --parts 20 --start-at 1800000000 --json db1:7001 > 3.json
   tappet bench merge *.json                     from 20 machines at once`,
@@ -96,11 +102,13 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	o := &f.options
 	flags.Int64Var(&f.startAt, "start-at", 0, "Unix time, in seconds, at which all of them start to measure")
 	flags.StringVar((*string)(&o.Event), "event", "", fmt.Sprintf("what happens a third of the way through: one of %v", bench.Events))
-	flags.StringVar(&o.Driver, "driver", bench.OwnDriver, "client library: "+bench.OwnDriver+" or "+bench.StockDriver)
+	flags.StringVar(&o.Driver, "driver", "", "client: tappet, rueidis, or redis for rueidis with only Redis's commands (default: tappet or redis, as suits)")
 	flags.IntVar(&o.Connections, "connections", 2, "connections to each node")
 	flags.IntVar(&o.Processes, "processes", 1, "processes that share the load and the connections")
 	flags.StringVar(&o.History, "history", "", "keep the history in this file, compressed if it ends in .zst")
 	flags.BoolVar(&o.Check, "check", true, "audit the run and check its history")
+	flags.BoolVar(&o.Follow, "follow", true, "check it during the run, on up to 4 cores; if false, afterwards from a file")
+	flags.StringVar(&o.Page, "html", "", "write the checker's verdict to this file as a page")
 	flags.IntVar(&f.cluster.Nodes, "nodes", 5, "nodes of the cluster that bench starts")
 	flags.IntVar(&f.cluster.Groups, "groups", 60, "its groups")
 	flags.StringVar(&f.cluster.Dir, "dir", "", "an empty directory for its data and logs, which are then kept (default: temporary)")
@@ -114,13 +122,20 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 
 func (f *benchFlags) run(ctx context.Context, addrs []string) error {
 	access := operator().Dialer
+	if password := os.Getenv("REDISCLI_AUTH"); password != "" && len(addrs) > 0 && access.Password == "" {
+		access.Username, access.Password = "default", password
+	}
 	if f.worker {
-		return bench.Work(ctx, bench.Tappet(access), os.Stdin, os.Stdout)
+		return bench.Work(ctx, bench.Driver(access), os.Stdin, os.Stdout)
 	}
 	o := &f.options
 	if err := o.Validate(); err != nil {
 		return exitError{2, err}
 	}
+	if o.Driver == "" && len(addrs) > 0 {
+		o.Driver = bench.DriverFor(ctx, addrs[0], access)
+	}
+	o.Driver = cmp.Or(o.Driver, bench.OwnDriver)
 	if f.nothing && (len(addrs) > 0 || o.Driver != bench.OwnDriver) {
 		return exitError{2, errors.New("--against-nothing takes no address and no other driver")}
 	}

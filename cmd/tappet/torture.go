@@ -27,7 +27,7 @@ func init() {
 		Use:   "torture [flags] [-- serve flags]",
 		Short: "Attack a cluster under load, and check every promise",
 		Long: `Starts a cluster of real processes, runs the booking load, and injects faults drawn from a
-seed. Then it checks the history, reports on each promise, and writes one page. It needs no root.
+seed. It checks the history as it goes, reports on each promise, and writes one page. It needs no root.
 
 Exit status: 0 if every promise was kept, 1 if not or if the run tested too little, 2 if there is no verdict.
 
@@ -56,7 +56,7 @@ Faults:` + catalogue.String(),
 	flags.IntVar(&plan.Cluster.Nodes, "nodes", 5, "number of nodes")
 	flags.IntVar(&plan.Cluster.Groups, "groups", 60, "number of Raft groups")
 	flags.BoolVar(&plan.Cluster.Secure, "secure", false, "give the cluster credentials: TLS and passwords throughout")
-	flags.StringVar(&plan.Cluster.Dir, "dir", "", "new directory for disks, logs and the history (default: temporary, kept on failure)")
+	flags.StringVar(&plan.Cluster.Dir, "dir", "", "new directory for disks and logs, and the history if it fails (default: temporary, kept on failure)")
 	flags.Float64Var(&plan.Load.Rate, "rate", plan.Load.Rate, "requests a second")
 	flags.IntVar(&plan.Load.Seats, "seats", plan.Load.Seats, "number of seats")
 	flags.IntVar(&plan.Load.Clients, "clients", plan.Load.Clients, "number of booking clients")

@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // runBench runs a load that two cores can carry, and returns the report and the exit status.
@@ -116,6 +117,39 @@ func TestBenchFailsWhenASeatChangesBehindItsBack(t *testing.T) {
 			err = errors.Join(err, store.Set(t.Context(), key.Text, "stranger", 0))
 		}
 		return err
+	})
+}
+
+func TestBenchJudgesRedisClusteredOrNot(t *testing.T) {
+	bus, err := lab.FreeAddr(0)
+	noError(t, err)
+	alone := startRedis(t)
+	clustered := startRedis(t, "--cluster-enabled", "yes", "--cluster-announce-ip", "127.0.0.1", "--cluster-port", bus[strings.LastIndex(bus, ":")+1:])
+	noError(t, attempt(t.Context(), resp.Dialer{}, clustered, "CLUSTER", "ADDSLOTSRANGE", "0", "16383"))
+	eventually(t, func() error { return attempt(t.Context(), resp.Dialer{}, clustered, "DEL", "k") })
+	for _, addr := range []string{alone, clustered} {
+		r, _, status := runBench(t, "--party 4 --coach-reads 0.05 --hold 300ms "+addr)
+		wantSound(t, &r, status)
+	}
+}
+
+func TestBenchStopsAtTheFirstWrongAnswer(t *testing.T) {
+	addr, page := startRedis(t), filepath.Join(t.TempDir(), "page.html")
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		r, _, status := runBench(t, fmt.Sprintf("--duration 10m --history %s.jsonl --html %[1]s %s", page, addr))
+		html, _ := os.ReadFile(page)
+		if status != 1 || r.Verdict != check.Invalid || !r.StoppedEarly || !strings.Contains(string(html), "<svg") {
+			t.Errorf("exit status %d\n%v", status, &r)
+		}
+	}()
+	defer func() { <-done }()
+	eventually(t, func() error {
+		if stats, err := askNode(t, addr, "INFO", "commandstats"); err != nil || !strings.Contains(stats.Text, "cmdstat_get:") {
+			return errors.Join(errors.New("no load yet"), err)
+		}
+		return attempt(t.Context(), resp.Dialer{}, addr, "FLUSHALL")
 	})
 }
 

@@ -17,17 +17,22 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// Random pipelines of the commands that Redis 7 has, well formed or not, get the same replies from both.
-func TestSameRepliesAsRedis(t *testing.T) {
+func startRedis(t *testing.T, flags ...string) (addr string) {
 	requireTool(t, "redis-server")
 	addr, err := lab.FreeAddr(0)
 	noError(t, err)
 	_, port, _ := net.SplitHostPort(addr)
 	redis := &lab.Process{Name: "redis", Log: filepath.Join(t.TempDir(), "log"),
-		Argv: []string{"redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()}}
+		Argv: append([]string{"redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()}, flags...)}
 	noError(t, redis.Start())
-	defer redis.Kill()
+	t.Cleanup(redis.Kill)
 	noError(t, redis.Await(t.Context(), func(ctx context.Context) error { return attempt(ctx, resp.Dialer{}, addr, "PING") }))
+	return addr
+}
+
+// Random pipelines of the commands that Redis 7 has, well formed or not, get the same replies from both.
+func TestSameRepliesAsRedis(t *testing.T) {
+	addr := startRedis(t)
 	ours := leaderOf(t, startSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
 
 	compared := 0

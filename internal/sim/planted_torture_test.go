@@ -42,6 +42,8 @@ func TestTortureCatchesPlantedBugs(t *testing.T) {
 			}
 			if !slices.ContainsFunc(report.Promises, func(p torture.Promise) bool { return p.Broken > 0 && strings.Contains(p.Name, tc.promise) }) {
 				t.Errorf("not caught:\n%v", report)
+			} else if tc.promise == "one instant" && !report.CaughtLive {
+				t.Errorf("caught only once the load had ended:\n%v", report)
 			}
 		})
 	}

@@ -88,7 +88,7 @@ func (s *Story) outdated(guilty *Line, key string) string {
 func (s *Story) expiredEarly(guilty, witness *Line, key string) string {
 	found, _ := guilty.found(key)
 	holds := func(l *Line) bool {
-		return l.grants() && slices.Contains(l.Keys, key) && l != guilty && !precedes(guilty, l)
+		return l.grants() && l.Answered() && slices.Contains(l.Keys, key) && l != guilty && !precedes(guilty, l)
 	}
 	lease := last(s.lines, holds)
 	if found.Present || lease == nil || lease.deadline() <= guilty.Return || precedes(lease, witness) && witness.Writes() {
@@ -167,7 +167,7 @@ func (s *Story) wentBack(guilty, witness *Line, key string) string {
 		s.say("Afterwards %s found %s too, so the store lost a write.", lost, found)
 		return LostWrite
 	}
-	s.say("So %s was answered from an old state.", guilty)
+	s.say("So %s was answered from an old state. Nothing here shows whether the newer one was lost for good.", guilty)
 	return StaleRead
 }
 

@@ -21,8 +21,11 @@ type Job struct {
 	Driver      string    `json:"driver"`      // which client library carries the load
 	Connections int       `json:"connections"` // to each node
 	Event       Event     `json:"event,omitempty"`
-	Check       bool      `json:"check"`             // sweep, audit and check afterwards
+	Check       bool      `json:"check"`             // check the history, and sweep and audit afterwards
+	Follow      bool      `json:"follow,omitempty"`  // check it during the run, and stop at the first wrong answer
+	Checker     string    `json:"checker,omitempty"` // the tappet command that follows; default: this process's own
 	History     string    `json:"history,omitempty"` // a file in which to keep it
+	Page        string    `json:"page,omitempty"`    // a file for the checker's page
 }
 
 // Options describe a whole measurement.
@@ -54,7 +57,7 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	if options.Event.needsProcesses() && target.cluster == nil {
+	if !options.Event.suits(target) {
 		return nil, fmt.Errorf("the event %q needs a cluster that bench starts itself", options.Event)
 	}
 	plan := &options.Plan
@@ -68,6 +71,8 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 	show := newDisplay(options.Progress, options.Processes)
 	show.say("preloading %d seats", plan.Seats*plan.OnSales/plan.Parts)
 
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	gate := newGate(options.Processes)
 	results := make([]*Result, options.Processes)
@@ -79,6 +84,9 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 			} else {
 				results[i], err = generateInWorker(ctx, options.share(i), options.WorkerArgv, hooks)
 			}
+			if err == nil && results[i].StoppedEarly {
+				stop()
+			}
 			return err
 		})
 	}
@@ -89,7 +97,7 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 			return err
 		}
 		result.Start, start = start, monotonic(start)
-		group.Go(func() error { return options.Event.happen(ctx, target.cluster, plan, start, show.say) })
+		group.Go(func() error { return options.Event.happen(ctx, target, plan, start, show.say) })
 		result.Servers = meter(ctx, target, start, plan.Duration)
 		return nil
 	})
@@ -115,6 +123,9 @@ func (o *Options) share(i int) Job {
 	job.Connections = (o.Connections + i) / o.Processes
 	if job.History != "" {
 		job.History = numbered(job.History, job.Plan.Part)
+	}
+	if job.Page != "" {
+		job.Page = numbered(job.Page, job.Plan.Part)
 	}
 	return job
 }

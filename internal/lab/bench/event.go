@@ -51,6 +51,29 @@ func (e Event) validate() error {
 
 func (e Event) needsProcesses() bool { return e != "" && e != Reconnect && e != Expiry }
 
+// suits reports whether the event can be made to happen to a target.
+func (e Event) suits(t *Target) bool {
+	if _, injected := symptoms[e]; injected {
+		return t.cluster != nil || e == Cut && t.Cut != nil
+	}
+	return !e.needsProcesses() || len(t.Processes) > 0
+}
+
+func (e Event) describe() string {
+	if e.needsProcesses() && e != Restart {
+		return string(e) + ": the busiest server"
+	}
+	return string(e)
+}
+
+// end returns when the event is over, from the start.
+func (e Event) end(plan *load.Plan) time.Duration {
+	if e.needsProcesses() && e != Restart {
+		return plan.Third(2)
+	}
+	return plan.Third(1)
+}
+
 // disturbance returns the time from which the job's recovery is measured, if it has one.
 func (j *Job) disturbance() (at time.Duration, disturbed bool) {
 	if j.Event != "" {
@@ -62,19 +85,19 @@ func (j *Job) disturbance() (at time.Duration, disturbed bool) {
 // Prepare is the lab.Config.Prepare of a cluster on which the event is to happen.
 func (e Event) Prepare(n *lab.Node) {
 	if _, injected := symptoms[e]; injected {
-		n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n))
+		n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(&n.Process))
 	}
 }
 
-func faultsFile(n *lab.Node) string { return n.Dir + ".faults" }
+func faultsFile(p *lab.Process) string { return p.Dir + ".faults" }
 
-// happen does what the event does to the cluster's processes, and later undoes it.
-func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, start time.Time, say func(string, ...any)) error {
+// happen does what the event does to the target's processes, and later undoes it.
+func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start time.Time, say func(string, ...any)) error {
 	if !e.needsProcesses() || !pause.Until(ctx, start) {
 		return nil
 	}
 	const choosingTime = 100 * time.Millisecond
-	victims := busiest(ctx, c, start.Add(plan.Third(1)-choosingTime))
+	victims := busiest(ctx, t.Processes, start.Add(plan.Third(1)-choosingTime))
 	switch e {
 	case Restart:
 	case KillTwo, PauseTwo:
@@ -85,18 +108,21 @@ func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, star
 	if !pause.Until(ctx, start.Add(plan.Third(1))) {
 		return nil
 	}
+	if e == Cut && t.Cut != nil {
+		defer t.Cut(victims[0])()
+		pause.Until(ctx, start.Add(e.end(plan)))
+		return nil
+	}
 	var harming errgroup.Group
 	var names []string
 	for _, n := range victims {
-		harming.Go(func() error { return e.harm(c, n) })
+		harming.Go(func() error { return e.harm(t.cluster, n) })
 		names = append(names, n.Name)
 	}
 	say("%s: %s", e, strings.Join(names, ", "))
 	errs := []error{harming.Wait()}
 
-	if e != Restart {
-		pause.Until(ctx, start.Add(plan.Third(2)))
-	}
+	pause.Until(ctx, start.Add(e.end(plan)))
 	if symptom, injected := symptoms[e]; injected && ctx.Err() == nil && !fault.Felt(faultsFile(victims[0]), symptom, 1) {
 		errs = append(errs, fmt.Errorf("the event %s never touched %s, so the run shows nothing", e, names[0]))
 	}
@@ -106,14 +132,14 @@ func (e Event) happen(ctx context.Context, c *lab.Cluster, plan *load.Plan, star
 		errs = append(errs, n.Start())
 	}
 	if _, injected := symptoms[e]; injected {
-		for _, n := range c.Nodes {
+		for _, n := range t.Processes {
 			errs = append(errs, fault.Impose(faultsFile(n), fault.Conditions{Serial: 2}))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-func (e Event) harm(c *lab.Cluster, victim *lab.Node) error {
+func (e Event) harm(c *lab.Cluster, victim *lab.Process) error {
 	switch e {
 	case Kill, KillTwo, Restart:
 		victim.Kill()
@@ -125,12 +151,13 @@ func (e Event) harm(c *lab.Cluster, victim *lab.Node) error {
 		return fault.Impose(faultsFile(victim), fault.Conditions{Serial: 1, SyncDelay: slowSync})
 	case Cut:
 		var others []string
+		peer := c.Nodes[slices.IndexFunc(c.Nodes, func(n *lab.Node) bool { return &n.Process == victim })].Peer
 		for _, n := range c.Nodes {
-			if n == victim {
+			if n.Peer == peer {
 				continue
 			}
 			others = append(others, n.Peer)
-			if err := fault.Impose(faultsFile(n), fault.Conditions{Serial: 1, Cut: []string{victim.Peer}}); err != nil {
+			if err := fault.Impose(faultsFile(&n.Process), fault.Conditions{Serial: 1, Cut: []string{peer}}); err != nil {
 				return err
 			}
 		}
@@ -139,13 +166,15 @@ func (e Event) harm(c *lab.Cluster, victim *lab.Node) error {
 	return nil
 }
 
-// busiest returns the nodes in order of the CPU time that they use from now until the given time.
-func busiest(ctx context.Context, c *lab.Cluster, until time.Time) []*lab.Node {
-	before := c.Usage()
-	pause.Until(ctx, until)
-	used := map[*lab.Node]time.Duration{}
-	for i, after := range c.Usage() {
-		used[c.Nodes[i]] = after.CPU - before[i].CPU
+// busiest returns the processes in order of the CPU time that they use from now until the given time.
+func busiest(ctx context.Context, processes []*lab.Process, until time.Time) []*lab.Process {
+	used := map[*lab.Process]time.Duration{}
+	for _, p := range processes {
+		used[p] = -p.Usage().CPU
 	}
-	return slices.SortedFunc(slices.Values(c.Nodes), func(a, b *lab.Node) int { return cmp.Compare(used[b], used[a]) })
+	pause.Until(ctx, until)
+	for _, p := range processes {
+		used[p] += p.Usage().CPU
+	}
+	return slices.SortedFunc(slices.Values(processes), func(a, b *lab.Process) int { return cmp.Compare(used[b], used[a]) })
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/check"
-	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/pause"
 )
@@ -37,6 +38,11 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	if err != nil {
 		return nil, err
 	}
+	referee, err := judge.Start(run, job.Plan, judge.Options{Live: job.Check && job.Follow, Binary: job.Checker, Say: hooks.say})
+	if err != nil {
+		return nil, err
+	}
+	defer referee.Close()
 	runtime.GC() // or the preload's garbage would be collected in mid-run
 	start, err := hooks.ready()
 	if err != nil {
@@ -45,25 +51,30 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 
 	start = monotonic(start)
 	result := &Result{Job: job}
+	if job.Event != "" {
+		run.NoteFault(job.Event.describe(), start.Add(job.Plan.Third(1)), start.Add(job.Event.end(&job.Plan)))
+	}
+	driving, stop := context.WithCancel(ctx)
+	defer stop()
 	var watchers sync.WaitGroup
-	watchers.Go(func() { result.GeneratorCPU = watch(ctx, run, start, job.Plan.Duration, hooks) })
+	watchers.Go(func() { result.GeneratorCPU = watch(driving, run, start, job.Plan.Duration, hooks) })
 	if job.Event == Reconnect {
 		watchers.Go(func() {
-			if pause.Until(ctx, start.Add(job.Plan.Third(1))) {
+			if pause.Until(driving, start.Add(job.Plan.Third(1))) {
 				dialer.closeAll()
 			}
 		})
 	}
-	run.Drive(ctx, start)
+	referee.Drive(driving, start, stop)
 	watchers.Wait()
 
 	result.Report = *run.Report()
-	if at, disturbed := job.disturbance(); disturbed {
+	if at, disturbed := job.disturbance(); disturbed && !referee.Wrong() {
 		recovery := run.Recovery(at)
 		result.Recovery = &recovery
 	}
 	if job.Check || job.History != "" {
-		return result, result.verify(ctx, run, hooks)
+		return result, result.verify(ctx, run, referee, hooks)
 	}
 	return result, nil
 }
@@ -81,67 +92,59 @@ func watch(ctx context.Context, run *load.Run, start time.Time, duration time.Du
 }
 
 // verify reads every seat back, audits the run, and has its history checked.
-func (r *Result) verify(ctx context.Context, run *load.Run, hooks hooks) error {
-	hooks.say("reading every seat back, and auditing")
-	taken, sweepErr := run.Sweep(ctx)
-	if sweepErr != nil && ctx.Err() == nil {
-		r.Problems = append(r.Problems, sweepErr.Error())
+func (r *Result) verify(ctx context.Context, run *load.Run, referee *judge.Judge, hooks hooks) (err error) {
+	if !referee.Wrong() {
+		hooks.say("reading every seat back, and auditing")
+		if r.SeatsTaken, err = run.Sweep(ctx); err != nil && ctx.Err() == nil {
+			r.Problems = append(r.Problems, err.Error())
+		}
 	}
-	r.SeatsTaken = taken
-	auditErr := run.Audit()
-	if auditErr != nil {
-		r.SoldTwice = auditErr.Error()
+	if err := run.Audit(); err != nil {
+		r.SoldTwice = err.Error()
 	}
 
-	path, scratch := r.Job.History, ""
-	if path == "" {
-		var err error
-		if scratch, err = os.MkdirTemp("", "tappet-bench-"); err != nil {
-			return err
+	var scratch string
+	file := sync.OnceValues(func() (path string, err error) {
+		if path = r.Job.History; path == "" {
+			if scratch, err = os.MkdirTemp("", "tappet-bench-"); err != nil {
+				return "", err
+			}
+			path = filepath.Join(scratch, "history.jsonl.zst")
 		}
-		path = filepath.Join(scratch, "history.jsonl.zst")
-	}
-	hooks.say("writing the history")
-	err := writeHistory(run, path)
-	if err == nil && r.Job.Check {
-		hooks.say("checking the history")
-		err = r.check(ctx, path, hooks)
+		hooks.say("writing the history")
+		return path, judge.Keep(run, path)
+	})
+	if r.Job.Check {
+		if err := r.check(ctx, referee, file); err != nil {
+			return errors.Join(err, os.RemoveAll(scratch))
+		}
 	}
 	// Evidence is never thrown away.
-	if err == nil && scratch != "" && (auditErr != nil || r.Job.Check && r.Verdict != check.Valid && ctx.Err() == nil) {
+	evidence := r.SoldTwice != "" || r.Job.Check && r.Verdict != check.Valid && ctx.Err() == nil
+	if !evidence && r.Job.History == "" {
+		return os.RemoveAll(scratch)
+	}
+	path, err := file()
+	if scratch != "" {
 		r.Findings += fmt.Sprintf("The history is kept in %s.\n", path)
-	} else if scratch != "" {
-		err = errors.Join(err, os.RemoveAll(scratch))
 	}
 	return err
 }
 
-func writeHistory(run *load.Run, path string) error {
-	out, err := history.Create(path)
+func (r *Result) check(ctx context.Context, referee *judge.Judge, file func() (string, error)) error {
+	v, err := referee.Verdict(ctx, 0, file)
 	if err != nil {
 		return err
 	}
-	run.Record(out.Write)
-	return out.Close()
-}
-
-func (r *Result) check(ctx context.Context, path string, hooks hooks) error {
-	said := time.Now()
-	progress := func(p check.Progress) {
-		if time.Since(said) > 5*time.Second && p.Total > 0 {
-			said = time.Now()
-			hooks.say("  %s: %d%%", p.Stage, 100*p.Done/p.Total)
-		}
+	r.Verdict, r.Anomaly, r.Checked, r.Following, r.StoppedEarly = v.Verdict, v.Anomaly, int64(v.Ops), v.Cost, v.Early
+	if v.Verdict != check.Valid {
+		r.Findings = strings.TrimSpace(v.String()) + "\n"
 	}
-	checked, err := check.Files(ctx, []string{path}, check.Options{ClockRateError: load.ClockRateError, Progress: progress})
-	if err != nil {
-		return err
+	if r.Job.Page == "" {
+		return nil
 	}
-	r.Verdict, r.Checked = checked.Verdict, int64(checked.Ops)
-	if checked.Verdict != check.Valid {
-		r.Findings = strings.TrimSpace(checked.String()) + "\n"
-	}
-	return nil
+	var page bytes.Buffer
+	return errors.Join(v.WriteHTML(&page), os.WriteFile(r.Job.Page, page.Bytes(), 0o644))
 }
 
 // numbered turns run.jsonl.zst into run-2.jsonl.zst.

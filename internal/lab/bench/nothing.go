@@ -16,7 +16,7 @@ import (
 // It lasts until ctx ends.
 func Nothing(ctx context.Context, valueBytes int) (*Target, error) {
 	const nodes = 5
-	target := &Target{Connect: Tappet(resp.Dialer{}), Usage: func(context.Context) map[string]lab.Usage { return nil }}
+	target := &Target{Connect: Driver(resp.Dialer{}), Usage: func(context.Context) map[string]lab.Usage { return nil }}
 	v := &void{slots: resp.AppendArray(nil, nodes), value: resp.AppendBulk(nil, bytes.Repeat([]byte("0"), valueBytes))}
 	var listeners []net.Listener
 	for i := range int64(nodes) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
@@ -26,11 +27,14 @@ type Result struct {
 	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
 
 	// These mean something only if Job.Check is set.
-	SeatsTaken int           `json:"seats_taken"`
-	SoldTwice  string        `json:"sold_twice,omitempty"`
-	Verdict    check.Verdict `json:"verdict"`
-	Checked    int64         `json:"checked"`            // operations
-	Findings   string        `json:"findings,omitempty"` // the checker's, unless the history is valid
+	SeatsTaken   int           `json:"seats_taken"`
+	SoldTwice    string        `json:"sold_twice,omitempty"`
+	Verdict      check.Verdict `json:"verdict"`
+	Checked      int64         `json:"checked"`            // operations
+	Findings     string        `json:"findings,omitempty"` // the checker's, unless the history is valid
+	Anomaly      string        `json:"anomaly,omitempty"`
+	Following    *judge.Cost   `json:"following,omitempty"`
+	StoppedEarly bool          `json:"stopped_early,omitempty"` // at a wrong answer
 
 	Problems []string `json:"problems,omitempty"` // such as a server that crashed
 }
@@ -56,6 +60,12 @@ func (r *Result) Merge(other *Result) {
 	r.SoldTwice = cmp.Or(r.SoldTwice, other.SoldTwice)
 	r.Checked += other.Checked
 	r.Findings += other.Findings
+	r.Anomaly, r.StoppedEarly = cmp.Or(r.Anomaly, other.Anomaly), r.StoppedEarly || other.StoppedEarly
+	if cost := other.Following; cost != nil {
+		r.Following = cmp.Or(r.Following, &judge.Cost{})
+		r.Following.CPU += cost.CPU
+		r.Following.MemoryBytes = max(r.Following.MemoryBytes, cost.MemoryBytes)
+	}
 	r.Problems = append(r.Problems, other.Problems...)
 }
 
@@ -164,10 +174,17 @@ func (r *Result) String() string {
 	say("generator   %.1f µs of CPU an operation; sent 99%% within %v of when due; steal time %.1f%%",
 		ratio(r.GeneratorCPU.Microseconds(), l.Answers()), l.Lateness.P(99), 100*s.Steal)
 	if r.Job.Check {
-		say("audit       %s; %d seats taken at the end", cmp.Or(r.SoldTwice, "no seat was sold twice"), r.SeatsTaken)
+		end := fmt.Sprint(r.SeatsTaken, " seats taken at the end")
+		if r.StoppedEarly {
+			end = "the run was stopped at the first wrong answer"
+		}
+		say("audit       %s; %s", cmp.Or(r.SoldTwice, "no seat was sold twice"), end)
 		say("history     %v, %d operations", r.Verdict, r.Checked)
 	} else {
 		say("history     not checked")
+	}
+	if cost := r.Following; cost != nil && cost.MemoryBytes > 0 {
+		say("checker     %.1f µs of CPU an operation; at most %d MB of memory", ratio(cost.CPU.Microseconds(), r.Checked), cost.MemoryBytes/1e6)
 	}
 	text.WriteString(r.Findings)
 	for _, problem := range r.Problems {

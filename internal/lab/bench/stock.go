@@ -15,19 +15,19 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A Dialect words a write for one kind of server: what comes before the first key, and what after.
+// A dialect words a write for one kind of server: what comes before the first key, and what after.
 // It says whether the write may be sent twice. A reply of nil or 0 must mean that it was refused.
-type Dialect func(*client.Command) (before, after []string, repeatable bool)
+type dialect func(*client.Command) (before, after []string, repeatable bool)
 
 // stock carries the load over rueidis, a Redis Cluster client that knows nothing of Tappet.
 // As in a program that uses it, each request in progress is a goroutine.
 type stock struct {
 	rueidis.Client
-	dialect Dialect
+	dialect dialect
 }
 
-// DialStock connects rueidis to anything that speaks Redis Cluster.
-func DialStock(job Job, dial Dial, access resp.Dialer, dialect Dialect) (Store, error) {
+// dialStock connects rueidis to anything that speaks Redis, clustered or not.
+func dialStock(job Job, dial Dial, access resp.Dialer, dialect dialect) (Store, error) {
 	c, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: job.Addrs, Username: access.Username, Password: access.Password, TLSConfig: access.TLS,
 		DisableCache:      true,
@@ -103,6 +103,10 @@ func (s stock) write(ctx context.Context, call *client.Call) error {
 		command = command.ToRetryable()
 	}
 	reply, err := s.Do(ctx, command).ToMessage()
+	if refusal, is := rueidis.IsRedisErr(err); is && refusal.IsNoScript() { // so nothing was run
+		before[0], before[1] = "EVAL", scripts[before[1]]
+		reply, err = s.Do(ctx, s.B().Arbitrary(before...).Keys(call.Keys[0]).Args(after...).Build()).ToMessage()
+	}
 	if call.Refused = rueidis.IsRedisNil(err); call.Refused {
 		return nil
 	}

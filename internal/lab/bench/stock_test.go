@@ -18,7 +18,7 @@ func TestStockClientGivesUpADialInTime(t *testing.T) {
 		}
 		return nil, errors.New("nobody is there")
 	}
-	if _, err := DialStock(Job{Addrs: []string{"lost:7001"}, Connections: 1}, dial, resp.Dialer{}, tappetDialect); err == nil {
+	if _, err := dialStock(Job{Addrs: []string{"lost:7001"}, Connections: 1}, dial, resp.Dialer{}, tappetDialect); err == nil {
 		t.Error("connected to nobody")
 	}
 }

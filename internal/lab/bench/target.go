@@ -25,8 +25,12 @@ type Target struct {
 	// Usage returns, by name, what each server that can be reached has cost so far.
 	Usage func(context.Context) map[string]lab.Usage
 
+	Processes []*lab.Process // if they are ours to harm
+	// Cut parts one of them from the others, for a store that cannot do that to itself.
+	Cut func(victim *lab.Process) (heal func())
+
 	nodes   nodes        // if it is Tappet
-	cluster *lab.Cluster // if its processes are ours to harm
+	cluster *lab.Cluster // if it is Tappet, and ours
 }
 
 // Connect returns a client for the job, which opens its connections with dial.
@@ -41,14 +45,15 @@ type Store interface {
 	Close()
 }
 
-// The drivers of a Tappet cluster.
+// The drivers.
 const (
 	OwnDriver   = "tappet"
 	StockDriver = "rueidis"
+	RedisDriver = "redis" // rueidis too, but with only the commands of any Redis or Valkey
 )
 
-// Tappet returns the way to connect to a Tappet cluster with a job's driver.
-func Tappet(access resp.Dialer) Connect {
+// Driver returns the way to connect to a cluster with a job's driver.
+func Driver(access resp.Dialer) Connect {
 	return func(ctx context.Context, job Job, dial Dial) (Store, error) {
 		switch job.Driver {
 		case OwnDriver:
@@ -57,9 +62,11 @@ func Tappet(access resp.Dialer) Connect {
 				TLS: access.TLS, Username: access.Username, Password: access.Password,
 			})
 		case StockDriver:
-			return DialStock(job, dial, access, tappetDialect)
+			return dialStock(job, dial, access, tappetDialect)
+		case RedisDriver:
+			return dialStock(job, dial, access, redisDialect)
 		}
-		return nil, fmt.Errorf("there is no driver %q: choose %s or %s", job.Driver, OwnDriver, StockDriver)
+		return nil, fmt.Errorf("there is no driver %q: choose %s, %s or %s", job.Driver, OwnDriver, StockDriver, RedisDriver)
 	}
 }
 
@@ -69,7 +76,7 @@ func Local(c *lab.Cluster, access resp.Dialer) *Target {
 	for i, n := range c.Nodes {
 		processes[i] = &n.Process
 	}
-	return &Target{Addrs: c.Addrs(), Connect: Tappet(access), Usage: UsageOf(processes), nodes: nodes{c.Addrs(), access}, cluster: c}
+	return &Target{Addrs: c.Addrs(), Connect: Driver(access), Usage: UsageOf(processes), Processes: processes, nodes: nodes{c.Addrs(), access}, cluster: c}
 }
 
 // UsageOf returns a Target's Usage for processes of ours.
@@ -112,10 +119,13 @@ func Remote(ctx context.Context, addrs []string, access resp.Dialer, metered boo
 	for i := 0; metered && all.addrs == nil && i < len(addrs); i++ {
 		all.addrs = listNodes(nodes{addrs[i : i+1], access}.ask(ctx, "CLUSTER", "NODES")[addrs[i]])
 	}
+	if metered && all.addrs == nil { // it is no cluster
+		all.addrs = addrs
+	}
 	if len(all.addrs) > meteredNodesMax {
 		all.addrs = nil
 	}
-	return &Target{Addrs: addrs, Connect: Tappet(access), nodes: all, Usage: func(ctx context.Context) map[string]lab.Usage {
+	return &Target{Addrs: addrs, Connect: Driver(access), nodes: all, Usage: func(ctx context.Context) map[string]lab.Usage {
 		usage := map[string]lab.Usage{}
 		for addr, info := range all.ask(ctx, "INFO") {
 			usage[addr] = parseUsage(info)

@@ -139,6 +139,7 @@ func (c *customer) finished(*client.Call) {
 func (c *customer) leave() {
 	r := c.run.request(c.row)
 	c.run.count(r, c.Err)
+	c.run.ended.add(c.row)
 	c.idle <- r.client
 	c.run.customers.Put(c)
 }

@@ -32,12 +32,15 @@ func (run *Run) Record(write func(*history.Op)) {
 
 	var op history.Op
 	for i := range run.swept {
-		coach := &run.swept[i]
-		for place := 0; coach.answered() && place < int(coach.seats); place++ {
-			r := coach.narrowed(place)
-			r.other = *run.saw(coach, place)
-			write(run.describe(&r, 0, &op))
-		}
+		run.describeSweep(&run.swept[i], &op, write)
+	}
+}
+
+func (run *Run) describeSweep(coach *request, op *history.Op, write func(*history.Op)) {
+	for place := 0; coach.answered() && place < int(coach.seats); place++ {
+		r := coach.narrowed(place)
+		r.other = *run.saw(coach, place)
+		write(run.describe(&r, 0, op))
 	}
 }
 

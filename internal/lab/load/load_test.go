@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,9 +9,11 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/history"
 )
@@ -297,5 +300,40 @@ func TestARunCutShortReportsOnlyWhatWasDue(t *testing.T) {
 	run.Drive(ctx, time.Now())
 	if report := run.Report(); report.Failed() > 0 || report.Elapsed > time.Minute {
 		t.Errorf("%d failed in %v", report.Failed(), report.Elapsed)
+	}
+}
+
+// The checker refuses a line that comes after a watermark which promised it, so this tests those too.
+func TestTheStreamIsTheWholeHistoryEvenOfARunCutShort(t *testing.T) {
+	plan := smallPlan()
+	plan.Duration, plan.LostReplies = time.Minute, 0.05
+	run, err := Prepare(t.Context(), plan, &memory{values: map[string]string{}, expires: map[string]time.Time{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lines bytes.Buffer
+	w := history.NewWriter(&lines)
+	stream, start := run.Stream(w), time.Now()
+	ctx, stop := context.WithCancel(t.Context())
+	var driver sync.WaitGroup
+	driver.Go(func() { run.Drive(ctx, start) })
+	for stream.next < run.preloads+5000 {
+		stream.CatchUp(start)
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	driver.Wait()
+	stream.CatchUp(start)
+	if _, err := run.Sweep(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	stream.End()
+	w.Close()
+
+	var recorded atomic.Int64
+	run.Record(func(*history.Op) { recorded.Add(1) })
+	result, err := check.Follow(t.Context(), "stream", &lines, check.Options{ClockRateError: plan.ClockRateError})
+	if result.Verdict != check.Valid || result.Ops != int(recorded.Load()) {
+		t.Errorf("%d operations were recorded: %v\n%s", recorded.Load(), err, result)
 	}
 }

@@ -5,7 +5,7 @@
 // its wait counts from then, so a store that stalls cannot slow the clock by which it is judged.
 //
 // A run fills in a table of requests that is allocated beforehand and holds no pointers.
-// Percentiles, the audit and the history are all worked out from that table afterwards, which
+// Percentiles, the audit and the history are all worked out from that table, which
 // keeps the generator's own garbage, page faults and disk writes out of the waits.
 package load
 

@@ -42,6 +42,10 @@ type Run struct {
 	pacers    []chan uint32           // each holds its idle clients
 	customers sync.Pool
 	swept     []request
+	ended     rowSet
+
+	faultsMu sync.Mutex
+	faults   []history.Fault
 
 	start   time.Duration // of the measured time, from the epoch
 	elapsed time.Duration // of the measured time: the plan's duration, unless it was cut short
@@ -61,6 +65,7 @@ func Prepare(ctx context.Context, plan Plan, store Store) (*Run, error) {
 	run.owners = make([]atomic.Pointer[owner], run.seats.hot()+1)
 	clear(run.owners) // take the page faults now
 	run.schedule()
+	run.ended = newRowSet(len(run.table))
 	run.shareOutClients()
 	run.customers.New = run.newCustomer
 	if err := run.preload(ctx); err != nil {
@@ -136,6 +141,7 @@ func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
 		} else {
 			r.call, r.returned, r.outcome = now, now, history.Failed
 			run.count(r, errNeverSent)
+			run.ended.add(row(i + 1))
 			idle <- caller
 		}
 	}

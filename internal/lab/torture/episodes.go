@@ -68,7 +68,7 @@ func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strik
 	for first := true; ; first = false {
 		pause.For(ctx, calm)
 		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && !first)
-		if finished || ctx.Err() != nil || s.promises.anyBroken() {
+		if finished || ctx.Err() != nil || s.promises.anyBroken() || s.wrong.Load() {
 			return strikes
 		}
 		if len(plan.Faults) == 0 {
@@ -114,7 +114,13 @@ func (s *scene) play(ctx context.Context, episode []Fault, random *rand.Rand, st
 				a.wait(a.between(0, 500*time.Millisecond))
 			}
 			from := time.Since(start)
+			what := f.Name + ": " + a.victim.Name
+			if f.reach != oneNode {
+				what = f.Name
+			}
+			s.run.NoteFault(what, start.Add(from), time.Time{})
 			evidence := f.strike(a)
+			s.run.NoteFault(what, start.Add(from), time.Now())
 			strikes[i] = Strike{f.Name, a.detail, from, time.Since(start), evidence}
 		})
 	}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/harrowgate/tappet/internal/fault"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/judge"
+	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -24,6 +26,10 @@ type scene struct {
 	router   router
 	probes   sync.WaitGroup
 	probing  context.Context
+
+	run     *load.Run
+	referee *judge.Judge
+	wrong   atomic.Bool // the checker has found a wrong answer
 
 	groups []*probedGroup
 	lease  time.Duration // the longest that one lasts, if the nodes use them

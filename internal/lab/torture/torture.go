@@ -2,7 +2,7 @@
 // reports on each promise that the store makes.
 //
 // Faults come in episodes, drawn from a seed. The next waits until the cluster has
-// healed itself. Meanwhile the load's history is recorded for the checker, and
+// healed itself. Meanwhile the checker follows the load's history, and
 // probes test single promises directly.
 package torture
 
@@ -15,12 +15,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
@@ -74,8 +75,10 @@ type Report struct {
 
 	Operations int          `json:"operations"` // in the history
 	Verdict    string       `json:"verdict"`
+	CaughtLive bool         `json:"caught_live,omitempty"` // it was found invalid while the load went on
+	Following  *judge.Cost  `json:"following"`
 	Load       *load.Report `json:"load"`
-	// Dir has the history and the nodes' logs and disks, if they were kept.
+	// Dir has the nodes' logs and disks, if they were kept, and the history of a run that failed.
 	Dir string `json:"dir,omitempty"`
 
 	plan    Plan
@@ -105,17 +108,18 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 	if slices.Contains(plan.Cluster.Flags, "--leases") {
 		s.lease = time.Duration(math.Ceil(float64(leaseMax) / (1 - clockDrift)))
 	}
-	run, err := s.attack(ctx, &plan, report)
+	err = s.attack(ctx, &plan, report)
+	if s.referee != nil {
+		defer s.referee.Close()
+	}
 	if err == nil {
-		err = s.weigh(ctx, run, report)
+		err = s.weigh(ctx, report)
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; the nodes' logs are in %s", err, report.Dir)
 	}
-	report.Promises = s.promises.list(report)
-	report.Passed = !slices.ContainsFunc(report.Promises, func(p Promise) bool { return p.Broken > 0 })
 	return report, nil
 }
 
@@ -143,10 +147,10 @@ func (p *Plan) settle() error {
 }
 
 // attack is the part of a run for which the cluster lives.
-func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load.Run, err error) {
+func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err error) {
 	plan.Progress("Starting %d nodes with %d groups ...", plan.Cluster.Nodes, plan.Cluster.Groups)
 	if s.cluster, err = lab.Start(ctx, plan.Cluster); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.cluster.Close()
 
@@ -155,18 +159,20 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load
 	options.Timeout = 2 * outageMax
 	prober, err := client.Dial(ctx, options)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer prober.Close()
 	defer s.router.close()
 	if err := s.router.dial(ctx, options); err != nil {
-		return nil, err
+		return err
 	}
 
 	plan.Progress("Loading %d seats ...", plan.Load.Seats)
-	run, err := load.Prepare(ctx, plan.Load, &s.router)
-	if err != nil {
-		return nil, err
+	if s.run, err = load.Prepare(ctx, plan.Load, &s.router); err != nil {
+		return err
+	}
+	if s.referee, err = judge.Start(s.run, plan.Load, judge.Options{Live: true, Binary: plan.Cluster.Binary, Say: plan.Progress}); err != nil {
+		return err
 	}
 
 	var stop context.CancelFunc
@@ -178,58 +184,53 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (_ *load
 	s.startProbes(prober)
 	plan.Progress("Selling them at %.0f requests a second, with faults from seed %d:", plan.Load.Rate, plan.Seed)
 	start := time.Now()
-	s.probes.Go(func() { run.Drive(s.probing, start) })
+	s.probes.Go(func() { s.referee.Drive(s.probing, start, func() { s.wrong.Store(true) }) })
 	report.Strikes = s.torment(ctx, plan, start)
 	stop()
 	s.probes.Wait()
 
 	plan.Progress("Reading every seat back ...")
-	if _, err := run.Sweep(ctx); err != nil {
+	if _, err := s.run.Sweep(ctx); err != nil {
 		s.promises.recovers.broken("%v", err)
 	}
 	if err := s.cluster.Crashed(); err != nil && s.promises.recovers.Broken == 0 {
 		s.promises.recovers.broken("%v", err)
 	}
-	return run, nil
+	return nil
 }
 
 // weigh checks what the load recorded, and that the run was worth something.
-func (s *scene) weigh(ctx context.Context, run *load.Run, report *Report) error {
+func (s *scene) weigh(ctx context.Context, report *Report) error {
 	p, plan := &s.promises, &report.plan
-	report.Load = run.Report()
+	report.Load = s.run.Report()
 	answered, failed := report.Load.Answered(), report.Load.Failed()
 	p.weighEffort(report, answered, failed)
 	for _, g := range s.groups {
 		g.signals.weigh(g.tag, p)
 	}
 
-	plan.Progress("Checking the history of %d requests ...", answered+failed)
-	err := run.Audit()
+	plan.Progress("Auditing %d requests ...", answered+failed)
+	err := s.run.Audit()
 	p.soldOnce.check(err == nil, "%v", err)
 
-	file := filepath.Join(report.Dir, "history.jsonl.zst")
-	w, err := history.Create(file)
+	file := sync.OnceValues(func() (string, error) {
+		path := filepath.Join(report.Dir, "history.jsonl.zst")
+		return path, judge.Keep(s.run, path)
+	})
+	v, err := s.referee.Verdict(ctx, max(checkAllowance, 2*report.Load.Elapsed), file)
 	if err != nil {
 		return err
 	}
-	run.Record(w.Write)
-	if err := w.Close(); err != nil {
-		return err
+	report.checked, report.Following, report.CaughtLive = v.Result, v.Cost, v.Early
+	report.Operations, report.Verdict = v.Ops, v.Verdict.String()
+	p.linearizable.check(v.Verdict == check.Valid, "%v", v.Result)
+
+	report.Promises = p.list(report)
+	report.Passed = !slices.ContainsFunc(report.Promises, func(p Promise) bool { return p.Broken > 0 })
+	if !report.Passed && ctx.Err() == nil {
+		_, err = file()
 	}
-	shown := time.Now()
-	options := check.Options{ClockRateError: plan.Load.ClockRateError, Progress: func(at check.Progress) {
-		if at.Total > 0 && time.Since(shown) >= 10*time.Second {
-			plan.Progress("  %s: %d%%", at.Stage, 100*at.Done/at.Total)
-			shown = time.Now()
-		}
-	}}
-	options.Timeout = max(checkAllowance, 2*report.Load.Elapsed)
-	if report.checked, err = check.Files(ctx, []string{file}, options); err != nil {
-		return err
-	}
-	report.Operations, report.Verdict = report.checked.Ops, report.checked.Verdict.String()
-	p.linearizable.check(report.checked.Verdict == check.Valid, "%v", report.checked)
-	return nil
+	return err
 }
 
 func (p *promises) weighEffort(r *Report, answered, failed int64) {
