@@ -28,7 +28,11 @@ func (s *searcher) haggle(ctx context.Context, w *sweep, rounds int) Outcome {
 	for round := range rounds {
 		if s.config.Prices == nil {
 			if end, finished := w.run(ctx, true); finished {
-				return s.follow(end.trail)
+				var order []move
+				for _, step := range end.trail.steps() {
+					order = append(order, step.move)
+				}
+				return s.follow(order)
 			}
 		}
 		end, finished := w.run(ctx, false)
@@ -50,19 +54,6 @@ func (t *trail) steps() (steps []*trail) {
 	}
 	slices.Reverse(steps)
 	return steps
-}
-
-// follow plays the moves of a trail, from the start.
-func (s *searcher) follow(t *trail) Outcome {
-	for _, step := range t.steps() {
-		if !s.finished() {
-			s.play(step.move)
-		}
-	}
-	if !s.finished() {
-		return OutOfEffort
-	}
-	return Ordered
 }
 
 // reprice goes by the moment at which the trail had used the most that it did not have.

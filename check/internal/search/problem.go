@@ -13,6 +13,7 @@
 //	alternatives.go  every other move that could matter: completeness depends on it
 //	search.go        backtracking
 //	sweep.go         for a few values that repeat, every state at once; prices.go steers it
+//	stock.go         for a count that goes up and down, a walk that takes detours in the past
 package search
 
 import (

@@ -68,7 +68,7 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	return Answer{Outcome: outcome, Clue: s.clue}
 }
 
-// effortPerRound is what a round of haggling is counted as.
+// effortPerRound is what a walk, or a round of haggling, is counted as.
 const effortPerRound = 10_000
 
 // decide tries each way of searching in turn, the cheapest first.
@@ -86,13 +86,50 @@ func (s *searcher) decide(ctx context.Context) Outcome {
 	s.hasty = false
 	s.rewind(start)
 	outcome := s.run(ctx)
-	if outcome == OutOfEffort && !s.config.Refuting {
-		if w := sweep(); w != nil {
-			s.rewind(start)
-			return s.haggle(ctx, w, s.limits.Effort/effortPerRound)
+	if outcome != OutOfEffort || s.config.Refuting {
+		return outcome
+	}
+	s.rewind(start)
+	rounds := s.limits.Effort / effortPerRound
+	for seed := 0; seed < rounds && ctx.Err() == nil; seed++ {
+		w := newStock(s.state, uint64(seed))
+		if w == nil {
+			break
+		}
+		if order := w.walk(ctx); order != nil && s.follow(order) == Ordered {
+			return Ordered
+		}
+		s.rewind(start)
+	}
+	if w := sweep(); w != nil {
+		return s.haggle(ctx, w, rounds)
+	}
+	return OutOfEffort
+}
+
+// follow plays the writes of an order that was found in another way.
+func (s *searcher) follow(order []move) Outcome {
+	for len(order) > 0 && !s.finished() {
+		m, goal := order[0], s.byReturn[s.goal]
+		switch {
+		case m.kind != apply || s.ops[m.id].lo <= s.horizon() && s.unmet(&s.ops[m.id]) == nil:
+			order = order[1:]
+		case !s.ops[goal].required:
+			m = move{skip, goal}
+		default:
+			return OutOfEffort
+		}
+		if !s.finishes(m) || !s.done[m.id] {
+			s.play(m)
 		}
 	}
-	return outcome
+	for !s.finished() && !s.ops[s.byReturn[s.goal]].required {
+		s.play(move{skip, s.byReturn[s.goal]})
+	}
+	if !s.finished() {
+		return OutOfEffort
+	}
+	return Ordered
 }
 
 func (s *searcher) order(yield func(int, string) bool) {
