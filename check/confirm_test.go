@@ -70,12 +70,14 @@ func TestAnInvalidThatIsNotConfirmedIsInconclusive(t *testing.T) {
 	}
 }
 
-func TestValidHistoriesThatWereOnceNotPassed(t *testing.T) {
-	for _, name := range []string{"counters-near-overflow", "five-values-valid"} {
+func TestHistoriesThatOnceGotNoVerdictOrAWrongOne(t *testing.T) {
+	for name, want := range map[string]check.Verdict{
+		"counters-near-overflow": check.Valid, "five-values-valid": check.Valid, "five-values-invalid": check.Invalid,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result, err := check.Files(t.Context(), []string{"testdata/" + name + ".jsonl.zst"}, check.Options{})
-			if result.Verdict != check.Valid {
+			if result.Verdict != want {
 				t.Errorf("%v\n%s", err, result)
 			}
 		})

@@ -37,23 +37,61 @@ func streamOf(ops []history.Op, every int) string {
 	return stream.String()
 }
 
+// inMilliseconds stretches times, since that is the unit of an expiry on a line.
+func inMilliseconds(ops []history.Op) {
+	for i := range ops {
+		op := &ops[i]
+		op.Call, op.Return, op.TTL = op.Call*1e6, op.Return*1e6, op.TTL*1e6
+	}
+}
+
+func TestClockErrorsAndDeadlinesMeanWhatTheySay(t *testing.T) {
+	eachSeed(t, func(seed uint64) (bool, error) {
+		ops, initial := randomHistory(seed)
+		r := rand.New(rand.NewPCG(seed, 3))
+		slack, within := oneOf[int64](r, 0, 0, 1), r.Int64N(6)
+		events := eventsOf(ops)
+		for i := range events {
+			e := &events[i]
+			if !e.op.Answered() && within > 0 {
+				e.op.Return, e.optional, e.bounded = e.op.Call+within, true, true
+			}
+			e.op.Call, e.op.Return = e.op.Call-slack, e.op.Return+slack
+		}
+		starts := []world{filledWith(initial.Value)}
+		if initial.Any {
+			starts = everyStart(events, [3]bool{})
+		}
+		want := map[bool]check.Verdict{true: check.Valid, false: check.Invalid}[someOrder(starts, withExpiries(events))]
+
+		inMilliseconds(ops)
+		slices.SortStableFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Call, b.Call) })
+		options := check.Options{Initial: initial, ClockError: time.Duration(slack) * ms, UnknownWithin: time.Duration(within) * ms}
+		stream := streamOf(ops, 1)
+		whole, wholeErr := check.Ops(t.Context(), ops, options)
+		eager, eagerErr := check.FollowEagerly(t.Context(), stream, options, 0)
+		if whole.Verdict != want || eager.Verdict != want && eager.Verdict != check.Inconclusive || strings.Contains(eager.String(), "internal") {
+			return false, fmt.Errorf("want %s: %+v\n%s\n%v\n%s\n%v\n%s", want, options, stream, wholeErr, whole, eagerErr, eager)
+		}
+		return want == check.Invalid, nil
+	})
+}
+
 func TestFollowingAgreesWithPorcupine(t *testing.T) {
 	var undecided atomic.Uint64
 	eachSeed(t, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
 		want := map[bool]check.Verdict{true: check.Valid, false: check.Invalid}[hasOrder(ops, initial)]
-		for i := range ops { // a line has its expiry in milliseconds
-			op := &ops[i]
-			op.Call, op.Return, op.TTL = op.Call*1e6, op.Return*1e6, op.TTL*1e6
-		}
+		inMilliseconds(ops)
 		r := rand.New(rand.NewPCG(seed, 2))
 		if r.IntN(2) == 0 {
 			slices.SortStableFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Call, b.Call) })
 		}
 		stream, options := streamOf(ops, 1+r.IntN(2)), check.Options{Initial: initial}
+		whole, _ := check.Ops(t.Context(), ops, options)
 		result, err := check.Follow(t.Context(), "stream", strings.NewReader(stream), options)
-		if err != nil || result.Verdict != want {
-			return false, fmt.Errorf("Porcupine says %s: %v\n%+v\n%s\n%s", want, err, initial, stream, result)
+		if err != nil || result.Verdict != want || whole.Verdict != want {
+			return false, fmt.Errorf("Porcupine says %s, and the whole history is %s: %v\n%+v\n%s\n%s", want, whole.Verdict, err, initial, stream, result)
 		}
 		// Committing at once, with no hindsight, guesses wrong as often as can be.
 		result, err = check.FollowEagerly(t.Context(), stream, options, 0)

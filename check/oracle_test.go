@@ -26,6 +26,7 @@ type event struct {
 	op       history.Op
 	optional bool
 	lease    int
+	bounded  bool // it is unanswered, and yet cannot take effect after its Return
 }
 
 func keyIndex(key string) int { return int(key[0] - 'a') }
@@ -109,7 +110,7 @@ func unanswered(op history.Op, outcome history.Outcome) history.Op {
 }
 
 func (e *event) end() int64 {
-	if e.op.Answered() {
+	if e.op.Answered() || e.bounded {
 		return e.op.Return
 	}
 	return math.MaxInt64

@@ -1,17 +1,21 @@
 package check_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/check/internal/replay"
+	"github.com/harrowgate/tappet/check/internal/search"
 	"github.com/harrowgate/tappet/check/internal/synth"
 )
 
@@ -46,6 +50,62 @@ var hardShapes = []struct {
 		}
 		return s
 	}},
+}
+
+func TestHardShapesEndInAVerdict(t *testing.T) {
+	five, stock := synth.FiveValues(), synth.Stock()
+	five.Ops, five.Clients, five.Unknown = 10_000, 5, 0.01
+	stock.Ops, stock.Clients, stock.Unknown = 20_000, 200, 0.05
+	excused, inexcusable := five, five
+	excused.Stale, inexcusable.Stale = 0.005, 0.1
+	for name, c := range map[string]struct {
+		synth.Shape
+		want check.Verdict
+	}{"stock": {stock, check.Valid}, "excused": {excused, check.Valid}, "inexcusable": {inexcusable, check.Invalid}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if result, err := check.Ops(t.Context(), c.History(), check.Options{}); result.Verdict != c.want {
+				t.Errorf("%v\n%s", err, result)
+			}
+		})
+	}
+	t.Run("unless unknown outcomes have a deadline", func(t *testing.T) {
+		if result, err := check.Ops(t.Context(), excused.History(), check.Options{UnknownWithin: 20 * ms}); !result.Minimal {
+			t.Errorf("%v\n%s", err, result)
+		}
+	})
+}
+
+// Small histories never get as far as the searches for hard shapes, unless no effort is allowed.
+func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
+	var found atomic.Uint64
+	eachSeed(t, func(seed uint64) (bool, error) {
+		r := rand.New(rand.NewPCG(seed, 4))
+		s := oneOf(r, synth.FiveValues(), synth.Stock())
+		s.Seed, s.Ops, s.Clients, s.Unknown, s.Stale = seed, 8+r.IntN(8), 1+r.IntN(5), 0.2, 0.5
+		ops := s.History()
+		problem := search.New(search.Config{}, 0, 0)
+		for i := range ops {
+			problem.Add(i, &ops[i], search.Required)
+		}
+		answer, valid := problem.Solve(t.Context(), search.Limits{MemoryBytes: 1 << 20}), hasOrder(ops, check.Initial{})
+		var err error
+		if answer.Outcome == search.Ordered {
+			err = replay.Verify(opList(ops), func(string) replay.Key { return replay.Key{} }, answer.Order, replay.Clock{})
+		} else if answer.Outcome == search.Impossible && valid {
+			err = errors.New("it has an order")
+		}
+		if answer.Clue.Prices != nil {
+			found.Add(1)
+		}
+		if err != nil {
+			err = fmt.Errorf("%w\n%s", err, dump(ops))
+		}
+		return !valid, err
+	})
+	if found.Load() == 0 {
+		t.Error("no proof went by prices")
+	}
 }
 
 // BenchmarkHardShapes counts the histories that are decided in ten seconds. With -v it names the rest.

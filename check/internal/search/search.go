@@ -90,7 +90,7 @@ func (s *searcher) decide(ctx context.Context) Outcome {
 		return outcome
 	}
 	s.rewind(start)
-	rounds := s.limits.Effort / effortPerRound
+	rounds := 1 + s.limits.Effort/effortPerRound
 	for seed := 0; seed < rounds && ctx.Err() == nil; seed++ {
 		w := newStock(s.state, uint64(seed))
 		if w == nil {
