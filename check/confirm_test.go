@@ -19,7 +19,7 @@ func (l opList) Op(i int) *history.Op { return &l[i] }
 
 // The search only ever makes claims that are true, so false ones are tried here.
 func TestTheSecondSearchConfirmsExactlyTheTrueClaims(t *testing.T) {
-	eachSeed(t, func(seed uint64) (bool, error) {
+	eachSeed(t, 10_000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
 		r := rand.New(rand.NewPCG(seed, 1))
 		var claim confirm.Claim

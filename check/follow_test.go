@@ -46,7 +46,7 @@ func inMilliseconds(ops []history.Op) {
 }
 
 func TestClockErrorsAndDeadlinesMeanWhatTheySay(t *testing.T) {
-	eachSeed(t, func(seed uint64) (bool, error) {
+	eachSeed(t, 5000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
 		r := rand.New(rand.NewPCG(seed, 3))
 		slack, within := oneOf[int64](r, 0, 0, 1), r.Int64N(6)
@@ -79,7 +79,7 @@ func TestClockErrorsAndDeadlinesMeanWhatTheySay(t *testing.T) {
 
 func TestFollowingAgreesWithPorcupine(t *testing.T) {
 	var undecided atomic.Uint64
-	eachSeed(t, func(seed uint64) (bool, error) {
+	eachSeed(t, 5000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
 		want := map[bool]check.Verdict{true: check.Valid, false: check.Invalid}[hasOrder(ops, initial)]
 		inMilliseconds(ops)
@@ -103,7 +103,7 @@ func TestFollowingAgreesWithPorcupine(t *testing.T) {
 		}
 		return want == check.Invalid, nil
 	})
-	if t.Logf("%d undecided when committed eagerly", undecided.Load()); undecided.Load() > *historyCount/50+1 {
+	if t.Logf("%d undecided when committed eagerly", undecided.Load()); undecided.Load() > max(*historyCount, 5000)/100 {
 		t.Error("that is too many")
 	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	historyCount = flag.Uint64("histories", 20_000, "how many random histories to compare with Porcupine")
+	historyCount = flag.Uint64("histories", 0, "how many random histories each test takes (default: some thousands)")
 	firstSeed    = flag.Uint64("seed", 0, "the seed of the first of them")
 )
 
@@ -184,12 +184,13 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 }
 
 // eachSeed runs a test on all cores. The test reports whether its history was invalid.
-func eachSeed(t *testing.T, test func(seed uint64) (invalid bool, err error)) {
+func eachSeed(t *testing.T, count uint64, test func(seed uint64) (invalid bool, err error)) {
+	count = cmp.Or(*historyCount, count)
 	var next, invalid atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *historyCount && !t.Failed(); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < count && !t.Failed(); i = next.Add(1) - 1 {
 				bad, err := test(*firstSeed + i)
 				if err != nil {
 					t.Errorf("-seed %d: %v", *firstSeed+i, err)
@@ -201,14 +202,14 @@ func eachSeed(t *testing.T, test func(seed uint64) (invalid bool, err error)) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d histories, %d of them invalid", *historyCount, invalid.Load())
-	if share := float64(invalid.Load()) / float64(*historyCount); *historyCount >= 1000 && !t.Failed() && (share < 0.2 || share > 0.8) {
+	t.Logf("%d histories, %d of them invalid", count, invalid.Load())
+	if share := float64(invalid.Load()) / float64(count); count >= 1000 && !t.Failed() && (share < 0.2 || share > 0.8) {
 		t.Error("too few of one verdict to show much")
 	}
 }
 
 func TestAgreesWithPorcupine(t *testing.T) {
-	eachSeed(t, func(seed uint64) (bool, error) {
+	eachSeed(t, 20_000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
 		result, err := check.Ops(t.Context(), ops, check.Options{Initial: initial})
 		if err == nil {

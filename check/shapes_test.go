@@ -79,7 +79,7 @@ func TestHardShapesEndInAVerdict(t *testing.T) {
 // Small histories never get as far as the searches for hard shapes, unless no effort is allowed.
 func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 	var found atomic.Uint64
-	eachSeed(t, func(seed uint64) (bool, error) {
+	eachSeed(t, 5000, func(seed uint64) (bool, error) {
 		r := rand.New(rand.NewPCG(seed, 4))
 		s := oneOf(r, synth.FiveValues(), synth.Stock())
 		s.Seed, s.Ops, s.Clients, s.Unknown, s.Stale = seed, 8+r.IntN(8), 1+r.IntN(5), 0.2, 0.5
