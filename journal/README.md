@@ -48,5 +48,6 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
 | [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
+| [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [torture.md](torture.md) | faults on real processes |

@@ -1,0 +1,82 @@
+# A model before the code
+
+## The problem
+
+The first recovery protocol passed 100,000 simulated seeds and twelve audits, and a reader broke it in half an hour
+([suspects.md](suspects.md)). The shortest of those losses takes 22 steps in one order, among them a move, a wipe and a
+rollback. Random faults do not line up like that. A checker that visits every state of a small group does not need luck.
+
+The rules, the model and all figures are in [spec/](../spec). This page is about the choices.
+
+## Which checker
+
+Debian has Spin and Rumur. Spin is faster for each state, and can sample a space that it cannot finish. Rumur uses all cores,
+merges states that differ only in the names of ids, which is up to 120 to one with five voters, and its language has
+records and functions. We wanted a model that can be read as the statement of the rules, and answers that say "all", so we
+took Rumur. We did not write the model twice, so the comparison is a judgement and not a measurement.
+
+Rumur then turned out to be slow: 5,000 states a second on one core, half of it in two routines that unpack a variable of any
+width. Short cuts for variables that fit in a byte ([fast.h](../spec/fast.h)) made it four times as fast, and at `-O1` the
+checker compiles in less than half the time. Compiling is still most of what the test costs.
+
+## Making it small
+
+A model with a bag of messages and a copy of each old disk would not have finished with three voters. The
+[README](../spec/README.md#why-so-little-state-is-enough) lists what we did instead. Three ideas did most of it.
+
+- **A rollback goes to the first state.** "Any earlier state" seemed to need the history of every disk. But old appends may
+  still be in flight, so a replica that has forgotten everything can be led to any state that it once had.
+- **Messages are facts about a leader's log,** so nothing is ever in flight.
+- **R1 removes nodes.** The old protocol reasoned from one id to another on the same node, and its model needs a relation
+  between ids and four more rules. In the new one a wipe is no step at all. How little the model needs was the best evidence
+  that the design had become simpler.
+
+Two smaller ones halved the states each, on a move with a deceiver: forgetting acknowledgements of what is committed (1.12M
+to 0.53M), and letting a follower learn of a commit only as it stands (to 0.29M). Exact symmetry, in place of Rumur's
+heuristic, saved under 1% there and took five times as long.
+
+## What it found
+
+The core of the design passed at the first run, and has passed since. The edges did not.
+
+- **A candidate that learns of a commit can win though it is no longer a voter,** and the library then panics. So a report ends
+  a campaign.
+- **A learner must have acknowledged the entry that added it.** Otherwise an old id that has been added again can become a
+  voter, and then delete itself on a late report of its removal.
+- **A group of one.** See below.
+
+It also corrected us about what is needed. We thought it unsafe to take a reported commit without the reporter's term, as the
+library acknowledges anything below its commit index unseen. The false acknowledgement is real, but no wrong answer follows:
+the stale leader's majority must include someone who voted for its successor, and that one has the term already. Nor does a
+replica need to forget the answers of an incarnation that has been replaced. And R5's demand that the follower *hold* the new
+entry can be dropped with three voters, but not with five, where a forgetful replica must learn the term or it completes an
+old leader's majority. A rule that looks needless at one size may not be.
+
+## The model was wrong too
+
+Nobody can check a sole voter, so the first rules took a suspect at its word if it was alone, and the documents exclude a disk
+that goes back to a time when it was. The first model excluded more: any disk that had *ever* been alone. It passed. An
+independent review of the code then lost a write in the gap, by shrinking a group to one and rolling that disk back to before.
+
+The first mend distrusted a sole voter in the incoming half of a joint configuration. With the model's assumption made exact,
+the checker broke that mend in seconds, in two ways: through the outgoing half, and through a report that makes a rolled-back
+replica sole again. So the count has no exception now. Instead a reboot raises no doubt in a replica that its own disk makes
+the only voter, which is the documented limit and nothing more.
+
+An assumption in a model is a claim like any other, and the checker cannot test it. Each that remains is a switch, and is
+worded as the documents word it.
+
+## Would it have caught the old faults?
+
+Yes, all six, with three voters and at most five entries. The two losses of data take one to three million states with no
+steering but the budget of faults. We knew what to look for, though. The old protocol's model makes an inquiry one step, so it
+could find faults but not show that there are no more, and we chose each size with its fault in mind.
+
+## Wrong guesses
+
+- Five switches survived their first test. Two needed a larger size, and one is the term above. In the other two, the model had thrown away the very message that the rule guards against:
+  a vote, and a clearing, for an earlier incarnation. A model that passes proves little until each of its rules has been seen to fail.
+- "Every move can end" passed with two rules removed, because a further fault or a stale map could always shake the group
+  loose. It now has to hold after those have ceased.
+- The model listed as former only the voters that left, so after adding a voter it had no seal. The progress check failed, and
+  the code, which lists the whole old half, was right.

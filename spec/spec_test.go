@@ -1,0 +1,199 @@
+// Package spec_test runs the models in this directory. README.md describes them.
+package spec_test
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A model without the rules that a size cannot use compiles and runs faster.
+var (
+	state    = model{"constants", "log", "replica"}
+	steps    = model{"disk", "replication", "election", "faults", "safety"}
+	recovery = slices.Concat(state, model{"quorum"}, steps, model{"trust", "progress"})
+	members  = slices.Concat(recovery, model{"members"})
+	reads    = slices.Concat(recovery, model{"reads"})
+	whole    = slices.Concat(members, model{"reads"})
+	moves    = model{"moves"}
+	old      = slices.Concat(state, model{"old/silence"}, steps, model{"members", "old/rejoin"})
+)
+
+// The defaults in constants.murphi are three voters, two terms, two entries and no faults.
+const (
+	five   = "Ids=5 Founders=5 "
+	aMove  = "Ids=4 Learners=1 Moves=1 "
+	resize = "Resizes=true Replaces=false "
+)
+
+// The properties.
+const (
+	oneLeader  = "one leader a term"
+	stays      = "committed entries stay"
+	applies    = "only committed entries are applied"
+	confirmed  = "confirmed reads are fresh"
+	leased     = "leased reads are fresh"
+	elects     = "the documented set can elect"
+	keeps      = "no needed replica deletes itself"
+	notNeeded  = "a node that may go is not needed"
+	moveEnds   = "every move can end"
+	oneVote    = "a node has one vote"
+	leaderSits = "a leader is a voter"
+	trueAcks   = "acknowledgements are true"
+)
+
+type size struct {
+	name     string
+	model    model
+	settings string
+}
+
+func TestTheProtocolPasses(t *testing.T) {
+	t.Parallel()
+	for _, s := range []size{
+		{"deceivers", reads, "IndexMax=3 Writes=1 Rivals=1 Deceits=Any Rounds=true Progress=true"},
+		{"three terms", recovery, "TermMax=3 Deceits=2"},
+		{"slow disk", recovery, "Rivals=1 SlowDisks=1 Crashes=1 Deceits=1"},
+		{"every standing", recovery, "Reboots=1 Exposures=1 Deceits=1 Progress=true"},
+		{"five voters", recovery, five + "Writes=1 Deceits=2"},
+		{"leases", reads, "Writes=1 Crashes=1 Deceits=1 Leases=true HandOvers=true"},
+		{"leases and a slow disk", reads, "SlowDisks=1 Crashes=1 Leases=true"},
+		{"a move and a deceiver", members, aMove + "IndexMax=4 Deceits=1"},
+		{"a move and progress", members, aMove + "TermMax=1 IndexMax=4 Writes=1 Reboots=1 Progress=true"},
+		{"a move back and progress", members, "Ids=4 Learners=1 Moves=2 TermMax=1 IndexMax=7 Progress=true"},
+		{"down to one and back", members, resize + "Ids=2 Founders=2 Moves=2 IndexMax=6 Writes=1 Deceits=1 Progress=true"},
+		{"targets", moves, "Nodes=4 Size=3 Ids=5 EpochMax=3"},
+	} {
+		t.Run(s.name, func(t *testing.T) { s.model.passes(t, s.settings) })
+	}
+}
+
+// Each is a switch, and a small size at which it matters.
+var rules = []struct {
+	size
+	property string
+}{
+	{size{"AnswersWaitForDisk", recovery, "SlowDisks=1 Crashes=1"}, stays},
+	{size{"OwnAnswersWaitForDisk", recovery, "SlowDisks=1 Crashes=1"}, stays},
+	{size{"CommitGoesWithEntries", members, aMove + "IndexMax=5 Crashes=1 CalmUntil=3"}, stays},
+	{size{"EmptyDrawsNewId", recovery, "Exposures=1"}, stays},
+	{size{"StandingOnDisk", recovery, "Deceits=1 Crashes=1"}, stays},
+	{size{"VoteEchoesIncarnation", recovery, "TermMax=1 Rivals=1 SlowDisks=1 Crashes=1"}, oneLeader},
+	{size{"OneGrantATerm", recovery, "TermMax=1 Rivals=1 SlowDisks=1 Crashes=1"}, oneLeader},
+	{size{"AmnesiacsNeverCount", recovery, "Exposures=2"}, stays},
+	{size{"SpareInVotes", recovery, "Deceits=1"}, stays},
+	{size{"SpareInAcks", recovery, five + "Deceits=1"}, stays},
+	{size{"SpareInOldHalf", members, aMove + "IndexMax=3 Writes=1 Deceits=1 CalmUntil=3"}, stays},
+	{size{"SpareInNewHalf", members, aMove + "IndexMax=4 Writes=1 Deceits=1 CalmUntil=4"}, stays},
+	{size{"SpareInHalfOfOne", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 Deceits=1"}, stays},
+	{size{"SinceInVotes", recovery, "TermMax=1 Rivals=1 Deceits=2"}, oneLeader},
+	{size{"SinceInAcks", recovery, "Deceits=2"}, stays},
+	{size{"TrustAfterHearing", recovery, "IndexMax=3 Writes=1 Deceits=1"}, stays},
+	{size{"TrustAfterCommit", recovery, "IndexMax=3 Writes=1 Deceits=1"}, stays},
+	{size{"TrustAfterAck", recovery, five + "Writes=1 Deceits=1"}, stays},
+	{size{"TrustNamesIncarnation", recovery, "IndexMax=3 Writes=2 Deceits=2"}, stays},
+	{size{"HeartbeatNamesTerm", recovery, "Deceits=1"}, applies},
+	{size{"OnlySoundConfirm", reads, "Deceits=1 Rounds=true"}, confirmed},
+	{size{"ServesAfterOwnEntry", reads, "Rounds=true"}, confirmed},
+	{size{"ConfirmComparesTerms", reads, "Rounds=true"}, confirmed},
+	{size{"RoundBeginsAfterRead", reads, "Rounds=true"}, confirmed},
+	{size{"JointConsensus", members, aMove + resize + "IndexMax=3 Writes=1 Deceits=1 CalmUntil=3"}, stays},
+	{size{"LearnerCatchesUp", members, resize + "Ids=2 Founders=2 Moves=2 TermMax=1 IndexMax=7 Progress=true"}, keeps},
+	{size{"ListsFormer", members, aMove + "TermMax=1 IndexMax=4 Progress=true"}, elects},
+	{size{"Reports", members, aMove + "TermMax=1 IndexMax=4 Writes=1 Progress=true"}, elects},
+	{size{"ReportNamesTerm", members, resize + "Moves=1 IndexMax=3 Writes=2"}, applies},
+	// The one rule whose removal has given no wrong answer, but only a false acknowledgement.
+	{size{"ReportRaisesTerm", members, aMove + "TermMax=3 IndexMax=3 Lemmas=true"}, trueAcks},
+	{size{"ReportEndsCampaign", members, aMove + "IndexMax=4"}, leaderSits},
+	{size{"DeletesOnLaterReport", members, "Ids=4 Moves=1 TermMax=1 IndexMax=4 Progress=true"}, keeps},
+	{size{"PromiseBarsVotes", reads, "Leases=true"}, leased},
+	{size{"PromiseBarsStanding", reads, "Leases=true"}, leased},
+	{size{"PromiseBarsOwnPreVote", reads, "SlowDisks=1 Leases=true"}, leased},
+	{size{"PromiseAtStart", reads, "Crashes=1 Leases=true"}, leased},
+	{size{"HandOverEndsLease", reads, "Leases=true HandOvers=true"}, leased},
+	{size{"LeaseFollowsVoters", whole, aMove + "IndexMax=4 Leases=true CalmUntil=3"}, leased},
+	{size{"OneDeceiverAtATime", recovery, "Deceits=2"}, stays},
+	{size{"NeverBackToAlone", members, resize + "Ids=2 Founders=1 Learners=1 Moves=1 Deceits=1"}, stays},
+	{size{"ReplacesOnSameNode", moves, ""}, oneVote},
+	{size{"YieldsLearnersSeat", moves, ""}, moveEnds},
+	{size{"FollowsNewerTarget", moves, ""}, notNeeded},
+	{size{"RecordsNewerEpoch", moves, ""}, moveEnds},
+	{size{"EndsAtSameEpoch", moves, ""}, notNeeded},
+	{size{"EndsAfterFormer", moves, ""}, notNeeded},
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, r := range rules {
+		settings := r.settings + " " + r.name + "=false"
+		if !slices.Equal(r.model, moves) {
+			settings = "Lemmas=false " + settings
+		}
+		t.Run(r.name, func(t *testing.T) { r.model.fails(t, settings, r.property) })
+	}
+}
+
+func TestEverySwitchIsTried(t *testing.T) {
+	_, protocol, _ := strings.Cut(read(t, "constants.murphi"), "-- The protocol.")
+	switches := regexp.MustCompile(`(?m)^  (\w+): true;`).FindAllStringSubmatch(protocol+read(t, "moves.murphi"), -1)
+	if len(switches) != len(rules) {
+		t.Errorf("the models have %d switches, and %d are tried", len(switches), len(rules))
+	}
+}
+
+const (
+	asItWas   = "Lemmas=false Reports=false ListsFormer=false "
+	emptyHeir = "Ids=5 Learners=1 Moves=2 TermMax=3 IndexMax=4 Wipes=1 Deceits=1 "
+	ancestor  = "Ids=4 Moves=1 TermMax=3 IndexMax=5 Writes=1 Wipes=1 Deceits=1 Returns=true "
+)
+
+// Each fault must also go away with its cause, or the model has found something else.
+// The sixth, a lease broken by the replica's own pre-vote, is PromiseBarsOwnPreVote above.
+func TestTheOldProtocolFails(t *testing.T) {
+	t.Parallel()
+	for _, f := range []struct{ name, settings, property, cure string }{
+		{"empty heir", emptyHeir + "CalmUntil=4", stays, "Succession=false"},
+		{"ancestor passes for an heir", ancestor + "CalmUntil=5", stays, "Returns=false"},
+		{"vote given up", "Ids=4 Moves=1 TermMax=1 Reboots=1 Inherits=true Progress=true", elects, "Inherits=false"},
+		{"floor held by a learner", aMove + "TermMax=1 IndexMax=3 Writes=1 SlowDisks=1 Reboots=1 Progress=true WholeGroupIsUp=true", elects, "Floors=false"},
+		{"departing voter has the longest log", aMove + "TermMax=1 IndexMax=4 Writes=1 Progress=true CalmUntil=3", elects, "Writes=0"},
+	} {
+		t.Run(f.name, func(t *testing.T) { old.fails(t, asItWas+f.settings, f.property) })
+		t.Run(f.name+" cured", func(t *testing.T) { old.passes(t, asItWas+f.settings+" "+f.cure) })
+	}
+}
+
+func TestLargeOldProtocolFailsUnsteered(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	old.fails(t, asItWas+emptyHeir, stays)
+	old.fails(t, asItWas+ancestor, stays)
+}
+
+func TestLargeSizes(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	for _, s := range []size{
+		{"four terms", recovery, "TermMax=4 IndexMax=4 Writes=1 Deceits=Any"},
+		{"five, three terms", recovery, five + "TermMax=3 IndexMax=3 Deceits=2"},
+		{"five, slow disk", recovery, five + "SlowDisks=1 Crashes=1 Deceits=2"},
+		{"five, reads", reads, five + "Deceits=1 Rounds=true Leases=true"},
+		{"move, three terms", members, aMove + "TermMax=3 IndexMax=4 Deceits=1"},
+		{"move, two deceivers", members, aMove + "IndexMax=4 Writes=1 Deceits=2"},
+		{"move, slow disk", members, aMove + "IndexMax=3 SlowDisks=1 Crashes=1 Deceits=1"},
+		{"move, rounds", whole, aMove + "IndexMax=4 Deceits=1 Rounds=true"},
+		{"move, leases", whole, aMove + "IndexMax=4 Deceits=1 Leases=true"},
+		{"move, progress", members, aMove + "IndexMax=4 Deceits=1 Progress=true"},
+		{"move back", members, "Ids=4 Learners=1 Moves=2 IndexMax=7 Deceits=1"},
+		{"move back, progress", members, "Ids=4 Learners=1 Moves=2 IndexMax=7 Progress=true"},
+		{"any changes", members, "Resizes=true Founders=2 Moves=Any IndexMax=6 Writes=1 Deceits=1"},
+		{"down to one", members, resize + "Ids=2 Founders=2 Moves=2 IndexMax=7 Writes=1 Reboots=1 Deceits=1 Progress=true"},
+		{"resize, progress", members, resize + "Ids=4 Learners=1 Moves=1 TermMax=1 IndexMax=4 Writes=1 Deceits=1 Progress=true"},
+		{"no term from reports", members, aMove + "TermMax=3 IndexMax=3 Deceits=1 Lemmas=false ReportRaisesTerm=false"},
+	} {
+		t.Run(s.name, func(t *testing.T) { s.model.passes(t, s.settings) })
+	}
+}
