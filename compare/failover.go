@@ -46,7 +46,6 @@ func (s *session) failover(ctx context.Context, plan load.Plan, events []string)
 		for _, sys := range []system{tappet, quickRedis} {
 			name := sys.name + "-" + event
 			fmt.Printf("\n== %s: %s\n", sys.title, event)
-			// Not followed, so that both run to the end, and what comes after a fault can help to name it.
 			job := bench.Job{Plan: plan, Event: bench.Event(event), Page: filepath.Join(s.out, name+".html")}
 			result, err := s.run(ctx, sys, name, job)
 			if err != nil {

@@ -50,7 +50,9 @@ func (s *session) run(ctx context.Context, sys system, name string, job bench.Jo
 	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", sys.name, err)
 	}
-	job.Driver, job.Connections, job.Check, job.Checker = sys.driver, connectionsFor(job.Plan.Rate), true, s.tappet
+	job.Driver, job.Connections = sys.driver, connectionsFor(job.Plan.Rate)
+	// The checker then takes no cores from the servers, and every run goes on to its end.
+	job.Check, job.CheckAfterwards = true, true
 	result, err := bench.Run(ctx, target, bench.Options{Job: job, Processes: 1})
 	if err != nil {
 		return nil, err

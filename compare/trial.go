@@ -94,7 +94,7 @@ func (t *trial) run(ctx context.Context, chosen []string) error {
 
 // bench runs tappet bench. A run whose history is not valid misses, whatever its figures.
 func (t *trial) bench(ctx context.Context, flags ...string) (*bench.Result, error) {
-	args := slices.Concat([]string{"bench", "--follow=false", "--duration", t.duration.String(), "--seats", strconv.Itoa(t.seats)}, flags, t.extra)
+	args := slices.Concat([]string{"bench", "--check-afterwards", "--duration", t.duration.String(), "--seats", strconv.Itoa(t.seats)}, flags, t.extra)
 	fmt.Printf("\n== %s: tappet %s\n", t.name, strings.Join(args, " "))
 	cmd := exec.CommandContext(ctx, t.tappet, append(args, "--json")...)
 	cmd.Stderr = os.Stderr

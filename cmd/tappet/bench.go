@@ -107,7 +107,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Processes, "processes", 1, "processes that share the load and the connections")
 	flags.StringVar(&o.History, "history", "", "keep the history in this file, compressed if it ends in .zst")
 	flags.BoolVar(&o.Check, "check", true, "audit the run and check its history")
-	flags.BoolVar(&o.Follow, "follow", true, "check it during the run, on up to 4 cores; if false, afterwards from a file")
+	flags.BoolVar(&o.CheckAfterwards, "check-afterwards", false, "check it from a file, and not on up to 4 cores during the run")
 	flags.StringVar(&o.Page, "html", "", "write the checker's verdict to this file as a page")
 	flags.IntVar(&f.cluster.Nodes, "nodes", 5, "nodes of the cluster that bench starts")
 	flags.IntVar(&f.cluster.Groups, "groups", 60, "its groups")

@@ -56,6 +56,7 @@ Faults:` + catalogue.String(),
 	flags.IntVar(&plan.Cluster.Nodes, "nodes", 5, "number of nodes")
 	flags.IntVar(&plan.Cluster.Groups, "groups", 60, "number of Raft groups")
 	flags.BoolVar(&plan.Cluster.Secure, "secure", false, "give the cluster credentials: TLS and passwords throughout")
+	flags.BoolVar(&plan.CheckAfterwards, "check-afterwards", false, "check the history from a file, so that a wrong answer does not end the run")
 	flags.StringVar(&plan.Cluster.Dir, "dir", "", "new directory for disks and logs, and the history if it fails (default: temporary, kept on failure)")
 	flags.Float64Var(&plan.Load.Rate, "rate", plan.Load.Rate, "requests a second")
 	flags.IntVar(&plan.Load.Seats, "seats", plan.Load.Seats, "number of seats")

@@ -48,6 +48,7 @@ func TestLateDeliveries(t *testing.T) { survive(t, planOf(t, "late-delivery")) }
 
 // The old Confirm kept the hold's value. Owners are patient here, so that only a request that
 // comes late can follow a sale. One strike nearly always shows it, and two leave little to chance.
+// A checker that followed would stop the run before either, and leave the audit nothing to find.
 func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 	const sound, planted = `soldPrefix = "held:", "sold:"`, `soldPrefix = "sold:", "sold:"`
 	file, err := filepath.Abs("../../client/booking/claim.go")
@@ -65,7 +66,7 @@ func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	run := exec.CommandContext(t.Context(), tappet, strings.Fields(
-		"torture --faults late-delivery,late-delivery --duration 0 --overlap=false --impatient=false --seats 500 --rate 3000 --dir run")...)
+		"torture --faults late-delivery,late-delivery --duration 0 --overlap=false --impatient=false --seats 500 --rate 3000 --dir run --check-afterwards")...)
 	run.Dir = dir
 	if out, _ := run.CombinedOutput(); !regexp.MustCompile(`BROKEN +No seat is sold twice.*\n.* was sold:`).Match(out) {
 		t.Fatalf("not caught:\n%s", out)

@@ -16,16 +16,15 @@ import (
 
 // A Job is the work of one generator.
 type Job struct {
-	Plan        load.Plan `json:"plan"`
-	Addrs       []string  `json:"addrs"`
-	Driver      string    `json:"driver"`      // which client library carries the load
-	Connections int       `json:"connections"` // to each node
-	Event       Event     `json:"event,omitempty"`
-	Check       bool      `json:"check"`             // check the history, and sweep and audit afterwards
-	Follow      bool      `json:"follow,omitempty"`  // check it during the run, and stop at the first wrong answer
-	Checker     string    `json:"checker,omitempty"` // the tappet command that follows; default: this process's own
-	History     string    `json:"history,omitempty"` // a file in which to keep it
-	Page        string    `json:"page,omitempty"`    // a file for the checker's page
+	Plan            load.Plan `json:"plan"`
+	Addrs           []string  `json:"addrs"`
+	Driver          string    `json:"driver"`      // which client library carries the load
+	Connections     int       `json:"connections"` // to each node
+	Event           Event     `json:"event,omitempty"`
+	Check           bool      `json:"check"`                      // check the history, and sweep and audit afterwards
+	CheckAfterwards bool      `json:"check_afterwards,omitempty"` // and not as it is made, when a wrong answer ends the run
+	History         string    `json:"history,omitempty"`          // a file in which to keep it
+	Page            string    `json:"page,omitempty"`             // a file for the checker's page
 }
 
 // Options describe a whole measurement.

@@ -38,7 +38,7 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	if err != nil {
 		return nil, err
 	}
-	referee, err := judge.Start(run, job.Plan, judge.Options{Live: job.Check && job.Follow, Binary: job.Checker, Say: hooks.say})
+	referee, err := judge.Start(run, job.Plan, judge.Options{Live: job.Check && !job.CheckAfterwards, Say: hooks.say})
 	if err != nil {
 		return nil, err
 	}

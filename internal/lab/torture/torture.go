@@ -50,6 +50,8 @@ type Plan struct {
 	Duration time.Duration
 	// Overlap lets an episode take out two nodes in different ways, on a bad network.
 	Overlap bool
+	// CheckAfterwards checks the history from a file, so that a wrong answer does not end the run.
+	CheckAfterwards bool
 
 	// Cluster.Dir, if empty, is a temporary directory that is kept only if the run fails.
 	Cluster lab.Config
@@ -76,7 +78,7 @@ type Report struct {
 	Operations int          `json:"operations"` // in the history
 	Verdict    string       `json:"verdict"`
 	CaughtLive bool         `json:"caught_live,omitempty"` // it was found invalid while the load went on
-	Following  *judge.Cost  `json:"following"`
+	Following  *judge.Cost  `json:"following,omitempty"`
 	Load       *load.Report `json:"load"`
 	// Dir has the nodes' logs and disks, if they were kept, and the history of a run that failed.
 	Dir string `json:"dir,omitempty"`
@@ -171,7 +173,7 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 	if s.run, err = load.Prepare(ctx, plan.Load, &s.router); err != nil {
 		return err
 	}
-	if s.referee, err = judge.Start(s.run, plan.Load, judge.Options{Live: true, Binary: plan.Cluster.Binary, Say: plan.Progress}); err != nil {
+	if s.referee, err = judge.Start(s.run, plan.Load, judge.Options{Live: !plan.CheckAfterwards, Binary: plan.Cluster.Binary, Say: plan.Progress}); err != nil {
 		return err
 	}
 
