@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim", "mutate", "mutate/mutant"},
 	{"lab/bench", "lab/torture"},
 	{"lab/judge"},
-	{"lab", "lab/load"},
+	{"lab", "lab/load", "lab/hostile"},
 	{"client/booking"},
 	{"daemon", "client"},
 	{"backup", "monitor", "fault"},

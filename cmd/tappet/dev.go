@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/daemon"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/placement"
 )
@@ -39,6 +41,9 @@ and command line. Kill any node and start it again by hand: dev says that it end
 			}
 			if !cmd.Flags().Changed("groups") {
 				config.Groups = 0
+			}
+			if os.Getenv("TAPPET_MEMORY_BYTES") == "" { // the nodes read that themselves
+				config.MemoryBytes = daemon.DefaultMemoryBytes
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Starting the cluster in %s ...\n", config.Dir)
 			return lab.Dev(cmd.Context(), config, func(c *lab.Cluster) {

@@ -62,7 +62,7 @@ the others know it by its name, and copy its data back.`,
 	flags.StringVar(&config.Advertise.Peer, "advertise-peer", "", "HOST[:PORT] by which other nodes reach the node, if that differs")
 	flags.StringVar(&config.Advertise.HTTP, "advertise-http", "", "HOST[:PORT] by which browsers reach the node, if that differs")
 	flags.StringVar(&config.WitnessDir, "witness-dir", "", "directory on a memory file system, for proof that the disk was not rolled back (default: in /dev/shm)")
-	flags.Var((*size)(&config.MemoryBytesMax), "memory-bytes", "live data above which writes that add more are refused (default: no limit)")
+	flags.Var((*size)(&config.MemoryBytesMax), "memory-bytes", "live data above which writes that add more are refused; the process holds at most three times that, and 512 MiB (default: what fits the machine or the container)")
 	flags.Var((*size)(&config.LogBytesMin), "log-bytes", "least log to keep before replacing it with snapshots (default 64 MiB)")
 	flags.BoolVar(&config.Leases, "leases", false, "serve reads under a lease, which trusts the clocks' rates, instead of asking a majority")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

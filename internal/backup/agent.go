@@ -33,8 +33,9 @@ const (
 
 // An Agent is a node's end of backups and restores.
 type Agent struct {
-	Store func() server.Store    // nil while the node is starting
-	View  func() *placement.View // nil until it belongs to a cluster
+	Store         func() server.Store    // nil while the node is starting
+	View          func() *placement.View // nil until it belongs to a cluster
+	ShortOfMemory func() bool
 
 	mu        sync.Mutex
 	transfers map[string]*transfer
@@ -101,6 +102,9 @@ func (a *Agent) begin(g placement.GroupID) (id string, _ error) {
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.ShortOfMemory() && len(a.transfers) > 0 {
+		return "", errors.New("the node is short of memory, and copies one group at a time")
+	}
 	if len(a.transfers) >= transfersMax {
 		return "", errors.New("too many backups are under way")
 	}

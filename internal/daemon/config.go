@@ -39,7 +39,7 @@ type Config struct {
 	FaultsFile string
 
 	Leases                      bool
-	LogBytesMin, MemoryBytesMax int64
+	LogBytesMin, MemoryBytesMax int64 // 0 for the defaults
 	Log                         *slog.Logger
 }
 

@@ -5,6 +5,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,9 @@ type daemon struct {
 
 	node     atomic.Pointer[node.Node] // nil until the process belongs to a cluster and has read its disk
 	stopping atomic.Bool
+
+	heapBytesMax int64
+	short        atomic.Bool // of memory
 }
 
 // Run serves until ctx ends, and then stops politely. It returns an error if
@@ -58,7 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer ports.close()
 
+	config.MemoryBytesMax = cmp.Or(config.MemoryBytesMax, DefaultMemoryBytes(1))
 	d := &daemon{config: config, world: realWorld(ports.peer), cpus: cpus{machine: runtime.NumCPU(), allowed: runtime.GOMAXPROCS(0)}}
+	d.heapBytesMax = limitHeap(&config)
 	if config.FaultsFile != "" {
 		if err := d.world.misbehave(ctx, &config); err != nil {
 			return err
@@ -80,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	for name, do := range d.member.Verbs() {
 		clients.Admin[name] = do
 	}
-	backups := &backup.Agent{Store: d.store, View: d.member.View}
+	backups := &backup.Agent{Store: d.store, View: d.member.View, ShortOfMemory: d.short.Load}
 	clients.Admin["backup"], clients.Admin["restore"] = backups.Backup, backups.Restore
 	if d.server, err = server.New(clients); err != nil {
 		return err
@@ -150,6 +156,7 @@ func (d *daemon) runNode(ctx context.Context, parts *errgroup.Group) error {
 	}
 	runtime.GOMAXPROCS(d.cpus.processors())
 	d.node.Store(n)
+	go d.watchMemory(ctx, n.SetShortOfMemory)
 	d.server.Attach(n, d.member.View)
 	parts.Go(func() error { return d.member.Run(ctx, n) })
 	return n.Run(ctx)

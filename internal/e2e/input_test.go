@@ -126,7 +126,7 @@ func TestMemoryLimit(t *testing.T) {
 	eventually(t, func() error { return do("SET", "again", value) })
 }
 
-func leaderOf(t *testing.T, c *lab.Cluster, key string) *lab.Node {
+func leaderOf(t testing.TB, c *lab.Cluster, key string) *lab.Node {
 	for _, n := range c.Nodes {
 		if attempt(t.Context(), resp.Dialer(c.Login), n.Addr, "EXISTS", key) == nil {
 			return n

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,6 +17,8 @@ import (
 // binary is the tappet command, built once for all tests.
 var binary string
 
+var against = flag.String("against", "", "another build of tappet to test or measure")
+
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "tappet-e2e-")
 	if err != nil {
@@ -28,6 +32,8 @@ func TestMain(m *testing.M) {
 		os.RemoveAll(dir)
 		os.Exit(1)
 	}
+	flag.Parse()
+	binary = cmp.Or(*against, binary)
 	m.Run()
 }
 
@@ -58,6 +64,12 @@ func startCluster(t *testing.T, config lab.Config) *lab.Cluster {
 func startSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
 	t.Helper()
 	c := startCluster(t, config)
+	awaitPreferredLeaders(t, c)
+	return c
+}
+
+func awaitPreferredLeaders(t testing.TB, c *lab.Cluster) {
+	t.Helper()
 	eventually(t, func() error {
 		o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(t.Context(), c.Addrs()[0])
 		if err != nil {
@@ -70,7 +82,6 @@ func startSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
 		}
 		return nil
 	})
-	return c
 }
 
 // requireTool skips the test if an outside program is missing, except in CI, where it fails.

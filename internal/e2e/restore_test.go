@@ -40,7 +40,10 @@ func seatIn(group placement.GroupID) string {
 // backupOfHolds returns a backup in which each seat is held for a different number of hours and
 // milliseconds, and the memory that it needs on a node.
 func backupOfHolds(t *testing.T, seats int, value string) (dir string, size int64) {
-	states := make([]kv.State, restoredGroups)
+	states := make([]*kv.State, restoredGroups)
+	for i := range states {
+		states[i] = kv.New()
+	}
 	for i := range seats {
 		hold := kv.Command{Verb: kv.Set, Keys: [][]byte{[]byte(seatName(i))}, Values: [][]byte{[]byte(value)}, Expiry: kv.After, N: 3600_000 + int64(i)}
 		states[groupOf(seatName(i))-1].Apply(hold.Append(nil), nil)

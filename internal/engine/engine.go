@@ -71,6 +71,7 @@ type Config struct {
 	// snapshots of a group.
 	LogBytesMin    int64
 	MemoryBytesMax int64 // of keys and values; 0 for no limit
+	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
 	Random         func() uint64
 	Log            *slog.Logger
 }
@@ -150,7 +151,7 @@ func (e *Engine) Submit(req *group.Request) {
 		req.Answer(group.Moved, 0)
 	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
 		req.Answer(group.Busy, 0)
-	case e.full() && h.Replica().Leads() && req.Group != placement.Meta && req.Op.Grows() && !h.State().Remembers(req.Op):
+	case e.full() && h.Replica().Leads() && req.Group != placement.Meta && h.State().Adds(req.Op, e.MemoryBytesMax/int64(2*len(e.replicas))):
 		req.Answer(group.Full, 0)
 	default:
 		h.Submit(req)

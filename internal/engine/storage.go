@@ -109,7 +109,9 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 
 func (e *Engine) backedUp() bool { return e.unsyncedBytes > unsyncedBytesMax }
 
-func (e *Engine) full() bool { return e.MemoryBytesMax > 0 && e.stateBytes >= e.MemoryBytesMax }
+func (e *Engine) full() bool {
+	return e.ShortOfMemory || e.MemoryBytesMax > 0 && e.stateBytes >= e.MemoryBytesMax
+}
 
 // tickStorage takes snapshots one at a time, evenly spaced through the log, and
 // always of the group that holds back its oldest part. One round of them costs

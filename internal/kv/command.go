@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -19,7 +20,7 @@ type Command struct {
 	Values   [][]byte // for Set: one for each key
 	If       Condition
 	Expect   []byte   // for IfEqual and IfDiffers
-	Previous bool     // a write's reply also holds the values that it found, applied or not
+	Previous bool     // a write's reply also holds the values that it found, applied or not. With a Token: one key only
 	Expiry   Expiry   // for Set and Expire
 	N        int64    // Set and Expire: see Expiry. Incr: the amount. Scan: about how many keys to return
 	Cursor   uint64   // for Scan: 0, or the Int of the last reply
@@ -51,6 +52,9 @@ const (
 
 	verbsEnd
 )
+
+// KeyBytesMax is the length of the longest key.
+const KeyBytesMax = 4 << 10
 
 // CursorBits is the width of a Scan cursor; the bits above are free to name the group.
 const CursorBits = 48
@@ -109,9 +113,6 @@ const (
 
 // Writes reports whether op must go through the log.
 func (op Op) Writes() bool { return len(op) > 0 && Verb(op[0]) >= Set }
-
-// Grows reports whether op can add a key or lengthen a value.
-func (op Op) Grows() bool { return len(op) > 0 && (Verb(op[0]) == Set || Verb(op[0]) == Incr) }
 
 // newer reports whether op has a number or a flag that this version has yet to give a meaning.
 // Every new kind of write must have one, or old versions could not tell it from a malformed op.
@@ -186,6 +187,12 @@ func (c *Command) Decode(op Op) bool {
 
 func (c *Command) hasItsParts() bool {
 	if c.Backup != 0 && c.Token != (Token{}) {
+		return false
+	}
+	if c.Previous && c.Token != (Token{}) && len(c.Keys) > 1 {
+		return false
+	}
+	if slices.ContainsFunc(c.Keys, func(key []byte) bool { return len(key) > KeyBytesMax }) {
 		return false
 	}
 	switch c.Verb {

@@ -20,10 +20,6 @@ import (
 // and the least log time for which a reply is kept.
 const retryWindowMillis = 30_000
 
-// entryKeptBytesMax bounds the values that one log entry's retry records hold, give or take the last.
-// They are copies that a few bytes of request can ask for, and the memory limit is checked only between entries.
-const entryKeptBytesMax = 4 << 20
-
 // rank orders tokens by age: new records land on the last page, and old ones leave from the first.
 func (t *Token) rank() uint64 { return binary.BigEndian.Uint64(t[:]) }
 
@@ -44,28 +40,29 @@ func (s *State) writeOnce(op Op, c *Command, r *Reply) {
 		r.Err = TokenTooOld
 	case made-retryWindowMillis > s.Agreed:
 		r.Err = TokenTooNew
-	case c.Previous && s.entryKeptBytes >= entryKeptBytesMax:
-		r.Err = TooMuchToKeep
 	default:
-		budget := r.Budget
-		r.Budget = nil // the record must be whole, and the same on every replica
-		s.write(c, r)
-		r.Budget = budget
-		s.entryKeptBytes += len(r.data)
+		whole := &s.whole // whatever r's Budget says, the record is the same on every replica
+		s.write(c, whole)
 		s.newestToken = max(s.newestToken, made)
-		s.buffer = appendRetry(s.buffer[:0], fingerprint, r)
-		s.retries.put(rank, c.Token[:], s.buffer, millisUp(s.Log)+retryWindowMillis)
+		record := s.remember(&c.Token, fingerprint, whole, millisUp(s.Log)+retryWindowMillis)
+		whole.Reset()
+		decodeRetry(record, r)
 	}
 }
 
-// Remembers reports whether op has a token that has run, so that applying it adds nothing.
-func (s *State) Remembers(op Op) bool {
+// Adds reports whether a node that is out of memory must refuse op: whether it can add a key, lengthen a
+// value, or add a retry record when those already take so many bytes. A repeat of a token adds nothing.
+func (s *State) Adds(op Op, retryBytesMax int64) bool {
 	c := &s.command
-	if !c.Decode(op) || c.Token == (Token{}) {
+	if !op.Writes() || !c.Decode(op) {
 		return false
 	}
-	_, _, found := s.retries.get(c.Token.rank(), c.Token[:])
-	return found
+	grows := c.Verb == Set || c.Verb == Incr
+	if c.Token == (Token{}) {
+		return grows
+	}
+	_, _, repeat := s.retries.get(c.Token.rank(), c.Token[:])
+	return !repeat && (grows || s.retries.bytes > retryBytesMax)
 }
 
 // raiseWatermark follows the majority's clocks, but only just past the newest token that ran, since
@@ -95,31 +92,37 @@ func (s *State) canForgetPage() bool {
 	return true
 }
 
-// appendRetry encodes a retry record: the op's fingerprint, the error, the number, then each
-// value after its length plus one, or 0 if absent.
-func appendRetry(to []byte, fingerprint uint64, r *Reply) []byte {
-	to = binary.LittleEndian.AppendUint64(to, fingerprint)
-	to = binary.AppendVarint(append(to, byte(r.Err)), r.Int)
-	for i := range r.Len() {
-		if value, present := r.Value(i); present {
-			to = append(binary.AppendUvarint(to, uint64(len(value))+1), value...)
-		} else {
-			to = append(to, 0)
+// remember stores a retry record: the op's fingerprint, the error, the number, then the reply's one value
+// if it has any. A small one follows its length plus one, or 0 if absent; a large one is referred to.
+// The result is valid until the next command.
+func (s *State) remember(token *Token, fingerprint uint64, r *Reply, expiry int64) (record value) {
+	b := binary.LittleEndian.AppendUint64(s.buffer[:0], fingerprint)
+	b = binary.AppendVarint(append(b, byte(r.Err)), r.Int)
+	if r.Len() > 0 {
+		record.large = r.spans[0].large
+		if small, present := r.Value(0); !present {
+			b = append(b, 0)
+		} else if record.large == nil {
+			b = append(binary.AppendUvarint(b, uint64(len(small))+1), small...)
 		}
 	}
-	return to
+	s.buffer, record.small = b, b
+	s.retries.put(token.rank(), token[:], record, expiry)
+	return record
 }
 
-func decodeRetry(record []byte, r *Reply) (fingerprint uint64, ok bool) {
-	d := wire.NewDecoder(record)
+func decodeRetry(record value, r *Reply) (fingerprint uint64, ok bool) {
+	d := wire.NewDecoder(record.small)
 	header := d.Take(9)
 	if d.Err() != nil {
 		return 0, false
 	}
 	r.Err, r.Int = Error(header[8]), d.Int()
-	for d.More() {
+	if record.large != nil {
+		r.add(value{large: record.large}, true)
+	} else if d.More() {
 		n := d.Uint()
-		r.Add(d.Take(max(n, 1)-1), n > 0)
+		r.add(valueOf(d.Take(max(n, 1)-1)), n > 0) // older snapshots have large values here too
 	}
-	return binary.LittleEndian.Uint64(header), d.Err() == nil && r.Err <= TokenTooOld
+	return binary.LittleEndian.Uint64(header), d.Err() == nil && !d.More() && r.Err <= TokenTooOld
 }

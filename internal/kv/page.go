@@ -11,8 +11,8 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A page is split beyond either bound, so no change to one costs more than a few microseconds,
-// or a copy of one record if that is larger.
+// A page is split beyond either bound, so no change to one costs more than a few microseconds.
+// Records are short, so even with room to grow, 16 bits reach all of its data.
 const (
 	pageEntriesMax = 128
 	pageBytesMax   = 32 << 10
@@ -25,7 +25,8 @@ const never = math.MaxInt64
 type entry struct {
 	rank         uint64
 	expiry       int64
-	offset, size uint32 // in data: the key's length as a varint, the key, the value
+	offset, size uint16 // in data: the key's length as a varint, the key, the small value
+	large        uint32 // the place on the shelf of its large value, or 0
 }
 
 const entryBytes = 24
@@ -71,7 +72,7 @@ func (c *contents) search(rank uint64, key []byte, guess int) (i int, found bool
 // packInto copies the records to the end of data, without the gaps, and points the entries there.
 func (c *contents) packInto(data []byte) {
 	for i, e := range c.entries {
-		c.entries[i].offset = uint32(len(data))
+		c.entries[i].offset = uint16(len(data))
 		data = append(data, c.data[e.offset:e.offset+e.size]...)
 	}
 	c.data = data
@@ -112,12 +113,12 @@ func (p *page) store(i int, key, value []byte, scratch *[]byte) {
 		p.live -= int(e.size)
 		p.entries[i].size = 0
 		p.reserve(size, scratch)
-		p.entries[i].offset = uint32(len(p.data))
+		p.entries[i].offset = uint16(len(p.data))
 		p.data = p.data[:len(p.data)+size]
 	}
 	e := &p.entries[i]
 	p.live += size - int(e.size)
-	e.size = uint32(size)
+	e.size = uint16(size)
 	_ = append(wire.AppendBytes(p.data[e.offset:e.offset], key), value...) // fits, so writes in place
 }
 
@@ -153,7 +154,7 @@ func (p *page) recount() {
 
 // fills reports whether so many entries and bytes are too many for one page.
 func fills(entries, bytes int) bool {
-	return entries > pageEntriesMax || bytes > pageBytesMax && entries > 1
+	return entries > pageEntriesMax || bytes > pageBytesMax
 }
 
 // wasteful reports whether p holds far more memory than it uses.

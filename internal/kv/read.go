@@ -2,10 +2,11 @@ package kv
 
 import "time"
 
-// A Scan returns no more than about this much, whatever it asks for.
+// A Scan returns no more than about this much, whatever it asks for, and passes over no more expired keys.
 const (
-	scanKeysMax  = 1000
-	scanBytesMax = 1 << 20
+	scanKeysMax    = 1000
+	scanBytesMax   = 64 << 10
+	scanExpiredMax = 10_000
 )
 
 // Read answers a command that does not write. The leader's log time, now, only makes a TTL more
@@ -33,8 +34,8 @@ func (s *State) Read(op Op, now time.Duration, r *Reply) {
 	case TTL:
 		r.Int = s.millisLeft(c.Keys[0], max(now, s.Log))
 	case Length:
-		value, _, _ := s.lookup(c.Keys[0])
-		r.Int = int64(len(value))
+		v, _, _ := s.lookup(c.Keys[0])
+		r.Int = int64(len(v.bytes()))
 	case Scan:
 		s.scan(c.Cursor, int(min(max(c.N, 1), scanKeysMax)), r)
 	case Count:
@@ -50,13 +51,14 @@ func (s *State) count() int { return s.keys.records - s.keys.schedule.expired(0,
 func (s *State) addValues(keys [][]byte, r *Reply) {
 	total := 0
 	for _, key := range keys {
-		value, _, present := s.lookup(key)
-		if total += len(value); total > ReplyBytesMax {
+		v, _, present := s.lookup(key)
+		total += len(v.bytes())
+		if total > ReplyBytesMax {
 			r.Reset()
 			r.Err = ReplyTooLarge
 			return
 		}
-		r.Add(value, present)
+		r.add(v, present)
 	}
 }
 
@@ -75,16 +77,19 @@ func (s *State) millisLeft(key []byte, now time.Duration) int64 {
 // is present throughout a scan is returned exactly once, whichever replicas answer.
 func (s *State) scan(cursor uint64, count int, r *Reply) {
 	var last uint64
+	expired := 0
 	for record := range s.keys.from(cursor) {
-		if s.expired(record.expiry) {
-			continue
-		}
 		// A cursor cannot point between keys of one rank.
-		if full := r.Len() >= count || len(r.data) >= scanBytesMax; full && record.rank != last {
+		full := r.Len() >= count || len(r.data) >= scanBytesMax || expired >= scanExpiredMax
+		if full && record.rank != last {
 			r.Int = int64(record.rank)
 			return
 		}
-		r.Add(record.key, true)
+		if s.expired(record.expiry) {
+			expired++
+		} else {
+			r.Add(record.key, true)
+		}
 		last = record.rank
 	}
 }

@@ -1,7 +1,9 @@
 package kv
 
+import "slices"
+
 // A Reply is a command's result, in no protocol's terms; each Verb says which parts it fills.
-// It owns its bytes. Reusing one avoids allocation, and overwrites the values that it held.
+// Nothing else changes its bytes. Reusing one avoids allocation, and overwrites the values that it held.
 type Reply struct {
 	Err    Error // if not OK, the rest is empty
 	Int    int64
@@ -14,6 +16,7 @@ type Reply struct {
 
 	data  []byte
 	spans []span
+	size  int // of the values and their spans
 }
 
 // A Budget keeps a few bytes of requests from costing gigabytes of replies.
@@ -26,12 +29,15 @@ type noBudget struct{}
 
 func (noBudget) Spend(int) bool { return false }
 
-// A span is a value's place in Reply.data. An absent value starts at -1.
-type span struct{ start, end int }
+// A span is a small value's place in Reply.data, or a large value. An absent value starts at -1.
+type span struct {
+	start, end int32
+	large      *large
+}
 
 const spanBytes = 16
 
-// ReplyBytesMax bounds the values of one reply, and so the time for which one read holds up all others.
+// ReplyBytesMax bounds the values of one reply.
 const ReplyBytesMax = 16 << 20
 
 // Len returns the number of values.
@@ -40,29 +46,44 @@ func (r *Reply) Len() int { return len(r.spans) }
 // Value returns the i'th value, and false if its key was absent.
 func (r *Reply) Value(i int) (value []byte, present bool) {
 	s := r.spans[i]
-	if s.start < 0 {
+	switch {
+	case s.start < 0:
 		return nil, false
+	case s.large != nil:
+		return s.large.bytes, true
 	}
 	return r.data[s.start:s.end:s.end], true
 }
 
-// Reset empties r and keeps its memory and its Budget.
-func (r *Reply) Reset() { *r = Reply{Budget: r.Budget, data: r.data[:0], spans: r.spans[:0]} }
+// Reset empties r. It keeps its Budget, and no more memory than a reply may use without asking that.
+func (r *Reply) Reset() {
+	data, spans := r.data[:0], r.spans[:0]
+	if r.size > FreeReplyBytes {
+		data, spans = nil, nil
+	}
+	*r = Reply{Budget: r.Budget, data: data, spans: spans}
+}
 
-// Add appends a copy of value, or an absent value.
-func (r *Reply) Add(value []byte, present bool) {
-	cost := spanBytes + len(value)
-	large := spanBytes*len(r.spans)+len(r.data)+cost > FreeReplyBytes
-	if r.Withheld || large && r.Budget != nil && !r.Budget.Spend(cost) {
+// Add appends a copy of b, or an absent value.
+func (r *Reply) Add(b []byte, present bool) { r.add(value{small: b}, present) }
+
+func (r *Reply) add(v value, present bool) {
+	cost := spanBytes + len(v.bytes())
+	asks := r.Budget != nil && r.size+cost > FreeReplyBytes
+	if r.Withheld || asks && !r.Budget.Spend(cost) {
 		r.Withheld = true
 		return
 	}
 	s := span{start: -1}
 	if present {
-		s = span{len(r.data), len(r.data) + len(value)}
-		r.data = append(r.data, value...)
+		s = span{int32(len(r.data)), int32(len(r.data) + len(v.small)), v.large}
+		if len(v.small) > cap(r.data)-len(r.data) {
+			r.data = slices.Grow(r.data, len(r.data)+len(v.small)) // append would grow it by too little
+		}
+		r.data = append(r.data, v.small...)
 	}
 	r.spans = append(r.spans, s)
+	r.size += cost
 }
 
 // An Error says why a command had no effect. Errors are stored in retry records: never renumber them.
@@ -77,7 +98,7 @@ const (
 	TokenReused
 	TokenTooNew
 	TokenTooOld // the one error that leaves open whether an earlier attempt took effect
-	TooMuchToKeep
+	_           // no longer used
 	Restoring
 
 	// Only a restore's own commands get these.
@@ -97,7 +118,6 @@ func (e Error) String() string {
 		TokenReused:   "ERR this token was used with other arguments; make a new token for each write",
 		TokenTooNew:   "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
 		TokenTooOld:   "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's clock",
-		TooMuchToKeep: "TRYAGAIN too many large replies are being remembered at once; nothing was done",
 		Restoring:     "LOADING the cluster is being restored from a backup, and serves once 'tappet restore' has finished; nothing was done",
 		NotEmpty:      "ERR the group has keys",
 		OtherBackup:   "ERR the group is not being restored from this backup",

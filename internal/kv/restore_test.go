@@ -2,8 +2,14 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const monday, tuesday BackupID = 1, 2
@@ -97,4 +103,21 @@ func TestSnapshotOfVersion1Loads(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect(t, s, Command{Verb: Get, Keys: keys("a")}, "0 'ann'")
+}
+
+func TestSnapshotOfVersion2Loads(t *testing.T) {
+	long, token := bytes.Repeat([]byte("v"), 100_000), tokenAt(today, 1)
+	first := Command{Verb: Set, Keys: keys("a"), Values: keys("x"), If: IfAbsent, Previous: true, Token: token}
+	series := func(key, value []byte) []byte {
+		record := append(wire.AppendBytes(nil, key), value...)
+		return append(append(wire.AppendUints(nil, uint64(len(record)), 0), record...), 0)
+	}
+	retry := binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(first.Append(nil)))
+	retry = append(wire.AppendUints(retry, 0, 0, uint64(len(long))+1), long...)
+	s, err := Load(bytes.NewReader(slices.Concat([]byte{2}, make([]byte, 10), series([]byte("a"), long), series(token[:], retry))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, Command{Verb: Get, Keys: keys("a")}, "0 '"+string(long)+"'")
+	expect(t, s, first, "0 '"+string(long)+"'")
 }

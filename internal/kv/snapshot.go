@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,29 +17,32 @@ import (
 )
 
 // A snapshot is its version, the clocks, the restoration, the keys and the retry records. Each of the last
-// two is a series of (size, expiry, key length, key, value) in table order, closed by a size of zero. It
-// leaves out what has expired and says nothing of pages, so equal states have equal snapshots.
+// two is a series of (size, expiry, large, key length, key, small value) in table order, closed by a size of
+// zero. Large values are numbered from 1 as they first appear, when their length and bytes follow the number.
+// It leaves out what has expired and says nothing of pages, so equal states have equal snapshots.
 //
-// Version 1 lacks the restoration and one clock. Backups outlive programs, so it is still read.
-const snapshotVersion = 2
+// Version 2 has every value in its record. Version 1 also lacks the restoration and one clock.
+// Backups outlive programs, so both are still read.
+const snapshotVersion = 3
 
 // A Frozen is a state as it was at one instant. It is safe for concurrent use.
 type Frozen struct {
 	clocks
 	restoration   restoration
 	keys, retries []contents
+	larges        larges
 }
 
 // Freeze returns the state as it is now. It copies no data: a page is copied when it next changes.
 func (s *State) Freeze() *Frozen {
-	return &Frozen{s.clocks, s.restoration, s.keys.view(true), s.retries.view(true)}
+	return &Frozen{s.clocks, s.restoration, s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values)}
 }
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = (&Frozen{s.clocks, s.restoration, s.keys.view(false), s.retries.view(false)}).WriteTo(hash) // a hash never fails
+	_, _ = (&Frozen{s.clocks, s.restoration, s.keys.view(false), s.retries.view(false), s.shelf.values}).WriteTo(hash) // a hash never fails
 	return hash.Sum64()
 }
 
@@ -53,17 +57,28 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		buffer = buffer[:0]
 	}
+	numbers, count := make([]uint64, 1+len(f.larges)), uint64(0) // by place on the shelf
+	writeLarge := func(place uint32) {
+		if place == 0 || numbers[place] > 0 {
+			buffer = binary.AppendUvarint(buffer, numbers[place])
+			return
+		}
+		count++
+		numbers[place] = count
+		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, count), f.larges.at(place).bytes)
+	}
 	writeTable := func(pages []contents, gone func(entry) bool) {
 		for _, page := range pages {
 			for _, e := range page.entries {
 				if !gone(e) {
 					buffer = binary.AppendUvarint(buffer, uint64(e.size))
 					buffer = binary.AppendUvarint(buffer, uint64(e.expiry+1)&math.MaxInt64) // never is 0
+					writeLarge(e.large)
 					buffer = append(buffer, page.data[e.offset:e.offset+e.size]...)
 				}
-			}
-			if len(buffer) >= 64<<10 {
-				flush()
+				if len(buffer) >= 64<<10 {
+					flush()
+				}
 			}
 		}
 		buffer = append(buffer, 0)
@@ -99,6 +114,7 @@ func Load(r io.Reader) (*State, error) {
 		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", version, snapshotVersion)
 	}
 	in.require(version > 0)
+	in.version = version
 	for _, clock := range s.fields(version) {
 		*clock = int64(in.number())
 	}
@@ -106,13 +122,19 @@ func Load(r io.Reader) (*State, error) {
 	if version > 1 {
 		s.restoration = in.restoration()
 	}
-	for key, value, expiry := in.record(); key != nil; key, value, expiry = in.record() {
-		s.keys.put(rankOf(key), key, value, expiry)
+	for key, v, expiry := in.record(); key != nil; key, v, expiry = in.record() {
+		if v.large == nil {
+			v = valueOf(v.small)
+		}
+		if in.require(v.large == nil || len(v.small) == 0) {
+			s.keys.put(rankOf(key), key, v, expiry)
+		}
 	}
-	for key, value, expiry := in.record(); key != nil; key, value, expiry = in.record() {
-		s.unheard.Reset()
-		if _, ok := decodeRetry(value, &s.unheard); in.require(ok && len(key) == len(Token{})) {
-			s.retries.put((*Token)(key).rank(), key, value, expiry)
+	var reply Reply
+	for key, v, expiry := in.record(); key != nil; key, v, expiry = in.record() {
+		reply.Reset()
+		if fingerprint, ok := decodeRetry(v, &reply); in.require(ok && len(key) == len(Token{})) {
+			s.remember((*Token)(key), fingerprint, &reply, expiry)
 		}
 	}
 	if in.err != nil {
@@ -130,9 +152,11 @@ var errDamaged = errors.New("damaged")
 
 // A snapshotReader yields zeros after its first error.
 type snapshotReader struct {
-	in    *bufio.Reader
-	large bytes.Buffer
-	err   error
+	in      *bufio.Reader
+	version uint64
+	larges  larges // in order of appearance
+	long    bytes.Buffer
+	err     error
 }
 
 func (r *snapshotReader) fail(err error) {
@@ -164,20 +188,39 @@ func (r *snapshotReader) restoration() restoration {
 }
 
 // record returns the next record, valid until the next call, or a nil key at the end of a series.
-func (r *snapshotReader) record() (key, value []byte, expiry int64) {
+func (r *snapshotReader) record() (key []byte, v value, expiry int64) {
 	size := r.number()
-	if size == 0 || !r.require(size <= math.MaxInt32) {
-		return nil, nil, 0
+	if size == 0 {
+		return nil, v, 0
 	}
 	expiry = int64((r.number() - 1) & math.MaxInt64)
-	d := wire.NewDecoder(r.take(int(size)))
-	if key = d.Bytes(); !r.require(d.Err() == nil) {
-		return nil, nil, 0
+	if r.version > 2 {
+		v.large = r.large()
 	}
-	return key, d.Rest(), expiry
+	d := wire.NewDecoder(r.take(size))
+	key, v.small = d.Bytes(), d.Rest()
+	if !r.require(d.Err() == nil && len(key) <= KeyBytesMax) {
+		return nil, v, 0
+	}
+	return key, v, expiry
 }
 
-func (r *snapshotReader) take(n int) []byte {
+func (r *snapshotReader) large() *large {
+	number := r.number()
+	if number == uint64(len(r.larges))+1 {
+		r.larges = append(r.larges, &large{bytes: bytes.Clone(r.take(r.number()))})
+	}
+	if !r.require(number <= uint64(len(r.larges))) {
+		return nil
+	}
+	return r.larges.at(uint32(number))
+}
+
+func (r *snapshotReader) take(size uint64) []byte {
+	if !r.require(size <= math.MaxInt32) {
+		return nil
+	}
+	n := int(size)
 	if n <= r.in.Size() {
 		b, err := r.in.Peek(n)
 		r.fail(err)
@@ -185,8 +228,8 @@ func (r *snapshotReader) take(n int) []byte {
 		return b
 	}
 	// Grows with what arrives, so that a damaged size cannot claim memory.
-	r.large.Reset()
-	_, err := io.CopyN(&r.large, r.in, int64(n))
+	r.long.Reset()
+	_, err := io.CopyN(&r.long, r.in, int64(n))
 	r.fail(err)
-	return r.large.Bytes()
+	return r.long.Bytes()
 }

@@ -25,14 +25,14 @@ type State struct {
 	clocks
 	keys    table // ranked by hash
 	retries table // ranked by the token's time
+	shelf   *shelf
 
 	restoration restoration
-
-	entryKeptBytes int // since the last Advance; snapshots fall between entries, so it needs no place in one
 
 	// Reused by every command.
 	command Command
 	unheard Reply
+	whole   Reply
 	buffer  []byte
 }
 
@@ -45,7 +45,10 @@ type clocks struct {
 }
 
 // New returns an empty state.
-func New() *State { return &State{} }
+func New() *State {
+	shared := new(shelf)
+	return &State{keys: table{shelf: shared}, retries: table{shelf: shared}, shelf: shared}
+}
 
 // Now returns the log time of the last Advance.
 func (s *State) Now() time.Duration { return s.Log }
@@ -58,12 +61,12 @@ func (s *State) Expiring() int { return s.keys.expiring }
 
 // Size returns the bytes of keys, values and retry records in memory, with their index.
 // Room for growth adds about a third.
-func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes }
+func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes + s.shelf.bytes }
 
 // Advance moves time on. Call it once for each log entry, before applying the entry's ops.
 func (s *State) Advance(to Stamp) {
 	s.Log = max(s.Log, to.Log)
-	s.Wall, s.entryKeptBytes = to.Wall, 0
+	s.Wall = to.Wall
 	if to.Agreed > 0 {
 		s.Agreed = to.Agreed
 	}
@@ -119,12 +122,12 @@ func (c *clocks) expired(expiry int64) bool { return expiry <= c.Log.Millisecond
 func rankOf(key []byte) uint64 { return xxhash.Sum64(key) >> (64 - CursorBits) }
 
 // lookup returns a key's value, which is valid until the next change, and its expiry.
-func (s *State) lookup(key []byte) (value []byte, expiry int64, present bool) {
-	value, expiry, present = s.keys.get(rankOf(key), key)
+func (s *State) lookup(key []byte) (v value, expiry int64, present bool) {
+	v, expiry, present = s.keys.get(rankOf(key), key)
 	if !present || s.expired(expiry) {
-		return nil, never, false
+		return value{}, never, false
 	}
-	return value, expiry, true
+	return v, expiry, true
 }
 
 // An Item is a key as All yields it. Its bytes are valid until the state changes.
@@ -137,7 +140,7 @@ type Item struct {
 func (s *State) All() iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for r := range s.keys.from(0) {
-			item := Item{Key: r.key, Value: r.value}
+			item := Item{Key: r.key, Value: r.value.bytes()}
 			if r.expiry != never {
 				item.MillisLeft = r.expiry - s.Log.Milliseconds()
 			}

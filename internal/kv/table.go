@@ -13,24 +13,26 @@ import (
 // a hash table's. Unlike a hash table's, its worst case is logarithmic whatever keys an attacker
 // picks, it never rehashes, and its order is the same on every replica.
 //
-// The zero value is empty. A table stores expiries but does not act on them unless told to.
+// A table stores expiries but does not act on them unless told to.
 type table struct {
 	pages    []*page  // in order; none is empty, and the first starts at rank 0
 	lows     []uint64 // pages[i].low, side by side for the cache's sake
 	schedule schedule
+	shelf    *shelf // shared with the state's other table
 
 	records  int
 	expiring int   // records that have an expiry
-	bytes    int64 // of the records and their entries
+	bytes    int64 // of the records and their entries, without large values
 	splits   int   // since the last call of allowance
 	scratch  []byte
 }
 
 // A record is a view into a table, valid until the table changes.
 type record struct {
-	rank       uint64
-	key, value []byte
-	expiry     int64
+	rank   uint64
+	key    []byte
+	value  value
+	expiry int64
 }
 
 // pageOf returns the index of the page whose range holds (rank, key).
@@ -59,21 +61,25 @@ func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
 	return at, i, found
 }
 
-func (t *table) get(rank uint64, key []byte) (value []byte, expiry int64, found bool) {
+func (t *table) record(p *page, e entry) record {
+	key, small := p.record(e)
+	return record{e.rank, key, value{small, t.shelf.values.at(e.large)}, e.expiry}
+}
+
+func (t *table) get(rank uint64, key []byte) (_ value, expiry int64, found bool) {
 	if t.records == 0 {
-		return nil, 0, false
+		return value{}, 0, false
 	}
 	at, i, found := t.seek(rank, key)
 	if !found {
-		return nil, 0, false
+		return value{}, 0, false
 	}
-	p := t.pages[at]
-	_, value = p.record(p.entries[i])
-	return value, p.entries[i].expiry, true
+	r := t.record(t.pages[at], t.pages[at].entries[i])
+	return r.value, r.expiry, true
 }
 
-// put adds or replaces a record. Neither key nor value may point into the table.
-func (t *table) put(rank uint64, key, value []byte, expiry int64) {
+// put adds or replaces a record. Neither key nor v.small may point into the table.
+func (t *table) put(rank uint64, key []byte, v value, expiry int64) {
 	if t.records == 0 {
 		t.attach(0, &page{soonest: never})
 	}
@@ -81,12 +87,12 @@ func (t *table) put(rank uint64, key, value []byte, expiry int64) {
 	p := t.pages[at]
 	p.thaw()
 	if found {
-		t.count(p.entries[i], -1)
+		t.drop(p.entries[i])
 	} else {
 		p.insert(i, rank)
 	}
-	p.store(i, key, value, &t.scratch)
-	p.entries[i].expiry = expiry
+	p.store(i, key, v.small, &t.scratch)
+	p.entries[i].expiry, p.entries[i].large = expiry, t.shelf.hold(v.large)
 	t.count(p.entries[i], +1)
 	if expiry < p.soonest {
 		p.soonest = expiry
@@ -105,7 +111,7 @@ func (t *table) remove(rank uint64, key []byte) {
 	}
 	p := t.pages[at]
 	p.thaw()
-	t.count(p.entries[i], -1)
+	t.drop(p.entries[i])
 	p.live -= int(p.entries[i].size)
 	p.entries = slices.Delete(p.entries, i, i+1)
 	t.join(at)
@@ -117,7 +123,7 @@ func (t *table) sweep(p *page, by int64) {
 	kept := p.entries[:0]
 	for _, e := range p.entries {
 		if e.expiry <= by {
-			t.count(e, -1)
+			t.drop(e)
 		} else {
 			kept = append(kept, e)
 		}
@@ -144,7 +150,7 @@ func (t *table) from(rank uint64) iter.Seq[record] {
 		at, i, _ := t.seek(rank, nil)
 		for _, p := range t.pages[at:] {
 			for _, e := range p.entries[i:] {
-				if key, value := p.record(e); !yield(record{e.rank, key, value, e.expiry}) {
+				if !yield(t.record(p, e)) {
 					return
 				}
 			}
@@ -161,6 +167,11 @@ func (t *table) view(frozen bool) []contents {
 		p.frozen = p.frozen || frozen
 	}
 	return all
+}
+
+func (t *table) drop(e entry) {
+	t.count(e, -1)
+	t.shelf.release(e.large)
 }
 
 func (t *table) count(e entry, sign int) {

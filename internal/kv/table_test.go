@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -20,7 +21,7 @@ func TestTableUnderChurn(t *testing.T) {
 	for name, rank := range ranks {
 		t.Run(name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
-			var table table
+			table := New().keys
 			want := map[int]record{}
 			var frozen *Frozen
 			var frozenBytes []byte
@@ -29,10 +30,13 @@ func TestTableUnderChurn(t *testing.T) {
 				key := fmt.Append(nil, id)
 				if filling := step/20_000%2 == 0; random.IntN(20) > 0 == filling {
 					size := random.IntN(100)
+					if random.IntN(4) == 0 && step > 80_000 { // pages that fill up by bytes
+						size = random.IntN(2 * smallBytesMax)
+					}
 					if random.IntN(300) == 0 {
 						size = random.IntN(3 * pageBytesMax)
 					}
-					r := record{rank(id), key, bytes.Repeat([]byte{byte(step)}, size), 1 + random.Int64N(1000)}
+					r := record{rank(id), key, valueOf(bytes.Repeat([]byte{byte(step)}, size)), 1 + random.Int64N(1000)}
 					table.put(r.rank, key, r.value, r.expiry)
 					want[id] = r
 				} else {
@@ -49,7 +53,7 @@ func TestTableUnderChurn(t *testing.T) {
 					value, expiry, found := table.get(r.rank, r.key)
 					if r.expiry <= 100 && !found {
 						delete(want, id)
-					} else if r.expiry <= 100 || expiry != r.expiry || !bytes.Equal(value, r.value) {
+					} else if r.expiry <= 100 || expiry != r.expiry || !bytes.Equal(value.bytes(), r.value.bytes()) {
 						t.Fatalf("step %d: key %d is wrong", step, id)
 					}
 				}
@@ -57,7 +61,7 @@ func TestTableUnderChurn(t *testing.T) {
 				if frozen != nil && !bytes.Equal(snapshot(frozen), frozenBytes) {
 					t.Fatalf("step %d: frozen pages changed", step)
 				}
-				frozen = &Frozen{keys: table.view(true)}
+				frozen = &Frozen{keys: table.view(true), larges: slices.Clone(table.shelf.values)}
 				frozenBytes = snapshot(frozen)
 			}
 		})
@@ -72,9 +76,12 @@ func checkShape(t *testing.T, table *table, records int) {
 		if last.key != nil && cmp.Or(cmp.Compare(last.rank, r.rank), bytes.Compare(last.key, r.key)) >= 0 {
 			t.Fatalf("%s is before %s", last.key, r.key)
 		}
-		last, size = r, size+int64(entryBytes+recordSize(r.key, r.value))
+		last, size = r, size+int64(entryBytes+recordSize(r.key, r.value.small))
+		if r.value.large != nil {
+			size += r.value.large.size()
+		}
 	}
-	if table.records != records || table.expiring != records || table.bytes != size {
+	if table.records != records || table.expiring != records || table.bytes+table.shelf.bytes != size {
 		t.Fatalf("counted %d records, %d expiring, %d bytes; want %d and %d bytes", table.records, table.expiring, table.bytes, records, size)
 	}
 	for i, p := range table.pages {

@@ -16,7 +16,7 @@ func (s *State) Apply(op Op, r *Reply) {
 		panic(errNewerWrite)
 	}
 	if r == nil {
-		r = &s.unheard // a retry record needs the reply on every replica
+		r = &s.unheard
 		r.Budget = noBudget{}
 	}
 	r.Reset()
@@ -32,9 +32,6 @@ func (s *State) Apply(op Op, r *Reply) {
 		s.write(c, r)
 	default:
 		s.writeOnce(op, c, r)
-	}
-	if cap(s.buffer)+cap(s.unheard.data) > pageBytesMax {
-		s.buffer, s.unheard = nil, Reply{} // one large value must not stay with every group
 	}
 }
 
@@ -59,7 +56,7 @@ func (s *State) write(c *Command, r *Reply) {
 			if c.Expiry == Keep {
 				_, expiry, _ = s.lookup(key)
 			}
-			s.set(key, c.Values[i], expiry)
+			s.set(key, valueOf(c.Values[i]), expiry)
 		}
 		r.Int = 1
 	case Delete:
@@ -74,12 +71,12 @@ func (s *State) write(c *Command, r *Reply) {
 			*r = Reply{Err: r.Err}
 		}
 	case Expire:
-		if value, current, present := s.lookup(c.Keys[0]); present {
+		if v, current, present := s.lookup(c.Keys[0]); present {
 			if c.Expiry == Keep {
 				expiry = current
 			}
-			s.buffer = append(s.buffer[:0], value...)
-			s.set(c.Keys[0], s.buffer, expiry)
+			s.buffer = append(s.buffer[:0], v.small...)
+			s.set(c.Keys[0], value{s.buffer, v.large}, expiry)
 			r.Int = 1
 		}
 	case Close:
@@ -92,24 +89,24 @@ func (s *State) write(c *Command, r *Reply) {
 	}
 }
 
-func (s *State) set(key, value []byte, expiry int64) {
+func (s *State) set(key []byte, v value, expiry int64) {
 	if s.expired(expiry) {
 		s.keys.remove(rankOf(key), key)
 	} else {
-		s.keys.put(rankOf(key), key, value, expiry)
+		s.keys.put(rankOf(key), key, v, expiry)
 	}
 }
 
 // holds reports whether key meets the condition of c, which would give it the proposed expiry.
 func (s *State) holds(c *Command, key []byte, proposed int64) bool {
-	value, expiry, present := s.lookup(key)
+	v, expiry, present := s.lookup(key)
 	switch c.If {
 	case IfAbsent:
 		return !present
 	case IfEqual:
-		return present && bytes.Equal(value, c.Expect)
+		return present && bytes.Equal(v.bytes(), c.Expect)
 	case IfDiffers:
-		return !present || !bytes.Equal(value, c.Expect)
+		return !present || !bytes.Equal(v.bytes(), c.Expect)
 	case IfLasting:
 		return present && expiry == never
 	case IfExpiring:
@@ -146,11 +143,12 @@ func (s *State) expiryOf(c *Command) int64 {
 // add is INCRBY. Like Redis, it takes for a number only what it would have written itself.
 func (s *State) add(key []byte, amount int64) (int64, Error) {
 	var n int64
-	value, expiry, present := s.lookup(key)
+	v, expiry, present := s.lookup(key)
 	if present {
+		digits := v.bytes()
 		const digitsMax = len("-9223372036854775808")
-		n, _ = strconv.ParseInt(string(value[:min(len(value), digitsMax)]), 10, 64)
-		if s.buffer = strconv.AppendInt(s.buffer[:0], n, 10); !bytes.Equal(s.buffer, value) {
+		n, _ = strconv.ParseInt(string(digits[:min(len(digits), digitsMax)]), 10, 64)
+		if s.buffer = strconv.AppendInt(s.buffer[:0], n, 10); !bytes.Equal(s.buffer, digits) {
 			return 0, NotInteger
 		}
 	}
@@ -158,6 +156,6 @@ func (s *State) add(key []byte, amount int64) (int64, Error) {
 		return 0, Overflow
 	}
 	s.buffer = strconv.AppendInt(s.buffer[:0], n+amount, 10)
-	s.set(key, s.buffer, expiry)
+	s.set(key, value{small: s.buffer}, expiry)
 	return n + amount, OK
 }

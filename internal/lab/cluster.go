@@ -35,7 +35,9 @@ type Config struct {
 
 	Flags   []string    // added to every node's `tappet serve`
 	Prepare func(*Node) // may change a node's Argv and Env before its first start
-	Secure  bool        // make credentials in Dir, and use TLS and passwords throughout
+	// MemoryBytes, if set, gives each of so many nodes its limit. Otherwise each takes the machine for its own.
+	MemoryBytes func(nodes int) int64
+	Secure      bool // make credentials in Dir, and use TLS and passwords throughout
 
 	// lasting is for a cluster that a later process will resume: its witnesses stay where
 	// `tappet serve` puts them, instead of in a directory that Close removes.
@@ -217,6 +219,9 @@ func (c *Cluster) launch(n *Node) error {
 	}
 	if c.config.Secure {
 		n.Argv = append(n.Argv, "--credentials", c.Credentials.NodeDir())
+	}
+	if share := c.config.MemoryBytes; share != nil {
+		n.Argv = append(n.Argv, "--memory-bytes", fmt.Sprint(share(c.config.Nodes)))
 	}
 	n.Argv = append(n.Argv, c.config.Flags...)
 	if c.config.Prepare != nil {

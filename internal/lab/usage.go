@@ -29,6 +29,16 @@ func (p *Process) Usage() Usage {
 	return u
 }
 
+// PeakMemoryBytes is the most that has been resident since the process last started, or 0 if it is not running.
+func (p *Process) PeakMemoryBytes() int64 {
+	proc, err := procfs.NewProc(p.PID())
+	if err != nil {
+		return 0
+	}
+	status, _ := proc.NewStatus() // zero if it has just ended
+	return int64(status.VmHWM)
+}
+
 // UsageOf returns the memory of any process, and the CPU time of it and its finished children.
 func UsageOf(pid int) Usage {
 	proc, err := procfs.NewProc(pid)

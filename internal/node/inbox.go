@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -27,7 +28,8 @@ type inputs struct {
 
 // The inbox gathers the next turn's inputs while the loop works on the last.
 type inbox struct {
-	wake func()
+	wake  func()
+	turns atomic.Uint64
 
 	mu sync.Mutex
 	inputs
@@ -66,6 +68,7 @@ func (in *inbox) swap(turn *inputs, now time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	*turn, in.inputs = in.inputs, inputs{turn.requests[:0], turn.events[:0]}
+	in.turns.Add(1)
 	if len(turn.requests) < turnRequestsFull/4 {
 		in.calmAt = now
 	}

@@ -240,11 +240,19 @@ func (n *Node) Submit(requests ...*group.Request) {
 	}
 }
 
+// Turns counts the times that the loop has taken in all that was submitted.
+func (n *Node) Turns() uint64 { return n.inbox.turns.Load() }
+
 // SetMap tells the node where groups should now be.
 func (n *Node) SetMap(m *placement.Map) { n.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
 
 // Vouch takes an operator's word that this node's disk has forgotten nothing.
 func (n *Node) Vouch() { n.inbox.addEvent((*engine.Engine).Vouch) }
+
+// SetShortOfMemory has the node act as if its data were at the limit, or no longer.
+func (n *Node) SetShortOfMemory(short bool) {
+	n.inbox.addEvent(func(e *engine.Engine) { e.ShortOfMemory = short })
+}
 
 // Drain hands over the groups that the node leads. It returns when that is
 // done, when nobody is there to take them, or when ctx ends.

@@ -23,8 +23,11 @@ type call struct {
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
 
-	bytes      int   // counted in conn.callBytes
-	replyBytes int64 // counted in conn.replyBytes and loop.replyBytes
+	shown int // values that have been written, of a reply that takes several turns
+
+	work       time.Duration // counted in conn.work, until it is done
+	bytes      int           // counted in conn.callBytes
+	replyBytes int64         // counted in conn.replyBytes and Server.replyBytes
 }
 
 // A shape says how a command shows its kv.Reply.
@@ -45,7 +48,11 @@ const (
 // before it makes a large one. These bound those that have yet to be written.
 const (
 	connReplyBytesMax = 2 * kv.ReplyBytesMax
-	loopReplyBytesMax = 4 * connReplyBytesMax
+	nodeReplyBytesMax = 3 * connReplyBytesMax
+
+	// The last of the node's room is for connections that hold little, whatever others ask for.
+	reservedReplyBytes = connReplyBytesMax
+	littleReplyBytes   = 256 << 10
 )
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
@@ -70,7 +77,11 @@ func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why))
 
 func (k *call) Spend(bytes int) bool {
 	c, n := k.conn, int64(bytes)
-	if c.replyBytes.Load()+n > connReplyBytesMax || c.loop.replyBytes.Load()+n > loopReplyBytesMax {
+	held, free := c.replyBytes.Load()+n, nodeReplyBytesMax-c.loop.server.replyBytes.Load()-n
+	if held > littleReplyBytes {
+		free -= reservedReplyBytes
+	}
+	if held > connReplyBytesMax || free < 0 {
 		return false
 	}
 	k.countReply(n)
@@ -84,16 +95,14 @@ func (k *call) Answered(*group.Request) {
 func (k *call) countReply(bytes int64) {
 	k.replyBytes += bytes
 	k.conn.replyBytes.Add(bytes)
-	k.conn.loop.replyBytes.Add(bytes)
+	k.conn.loop.server.replyBytes.Add(bytes)
 }
 
 // release recycles the call, and those of its buffers that are small.
 func (k *call) release() {
+	k.conn.end(k)
 	if k.replyBytes > 0 {
 		k.countReply(-k.replyBytes)
-	}
-	if k.replyBytes > 0 || k.Op.Writes() && k.Reply.Len() > 0 { // a token's first reply grows unasked
-		k.Reply = kv.Reply{}
 	}
 	k.Reply.Reset()
 	*k = call{Request: group.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
@@ -107,6 +116,12 @@ func emptied(b []byte) []byte {
 	return b[:0]
 }
 
+// largeBytes is about the size of the reply, if that is large.
+func (k *call) largeBytes() int { return int(k.replyBytes) + len(k.text) }
+
+// partlyShown reports whether appendReply has more to append.
+func (k *call) partlyShown() bool { return k.shown > 0 && k.shown < k.Reply.Len() }
+
 func (k *call) appendReply(b []byte) []byte {
 	if k.shape == verbatim {
 		return append(b, k.text...)
@@ -119,9 +134,11 @@ func (k *call) appendReply(b []byte) []byte {
 	case asValue:
 		return k.appendValue(b, 0)
 	case asValues:
-		b = resp.AppendArray(b, k.Reply.Len())
-		for i := range k.Reply.Len() {
-			b = k.appendValue(b, i)
+		if k.shown == 0 {
+			b = resp.AppendArray(b, k.Reply.Len())
+		}
+		for ; k.shown < k.Reply.Len() && (k.shown == 0 || len(b) < writeBytesMax); k.shown++ {
+			b = k.appendValue(b, k.shown)
 		}
 		return b
 	case asOK:

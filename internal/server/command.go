@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
@@ -18,6 +19,7 @@ type command struct {
 	arity int // as in Redis: how many words, with its name; if negative, at least that many
 	role  security.Role
 	keys  keyRange
+	work  func(*Server) time.Duration // beyond what its size shows, if any
 
 	translate translator // into an operation for one group
 	// local appends its reply to b, at once.
@@ -72,8 +74,8 @@ func init() {
 		data("persist", 2, writer, one, plain(kv.Command{Verb: kv.Expire, If: kv.IfExpiring}, asInt)),
 		data("once", -5, writer, one, once),
 
-		{name: "scan", arity: -2, role: reader, slow: scan},
-		{name: "dbsize", arity: 1, role: reader, slow: dbsize},
+		{name: "scan", arity: -2, role: reader, slow: scan, work: takes(200 * time.Microsecond)},
+		{name: "dbsize", arity: 1, role: reader, slow: dbsize, work: takes(200 * time.Microsecond)},
 		{name: "tappet", arity: -2, role: admin, slow: administer},
 
 		{name: "hello", arity: -1, role: anyone, local: hello},
@@ -85,9 +87,9 @@ func init() {
 		{name: "readonly", arity: 1, role: reader, local: agree},
 		{name: "readwrite", arity: 1, role: reader, local: agree},
 		{name: "client", arity: -2, role: reader, local: client},
-		{name: "command", arity: -1, role: reader, local: describe},
-		{name: "info", arity: -1, role: reader, local: info},
-		{name: "cluster", arity: -2, role: reader, local: cluster},
+		{name: "command", arity: -1, role: reader, local: describe, work: takes(ordinaryWork)},
+		{name: "info", arity: -1, role: reader, local: info, work: takes(50 * time.Microsecond)},
+		{name: "cluster", arity: -2, role: reader, local: cluster, work: mapWork},
 	} {
 		commands[c.name] = &c
 	}
@@ -119,12 +121,16 @@ func (w *word) of(arg []byte) []byte {
 	return w[:len(arg)]
 }
 
-// run takes one command, and reports false if it must wait for earlier ones.
-func (c *conn) run(args [][]byte) bool {
+// run takes one command of so many bytes, and reports false if it must wait for earlier ones or for the pacer.
+func (c *conn) run(args [][]byte, bytes int) bool {
 	var w word
 	name := w.of(args[0])
 	cmd := commands[string(name)]
 	if cmd != nil && cmd.slow != nil && c.head != nil {
+		return false
+	}
+	work := c.workOf(cmd, args, bytes)
+	if !c.afford(work) {
 		return false
 	}
 	c.loop.commands++
@@ -144,6 +150,7 @@ func (c *conn) run(args [][]byte) bool {
 	default:
 		c.spawn(cmd, args)
 	}
+	c.begin(c.tail, work)
 	if c.stranger != nil && c.role != security.Nobody {
 		c.loop.server.door.recognize(c.stranger)
 		c.stranger = nil
@@ -203,7 +210,7 @@ func (c *conn) submit(cmd *command, args [][]byte) {
 	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
 	k.Op, k.Reply.Budget = op.Append(k.Op), k
 	c.push(k)
-	l.batch = append(l.batch, &k.Request)
+	l.batch, l.round.submitted = append(l.batch, &k.Request), true
 }
 
 // describe is COMMAND, from which redis-py learns where keys are.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,14 +20,14 @@ const (
 	// One group's election holds up a connection's replies for up to 2 s, and
 	// its commands for other groups should go on meanwhile.
 	connCallsMax = 32 << 10
-	loopCallsMax = 128 << 10
-	connCallsMin = 16 // allowed even when the loop is at its limit
+	nodeCallsMax = 128 << 10
+	connCallsMin = 16 // allowed even when the node is at its limit
 
 	connCallBytesMax   = 8 << 20
 	connUnsentBytesMax = 16 << 20
 
-	// Past this much in buffers and calls, a loop closes its largest connections.
-	loopHeldBytesMax = 128 << 20
+	// Past this much in buffers and calls, the loops close their largest connections.
+	nodeHeldBytesMax = 128 << 20
 	// Before it has authenticated, a client may send, or leave unread, only this much.
 	strangerBytesMax = 4 << 10
 )
@@ -55,10 +56,17 @@ type conn struct {
 	in         []byte // read and not yet taken
 	head, tail *call  // taken and not yet replied to, oldest first
 	calls      int
-	unanswered int // of those calls
 	callBytes  int
 	replyBytes atomic.Int64
 	heldBytes  int
+
+	work      time.Duration // in the window
+	round     int           // the last in which it took a command
+	roundWork time.Duration // in that round
+	deferred  bool          // it waits for the next round
+	busy      bool          // counted in Server.busy
+	paid      time.Duration // by the pacer, and not yet used
+	claiming  bool          // it waits for the pacer
 
 	session uint64
 	version resp.Version
@@ -134,7 +142,7 @@ func (c *conn) take(arrived []byte) {
 			c.fail(errNoAuth)
 		} else if n == 0 {
 			break
-		} else if len(args) > 0 && !(c.hasRoom() && c.run(args)) {
+		} else if len(args) > 0 && !(c.hasRoom() && c.inRound() && c.run(args, n)) {
 			c.paused = true
 			break
 		}
@@ -149,6 +157,7 @@ func (c *conn) take(arrived []byte) {
 	case len(c.in) == 0:
 		c.in = append(c.in[:0], rest...)
 	}
+	c.checkBusy()
 }
 
 // progress notes progress in sending commands, which counts for nothing while
@@ -168,10 +177,18 @@ func (c *conn) hasRoom() bool {
 	case c.role == security.Nobody:
 		return c.calls < connCallsMin && len(c.socket.Unsent()) < strangerBytesMax
 	}
-	crowded := c.loop.calls >= loopCallsMax || c.loop.heldBytes >= loopHeldBytesMax/2
-	return (c.calls < connCallsMin || c.calls < connCallsMax && !crowded) && c.unanswered < resp.PipelineDepthMax &&
-		c.callBytes < connCallBytesMax && c.replyBytes.Load() < connReplyBytesMax/2 &&
-		len(c.socket.Unsent()) < connUnsentBytesMax
+	return c.withinShare() && c.inWindow() && c.calls < connCallsMax && c.callBytes < connCallBytesMax &&
+		c.replyBytes.Load() < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
+}
+
+// withinShare lets any connection use the loop's room for calls while there is some, and then only its own part.
+func (c *conn) withinShare() bool {
+	l := c.loop
+	calls, bytes := nodeCallsMax/l.sharers, l.heldBytesMax()/2
+	if c.calls < connCallsMin || l.calls < calls && l.heldBytes < bytes {
+		return true
+	}
+	return c.calls < calls/len(l.conns) && c.callBytes < bytes/len(l.conns)
 }
 
 // settle ends the connection's part in a turn.
@@ -183,7 +200,7 @@ func (c *conn) settle() {
 		c.close()
 		return
 	}
-	if c.paused && c.hasRoom() {
+	if c.paused && !c.claiming && !c.deferred && c.hasRoom() {
 		before := c.calls
 		if c.take(nil); c.calls > before {
 			c.loop.touch(c)
@@ -211,35 +228,54 @@ func (c *conn) settle() {
 		c.close()
 		return
 	}
+	c.checkBusy()
 	c.hold(cap(c.in) + cap(c.socket.Unsent()) + c.callBytes)
 	c.loop.shed()
 }
 
-// reply writes the replies that are ready and have none before them that is not.
+// reply writes one turn's worth of the replies that are ready and have none before them that is not.
 func (c *conn) reply() error {
+	if !c.canReply() {
+		return nil
+	}
 	l := c.loop
+	l.readClock()
+	out := l.out[:0]
 	for c.canReply() {
-		l.readClock()
-		out := l.out[:0]
-		for c.canReply() && len(out) < writeBytesMax {
-			k := c.pop()
+		k := c.head
+		if !k.partlyShown() && !c.afford(time.Duration(k.largeBytes())*byteWork) {
+			break
+		}
+		out = k.appendReply(out)
+		if !k.partlyShown() {
 			l.observe(k)
-			out = k.appendReply(out)
-			k.release()
+			c.pop().release()
 		}
-		if cap(out) <= 4*writeBytesMax {
-			l.out = out
-		}
-		c.progress()
-		if _, err := c.stream.Write(out); err != nil {
-			return err
+		if len(out) >= writeBytesMax {
+			l.touch(c)
+			break
 		}
 	}
-	return nil
+	if len(out) == 0 {
+		return nil
+	}
+	if cap(out) <= 2*valueBytesMax {
+		l.out = out
+	}
+	c.progress()
+	_, err := c.stream.Write(out)
+	return err
 }
 
+// canReply leaves a large reply where it is until the client reads: there it is no copy.
 func (c *conn) canReply() bool {
-	return c.head != nil && c.head.done && len(c.socket.Unsent()) < connUnsentBytesMax
+	if c.head == nil || !c.head.done {
+		return false
+	}
+	if c.head.replyBytes > 0 {
+		return len(c.socket.Unsent()) < writeBytesMax
+	}
+	return len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 func (c *conn) hold(bytes int) {
@@ -300,6 +336,8 @@ func (c *conn) close() {
 		}
 	}
 	c.hold(0)
+	c.checkBusy()
+	l.pacer.withdraw(c)
 	delete(l.conns, c.socket.FD())
 	l.population.Add(-1)
 	l.server.door.leave(c.stranger)
@@ -315,9 +353,6 @@ func (c *conn) push(k *call) {
 	}
 	c.tail = k
 	k.bytes += len(k.Op) + len(k.text)
-	if !k.done {
-		c.unanswered++
-	}
 	c.calls++
 	c.loop.calls++
 	c.callBytes += k.bytes
@@ -335,9 +370,10 @@ func (c *conn) pop() *call {
 }
 
 func (c *conn) answered(k *call) {
-	c.unanswered--
+	c.end(k)
 	if k.done = true; c.phase == closed {
 		k.release()
+		c.checkBusy()
 	} else if k == c.head || c.paused {
 		c.loop.touch(c)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -78,7 +79,7 @@ func TestCommandsMayArriveInPieces(t *testing.T) {
 
 func TestOversizedArgumentsAreRefused(t *testing.T) {
 	u := newRig(t, Config{}).dial()
-	u.send(encode("SET", "k", bigValue+"v") + encode("GET", bigValue[:keyBytesMax+1]) + encode("DELIFEQ", "k", bigValue+"v") + "EXISTS k\n")
+	u.send(encode("SET", "k", bigValue+"v") + encode("GET", bigValue[:kv.KeyBytesMax+1]) + encode("DELIFEQ", "k", bigValue+"v") + "EXISTS k\n")
 	u.expect("ERR a value may be at most…", "ERR a key may be at most…", "ERR a value may be at most…", "0")
 }
 
@@ -143,8 +144,8 @@ func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
 				io.WriteString(r.dial(), attack)
 				innocent.play("PING -> PONG")
 			}
-			await(t, "some are dropped", func() bool { return r.Stats().Dropped > 0 })
-			if held := heapBytes(t) - before; held > loopHeldBytesMax+loopReplyBytesMax+32<<20 {
+			await(t, "some are dropped or refused", func() bool { return r.Stats().Dropped+r.Stats().Failed > 0 })
+			if held := heapBytes(t) - before; held > nodeHeldBytesMax+nodeReplyBytesMax+32<<20 {
 				t.Errorf("they hold %d MiB", held>>20)
 			}
 			innocent.play("STRLEN big -> 1048576")

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,8 @@ import (
 
 const (
 	turnPace      = 333 * time.Microsecond
-	readBytesMax  = 64 << 10 // from one connection in one turn
-	writeBytesMax = 256 << 10
+	readBytesMax  = 64 << 10  // from one connection in one turn
+	writeBytesMax = 256 << 10 // likewise, give or take the last value
 )
 
 // A loop is one goroutine and the connections that it alone touches. In each
@@ -25,7 +26,6 @@ type loop struct {
 	server     *Server
 	poller     *poll.Poller
 	population atomic.Int64
-	replyBytes atomic.Int64 // in large replies that wait for their turn
 
 	mu    sync.Mutex
 	inbox inbox
@@ -36,6 +36,9 @@ type loop struct {
 	batch     []*group.Request
 	calls     int // taken and not yet replied to
 	heldBytes int
+	round     round
+	pacer     pacer
+	sharers   int    // loops that have connections, or at least this one
 	commands  uint64 // taken in this turn
 	ticks     int
 	warnedAt  int
@@ -60,7 +63,7 @@ type inbox struct {
 
 func newLoop(s *Server) (*loop, error) {
 	p, err := poll.New(turnPace)
-	return &loop{server: s, poller: p, conns: map[int]*conn{}, in: make([]byte, readBytesMax), warnedAt: -1}, err
+	return &loop{server: s, poller: p, conns: map[int]*conn{}, in: make([]byte, readBytesMax), sharers: 1, warnedAt: -1}, err
 }
 
 // post changes the inbox, from any goroutine.
@@ -90,21 +93,52 @@ func (l *loop) run(ctx context.Context) {
 	go l.keepTime(ctx, done)
 
 	for report := l.report; !l.stopping || len(l.conns) > 0; {
-		l.poller.Wait(time.Hour, report)
+		l.poller.Wait(l.patience(), report)
 		l.submit()
 		l.openInbox()
-		// Settling frees room, with which a connection may take more commands and be touched again.
-		for i := 0; i < len(l.touched); i++ {
-			c := l.touched[i]
-			l.touched[i], c.touched = nil, false
-			c.settle()
-		}
-		l.touched = l.touched[:0]
+		l.nextRound()
+		l.share()
+		l.settle()
 		l.submit()
 		l.server.commands.Add(l.commands)
 		l.commands = 0
 		l.publishWaits()
 	}
+}
+
+// patience is how long the loop may wait for input.
+func (l *loop) patience() time.Duration {
+	switch {
+	case len(l.touched) > 0:
+		return 0
+	case len(l.round.deferred) > 0:
+		return turnPace
+	}
+	return l.pacer.due(heavyShare * l.sharers)
+}
+
+// share takes the loop's part of what the node's clients may use.
+func (l *loop) share() {
+	l.sharers = 1
+	for _, other := range l.server.loops {
+		if other != l && other.population.Load() > 0 {
+			l.sharers++
+		}
+	}
+	l.readClock()
+	l.pacer.pay(l.now, heavyShare*l.sharers)
+}
+
+func (l *loop) heldBytesMax() int { return nodeHeldBytesMax / l.sharers }
+
+// settle goes once through the connections. One that has more to do is touched again, for the next turn.
+func (l *loop) settle() {
+	due := len(l.touched)
+	for _, c := range l.touched {
+		c.touched = false
+		c.settle()
+	}
+	l.touched = slices.Delete(l.touched, 0, due)
 }
 
 func (l *loop) keepTime(ctx context.Context, done <-chan struct{}) {
@@ -195,7 +229,7 @@ func (l *loop) tick() {
 
 // shed closes the connections that hold the most memory, until the loop is within its budget.
 func (l *loop) shed() {
-	for l.heldBytes > loopHeldBytesMax {
+	for l.heldBytes > l.heldBytesMax() {
 		var largest *conn
 		for _, c := range l.conns {
 			if largest == nil || c.heldBytes > largest.heldBytes {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ type rig struct {
 	states    map[placement.GroupID]*kv.State
 	intercept func(*group.Request) bool // true if it will answer the request itself
 	submits   int
+	turns     atomic.Uint64
+	stuck     atomic.Bool // in a turn
 }
 
 const groups = 6
@@ -74,9 +77,12 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	t.Cleanup(func() {
 		r.stop()
 		for _, l := range r.loops {
-			if l.calls != 0 || l.heldBytes != 0 || l.replyBytes.Load() != 0 {
-				t.Errorf("a loop still counts %d calls, %d bytes and %d of replies", l.calls, l.heldBytes, l.replyBytes.Load())
+			if l.calls != 0 || l.heldBytes != 0 || len(l.pacer.claims) != 0 {
+				t.Errorf("a loop still counts %d calls, %d bytes and %d claims", l.calls, l.heldBytes, len(l.pacer.claims))
 			}
+		}
+		if r.replyBytes.Load() != 0 || r.busy.Load() != 0 {
+			t.Errorf("the server still counts %d bytes of replies, and %d busy connections", r.replyBytes.Load(), r.busy.Load())
 		}
 	})
 	return r
@@ -91,6 +97,13 @@ func (r *rig) Submit(requests ...*group.Request) {
 			r.execute(req)
 		}
 	}
+}
+
+func (r *rig) Turns() uint64 {
+	if r.stuck.Load() {
+		return r.turns.Load()
+	}
+	return r.turns.Add(1)
 }
 
 func (r *rig) execute(req *group.Request) {

@@ -50,7 +50,11 @@ type AdminFunc func(ctx context.Context, argument []byte) (any, error)
 
 // A Store runs requests, and answers each exactly once. Submit never blocks,
 // and does not keep the slice.
-type Store interface{ Submit(...*group.Request) }
+type Store interface {
+	Submit(...*group.Request)
+	// Turns rises whenever the store has taken in all that was submitted.
+	Turns() uint64
+}
 
 // A Server serves one client port.
 type Server struct {
@@ -61,7 +65,11 @@ type Server struct {
 	member  atomic.Pointer[member] // nil until the node belongs to a cluster
 	tasks   context.Context        // of the commands that run off the loops
 
-	sessions, commands, moved, failed, dropped, loginsFailed atomic.Uint64
+	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
+
+	busy       atomic.Int64 // connections
+	replyBytes atomic.Int64 // in large replies that wait for their turn
+	matching   sync.Mutex   // a pattern can take long, so all of them together get one core
 
 	waitsMu       sync.Mutex
 	reads, writes Waits
@@ -118,10 +126,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	for range s.config.Loops {
 		l, err := newLoop(s)
 		if err != nil {
-			stop()
+			for _, l := range s.loops {
+				l.poller.Close()
+			}
 			return err
 		}
 		s.loops = append(s.loops, l)
+	}
+	for _, l := range s.loops {
 		running.Go(func() { l.run(ctx) })
 	}
 
@@ -158,6 +170,7 @@ type Stats struct {
 	Commands      uint64
 	Moved         uint64 // operations that were sent on to another node
 	Failed        uint64 // operations answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN
+	Slowed        uint64 // heavy commands and replies that had to wait for their share of time
 	Dropped       uint64 // connections that were refused, or closed for their conduct
 	LoginsFailed  uint64
 	Reads, Writes Waits // whatever their outcome
@@ -168,5 +181,5 @@ func (s *Server) Stats() Stats {
 	connections := s.door.population()
 	s.waitsMu.Lock()
 	defer s.waitsMu.Unlock()
-	return Stats{connections, s.commands.Load(), s.moved.Load(), s.failed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
+	return Stats{connections, s.commands.Load(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
 }

@@ -132,11 +132,13 @@ func scan(t task, args [][]byte) []byte {
 		if err != nil {
 			return appendResult(nil, err)
 		}
+		t.matching.Lock()
 		for i := range reply.Len() {
 			if key, _ := reply.Value(i); wanted && matches(pattern, key) {
 				keys = append(keys, string(key))
 			}
 		}
+		t.matching.Unlock()
 		if within = uint64(reply.Int); within != 0 {
 			break
 		}

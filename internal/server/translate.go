@@ -14,10 +14,7 @@ import (
 // command's name, and says how to show its reply.
 type translator func(op *kv.Command, name string, args [][]byte) (shape, error)
 
-const (
-	keyBytesMax   = 4 << 10
-	valueBytesMax = 1 << 20
-)
+const valueBytesMax = 1 << 20
 
 // Where Redis has the same error, these are its words.
 const (
@@ -26,6 +23,7 @@ const (
 	errKeyCount   resp.ServerError = "ERR invalid numkeys value: it must be above 0, and match the keys that follow"
 	errKeySize    resp.ServerError = "ERR a key may be at most 4 KiB"
 	errValueSize  resp.ServerError = "ERR a value may be at most 1 MiB"
+	errCompared   resp.ServerError = "ERR the value to compare, counted once for each key, may be at most 8 MiB"
 	errToken      resp.ServerError = "ERR a token must be a UUIDv7, such as 01941f29-7c00-73e4-a310-744d2167fc5b"
 	errOnceTarget resp.ServerError = "ERR ONCE wraps one write, which has no token of its own"
 	errOnceKey    resp.ServerError = "ERR the key after ONCE must be the first key of the command that it wraps"
@@ -37,7 +35,7 @@ func errArity(name string) error {
 
 func checkSizes(op *kv.Command) error {
 	for _, key := range op.Keys {
-		if len(key) > keyBytesMax {
+		if len(key) > kv.KeyBytesMax {
 			return errKeySize
 		}
 	}
@@ -48,6 +46,9 @@ func checkSizes(op *kv.Command) error {
 	}
 	if len(op.Expect) > valueBytesMax {
 		return errValueSize
+	}
+	if len(op.Keys)*len(op.Expect) > resp.CommandBytesMax {
+		return errCompared
 	}
 	return nil
 }

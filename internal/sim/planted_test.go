@@ -97,7 +97,7 @@ var plantedBugs = []plantedBug{
 		"core/group/wait.go", "g.endWrite(g.proposed.pop(), Uncertain)", "if BUG { g.endWrite(g.proposed.pop(), Busy); continue }\ng.endWrite(g.proposed.pop(), Uncertain)",
 		"WriteIsCommittedAfterItsDeadline", "a refused write was committed"},
 	{"a torn party hold",
-		"kv/write.go", "if !s.holds(c, key, expiry) {", "if ok := s.holds(c, key, expiry); ok && BUG && c.Verb == Set { s.set(key, c.Values[0], expiry) } else if !ok {",
+		"kv/write.go", "if !s.holds(c, key, expiry) {", "if ok := s.holds(c, key, expiry); ok && BUG && c.Verb == Set { s.set(key, valueOf(c.Values[0]), expiry) } else if !ok {",
 		"PartyGetsAllItsSeatsOrNone", invalid},
 	{"a read that overtakes its pipeline",
 		"core/group/group.go", "write != nil {", "write != nil && !BUG {",

@@ -53,6 +53,7 @@ var Faults = []Fault{
 	{"drops", "peers' streams stall and break", weather, (*attack).drop},
 	{"timeouts", "5% of requests lose their replies, and are retried", weather, (*attack).loseReplies},
 	{"late-delivery", "writes are held up, and arrive after their clients have gone on", weather, (*attack).deliverLate},
+	{"hostile-clients", "clients flood a node with the commands that cost it most", oneNode, (*attack).harass},
 
 	{"clock-step", "a wall clock jumps by half a second, a minute or a year", oneNode, (*attack).stepClock},
 	{"clock-drift", "a node's clocks gain or lose 500 ms in 5 s", oneNode, (*attack).driftClock},

@@ -39,6 +39,9 @@ type promises struct {
 	linearizable, soldOnce, durable, once, fresh, minority, available tally
 	notEarly, notLate, ordered, badDisk, recovers, thorough           tally
 	truthful, ownWord                                                 tally
+
+	bounded                          tally
+	memoryBytes, diskBytes, bytesMax int64 // the most that a node had, and might
 }
 
 // A tally gathers the checks of one promise from many goroutines.
@@ -89,13 +92,14 @@ func (p *promises) list(r *Report) []Promise {
 		p.badDisk.state("A node with a bad disk stops leading", "%d slow, hung, full or failing disks", p.badDisk.Checks),
 		p.truthful.state("The health signals tell the truth", "a leader's word was wrong for at most %v, and any node's for %v", p.ownWord.worst, p.truthful.worst),
 		p.recovers.state("Every node recovers with no operator", "whole again after %d episodes, within %v of the last fault's end", p.recovers.Checks, p.recovers.worst),
+		p.bounded.state("Memory and disk stay bounded", "at most %d and %d MiB on a node, of %d", p.memoryBytes>>20, p.diskBytes>>20, p.bytesMax>>20),
 		p.thorough.state("The faults bit, and the load ran", "%d of %d faults bit; %d of %d requests were answered",
 			r.bitten(), len(r.Strikes), r.Load.Answered(), r.Load.Answered()+r.Load.Failed()),
 	}
 }
 
 func (p *promises) anyBroken() bool {
-	for _, t := range []*tally{&p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.thorough} {
+	for _, t := range []*tally{&p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
 		t.mu.Lock()
 		broken := t.Broken
 		t.mu.Unlock()

@@ -128,6 +128,7 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 func (p *Plan) settle() error {
 	p.Cluster.Nodes, p.Cluster.Groups = cmp.Or(p.Cluster.Nodes, 5), cmp.Or(p.Cluster.Groups, 60)
 	p.Cluster.Prepare = func(n *lab.Node) { n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n)) }
+	p.Cluster.Flags = append([]string{"--memory-bytes", fmt.Sprint(dataBytesFor(&p.Load))}, p.Cluster.Flags...) // a later one wins
 	p.Load.Seed = p.Seed
 	p.Load.Duration = cmp.Or(p.Duration, time.Duration(len(p.Faults))*episodeAllowance) + endAllowance
 	if slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Name == "clock-drift" }) {
@@ -184,6 +185,7 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 		s.admit(n)
 	}
 	s.startProbes(prober)
+	s.watchBounds(s.everyone()[0])
 	plan.Progress("Selling them at %.0f requests a second, with faults from seed %d:", plan.Load.Rate, plan.Seed)
 	start := time.Now()
 	s.probes.Go(func() { s.referee.Drive(s.probing, start, func() { s.wrong.Store(true) }) })
