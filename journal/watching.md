@@ -50,6 +50,9 @@ It still counts towards committing, or a group that had just recovered would be 
 **Torture** compares what every node says with the probes' writes, half a second at a time. The first version passed a build whose leaders
 ignored their voters' disks: it credited a write to the moment when it was sent, and those sent late in an outage wait and then succeed.
 
+**The simulator** checks each leader's word ten times a second: it may not say that it commits while a write has waited 1.5 s, nor for 3 s that it cannot
+while reads and writes are prompt. At first that looked at writes alone, and one seed in 1,500 accused a leader that was right: its confirmations were withheld, and every read failed.
+
 **Readiness cannot be the signal for a restart.** With two of five dead, the other three must not be stopped. Were they unready for that, a load
 balancer would drop the only nodes that serve. So there are two questions, and `/ok-to-stop` is the second. Its test runs the script out of
 `docs/operating.md`, and keeps each node down until every group has taken a write without it.

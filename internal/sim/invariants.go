@@ -39,6 +39,8 @@ type ledger struct {
 	digests   map[uint64]uint64 // by index
 
 	readAt, wroteAt time.Duration // when it last served each
+
+	promptReadAt, promptWriteAt time.Duration
 }
 
 type reign struct {
@@ -201,6 +203,7 @@ func (s *simulation) auditWrites(entry []byte) {
 // auditServed finds a stale read even if the key that it read has not changed.
 func (s *simulation) auditServed(a *attempt) {
 	s.marks["served"]++
+	s.notePrompt(a)
 	l := &s.ledgers[a.group]
 	if a.Kind != history.Get {
 		l.wroteAt = s.now

@@ -13,20 +13,18 @@ import (
 
 // What a leader says of its group's margin, which every health signal repeats.
 
-const wordLagMax = 2 * sec
-
 func (c stage) margin() consensus.Margin {
 	_, status := c.leader(0)
 	return status.Margin
 }
 
-// says requires the leader to come to this word in time, and to keep to it. A spare of -1 is a group that cannot commit.
+// says requires the leader to come to this word within 2 s, and to keep to it. A spare of -1 is a group that cannot commit.
 func (c stage) says(spare int) {
 	holds := func() bool {
 		m := c.margin()
 		return m.Commits == (spare >= 0) && m.Spare == max(0, spare)
 	}
-	c.wait(wordLagMax)
+	c.wait(2 * sec)
 	c.expect(!c.within(3*sec, 10*ms, func() bool { return !holds() }), "want %d spare, got %+v", spare, c.margin())
 }
 

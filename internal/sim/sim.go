@@ -78,6 +78,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.found(s.spreadGroups())
 		s.lostReplies, s.lateRequests = oneOf(d, 0, 0.05), oneOf(d, 0, 0.02)
 		s.startLoad()
+		s.watchSignals()
 		s.startOperator()
 		s.torment()
 		s.auditHealed()
