@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -27,6 +28,7 @@ var machineFaults = []fault{
 	func(s *simulation, m *machine) { s.split(m); s.later(func() { s.mendLinks(m) }) },
 	(*simulation).cutSomeLinks,
 	(*simulation).fray,
+	(*simulation).throttle,
 	func(s *simulation, m *machine) { s.hangUp(m, oneOf(s.dice, s.machines...)) },
 
 	func(s *simulation, m *machine) {
@@ -39,6 +41,9 @@ var machineFaults = []fault{
 	(*simulation).wipe,
 	(*simulation).rollBack,
 	(*simulation).flipBit,
+	(*simulation).mislay,
+	(*simulation).ageWitness,
+	(*simulation).shun,
 
 	func(s *simulation, m *machine) {
 		m.mark("had its wall clock stepped")
@@ -61,7 +66,9 @@ var clusterFaults = []fault{
 	func(s *simulation, m *machine) { s.removeNode(m) },
 	func(s *simulation, m *machine) { s.addNode(); s.removeNode(m) },
 	(*simulation).replaceNode,
+	(*simulation).moveSome,
 	(*simulation).preferLeader,
+	(*simulation).vouchFor,
 	(*simulation).withhold,
 	(*simulation).tangle,
 }
@@ -75,6 +82,26 @@ var memoryFaults = []fault{
 	(*simulation).tangle,
 	(*simulation).unseat,
 }
+
+// moveFaults keep groups moving, there and back, under leaders that come and go.
+var moveFaults = []fault{
+	(*simulation).moveSome,
+	(*simulation).moveSome,
+	(*simulation).unseat,
+	(*simulation).preferLeader,
+	(*simulation).shun,
+	func(s *simulation, m *machine) { s.removeNode(m) },
+}
+
+func (s *simulation) moveSome(m *machine) {
+	if g := s.someGroup(); s.chance(0.4) {
+		s.moveBack(g)
+	} else {
+		s.moveOff(g, m)
+	}
+}
+
+func (s *simulation) shun(m *machine) { s.turnOn(m, "hears no gossip", &m.shunned) }
 
 func (s *simulation) crash(m *machine) {
 	oneOf(s.dice, m.kill, m.reboot, m.reboot)()
@@ -134,6 +161,20 @@ func (s *simulation) fray(m *machine) {
 	s.later(func() { s.mendLinks(m) })
 }
 
+// throttle narrows a machine's uplink to about what the load needs, or well below.
+func (s *simulation) throttle(m *machine) {
+	m.mark("had its uplink throttled")
+	rate := oneOf(s.dice, 500, 2_000, 8_000)
+	for _, other := range s.machines {
+		s.link(m, other).bytesPerSecond = rate
+	}
+	s.later(func() { s.mendLinks(m) })
+}
+
+func (s *simulation) throttled(m *machine) bool {
+	return slices.ContainsFunc(s.machines, func(other *machine) bool { return s.link(m, other).bytesPerSecond != 0 })
+}
+
 func (s *simulation) mendLinks(m *machine) {
 	s.note("%v reconnected", m)
 	s.setLinks(m, link{})
@@ -145,45 +186,16 @@ func (s *simulation) setLinks(m *machine, l link) {
 	}
 }
 
-func (s *simulation) wipe(m *machine) {
-	if m.mayLoseDisk() {
-		m.wipe()
-		s.later(m.start)
-	}
-}
-
-// rollBack takes a backup now and restores one later, with the witness or without.
-func (s *simulation) rollBack(m *machine) {
-	if m.alone() {
-		return
-	}
-	m.backUp()
-	restore := func(s *simulation, m *machine) {
-		if len(m.backups) > 0 && m.mayDeceive() {
-			m.rollBack()
-			oneOf(s.dice, m.reboot, m.reboot, m.reboot, m.start)()
-			s.later(m.start)
-		}
-	}
-	s.inSpell(s.upTo(oneOf(s.dice, 200*ms, 3*sec)), func() { restore(s, m) })
-}
-
 // forget rolls a machine back, unseen, to just before its next vote or acknowledgement.
 // Those who heard that promise may then go out of reach.
 func (s *simulation) forget(m *machine) {
-	if m.alone() {
-		return
-	}
 	m.backUp()
 	s.onNext(kind(oneOf(s.dice, consensus.VoteReply, consensus.AppendReply)).from(m), func(promise *consensus.Message) {
 		promisee := s.machine(promise.To.Node())
 		s.inSpell(s.moments(), func() {
-			if len(m.backups) == 0 || !m.mayDeceive() {
+			if !s.goBackUnseen(m) {
 				return
 			}
-			m.rollBack()
-			m.reboot()
-			m.start()
 			switch s.rand.IntN(4) {
 			case 0:
 				promisee.pause()
@@ -216,17 +228,11 @@ func (s *simulation) tangle(m *machine) {
 }
 
 // unseat forces an election, and takes little else away.
-func (s *simulation) unseat(*machine) {
-	if leader, _ := s.leader(s.rand.IntN(s.groups)); leader != nil {
+func (s *simulation) unseat(*machine) { s.unseatFrom(s.someGroup()) }
+
+func (s *simulation) unseatFrom(g int) {
+	if leader, _ := s.leader(g); leader != nil {
 		leader.kill()
 		s.inSpell(s.upTo(oneOf(s.dice, 10*ms, sec)), leader.start)
-	}
-}
-
-func (s *simulation) flipBit(m *machine) {
-	if m.mayDeceive() {
-		oneOf(s.dice, m.kill, m.reboot)()
-		m.flipBit()
-		s.later(m.start)
 	}
 }

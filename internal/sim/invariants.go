@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -25,6 +26,9 @@ type audit struct {
 	ledgers     []ledger // by group
 	fingerprint uint64
 	marks       map[string]int
+	maps        map[uint64]*placement.Map // by version
+	// contentSince is when the latest round of steering began that left the map as it was.
+	contentSince time.Duration
 }
 
 // A ledger is all that is known of one group.
@@ -38,6 +42,10 @@ type ledger struct {
 	top       uint64            // the highest index applied anywhere
 	digests   map[uint64]uint64 // by index
 
+	config    membership.Config // the latest applied anywhere
+	proposals []proposal
+
+	lastLeader      *process
 	readAt, wroteAt time.Duration // when it last served each
 
 	promptReadAt, promptWriteAt time.Duration
@@ -68,7 +76,7 @@ type logEntry struct {
 }
 
 func newAudit(groups int) audit {
-	a := audit{marks: map[string]int{}}
+	a := audit{marks: map[string]int{}, maps: map[uint64]*placement.Map{}}
 	for range groups {
 		a.ledgers = append(a.ledgers, ledger{
 			leaders: map[uint64]reign{}, votes: map[ballot]candidate{}, entries: map[consensus.Position]logEntry{},
@@ -97,7 +105,7 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 			s.violated("a forgotten vote elected %v in term %d", m.From, m.Term)
 		}
 		if first, ok := l.leaders[m.Term]; !ok {
-			l.leaders[m.Term] = now
+			l.leaders[m.Term], l.lastLeader = now, from
 			s.marks["leader elected"]++
 			if m.Mark.Standing == recovery.Suspect {
 				s.marks["suspect elected"]++
@@ -117,6 +125,9 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 		at := consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		if first, ok := l.entries[at]; !ok {
 			l.entries[at] = logEntry{previousTerm, e.GetType(), e.Data}
+			if e.GetType() == pb.EntryConfChangeV2 {
+				s.noteProposal(from, int(m.Group), e)
+			}
 		} else if first.previousTerm != previousTerm || !bytes.Equal(first.data, e.Data) {
 			s.violated("logs diverge: group %d has two entries at %+v", m.Group, at)
 		}
@@ -141,13 +152,20 @@ func (s *simulation) auditVote(l *ledger, m *consensus.Message, rollbacks int) {
 }
 
 func (s *simulation) auditTurn(p *process) {
+	if p.forgetful != 0 {
+		p.reviewMemory()
+	}
 	for g := range s.ledgers {
+		s.auditKept(p, g)
 		r := p.engine.Group(placement.GroupID(g))
 		if r == nil || r.Replica().Applied() == p.applied[g] {
 			continue
 		}
 		l, at := &s.ledgers[g], r.Replica().Applied()
 		p.applied[g], l.top = at, max(l.top, at.Index)
+		if config := r.Replica().Config(); config.Index > l.config.Index {
+			l.config = *config
+		}
 		s.auditCommitted(p, g, at)
 		if at.Index%4 == 0 { // a digest reads the whole state
 			digest := r.State().Digest()
@@ -200,6 +218,14 @@ func (s *simulation) auditWrites(entry []byte) {
 	}
 }
 
+// expectWrite admits to the log a write that is no client's.
+func (s *simulation) expectWrite(op kv.Op) {
+	if s.writes[string(op)] == nil {
+		s.writes[string(op)] = &call{}
+	}
+	s.writes[string(op)].attempts++
+}
+
 // auditServed finds a stale read even if the key that it read has not changed.
 func (s *simulation) auditServed(a *attempt) {
 	s.marks["served"]++
@@ -226,7 +252,7 @@ func (s *simulation) auditDeadlines(p *process) {
 	for len(p.outstanding) > 0 && p.outstanding[0].answered {
 		p.outstanding = p.outstanding[1:]
 	}
-	if len(p.outstanding) > 0 && s.now > p.resumedAt+grace {
+	if len(p.outstanding) > 0 && s.now > p.runningSince+grace {
 		if a := p.outstanding[0]; p.clock.read(s.now).Monotonic > a.submitted+group.Deadline+grace {
 			s.violated("a request outlived its deadline: %v on %v", a.call, p)
 		}
@@ -234,12 +260,11 @@ func (s *simulation) auditDeadlines(p *process) {
 }
 
 // auditRecovery holds an untouched disk to what it said was synced.
-func (s *simulation) auditRecovery(m *machine, lastBatch uint64, replicas int) {
+func (s *simulation) auditRecovery(m *machine, lastBatch uint64) {
 	if !m.lost && lastBatch < m.syncedBatch {
 		s.violated("synced data was lost: %v had batch %d, and recovered only %d", m, m.syncedBatch, lastBatch)
 	}
 	m.syncedBatch = lastBatch
-	m.deceives = m.deceives && replicas > 0
 }
 
 func (s *simulation) auditComplaint(m *machine, text string) {
@@ -253,7 +278,7 @@ func (s *simulation) auditComplaint(m *machine, text string) {
 // auditService requires that no group has gone 5 s without answering a read, or a write.
 func (s *simulation) auditService(since time.Duration) {
 	for g, l := range s.ledgers {
-		if last := max(since, min(l.readAt, l.wroteAt)); s.now-last > 5*sec {
+		if last := max(since, l.servedAt()); s.now-last > 5*sec {
 			s.violated("a majority did not serve within 5 s: group %d, since %v\n%s", g, last, s.describe())
 		}
 	}
@@ -308,12 +333,12 @@ func (m *machine) replica(g int) *group.Group {
 func (s *simulation) describe() string {
 	var b strings.Builder
 	for g, wanted := range s.plan.Groups {
-		fmt.Fprintf(&b, "group %d should be %+v\n", g, wanted)
+		fmt.Fprintf(&b, "group %d should be %+v, and has committed %+v\n", g, wanted, s.ledgers[g].config)
 		for _, m := range s.machines {
 			if r := m.replica(g); r != nil {
 				st := r.Status()
 				fmt.Fprintf(&b, "  %v %+v: term %d, leader %d, applied %d, voters %v, learners %v, voting %v %s\n",
-					m, m.health, st.Term, st.Leader, st.Applied, st.Voters, st.Learners, st.Voting, st.Waiting)
+					r.Replica().ID(), m.health, st.Term, st.Leader, st.Applied, st.Voters, st.Learners, st.Voting, st.Waiting)
 			}
 		}
 	}

@@ -58,6 +58,19 @@ func (s *simulation) callOnce(g int, hint **machine) {
 	}
 }
 
+// rush keeps entries in flight for as long as one takes to commit, and a little longer.
+// Nobody reads the key, so the checker has no work with writes that stay unknown.
+func (s *simulation) rush(group int, leader *machine) {
+	for range 4 {
+		s.after(s.upTo(3*s.hop+2*s.sync), func() {
+			op := history.Op{Kind: history.Set, Keys: []string{key(group, "rush")}, Values: []string{"v" + strconv.Itoa(s.calls)}}
+			c := s.newCall(group, op, false)
+			c.patience = sec
+			s.try(leader, c)
+		})
+	}
+}
+
 // readFromRivals pesters a group's leaders while it has more than one.
 func (s *simulation) readFromRivals(group int) {
 	rivals := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.replica(group) == nil || !m.replica(group).Replica().Leads() })
@@ -71,10 +84,13 @@ func (s *simulation) readFromRivals(group int) {
 // followHints retries where the last answer pointed, or else anywhere.
 func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) func(*attempt) *machine {
 	return func(last *attempt) *machine {
-		if c.answer == group.Moved && last.Leader != 0 {
+		switch p := last.to.process; {
+		case c.answer == group.Moved && last.Leader != 0:
 			*hint = s.machine(last.Leader)
-		} else if *hint == last.to && (c.answer != 0 || s.chance(0.5)) {
-			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.group].Members...))
+		case c.answer == group.Moved && p != nil && p.view != nil && s.chance(0.5):
+			*hint = s.machine(p.view.Leaders[c.group])
+		case *hint == last.to && (c.answer != 0 || s.chance(0.5)):
+			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.group].Holders()...))
 		}
 		if s.now > time.Duration(c.Call)+limit {
 			return nil

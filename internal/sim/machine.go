@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/placement"
@@ -27,12 +27,15 @@ const (
 type machine struct {
 	sim       *simulation
 	id        placement.NodeID
+	name      string   // in the map
 	process   *process // nil while it is down
 	fs        fileSystem
 	leases    bool
 	boots     int
 	rollbacks int            // and other harm that may make a disk forget
-	plan      *placement.Map // the newest that has reached it
+	plan      *placement.Map // the newest that it has saved; nil if its directory is empty
+	knocking  bool           // it runs, but waits to hear who it is
+	shunned   bool           // no gossip reaches it or leaves it
 	backups   []backup
 
 	clock     clock
@@ -43,11 +46,6 @@ type machine struct {
 	onFuse func(*machine)
 
 	health
-}
-
-type backup struct {
-	files *inode
-	plan  *placement.Map
 }
 
 // A clock runs at its own rate, and its wall time may be anything.
@@ -74,7 +72,7 @@ func (s *simulation) addMachine() *machine {
 	m := &machine{sim: s, id: placement.NodeID(len(s.machines) + 1), plan: s.plan, syncTime: s.sync, leases: s.chance(s.leases)}
 	m.fs = fileSystem{dice: s.dice, root: newDirectory()}
 	m.fs.root.put(dataRoot[1:], newDirectory())
-	m.clock.rate = 1
+	m.name, m.clock.rate = s.plan.Node(m.id).Name, 1
 	s.machines = append(s.machines, m)
 	return m
 }
@@ -90,11 +88,20 @@ func (m *machine) mark(what string) {
 func (m *machine) start() { m.open(false) }
 
 func (m *machine) open(found bool) {
-	if m.process != nil || m.dead {
-		return
+	switch {
+	case m.process != nil || m.knocking || m.dead:
+	case m.plan == nil:
+		m.knock()
+	case m.removed():
+		m.leave()
+	default:
+		m.launch(found)
 	}
+}
+
+func (m *machine) launch(found bool) {
 	s := m.sim
-	d, stored, err := m.openDisk()
+	d, stored, err := disk.Open(m.diskConfig(m.plan))
 	if m.died() {
 		m.mark("died while recovering")
 		return
@@ -106,23 +113,27 @@ func (m *machine) open(found bool) {
 		return
 	}
 	m.mark("started")
-	s.auditRecovery(m, d.LastBatch(), len(stored))
+	s.auditRecovery(m, d.LastBatch())
 	m.clock.setAt, m.clock.reading = s.now, s.upTo(10*sec) // a new process has a new origin
-	p := &process{machine: m, disk: d, applied: make([]consensus.Position, s.groups)}
+	p := &process{machine: m, disk: d, runningSince: s.now, applied: make([]consensus.Position, s.groups), ids: make([]membership.ID, s.groups)}
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Found: found,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))
+	p.reviewMemory()
 	p.wake()
+	if !s.scripted {
+		p.enterCluster()
+	}
 }
 
-func (m *machine) openDisk() (*disk.Disk, []*group.Stored, error) {
-	return disk.Open(disk.Config{
+func (m *machine) diskConfig(plan *placement.Map) disk.Config {
+	return disk.Config{
 		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
-		Cluster: m.plan.Cluster, Node: m.id, Sole: m.plan.Sole(),
+		Cluster: plan.Cluster, Node: m.id, Sole: plan.Sole(),
 		SegmentBytes: 4 * m.sim.logBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
-	})
+	}
 }
 
 // died is asked after each use of the disk.
@@ -140,6 +151,7 @@ func (m *machine) dieAfter(n int, how func(*machine)) { m.fs.fuse, m.onFuse = n,
 
 // kill ends the process. The page cache and the witness stay, and peers see its connections close.
 func (m *machine) kill() {
+	m.knocking = false
 	if m.process != nil {
 		m.process = nil
 		m.mark("killed")
@@ -152,41 +164,15 @@ func (m *machine) kill() {
 // reboot cuts the power. Nobody is told, and a witness that survives is of another boot.
 func (m *machine) reboot() {
 	m.mark("lost power")
-	m.process = nil
+	m.process, m.knocking = nil, false
 	m.boots++
 	m.fs.losePower(m.fs.root, oneOf(m.sim.dice, 0, 0, 0.5, 0.9))
 	m.suspect = !m.gone
 }
 
-func (m *machine) backUp() {
-	m.backups = append(m.backups, backup{m.fs.find(dataRoot).copy(), m.plan})
-}
-
-// rollBack restores the latest backup, and uses it up.
-func (m *machine) rollBack() {
-	b := m.backups[len(m.backups)-1]
-	m.tamper("rolled back", true)
-	m.fs.root.put(dataRoot[1:], b.files)
-	m.backups, m.plan = m.backups[:len(m.backups)-1], b.plan
-}
-
-func (m *machine) wipe() {
-	m.tamper("wiped", false)
-	m.fs.root.put(dataRoot[1:], newDirectory())
-}
-
-func (m *machine) flipBit() {
-	m.tamper("had a bit flipped", true)
-	if dir := m.fs.find(storeDir); dir != nil {
-		m.fs.flipBit(dir)
-	}
-}
-
-// tell hands the machine a map, which it keeps if that is its newest.
-func (m *machine) tell(plan *placement.Map) {
-	if p := m.process; p != nil && plan.Version > m.plan.Version {
-		m.plan = plan
-		p.input(func() { p.engine.SetMap(plan) })
+func each(do func(*machine), machines ...*machine) {
+	for _, m := range machines {
+		do(m)
 	}
 }
 

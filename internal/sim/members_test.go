@@ -178,7 +178,6 @@ func TestNodeKeepsAGroupWhileItIsAVoter(t *testing.T) {
 		c.wait(2 * sec)
 		c.n3.start()
 		c.set(c.elected(c.n1, c.n3), "with no operator")
-		c.replanning = true // to see the move through
 	})
 }
 
@@ -200,7 +199,6 @@ func TestNodeKeepsAGroupUntilTheFollowersKnowThatItHasLeft(t *testing.T) {
 		c.n1.start()
 		c.set(c.elected(c.n2, c.n3, n4, c.n1), "one disk is not too many to lose")
 		c.expect(c.within(10*sec, ms, func() bool { return c.n2.replica(0) == nil }), "n2 keeps a group that has left it")
-		c.replanning = true // to see the move through
 	})
 }
 
@@ -264,7 +262,6 @@ func TestLongestLogIsOnAVoterThatThinksItIsALearner(t *testing.T) {
 					c.n4.kill()
 				}
 				c.elected(c.machines...)
-				c.replanning = true // to see the move through
 			})
 		})
 	}
@@ -291,7 +288,7 @@ func TestSickNodeDoesNotKeepOthersOut(t *testing.T) {
 func TestLeaderWhoseLogWasCutStillChangesMembers(t *testing.T) {
 	for name, then := range map[string]func(c stage){
 		"a wiped node rejoins": func(c stage) { c.n3.wipe(); c.n3.start() },
-		"a move ends":          func(c stage) { c.move(c.n1, c.n2, c.spare()); c.replanning = true },
+		"a move ends":          func(c stage) { c.move(c.n1, c.n2, c.spare()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, three, func(c stage) {

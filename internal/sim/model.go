@@ -1,34 +1,44 @@
 package sim
 
-import "slices"
+import (
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
 
 // The fault model. Any machine may be killed, paused, cut off or lose power at
 // any moment, all of them together too. Only harm to what a disk had synced is limited:
 //
-//   - At most one disk at a time deceives: it is old or damaged, and its node
-//     cannot tell. Safety rests on this.
-//   - A disk is lost only while a majority of every group is sound without it.
-//     Only progress rests on this, so some runs end by breaking it.
+//   - In each group, at most one disk at a time deceives: it is old or damaged, and
+//     its node cannot tell. It counts until that replica is sound again, or deleted.
+//     Safety rests on this.
+//   - A disk is lost only while a majority of every group is sound without it. It
+//     counts until its node votes again, up to date, in all of its groups. Only
+//     progress rests on this, so some runs end by breaking it.
 //
-// A disk counts against both until its node votes again, up to date, in all of
-// its groups. Monotonic clocks keep within settings.drift; wall clocks do as they like.
+// Monotonic clocks keep within settings.drift; wall clocks do as they like.
+
+// A groupSet has a bit for each group.
+type groupSet uint32
+
+const everyGroup = ^groupSet(0)
 
 // health is what the simulator knows about a machine, and the machine may not.
 type health struct {
-	suspect     bool // it lost power, and has yet to show that its disk is current
-	lost        bool // its disk may lack what it had synced
-	deceives    bool // and has not been found out
-	dead        bool // it will never start again
-	gone        bool // removed from the cluster
+	suspect     bool     // it lost its witness, and has yet to show that its disk is current
+	lost        bool     // its disk may lack what it had synced
+	forgetful   groupSet // where a replica may have forgotten what it promised
+	deceives    groupSet // those of them in which it has not been found out
+	unwanted    bool     // the operator is to remove it
+	dead        bool     // it will never start again
+	gone        bool     // removed from the cluster
 	syncedBatch uint64
 }
 
-// tamper stops the process so that something can be done to its disk.
-func (m *machine) tamper(what string, mayDeceive bool) {
+// tamper stops the process so that something can be done to its disk, which may then forget in the groups.
+func (m *machine) tamper(what string, forgets groupSet) {
 	m.kill()
 	m.mark(what)
 	m.rollbacks++
-	m.lost, m.deceives = true, m.deceives || mayDeceive
+	m.lost, m.forgetful, m.deceives = true, m.forgetful|forgets, m.deceives|forgets
 }
 
 // unsound counts the machines that their groups may have to do without.
@@ -47,23 +57,46 @@ func (m *machine) mayLoseDisk() bool {
 	if !m.suspect && !m.lost {
 		unsound++
 	}
-	return !m.gone && (s.reckless || 2*unsound < min(s.smallestGroup, s.activeNodes()))
+	return !m.dead && (s.reckless || 2*unsound < min(s.smallestGroup, len(s.staying())))
 }
 
-func (m *machine) mayDeceive() bool {
-	return m.mayLoseDisk() && !slices.ContainsFunc(m.sim.machines, func(other *machine) bool { return other != m && other.deceives })
+// deceivedByOthers returns the groups in which this machine may not deceive now.
+func (m *machine) deceivedByOthers() (groups groupSet) {
+	for _, other := range m.sim.allBut(m) {
+		if !other.dead {
+			groups |= other.deceives
+		}
+	}
+	return groups
 }
 
 // alone reports whether the machine founded the cluster by itself. To restore a
 // backup of it could be to roll back all of a group's disks at once.
 func (m *machine) alone() bool { return m.sim.nodes == 1 && m.id == 1 }
 
+// reviewMemory takes a replica's own word that it is sound, or knows that it is not.
+// If that comes too soon, the next rollback comes too soon as well, and shows it.
+func (p *process) reviewMemory() {
+	left := groupSet(0)
+	for g := range p.sim.groups {
+		switch r := p.replica(g); {
+		case r == nil && !p.appending: // its deletion is on disk
+		case r == nil || r.Replica().Standing() == recovery.Suspect:
+			left |= 1 << g
+		case r.Replica().Standing() == recovery.Amnesiac:
+			left |= 1 << g
+			p.deceives &^= 1 << g
+		}
+	}
+	p.forgetful, p.deceives = p.forgetful&left, p.deceives&left
+}
+
 // review notes the machines that have recovered.
 func (s *simulation) review() {
 	for _, m := range s.machines {
 		if (m.suspect || m.lost) && m.recovered() {
 			m.mark("recovered")
-			m.suspect, m.lost, m.deceives = false, false, false
+			m.suspect, m.lost = false, false
 		}
 	}
 }
@@ -73,11 +106,15 @@ func (m *machine) recovered() bool {
 		return false
 	}
 	for g, wanted := range m.sim.plan.Groups {
-		r := m.replica(g)
-		if r == nil && !wanted.Has(m.id) && !wanted.Moving() {
+		r, config := m.replica(g), &m.sim.ledgers[g].config
+		if !config.Arrived() || config.Target.Epoch != wanted.Epoch || len(config.Learners) > 0 {
+			return false
+		}
+		if r == nil && !wanted.Has(m.id) {
 			continue
 		}
-		if r == nil {
+		// Its own word is not enough: a directory that has been replaced still thinks that it votes.
+		if r == nil || !config.Votes(r.Replica().ID()) {
 			return false
 		}
 		if status := r.Status(); !status.Voting || !status.Settled || r.Replica().Applied().Term != status.Term {

@@ -12,14 +12,13 @@ import (
 // only some kinds of fault: rare combinations then come up far more often than
 // if every kind were always in play.
 type nemesis struct {
-	victims       []*machine // nil if any machine may be struck
-	spell         int        // counts spells and healings; what was planned in an earlier one is off
-	healedAt      time.Duration
-	raging        bool
-	reckless      bool // disks may be lost without limit
-	replanning    bool
-	mapDelayMax   time.Duration
-	smallestGroup int // the fewest members that any has had since all were last settled
+	victims        []*machine // nil if any machine may be struck
+	spell          int        // counts spells and healings; what was planned in an earlier one is off
+	healedAt       time.Duration
+	raging         bool
+	reckless       bool // disks may be lost without limit
+	gossipDelayMax time.Duration
+	smallestGroup  int // the fewest members that any has had since all were last settled
 }
 
 // torment is the middle of every run.
@@ -33,19 +32,40 @@ func (s *simulation) torment() {
 		if spells > 0 && s.chance(0.15) {
 			s.idle(35 * sec) // long enough for retry records to be forgotten
 		}
-		switch minority, all := s.minority(), slices.Concat(machineFaults, clusterFaults); {
-		case len(minority) > 0 && s.chance(0.15):
-			s.harry(minority)
-		case s.chance(0.45):
-			s.rage(slices.Concat(memoryFaults, s.draw(all, s.rand.IntN(3))), s.about(6*sec))
-		default:
-			s.rage(s.draw(all, 2+s.rand.IntN(5)), s.about(5*sec))
-		}
+		s.castSpell()
 		s.lulled = s.chance(0.3) // mending must not rely on clients to push it along
 		s.heal()
 		s.lulled = false
 	}
 }
+
+func (s *simulation) castSpell() {
+	each((*machine).backUp, s.some(0.5)...)
+	all := slices.Concat(machineFaults, clusterFaults)
+	switch minority := s.minority(); {
+	case len(minority) > 0 && s.chance(0.4):
+		s.plot()
+	case len(minority) > 0 && s.chance(0.2):
+		s.harry(minority)
+	case s.chance(0.5):
+		s.rage(slices.Concat(oneOf(s.dice, memoryFaults, memoryFaults, moveFaults), s.draw(all, s.rand.IntN(3))), s.about(6*sec))
+	default:
+		s.rage(s.draw(all, 2+s.rand.IntN(5)), s.about(5*sec))
+	}
+	if s.chance(0.5) {
+		s.persist()
+	}
+	if s.chance(0.5) {
+		s.abandon(s.someGroup())
+	}
+}
+
+func (s *simulation) plot() {
+	s.raging = true
+	oneOf(s.dice, plots...)(s, s.someGroup())
+}
+
+func (s *simulation) someGroup() int { return s.rand.IntN(s.groups) }
 
 func (s *simulation) idle(d time.Duration) {
 	s.lulled = true
@@ -70,8 +90,11 @@ func (s *simulation) bitten(before map[string]int) bool {
 func (s *simulation) ruin() {
 	s.marks["ruined"]++
 	s.lulled, s.reckless = false, true
-	losses := []fault{(*simulation).wipe, (*simulation).wipe, (*simulation).rollBack, (*simulation).forget, (*simulation).crash}
-	s.rage(slices.Concat(losses, s.draw(clusterFaults, 2)), s.about(4*sec))
+	losses := []fault{(*simulation).wipe, (*simulation).mislay, (*simulation).rollBack, (*simulation).rollBack, (*simulation).forget, (*simulation).crash}
+	if s.chance(0.5) {
+		s.plot()
+	}
+	s.rage(slices.Concat(losses, s.draw(slices.Concat(clusterFaults, moveFaults), 3)), s.about(4*sec))
 	s.mend()
 	s.wait(4 * sec)
 }
@@ -79,9 +102,7 @@ func (s *simulation) ruin() {
 // minority returns machines that are fewer than half of every group.
 func (s *simulation) minority() (chosen []*machine) {
 	first := s.machine(s.plan.Groups[0].Leader)
-	others := s.allBut(first)
-	s.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	chosen = append([]*machine{first}, others...)
+	chosen = append([]*machine{first}, s.shuffled(s.allBut(first))...)
 	return chosen[:(len(s.plan.Groups[0].Members)-1)/2]
 }
 
@@ -101,7 +122,7 @@ func (s *simulation) harry(minority []*machine) {
 }
 
 func (s *simulation) rage(faults []fault, length time.Duration) {
-	s.raging, s.mapDelayMax = true, oneOf(s.dice, 0, 3*sec)
+	s.raging, s.gossipDelayMax = true, oneOf(s.dice, 0, 3*sec)
 	gap, ambushes := oneOf(s.dice, 100*ms, 250*ms, 700*ms), oneOf(s.dice, 0, 0.5, 1)
 	for end := s.now + length; s.now < end; s.wait(s.upTo(2 * gap)) {
 		for _, m := range s.allBut() {
@@ -117,7 +138,7 @@ func (s *simulation) rage(faults []fault, length time.Duration) {
 
 // victim favours leaders.
 func (s *simulation) victim() *machine {
-	if m, _ := s.leader(s.rand.IntN(s.groups)); m != nil && s.chance(0.4) && s.exposed(m) {
+	if m, _ := s.leader(s.someGroup()); m != nil && s.chance(0.4) && s.exposed(m) {
 		return m
 	}
 	if s.victims != nil {
@@ -132,8 +153,11 @@ func (s *simulation) exposed(m *machine) bool {
 
 // delicate returns a kind of message that marks a delicate moment.
 func (s *simulation) delicate() pattern {
+	if s.chance(0.15) {
+		return changesMembers
+	}
 	return kind(oneOf(s.dice, consensus.PreVote, consensus.PreVoteReply, consensus.Vote, consensus.VoteReply, consensus.Append, consensus.AppendReply,
-		consensus.Heartbeat, consensus.TimeoutNow, consensus.ConfirmReply, consensus.Ask, consensus.Report))
+		consensus.Heartbeat, consensus.TimeoutNow, consensus.ConfirmReply, consensus.Ask, consensus.Report, consensus.Install))
 }
 
 // ambush strikes the sender or the receiver of a message, just after it is sent.
@@ -178,10 +202,10 @@ func (s *simulation) heal() {
 func (s *simulation) mend() {
 	s.note("healing")
 	s.spell++
-	s.victims, s.traps, s.mapDelayMax = nil, nil, 0
+	s.victims, s.traps, s.tape, s.gossipDelayMax = nil, nil, nil, 0
 	s.reconnect()
 	for _, m := range s.allBut() {
-		m.fs.fuse, m.fs.full, m.fs.failsSync = 0, false, false
+		m.fs.fuse, m.fs.full, m.fs.failsSync, m.shunned = 0, false, false, false
 		m.syncTime, m.diskHangs, m.cpuWait, m.clock.wallOffset = s.sync, false, 0, 0
 		if m.process != nil && m.process.draining {
 			m.kill()

@@ -31,6 +31,7 @@ type network struct {
 	withheld []pattern // a frame with a message that matches is held back
 	held     []func()
 	traps    []trap
+	tape     *tape // nil unless frames are being recorded
 	message  consensus.Message
 }
 
@@ -54,6 +55,9 @@ func (s *simulation) send(from *process, to *machine, frame []byte) {
 			}
 		})
 	}
+	if s.tape != nil {
+		s.tape[to.id] = append(s.tape[to.id], arrive)
+	}
 	if hold {
 		s.held = append(s.held, func() { s.arrive(to, arrive) })
 	} else {
@@ -71,7 +75,7 @@ func (s *simulation) queue(from, to *machine, bytes int, arrive func(*process)) 
 	hangups := l.hangups
 	l.busyUntil = max(l.busyUntil, s.now) + time.Duration(bytes)*sec/time.Duration(l.bytesPerSecond)
 	s.after(l.busyUntil-s.now, func() {
-		if l.hangups == hangups {
+		if l.hangups == hangups && l.bytesPerSecond != 0 { // a link that was mended has let its queue go
 			s.carry(from, to, arrive)
 		}
 	})
@@ -108,10 +112,31 @@ func (s *simulation) arrive(to *machine, arrive func(*process)) {
 	}
 }
 
+// A tape has the frames that were sent to each machine, whether or not they arrived.
+type tape [machinesMax + 1][]func(*process)
+
+func (s *simulation) record() { s.tape = new(tape) }
+
+func (s *simulation) stopRecording() (recorded *tape) {
+	recorded, s.tape = s.tape, nil
+	return recorded
+}
+
+// replay delivers a machine's frames again, as a network that had kept copies might.
+func (s *simulation) replay(t *tape, to *machine) {
+	s.note("old frames reach %v", to)
+	for _, arrive := range t[to.id] {
+		s.arrive(to, arrive)
+	}
+}
+
 // hangUp tells a peer that a machine's connection has closed.
 func (s *simulation) hangUp(m, peer *machine) {
 	if peer != m {
-		s.carry(m, peer, func(p *process) { p.input(func() { p.engine.Lost(m.id) }) })
+		s.carry(m, peer, func(p *process) {
+			p.linkedUntil[m.id] = 0
+			p.input(func() { p.engine.Lost(m.id) })
+		})
 	}
 }
 

@@ -1,16 +1,21 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strconv"
-	"strings"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
-// This file plays the people and the controller that run a cluster. The map
-// changes as package placement says, and reaches each node in its own time.
+// The operator is the people who run a cluster. They change it only by asking
+// its controller, and ask again until they have what they want.
+type operator struct {
+	nodesWanted int                  // ever, those that have left included
+	homes       [][]placement.NodeID // by group: its members before they last changed
+}
 
 func node(id int) placement.Node { return placement.Node{Name: "n" + strconv.Itoa(id)} }
 
@@ -19,7 +24,7 @@ func (s *simulation) spreadGroups() *placement.Map {
 	for i := range s.nodes {
 		nodes = append(nodes, node(i+1))
 	}
-	plan, err := placement.Found("sim", nodes, s.groups-1) // group 0 holds data like any other here
+	plan, err := placement.Found("sim", nodes, s.groups-1) // group 0 holds clients' keys too here
 	if err != nil {
 		panic(err)
 	}
@@ -28,7 +33,7 @@ func (s *simulation) spreadGroups() *placement.Map {
 
 // found starts the cluster, and returns once all of it is on disk, as tappet init does.
 func (s *simulation) found(plan *placement.Map) {
-	s.plan = plan
+	s.plan, s.nodesWanted, s.homes = plan, len(plan.Nodes), make([][]placement.NodeID, s.groups)
 	for range plan.Nodes {
 		s.addMachine().open(true)
 	}
@@ -38,58 +43,145 @@ func (s *simulation) found(plan *placement.Map) {
 func (s *simulation) startOperator() {
 	s.every(200*ms, func() {
 		s.review()
-		s.steer()
-		for _, m := range s.machines {
-			if plan := s.plan; m.plan != plan && s.chance(0.5) {
-				s.after(s.upTo(s.mapDelayMax), func() { m.tell(plan) })
+		s.pursue()
+	})
+}
+
+// pursue asks for whatever the map still lacks.
+func (s *simulation) pursue() {
+	if next := len(s.plan.Nodes) + 1; next <= s.nodesWanted {
+		s.request(controller.Change{Join: new(node(next))}, func() {})
+	}
+	for _, m := range s.allBut() {
+		switch state := s.plan.Node(m.id).State; {
+		case state == placement.Active && m.unwanted:
+			s.request(controller.Change{Remove: m.name}, func() { m.unwanted = m.dead })
+		case state == placement.Removed && (m.dead || m.plan == nil):
+			m.leave() // there is nothing to tell
+		}
+	}
+}
+
+func (s *simulation) request(change controller.Change, refused func()) {
+	s.ask(func(c *controller.Controller) *controller.Update { return c.Request(change) }, refused)
+}
+
+// ask goes through any node to the one that it takes for the controller.
+func (s *simulation) ask(begin func(*controller.Controller) *controller.Update, refused func()) {
+	via := oneOf(s.dice, s.allBut()...)
+	if via.process == nil {
+		return
+	}
+	s.carry(via, s.machine(via.process.view.Leaders[placement.Meta]), func(p *process) {
+		u := begin(p.controller)
+		p.update(u, func() {
+			if errors.As(u.Err, new(controller.Refusal)) {
+				refused()
 			}
+		})
+	})
+}
+
+// edit changes the map in ways that the controller might, given more groups and more load.
+func (s *simulation) edit(edit func(next *placement.Map)) {
+	s.ask(func(c *controller.Controller) *controller.Update {
+		return c.Edit(func(next *placement.Map) error {
+			edit(next)
+			return nil
+		})
+	}, func() {})
+}
+
+// leave ends a machine that was removed. Its operator does as the last message says.
+func (m *machine) leave() {
+	m.mark("was removed")
+	m.kill()
+	m.fs.root.put(dataRoot[1:], newDirectory())
+	m.health, m.backups = health{dead: true, gone: true}, nil
+}
+
+func (s *simulation) addNode() {
+	if s.nodesWanted < machinesMax-2 { // a late request may let in a name once more
+		s.nodesWanted++
+		s.pursue()
+	}
+}
+
+// removeNode keeps at least three nodes, and enough to outvote the disks that are lost.
+func (s *simulation) removeNode(m *machine) (leaving bool) {
+	if len(s.staying()) <= max(3, 2*s.unsound()+1) {
+		return false
+	}
+	m.mark("is leaving")
+	m.unwanted = true
+	s.pursue()
+	return true
+}
+
+// replaceNode has a machine die for good, and the operator bring in another.
+func (s *simulation) replaceNode(m *machine) {
+	s.addNode()
+	if m.mayLoseDisk() && s.removeNode(m) {
+		m.tamper("died for good", 0)
+		m.dead = true
+	}
+}
+
+func (s *simulation) staying() []*machine {
+	return slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.unwanted || s.plan.Node(m.id).State != placement.Active })
+}
+
+// moveOff sends a group from the machine, or from any member if that is none, to another.
+func (s *simulation) moveOff(g int, m *machine) {
+	members := slices.Clone(s.plan.Groups[g].Members)
+	spare := slices.DeleteFunc(s.staying(), func(m *machine) bool { return slices.Contains(members, m.id) })
+	if len(spare) == 0 {
+		s.addNode()
+		return
+	}
+	i := slices.Index(members, m.id)
+	if i < 0 {
+		i = s.rand.IntN(len(members))
+	}
+	members[i] = oneOf(s.dice, spare...).id
+	s.moveTo(g, members)
+}
+
+func (s *simulation) moveBack(g int) {
+	if s.homes[g] != nil {
+		s.moveTo(g, slices.Clone(s.homes[g]))
+	}
+}
+
+// moveTo may change the course of a move that is under way. It makes no group of
+// one: a reboot on the way there needs an operator, as docs/guarantees.md says.
+func (s *simulation) moveTo(g int, members []placement.NodeID) {
+	if len(members) == 1 {
+		return
+	}
+	slices.Sort(members)
+	s.edit(func(next *placement.Map) {
+		inactive := func(id placement.NodeID) bool { return next.Node(id) == nil || next.Node(id).State != placement.Active }
+		was := next.Groups[g]
+		if slices.ContainsFunc(members, inactive) || slices.Equal(members, was.Members) {
+			return
+		}
+		next.Groups[g] = placement.Group{Members: members, Leader: was.Leader, Epoch: next.Version, Former: was.Holders()}
+		if !slices.Contains(members, was.Leader) {
+			next.Groups[g].Leader = oneOf(s.dice, members...)
 		}
 	})
 }
 
-func (s *simulation) view() *placement.View {
-	v := placement.NewView(s.plan, 0)
-	for i, m := range s.machines {
-		v.Peers[i].Down = m.process == nil
-	}
-	return v
-}
-
-func (s *simulation) publish(plan *placement.Map) {
-	s.plan = plan
-	for _, g := range plan.Groups {
-		s.smallestGroup = min(s.smallestGroup, len(g.Members))
-	}
-	s.note("map %d: %+v", plan.Version, plan.Groups)
-}
-
-// steer takes the controller's next step.
-func (s *simulation) steer() {
-	if !s.replanning {
-		return
-	}
-	seen := make([]placement.Sighting, s.groups)
-	for g := range seen {
-		_, status := s.leader(g)
-		seen[g].Arrived = status.Arrived
-	}
-	next := s.plan.Next()
-	next.FinishMoves(seen)
-	next.ArrangeCells()
-	next.StartMoves(s.view())
-	same := func(a, b placement.Group) bool { return slices.Equal(a.Members, b.Members) && a.Moving() == b.Moving() }
-	if !slices.EqualFunc(next.Groups, s.plan.Groups, same) || !slices.Equal(next.Nodes, s.plan.Nodes) {
-		s.publish(next)
-	} else if s.view().Unsettled() == 0 {
-		s.replanning = false
-	}
-	for _, m := range s.machines {
-		if !m.gone && s.plan.Node(m.id).State == placement.Removed {
-			m.mark("was removed")
-			m.kill()
-			m.health = health{dead: true, gone: true}
+// preferLeader has the map ask for other leaders.
+func (s *simulation) preferLeader(m *machine) {
+	s.edit(func(next *placement.Map) {
+		for g := range next.Groups {
+			if next.Groups[g].Has(m.id) {
+				next.Groups[g].Leader = m.id
+			}
 		}
-	}
+	})
 }
 
 // leader returns the running machine that serves the group in the highest term, or nil.
@@ -104,98 +196,19 @@ func (s *simulation) leader(g int) (leader *machine, status group.Status) {
 	return leader, status
 }
 
-func (s *simulation) addNode() {
-	if next := s.plan.Next(); len(s.machines) < machinesMax && next.Add(node(len(s.machines)+1)) == nil {
-		s.publish(next)
-		s.replanning = true
-		m := s.addMachine()
-		m.mark("joined")
-		m.start()
-	}
-}
-
-// removeNode keeps at least three nodes, and enough to outvote the disks that are lost.
-func (s *simulation) removeNode(m *machine) (leaving bool) {
-	next := s.plan.Next()
-	if s.activeNodes() <= max(3, 2*s.unsound()+1) || next.Retire(m.String(), s.view()) != nil {
-		return false
-	}
-	m.mark("is leaving")
-	s.publish(next)
-	s.replanning = true
-	return true
-}
-
-// replaceNode has a machine die for good, and the operator bring in another.
-func (s *simulation) replaceNode(m *machine) {
-	if s.addNode(); m.mayLoseDisk() && s.removeNode(m) {
-		m.tamper("died for good", false)
-		m.dead = true
-	}
-}
-
-func (s *simulation) activeNodes() (n int) {
-	for _, node := range s.plan.Nodes {
-		if node.State == placement.Active {
-			n++
-		}
-	}
-	return n
-}
-
-// preferLeader has the map ask for other leaders.
-func (s *simulation) preferLeader(m *machine) {
-	next := s.plan.Next()
-	for g := range next.Groups {
-		if next.Groups[g].Has(m.id) {
-			next.Groups[g].Leader = m.id
-		}
-	}
-	s.publish(next)
-}
-
-// settled reports whether a group is where the map wants it, with every member voting and up to date.
-func (s *simulation) settled(group int) bool {
-	wanted := s.plan.Groups[group]
-	leader, led := s.leader(group)
-	return leader != nil && !slices.ContainsFunc(wanted.Members, func(id placement.NodeID) bool {
-		r := s.machine(id).replica(group)
-		if r == nil || r.Replica().Applied().Term != led.Term {
-			return true
-		}
-		status := r.Status()
-		return !status.Settled || !status.Voting || status.Leader != leader.id || !slices.Equal(status.Voters, wanted.Members)
-	})
-}
-
-// awaitSettled requires a healed cluster to mend itself. The operator steps in
-// only if some disk is lost, and only as a node's own message tells them to.
-func (s *simulation) awaitSettled() {
-	const limit, vouchAfter = 60 * sec, 8 * sec
-	start := s.now
-	if !s.within(limit, 100*ms, func() bool {
-		if s.now-start > vouchAfter && slices.ContainsFunc(s.machines, func(m *machine) bool { return m.lost }) {
-			s.vouch()
-		}
-		s.review()
-		for g := range s.groups {
-			if !s.settled(g) {
-				return false
-			}
-		}
-		return !s.replanning && s.unsound() == 0
-	}) {
-		s.violated("a healed cluster did not settle in %v\n%s", limit, s.describe())
-	}
-	s.smallestGroup = len(s.plan.Groups[0].Members)
-}
-
+// vouch is for each machine whose message asks for it.
 func (s *simulation) vouch() {
-	asks := func(g group.Status) bool { return strings.Contains(g.Waiting, "tappet node vouch") }
 	for _, m := range s.machines {
-		if p := m.process; p != nil && !m.deceives && slices.ContainsFunc(p.engine.Status().Groups, asks) {
-			m.mark("was vouched for")
-			p.input(p.engine.Vouch)
+		if m.process != nil && m.process.asksForVouching() {
+			s.vouchFor(m)
 		}
+	}
+}
+
+// vouchFor gives the operator's word, if it is the truth.
+func (s *simulation) vouchFor(m *machine) {
+	if p := m.process; p != nil && m.forgetful == 0 {
+		m.mark("was vouched for")
+		p.input(p.engine.Vouch)
 	}
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
@@ -12,6 +14,10 @@ type pattern func(*consensus.Message) bool
 
 func kind(kinds ...consensus.Kind) pattern {
 	return func(m *consensus.Message) bool { return slices.Contains(kinds, m.Kind) }
+}
+
+func changesMembers(m *consensus.Message) bool {
+	return slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChangeV2 })
 }
 
 func (p pattern) from(senders ...*machine) pattern {

@@ -2,17 +2,15 @@ package sim
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
-
-var hunt = flag.Int("hunt", 0, "also play up to this many seeds against each planted bug, and say how many notice")
 
 // A plantedBug is a substitution in the source, made only in a copy. BUG in the
 // new text is true when this bug is switched on, so one build serves for all.
@@ -160,6 +158,12 @@ var plantedBugs = []plantedBug{
 	{"a commit learned only from leaders",
 		"core/consensus/inquiry.go", "made.Index > r.commit &&", "!BUG && made.Index > r.commit &&",
 		"DepartingNodeHasTheLongestLog/three", noLeader},
+	{"a leader's word still doubted after vouching",
+		"core/consensus/standing.go", "&& r.lead != nil {", "&& r.lead != nil && !BUG {",
+		"VouchingHelpsALeaderThatHasYetToCommit", noLeader},
+	{"a leader that stays with no quorum",
+		"core/consensus/leader.go", "!quorum(&answering)", "!BUG && !quorum(&answering)",
+		"SuspectBesideAnAmnesiacAsksToBeVouchedFor", "does not say what would end its wait"},
 	{"a change of members forgotten at a restart",
 		"core/consensus/members.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
 		"RestartJustAfterAChangeKeepsItsNewMembers", noLeader},
@@ -221,36 +225,31 @@ var plantedBugs = []plantedBug{
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
-	run := func(bug string, args ...string) (string, error) {
-		cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
-		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug)
-		out, err := cmd.CombinedOutput()
-		return string(out), err
-	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
-			if out, err := run("", only); err != nil {
+			if out, err := runPlanted(binary, "", only); err != nil {
 				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
 			}
-			if out, err := run(bug.name, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
+			if out, err := runPlanted(binary, bug.name, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
 				t.Errorf("Test%s should have failed with %q:\n%s", bug.scenario, bug.complaint, out)
-			}
-			if *hunt > 0 {
-				out, _ := run(bug.name, "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-seeds=", *hunt))
-				tallies := regexp.MustCompile(`(\d+) of \d+ seeds in \S+ (\d+) failed`).FindAllStringSubmatch(out, -1)
-				last := tallies[len(tallies)-1]
-				t.Logf("%s: noticed by %s of %s seeds", bug.name, last[2], last[1])
 			}
 		})
 	}
+}
+
+func runPlanted(binary, bug string, args ...string) (string, error) {
+	cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
+	cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug)
+	out, err := cmd.CombinedOutput()
+	return string(out), err
 }
 
 // buildWithPlantedBugs runs a go command that compiles a package over the altered copies.
 func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary string) {
 	internal, _ := filepath.Abs("..")
 	sources := map[string]string{}
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, spreadBugs) {
 		name := filepath.Join(internal, bug.file)
 		if sources[name] == "" {
 			text, err := os.ReadFile(name)

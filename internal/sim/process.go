@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/kv"
@@ -24,18 +25,21 @@ type process struct {
 	*machine
 	engine *engine.Engine
 	disk   *disk.Disk
+	member
 
 	inbox   []func()
 	jobs    []func()
 	turnDue bool
 	tickDue time.Duration
 
-	paused      func()   // if set, the rest of the turn in which it was stopped
-	backlog     []func() // frames in its sockets meanwhile
-	resumedAt   time.Duration
-	draining    bool
-	outstanding []*attempt
-	applied     []consensus.Position // by group, as last audited
+	paused       func()        // if set, the rest of the turn in which it was stopped
+	backlog      []func()      // frames in its sockets meanwhile
+	runningSince time.Duration // it was started or resumed
+	draining     bool
+	outstanding  []*attempt
+	applied      []consensus.Position // by group, as last audited
+	ids          []membership.ID      // likewise
+	transfers    int
 
 	records         []byte // that wait for the disk
 	batch, released uint64
@@ -101,7 +105,7 @@ func (m *machine) resume() {
 	if p := m.process; p != nil && p.paused != nil {
 		m.mark("resumed")
 		rest := p.paused
-		p.paused, p.resumedAt = nil, m.sim.now
+		p.paused, p.runningSince = nil, m.sim.now
 		rest()
 		p.wake()
 		// Its clients' requests may be read before its peers' news.
@@ -210,16 +214,22 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	report := func(ok bool) {
 		if !reported {
 			reported = true
+			p.transfers--
 			p.input(func() { p.engine.Transferred(install, ok) })
 		}
 	}
-	s.after(s.about(sec), func() { report(false) })
+	p.transfers++
+	if p.transfers > 1 {
+		s.marks["snapshots sent side by side"]++
+	}
+	s.after(s.about(sec+2*s.transfer), func() { report(false) })
 
 	var body bytes.Buffer
 	_, _ = state.WriteTo(&body)
 	head := wire.NewDecoder(install.Append(nil))
 	s.auditMessage(p, install)
-	s.carry(p.machine, to, func(receiver *process) {
+	s.springTraps(install)
+	arrive := func(receiver *process) {
 		head, arrived := head, &consensus.Message{}
 		var state *kv.State
 		err := arrived.Decode(&head)
@@ -236,5 +246,10 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 			}
 			s.carry(to, p.machine, func(*process) { report(err == nil) })
 		})
-	})
+	}
+	if s.transfer == 0 {
+		s.carry(p.machine, to, arrive)
+	} else {
+		s.after(s.about(s.transfer), func() { s.carry(p.machine, to, arrive) })
+	}
 }

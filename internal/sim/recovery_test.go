@@ -45,7 +45,7 @@ func TestReplicaWithADamagedSnapshotIsGivenUpForGood(t *testing.T) {
 	scenario(t, cramped, func(c stage) {
 		c.busy(c.n1, 10)
 		c.move(c.n1, c.n2)
-		c.n3.tamper("lost its snapshots", false)
+		c.n3.tamper("lost its snapshots", 0)
 		for _, name := range c.n3.fs.find(storeDir).names() {
 			if strings.HasSuffix(name, ".snapshot") {
 				_ = c.n3.fs.Remove(storeDir + "/" + name)
@@ -108,6 +108,35 @@ func TestOperatorVouchesForThreeOfFive(t *testing.T) {
 		c.leaderless(c.n3, c.n4, c.n5)
 		c.vouch()
 		c.do(c.elected(c.n3, c.n4, c.n5), reading)
+	})
+}
+
+// The leader is elected as a suspect, and acknowledges its first entry as one.
+func TestVouchingHelpsALeaderThatHasYetToCommit(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		each((*machine).reboot, c.machines...)
+		each((*machine).start, c.machines...)
+		c.hold(rivalsOf(c.n1), kind(consensus.AppendReply))
+		c.awaitMessage(kind(consensus.AppendReply))
+		c.wait(10 * ms)
+		each((*machine).kill, c.n4, c.n5)
+		c.take()
+		each(c.vouchFor, c.machines...)
+		c.release()
+		c.set(c.elected(c.n1, c.n2, c.n3), "with three of five")
+	})
+}
+
+// The leader is sound, but can commit nothing in this term or any other.
+func TestSuspectBesideAnAmnesiacAsksToBeVouchedFor(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.n2.backUp()
+		c.set(c.n1, "acknowledged")
+		c.n2.rollBack()
+		c.n3.reboot()
+		each((*machine).start, c.n2, c.n3)
+		c.wait(5 * sec)
+		c.asksToBeVouchedFor(c.n3)
 	})
 }
 

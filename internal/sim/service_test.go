@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -273,7 +274,7 @@ func TestTheLogIsReplayedAsTheDiskIsRead(t *testing.T) {
 		c.set(c.n1, "in no snapshot")
 		c.do(c.n1, counting) // which puts the first one's commit on disk
 		c.n1.kill()
-		_, stored, err := c.n1.openDisk()
+		_, stored, err := disk.Open(c.n1.diskConfig(c.plan))
 		c.expect(err == nil && stored[0].State.Keys() > 0, "the replay was left to the engine")
 	})
 }

@@ -1,13 +1,14 @@
 // Package sim runs a whole cluster on one thread, from one seed.
 //
-// The engine, replicas, state machine, log and disk code are the shipped ones.
-// Only what package node would give them is made up: a file system that loses
-// what was not synced, a network that keeps no promise, and clocks that
-// disagree. Time is a queue of events, so a seed replays exactly.
+// The engine, replicas, state machine, log, disk code, controller and merging of
+// gossip are the shipped ones. Only what the process would give them is made up: a
+// file system that loses what was not synced, a network that keeps no promise, and
+// clocks that disagree. Time is a queue of events, so a seed replays exactly.
 //
-// model.go and faults.go say what may go wrong, nemesis.go when, and
-// invariants.go what must hold anyway. The tests add scripted scenarios, and
-// plant bugs to show that they would be noticed.
+// model.go, faults.go and backups.go say what may go wrong, and nemesis.go and
+// plots.go when. invariants.go, members.go, service.go and settle.go say what must
+// hold anyway. The tests add scripted scenarios, and plant bugs to show that they
+// would be noticed.
 package sim
 
 import (
@@ -33,6 +34,8 @@ type settings struct {
 	leases        float64 // the share of nodes that read by lease
 	logBytes      int64
 	hop, sync     time.Duration // a typical frame's journey, and a typical fsync
+	transfer      time.Duration // what a snapshot typically takes besides
+	scripted      bool          // a script hands out the maps, in place of the controller and gossip
 	drift         float64       // how far a monotonic clock's rate may be from 1
 }
 
@@ -48,6 +51,7 @@ type simulation struct {
 	network
 	audit
 	clients
+	operator
 	nemesis
 }
 
@@ -67,11 +71,12 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	d := newDice(seed)
 	s := newSimulation(d, settings{
 		nodes:    oneOf(d, 1, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 5, 6, 7, 10),
-		groups:   oneOf(d, 2, 2, 3),
+		groups:   oneOf(d, 2, 2, 2, 2, 3, 3, 3, 5),
 		leases:   oneOf(d, 0, 0, 0, 0, 0, 1, 1, 0.7),
 		logBytes: oneOf[int64](d, 1<<10, 4<<10, 64<<10),
 		hop:      oneOf(d, 100*µs, ms, 15*ms),
 		sync:     oneOf(d, 300*µs, 3*ms, 30*ms),
+		transfer: oneOf(d, 0, 0, 0, 150*ms),
 		drift:    oneOf(d, 0.001, 0.001, 0.25),
 	}, trace)
 	err := s.play(func() {
@@ -80,9 +85,10 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.startLoad()
 		s.watchSignals()
 		s.startOperator()
+		s.startJudge()
 		s.torment()
 		s.auditHealed()
-		if s.nodes > 1 && s.chance(0.1) {
+		if s.nodes > 1 && s.chance(0.15) {
 			s.ruin()
 		}
 		s.auditHistory()
@@ -213,5 +219,10 @@ func (d dice) upTo(limit time.Duration) time.Duration {
 
 // about returns half to one and a half times the duration.
 func (d dice) about(typical time.Duration) time.Duration { return typical/2 + d.upTo(typical) }
+
+func (d dice) shuffled(machines []*machine) []*machine {
+	d.rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	return machines
+}
 
 func oneOf[T any](d dice, choices ...T) T { return choices[d.rand.IntN(len(choices))] }

@@ -16,9 +16,10 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 1000, "how many seeds TestSeeds plays")
-	first = flag.Uint64("first", 1, "the first of them, and the seed of each scenario")
-	story = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
+	seeds       = flag.Uint64("seeds", 1000, "how many seeds TestSeeds plays")
+	first       = flag.Uint64("first", 1, "the first of them, and the seed of each scenario")
+	failuresMax = flag.Int("failures", 20, "TestSeeds stops after about this many")
+	story       = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
 )
 
 func audience() io.Writer {
@@ -34,8 +35,10 @@ var mustHappen = []string{
 	"died while appending", "died while saving a snapshot", "died while recovering",
 	"disk hangs", "found its disk full", "ended by a failed fsync",
 	"wiped", "rolled back", "had a bit flipped", "saw that its disk was bad", "suspect elected",
-	"frame lost", "frame repeated", "frame overtaken", "had its wall clock stepped",
+	"had its uplink throttled", "frame lost", "frame repeated", "frame overtaken", "had its wall clock stepped",
 	"snapshot saved", "took in a snapshot", "joined", "died for good", "was removed", "members changed",
+	"got its former directory back", "got an old witness", "went back beside a deceiver", "was vouched for",
+	"hears no gossip", "group sent back", "deleted a replica", "snapshots sent side by side", "left with a bare quorum",
 	"write left uncertain", "doubtful write sent again",
 }
 
@@ -43,7 +46,6 @@ var mustHappen = []string{
 //
 //	go test ./internal/sim -run TestSeeds -v -timeout 0 -seeds 100000
 func TestSeeds(t *testing.T) {
-	const failuresMax = 20
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var (
 		next                 atomic.Uint64
@@ -73,7 +75,7 @@ func TestSeeds(t *testing.T) {
 		if time.Since(spoken) > 10*time.Second {
 			progress()
 		}
-		return failed < failuresMax
+		return failed < *failuresMax
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {

@@ -21,7 +21,7 @@ type stage struct {
 }
 
 var (
-	five   = settings{nodes: 5, groups: 1, logBytes: 64 << 10, hop: ms, sync: ms, drift: 0.001}
+	five   = settings{nodes: 5, groups: 1, logBytes: 64 << 10, hop: ms, sync: ms, drift: 0.001, scripted: true}
 	three  = with(five, func(s *settings) { s.nodes = 3 })
 	one    = with(five, func(s *settings) { s.nodes = 1 })
 	leased = with(five, func(s *settings) { s.leases = 1 })
@@ -50,7 +50,7 @@ func scenario(t *testing.T, set settings, script func(c stage)) {
 		s.wait(sec)
 		n := append(slices.Clone(s.machines), nil, nil, nil, nil)
 		script(stage{s, n[0], n[1], n[2], n[3], n[4]})
-		s.startOperator()
+		s.every(200*ms, func() { each(func(m *machine) { m.tell(s.plan) }, s.machines...) })
 		s.heal()
 		s.auditHealed()
 		s.auditHistory()
@@ -166,14 +166,26 @@ func (c stage) move(members ...*machine) {
 
 // spare starts a machine that the map has no use for yet.
 func (c stage) spare() *machine {
-	c.addNode()
-	c.replanning = false
-	return c.machines[len(c.machines)-1]
+	next := c.plan.Next()
+	_ = next.Add(node(len(c.machines) + 1))
+	c.publish(next)
+	m := c.addMachine()
+	m.start()
+	return m
 }
 
-func each(do func(*machine), machines ...*machine) {
-	for _, m := range machines {
-		do(m)
+// preferLeader stands in for the operator's, which needs a controller.
+func (c stage) preferLeader(m *machine) {
+	next := c.plan.Next()
+	next.Groups[0].Leader = m.id
+	c.publish(next)
+}
+
+// tell hands the machine a map, which it keeps if that is its newest.
+func (m *machine) tell(plan *placement.Map) {
+	if p := m.process; p != nil && plan.Version > m.plan.Version {
+		m.plan = plan
+		p.input(func() { p.engine.SetMap(plan) })
 	}
 }
 

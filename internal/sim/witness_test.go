@@ -13,7 +13,7 @@ import (
 
 func (m *machine) swapDirectory(other *inode) (was *inode) {
 	was = m.fs.find(dataRoot)
-	m.tamper("given another directory", false)
+	m.tamper("given another directory", 0)
 	m.fs.root.put(dataRoot[1:], other)
 	m.start()
 	return was
@@ -118,7 +118,7 @@ func TestThreeOfFourWithAnAmnesiac(t *testing.T) {
 
 // damageFrame flips a bit at an offset into the log's frame that holds the text.
 func (m *machine) damageFrame(text string, offset int) {
-	m.tamper("had a bit flipped", false)
+	m.tamper("had a bit flipped", 0)
 	dir := m.fs.find(storeDir)
 	for _, name := range dir.names() {
 		file := dir.entries[name]

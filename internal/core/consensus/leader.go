@@ -199,22 +199,27 @@ func (r *Replica) Stalled() bool { return r.lead != nil && r.lead.stalledTicks >
 // standsInTheWay is R7: this leader commits nothing, has no quorum that could, and the next
 // might have one. The library checks only that a majority answers. But a member with a hung disk
 // answers, one that this leader cannot reach may be well, and a suspect that has come since
-// the term began would count in the next.
+// the term began would count in the next. It also goes if it could not even confirm a read:
+// only replicas that have no leader tell the operator what they need.
 func (r *Replica) standsInTheWay() bool {
 	if !r.Stalled() {
 		return false
 	}
-	var now, next recovery.Tally
+	var now, next, answering recovery.Tally
 	for _, id := range r.config.Members() {
 		f, standing := r.follower(id), r.roll.Latest(id)
 		if f != nil && f.quietTicks >= electionTicks {
 			next.Add(id, recovery.Sound, 1)
-		} else if r.host.Health(id.Node()).Stores {
+			continue
+		}
+		answering.Add(id, standing, 1)
+		if r.host.Health(id.Node()).Stores {
 			now.Add(id, r.roll.Weigh(id, standing, r.term), 1)
 			next.Add(id, standing, 1)
 		}
 	}
-	return now.Reached(&r.config) == 0 && next.Reached(&r.config) == 1
+	quorum := func(t *recovery.Tally) bool { return t.Reached(&r.config) == 1 }
+	return !quorum(&now) && (quorum(&next) || !quorum(&answering))
 }
 
 // proposeForDoubters makes the entry that R5 needs, if clients do not.

@@ -43,7 +43,7 @@ func TestOnlyAnAcknowledgementOfThisTermMakesAQuorum(t *testing.T) {
 	r.expect(!r.Idle(), "the entry was committed")
 }
 
-func TestAStalledLeaderResignsOnlyIfTheNextMightCommit(t *testing.T) {
+func TestAStalledLeaderResignsUnlessOnlyDisksHoldItUp(t *testing.T) {
 	type nodes = []placement.NodeID
 	for name, tc := range map[string]struct {
 		standing         recovery.Standing
@@ -55,7 +55,7 @@ func TestAStalledLeaderResignsOnlyIfTheNextMightCommit(t *testing.T) {
 		"hung disks, and others":    {heard: nodes{2, 3}, hung: nodes{2, 3}, resigns: true},
 		"disks that only seem hung": {heard: nodes{2, 3}, hung: nodes{2, 3}, commits: true},
 		"suspects that came late":   {heard: nodes{2, 3, 4, 5}, standing: recovery.Suspect, resigns: true},
-		"amnesiacs":                 {heard: nodes{2, 3, 4, 5}, standing: recovery.Amnesiac},
+		"amnesiacs":                 {heard: nodes{2, 3, 4, 5}, standing: recovery.Amnesiac, resigns: true},
 	} {
 		r := newRig(t, 5)
 		r.win()

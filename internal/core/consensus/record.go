@@ -36,6 +36,12 @@ type kept struct {
 	baseBatch    uint64 // the batch that holds its latest base record; 0 if it needs one
 }
 
+// ID names the replica for life.
+func (k *kept) ID() membership.ID { return k.id }
+
+// Standing is how far the replica trusts its memory.
+func (k *kept) Standing() recovery.Standing { return k.standing }
+
 // Stored is a replica as read from the disk.
 type Stored struct {
 	Group placement.GroupID

@@ -32,7 +32,12 @@ func (r *Replica) clearDoubt() {
 }
 
 // Vouch takes an operator's word that the disk has forgotten nothing.
-func (r *Replica) Vouch() { r.clearDoubt() }
+func (r *Replica) Vouch() {
+	if r.standing != recovery.Sound && r.lead != nil {
+		r.Propose(nil) // it acknowledged its first entry in doubt, and nothing would ask it again
+	}
+	r.clearDoubt()
+}
 
 // onHeartbeat is R5 and R6. The library would believe the commit index unchecked,
 // since this replica has acknowledged that much; but it may have forgotten.
