@@ -81,6 +81,8 @@ func (g *generator) visit(node ast.Node, ancestors []ast.Node) bool {
 	case *ast.IfStmt:
 		g.overrule(node.Cond)
 		g.dropExit(node)
+	case *ast.FuncDecl:
+		g.dropLastCall(node)
 	case *ast.ReturnStmt:
 		for _, result := range node.Results {
 			if isCondition(result) {
@@ -186,6 +188,18 @@ func (g *generator) dropExit(s *ast.IfStmt) {
 		switch last := body[len(body)-1].(type) {
 		case *ast.ReturnStmt, *ast.BranchStmt:
 			g.drop(last, last)
+		}
+	}
+}
+
+// dropLastCall has a function that ends by returning a call's error return nil instead.
+func (g *generator) dropLastCall(f *ast.FuncDecl) {
+	if f.Type.Results == nil || g.text(f.Type.Results) != "error" {
+		return
+	}
+	if last, ok := f.Body.List[len(f.Body.List)-1].(*ast.ReturnStmt); ok {
+		if call, ok := last.Results[0].(*ast.CallExpr); ok {
+			g.wrap(last, fmt.Sprintf("if mutant.On(%d) { return nil }; ", g.add(call, "nil")), "")
 		}
 	}
 }
