@@ -60,6 +60,12 @@ func TestARecordThatMakesNoSenseIsDamage(t *testing.T) {
 	}
 }
 
+func TestAFrameWithoutASummaryIsRefused(t *testing.T) {
+	if err := new(reading).add(wal.Mark{Batch: 1}, nil); err == nil {
+		t.Error("it was taken for an empty one")
+	}
+}
+
 func TestOnlyWhatThisDiskSetAsideIsDeleted(t *testing.T) {
 	for failing := 0; ; failing++ {
 		r := newRig(t)

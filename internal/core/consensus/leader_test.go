@@ -72,6 +72,7 @@ func TestAStalledLeaderResignsUnlessOnlyDisksHoldItUp(t *testing.T) {
 			r.tick(1)
 			r.expect(r.Leads() || ticks >= stallTicks-1, "%s: it resigned after %d ticks", name, ticks)
 		}
+		r.expect(r.Stalled() == (!tc.commits && !tc.resigns), "%s: it is stalled: %v", name, r.Stalled())
 		r.expect(r.Leads() != tc.resigns, "%s: it leads: %v", name, r.Leads())
 	}
 }
@@ -141,4 +142,12 @@ func TestHeartbeatsFallInStepWithTheHost(t *testing.T) {
 		r.tick(1)
 		r.expect(len(r.take(Heartbeat)) > 0 == (r.ticks%heartbeatTicks == 0), "it is out of step at tick %d", r.ticks)
 	}
+}
+
+func TestANewLeaderTakesNobodyForASpareUnheard(t *testing.T) {
+	r := newRig(t, 3)
+	r.stand()
+	r.hear(r.voteOf(2))
+	r.commitWith(2)
+	r.expect(r.margin().Commits && r.margin().Spare == 0, "its margin is %+v", r.margin())
 }
