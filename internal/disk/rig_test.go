@@ -65,7 +65,7 @@ func store(d *Disk, id placement.GroupID, index uint64) error {
 	}
 	const recordBase = 1
 	base := (&membership.Config{}).Append(wire.AppendUints(nil, recordBase, uint64(id), 1, 0, 1, index))
-	return d.Append(d.LastBatch()+1, wire.AppendBytes(nil, wire.AppendUints(base, 1, 0, index, index+1, 0)))
+	return d.Append(d.LastBatch()+1, wire.AppendBytes(nil, wire.AppendUints(base, 1, 0, index, 0, index+1, 0)))
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.Dir, name) }

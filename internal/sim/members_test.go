@@ -330,3 +330,67 @@ func TestRollbackAcrossAGroupOfOne(t *testing.T) {
 		c.end(c.begin(c.n1, reading))
 	})
 }
+
+// n1 goes back to when it held the end of the change uncommitted. n2 then tells it that it is the only voter.
+func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.nodes = 2 }), func(c stage) {
+		end := endOfJoint()
+		c.hold(end.acknowledged)
+		c.move(c.n1)
+		c.reach(end)
+		c.n1.backUp()
+		c.hold(kind(consensus.Report))
+		// One turn has both the acknowledgement and a write, whose append tells n2 of the commit.
+		c.n1.pause()
+		c.begin(c.n1, setting("on both"))
+		c.wait(5 * ms)
+		c.n1.resume()
+		c.take()()
+		c.await("n2 to hear of the commit", func() bool { return !c.joint(c.n2) })
+		c.set(c.n1, "on n1 alone")
+		c.n1.kill()
+		c.n1.backUp()
+		newest := c.n1.backups[len(c.n1.backups)-1]
+		c.n1.backups = c.n1.backups[:len(c.n1.backups)-1]
+		c.take()
+		c.release()
+		for range 2 {
+			c.n1.kill()
+			if len(c.n1.backups) > 0 {
+				c.rollBackUnseen(c.n1)
+			}
+			c.n1.start()
+			c.leaderless(c.n1)
+			c.expect(!c.joint(c.n1), "the script is stuck: n1 has not heard of the commit")
+		}
+		c.asksToBeVouchedFor(c.n1)
+		c.n1.backups = append(c.n1.backups, newest) // the disk turns up after all
+		c.rollBackUnseen(c.n1)
+	})
+}
+
+// Nobody could clear it, and no other disk could be newer.
+func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.move(c.n1)
+		c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
+		c.wait(100 * ms)
+		c.n1.reboot()
+		c.n1.start()
+		c.set(c.elected(c.n1), "with no operator")
+	})
+}
+
+func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		n2, end := c.spare(), endOfJoint()
+		c.hold(end.acknowledged)
+		c.move(c.n1, n2)
+		c.reach(end)
+		each((*machine).reboot, c.machines...)
+		c.take()
+		c.release()
+		each((*machine).start, c.machines...)
+		c.set(c.elected(c.machines...), "with no operator")
+	})
+}

@@ -38,12 +38,12 @@ func FuzzDecodeMessage(f *testing.F) {
 
 func FuzzReplay(f *testing.F) {
 	base := (&membership.Config{Voters: []membership.ID{1}}).Append(wire.AppendUints(nil, recordBase, 7, 1, 0, 1, 1))
-	base = appendEntries(wire.AppendUints(base, 3, 1, 2, 2), someEntries())
+	base = appendEntries(wire.AppendUints(base, 3, 1, 2, 0, 2), someEntries())
 	if rec := (Replay{}); rec.Add(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
 		f.Fatal("the seed is not a valid record")
 	}
 	f.Add(DoubtRecord(7, recovery.Suspect))
-	f.Add(appendEntries(wire.AppendUints(nil, recordEntries, 7, 3, 1, 2, 3), someEntries()))
+	f.Add(appendEntries(wire.AppendUints(nil, recordEntries, 7, 3, 1, 2, 0, 3), someEntries()))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		rec := Replay{}
 		if rec.Add(1, base) != nil || rec.Add(2, record) != nil {

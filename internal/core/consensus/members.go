@@ -76,6 +76,7 @@ func (r *Replica) applyChange(e *pb.Entry) {
 		Learners: convert[membership.ID](members.Learners),
 		Former:   r.config.Outgoing,
 		Target:   membership.DecodeTarget(&context),
+		Founding: r.config.Founding && !r.config.Joint(),
 	})
 	r.writeEntries(nil) // the commit index, or a restart could bring back voters that are gone
 }

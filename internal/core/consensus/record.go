@@ -46,6 +46,7 @@ func (k *kept) Standing() recovery.Standing { return k.standing }
 type Stored struct {
 	Group placement.GroupID
 	kept
+	alone bool // it was its group's only voter, as of the latest record
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -74,7 +75,7 @@ func (s *Stored) Committed() iter.Seq2[uint64, []byte] {
 func Founding(group placement.GroupID, node placement.NodeID, first placement.Group) *Stored {
 	s, at := &Stored{Group: group}, foundingPosition
 	s.id, s.term, s.commit, s.snapshot, s.log.base = membership.Founder(node), at.Term, at.Index, at, at
-	s.config = membership.Config{Term: at.Term, Index: at.Index, Target: membership.Target{Epoch: first.Epoch, Nodes: first.Members}}
+	s.config = membership.Config{Term: at.Term, Index: at.Index, Target: membership.Target{Epoch: first.Epoch, Nodes: first.Members}, Founding: true}
 	for _, member := range first.Members {
 		s.config.Voters = append(s.config.Voters, membership.Founder(member))
 	}
@@ -110,7 +111,7 @@ func (r *Replica) write(record []byte) {
 // then proves, after a restart too, that the change was committed.
 func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 	first := r.log.last().Index + 1 - uint64(len(entries))
-	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, first), entries)
+	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, wire.Bit(r.config.Alone(r.id)), first), entries)
 }
 
 func (r *Replica) writeStanding() {
@@ -153,7 +154,7 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	case kind == recordStanding:
 		s.standing = decodeStanding(&d)
 	case kind == recordDoubt:
-		s.standing = max(s.standing, decodeStanding(&d))
+		s.doubt(decodeStanding(&d))
 	default:
 		d.Fail()
 	}
@@ -161,6 +162,13 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 		return fmt.Errorf("group %d: %w", group, err)
 	}
 	return d.Err()
+}
+
+// doubt is R2. A sole voter is not made a suspect, for nobody could ever clear it.
+func (s *Stored) doubt(standing recovery.Standing) {
+	if standing == recovery.Amnesiac || !s.alone {
+		s.standing = max(s.standing, standing)
+	}
 }
 
 // Interrupt says that some of a group's records are lost. Unless a later base restates the
@@ -195,7 +203,7 @@ func decodeStanding(d *wire.Decoder) recovery.Standing {
 }
 
 func (s *Stored) replayProgress(d *wire.Decoder) error {
-	s.term, s.vote, s.commit = d.Uint(), membership.ID(d.Uint()), d.Uint()
+	s.term, s.vote, s.commit, s.alone = d.Uint(), membership.ID(d.Uint()), d.Uint(), d.Bool()
 	if err := s.log.append(decodeEntries(d, d.Uint())); err != nil {
 		return err
 	}

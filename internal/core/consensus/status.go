@@ -62,6 +62,8 @@ func (r *Replica) Status() Status {
 	return s
 }
 
+const vouchAdvice = "if you are sure of this disk, run 'tappet node vouch' with this node's address"
+
 func (r *Replica) waitingFor() string {
 	led, voters := r.Leader() != 0, len(r.config.Voters)
 	switch {
@@ -73,9 +75,11 @@ func (r *Replica) waitingFor() string {
 		return "to catch up and be made a voter"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
+	case r.standing == recovery.Suspect && voters == 1:
+		return "for an operator, as no other node can show that this disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:
-		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: "+
-			"start them or, if you are sure of this disk, run 'tappet node vouch' with this node's address", recovery.Quorum(voters), voters)
+		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
+			recovery.Quorum(voters), voters, vouchAdvice)
 	case r.standing == recovery.Amnesiac:
 		return "for a leader to catch up from, as this is not the disk that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
 	}

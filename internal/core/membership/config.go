@@ -60,6 +60,8 @@ type Config struct {
 	// that this one is committed still need them; whoever holds the next one has heard.
 	Former []ID
 	Target Target // the newest that any change has served
+	// Founding is true until the first change of voters has ended.
+	Founding bool
 }
 
 // Joint reports whether two sets of voters must agree.
@@ -77,6 +79,18 @@ func (c *Config) Arrived() bool {
 // Votes reports whether the ID is a voter.
 func (c *Config) Votes(id ID) bool {
 	return slices.Contains(c.Voters, id) || slices.Contains(c.Outgoing, id)
+}
+
+// Alone reports whether the ID is the only voter.
+func (c *Config) Alone(id ID) bool { return !c.Joint() && slices.Equal(c.Voters, []ID{id}) }
+
+// SoleFounder reports whether a set of its voters is the one replica that the group was founded with, still in office.
+func (c *Config) SoleFounder(voters []ID) bool {
+	founders := c.Voters
+	if c.Joint() {
+		founders = c.Outgoing
+	}
+	return c.Founding && len(founders) == 1 && slices.Equal(voters, founders)
 }
 
 // Has reports whether the ID is a voter or a learner.
@@ -127,12 +141,12 @@ func (c *Config) Append(b []byte) []byte {
 	for _, ids := range [][]ID{c.Voters, c.Outgoing, c.Learners, c.Former} {
 		b = appendList(b, ids)
 	}
-	return c.Target.Append(b)
+	return wire.AppendUints(c.Target.Append(b), wire.Bit(c.Founding))
 }
 
 // DecodeConfig is the inverse of Config.Append.
 func DecodeConfig(d *wire.Decoder) Config {
-	return Config{d.Uint(), d.Uint(), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), DecodeTarget(d)}
+	return Config{d.Uint(), d.Uint(), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), DecodeTarget(d), d.Bool()}
 }
 
 // Append appends the encoding of t to b.

@@ -1,10 +1,6 @@
 package recovery
 
-import (
-	"slices"
-
-	"github.com/harrowgate/tappet/internal/core/membership"
-)
+import "github.com/harrowgate/tappet/internal/core/membership"
 
 // A Tally counts the answers to one question: 1 for a vote, or the index
 // acknowledged. It keeps those of unsound replicas from Raft until they are harmless.
@@ -40,17 +36,17 @@ func (t *Tally) Reached(c *membership.Config) uint64 {
 		return func(id membership.ID) uint64 { return t.of(id).upTo[weight] }
 	}
 	return c.Agreed(func(voters []membership.ID) uint64 {
-		sound := membership.ReachedBy(membership.Majority(len(voters)), voters, as(Sound))
-		if len(voters) == 1 && c.Joint() && slices.Equal(voters, c.Voters) {
-			return sound // it may have gone on alone since, and nobody else would know
+		needed := Quorum(len(voters))
+		if c.SoleFounder(voters) {
+			needed = 1 // it was alone in every earlier state, and nobody could check those
 		}
-		return max(sound, membership.ReachedBy(Quorum(len(voters)), voters, as(Suspect)))
+		return max(membership.ReachedBy(membership.Majority(len(voters)), voters, as(Sound)), membership.ReachedBy(needed, voters, as(Suspect)))
 	})
 }
 
 // Quorum is how many of n voters must answer if any of them is a suspect: with
-// one left out, the rest still meet every majority. Nobody can check a sole voter.
-func Quorum(n int) int { return min(n, (n+1)/2+1) }
+// one left out, the rest still meet every majority. So one is never enough.
+func Quorum(n int) int { return (n+1)/2 + 1 }
 
 // Release passes on as much of each unsound answer as can no longer decide anything:
 // up to what a quorum has reached, or what was decided before. Each is passed on once.
