@@ -85,7 +85,7 @@ func (m *Member) OKToStop() error {
 
 func (l lookout) cannotCommit(id int) error {
 	if len(l.leads[id].Lacks) == 0 {
-		return fmt.Errorf("group %d has no leader", id)
+		return fmt.Errorf("group %d cannot commit, as it has no leader", id)
 	}
 	return fmt.Errorf("group %d cannot commit%s", id, l.lacking(id))
 }

@@ -85,7 +85,7 @@ func (c watched) takesWrites() {
 	}
 }
 
-// No client writes meanwhile, so no write fails that would give the disks away.
+// No client writes meanwhile, so the signals cannot wait for a write to fail.
 func TestSignalsShowFullDisksInAnIdleCluster(t *testing.T) {
 	c := startWatched(t, 5)
 	full, rest := c.Nodes[:2], c.Nodes[2:]
