@@ -9,7 +9,8 @@ same one twice.
 ## What is real in it
 
 The engine has no I/O, clock or goroutines, and the log and the disk code block on a small file system interface. So
-[internal/sim](../internal/sim) runs all of that as shipped, and stands in only for package `node`. Followers keep their
+[internal/sim](../internal/sim) runs all of that as shipped, and stands in only for package `node`. The
+controller, the merging of gossip and the view have no I/O or clock either, so it runs those too, with the map in group 0. Followers keep their
 own election timers, so the Raft library's private random source never matters, and seeds run side by side in one process.
 
 A crash in the middle of a disk operation is a fuse: the file system fails from its n'th change on, and the process is
@@ -42,8 +43,7 @@ unnoticed, and *reads with no confirmation at all* were noticed by 2 seeds in 2,
 | No floor | 6 of 2,000 | 5 of 2,000 |
 | No fence | 1 of 2,000 | 1 of 2,000 |
 
-(`go test ./internal/sim -run PlantedBugsAreCaught -v -hunt 2000 -timeout 0`; a hunt stops at about 20 failures, and the
-counts move with every change to the code.) Of the 39 bugs planted by then, 14 still went unnoticed in 2,000 seeds, among
+(Those were the first recovery rules, measured as in the next table.) Of the 39 bugs planted by then, 14 still went unnoticed in 2,000 seeds, among
 them a fence one term short and both pre-vote rules. Chance reaches those only rarely. So each bug also has a scripted
 scenario that must fail with it and pass without, for a stated reason, and that is what CI relies on. Several
 scenarios at first passed with their bug put back, and had to be rewritten.
@@ -51,9 +51,61 @@ scenarios at first passed with their bug put back, and had to be rewritten.
 The bugs are substitutions in a copy of the source, made with `go test -overlay`. Each is behind its own switch, so one
 build serves for all of them, and the whole test takes a few seconds.
 
+## 100,000 seeds missed a lost write
+
+An independent review then lost an acknowledged write in half an hour, had a needed voter told to delete its directory, and
+stopped a group with every disk whole. The simulator could not have found the second, and hardly the others.
+
+- **It played the controller itself, and played it better.** It ended a move by looking into the true leader. The shipped one went by
+  gossip, where a dead node's last report stays for ever. A stand-in hides exactly the mistakes of what it stands in for.
+- **It healed before it judged.** A group that could elect only with a dead node's help got that node back. The 5 s were judged only
+  in spells that struck a minority, and those had no moves.
+- **It asked too little of the result.** Nothing compared the end of a move, a removal or a deletion with the group's log.
+- **Its faults were independent draws, and its backups young.** The lost write takes a lasting split, a move, a wipe, a reply from the
+  wiped node, an old backup and a second split, in that order.
+- **Little was in flight.** The stopped group needs a write to reach the leader in the very turn that commits a change of members.
+
+We had three options. More seeds: 160,000 had found nothing. More scripts: they catch only what somebody has already thought of. Or **plots**,
+which fix the order of five or six faults, and draw who, when and what else. We took plots, beside the independent draws. There are five, in
+[plots.go](../internal/sim/plots.go). The 5 s are now judged all the time, from the voter sets in the logs, and about half of all spells
+end with only a bare quorum left alive.
+
+| Planted bug | Seeds that notice |
+|---|---|
+| A voter left out once its node has another id (the lost write) | 50 of 1,813 |
+| A move ended by a report with no epoch (the deleted voter) | 22 of 2,000 |
+| A commit learned only from leaders (the stopped group) | 6 of 2,000 |
+| A vote for an earlier incarnation | 28 of 2,000 |
+| A vote granted again | 50 of 1,370 |
+| Suspects of different times counted together | 50 of 1,468 |
+| A quorum that needs its suspect | 50 of 572 |
+| A suspect's acknowledgement shown in full | 50 of 910 |
+| A suspect cleared by an old entry | 50 of 1,816 |
+| A heartbeat believed unchecked | 50 of 274 |
+| No snapshot for a follower that has forgotten | 0 of 2,000 |
+| A suspect that confirms reads | 50 of 1,539 |
+| A leader that waits for suspects | 40 of 2,000 |
+
+(`go test ./internal/sim -run TestHitRates -v -timeout 0 -hunt 2000`; a hunt stops at 50 failures, and the counts move with
+every change to the code.) CI requires the first three from random seeds. The missing snapshot is caught only by its scenario; we think
+that the next election hides it, and most spells hold one.
+
+Our wrong guesses:
+
+- The first plots found the second bug in 1 seed of 2,000, and the third in none. For the second, news of every later leader has to be
+  missing too. For the third, the leader's turns must be long, and the one node that heard it last must be among the survivors.
+- We took the planted lost write for the real one. But the plot that found it, copied into the old code, found nothing in 3,000 seeds:
+  there, the wiped node first had to hear from a leader. With a wait for its first reply, 8 of 3,000 lost a committed entry, and none did with the
+  faulty rule taken out. A planted bug is only a guess at a real one, and these plots were written knowing the answers.
+- The fault model took a replica's word that it voted again. A directory that has been replaced still says so, and the simulator then
+  lost more disks than it had meant to. It now asks the committed configuration.
+
+The new runs found three stalls in the new rules, each in fewer than one seed in 3,000, and no wrong answer. One more, behind a
+throttled leader, is known and let pass: see [docs/guarantees.md](../docs/guarantees.md#running-the-tests).
+
 ## What it found
 
-[docs/bugs.md](../docs/bugs.md) has the list. The fence and the floor held. Nearly everything else was a group that
+[docs/bugs.md](../docs/bugs.md) has the list. Nearly all of it was a group that
 stopped or stalled with all its data intact, mostly around a change of members. The one loss that chance found was a
 directory that was never synced.
 
@@ -71,14 +123,14 @@ Three wrong guesses of ours:
 
 ## What it costs
 
-A seed is about 13 simulated seconds and 400 operations, checked, in about 40 ms of one core.
+A seed is about 15 simulated seconds and 600 operations, checked, in about 70 ms of one core.
 
 ```
 go test ./internal/sim -run TestSeeds -v -timeout 0 -seeds 100000
 ```
 
-took 5 to 10 minutes on 10 cores of a shared machine, and prints how often each fault struck. A run goes on until its
+takes about 15 minutes on 10 cores (20,000 took 3 to 5 on a shared machine), and prints how often each fault struck. A run goes on until its
 faults have forced an election and 50 requests have been served since they began, and fails if 30 spells do not manage that.
 
-It does not cover the goroutines, sockets and gossip around the engine, large states, or more than 16 nodes.
+It does not cover the goroutines and sockets around the engine, two machines under one name at once, large states, or more than 16 nodes.
 [torture.md](torture.md) is about the tests on real processes.

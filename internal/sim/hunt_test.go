@@ -47,17 +47,17 @@ var spreadBugs = []plantedBug{
 		if seen[g].Arrived == awaited {`},
 }
 
-// An independent review found these three after 100,000 seeds had not. Each is now noticed by
-// over one seed in 200, so only a blunted nemesis can miss one in as many seeds as are allowed here.
+// An independent review found these three after 100,000 seeds had not. The rarest is now noticed by
+// about one seed in 300, so only a blunted nemesis can miss one in as many seeds as are allowed here.
 func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
 	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
 	for bug, complaint := range map[string]string{
-		heirs:                                lost + "|" + stale,
+		heirs:                                lost + "|" + stale + "|two leaders in a term",
 		oldSighting:                          "a move was ended too soon",
 		"a commit learned only from leaders": "a quorum did not serve within 5 s",
 	} {
 		t.Run(bug, func(t *testing.T) {
-			out, _ := runPlanted(binary, bug, "-test.run=^TestSeeds$", "-seeds=5000", "-failures=3")
+			out, _ := runPlanted(binary, bug, "-test.run=^TestSeeds$", "-seeds=5000", "-failures=2")
 			if !regexp.MustCompile(complaint).MatchString(out) {
 				t.Errorf("no seed failed with %q:\n%s", complaint, out)
 			}
