@@ -44,7 +44,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("unfit", "1 while the node avoids leading, for a slow disk, too little CPU, lost peers or a shutdown.", bit(s.Node.Unfit != ""))
 	out.gauge("lateness_seconds", "How late the node's timer has lately been, on average: what a request waits for the CPU.", s.Node.Lateness.Seconds())
 	out.gauge("data_bytes", "Keys, values and retry records in all of the node's replicas.", float64(s.Node.Bytes))
-	out.gauge("data_limit_bytes", "The memory limit on tappet_data_bytes; 0 for none.", float64(s.MemoryBytesMax))
+	out.gauge("data_limit_bytes", "The memory limit on tappet_data_bytes.", float64(s.MemoryBytesMax))
 	if disk := s.Node.Disk; disk.SizeBytes > 0 {
 		out.gauge("disk_free_bytes", "Room left on the file system of the node's directory.", float64(disk.FreeBytes))
 		out.gauge("disk_size_bytes", "The size of that file system.", float64(disk.SizeBytes))
