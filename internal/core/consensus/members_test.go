@@ -83,3 +83,15 @@ func TestARestartKeepsTheNewestTarget(t *testing.T) {
 	r.restart()
 	r.expect(r.target.Has(4), "an old map brought back %+v", r.target)
 }
+
+// Were it founding again, a suspect would be taken at its word when the group next grows.
+func TestAGroupThatHasShrunkToOneIsNotFounding(t *testing.T) {
+	r := newRig(t, 2)
+	r.win()
+	r.want(1)
+	for range 10 {
+		r.tick(1)
+		r.commitWith(2)
+	}
+	r.expect(r.config.Arrived() && r.config.Alone(r.id) && !r.config.Founding, "it has %+v", r.config)
+}

@@ -67,3 +67,11 @@ func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
 	r.restart()
 	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 2, "it has standing %d, and a log up to %v", r.standing, r.log.last())
 }
+
+func TestASoleVoterIsDoubtedOnlyIfItsWitnessExposesIt(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Suspect)
+	r.expect(r.standing == recovery.Sound, "a reboot gave it standing %d", r.standing)
+	r.restartAs(recovery.Amnesiac)
+	r.expect(r.standing == recovery.Amnesiac, "a known rollback gave it standing %d", r.standing)
+}
