@@ -31,6 +31,9 @@ waits at the end of it.
 2. **The leader resigns, and resets its connections.** Chosen. The reset throws away the queue, in the kernel too, and followers
    take a closed connection for a dead leader, which they already did.
 
+At first the node as a whole was jammed, if a majority of its *cell* was quicker. Random runs then found three stalls in 11,000 seeds, in
+cells of four or six with another node sick. A jam is now a property of a link, and each group resigns by its own majority.
+
 ## Not flapping
 
 Once it leads nothing, a congested node looks well. It used to rest 30 s after a shortage of CPU, and then take everything back.

@@ -101,7 +101,7 @@ Our wrong guesses:
   lost more disks than it had meant to. It now asks the committed configuration.
 
 The new runs found three stalls in the new rules, each in fewer than one seed in 3,000, and no wrong answer. One more, behind a
-throttled leader, is known and let pass: see [docs/guarantees.md](../docs/guarantees.md#running-the-tests).
+throttled leader, was let pass for half an hour, and then mended ([health.md](health.md)).
 
 ## What it found
 

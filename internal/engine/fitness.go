@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -28,24 +29,15 @@ func (e *Engine) SetSpace(s Space) {
 	e.health.SetFull(s.Full())
 }
 
-// tickHealth does what package health orders.
+// tickHealth does what package health advises.
 func (e *Engine) tickHealth() {
 	var unsynced time.Duration
 	if len(e.unsynced) > 0 {
 		unsynced = e.now.Monotonic - e.unsynced[0].since
 	}
-	order := e.health.Tick(e.now.Monotonic-e.nextTick, unsynced)
-	if order.Jammed {
-		for _, h := range e.replicas {
-			if h.Replica().Resign() {
-				e.health.GaveWay()
-			}
-		}
-		for _, p := range e.neighbours {
-			e.World.Hangup(p.id)
-		}
-	}
-	e.giveAway(order.Steps * max(1, len(e.replicas)/placement.Replicas/stepsPerNode))
+	steps := e.health.Tick(e.now.Monotonic-e.nextTick, unsynced)
+	e.clearJams()
+	e.giveAway(steps * max(1, len(e.replicas)/placement.Replicas/stepsPerNode))
 
 	if unfit := e.health.Unfit(); unfit != e.unfit {
 		if unfit == "" {
@@ -54,6 +46,24 @@ func (e *Engine) tickHealth() {
 			e.Log.Warn("this node avoids leading", "reason", unfit)
 		}
 		e.unfit = unfit
+	}
+}
+
+// clearJams throws away the queues behind which it has led. Followers take the closed connection for a leader that has gone.
+func (e *Engine) clearJams() {
+	jammed := slices.DeleteFunc(slices.Clone(e.neighbours), func(p *peer) bool { return !e.health.Of(p.id).Jammed })
+	if len(jammed) == 0 {
+		return
+	}
+	resigned := false
+	for _, h := range e.replicas {
+		resigned = h.Replica().ResignIfJammed() || resigned
+	}
+	if resigned {
+		e.health.Resigned()
+		for _, p := range jammed {
+			e.World.Hangup(p.id)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -169,10 +168,6 @@ func (s *simulation) throttle(m *machine) {
 		s.link(m, other).bytesPerSecond = rate
 	}
 	s.later(func() { s.mendLinks(m) })
-}
-
-func (s *simulation) throttled(m *machine) bool {
-	return slices.ContainsFunc(s.machines, func(other *machine) bool { return s.link(m, other).bytesPerSecond != 0 })
 }
 
 func (s *simulation) mendLinks(m *machine) {

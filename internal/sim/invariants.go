@@ -45,7 +45,6 @@ type ledger struct {
 	config    membership.Config // the latest applied anywhere
 	proposals []proposal
 
-	lastLeader      *process
 	readAt, wroteAt time.Duration // when it last served each
 
 	promptReadAt, promptWriteAt time.Duration
@@ -105,7 +104,7 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 			s.violated("a forgotten vote elected %v in term %d", m.From, m.Term)
 		}
 		if first, ok := l.leaders[m.Term]; !ok {
-			l.leaders[m.Term], l.lastLeader = now, from
+			l.leaders[m.Term] = now
 			s.marks["leader elected"]++
 			if m.Mark.Standing == recovery.Suspect {
 				s.marks["suspect elected"]++

@@ -33,10 +33,9 @@ func (set nodeSet) size() int   { return bits.OnesCount32(uint32(set)) }
 
 // A survey is the state of the cluster at one instant.
 type survey struct {
-	at        time.Duration
-	inTouch   [machinesMax + 1]nodeSet // of each machine that is well, itself included
-	needs     [][]need                 // by group
-	throttled groupSet                 // where the latest leader's uplink is
+	at      time.Duration
+	inTouch [machinesMax + 1]nodeSet // of each machine that is well, itself included
+	needs   [][]need                 // by group
 }
 
 // A need is one set of voters, and where those of them are that have their data.
@@ -83,9 +82,6 @@ func (s *simulation) survey() *survey {
 		}
 	}
 	for g := range s.ledgers {
-		if p := s.ledgers[g].lastLeader; p != nil && s.throttled(p.machine) {
-			v.throttled |= 1 << g
-		}
 		for _, voters := range s.ledgers[g].voterSets() {
 			n := need{voters: len(voters)}
 			for _, id := range voters {
@@ -129,12 +125,7 @@ func (l *ledger) servedAt() time.Duration { return min(l.readAt, l.wroteAt) }
 
 // auditExcuse requires that no set of machines was a quorum of the group in all of the surveys.
 func (s *simulation) auditExcuse(g int, surveys []*survey) {
-	switch set := s.quorumIn(g, surveys...); {
-	case set == 0:
-	case slices.ContainsFunc(surveys, func(v *survey) bool { return v.throttled&(1<<g) != 0 }):
-		// The one failure that is let pass; see docs/guarantees.md. A trickle of heartbeats can keep followers loyal.
-		s.marks["run with a stall behind a throttled leader"] = 1
-	default:
+	if set := s.quorumIn(g, surveys...); set != 0 {
 		quorum := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return set&m.bit() == 0 })
 		s.violated("a quorum did not serve within 5 s: group %d had %v since %v\n%s", g, quorum, surveys[0].at, s.describe())
 	}

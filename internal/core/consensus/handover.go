@@ -1,6 +1,9 @@
 package consensus
 
-import "github.com/harrowgate/tappet/internal/core/membership"
+import (
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/wire"
+)
 
 const (
 	handOverRestTicks = 100 // between attempts to hand over
@@ -13,14 +16,25 @@ func (r *Replica) GiveWay() bool {
 	return r.Serving() && r.handOver(true)
 }
 
-// Resign ends a leadership without a word to anyone, and reports whether there was one.
-func (r *Replica) Resign() bool {
+// ResignIfJammed ends a leadership whose links to a majority are jammed, and
+// reports whether it did. A hand-over would be stuck in the same queues.
+func (r *Replica) ResignIfJammed() bool {
+	if r.lead == nil {
+		return false
+	}
+	jammed := r.config.Reached(func(id membership.ID) uint64 { return wire.Bit(r.host.Health(id.Node()).Jammed) }) == 1
+	if jammed {
+		r.resign()
+	}
+	return jammed
+}
+
+// resign ends a leadership without a word to anyone.
+func (r *Replica) resign() {
 	r.process()
-	led := r.lead != nil
-	if led {
+	if r.lead != nil {
 		r.startRaft()
 	}
-	return led
 }
 
 // handOver passes the leadership on if this node is unfit for it, or if the

@@ -175,7 +175,7 @@ func (r *Replica) tickLeader() {
 	}
 	if l.ticks%heartbeatTicks == 0 {
 		if r.standsInTheWay() {
-			r.Resign()
+			r.resign()
 			return
 		}
 		if l.leases || l.wantedRound > r.Confirmed() {

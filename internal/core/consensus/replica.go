@@ -55,6 +55,7 @@ type Host interface {
 // answer's correctness rests on it.
 type Health struct {
 	Linked  bool  // messages get through, both ways
+	Jammed  bool  // they take far too long, and the fault is not that node's
 	Stores  bool  // its disk takes writes, as far as was last heard
 	Full    bool  // its disk has no room, though no write may have found that out
 	Fit     bool  // it is linked, and has no reason to avoid leading

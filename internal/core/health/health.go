@@ -96,16 +96,9 @@ func (m *Monitor) SetFull(full bool) { m.full = full }
 // Leave has the node avoid leading from now on.
 func (m *Monitor) Leave() { m.leaving = true }
 
-// An Order is what the node should do about its strain.
-type Order struct {
-	Steps int // of giving groups away
-	// Jammed means that what it sends is stuck in its own queues, so a hand-over would be too.
-	// It should resign every leadership, and throw those queues away.
-	Jammed bool
-}
-
 // Tick is told how late it is, and for how long the oldest write has waited for the disk.
-func (m *Monitor) Tick(late, unsynced time.Duration) Order {
+// It returns how many steps of giving groups away the node should take now.
+func (m *Monitor) Tick(late, unsynced time.Duration) (steps int) {
 	m.ticks++
 	m.tickLinks(m.ticks)
 	m.lateness += (min(late, lateMax) - m.lateness) / latenessTicks
@@ -127,15 +120,11 @@ func (m *Monitor) Tick(late, unsynced time.Duration) Order {
 		m.strain, m.restUntil = 0, 0
 	}
 	if m.strain <= resting {
-		return Order{}
+		return 0
 	}
 	m.arrears += m.strain
-	order := Order{Steps: int(m.arrears / strainPerStep), Jammed: strains[network] >= stall}
-	m.arrears %= strainPerStep
-	if order.Jammed {
-		m.forgetRoundTrips()
-	}
-	return order
+	steps, m.arrears = int(m.arrears/strainPerStep), m.arrears%strainPerStep
+	return steps
 }
 
 // strains returns the delays that matter, and that a majority of the cell does not share.
@@ -153,10 +142,19 @@ func (m *Monitor) betterOff(p *peer) bool {
 	return p.heard() && p.strain < m.strain && p.delays[m.cause] < max(m.delays[m.cause], tolerated[m.cause])
 }
 
-// GaveWay notes that the node has given up a group on an Order.
+// GaveWay notes that the node has given up a group for its strain.
 func (m *Monitor) GaveWay() {
 	if m.cause != disk { // which a follower uses as much as a leader
 		m.restUntil = m.ticks + restTicks
+	}
+}
+
+// Resigned notes that the node has given up groups for its jammed links, and has thrown away their queues.
+func (m *Monitor) Resigned() {
+	m.cause = network
+	m.GaveWay()
+	for _, p := range m.neighbours {
+		p.roundTrips = recent{}
 	}
 }
 
@@ -195,7 +193,7 @@ func (m *Monitor) Own() consensus.Health {
 // Of returns the health of another node.
 func (m *Monitor) Of(node placement.NodeID) consensus.Health {
 	p := m.peer(node)
-	h := consensus.Health{Linked: p.linked(), Stores: p.delays[disk] < stall, Full: p.full, Fit: p.linked() && p.fit, Welcome: p.welcome}
+	h := consensus.Health{Linked: p.linked(), Stores: p.delays[disk] < stall, Full: p.full, Fit: p.linked() && p.fit, Jammed: p.jammed(), Welcome: p.welcome}
 	h.Steady = h.Fit && p.fitTicks >= steadyTicks
 	return h
 }

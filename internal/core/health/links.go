@@ -58,6 +58,12 @@ type peer struct {
 func (p *peer) heard() bool  { return p.quietTicks < quietTicksMax }
 func (p *peer) linked() bool { return p.heard() && p.hearsYou }
 
+// jammed reports whether the link gives no service, though the peer's other links do.
+func (p *peer) jammed() bool {
+	trip := p.roundTrips.best()
+	return trip >= stall && p.delays[network]*strainFactor < trip
+}
+
 type links struct {
 	known      []*peer // indexed by node
 	neighbours []*peer // those that share a group with this node
@@ -138,12 +144,6 @@ func (l *links) roundTrip() time.Duration {
 	}
 	slices.Sort(trips)
 	return trips[(len(trips)-1)/2]
-}
-
-func (l *links) forgetRoundTrips() {
-	for _, p := range l.cell {
-		p.roundTrips = recent{}
-	}
 }
 
 // majority is of the cell, this node included.
