@@ -19,7 +19,7 @@ its newest records and keep the rest.
 | **Each frame lists the groups of the one before** | the groups in it | Chosen: about a byte for each of them |
 
 The list is in the next frame because the damage may be anywhere in this one. It comes with the checksum of the frame before that, which
-shows that exactly one is missing. Nothing is rewritten: the damaged frame stays until its segment is released, and each start reads it the same way.
+shows that exactly one is missing. (At first that held even after an earlier skip, when it was not true; a review lost a write that way.) Nothing is rewritten: the damaged frame stays until its segment is released, and each start reads it the same way.
 
 ## What is left
 

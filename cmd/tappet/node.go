@@ -32,6 +32,7 @@ To replace a node, first start the new one with --join.`,
 			return nil
 		},
 	}
+	var force bool
 	vouch := &cobra.Command{
 		Use:   "vouch ADDRESS",
 		Short: "Tell a waiting node that its disk is current",
@@ -39,21 +40,29 @@ To replace a node, first start the new one with --join.`,
 rolled back. When they cannot, this gives your word instead.
 
 Use it only if the disk was not restored from a backup or a snapshot, and loses nothing that
-was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.`,
+was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.
+
+Where the node knows that its disk is damaged, or is not the one that it last ran on, your word
+is not taken without --force. That is safe only if this is the node's newest directory, whole,
+and nothing has been served since it last ran on it.`,
 		Args: needs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			doubted, err := operator().Vouch(cmd.Context(), args[0])
+			v, err := operator().Vouch(cmd.Context(), args[0], force)
 			switch {
 			case err != nil:
 				return err
-			case doubted == 0:
+			case v.Refused > 0:
+				return fmt.Errorf("%s now trusts its disk in %d groups, but not in %d, where it knows that it has lost something. "+
+					"Start the other nodes of those; see 'tappet node vouch --help' if you cannot", args[0], v.Trusted, v.Refused)
+			case v.Trusted == 0:
 				fmt.Printf("%s did not doubt its disk, so nothing has changed.", args[0])
 			default:
-				fmt.Printf("%s now trusts its disk, in %d groups.", args[0], doubted)
+				fmt.Printf("%s now trusts its disk, in %d groups.", args[0], v.Trusted)
 			}
 			fmt.Printf(" See 'tappet status %s' for anything that still waits.\n", args[0])
 			return nil
 		},
 	}
+	vouch.Flags().BoolVar(&force, "force", false, "also where the node knows better; this can lose acknowledged writes")
 	root.AddCommand(family("node", "Remove a node, or vouch for its disk", remove, vouch))
 }

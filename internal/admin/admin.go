@@ -119,10 +119,9 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 }
 
 // Vouch tells the node that its disk is current, so that it stops waiting for proof.
-// It returns how many of its replicas were in doubt.
-func (a Admin) Vouch(ctx context.Context, addr string) (doubted int, err error) {
-	err = a.Call(ctx, addr, "vouch", nil, &doubted)
-	return doubted, err
+func (a Admin) Vouch(ctx context.Context, addr string, force bool) (v cluster.Vouched, err error) {
+	err = a.Call(ctx, addr, "vouch", force, &v)
+	return v, err
 }
 
 // Overview returns what one node has heard of the cluster.

@@ -57,7 +57,7 @@ type Store interface {
 	Submit(...*group.Request)
 	SetMap(*placement.Map)
 	Status() *engine.Status
-	Vouch()
+	Vouch(force bool)
 }
 
 // An Admission is a node's place in a cluster.

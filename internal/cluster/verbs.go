@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/placement"
@@ -70,13 +69,30 @@ func (m *Member) Verbs() map[string]verb {
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
 		"remove":   running(withArg(m.remove)),
-		"vouch": running(func(context.Context, []byte) (any, error) {
-			m.config.Log.Warn("an operator vouches that this disk is current")
-			doubted := slices.DeleteFunc(slices.Clone(m.store.Status().Groups), func(g group.Status) bool { return !g.Doubted })
-			m.store.Vouch()
-			return len(doubted), nil
-		}),
+		"vouch":    running(m.vouch),
 	}
+}
+
+// Vouched is the answer to "vouch", in groups.
+type Vouched struct {
+	Trusted int `json:"trusted"`
+	Refused int `json:"refused"` // known to have lost something
+}
+
+// vouch takes the argument true for force.
+func (m *Member) vouch(_ context.Context, arg []byte) (any, error) {
+	var v Vouched
+	force := string(arg) == "true"
+	for _, g := range m.store.Status().Groups {
+		if g.Amnesiac && !force {
+			v.Refused++
+		} else if g.Doubted {
+			v.Trusted++
+		}
+	}
+	m.config.Log.Warn("an operator vouches that this disk is current", "force", force)
+	m.store.Vouch(force)
+	return v, nil
 }
 
 func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) verb {

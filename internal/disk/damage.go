@@ -61,16 +61,17 @@ func (r *reading) skip(damage error) { r.damage, r.skipped = damage, true }
 func (r *reading) add(frame wal.Mark, data []byte) error {
 	d := wire.NewDecoder(data)
 	before := decodeSummary(&d)
+	previous := r.end[1]
 	if r.skipped {
-		if before.follows != r.end[1].Sum { // more than one frame is gone
+		if before.follows != previous.Sum { // more than one frame is gone
 			before.groups = slices.Collect(maps.Keys(r.replicas))
 		}
 		for _, g := range before.groups {
 			r.replicas.Interrupt(g)
 		}
-		r.skipped = false
+		r.skipped, previous = false, wal.Mark{} // the frame before this one is not known
 	}
-	r.last.summarise(r.end[1], d.Rest())
+	r.last.summarise(previous, d.Rest())
 	r.end.add(frame)
 	for d.More() {
 		if err := r.replicas.Add(frame.Batch, d.Bytes()); err != nil {

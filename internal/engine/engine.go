@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/health"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
 )
@@ -174,10 +175,15 @@ func (e *Engine) SetMap(m *placement.Map) {
 	e.findNeighbours()
 }
 
-// Vouch takes an operator's word that this node's disk has forgotten nothing.
-func (e *Engine) Vouch() {
+// Vouch takes an operator's word that this node's disk was not rolled back. That says nothing of replicas that are known to have lost something.
+func (e *Engine) Vouch() { e.vouch(recovery.Suspect) }
+
+// ForceVouch takes their word for those too.
+func (e *Engine) ForceVouch() { e.vouch(recovery.Amnesiac) }
+
+func (e *Engine) vouch(worst recovery.Standing) {
 	for _, h := range e.replicas {
-		e.touch(h.id).Replica().Vouch()
+		e.touch(h.id).Replica().Vouch(worst)
 	}
 }
 

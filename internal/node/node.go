@@ -246,8 +246,14 @@ func (n *Node) Turns() uint64 { return n.inbox.turns.Load() }
 // SetMap tells the node where groups should now be.
 func (n *Node) SetMap(m *placement.Map) { n.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
 
-// Vouch takes an operator's word that this node's disk has forgotten nothing.
-func (n *Node) Vouch() { n.inbox.addEvent((*engine.Engine).Vouch) }
+// Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
+func (n *Node) Vouch(force bool) {
+	if force {
+		n.inbox.addEvent((*engine.Engine).ForceVouch)
+	} else {
+		n.inbox.addEvent((*engine.Engine).Vouch)
+	}
+}
 
 // SetShortOfMemory has the node act as if its data were at the limit, or no longer.
 func (n *Node) SetShortOfMemory(short bool) {

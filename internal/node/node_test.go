@@ -173,7 +173,7 @@ func TestVouchEndsTheWait(t *testing.T) {
 	}
 	c.remove("witness", 3)
 	c.start(3, false)
-	c.nodes[3].Vouch()
+	c.nodes[3].Vouch(false)
 	c.verify(20)
 }
 

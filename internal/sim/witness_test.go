@@ -30,7 +30,7 @@ func TestTheNewerDirectoryIsPutBack(t *testing.T) {
 		c.n2.swapDirectory(new2)
 		c.n3.swapDirectory(new3)
 		c.n1.start()
-		each(func(m *machine) { m.process.input(m.process.engine.Vouch) }, c.n2, c.n3)
+		each(func(m *machine) { m.process.input(m.process.engine.ForceVouch) }, c.n2, c.n3)
 		c.elected(c.machines...)
 	})
 }
@@ -186,5 +186,75 @@ func TestAReplicaThatLostARecordDoesNotCount(t *testing.T) {
 			c.leaderless(c.n3, c.n4, c.n5)
 			c.n3.kill()
 		}
+	})
+}
+
+// Nobody rolled n3 back, so the operator is right about what the node asks.
+func TestVouchingLeavesKnownDamageAlone(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
+		c.onThreeDisks()
+		c.do(c.n1, counting)
+		each((*machine).reboot, c.machines...)
+		c.n3.damageFrame("acknowledged", 30)
+		c.reconnect()
+		each((*machine).start, c.n3, c.n4, c.n5)
+		c.wait(3 * sec)
+		c.vouch() // the simulator's own operator
+		c.wait(3 * sec)
+		for _, m := range c.machines[2:] {
+			c.end(c.begin(m, reading))
+		}
+	})
+}
+
+// The second is the frame after the first, and is damaged once a start has skipped that.
+func TestTwoFramesDamagedInTurn(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
+		c.n2.backUp()
+		c.onThreeDisks()
+		c.wait(20 * ms)
+		call := c.newCall(1, history.Op{Kind: history.Set, Keys: []string{key(1, "a")}, Values: []string{"other group"}}, false)
+		c.try(c.n1, call)
+		c.end(call)
+		c.wait(20 * ms)
+		c.n1.kill()
+		c.n2.kill()
+		c.n3.reboot()
+		c.n3.damageFrame("acknowledged", 30)
+		c.n3.start()
+		c.n3.kill() // before its first turn is on disk
+		c.n3.damageFrame("other group", 30)
+		c.n3.start()
+		c.rollBackUnseen(c.n2) // the one deceiver
+		c.reconnect()
+		c.wait(4 * sec)
+		for _, m := range c.machines[1:] {
+			c.end(c.begin(m, reading))
+		}
+	})
+}
+
+func TestSoleVoterHeedsItsWitness(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		old := c.n1.fs.find(dataRoot).copy()
+		c.set(c.n1, "acknowledged")
+		newer := c.n1.swapDirectory(old)
+		c.leaderless(c.n1)
+		c.n1.swapDirectory(newer)
+		c.n1.process.input(c.n1.process.engine.ForceVouch)
+	})
+}
+
+func TestAFailedAppendIsNotSummarised(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
+		c.writeEachGroup()
+		c.n3.fs.full = true
+		c.set(c.n1, strings.Repeat("x", 8<<10))
+		c.await("a failed append", func() bool { return c.marks["found its disk full"] > 0 })
+		c.n3.fs.full = false
+		c.wait(200 * ms)
+		c.n3.damageFrame("value 2.", 30)
+		c.n3.start()
+		c.expect(!c.n3.replica(1).Status().Doubted, "one damaged frame cost a group that it did not hold")
 	})
 }

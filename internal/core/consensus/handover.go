@@ -1,8 +1,9 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -16,17 +17,15 @@ func (r *Replica) GiveWay() bool {
 	return r.Serving() && r.handOver(true)
 }
 
-// ResignIfJammed ends a leadership whose links to a majority are jammed, and
+// ResignIfJammed ends a leadership that has no quorum but over jammed links, and
 // reports whether it did. A hand-over would be stuck in the same queues.
 func (r *Replica) ResignIfJammed() bool {
-	if r.lead == nil {
+	jammed := func(f follower) bool { return f.votes && r.host.Health(f.id.Node()).Jammed }
+	if r.lead == nil || !slices.ContainsFunc(r.lead.followers, jammed) || !r.outdone(electionTicks) {
 		return false
 	}
-	jammed := r.config.Reached(func(id membership.ID) uint64 { return wire.Bit(r.host.Health(id.Node()).Jammed) }) == 1
-	if jammed {
-		r.resign()
-	}
-	return jammed
+	r.resign()
+	return true
 }
 
 // resign ends a leadership without a word to anyone.

@@ -25,6 +25,7 @@ type leadership struct {
 
 	stalledAt    uint64 // the commit index, as of the last tick
 	stalledTicks int
+	stalledSince time.Duration
 
 	round, wantedRound uint64 // of confirmation: the latest begun, and the latest waited for
 	leases             bool
@@ -171,16 +172,14 @@ func (r *Replica) tickLeader() {
 	}
 	l.stalledTicks++
 	if r.commit != l.stalledAt || r.Idle() {
-		l.stalledAt, l.stalledTicks = r.commit, 0
+		l.stalledAt, l.stalledTicks, l.stalledSince = r.commit, 0, r.host.Now()
 	}
-	if l.ticks%heartbeatTicks == 0 {
-		if r.standsInTheWay() {
-			r.resign()
-			return
-		}
-		if l.leases || l.wantedRound > r.Confirmed() {
-			r.startRound() // to renew the lease, or in case the last was lost
-		}
+	if r.standsInTheWay() {
+		r.resign()
+		return
+	}
+	if l.ticks%heartbeatTicks == 0 && (l.leases || l.wantedRound > r.Confirmed()) {
+		r.startRound() // to renew the lease, or in case the last was lost
 	}
 	if l.successor != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
 		l.successor = 0 // it did not take over in time
@@ -194,7 +193,15 @@ func (r *Replica) tickLeader() {
 }
 
 // Stalled reports whether the leader has long had entries to commit, and has committed none.
-func (r *Replica) Stalled() bool { return r.lead != nil && r.lead.stalledTicks >= stallTicks }
+func (r *Replica) Stalled() bool {
+	l := r.lead
+	if l == nil {
+		return false
+	}
+	// A node that is short of CPU ticks slowly. But a few ticks must pass, as one that was paused has yet to listen.
+	slowly := l.stalledTicks >= 2*heartbeatTicks && r.host.Now()-l.stalledSince >= stallTicks*TickInterval
+	return slowly || l.stalledTicks >= stallTicks
+}
 
 // standsInTheWay is R7: this leader commits nothing, has no quorum that could, and the next
 // might have one. The library checks only that a majority answers. But a member with a hung disk
@@ -202,13 +209,15 @@ func (r *Replica) Stalled() bool { return r.lead != nil && r.lead.stalledTicks >
 // the term began would count in the next. It also goes if it could not even confirm a read:
 // only replicas that have no leader tell the operator what they need.
 func (r *Replica) standsInTheWay() bool {
-	if !r.Stalled() {
-		return false
-	}
+	return r.Stalled() && r.outdone(min(electionTicks, r.lead.stalledTicks/2))
+}
+
+// outdone takes a follower that has been quiet for so many ticks to be out of reach.
+func (r *Replica) outdone(quietTicks int) bool {
 	var now, next, answering recovery.Tally
 	for _, id := range r.config.Members() {
 		f, standing := r.follower(id), r.roll.Latest(id)
-		if f != nil && f.quietTicks >= electionTicks {
+		if f != nil && (f.quietTicks >= quietTicks || r.host.Health(id.Node()).Jammed) {
 			next.Add(id, recovery.Sound, 1)
 			continue
 		}

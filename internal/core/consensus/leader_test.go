@@ -92,7 +92,7 @@ func TestALeaderThatHandsOverProposesNothing(t *testing.T) {
 	r.hear(as(recovery.Suspect, r.ackOf(2)))
 	r.want(2, 3)
 	r.tick(1)
-	r.Vouch()
+	r.Vouch(recovery.Amnesiac)
 	r.expect(!r.Serving() && r.Idle(), "it serves, or has made an entry")
 }
 

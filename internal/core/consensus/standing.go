@@ -31,8 +31,11 @@ func (r *Replica) clearDoubt() {
 	}
 }
 
-// Vouch takes an operator's word that the disk has forgotten nothing.
-func (r *Replica) Vouch() {
+// Vouch takes an operator's word that the disk has forgotten nothing, unless its standing is worse than they have allowed for.
+func (r *Replica) Vouch(worst recovery.Standing) {
+	if r.standing > worst {
+		return
+	}
 	if r.standing != recovery.Sound && r.lead != nil {
 		r.Propose(nil) // it acknowledged its first entry in doubt, and nothing would ask it again
 	}

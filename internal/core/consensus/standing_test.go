@@ -16,12 +16,12 @@ func TestAStandingOutlivesTheProcessAndOnlyWorsensAtAStart(t *testing.T) {
 	r.restart()
 	r.expect(r.standing == recovery.Amnesiac, "a new base made an amnesiac %d", r.standing)
 
-	r.Vouch()
+	r.Vouch(recovery.Amnesiac)
 	r.hear()
 	r.expect(r.roll.Latest(r.id) == recovery.Sound, "it does not count itself")
 	r.restart()
 	r.expect(r.standing == recovery.Sound, "the operator's word was forgotten")
-	r.Vouch()
+	r.Vouch(recovery.Amnesiac)
 	r.expect(r.synced == uint64(len(r.records)), "a sound replica wrote that it is")
 }
 
@@ -34,7 +34,7 @@ func TestAHeartbeatExposesWhatASoundReplicaHasForgotten(t *testing.T) {
 	r.hear(beyond)
 	r.expect(r.standing == recovery.Suspect && r.incarnation == first, "a suspect began anew, and may never be cleared")
 
-	r.Vouch()
+	r.Vouch(recovery.Amnesiac)
 	r.hear(Message{Kind: Heartbeat, From: 3, Term: 2, LogTerm: 2, Commit: 5})
 	r.expect(r.standing == recovery.Sound, "an earlier leader was believed")
 	r.hear(beyond)

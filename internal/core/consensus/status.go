@@ -11,10 +11,11 @@ import (
 // Status is a replica as people and the cluster's controller see it.
 type Status struct {
 	Group    placement.GroupID  `json:"group"`
-	Leader   placement.NodeID   `json:"leader"`            // 0 if unknown
-	Serving  bool               `json:"serving"`           // it leads, and takes requests
-	Voting   bool               `json:"voting"`            // it counts towards a majority
-	Doubted  bool               `json:"doubted,omitempty"` // its disk is, or may be, old
+	Leader   placement.NodeID   `json:"leader"`             // 0 if unknown
+	Serving  bool               `json:"serving"`            // it leads, and takes requests
+	Voting   bool               `json:"voting"`             // it counts towards a majority
+	Doubted  bool               `json:"doubted,omitempty"`  // its disk is, or may be, old
+	Amnesiac bool               `json:"amnesiac,omitempty"` // it is known to be, or to be damaged
 	Term     uint64             `json:"term"`
 	Commit   uint64             `json:"commit"`
 	Applied  uint64             `json:"applied"`
@@ -46,7 +47,8 @@ func (r *Replica) Status() Status {
 	c, sound := &r.config, r.standing == recovery.Sound
 	s := Status{
 		Group: r.group, Leader: r.Leader(), Serving: r.Serving(), Voting: sound && c.Votes(r.id), Doubted: !sound,
-		Term: r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
+		Amnesiac: r.standing == recovery.Amnesiac,
+		Term:     r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
 		Voters: membership.Nodes(c.Voters), Learners: membership.Nodes(c.Learners), Changing: c.Changing(), Waiting: r.waitingFor(),
 		Margin: r.margin(),
 	}
@@ -81,7 +83,7 @@ func (r *Replica) waitingFor() string {
 		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
 			recovery.Quorum(voters), voters, vouchAdvice)
 	case r.standing == recovery.Amnesiac:
-		return "for a leader to catch up from, as this is not the disk that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
+		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
 	}
 	return "for a leader to make it a voter: start a majority of the group's nodes"
 }

@@ -70,6 +70,7 @@ type Monitor struct {
 	cause     cause         // of most of that, or of the last that it rests from
 	arrears   time.Duration // of strain, towards the next step
 	restUntil int           // a tick; 0 if it has had no need
+	hung      bool          // its disk, now. A disk that was slow gets no chance to show better unless it is written to
 	cutOff    bool
 	leaving   bool
 	full      bool
@@ -103,10 +104,11 @@ func (m *Monitor) Tick(late, unsynced time.Duration) (steps int) {
 	m.tickLinks(m.ticks)
 	m.lateness += (min(late, lateMax) - m.lateness) / latenessTicks
 	m.delays = delays{cpu: m.lateness, disk: m.syncs.best(), network: m.roundTrip()}
-	if unsynced >= stall {
+	m.hung = unsynced >= stall
+	if m.hung {
 		m.delays[disk] = unsynced
 	}
-	m.cutOff = m.count((*peer).linked)+1 < m.majority()
+	m.cutOff = m.count(func(p *peer) bool { return p.linked() && !p.hung })+1 < m.majority()
 
 	strains := m.strains()
 	m.strain = slices.Max(strains[:])
@@ -115,8 +117,8 @@ func (m *Monitor) Tick(late, unsynced time.Duration) (steps int) {
 	} else if m.ticks < m.restUntil {
 		m.strain = resting
 	}
-	// Only a minority stands aside, and it is those that are worst off.
-	if m.strain > 0 && m.count(m.betterOff) < m.majority() {
+	// Only a minority stands aside, and it is those that are worst off. But a node with bad links cannot tell how the others are.
+	if m.strain > 0 && m.cause != network && m.count(m.betterOff) < m.majority() {
 		m.strain, m.restUntil = 0, 0
 	}
 	if m.strain <= resting {
@@ -166,7 +168,7 @@ func (m *Monitor) Unfit() string {
 	case m.strain > 0:
 		return reasons[m.cause]
 	case m.cutOff:
-		return "it cannot reach most of its peers"
+		return "it cannot reach most of its peers, or their disks have stopped"
 	}
 	return ""
 }
@@ -185,7 +187,7 @@ func (m *Monitor) welcome() int {
 // Own returns the health of this node.
 func (m *Monitor) Own() consensus.Health {
 	return consensus.Health{
-		Linked: true, Stores: m.delays[disk] < stall, Full: m.full, Fit: m.Unfit() == "", Leaving: m.leaving,
+		Linked: true, Stores: !m.hung, Full: m.full, Fit: m.Unfit() == "", Leaving: m.leaving,
 		RoundTrip: m.delays[network],
 	}
 }
@@ -193,7 +195,7 @@ func (m *Monitor) Own() consensus.Health {
 // Of returns the health of another node.
 func (m *Monitor) Of(node placement.NodeID) consensus.Health {
 	p := m.peer(node)
-	h := consensus.Health{Linked: p.linked(), Stores: p.delays[disk] < stall, Full: p.full, Fit: p.linked() && p.fit, Jammed: p.jammed(), Welcome: p.welcome}
-	h.Steady = h.Fit && p.fitTicks >= steadyTicks
+	h := consensus.Health{Linked: p.linked(), Stores: !p.hung, Full: p.full, Fit: p.linked() && p.fit, Jammed: p.jammed(), Welcome: p.welcome}
+	h.Steady = h.Fit && p.heardAt-p.fitSince >= steadyTime
 	return h
 }

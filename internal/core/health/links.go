@@ -13,17 +13,17 @@ const (
 	GreetTicks    = 5
 	quietTicksMax = 3 * GreetTicks
 	sampleTicks   = 3 // so that a link's recent round trips span half a second
-	steadyTicks   = 100
+	steadyTime    = 2 * time.Second
 )
 
 // A Report is what a node says of itself, at the head of all that it sends a peer.
 type Report struct {
-	fit      bool
-	welcome  int
-	strain   time.Duration
-	delays   delays
-	hearsYou bool
-	full     bool
+	fit        bool
+	welcome    int
+	strain     time.Duration
+	delays     delays
+	hearsYou   bool
+	full, hung bool // its disk
 	// sent is by the sender's clock, and echo by the receiver's: the last sent that
 	// was heard, plus how long ago. They time the way that the node's messages really go.
 	sent, echo time.Duration
@@ -31,7 +31,7 @@ type Report struct {
 
 // Append appends the encoding of r to b.
 func (r Report) Append(b []byte) []byte {
-	b = wire.AppendUints(b, wire.Bit(r.fit), uint64(r.welcome), wire.Bit(r.hearsYou), wire.Bit(r.full))
+	b = wire.AppendUints(b, wire.Bit(r.fit), uint64(r.welcome), wire.Bit(r.hearsYou), wire.Bit(r.full), wire.Bit(r.hung))
 	for _, d := range append(r.delays[:], r.strain, r.sent, r.echo) {
 		b = wire.AppendUints(b, uint64(d))
 	}
@@ -40,7 +40,7 @@ func (r Report) Append(b []byte) []byte {
 
 // DecodeReport is the inverse of Report.Append.
 func DecodeReport(d *wire.Decoder) Report {
-	r := Report{fit: d.Bool(), welcome: int(d.Uint()), hearsYou: d.Bool(), full: d.Bool()}
+	r := Report{fit: d.Bool(), welcome: int(d.Uint()), hearsYou: d.Bool(), full: d.Bool(), hung: d.Bool()}
 	for _, field := range []*time.Duration{&r.delays[cpu], &r.delays[disk], &r.delays[network], &r.strain, &r.sent, &r.echo} {
 		*field = time.Duration(d.Uint())
 	}
@@ -51,7 +51,7 @@ type peer struct {
 	Report     // the last one heard,
 	heardAt    time.Duration
 	quietTicks int
-	fitTicks   int
+	fitSince   time.Duration // it has been heard, and has called itself fit, from then until heardAt
 	roundTrips recent
 }
 
@@ -94,7 +94,7 @@ func (l *links) SetPeers(neighbours, cell []placement.NodeID) {
 // ReportTo returns what to tell a peer now.
 func (m *Monitor) ReportTo(node placement.NodeID, now time.Duration) Report {
 	p := m.peer(node)
-	r := Report{fit: m.Unfit() == "", welcome: m.welcome(), strain: m.strain, delays: m.delays, hearsYou: p.heard(), full: m.full, sent: now}
+	r := Report{fit: m.Unfit() == "", welcome: m.welcome(), strain: m.strain, delays: m.delays, hearsYou: p.heard(), full: m.full, hung: m.hung, sent: now}
 	if p.sent != 0 {
 		r.echo = p.sent + now - p.heardAt
 	}
@@ -104,6 +104,9 @@ func (m *Monitor) ReportTo(node placement.NodeID, now time.Duration) Report {
 // Hear takes in a peer's report.
 func (l *links) Hear(from placement.NodeID, r Report, now time.Duration) {
 	p := l.peer(from)
+	if !p.heard() || !p.fit || p.heardAt == 0 {
+		p.fitSince = now
+	}
 	p.Report, p.heardAt, p.quietTicks = r, now, 0
 }
 
@@ -113,10 +116,6 @@ func (l *links) Lost(node placement.NodeID) { l.peer(node).quietTicks = quietTic
 func (l *links) tickLinks(ticks int) {
 	for _, p := range l.neighbours {
 		p.quietTicks++
-		p.fitTicks++
-		if !p.linked() || !p.fit {
-			p.fitTicks = 0
-		}
 		if ticks%sampleTicks == 0 {
 			p.roundTrips.add(p.roundTrip())
 		}

@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// Grey failures in combination, and what becomes of a node when they end.
+
+// anyWrite is keepWriting, but any acknowledged write counts, however slow.
+func (c stage) anyWrite(bytes int) (watches []watch, stop func()) {
+	watches, stopped := make([]watch, c.groups), false
+	for g := range watches {
+		w := &watches[g]
+		w.since = c.now
+		c.every(10*ms, func() {
+			if stopped {
+				return
+			}
+			w.longest = max(w.longest, c.now-w.since)
+			leader, _ := c.leader(g)
+			if leader == nil {
+				return
+			}
+			value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
+			call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, fmt.Sprint("k", c.calls%50))}, Values: []string{value}}, false)
+			call.ended = func() {
+				if call.Answered() {
+					w.since = c.now
+				}
+			}
+			c.try(leader, call)
+		})
+	}
+	return watches, func() { stopped = true }
+}
+
+func (c stage) servesFor(length time.Duration, bytes int) {
+	watches, stop := c.anyWrite(bytes)
+	c.wait(length)
+	stop()
+	for g, w := range watches {
+		c.expect(w.longest < 5*sec, "group %d acknowledged no write for %v", g, w.longest)
+	}
+}
+
+// n5's disk is slow for a while, and it falls behind. Then the disk is cured.
+func (c stage) slowThenCured() {
+	c.n5.syncTime = 1100 * ms
+	_, stop := c.anyWrite(100)
+	c.wait(12 * sec)
+	c.split(c.n5)
+	c.wait(5 * sec)
+	stop()
+	c.n5.syncTime = ms
+	c.reconnect()
+}
+
+func TestCuredDiskIsSentSnapshots(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 3, 1<<20 }), func(c stage) {
+		c.slowThenCured()
+		c.servesFor(30*sec, 100)
+		c.expect(c.within(5*sec, 10*ms, c.agreed), "n5 has not caught up, 35 s after its disk was cured")
+	})
+}
+
+func TestCuredDiskMakesAMajority(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 3, 1<<20 }), func(c stage) {
+		c.slowThenCured()
+		c.servesFor(20*sec, 100)
+		c.n3.diskHangs, c.n4.diskHangs = true, true
+		c.servesFor(30*sec, 100)
+	})
+}
+
+func TestSignalsRecoverAfterASlowSpell(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+		each(func(m *machine) { m.syncTime = 1100 * ms }, c.n3, c.n4, c.n5)
+		_, stop := c.anyWrite(1)
+		c.wait(15 * sec)
+		stop()
+		c.wait(5 * sec)
+		each(func(m *machine) { m.syncTime = ms }, c.machines...)
+		c.wait(30 * sec)
+		_, status := c.leader(0)
+		c.expect(status.Margin.Commits, "30 s after all disks were cured, the leader says %+v", status.Margin)
+	})
+}
+
+// n2, n3 and n4 are well, and so are the links between them.
+func TestHalfCongestedLeader(t *testing.T) {
+	for name, harm := range map[string]func(c stage){
+		"two slow links, and a hung disk": func(c stage) {
+			c.n5.diskHangs = true
+			c.link(c.n1, c.n3).bytesPerSecond, c.link(c.n1, c.n4).bytesPerSecond = 16_000, 16_000
+		},
+		"only n1's links: two cut, one slow": func(c stage) {
+			c.cut([]*machine{c.n1}, []*machine{c.n4, c.n5})
+			c.cut([]*machine{c.n4, c.n5}, []*machine{c.n1})
+			c.link(c.n1, c.n3).bytesPerSecond = 16_000
+		},
+		"only n1's links: one cut, three slow": func(c stage) {
+			c.cut([]*machine{c.n1}, []*machine{c.n5})
+			c.cut([]*machine{c.n5}, []*machine{c.n1})
+			for _, m := range []*machine{c.n2, c.n3, c.n4} {
+				c.link(c.n1, m).bytesPerSecond = 16_000
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
+				c.wait(2 * sec)
+				harm(c)
+				c.servesFor(30*sec, 150)
+			})
+		})
+	}
+}
+
+// n1, the preferred leader, reaches only n4 and n5, whose disk hangs.
+func TestNoHandOverToANodeThatCannotWin(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 8 }), func(c stage) {
+		c.wait(2 * sec)
+		c.n5.diskHangs = true
+		c.cut([]*machine{c.n1}, []*machine{c.n2, c.n3})
+		c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
+		c.servesFor(10*sec, 1)
+		elections := c.marks["leader elected"]
+		c.servesFor(20*sec, 1)
+		c.expect(c.marks["leader elected"] == elections, "%d elections in 20 s, with nothing changing", c.marks["leader elected"]-elections)
+	})
+}
+
+// n1 is short of CPU, and hears nobody. The other four are well, and still hear it.
+func TestStarvedLeaderThatHearsNobody(t *testing.T) {
+	for _, wait := range []time.Duration{200 * ms, 400 * ms} {
+		t.Run(wait.String(), func(t *testing.T) {
+			scenario(t, five, func(c stage) {
+				c.wait(2 * sec)
+				c.n1.cpuWait = wait
+				c.cut(c.allBut(c.n1), []*machine{c.n1})
+				c.servesFor(25*sec, 1)
+			})
+		})
+	}
+}
+
+// Its frames are so far apart that its peers keep saying that they do not hear it.
+func TestVeryStarvedLeaderGivesWay(t *testing.T) {
+	for _, wait := range []time.Duration{100 * ms, 300 * ms, 400 * ms, 500 * ms} {
+		t.Run(wait.String(), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
+				c.wait(2 * sec)
+				watches, stop := c.keepWriting(1)
+				c.n1.cpuWait = wait
+				c.wait(40 * sec)
+				stop()
+				for g, w := range watches {
+					leader, _ := c.leader(g)
+					c.expect(leader != c.n1, "n1 still leads group %d after 40 s; no prompt write for up to %v", g, w.longest)
+				}
+			})
+		})
+	}
+}
+
+func TestGroupsComeBackBitByBit(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 20 }), func(c stage) {
+		led := func() (n int) {
+			for g := range c.groups {
+				if leader, _ := c.leader(g); leader == c.n1 {
+					n++
+				}
+			}
+			return n
+		}
+		c.wait(2 * sec)
+		c.n1.cpuWait = 20 * ms
+		c.expect(c.within(30*sec, 100*ms, func() bool { return led() == 0 }), "n1 kept groups")
+		c.n1.cpuWait = 0
+		c.expect(c.within(60*sec, 100*ms, func() bool { return led() > 0 }), "n1 took nothing back")
+		c.wait(2 * sec)
+		c.expect(led() < c.groups*3/4, "n1 took back %d groups at once", led())
+	})
+}
+
+func TestAJammedLeaderHangsUpOnce(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
+		c.wait(2 * sec)
+		_, stop := c.keepWriting(150)
+		for _, peer := range c.allBut(c.n1) {
+			c.link(c.n1, peer).bytesPerSecond = 16_000
+		}
+		c.wait(10 * sec)
+		stop()
+		c.expect(c.link(c.n1, c.n2).hangups == 1, "n1 hung up %d times", c.link(c.n1, c.n2).hangups)
+	})
+}
+
+func TestHungDiskIsSentNoSnapshot(t *testing.T) {
+	scenario(t, with(cramped, func(s *settings) { s.groups = 2 }), func(c stage) {
+		c.n3.diskHangs = true
+		c.try(c.n1, c.newCall(1, history.Op{Kind: history.Set, Keys: []string{key(1, "a")}, Values: []string{"x"}}, false))
+		c.wait(sec)
+		c.split(c.n3)
+		c.busy(c.n1, 50)
+		var story strings.Builder
+		c.trace = &story
+		c.reconnect()
+		c.wait(3 * sec)
+		c.trace = nil
+		c.expect(!strings.Contains(strings.ToLower(story.String()), "install"), "a snapshot was sent to a hung disk")
+	})
+}
