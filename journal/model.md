@@ -17,7 +17,7 @@ took Rumur. We did not write the model twice, so the comparison is a judgement a
 
 Rumur then turned out to be slow: 5,000 states a second on one core, half of it in two routines that unpack a variable of any
 width. Short cuts for variables that fit in a byte ([fast.h](../spec/fast.h)) made it four times as fast, and at `-O1` the
-checker compiles in less than half the time. Compiling is still most of what the test costs.
+checker compiles in less than half the time. Writing and compiling a checker for each size is still most of what the test costs.
 
 ## Making it small
 
@@ -60,8 +60,10 @@ independent review of the code then lost a write in the gap, by shrinking a grou
 
 The first mend distrusted a sole voter in the incoming half of a joint configuration. With the model's assumption made exact,
 the checker broke that mend in seconds, in two ways: through the outgoing half, and through a report that makes a rolled-back
-replica sole again. So the count has no exception now. Instead a reboot raises no doubt in a replica that its own disk makes
-the only voter, which is the documented limit and nothing more.
+replica sole again. So the count no longer excuses a sole voter. Instead a reboot raises no doubt in a replica that its own disk
+makes the only voter, which is the documented limit and nothing more. One exception came back, so that growing from a single node
+needs no operator: a founder that has always been alone has no earlier state that the fault model allows. It is the one disk
+whose history the model has to keep.
 
 An assumption in a model is a claim like any other, and the checker cannot test it. Each that remains is a switch, and is
 worded as the documents word it.
