@@ -1,0 +1,71 @@
+# Small mistakes by the thousand
+
+## The problem
+
+An independent review made 36 subtle mistakes in the core by hand, and 20 passed every scenario and 1,000 seeds. Nine of
+those were real bugs. Our own [planted bugs](simulator.md) could not have shown that: we plant the bugs that we have
+thought of, and those are the ones that we have tested for.
+
+## Options
+
+1. **More by hand.** It has the same blind spot, and every redesign of the core makes the list stale.
+2. **A ready-made tool,** such as Gremlins or go-mutesting. Not tried. They compile each mutant and run whole packages
+   against it, and ours are judged mostly from another package, the simulator, whose tests took over 4 s a time without seeds.
+3. **A generator of our own, with one build.** Chosen: `internal/mutate`, 650 lines.
+
+It forces each condition, and each part of one, to true or false; moves the boundary of each comparison; takes either side
+of each `min` and `max`; and leaves out each statement, each part of an assignment, each early exit and each `± 1`. Every
+change is a switch in a copy of the source. A first run of each test notes which switches would have made a difference to
+it, and a mutant then faces only those tests, cheapest first, until one fails. Seeds come last. A scenario that fails
+because its script got stuck does not count: it never set its trap.
+
+## Numbers
+
+`go run ./internal/mutate -cores 8`, on a shared machine. The first run had `-seeds 200`, and the core grew between the two.
+A mutant is counted under the first test that kills it, and unit tests go first.
+
+| | Before | After |
+|---|---|---|
+| Mutants | 1,472 | 1,580 |
+| Killed by a unit test | 234 | 1,349 |
+| by a scenario | 750 | 130 |
+| only by a seed | 51 | 0 |
+| by looping for ever | 20 | 17 |
+| Survived | 417 | 84, each [with its reason](../internal/mutate/harmless.txt) |
+| Minutes | 10 | 7 |
+
+## What the survivors taught
+
+**A simulator that checks only answers cannot see a feature that is off.** Leases could be disabled in eleven different
+ways, and all passed: reads were confirmed instead, and were right. The same went for trimming the log, deleting old
+snapshots, and proposing a write in its own turn and not at the next tick.
+
+**Rules that guard against a second accident were untested.** Each of these passed everything:
+
+- a vote that is not written to disk, if its term already was;
+- votes of an earlier term, or a rival's request for votes, counted towards a quorum that lets an amnesiac's word through;
+- a standing that is lost with a new base record, or that improves at a reboot;
+- a learner promoted before it has the entry that added it, and a replica deleted on an old report (the model checker shows that the first can cost a needed voter);
+- a write that a snapshot may hold, answered as never applied;
+- a snapshot or a log deleted before what replaces it is synced;
+- the last frame of the log not synced at a start, and some thirty errors of the file system ignored;
+- the only copy of a damaged directory set aside, and another node's directory taken for one's own.
+
+Random runs seldom arrange two accidents at one spot. A scenario can, in thirty lines. But the core has no I/O, so a test
+can also play all the peers of one replica, and put it in any state in five. So the new tests are unit tests: the model and
+the simulator show that the rules suffice, and these hold the code to each rule. They take a few seconds together.
+
+**One bug,** which cost only time: a replica that a heartbeat had exposed went on counting itself as heard ([docs/bugs.md](../docs/bugs.md)).
+
+**Code that did nothing** was deleted: a second round of sending in `Flush`, three resets of tallies that the next campaign
+makes anyway, two halves of conditions, and a function that nobody called.
+
+## Wrong guesses, and limits
+
+- We took a guard of 2 GB against mutants that loop to be generous. One scenario needs 1.5 GB, and in the first run it killed
+  four mutants that only waste memory, most likely by that guard. The guard is wider now, and what it stops is counted apart.
+- Seeds do not clear up after the scenarios: 200 killed one in nine of what was left.
+- A kill shows that a test notices the change, not that the change is a wrong answer. Many unit tests hold the code to
+  what it does now, and will have to change with it.
+- A forced condition is still evaluated, so its side effects stay. The generator does not change constants, swap variables, reorder
+  statements or leave fields out of a literal. And it cannot find a rule that is missing; that is the model's work.
