@@ -152,3 +152,21 @@ func TestANewLeaderTakesNobodyForASpareUnheard(t *testing.T) {
 	r.commitWith(2)
 	r.expect(r.margin().Commits && r.margin().Spare == 0, "its margin is %+v", r.margin())
 }
+
+func TestAStalledLeaderJudgesSilenceByTheLengthOfItsStall(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.tick(1)
+	r.propose()
+	r.now += stallTicks * TickInterval // it is short of CPU
+	r.tick(3 * heartbeatTicks)
+	r.expect(!r.Leads(), "a leader that ticks slowly waits for a whole timeout of ticks")
+
+	r.win()
+	r.propose()
+	r.hung = []placement.NodeID{2, 3}
+	r.beat(4*stallTicks, 2, 3, 4, 5)
+	r.expect(r.Leads(), "it resigned though a majority may only be slow")
+	r.beat(electionTicks+1, 2, 3)
+	r.expect(!r.Leads(), "a long stall made it wait for more than a timeout")
+}

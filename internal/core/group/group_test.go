@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/placement"
 )
 
 func TestATurnsWritesLeaveInItAsOneEntry(t *testing.T) {
@@ -140,6 +141,16 @@ func TestAHandOverProposesWhatWasTakenIn(t *testing.T) {
 	write := r.add(1)
 	r.expect(r.GiveWay(), "it found no successor")
 	r.Flush()
+	r.acknowledge()
+	r.ended(Done, write)
+}
+
+func TestATickThatBeginsAHandOverProposesFirst(t *testing.T) {
+	r := newRig(t, false)
+	r.replica.Want(placement.Group{Members: []placement.NodeID{2, 3}, Leader: 2, Epoch: 2})
+	write := r.add(1)
+	r.tick()
+	r.expect(!r.Status().Serving, "it began no hand-over")
 	r.acknowledge()
 	r.ended(Done, write)
 }
