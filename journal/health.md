@@ -33,6 +33,8 @@ waits at the end of it.
 
 At first the node as a whole was jammed, if a majority of its *cell* was quicker. Random runs then found three stalls in 11,000 seeds, in
 cells of four or six with another node sick. A jam is now a property of a link, and each group resigns by its own majority.
+Then 11 seeds in 25,000 stalled because a leader had stepped down for another reason first, or died, and its queue went on arriving. So a jammed link is
+reset whenever a leadership has just ended, and the kernel resets every stream when the process dies.
 
 ## Not flapping
 

@@ -92,15 +92,17 @@ type Engine struct {
 
 	peers
 	storage
-	health health.Monitor
-	unfit  string // as last logged
-	space  Space
+	health     health.Monitor
+	unfit      string // as last logged
+	clearUntil int    // a tick; see clearJams
+	space      Space
 }
 
 type hosted struct {
 	*group.Group
 	id      placement.GroupID
 	touched bool
+	led     bool // at the last tick
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.

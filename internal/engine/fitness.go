@@ -8,8 +8,10 @@ import (
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
-// stepsPerNode is how many steps it takes a node to give away its share of the groups.
-const stepsPerNode = 12
+const (
+	stepsPerNode = 12 // that it takes a node to give away its share of the groups
+	clearTicks   = 50 // after a leadership has ended, for a jam to show
+)
 
 // freeBytesMin is the least room in which a large write is sure to fit.
 const freeBytesMin = 2 << 20
@@ -49,21 +51,32 @@ func (e *Engine) tickHealth() {
 	}
 }
 
-// clearJams throws away the queues behind which it has led. Followers take the closed connection for a leader that has gone.
+// clearJams throws away the queues behind which the node has led, however that ended. The old
+// heartbeats in them would keep followers loyal; a closed connection tells them that the leader has gone.
 func (e *Engine) clearJams() {
-	jammed := slices.DeleteFunc(slices.Clone(e.neighbours), func(p *peer) bool { return !e.health.Of(p.id).Jammed })
-	if len(jammed) == 0 {
+	jammed := slices.ContainsFunc(e.neighbours, func(p *peer) bool { return e.health.Of(p.id).Jammed })
+	deposed := false
+	for _, h := range e.replicas {
+		if jammed {
+			h.Replica().ResignIfJammed()
+		}
+		deposed = deposed || h.led && !h.Replica().Leads()
+		h.led = h.Replica().Leads()
+	}
+	if deposed {
+		e.clearUntil = e.ticks + clearTicks
+	}
+	if e.ticks >= e.clearUntil {
 		return
 	}
-	resigned := false
-	for _, h := range e.replicas {
-		resigned = h.Replica().ResignIfJammed() || resigned
-	}
-	if resigned {
-		e.health.Resigned()
-		for _, p := range jammed {
+	for _, p := range e.neighbours {
+		// A link that is not heard from cannot be timed, and may be jammed too.
+		if link := e.health.Of(p.id); link.Jammed || deposed && !link.Linked {
 			e.World.Hangup(p.id)
 		}
+	}
+	if jammed {
+		e.health.Resigned()
 	}
 }
 

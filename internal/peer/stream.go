@@ -164,7 +164,6 @@ func (t *Transport) Reconnect(to placement.NodeID) {
 // Hangup closes the stream to a node, and throws away what waits to go on it, in the kernel too.
 func (t *Transport) Hangup(to placement.NodeID) {
 	if s := t.route(to).stream; s != nil {
-		s.socket.Abandon()
 		t.drop(s)
 	}
 }
@@ -177,6 +176,7 @@ func (t *Transport) adoptDialled(s *stream) {
 		s.socket.Release()
 	default:
 		t.Hangup(s.node)
+		s.socket.Abandon() // should the process die, its old heartbeats must not go on arriving
 		queued := r.queued
 		r.stream, r.queued, t.byFD[s.socket.FD()] = s, nil, s
 		t.write(s, queued)

@@ -150,7 +150,7 @@ func (s *Socket) Interrupt() {
 // CloseWrite ends the stream in one direction.
 func (s *Socket) CloseWrite() { unix.Shutdown(s.fd, unix.SHUT_WR) }
 
-// Abandon has Release reset the connection, so that the kernel sends nothing more of it.
+// Abandon has Release, or the end of the process, reset the connection, so that the kernel sends nothing more of it.
 func (s *Socket) Abandon() {
 	_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }

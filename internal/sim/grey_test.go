@@ -216,3 +216,24 @@ func TestHungDiskIsSentNoSnapshot(t *testing.T) {
 		c.expect(!strings.Contains(strings.ToLower(story.String()), "install"), "a snapshot was sent to a hung disk")
 	})
 }
+
+// n1 goes deaf, and steps down for that before it has seen its links jam. Its queues are still full of heartbeats.
+func TestLeaderThatStepsDownLeavesNoQueueBehind(t *testing.T) {
+	for _, rate := range []int{1000, 2000, 3000} {
+		scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
+			c.wait(2 * sec)
+			for _, peer := range c.allBut(c.n1) {
+				c.link(c.n1, peer).bytesPerSecond = rate
+			}
+			watches, stop := c.anyWrite(1)
+			c.wait(600 * ms)
+			c.cut(c.allBut(c.n1), []*machine{c.n1})
+			c.wait(8 * sec)
+			stop()
+			for g, w := range watches {
+				c.expect(w.longest < 5*sec, "group %d acknowledged no write for %v", g, w.longest)
+			}
+			c.n1.kill()
+		})
+	}
+}

@@ -155,15 +155,24 @@ func (m *machine) kill() {
 	if m.process != nil {
 		m.process = nil
 		m.mark("killed")
+		m.abandonQueues()
 		for _, peer := range m.sim.machines {
 			m.sim.hangUp(m, peer)
 		}
 	}
 }
 
+// abandonQueues ends what had yet to leave the machine: a node has its kernel reset its streams.
+func (m *machine) abandonQueues() {
+	for _, peer := range m.sim.machines {
+		m.sim.link(m, peer).abandon()
+	}
+}
+
 // reboot cuts the power. Nobody is told, and a witness that survives is of another boot.
 func (m *machine) reboot() {
 	m.mark("lost power")
+	m.abandonQueues()
 	m.process, m.knocking = nil, false
 	m.boots++
 	m.fs.losePower(m.fs.root, oneOf(m.sim.dice, 0, 0, 0.5, 0.9))

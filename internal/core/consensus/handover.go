@@ -17,15 +17,13 @@ func (r *Replica) GiveWay() bool {
 	return r.Serving() && r.handOver(true)
 }
 
-// ResignIfJammed ends a leadership that has no quorum but over jammed links, and
-// reports whether it did. A hand-over would be stuck in the same queues.
-func (r *Replica) ResignIfJammed() bool {
+// ResignIfJammed ends a leadership that has no quorum but over jammed links.
+// A hand-over would be stuck in the same queues.
+func (r *Replica) ResignIfJammed() {
 	jammed := func(f follower) bool { return f.votes && r.host.Health(f.id.Node()).Jammed }
-	if r.lead == nil || !slices.ContainsFunc(r.lead.followers, jammed) || !r.outdone(electionTicks) {
-		return false
+	if r.lead != nil && slices.ContainsFunc(r.lead.followers, jammed) && r.outdone(electionTicks) {
+		r.resign()
 	}
-	r.resign()
-	return true
 }
 
 // resign ends a leadership without a word to anyone.

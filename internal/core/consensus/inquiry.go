@@ -45,6 +45,9 @@ func (r *Replica) tickInquiry() {
 
 func (r *Replica) onAsk(m *Message) {
 	r.process()
+	if m.From == r.leader {
+		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
+	}
 	r.send(Message{Kind: Report, To: m.From, Term: r.term, Config: r.config, Leader: r.leader})
 	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
 		r.proposeChange(change)

@@ -16,9 +16,6 @@ func (r *Replica) onVoteRequest(m *Message) {
 	if m.Kind == Vote && m.Term == r.term && m.From == r.vote {
 		return
 	}
-	if m.From == r.leader && m.Term > r.term {
-		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
-	}
 	r.show(m)
 }
 

@@ -79,14 +79,21 @@ type Monitor struct {
 // recent is the last few samples of a delay. Even the best of them is slow only if the delay lasts.
 type recent struct {
 	samples [8]time.Duration
-	next    int
+	count   int
 }
 
 func (r *recent) add(sample time.Duration) {
-	r.samples[r.next], r.next = sample, (r.next+1)%len(r.samples)
+	r.samples[r.count%len(r.samples)] = sample
+	r.count++
 }
 
+// best is 0 until there are enough.
 func (r *recent) best() time.Duration { return slices.Min(r.samples[:]) }
+
+// bestSoFar is for others to compare themselves with: a node that has just started is not the quickest.
+func (r *recent) bestSoFar() time.Duration {
+	return slices.Min(r.samples[:max(1, min(r.count, len(r.samples)))])
+}
 
 // Synced notes how long a sync took.
 func (m *Monitor) Synced(took time.Duration) { m.syncs.add(took) }

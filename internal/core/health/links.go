@@ -95,6 +95,7 @@ func (l *links) SetPeers(neighbours, cell []placement.NodeID) {
 func (m *Monitor) ReportTo(node placement.NodeID, now time.Duration) Report {
 	p := m.peer(node)
 	r := Report{fit: m.Unfit() == "", welcome: m.welcome(), strain: m.strain, delays: m.delays, hearsYou: p.heard(), full: m.full, hung: m.hung, sent: now}
+	r.delays[disk] = max(r.delays[disk], m.syncs.bestSoFar())
 	if p.sent != 0 {
 		r.echo = p.sent + now - p.heardAt
 	}
