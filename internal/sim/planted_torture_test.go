@@ -36,6 +36,8 @@ func TestTortureCatchesPlantedBugs(t *testing.T) {
 			plan := torture.Plan{Seed: 1, Faults: faults, Load: torture.DefaultLoad()}
 			plan.Cluster.Binary, plan.Cluster.Dir, plan.Cluster.Flags = binary, t.TempDir(), strings.Fields(tc.flags)
 			plan.Load.Party = 4
+			// Or the checker might end the run before the probe that is being measured has seen the bug.
+			plan.CheckAfterwards = tc.promise != "one instant"
 			report, err := torture.Run(t.Context(), plan)
 			if err != nil {
 				t.Fatal(err)
