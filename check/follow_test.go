@@ -214,3 +214,15 @@ func TestLongValuesAreStillKnownOnceAStreamIsNoLongerShort(t *testing.T) {
 		t.Errorf("%v\n%s", err, result)
 	}
 }
+
+func TestAPartyExpiresAfterOneOfItsSeatsHasLeftIt(t *testing.T) {
+	ops := []history.Op{
+		{Kind: history.Set, Keys: []string{"a", "b"}, Values: []string{"x", "x"}, TTL: 1, Call: 0, Return: 0, Outcome: history.OK},
+		{Kind: history.Del, Keys: []string{"b"}, Call: 2, Return: 2, Outcome: history.OK},
+		{Kind: history.Get, Keys: []string{"a"}, Saw: []history.Value{{}}, Call: 4, Return: 4, Outcome: history.OK},
+	}
+	inMilliseconds(ops)
+	if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1), check.Options{}, 0); result.Verdict != check.Valid {
+		t.Errorf("%v\n%s", err, result)
+	}
+}

@@ -134,6 +134,9 @@ func (s *windowSolver) replay(answer search.Answer) error {
 	}
 	r := replay.New(s.records, func(name string) replay.Key {
 		k := s.local[name]
+		if k == nil { // it was once on a lease with a key of the window, and has left it
+			return replay.Key{}
+		}
 		if k.unknown {
 			return replay.Key{Value: answer.Chosen[name], Since: &k.since}
 		}
