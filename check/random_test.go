@@ -186,13 +186,14 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 // eachSeed runs a test on all cores. The test reports whether its history was invalid.
 func eachSeed(t *testing.T, count uint64, test func(seed uint64) (invalid bool, err error)) {
 	count = cmp.Or(*historyCount, count)
-	var next, invalid atomic.Uint64
+	var next, invalid, failures atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < count && !t.Failed(); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < count && failures.Load() < 10; i = next.Add(1) - 1 {
 				bad, err := test(*firstSeed + i)
 				if err != nil {
+					failures.Add(1)
 					t.Errorf("-seed %d: %v", *firstSeed+i, err)
 				}
 				if bad {

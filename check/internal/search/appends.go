@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -56,10 +57,29 @@ func (p *Problem) resolveAppends() {
 		}
 	}
 	for i := range p.cells {
-		if c := &p.cells[i]; c.effect == extend && !matters[i] {
+		if c := &p.cells[i]; c.effect == extend && !matters[i] && !p.keys[c.key].added {
 			c.effect, c.put = put, p.keys[c.key].junk()
 		}
 	}
+}
+
+// extended returns what an append makes of v.
+func (p *Problem) extended(c *cell, v int32) int32 {
+	k := &p.keys[c.key]
+	if next, matters := p.extensions[extension{v, c.put}]; matters {
+		return next
+	} else if !k.added || v == k.junk() {
+		return k.junk()
+	}
+	// Any result may matter if it is a number, or can become one.
+	text := p.spelled[v]
+	if p.values[v].numeric {
+		text = strconv.FormatInt(p.values[v].number, 10)
+	}
+	text += p.operands[c.put].suffix
+	next := p.valueID(c.key, history.Some(text))
+	p.spelled[next] = text
+	return next
 }
 
 // swap turns an append into a required swap, if it tests for nothing else.
@@ -104,7 +124,7 @@ func (p *Problem) listMakers() map[int32][]maker {
 		return nil
 	}
 	texts, makers := p.spellings(), map[int32][]maker{}
-	p.extensions = map[extension]int32{}
+	p.extensions, p.spelled = map[extension]int32{}, texts
 	for ; len(work) > 0; work = work[1:] {
 		v := work[0]
 		text, present := texts[v]

@@ -73,6 +73,7 @@ type Problem struct {
 	operands   []operand
 	operandIDs map[operand]int32
 	extensions map[extension]int32 // the values that appends can make and that matter
+	spelled    map[int32]string    // the texts of values, if anything is appended
 
 	narrowed      bool // the latest round of narrowing learned something
 	contradiction *Clue

@@ -218,7 +218,9 @@ func (s *state) result(c *cell) int32 {
 	case c.effect == put:
 		return k.junk()
 	case c.effect == extend:
-		return cmp.Or(s.extensions[extension{v, c.put}], k.junk())
+		next := s.extended(c, v)
+		s.waiting.grow(len(s.values))
+		return next
 	}
 	sum := s.numberID(c.key, s.values[v].number+s.operands[c.put].by)
 	s.waiting.grow(len(s.values))
