@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
 	"github.com/harrowgate/tappet/check/internal/synth"
+	"github.com/harrowgate/tappet/history"
 )
 
 var shapeSeeds = flag.Uint64("seeds", 100, "how many histories of each hard shape to check")
@@ -42,6 +44,14 @@ var hardShapes = []struct {
 		}
 		return s
 	}},
+	{"several-keys-100-clients", func(_ *rand.Rand, faulty bool) synth.Shape {
+		s := synth.SeveralKeys()
+		s.Ops, s.Clients = 100_000, 100
+		if faulty {
+			s.Stale = 0.0001
+		}
+		return s
+	}},
 	{"stock", func(_ *rand.Rand, faulty bool) synth.Shape {
 		s := synth.Stock()
 		s.Ops, s.Clients, s.Unknown = 100_000, 200, 0.05
@@ -53,7 +63,8 @@ var hardShapes = []struct {
 }
 
 func TestHardShapesEndInAVerdict(t *testing.T) {
-	five, stock := synth.FiveValues(), synth.Stock()
+	five, stock, several := synth.FiveValues(), synth.Stock(), synth.SeveralKeys()
+	several.Ops, several.Clients = 5000, 200
 	five.Ops, five.Clients, five.Unknown = 10_000, 5, 0.01
 	stock.Ops, stock.Clients, stock.Unknown = 20_000, 200, 0.05
 	excused, inexcusable := five, five
@@ -61,7 +72,10 @@ func TestHardShapesEndInAVerdict(t *testing.T) {
 	for name, c := range map[string]struct {
 		synth.Shape
 		want check.Verdict
-	}{"stock": {stock, check.Valid}, "excused": {excused, check.Valid}, "inexcusable": {inexcusable, check.Invalid}} {
+	}{
+		"stock": {stock, check.Valid}, "several keys": {several, check.Valid},
+		"excused": {excused, check.Valid}, "inexcusable": {inexcusable, check.Invalid},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if result, err := check.Ops(t.Context(), c.History(), check.Options{}); result.Verdict != c.want {
@@ -81,9 +95,17 @@ func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 	var found atomic.Uint64
 	eachSeed(t, 5000, func(seed uint64) (bool, error) {
 		r := rand.New(rand.NewPCG(seed, 4))
-		s := oneOf(r, synth.FiveValues(), synth.Stock())
+		s := oneOf(r, synth.FiveValues(), synth.Stock(), synth.SeveralKeys())
 		s.Seed, s.Ops, s.Clients, s.Unknown, s.Stale = seed, 8+r.IntN(8), 1+r.IntN(5), 0.2, 0.5
 		ops := s.History()
+		for i := range ops { // the oracle has three keys
+			for op, k := &ops[i], len(ops[i].Keys)-1; k >= 0; k-- {
+				if op.Keys[k] > "c" {
+					op.Keys, op.Values, op.Saw = without(op.Keys, k), without(op.Values, k), without(op.Saw, k)
+				}
+			}
+		}
+		ops = slices.DeleteFunc(ops, func(op history.Op) bool { return len(op.Keys) == 0 })
 		problem := search.New(search.Config{}, 0, 0)
 		for i := range ops {
 			problem.Add(i, &ops[i], search.Required)
@@ -106,6 +128,10 @@ func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 	if found.Load() == 0 {
 		t.Error("no proof went by prices")
 	}
+}
+
+func without[T any](list []T, i int) []T {
+	return slices.Delete(list, min(i, len(list)), min(i+1, len(list)))
 }
 
 // BenchmarkHardShapes counts the histories that are decided in ten seconds. With -v it names the rest.

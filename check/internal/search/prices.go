@@ -15,7 +15,11 @@ import (
 const startingPrice = 1000
 
 // haggle returns OutOfEffort if the rounds run out.
-func (s *searcher) haggle(ctx context.Context, w *sweep, rounds int) Outcome {
+func (s *searcher) haggle(ctx context.Context, rounds int) Outcome {
+	w := newSweep(s.state)
+	if w == nil {
+		return OutOfEffort
+	}
 	for i := range w.kinds {
 		k := &w.kinds[i]
 		if k.price = startingPrice; k.test != anything {

@@ -12,7 +12,10 @@
 //	suggest.go       the first move to try: only speed depends on it
 //	alternatives.go  every other move that could matter: completeness depends on it
 //	search.go        backtracking
+//	decide.go        what else to try when that gets nowhere:
 //	sweep.go         for a few values that repeat, every state at once; prices.go steers it
+//	precede.go       for several keys, shorter intervals yet
+//	repair.go        and then mending a line.go of operations that is nearly an order
 //	stock.go         for a count that goes up and down, a walk that takes detours in the past
 package search
 

@@ -46,7 +46,7 @@ func Stock() Shape {
 func SeveralKeys() Shape {
 	return Shape{draw: func(r *rand.Rand, serial int) (op history.Op) {
 		for _, key := range r.Perm(8)[:1+r.IntN(4)] {
-			op.Keys = append(op.Keys, strconv.Itoa(key))
+			op.Keys = append(op.Keys, string(rune('a'+key)))
 		}
 		switch dice := r.IntN(10); {
 		case dice < 7:
