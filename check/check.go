@@ -12,6 +12,7 @@
 //	find.go    where to look for such a window
 //	refute.go  what a window assumes of the rest of the history; blur.go loosens that further
 //	core.go    shrink the window to a core; quote.go picks what to show with it
+//	stuck.go   what to say when there is neither
 //	follow.go  the same for a stream, a window at a time
 package check
 
@@ -201,12 +202,13 @@ func (c *checker) pass(ctx context.Context, groups []*group, limits search.Limit
 func (c *checker) describe(ctx context.Context, unsettled []*group) (list []Unfinished) {
 	at := map[string]int{}
 	for _, g := range unsettled {
-		reason := cmp.Or(g.gaveUp, whyEnded(ctx), "the search found neither an order nor a contradiction in "+patience.String()+"; a longer time limit may help")
+		reason := cmp.Or(g.gaveUp, whyEnded(ctx), "the search found neither an order nor a contradiction in "+patience.String())
 		if _, listed := at[reason]; !listed {
 			at[reason] = len(list)
 			list = append(list, Unfinished{Reason: reason})
 		}
 		g.reason = at[reason]
+		list[g.reason].Stuck = cmp.Or(list[g.reason].Stuck, g.stuck)
 	}
 	for name, g := range c.spool.keysOf(unsettled) {
 		list[g.reason].Keys = append(list[g.reason].Keys, name)

@@ -136,7 +136,7 @@ func TestALimitGivesInconclusive(t *testing.T) {
 		}}, "the check was interrupted"},
 	} {
 		result, err := check.Ops(c.ctx, append(pigeonholes("hard"), easy...), c.options)
-		if err != nil || result.Verdict != check.Inconclusive || !strings.HasSuffix(result.String(), `1 key ("hard"): `+c.reason) {
+		if err != nil || result.Verdict != check.Inconclusive || !strings.Contains(result.String(), `1 key ("hard"): `+c.reason) {
 			t.Errorf("want %q: %v\n%s", c.reason, err, result)
 		}
 	}
@@ -145,6 +145,15 @@ func TestALimitGivesInconclusive(t *testing.T) {
 	}
 	if result, err := check.Ops(interrupted, easy, check.Options{}); err != nil || result.Verdict != check.Inconclusive {
 		t.Errorf("interrupted before the start: %v\n%s", err, result)
+	}
+}
+
+func TestGivingUpSaysWhereAndWhatWouldHelp(t *testing.T) {
+	result, err := check.Ops(t.Context(), pigeonholes("hard"), check.Options{MemoryBytesMax: 1 << 20})
+	for _, want := range []string{"line 121, with 1 operation in flight and 40 unanswered writes", "each value only once", "--unknown-within"} {
+		if !strings.Contains(result.String(), want) {
+			t.Errorf("want %q: %v\n%s", want, err, result)
+		}
 	}
 }
 

@@ -83,6 +83,7 @@ type Result struct {
 type Unfinished struct {
 	Reason string   `json:"reason"`
 	Keys   []string `json:"keys,omitempty"`
+	Stuck  *Stuck   `json:"stuck,omitempty"` // on one of them
 }
 
 // A Quote is an operation and where it stands in the input.

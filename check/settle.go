@@ -47,9 +47,10 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	case answer.Outcome == search.Impossible:
 		r.takeAll(nil)
 	case answer.Outcome == search.OutOfMemory:
-		g.gaveUp = "the search reached the memory limit"
+		g.gaveUp, g.stuck = "the search reached the memory limit", r.diagnose(answer.Clue)
 		return nil
 	default:
+		g.stuck = r.diagnose(answer.Clue)
 		return nil
 	}
 	if err := c.prove(ctx, r, shrinkTime(ctx)); err != nil {

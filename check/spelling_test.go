@@ -179,6 +179,8 @@ func TestJepsensOtherWorkloads(t *testing.T) {
 	checkSpellings(t, []spelling{
 		{"a counter", ednOp("read", "nil", "0") + same("add", "3") + same("add", "-5") + ednOp("read", "nil", "-2"), "valid"},
 		{"a counter that loses", same("add", "3") + same("add", "-5") + ednOp("read", "nil", "3"), "invalid"},
+		{"a counter that is not there yet", ednOp("read", "nil", "nil") + same("add", "3"), "valid"},
+		{"a read of a text", same("put", `"1"`) + ednOp("read", "nil", `"1"`), "has no :read"},
 		{"a set", same("add", "3") + ednOp("read", "nil", "#{3}"), "a collection"},
 		{"a counter that is written", same("add", "3") + same("write", "3"), "earlier events are for a counter"},
 		{"a mutex", same("acquire", "nil") + same("release", "nil") + same("acquire", "nil"), "valid"},

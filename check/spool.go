@@ -59,7 +59,8 @@ type group struct {
 	records *records // while loaded
 	valid   bool
 	gaveUp  string // why more effort would not help
-	reason  int    // in Result.Unfinished
+	stuck   *Stuck
+	reason  int // in Result.Unfinished
 }
 
 // memoryBytes estimates what settling the group takes.

@@ -47,6 +47,11 @@ func (r Result) summary() string {
 			fmt.Fprintf(&b, "%s (%s): ", explain.Plural(len(u.Keys), "key"), explain.List(explain.Each(u.Keys, strconv.Quote)))
 		}
 		b.WriteString(u.Reason)
+		if s := u.Stuck; s != nil {
+			fmt.Fprintf(&b, "\n  It got no further than line %d, with %s in flight and %s behind it.",
+				s.Line, explain.Plural(s.InFlight, "operation"), explain.Plural(s.Unanswered, "unanswered write"))
+			fmt.Fprintf(&b, "\n  What would help: %s.", strings.Join(s.Advice, "; "))
+		}
 	}
 	if r.ValidUpTo != nil {
 		fmt.Fprintf(&b, "\n  It is valid up to %s.", explain.Elapsed(*r.ValidUpTo))

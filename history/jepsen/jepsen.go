@@ -35,6 +35,11 @@ func Parse(name, text string) (History, error) {
 		return History{}, &history.Error{File: name, Line: p.line, Err: err}
 	}
 	p.Initial = initials[p.family]
+	for _, op := range p.Ops {
+		if p.family == "counter" && len(op.Saw) > 0 && !op.Saw[0].Present {
+			op.Saw[0] = p.Initial // many stores have no counter until the first :add
+		}
+	}
 	return p.History, nil
 }
 

@@ -27,7 +27,10 @@ var families = map[edn.Keyword]string{
 var initials = map[string]history.Value{"counter": history.Some("0"), "text": history.Some("")}
 
 // A workload remembers what a history is of, and how it names its keys. Neither may change.
-type workload struct{ family, naming string }
+type workload struct {
+	family, naming string
+	reads          bool
+}
 
 // translate returns what an :invoke or an :ok asks for, and what it saw.
 func (w *workload) translate(e event) (history.Op, error) {
@@ -40,12 +43,16 @@ func (w *workload) translate(e event) (history.Op, error) {
 	family, known := families[f]
 	switch {
 	case f == "read":
+		w.reads = true
 	case !known:
 		return history.Op{}, fmt.Errorf(":f is %v, but must be :read, :write, :cas, :add, :acquire, :release, :get, :put, :append or :txn", e["f"])
 	case w.family != "" && w.family != family:
 		return history.Op{}, fmt.Errorf("%s is for a %s, but earlier events are for a %s", f, family, w.family)
 	default:
 		w.family = family
+	}
+	if w.reads && !slices.Contains([]string{"", "register", "counter"}, w.family) {
+		return history.Op{}, fmt.Errorf("a %s has no :read", w.family)
 	}
 	key, value, err := w.splitKey(e, f)
 	if err != nil {

@@ -148,6 +148,8 @@ func (k *key) extend(to []value, v value, suffix string) []value {
 		return append(to, k.valueOf(history.Some(k.texts[v.lo]+suffix)))
 	case v.single():
 		return append(to, k.valueOf(history.Some(strconv.FormatInt(v.lo, 10)+suffix)))
+	case suffix == "" && v.kind != anything:
+		return append(to, v)
 	}
 	to = append(to, value{kind: unnamed})
 	for i, text := range k.texts {
