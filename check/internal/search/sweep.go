@@ -25,10 +25,14 @@ type sweep struct {
 	budget  int
 	next    []sweepState
 	rivals  map[rivalry][]int32 // indexes in next
+	crowded bool // there were too many states
 	current int32               // the event
 }
 
-const sweptValuesMax = 32
+const (
+	sweptValuesMax = 32
+	sweptStatesMax = 1 << 12 // at one time; about 20 clients have more
+)
 
 // A sweepEvent opens or closes an operation, or adds to the supply of a kind.
 type sweepEvent struct {
@@ -118,7 +122,7 @@ func (w *sweep) kindOf(c *cell) int32 {
 }
 
 // run returns the cheapest of the last states, and whether that was at the end. It returns nil if
-// the context ends.
+// the context ends, or there are too many.
 func (w *sweep) run(ctx context.Context, strict bool) (_ *sweepState, finished bool) {
 	w.strict, w.budget, w.reads, w.writes, w.optionals = strict, 0, 0, 0, 0
 	w.passes, w.supply = make([]uint64, len(w.values)), make([]uint16, len(w.kinds))
@@ -146,7 +150,9 @@ func (w *sweep) run(ctx context.Context, strict bool) (_ *sweepState, finished b
 			w.open(e, states)
 		default:
 			after := w.close(e, states)
-			if len(after) == 0 {
+			if w.crowded {
+				return nil, false
+			} else if len(after) == 0 {
 				return cheapest(), false
 			}
 			states = append(states[:0], after...)
@@ -185,6 +191,9 @@ func (w *sweep) close(e sweepEvent, states []sweepState) []sweepState {
 		w.add(st, nil, bit)
 	}
 	for i := 0; i < len(w.next); i++ {
+		if w.crowded = len(w.next) > sweptStatesMax; w.crowded {
+			return nil
+		}
 		if st := w.next[i]; !st.dead && st.done&bit == 0 {
 			w.expand(st, bit)
 		}
