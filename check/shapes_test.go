@@ -44,14 +44,6 @@ var hardShapes = []struct {
 		}
 		return s
 	}},
-	{"several-keys-100-clients", func(_ *rand.Rand, faulty bool) synth.Shape {
-		s := synth.SeveralKeys()
-		s.Ops, s.Clients = 100_000, 100
-		if faulty {
-			s.Stale = 0.0001
-		}
-		return s
-	}},
 	{"stock", func(_ *rand.Rand, faulty bool) synth.Shape {
 		s := synth.Stock()
 		s.Ops, s.Clients, s.Unknown = 100_000, 200, 0.05

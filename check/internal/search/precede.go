@@ -26,7 +26,7 @@ type band [bandWords]uint64
 
 const (
 	bandWords           = 12
-	precedenceRoundsMax = 6
+	precedenceRoundsMax = 4
 )
 
 func bandStart(rank int32) int32 { return rank/64 - bandWords/2 }

@@ -19,12 +19,14 @@ type repair struct {
 }
 
 const (
-	mendedAtOnce = 30  // failing tests
-	weightMax    = 80  // at which a stretch is first melted
-	meltedReach  = 100 // operations either way
-	meltSweeps   = 10
-	meltHeat     = 1.2
-	frozenHeat   = 0.15
+	mendedAtOnce   = 30  // failing tests
+	weightMax      = 60  // at which the stretch around a test is melted
+	meltedReach    = 100 // operations either way, the first time
+	meltedGrowth   = 60
+	meltedReachMax = 460
+	meltSweeps     = 10
+	meltHeat       = 1.2
+	frozenHeat     = 0.15
 )
 
 // repaired returns the writes in order. Or else it gives up at the time of a test that it could not
@@ -108,8 +110,8 @@ func (r *repair) mend(ci int32) bool {
 	if r.fails(ci) {
 		r.weight[ci]++
 	}
-	if r.weight[ci] > weightMax+weightMax/2*r.melts[c.op] {
-		r.melt(slices.Clone(r.around(c.op, meltedReach)), meltSweeps*int(1+r.melts[c.op]))
+	if r.weight[ci] > weightMax {
+		r.melt(c.op)
 	}
 	return !r.fails(ci)
 }
@@ -152,16 +154,22 @@ func (r *repair) cheapest(costs []int32) int {
 	}
 }
 
-// melt forgets a stretch's weights, and anneals it: costs count for little at first, and then for more.
-func (r *repair) melt(stretch []lineEntry, sweeps int) {
+// melt forgets the weights around an operation, and anneals that stretch: costs count for little at
+// first, and then for more. Each time it takes a longer one, since what is wrong may lie far away.
+func (r *repair) melt(id int32) {
+	const ownWeight = 5 // or the cheapest way out would be to leave this one failing
+	stretch := slices.Clone(r.around(id, min(meltedReach+meltedGrowth*int(r.melts[id]), meltedReachMax)))
 	for _, e := range stretch {
 		r.melts[e.op]++
 		for ci := e.first; ci < e.end; ci++ {
 			r.weight[ci] = 1
 		}
 	}
-	for sweep := range sweeps {
-		heat := meltHeat - (meltHeat-frozenHeat)*float64(sweep)/float64(sweeps)
+	for ci := r.ops[id].first; ci < r.ops[id].end; ci++ {
+		r.weight[ci] = ownWeight
+	}
+	for sweep := range meltSweeps {
+		heat := meltHeat - (meltHeat-frozenHeat)*float64(sweep)/meltSweeps
 		var odds [16]float64 // by cost above the least
 		for i := range odds {
 			odds[i] = math.Exp(-float64(i) / heat)

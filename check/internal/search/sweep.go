@@ -25,7 +25,7 @@ type sweep struct {
 	budget  int
 	next    []sweepState
 	rivals  map[rivalry][]int32 // indexes in next
-	crowded bool // there were too many states
+	crowded bool                // there were too many states
 	current int32               // the event
 }
 
