@@ -48,6 +48,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-search.md](checker-search.md) | how the checker searches |
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
 | [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
+| [checker-shapes.md](checker-shapes.md) | repeated values, counts that go down, and deletes of several keys |
+| [checker-live.md](checker-live.md) | checking a stream in bounded memory |
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |

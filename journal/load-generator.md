@@ -19,7 +19,7 @@ collection and first page faults. This one does almost nothing during a run:
 
 - The schedule is one table of 40-byte rows with no pointers, filled in before the start. A request
   writes its times and outcome into its row. Percentiles, the audit and the history are worked out
-  from the table afterwards, so no history is written to the disk that the servers are syncing.
+  from the table, so no history is written to the disk that the servers are syncing.
   The price is memory: 3.7 GB for ten minutes of the peak.
 - All keys are slices of one string. A value is derived from its row's number, so a read is checked
   to the last byte and then kept as four bytes.
