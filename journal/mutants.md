@@ -26,13 +26,13 @@ A mutant is counted under the first test that kills it, and unit tests go first.
 
 | | Before | After |
 |---|---|---|
-| Mutants | 1,472 | 1,580 |
-| Killed by a unit test | 234 | 1,349 |
-| by a scenario | 750 | 130 |
+| Mutants | 1,472 | 1,596 |
+| Killed by a unit test | 234 | 1,360 |
+| by a scenario | 750 | 134 |
 | only by a seed | 51 | 0 |
 | by looping for ever | 20 | 17 |
-| Survived | 417 | 84, each [with its reason](../internal/mutate/harmless.txt) |
-| Minutes | 10 | 7 |
+| Survived | 417 | 85, each [with its reason](../internal/mutate/harmless.txt) |
+| Minutes | 10 | 8 |
 
 ## What the survivors taught
 
