@@ -24,6 +24,10 @@ func (s *windowSolver) sureSteps() int {
 	if s.result.Ops <= s.shortOps {
 		return 0
 	}
+	for i := range s.scratch {
+		k := &s.scratch[i]
+		k.pinned, k.pinCall, k.writeCall = false, math.MinInt64, math.MaxInt64
+	}
 	// Whatever overlaps an operation that is not due may have to make way for it.
 	cut := s.unread
 	for _, o := range s.ops {

@@ -21,10 +21,8 @@ func shrinkTime(ctx context.Context) time.Duration {
 // countedShrinkTime is short, since a count cannot show that an operation is needed.
 const countedShrinkTime = time.Second
 
-const confirmTimeMax = time.Minute
-
-// prove shrinks a refutation, and returns nil if a search that shares nothing with the first agrees.
-func (c *checker) prove(ctx context.Context, r *refutation, budget time.Duration) error {
+// prove shrinks a refutation for up to budget, and returns nil if a search that shares nothing with the first agrees.
+func (c *checker) prove(ctx context.Context, r *refutation, budget, confirmTime time.Duration) error {
 	if r.prices != nil {
 		budget = min(budget, countedShrinkTime)
 	}
@@ -33,7 +31,7 @@ func (c *checker) prove(ctx context.Context, r *refutation, budget time.Duration
 	r.minimal = c.shrink(shrinking, r)
 
 	// What was found just before the end is worth one more second.
-	confirming, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmTimeMax)
+	confirming, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmTime)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
 	claim := confirm.Claim{

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/check/internal/replay"
@@ -53,7 +54,7 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 		g.stuck = r.diagnose(answer.Clue)
 		return nil
 	}
-	if err := c.prove(ctx, r, shrinkTime(ctx)); err != nil {
+	if err := c.prove(ctx, r, shrinkTime(ctx), time.Minute); err != nil {
 		g.gaveUp = fmt.Sprintf("the search found no order for %s, but that is not confirmed: %v", r.lines(), err)
 		return nil
 	}

@@ -60,6 +60,9 @@ func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, err
 		}
 	}()
 	s.load(w)
+	if s.isPlain() && s.replay(search.Answer{Order: s.asRead}) == nil {
+		return nil, nil
+	}
 	limits := search.Limits{Effort: firstEffort, MemoryBytes: s.MemoryBytesMax / 16}
 	for ; ; limits.Effort *= effortGrowth {
 		answer := s.problem().Solve(ctx, limits)
@@ -97,8 +100,22 @@ func (s *windowSolver) load(w window) {
 	s.scratch = slices.Grow(s.scratch[:0], len(w.keys))[:len(w.keys)]
 	for i, key := range w.keys {
 		k := &s.scratch[i]
-		*k = windowKey{liveKey: &s.live[key], number: key, pinCall: math.MinInt64, writeCall: math.MaxInt64, committed: k.committed[:0]}
+		*k = windowKey{liveKey: &s.live[key], number: key, committed: k.committed[:0]}
 		s.local[s.names[key]] = k
+	}
+}
+
+// isPlain reports whether the order of the lines is worth trying before a search. Most windows are one
+// or two operations on one key.
+func (s *windowSolver) isPlain() bool {
+	const opsMax = 4
+	return len(s.ops) <= opsMax &&
+		!slices.ContainsFunc(s.ops, func(o *pendingOp) bool { return !s.isDue(o) }) &&
+		!slices.ContainsFunc(s.scratch, func(k windowKey) bool { return k.unknown })
+}
+
+func (s *windowSolver) asRead(yield func(int, string) bool) {
+	for i := 0; i < len(s.ops) && yield(i, ""); i++ {
 	}
 }
 
@@ -123,7 +140,7 @@ func (s *windowSolver) problem() *search.Problem {
 	return problem
 }
 
-// replay verifies an order, and commits its beginning.
+// replay verifies an order, and commits its beginning. If the order is wrong, it changes nothing.
 func (s *windowSolver) replay(answer search.Answer) error {
 	s.order = s.order[:0]
 	for i, key := range answer.Order {
@@ -187,7 +204,8 @@ func (f *follower) dueBy() int64 {
 
 // refute looks for a core among the window and all that its keys remember.
 func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits search.Limits) *refutation {
-	const shrinkTime = 500 * time.Millisecond // a fault is to be reported within two seconds
+	// A fault is to be reported within two seconds, and the stream does not wait.
+	const shrinkTime, confirmTime = 500 * time.Millisecond, 3 * time.Second
 	all := &records{data: slices.Clone(s.records.data), starts: slices.Clone(s.records.starts), names: s.names}
 	for _, k := range s.scratch {
 		for record := range k.records() {
@@ -217,7 +235,7 @@ func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits sear
 			found = r.solve(ctx, r.core, keys, limits) == search.Impossible
 		}
 	}
-	if !found || s.prove(ctx, r, shrinkTime) != nil {
+	if !found || s.prove(ctx, r, shrinkTime, confirmTime) != nil {
 		return nil
 	}
 	return r
