@@ -181,11 +181,11 @@ func TestTheWitnessIsComparedWithTheEndOfTheLogAndWithItsStarts(t *testing.T) {
 		d.noteUnwitnessedStart(end{mark(n), mark(n + 1)})
 	}
 	for witnessed, want := range map[wal.Mark]recovery.Standing{
-		mark(100): recovery.Sound, mark(101): recovery.Sound,
+		mark(9100): recovery.Sound, mark(9101): recovery.Sound,
 		{}: recovery.Suspect, mark(3): recovery.Suspect, mark(startsMarksMax + 2): recovery.Suspect,
-		mark(2): recovery.Amnesiac, mark(99): recovery.Amnesiac, mark(102): recovery.Amnesiac, {Batch: 101, Sum: 2}: recovery.Amnesiac,
+		mark(2): recovery.Amnesiac, mark(9099): recovery.Amnesiac, mark(9102): recovery.Amnesiac, {Batch: 9101, Sum: 2}: recovery.Amnesiac,
 	} {
-		if got := d.standing(witnessed, end{mark(100), mark(101)}); got != want {
+		if got := d.standing(witnessed, end{mark(9100), mark(9101)}); got != want {
 			t.Errorf("%v: got %d, not %d", witnessed, got, want)
 		}
 	}

@@ -76,7 +76,7 @@ func (d *Disk) standing(witnessed wal.Mark, now end) recovery.Standing {
 // Without that it would only be doubted more, so errors are ignored.
 const (
 	startsFile     = "starts"
-	startsMarksMax = 64
+	startsMarksMax = 1024
 )
 
 func (d *Disk) unwitnessedStarts() (marks []wal.Mark) {

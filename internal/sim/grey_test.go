@@ -11,32 +11,9 @@ import (
 
 // Grey failures in combination, and what becomes of a node when they end.
 
-// anyWrite is keepWriting, but any acknowledged write counts, however slow.
+// anyWrite is keepWriting, but over 50 keys, and any acknowledged write counts, however slow.
 func (c stage) anyWrite(bytes int) (watches []watch, stop func()) {
-	watches, stopped := make([]watch, c.groups), false
-	for g := range watches {
-		w := &watches[g]
-		w.since = c.now
-		c.every(10*ms, func() {
-			if stopped {
-				return
-			}
-			w.longest = max(w.longest, c.now-w.since)
-			leader, _ := c.leader(g)
-			if leader == nil {
-				return
-			}
-			value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
-			call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, fmt.Sprint("k", c.calls%50))}, Values: []string{value}}, false)
-			call.ended = func() {
-				if call.Answered() {
-					w.since = c.now
-				}
-			}
-			c.try(leader, call)
-		})
-	}
-	return watches, func() { stopped = true }
+	return c.watchWrites(bytes, time.Hour, func() string { return fmt.Sprint("k", c.calls%50) })
 }
 
 func (c stage) servesFor(length time.Duration, bytes int) {

@@ -17,7 +17,10 @@ type watch struct{ since, longest time.Duration }
 
 // keepWriting sends each group a write of the size every 10 ms, wherever it is led, until stop is called.
 func (c stage) keepWriting(bytes int) (watches []watch, stop func()) {
-	const prompt = 300 * ms
+	return c.watchWrites(bytes, 300*ms, func() string { return "a" })
+}
+
+func (c stage) watchWrites(bytes int, prompt time.Duration, name func() string) (watches []watch, stop func()) {
 	watches, stopped := make([]watch, c.groups), false
 	for g := range watches {
 		w := &watches[g]
@@ -32,7 +35,7 @@ func (c stage) keepWriting(bytes int) (watches []watch, stop func()) {
 				return
 			}
 			value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
-			call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, "a")}, Values: []string{value}}, false)
+			call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, name())}, Values: []string{value}}, false)
 			call.ended = func() {
 				if call.Answered() && c.now-time.Duration(call.Call) < prompt {
 					w.since = c.now
