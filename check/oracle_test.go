@@ -136,12 +136,16 @@ func eventsOf(ops []history.Op) (events []event) {
 
 func filledWith(v history.Value) world { return world{values: [3]history.Value{v, v, v}} }
 
-// hasOrder is the verdict. Porcupine takes one start, so where there are many it cannot give it.
+// hasOrder is Porcupine's verdict. But Porcupine takes only one start, and about twice in a million it
+// does not finish; then the brute-force search stands in.
 func hasOrder(ops []history.Op, initial check.Initial) bool {
+	starts := []world{filledWith(initial.Value)}
 	if initial.Any {
-		return someOrder(everyStart(eventsOf(ops), [3]bool{}), withExpiries(eventsOf(ops)))
+		starts = everyStart(eventsOf(ops), [3]bool{})
+	} else if verdict := askPorcupine(ops, starts[0], 10*time.Second); verdict != porcupine.Unknown {
+		return verdict == porcupine.Ok
 	}
-	return askPorcupine(ops, filledWith(initial.Value), 0) == porcupine.Ok
+	return someOrder(starts, withExpiries(eventsOf(ops)))
 }
 
 // askPorcupine takes a timeout of 0 for none.
