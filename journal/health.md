@@ -36,6 +36,13 @@ cells of four or six with another node sick. A jam is now a property of a link, 
 Then 11 seeds in 25,000 stalled because a leader had stepped down for another reason first, or died, and its queue went on arriving. So a jammed link is
 reset whenever a leadership has just ended, and the kernel resets every stream when the process dies.
 
+Four seeds in 100,000 still stalled, each behind a node with bad links that knew it. Three rules were wrong:
+
+- An unfit node waited before it stood, by its own timer. One that has resigned starts that timer before its followers start theirs, so it won again
+  (seeds 2030088, 2072651). Now the voters wait too.
+- Giving way needed a successor with the whole log, which a leader that commits nothing never gets (2039427). It now resigns.
+- With leases, a leader that had never committed went on collecting promises, which put off its successor (2089551). Only one that serves asks for them unprompted.
+
 ## Not flapping
 
 Once it leads nothing, a congested node looks well. It used to rest 30 s after a shortage of CPU, and then take everything back.

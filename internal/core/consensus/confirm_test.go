@@ -93,3 +93,12 @@ func TestAPromiseYieldsToAHandOverAndIsMadeOnceARound(t *testing.T) {
 	r.now++
 	r.expect(!r.promised(), "a straggler renewed the promise")
 }
+
+func TestALeaderThatHasCommittedNothingAsksForNoPromises(t *testing.T) {
+	r := newRig(t, 3)
+	r.leases = true
+	r.stand()
+	r.hear(r.voteOf(2))
+	r.tick(2 * heartbeatTicks)
+	r.expect(r.Leads() && len(r.take(Confirm)) == 0, "it asked")
+}

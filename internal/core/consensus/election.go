@@ -14,7 +14,7 @@ import (
 const (
 	staggerTicks = 2  // between one follower's turn to stand and the next one's
 	retryTicks   = 15 // to twice this, between attempts
-	unfitTicks   = 25 // an unfit node stands only if nobody else has by then
+	unfitTicks   = 25 // an unfit node stands, and is listened to, only if nobody else has won by then
 )
 
 type election struct {
@@ -22,6 +22,7 @@ type election struct {
 	promisedRound Position      // the latest term and round that it was for
 	lastHeard     Position      // the latest term and tick of a leader
 	quietTicks    int           // since the leader was last heard
+	vacantTicks   int           // for which it has been free to vote
 	campaignIn    int           // ticks; counts down while there is no leader
 	candidacies   uint          // terms that it has stood in since it last knew a leader
 	withdrawn     bool          // from its latest attempt, in favour of a rival
@@ -41,6 +42,7 @@ func (r *Replica) tickElection() {
 	if r.promised() {
 		return
 	}
+	r.vacantTicks++
 	r.campaignIn--
 	if r.campaignIn <= 0 {
 		r.postponeCampaign()
@@ -139,7 +141,7 @@ func (r *Replica) setLeader(leader membership.ID) {
 		r.campaignIn = r.turnToStand()
 	}
 	if leader != 0 {
-		r.candidacies, r.quietTicks = 0, 0
+		r.candidacies, r.quietTicks, r.vacantTicks = 0, 0, 0
 	}
 	r.settledTerm = r.term
 }

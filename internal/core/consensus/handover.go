@@ -11,9 +11,13 @@ const (
 	lagEntriesMax     = 64  // a successor could have the whole log within moments
 )
 
-// GiveWay begins to pass the leadership on, and reports whether it could.
+// GiveWay begins to pass the leadership on, or ends it, and reports whether it could.
 func (r *Replica) GiveWay() bool {
 	r.process()
+	if r.Stalled() { // no successor would get the whole log
+		r.resign()
+		return true
+	}
 	return r.Serving() && r.handOver(true)
 }
 

@@ -178,7 +178,8 @@ func (r *Replica) tickLeader() {
 		r.resign()
 		return
 	}
-	if l.ticks%heartbeatTicks == 0 && (l.leases || l.wantedRound > r.Confirmed()) {
+	// One that cannot serve has no use for promises, which would only put off the next election.
+	if l.ticks%heartbeatTicks == 0 && (l.leases && r.Serving() || l.wantedRound > r.Confirmed()) {
 		r.startRound() // to renew the lease, or in case the last was lost
 	}
 	if l.successor != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {

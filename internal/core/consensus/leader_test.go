@@ -170,3 +170,11 @@ func TestAStalledLeaderJudgesSilenceByTheLengthOfItsStall(t *testing.T) {
 	r.beat(electionTicks+1, 2, 3)
 	r.expect(!r.Leads(), "a long stall made it wait for more than a timeout")
 }
+
+func TestAStalledLeaderGivesWayWithoutASuccessor(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.propose()
+	r.beat(2*stallTicks, 2, 3, 4, 5)
+	r.expect(r.Leads() && r.GiveWay() && !r.Leads(), "it holds on")
+}

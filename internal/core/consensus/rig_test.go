@@ -28,7 +28,8 @@ type rig struct {
 	draws                             uint64
 	leases, impatient, slowDisk, busy bool
 
-	hung []placement.NodeID // whose disks are known to take no writes
+	hung  []placement.NodeID // whose disks are known to take no writes
+	unfit placement.NodeID
 
 	records       [][]byte // one batch each
 	synced        uint64
@@ -62,7 +63,7 @@ func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
 func (r *rig) Health(node placement.NodeID) Health {
-	return Health{Linked: true, Stores: !slices.Contains(r.hung, node), Fit: true, Steady: true, Leases: r.leases}
+	return Health{Linked: true, Stores: !slices.Contains(r.hung, node), Fit: node != r.unfit, Steady: true, Leases: r.leases}
 }
 
 func (r *rig) Send(m *Message) { r.sent, r.said[m.String()] = append(r.sent, *m), true }

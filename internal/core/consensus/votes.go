@@ -12,6 +12,10 @@ func (r *Replica) onVoteRequest(m *Message) {
 	if r.promised() && !m.Transfer {
 		return
 	}
+	// The wait must be the voter's: a leader that has resigned begins its own before the others know.
+	if m.Kind == PreVote && !r.host.Health(m.From.Node()).Fit && r.vacantTicks < unfitTicks {
+		return
+	}
 	// R3. The library would grant the same ID again, though it may have forgotten that it has led this term.
 	if m.Kind == Vote && m.Term == r.term && m.From == r.vote {
 		return

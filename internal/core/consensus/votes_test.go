@@ -122,3 +122,22 @@ func TestAReplicaStandsInItsTurnUnlessAnElectionIsUnderWay(t *testing.T) {
 	r.hear(Message{Kind: Vote, From: 3, Term: 4, Transfer: true}) // whose log is too short
 	r.expect(r.preStand() == staggerTicks, "it waited for a candidate that it had refused")
 }
+
+func TestAnUnfitRivalIsHeardOnlyOnceTheOthersHaveHadTheirTurn(t *testing.T) {
+	r := newRig(t, 5)
+	r.unfit = 2
+	answers := func(kind, reply Kind, from membership.ID) bool {
+		r.hear(Message{Kind: kind, From: from, Term: r.term + 1, LogTerm: r.term, Index: 9})
+		return len(r.take(reply)) > 0
+	}
+	for range 2 {
+		r.follow(r.term + 1)
+		r.tick(electionTicks + unfitTicks - 1)
+		r.expect(!answers(PreVote, PreVoteReply, 2) && answers(PreVote, PreVoteReply, 3), "the fit did not come first")
+		r.tick(1)
+		r.expect(answers(PreVote, PreVoteReply, 2), "the unfit never come")
+	}
+	r.follow(r.term + 1)
+	r.Lost(2)
+	r.expect(answers(Vote, VoteReply, 2), "an election that is under way was held up")
+}
