@@ -181,6 +181,7 @@ func FuzzOp(f *testing.F) {
 		c := Command{Verb: verb, Keys: [][]byte{seat(0)}, Values: keys("1"), N: 5, Expiry: After, Token: tokenAt(today, 9)}
 		f.Add([]byte(c.Append(nil)))
 	}
+	f.Add([]byte((&Command{Verb: verbsEnd, Keys: [][]byte{seat(0)}}).Append(nil)))
 	f.Fuzz(func(t *testing.T, op []byte) {
 		s, r := holdSeats(2), new(Reply)
 		before := s.Digest()
@@ -188,7 +189,11 @@ func FuzzOp(f *testing.F) {
 			t.Fatal("a read changed the state")
 		}
 		if Op(op).newer() {
-			return
+			defer func() {
+				if recover() != errNewerWrite || s.Digest() != before {
+					t.Error("a later version's op was not refused untouched")
+				}
+			}()
 		}
 		if s.Apply(op, r); r.Err == Malformed && s.Digest() != before {
 			t.Fatal("a malformed op changed the state")

@@ -130,9 +130,13 @@ func heapBytes(t testing.TB) int {
 }
 
 func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
-	for name, attack := range map[string]string{
-		"unread replies":      strings.Repeat("GET big\r\n", 100),
-		"unfinished commands": "*2\r\n$4\r\nECHO\r\n$8000000\r\n" + strings.Repeat(bigValue, 7),
+	refused, dropped := func(s Stats) uint64 { return s.Failed }, func(s Stats) uint64 { return s.Dropped }
+	for name, tc := range map[string]struct {
+		attack  string
+		stopped func(Stats) uint64
+	}{
+		"unread replies":      {strings.Repeat("GET big\r\n", 100), refused},
+		"unfinished commands": {"*2\r\n$4\r\nECHO\r\n$8000000\r\n" + strings.Repeat(bigValue, 7), dropped},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Config{tick: time.Hour})
@@ -141,10 +145,10 @@ func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
 			innocent.expect("OK")
 			before := heapBytes(t)
 			for range 60 {
-				io.WriteString(r.dial(), attack)
+				io.WriteString(r.dial(), tc.attack)
 				innocent.play("PING -> PONG")
 			}
-			await(t, "some are dropped or refused", func() bool { return r.Stats().Dropped+r.Stats().Failed > 0 })
+			await(t, "some are stopped", func() bool { return tc.stopped(r.Stats()) > 0 })
 			if held := heapBytes(t) - before; held > nodeHeldBytesMax+nodeReplyBytesMax+32<<20 {
 				t.Errorf("they hold %d MiB", held>>20)
 			}
