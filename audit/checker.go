@@ -203,6 +203,9 @@ func malformed() {
 		strings.Replace(write, `"a"`, "\"\xff\"", 1) + strings.Replace(read, "null", "\"\xfe\"", 1),
 		strings.Replace(write, `"a"`, `"\ud800"`, 1) + strings.Replace(read, "null", `"\ud801"`, 1),
 		strings.Replace(write, `"a"`, `""`, 1) + read,
+		// A field that is unknown, repeated or meaningless, and a watermark that a later line belies.
+		strings.Replace(write, `"call"`, `"ttl":1,"call"`, 1), strings.Replace(write, `"call"`, `"call":0,"call"`, 1),
+		strings.Replace(write, `"call"`, `"by":2,"call"`, 1), write + `{"watermark":100}` + "\n" + read,
 		jepsen("1", "2"), jepsen("1", `"1"`), jepsen(":c1", "2"), jepsen(`"c1"`, "2"),
 	}
 	for _, edit := range [][2]string{
@@ -223,8 +226,10 @@ func malformed() {
 	for i, text := range files {
 		path := filepath.Join(scratch, fmt.Sprint("malformed-", i))
 		check(os.WriteFile(path, []byte(text), 0o644))
-		out, status := tappet("check", path)
-		wary.expect(status != valid && !strings.Contains(out, "goroutine "), "%.300q: %s", text, out)
+		for _, mode := range []string{"--follow=false", "--follow", "--initial=any"} {
+			out, status := tappet("check", mode, path)
+			wary.expect(status != valid && !strings.Contains(out, "goroutine "), "%s %.300q: %s", mode, text, out)
+		}
 	}
 	path := filepath.Join(scratch, "stale")
 	check(os.WriteFile(path, []byte(write+read), 0o644))

@@ -114,13 +114,14 @@ func (c *client) hangUp(n *node, unanswered []*op) {
 func (c *cluster) record(n *node, o *op, sent int64, reply any) string {
 	text, failed := reply.(serverError)
 	if cut := n.cutAt.Load(); cut != 0 {
-		if c.name == "leases" && o.Op == "get" {
+		if c.leases && o.Op == "get" {
 			cut += int64(400 * time.Millisecond) // the documented exception
 		}
 		if sent > cut {
 			minority.expect(failed, "%s answered %v, sent %v too late", n.dir, o.command(), time.Duration(sent-cut))
 		}
 	}
+	o.loading = strings.HasPrefix(string(text), "LOADING")
 	switch {
 	case !failed:
 		o.answer(reply)

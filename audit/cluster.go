@@ -18,11 +18,12 @@ import (
 )
 
 // A cluster is real processes on a loopback address of their own, whose peer traffic passes through proxies.
-// The one named "leases" runs with --leases, "tls" with credentials, and "memory" with --memory-bytes.
+// One whose name ends in "leases" runs with --leases, "tls" with credentials, and "memory" with --memory-bytes.
 type cluster struct {
 	name, host, dir, witnesses string
 	flags, login               []string
 	tls                        *tls.Config
+	leases                     bool
 	password                   string
 	net                        network
 
@@ -51,8 +52,8 @@ func newCluster(name string, size, groups int) *cluster {
 	}
 	c.net.nodes = c.nodes
 	switch name {
-	case "leases":
-		c.flags = []string{"--leases"}
+	case "leases", "recovery-leases":
+		c.flags, c.leases = []string{"--leases"}, true
 	case "memory":
 		c.flags = []string{"--memory-bytes", "1MiB"}
 	case "tls":
@@ -69,9 +70,7 @@ func newCluster(name string, size, groups int) *cluster {
 		found = append(found, c.add().addr)
 	}
 	for _, n := range c.nodes() {
-		for tries := 0; tries < 200 && !n.says("/healthz"); tries++ {
-			time.Sleep(50 * time.Millisecond)
-		}
+		n.await("/healthz")
 	}
 	c.admin(found...)
 	c.settle("founding")
@@ -136,8 +135,7 @@ func (c *cluster) settle(after string) bool {
 				continue
 			}
 			if calm = -1; !n.running() || time.Now().After(deadline) {
-				status, _ := c.try("status", c.nodes()[0].addr)
-				check(os.WriteFile(c.dir+"/status.txt", []byte(status), 0o644))
+				c.saveStatus(c.nodes()[0])
 				unaided.breach("after %s, %s is not ready (running: %v)", after, n.dir, n.running())
 				return false
 			}
@@ -145,6 +143,13 @@ func (c *cluster) settle(after string) bool {
 	}
 	unaided.ops.Add(1)
 	return true
+}
+
+// saveStatus keeps a node's view of an outage as evidence.
+func (c *cluster) saveStatus(n *node) {
+	path := filepath.Join(c.dir, time.Now().Format("status-15.04.05.txt"))
+	status, _ := c.try("status", n.addr)
+	check(os.WriteFile(path, []byte(status), 0o644))
 }
 
 func (c *cluster) close() {
@@ -162,11 +167,21 @@ func (n *node) says(path string) bool {
 	return reply.StatusCode == http.StatusOK
 }
 
+// await says whether a path answers 200 within 40 s.
+func (n *node) await(path string) bool {
+	for from := time.Now(); time.Since(from) < 40*time.Second; time.Sleep(50 * time.Millisecond) {
+		if n.says(path) {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *node) start() {
 	check(os.MkdirAll(n.witness, 0o700))
 	logs := must(os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 	defer logs.Close()
-	cmd := exec.Command(*binary, n.args...)
+	cmd := exec.Command(*program, n.args...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=3")
 	cmd.Stderr, cmd.SysProcAttr = logs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(cmd.Start())

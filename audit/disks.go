@@ -14,8 +14,6 @@ import (
 )
 
 func (a *attack) diskFaults() []fault {
-	wipe := func(n *node) { check(os.RemoveAll(n.dir)); reboot(n) }
-	deceive := func(n *node) { rollBack(n); reboot(n) }
 	twice := func(n *node) {
 		rollBack(n)
 		start(n)
@@ -80,6 +78,10 @@ func copyDisk(n *node) {
 }
 
 func rollBack(n *node) { replaceDir(n.dir, n.dir+".old") }
+
+func deceive(n *node) { rollBack(n); reboot(n) }
+
+func wipe(n *node) { check(os.RemoveAll(n.dir)); reboot(n) }
 
 func replaceDir(dir, with string) {
 	check(os.RemoveAll(dir))

@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -138,6 +141,38 @@ func auditMemoryLimit() {
 	expect("OK", hold...)
 	expect("OOM", "INCR", "{e}n")
 	expect("1", "GET", "{e}n")
+	time.Sleep(leadersWord)
+	c.exitStatus(1, c.nodes())
+	c.signal(true, c.nodes(), "/readyz")
+	c.exhaust()
+}
+
+// exhaust has 400 clients ask for far more than a node may hold, and read none of it. Another must still be served.
+func (c *cluster) exhaust() {
+	const clients, bound = 400, 3<<20 + 512<<20
+	n := c.nodes()[0]
+	greedy := append([]string{"MGET"}, slices.Repeat([]string{"{e}0"}, 200)...) // 12.5 MiB
+	unfinished := "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$8000000\r\n" + strings.Repeat("v", 7<<20)
+	for i := range clients {
+		w := must(c.dial(n, time.Second))
+		defer w.Close()
+		if i%2 == 0 {
+			go w.send(slices.Repeat([][]string{greedy}, 100)...)
+		} else {
+			go io.WriteString(w, unfinished)
+		}
+	}
+	bounded.faults.Add(clients)
+	for from := time.Now(); time.Since(from) < 5*time.Second; time.Sleep(20 * time.Millisecond) {
+		sent := time.Now()
+		got := c.ask("GET", "{e}n")
+		bounded.expect(got == "1" && time.Since(sent) < 5*time.Second, "another client got %s after %v", got, time.Since(sent))
+	}
+	_, peak, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.pid.Load())))), "VmHWM:")
+	var kib int
+	must(fmt.Sscan(peak, &kib))
+	log.Printf("memory: the node held at most %d MiB", kib>>10)
+	bounded.expect(kib<<10 <= bound, "the node held %d MiB", kib>>10)
 }
 
 // backUp copies the cluster while a node is killed, and restores the copy into one of another shape. What that holds
@@ -179,6 +214,11 @@ func (a *attack) backUp(n []*node) {
 	backups.expect(left*time.Millisecond >= 10*time.Minute-time.Since(heldFrom), "a hold was cut to %d ms", left)
 	again := spare.ask("ONCE", "{e}once", token, "INCR", "{e}once")
 	backups.expect(strings.HasPrefix(again, "UNCERTAIN"), "a token from before the backup got %s", again)
+	a.recordRestored(spare, from, to)
+}
+
+// recordRestored enters what a restored cluster holds as reads made while its backup was taken.
+func (a *attack) recordRestored(spare *cluster, from, to int64) {
 	for _, o := range a.load.readAll(&router{cluster: spare}) {
 		if !strings.Contains(o.Keys[0], "party") { // short holds have rightly ended since
 			backups.expect(o.Outcome == "ok", "%v cannot be read after the restore", o.Keys)

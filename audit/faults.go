@@ -161,8 +161,13 @@ func (a *attack) storm(n []*node) {
 
 func (a *attack) cut(few, many []*node) {
 	a.net.split(few, many)
+	a.mustRefuse(few...)
+}
+
+// mustRefuse makes any answer of these nodes a breach, until the network is healed.
+func (a *attack) mustRefuse(nodes ...*node) {
 	minority.faults.Add(1)
-	for _, n := range few {
+	for _, n := range nodes {
 		n.cutAt.Store(now())
 	}
 }
@@ -187,6 +192,7 @@ func (a *attack) judgeOutage(p *promise, took time.Duration) {
 func (a *attack) serving(by []*node) (took time.Duration, ok bool) {
 	const patience = 20 * time.Second
 	from := time.Now()
+	defer time.AfterFunc(5*time.Second, func() { a.saveStatus(by[0]) }).Stop()
 	var probes sync.WaitGroup
 	for tag := range tags {
 		probes.Go(func() {

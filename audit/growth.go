@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,11 +67,20 @@ func (a *attack) allLead() {
 type status struct {
 	Unsettled int
 	Nodes     []struct {
-		Name        string
-		Cell, Leads int
-		Up          bool
+		Name            string
+		ID, Cell, Leads int
+		Up              bool
 	}
 	Groups []struct{ Members, Voters []int }
+}
+
+func (s status) id(n *node) int {
+	for _, m := range s.Nodes {
+		if m.Name == n.name {
+			return m.ID
+		}
+	}
+	return 0
 }
 
 // await asks the nodes in turn until one's status shows what is wanted. A minute without that is a breach.
@@ -78,7 +88,7 @@ func (a *attack) await(what string, shows func(status) bool) (s status) {
 	for i, from := 0, time.Now(); time.Since(from) < time.Minute; i++ {
 		nodes := a.nodes()
 		out, _ := a.try("status", "--json", nodes[i%len(nodes)].addr)
-		if s = (status{}); json.Unmarshal([]byte(out), &s) == nil && shows(s) {
+		if s = (status{}); json.NewDecoder(strings.NewReader(out)).Decode(&s) == nil && shows(s) {
 			return s
 		}
 		time.Sleep(50 * time.Millisecond)
@@ -123,7 +133,7 @@ func (a *attack) remove(n []*node, meanwhile func()) {
 	command.Go(func() { a.try("node", "remove", n[len(n)-1].addr, n[0].name) })
 	a.await("moves to begin", func(s status) bool { return s.Unsettled > 0 || len(s.Nodes) < len(n) })
 	meanwhile()
-	a.await("the node to leave the map", func(s status) bool { return len(s.Nodes) < len(n) })
+	a.await("the node to leave the map", func(s status) bool { return len(s.Nodes) == len(n)-1 && s.id(n[0]) == 0 })
 	for range 2 {
 		select {
 		case <-n[0].exited:

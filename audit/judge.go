@@ -38,10 +38,10 @@ func judge(name string, families [][]*op, seconds float64, faults int64) {
 	log.Printf("%s: %d operations (%.0f a second), %d writes with unknown outcomes", name, all, float64(all)/seconds, unknown)
 	// These all rest on the record having a legal order, so a record without one counts against each.
 	resting := []*promise{kept, once, refusal, parties}
-	for _, p := range append(resting, instant, second, hotFresh, ordered) {
+	for _, p := range append(resting, soldOnce, instant, second, hotFresh, ordered) {
 		p.faults.Add(faults)
 	}
-	resting = append(resting, catchesUp, membership, backups)
+	resting = append(resting, catchesUp, membership, backups, hidden)
 
 	var ours sync.WaitGroup
 	defer ours.Wait()

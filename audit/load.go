@@ -25,8 +25,9 @@ type load struct {
 	clients sync.WaitGroup
 	lastOf  [tags]atomic.Pointer[string] // a recent value, for conditions to expect
 
-	mu     sync.Mutex
-	record map[string][]*op
+	mu       sync.Mutex
+	bookings []*booking
+	record   map[string][]*op
 }
 
 func startLoad(c *cluster, rng *rand.Rand) *load {
@@ -44,6 +45,9 @@ func startLoad(c *cluster, rng *rand.Rand) *load {
 	spawn(16, func(rng *rand.Rand) { l.bookWith(stock, rng) })
 	for i := range 5 {
 		spawn(1, func(rng *rand.Rand) { l.pester(i, rng) })
+	}
+	for i := range uint64(24) {
+		l.clients.Go(func() { l.buy(random(1<<33 + i)) })
 	}
 	return l
 }
@@ -322,6 +326,7 @@ func (l *load) readBack() {
 		if o.Outcome != "ok" {
 			kept.breach("%s: %v could not be read at the end", l.name, o.Keys)
 		}
+		o.last = true
 		l.keep(o)
 	}
 }

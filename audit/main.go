@@ -20,13 +20,13 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 )
 
-const allParts = "plain,leases,tls,checker,growth,memory"
+const allParts = "plain,leases,tls,checker,growth,recovery,damage,memory"
 
 var (
-	seed   = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
-	only   = flag.String("only", allParts, "parts to run")
-	match  = flag.String("faults", "", "run only the faults whose names contain this")
-	binary = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
+	seed    = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
+	only    = flag.String("only", allParts, "parts to run")
+	match   = flag.String("faults", "", "run only the faults whose names contain this")
+	program = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
 
 	scratch string // holds disks, logs and histories; kept if a promise is broken
 	began   = time.Now()
@@ -37,10 +37,10 @@ func main() {
 	log.SetFlags(log.Ltime)
 	logging.Disable()
 	scratch = must(os.MkdirTemp("", "tappet-audit-"))
-	commit := *binary
-	if *binary == "" {
-		*binary = filepath.Join(scratch, "tappet")
-		must(exec.Command("go", "build", "-C", "..", "-o", *binary, "./cmd/tappet").Output())
+	commit := *program
+	if *program == "" {
+		*program = filepath.Join(scratch, "tappet")
+		must(exec.Command("go", "build", "-C", "..", "-o", *program, "./cmd/tappet").Output())
 		described, _ := exec.Command("git", "describe", "--always", "--dirty").Output()
 		commit = strings.TrimSpace(string(described))
 	}
@@ -57,8 +57,16 @@ func main() {
 	}
 	parts.Wait()
 	if strings.Contains(*only, "growth") {
-		auditStore("growth", random(3))
+		parts.Go(func() { auditStore("growth", random(3)) })
 	}
+	if strings.Contains(*only, "recovery") {
+		parts.Go(func() { auditStore("recovery", random(4)) })
+		parts.Go(func() { auditStore("recovery-leases", random(5)) })
+	}
+	if strings.Contains(*only, "damage") {
+		parts.Go(auditDamage)
+	}
+	parts.Wait()
 	if strings.Contains(*only, "memory") {
 		auditMemoryLimit()
 	}
@@ -77,9 +85,12 @@ func auditStore(name string, rng *rand.Rand) {
 	c := newCluster(name, 5, 60)
 	l := startLoad(c, rng)
 	a := &attack{cluster: c, load: l, rng: rng}
-	if name == "growth" {
+	switch name {
+	case "growth":
 		a.run(a.growthFaults())
-	} else {
+	case "recovery", "recovery-leases":
+		a.run(a.recoveryFaults())
+	default:
 		a.edges()
 		a.run(a.shuffledFaults())
 	}
@@ -91,6 +102,7 @@ func auditStore(name string, rng *rand.Rand) {
 	l.repeatOldTokens()
 	l.readBack()
 	c.close()
+	l.auditSales()
 	judge(name, l.families(), seconds, a.struck)
 }
 
@@ -103,7 +115,7 @@ func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))]
 
 // tappet runs a subcommand, and returns its output and exit status.
 func tappet(args ...string) (string, int) {
-	cmd := exec.Command(*binary, args...)
+	cmd := exec.Command(*program, args...)
 	var stdout, stderr strings.Builder
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	check(cmd.Start())

@@ -2,13 +2,16 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A network is a TCP proxy before each node's peer port. It can stall or delay each direction between two nodes.
@@ -110,16 +113,7 @@ func (w *network) carry(l link, in, out net.Conn) {
 
 // dialer asks the kernel which node holds the other end of a connection, so the proxy need not understand the bytes.
 func (w *network) dialer(conn net.Conn) *node {
-	hex := func(a net.Addr) string {
-		ip := a.(*net.TCPAddr).IP.To4()
-		return fmt.Sprintf("%02X%02X%02X%02X:%04X", ip[3], ip[2], ip[1], ip[0], a.(*net.TCPAddr).Port)
-	}
-	_, row, found := strings.Cut(string(must(os.ReadFile("/proc/net/tcp"))), hex(conn.RemoteAddr())+" "+hex(conn.LocalAddr()))
-	if !found {
-		return nil
-	}
-	row, _, _ = strings.Cut(row, "\n")
-	socket := "socket:[" + strings.Fields(row)[6] + "]"
+	socket := fmt.Sprintf("socket:[%d]", inodeOf(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
 	for _, n := range w.nodes() {
 		fds, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.pid.Load()))
 		for _, fd := range fds {
@@ -129,4 +123,30 @@ func (w *network) dialer(conn net.Conn) *node {
 		}
 	}
 	return nil
+}
+
+// inodeOf looks one socket up by sock_diag(7), and returns 0 if it has gone. Reading /proc/net/tcp would take seconds
+// on a busy machine, and the nodes would be blamed for the wait.
+func inodeOf(local, remote *net.TCPAddr) uint32 {
+	const requestBytes, inodeAt = 72, 84
+	request := make([]byte, requestBytes)
+	binary.NativeEndian.PutUint32(request, requestBytes)
+	binary.NativeEndian.PutUint16(request[4:], unix.SOCK_DIAG_BY_FAMILY)
+	binary.NativeEndian.PutUint16(request[6:], unix.NLM_F_REQUEST)
+	request[16], request[17] = unix.AF_INET, unix.IPPROTO_TCP
+	binary.BigEndian.PutUint16(request[24:], uint16(local.Port))
+	binary.BigEndian.PutUint16(request[26:], uint16(remote.Port))
+	copy(request[28:], local.IP.To4())
+	copy(request[44:], remote.IP.To4())
+	binary.NativeEndian.PutUint64(request[64:], math.MaxUint64) // no cookie
+
+	kernel := os.NewFile(uintptr(must(unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG))), "sock_diag")
+	defer kernel.Close()
+	must(kernel.Write(request))
+	reply := make([]byte, 1024)
+	must(kernel.Read(reply))
+	if binary.NativeEndian.Uint16(reply[4:]) != unix.SOCK_DIAG_BY_FAMILY {
+		return 0
+	}
+	return binary.NativeEndian.Uint32(reply[inodeAt:])
 }

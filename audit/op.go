@@ -25,6 +25,9 @@ type op struct {
 	Saw     []*string `json:"saw,omitempty"`
 
 	token    string
+	blind    bool // a set that does not ask what it found
+	loading  bool // its last attempt got LOADING
+	last     bool // a read made after the load had stopped
 	optional bool // for Porcupine: it may not have happened at all
 	resent   bool // an attempt with an unknown outcome was followed by another
 }
@@ -48,6 +51,8 @@ func (o *op) command() []string {
 		args = []string{"GETDEL", key}
 	case o.Op == "del":
 		args = append([]string{"DEL"}, o.Keys...)
+	case len(o.Keys) == 1 && o.blind:
+		args = append([]string{"SET", key, o.Values[0]}, o.options()...)
 	case len(o.Keys) == 1:
 		args = append([]string{"SET", key, o.Values[0], "GET"}, o.options()...)
 	default:
@@ -91,6 +96,12 @@ func (o *op) answer(reply any) {
 		}
 		return new(fmt.Sprint(v))
 	}
+	if o.blind && len(o.Keys) == 1 {
+		if reply == nil {
+			o.Outcome = "refused"
+		}
+		return
+	}
 	switch r := reply.(type) {
 	case []any:
 		for _, v := range r {
@@ -109,6 +120,8 @@ func (o *op) answer(reply any) {
 		}
 	}
 }
+
+func (o *op) answered() bool { return o.Outcome == "ok" || o.Outcome == "refused" }
 
 // allows says whether the op's condition holds for a value, which is nil if absent.
 func (o *op) allows(value *string) bool {

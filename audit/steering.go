@@ -54,7 +54,7 @@ func (a *attack) cpuFaults() []fault {
 		}
 	}
 	return []fault{
-		{"starve one", a.starveOne},
+		{"starve one", func(n []*node) { a.givesWay(n, func(m *node) func() { return starve(m) }) }},
 		{"starve two, kill two others", starving(func(n []*node) { kill(n[3:]...); a.reached(n[:3]) })},
 		{"starve two, cut two others off", starving(func(n []*node) { a.cut(n[3:], n[:3]); a.sentAcross(n[3:]) })},
 		{"starve two, cut one of them and another off", starving(func(n []*node) {
@@ -64,8 +64,8 @@ func (a *attack) cpuFaults() []fault {
 	}
 }
 
-// starveOne requires that a node gives all its groups away, with no write held up, and later leads again.
-func (a *attack) starveOne(n []*node) {
+// givesWay requires that an afflicted node gives all its groups away, with no write held up, and later leads again.
+func (a *attack) givesWay(n []*node, afflict func(*node) (relieve func())) {
 	leads := func(want bool) {
 		from, shown := time.Now(), false
 		for !shown && time.Since(from) < time.Minute {
@@ -80,7 +80,7 @@ func (a *attack) starveOne(n []*node) {
 	yields.faults.Add(1)
 	leads(true)
 	a.unbroken(n, func() {
-		relieve := starve(n[0])
+		relieve := afflict(n[0])
 		leads(false)
 		relieve()
 		leads(true)
