@@ -83,6 +83,9 @@ The model passed the rules, and so did 10,000 seeds. An independent review then 
 
 It also found that we had weakened the simulator's audit of votes more than the new rule required, and that one ported scenario tested nothing.
 
+A third reading found two more lost writes, with one cause, and again in the part that the model takes for granted: that the witness can tell two histories apart.
+One backup, started twice, wrote the same first frame. Every fork begins with such a frame, so it now carries a random number. No rule changed.
+
 ## Why the old tests missed it
 
 The losses need a rollback to *before a change of members*, in the moments when a new id exists but is still empty. The

@@ -143,9 +143,10 @@ func (d *Disk) judge(witnessed wal.Mark, read *reading) error {
 		d.Log.Error("this is not the disk that the node last ran on, by its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
 	}
 	d.noteUnwitnessedStart(read.end)
-	batch, doubts := d.LastBatch()+1, []byte(nil)
+	// A history may fork here. Two starts from one backup must not write the same frame, or the witness could not tell them apart.
+	batch, nonce, doubts := d.LastBatch()+1, d.Random(), []byte(nil)
 	for _, s := range read.replicas.Replicas() {
-		doubt := consensus.DoubtRecord(s.Group, standing)
+		doubt := consensus.DoubtRecord(s.Group, standing, nonce)
 		if err := read.replicas.Add(batch, doubt); err != nil {
 			return err
 		}

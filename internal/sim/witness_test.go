@@ -258,3 +258,80 @@ func TestAFailedAppendIsNotSummarised(t *testing.T) {
 		c.expect(!c.n3.replica(1).Status().Doubted, "one damaged frame cost a group that it did not hold")
 	})
 }
+
+// A start's frame of doubts was the same each time that one backup was started. So the witness of this
+// boot named a frame of the history that was given up, and vouched for whatever frame followed it there.
+func TestTheWitnessDoesNotVouchForAnAbandonedHistory(t *testing.T) {
+	for _, how := range []string{"vouched", "late frames"} {
+		t.Run(how, func(t *testing.T) {
+			scenario(t, five, func(c stage) {
+				c.set(c.n1, "old")
+				c.wait(300 * ms)
+				c.n3.reboot()
+				first := c.n3.fs.find(dataRoot).copy()
+				var late *tape
+				if how == "vouched" {
+					c.split(c.n3)
+					c.n3.start()
+					c.wait(sec)
+					c.asksToBeVouchedFor(c.n3)
+					c.vouchFor(c.n3) // and that is the truth
+				} else {
+					c.record()
+					c.n3.start()
+					c.awaitVoting(c.n3)
+					late = c.stopRecording()
+				}
+				c.wait(sec)
+				second := c.n3.fs.find(dataRoot).copy()
+				c.reconnect()
+				c.wait(sec)
+
+				c.onThreeDisks() // n1, n2, n3
+				each((*machine).kill, c.n1, c.n2)
+				c.wait(20 * ms)
+
+				// n3 is the only disk that is ever touched: restored, rebooted, and restored to the later backup.
+				c.n3.tamper("rolled back", everyGroup)
+				c.n3.fs.root.put(dataRoot[1:], first)
+				c.n3.reboot()
+				c.n3.start()
+				if late != nil {
+					c.replay(late, c.n3)
+				}
+				c.wait(2 * sec)
+				c.n3.swapDirectory(second)
+				c.wait(4 * sec)
+				for _, m := range c.machines[2:] {
+					c.end(c.begin(m, reading))
+				}
+			})
+		})
+	}
+}
+
+// The same cause, by way of the starts file: a rollback with no reboot since passed for one that the witness cannot see.
+func TestARepeatedStartExcusesNoRollback(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		first := c.n2.fs.find(dataRoot).copy()
+		c.busy(c.n1, 5)
+		c.split(c.n2)
+		c.n2.swapDirectory(first.copy())
+		c.n2.reboot()
+		c.reconnect()
+		c.n2.start()
+		c.awaitSettled()
+		second := c.n2.fs.find(dataRoot).copy()
+		c.onThreeDisks()
+		c.n1.kill()
+		c.wait(20 * ms)
+		c.n2.swapDirectory(first.copy())
+		c.n2.swapDirectory(second)
+		c.rollBackUnseen(c.n3) // the one deceiver
+		c.wait(6 * sec)
+		for _, m := range c.allBut(c.n1) {
+			c.end(c.begin(m, reading))
+		}
+	})
+}

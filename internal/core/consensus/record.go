@@ -88,9 +88,9 @@ func Empty(group placement.GroupID, node placement.NodeID, random uint64) *Store
 	return &Stored{Group: group, kept: kept{id: membership.NewID(node, random)}}
 }
 
-// DoubtRecord lowers a replica to the standing, unless it is lower.
-func DoubtRecord(group placement.GroupID, standing recovery.Standing) []byte {
-	return wire.AppendUints(nil, recordDoubt, uint64(group), uint64(standing))
+// DoubtRecord lowers a replica to the standing, unless it is lower. The nonce only makes the record unique.
+func DoubtRecord(group placement.GroupID, standing recovery.Standing, nonce uint64) []byte {
+	return wire.AppendUints(nil, recordDoubt, uint64(group), uint64(standing), nonce)
 }
 
 // DropRecord ends a group's replica.

@@ -29,6 +29,7 @@ type rig struct {
 	leases, impatient, slowDisk, busy bool
 
 	hung  []placement.NodeID // whose disks are known to take no writes
+	full  placement.NodeID
 	unfit placement.NodeID
 
 	records       [][]byte // one batch each
@@ -63,7 +64,7 @@ func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
 func (r *rig) Health(node placement.NodeID) Health {
-	return Health{Linked: true, Stores: !slices.Contains(r.hung, node), Fit: node != r.unfit, Steady: true, Leases: r.leases}
+	return Health{Linked: true, Stores: !slices.Contains(r.hung, node), Full: node == r.full, Fit: node != r.unfit, Steady: true, Leases: r.leases}
 }
 
 func (r *rig) Send(m *Message) { r.sent, r.said[m.String()] = append(r.sent, *m), true }
@@ -133,7 +134,7 @@ func (r *rig) restart() {
 }
 
 func (r *rig) restartAs(standing recovery.Standing) {
-	r.synced = r.Write(DoubtRecord(7, standing))
+	r.synced = r.Write(DoubtRecord(7, standing, 1))
 	r.restart()
 }
 
