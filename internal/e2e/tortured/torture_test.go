@@ -1,4 +1,4 @@
-package e2e
+package tortured
 
 import (
 	"fmt"
@@ -51,7 +51,7 @@ func TestLateDeliveries(t *testing.T) { survive(t, planOf(t, "late-delivery")) }
 // A checker that followed would stop the run before either, and leave the audit nothing to find.
 func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 	const sound, planted = `soldPrefix = "held:", "sold:"`, `soldPrefix = "sold:", "sold:"`
-	file, err := filepath.Abs("../../client/booking/claim.go")
+	file, err := filepath.Abs("../../../client/booking/claim.go")
 	noError(t, err)
 	text, err := os.ReadFile(file)
 	noError(t, err)
@@ -62,7 +62,7 @@ func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 	altered, overlay, tappet := filepath.Join(dir, "claim.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tappet")
 	noError(t, os.WriteFile(altered, []byte(strings.Replace(string(text), sound, planted, 1)), 0o600))
 	noError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, altered), 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", tappet, "../../cmd/tappet").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", tappet, "../../../cmd/tappet").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	run := exec.CommandContext(t.Context(), tappet, strings.Fields(
