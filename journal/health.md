@@ -43,6 +43,11 @@ Four seeds in 100,000 still stalled, each behind a node with bad links that knew
 - Giving way needed a successor with the whole log, which a leader that commits nothing never gets (2039427). It now resigns.
 - With leases, a leader that had never committed went on collecting promises, which put off its successor (2089551). Only one that serves asks for them unprompted.
 
+The next 30,000 found a leader that waited for a full disk, which no failed write had yet given away (2016895). Judging who *could* acknowledge
+will always miss a cause, so a stalled leader now also resigns whenever someone would count in the next term who does not in this one.
+And the audit slowed every link at once: each node saw its own links first, and all five rested. "Only a minority stands aside" had exempted
+links, since such a node cannot hear the others. It now applies to every cause, and a peer that is not heard counts as better off.
+
 ## Not flapping
 
 Once it leads nothing, a congested node looks well. It used to rest 30 s after a shortage of CPU, and then take everything back.

@@ -205,7 +205,7 @@ func (r *Replica) Stalled() bool {
 }
 
 // standsInTheWay is R7: this leader commits nothing, has no quorum that could, and the next
-// might have one. The library checks only that a majority answers. But a member with a hung disk
+// might have one. The library checks only that a majority answers. But a member with a hung or full disk
 // answers, one that this leader cannot reach may be well, and a suspect that has come since
 // the term began would count in the next. It also goes if it could not even confirm a read:
 // only replicas that have no leader tell the operator what they need.
@@ -216,6 +216,7 @@ func (r *Replica) standsInTheWay() bool {
 // outdone takes a follower that has been quiet for so many ticks to be out of reach.
 func (r *Replica) outdone(quietTicks int) bool {
 	var now, next, answering recovery.Tally
+	latecomers := false // who would count in the next term, whatever holds up the rest
 	for _, id := range r.config.Members() {
 		f, standing := r.follower(id), r.roll.Latest(id)
 		if f != nil && (f.quietTicks >= quietTicks || r.host.Health(id.Node()).Jammed) {
@@ -223,13 +224,15 @@ func (r *Replica) outdone(quietTicks int) bool {
 			continue
 		}
 		answering.Add(id, standing, 1)
-		if r.host.Health(id.Node()).Stores {
-			now.Add(id, r.roll.Weigh(id, standing, r.term), 1)
+		if disk := r.host.Health(id.Node()); disk.Stores && !disk.Full {
+			weight := r.roll.Weigh(id, standing, r.term)
+			now.Add(id, weight, 1)
 			next.Add(id, standing, 1)
+			latecomers = latecomers || weight != standing
 		}
 	}
 	quorum := func(t *recovery.Tally) bool { return t.Reached(&r.config) == 1 }
-	return !quorum(&now) && (quorum(&next) || !quorum(&answering))
+	return quorum(&next) && (latecomers || !quorum(&now)) || !quorum(&answering)
 }
 
 // proposeForDoubters makes the entry that R5 needs, if clients do not.

@@ -178,3 +178,37 @@ func TestAStalledLeaderGivesWayWithoutASuccessor(t *testing.T) {
 	r.beat(2*stallTicks, 2, 3, 4, 5)
 	r.expect(r.Leads() && r.GiveWay() && !r.Leads(), "it holds on")
 }
+
+func TestALeaderThatLeansOnAFullDiskResigns(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.propose()
+	r.full = 3
+	r.beat(2*stallTicks, 2, 3)
+	r.expect(!r.Leads(), "it waits for a disk that can take no snapshot")
+}
+
+func TestAStalledLeaderDoesNotResignForTheSakeOfAmnesiacs(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.hung = []placement.NodeID{2, 3}
+	for ticks := 0; ticks < 2*stallTicks && r.Leads(); ticks++ {
+		for i, standing := range []recovery.Standing{recovery.Sound, recovery.Sound, recovery.Amnesiac, recovery.Amnesiac} {
+			r.hear(as(standing, Message{Kind: HeartbeatReply, From: r.config.Voters[i+1], Term: r.term}))
+		}
+		r.propose()
+		r.tick(1)
+	}
+	r.expect(r.Leads(), "they would not count in the next term either")
+}
+
+func TestAStalledLeaderMakesWayForALatecomer(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.propose()
+	for range stallTicks + 1 {
+		r.hear(as(recovery.Suspect, Message{Kind: HeartbeatReply, From: 5, Term: r.term}))
+		r.beat(1, 2, 3, 4)
+	}
+	r.expect(!r.Leads(), "it waits for those that only seem well")
+}

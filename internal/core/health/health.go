@@ -124,8 +124,8 @@ func (m *Monitor) Tick(late, unsynced time.Duration) (steps int) {
 	} else if m.ticks < m.restUntil {
 		m.strain = resting
 	}
-	// Only a minority stands aside, and it is those that are worst off. But a node with bad links cannot tell how the others are.
-	if m.strain > 0 && m.cause != network && m.count(m.betterOff) < m.majority() {
+	// Only a minority stands aside, and it is those that are worst off.
+	if m.strain > 0 && m.count(m.betterOff) < m.majority() {
 		m.strain, m.restUntil = 0, 0
 	}
 	if m.strain <= resting {
@@ -148,6 +148,9 @@ func (m *Monitor) strains() (strains delays) {
 }
 
 func (m *Monitor) betterOff(p *peer) bool {
+	if m.cause == network { // bad links keep a node from hearing the others, and look well once it rests
+		return !p.heard() || p.strain < m.strain
+	}
 	return p.heard() && p.strain < m.strain && p.delays[m.cause] < max(m.delays[m.cause], tolerated[m.cause])
 }
 
