@@ -42,6 +42,9 @@ func (m *Member) Ready() error {
 		return err
 	}
 	l := m.lookout()
+	if recorded := l.Map.Node(l.Self).Peer; recorded != m.config.Addrs.Peer { // see keepName
+		return fmt.Errorf("the map still has this node's name at %s", recorded)
+	}
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
 		staying := !g.Moving()

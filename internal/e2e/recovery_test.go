@@ -157,12 +157,7 @@ func TestAReplacedNodeThatWakesExits(t *testing.T) {
 	awaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return !s.Nodes[2].Up })
 	successor, err := c.AddAs(t.Context(), old.Name)
 	noError(t, err)
-	eventually(t, func() error {
-		if recorded := savedMap(t, c.Nodes[0]).Named(old.Name).Peer; recorded != successor.Peer {
-			return fmt.Errorf("the map has %s at %s", old.Name, recorded)
-		}
-		return nil
-	})
+	noError(t, successor.Await(t.Context(), successor.Ready))
 
 	for _, wake := range []func(){old.Resume, func() { noError(t, old.Start()) }} {
 		wake()

@@ -30,7 +30,7 @@ func (c *Cluster) WaitServing(ctx context.Context) error {
 		if !n.Running() && n.Crashed() == nil {
 			continue // it was ended on purpose
 		}
-		if err := n.Await(ctx, n.ready); err != nil {
+		if err := n.Await(ctx, n.Ready); err != nil {
 			return err
 		}
 	}
@@ -106,7 +106,8 @@ func (n *Node) listening(ctx context.Context) error {
 	return conn.Close()
 }
 
-func (n *Node) ready(ctx context.Context) error {
+// Ready asks the node's /readyz.
+func (n *Node) Ready(ctx context.Context) error {
 	_, err := n.Fetch(ctx, "/readyz")
 	return err
 }
