@@ -48,6 +48,11 @@ will always miss a cause, so a stalled leader now also resigns whenever someone 
 And the audit slowed every link at once: each node saw its own links first, and all five rested. "Only a minority stands aside" had exempted
 links, since such a node cannot hear the others. It now applies to every cause, and a peer that is not heard counts as better off.
 
+Then two seeds in 61,000 showed what was wrong with choosing option 2 alone: it asks the sick node to act, and that node may be frozen. So we took
+option 1 as well. A follower ignores a leader's frame that was a second on the way. The objection has gone, since a leader that resigns empties its
+queue. This one rule covers for three older ones in their scenarios (`covered` in `internal/sim/planted_test.go`). They act sooner, and we have
+not yet measured whether that is worth keeping them for.
+
 ## Not flapping
 
 Once it leads nothing, a congested node looks well. It used to rest 30 s after a shortage of CPU, and then take everything back.

@@ -18,7 +18,7 @@ import (
 // recordsOf returns records that change nothing, one for each group.
 func recordsOf(groups ...placement.GroupID) (records []byte) {
 	for _, g := range groups {
-		records = wire.AppendBytes(records, consensus.DoubtRecord(g, recovery.Sound, 0))
+		records = wire.AppendBytes(records, consensus.DoubtRecord(g, recovery.Sound))
 	}
 	return records
 }

@@ -144,9 +144,9 @@ func (d *Disk) judge(witnessed wal.Mark, read *reading) error {
 	}
 	d.noteUnwitnessedStart(read.end)
 	// A history may fork here. Two starts from one backup must not write the same frame, or the witness could not tell them apart.
-	batch, nonce, doubts := d.LastBatch()+1, d.Random(), []byte(nil)
+	batch, doubts := d.LastBatch()+1, wire.AppendBytes(nil, consensus.NonceRecord(d.Random()))
 	for _, s := range read.replicas.Replicas() {
-		doubt := consensus.DoubtRecord(s.Group, standing, nonce)
+		doubt := consensus.DoubtRecord(s.Group, standing)
 		if err := read.replicas.Add(batch, doubt); err != nil {
 			return err
 		}

@@ -214,3 +214,48 @@ func TestLeaderThatStepsDownLeavesNoQueueBehind(t *testing.T) {
 		})
 	}
 }
+
+// n1 freezes before it has seen its links jam, so nobody throws its queues away.
+func TestFollowersLeaveAFrozenLeadersQueue(t *testing.T) {
+	for _, rate := range []int{300, 500, 1000} {
+		scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
+			c.wait(2 * sec)
+			for _, peer := range c.allBut(c.n1) {
+				c.link(c.n1, peer).bytesPerSecond = rate
+			}
+			watches, stop := c.anyWrite(1)
+			c.wait(900 * ms)
+			c.n1.pause()
+			c.wait(8 * sec)
+			stop()
+			for g, w := range watches {
+				c.expect(w.longest < 5*sec, "group %d acknowledged no write for %v", g, w.longest)
+			}
+			c.n1.kill()
+		})
+	}
+}
+
+// n1's disk is slow, but only it has the whole log. Each resignation would start the snapshots again.
+func TestAStrainedLeaderFinishesItsSnapshots(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		c.n5.backUp()
+		each((*machine).kill, c.n2, c.n3)
+		c.n1.syncTime = 30 * ms
+		n := 0
+		_, stop := c.watchWrites(1000, sec, func() string { n++; return fmt.Sprint("k", n%100) })
+		c.wait(2 * sec)
+		stop()
+		c.wait(200 * ms)
+		c.n4.kill()
+		c.n5.rollBack()
+		c.wait(2 * sec)
+		c.transfer = 3 * sec
+		each((*machine).start, c.n2, c.n3, c.n5)
+		watches, stop := c.watchWrites(1, 2*sec, func() string { return "a" })
+		c.wait(20 * sec)
+		stop()
+		c.expect(watches[0].longest < 5*sec, "no write was acknowledged for %v", watches[0].longest)
+		c.transfer = ms
+	})
+}

@@ -182,6 +182,9 @@ var plantedBugs = []plantedBug{
 	{"a damaged replica left in the log",
 		"disk/snapshot.go", "len(drops) > 0", "len(drops) > 0 && !BUG",
 		"ReplicaWithADamagedSnapshotIsGivenUpForGood", "given up twice"},
+	{lateFramesHeeded,
+		"core/consensus/election.go", "r.host.Health(m.From.Node()).Late", "r.host.Health(m.From.Node()).Late && !BUG",
+		"FollowersLeaveAFrozenLeadersQueue", "acknowledged no write"},
 	{"loyalty to stragglers",
 		"core/consensus/replica.go", "if r.overtaken(m)", "if r.overtaken(m) && !BUG",
 		"StragglersFromADeadLeaderDoNotHoldUpTheElection/confirmed", noLeader},
@@ -226,10 +229,18 @@ var plantedBugs = []plantedBug{
 		"KilledAtEveryStepOfMakingItsDirectory", "synced data was lost"},
 }
 
+const lateFramesHeeded = "loyalty to a frozen leader's queue"
+
+// Ignoring late frames covers for these in their scenarios, so it is off both with the bug and without.
+var covered = []string{"loyalty to stragglers", "promises to stragglers", "a hand-over stuck in the leader's own queue"}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			if slices.Contains(covered, bug.name) {
+				t.Setenv("PLANTED_TOO", lateFramesHeeded)
+			}
 			only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
 			if out, err := runPlanted(binary, "", only); err != nil {
 				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
@@ -264,9 +275,9 @@ func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary s
 		if n := strings.Count(sources[name], bug.old); n != 1 {
 			t.Fatalf("%s has %q %d times, not once: plant %q anew in planted_test.go", bug.file, bug.old, n, bug.name)
 		}
-		sources[name] = strings.Replace(sources[name], bug.old, strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(planted == %q)", bug.name)), 1)
+		sources[name] = strings.Replace(sources[name], bug.old, strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(planted == %[1]q || plantedToo == %[1]q)", bug.name)), 1)
 		sources[filepath.Join(filepath.Dir(name), "planted.go")] = fmt.Sprintf(
-			"package %s; import \"os\"; var planted = os.Getenv(\"PLANTED_BUG\")", filepath.Base(filepath.Dir(bug.file)))
+			"package %s; import \"os\"; var planted, plantedToo = os.Getenv(\"PLANTED_BUG\"), os.Getenv(\"PLANTED_TOO\")", filepath.Base(filepath.Dir(bug.file)))
 	}
 
 	dir, copies := t.TempDir(), map[string]string{}

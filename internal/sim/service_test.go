@@ -152,6 +152,7 @@ func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.hold(kind(consensus.PreVote))
 		each((*machine).kill, c.n1, c.n2)
+		c.wait(5 * ms) // or the request may outrun the news, and be sent on to the old leader
 		c.expect(c.end(c.begin(c.n3, reading)).answer == group.Unavailable, "a request was not held")
 		c.release()
 	})

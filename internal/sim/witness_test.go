@@ -335,3 +335,33 @@ func TestARepeatedStartExcusesNoRollback(t *testing.T) {
 		}
 	})
 }
+
+func TestADirectoryWithNoReplicasForksUniquelyToo(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.split(c.n3)
+		c.n3.wipe()
+		c.n3.start()
+		c.n3.reboot()
+		first := c.n3.fs.find(dataRoot).copy()
+		c.n3.start()
+		c.reconnect()
+		c.await("a frame", func() bool { return c.n3.syncedBatch > 2 })
+		second := c.n3.fs.find(dataRoot).copy()
+		c.awaitVoting(c.n3)
+		c.awaitSettled()
+		c.wait(sec)
+		c.onThreeDisks()
+		each((*machine).kill, c.n1, c.n2)
+		c.wait(20 * ms)
+		c.n3.tamper("rolled back", everyGroup)
+		c.n3.fs.root.put(dataRoot[1:], first)
+		c.n3.reboot()
+		c.n3.start()
+		c.n3.swapDirectory(second)
+		c.wait(4 * sec)
+		for _, m := range c.machines[2:] {
+			c.end(c.begin(m, reading))
+		}
+	})
+}

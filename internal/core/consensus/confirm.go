@@ -45,7 +45,7 @@ func (r *Replica) startRound() {
 // onConfirm needs no disk: a vote in a later term raises r.term before it is sent.
 // But only a sound replica knows that it has cast none (R7).
 func (r *Replica) onConfirm(m *Message) {
-	if r.standing == recovery.Sound && r.term <= m.Term {
+	if r.standing == recovery.Sound && r.term <= m.Term && !r.stale(m) {
 		r.promiseFor(Position{m.Term, m.Index})
 		r.send(Message{Kind: ConfirmReply, To: m.From, Term: m.Term, Index: m.Index})
 	}

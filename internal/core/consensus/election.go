@@ -158,6 +158,12 @@ func (r *Replica) overtaken(m *Message) bool {
 	return m.Term == r.lastHeard.Term && m.Hint < r.lastHeard.Index
 }
 
+// stale reports whether a leader's message has come through a jam. Its queue would keep followers loyal
+// though it had resigned or frozen. But if most of this node's links are slow, the jam may be its own.
+func (r *Replica) stale(m *Message) bool {
+	return r.host.Health(m.From.Node()).Late && r.roundTripTicks() < electionTicks/2
+}
+
 // heard notes a message of the current term or a later one.
 func (r *Replica) heard(m *Message) {
 	switch m.Kind {

@@ -14,7 +14,8 @@ const (
 // GiveWay begins to pass the leadership on, or ends it, and reports whether it could.
 func (r *Replica) GiveWay() bool {
 	r.process()
-	if r.Stalled() { // no successor would get the whole log
+	// No successor would get the whole log. But a stall may also be a wait for a snapshot, which would only start again.
+	if r.Stalled() && !slices.ContainsFunc(r.lead.followers, r.awaitsSnapshot) {
 		r.resign()
 		return true
 	}

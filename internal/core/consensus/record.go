@@ -22,6 +22,7 @@ const (
 	recordStanding            // a new standing
 	recordDrop                // the replica is gone
 	recordDoubt               // its standing is no better than this
+	recordNonce
 )
 
 // kept is the part of a replica that outlives its process.
@@ -88,9 +89,14 @@ func Empty(group placement.GroupID, node placement.NodeID, random uint64) *Store
 	return &Stored{Group: group, kept: kept{id: membership.NewID(node, random)}}
 }
 
-// DoubtRecord lowers a replica to the standing, unless it is lower. The nonce only makes the record unique.
-func DoubtRecord(group placement.GroupID, standing recovery.Standing, nonce uint64) []byte {
-	return wire.AppendUints(nil, recordDoubt, uint64(group), uint64(standing), nonce)
+// DoubtRecord lowers a replica to the standing, unless it is lower.
+func DoubtRecord(group placement.GroupID, standing recovery.Standing) []byte {
+	return wire.AppendUints(nil, recordDoubt, uint64(group), uint64(standing))
+}
+
+// NonceRecord only makes its frame unlike any other.
+func NonceRecord(nonce uint64) []byte {
+	return wire.AppendUints(nil, recordNonce, uint64(placement.Meta), nonce)
 }
 
 // DropRecord ends a group's replica.
@@ -148,7 +154,7 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 		rec[group], err = s, s.replayProgress(&d)
 	case kind == recordDrop:
 		delete(rec, group)
-	case s == nil || s.Interrupted():
+	case kind == recordNonce || s == nil || s.Interrupted():
 	case kind == recordEntries:
 		err = s.replayProgress(&d)
 	case kind == recordStanding:

@@ -134,7 +134,7 @@ func (r *rig) restart() {
 }
 
 func (r *rig) restartAs(standing recovery.Standing) {
-	r.synced = r.Write(DoubtRecord(7, standing, 1))
+	r.synced = r.Write(DoubtRecord(7, standing))
 	r.restart()
 }
 

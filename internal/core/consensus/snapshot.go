@@ -3,6 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
@@ -74,6 +75,10 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 		r.sendSnapshot(f.id, r.term)
 	}
 	return true
+}
+
+func (r *Replica) awaitsSnapshot(f follower) bool {
+	return f.restoring || r.tracked(f.id).State == tracker.StateSnapshot
 }
 
 // SnapshotSent ends what Host.SendSnapshot began.

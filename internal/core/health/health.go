@@ -205,7 +205,7 @@ func (m *Monitor) Own() consensus.Health {
 // Of returns the health of another node.
 func (m *Monitor) Of(node placement.NodeID) consensus.Health {
 	p := m.peer(node)
-	h := consensus.Health{Linked: p.linked(), Stores: !p.hung, Full: p.full, Fit: p.linked() && p.fit, Jammed: p.jammed(), Welcome: p.welcome}
+	h := consensus.Health{Linked: p.linked(), Stores: !p.hung, Full: p.full, Fit: p.linked() && p.fit, Jammed: p.jammed(), Late: p.late(), Welcome: p.welcome}
 	h.Steady = h.Fit && p.heardAt-p.fitSince >= steadyTime
 	return h
 }

@@ -64,6 +64,12 @@ func (p *peer) jammed() bool {
 	return trip >= stall && p.delays[network]*strainFactor < trip
 }
 
+// late goes by the latest frame alone: those from a long queue may come too seldom to be sampled.
+func (p *peer) late() bool {
+	trip := p.roundTrip()
+	return trip >= 2*stall && p.delays[network]*strainFactor < trip
+}
+
 type links struct {
 	known      []*peer // indexed by node
 	neighbours []*peer // those that share a group with this node
