@@ -259,3 +259,41 @@ func TestAStrainedLeaderFinishesItsSnapshots(t *testing.T) {
 		c.transfer = ms
 	})
 }
+
+// The links to n3 need over a second for one value. Ten seconds later two other nodes die.
+func TestAFollowerBehindAThinLinkTakesALargeEntry(t *testing.T) {
+	for _, k := range [][2]int{{300_000, 200_000}, {900_000, 800_000}, {100_000, 80_000}} {
+		t.Run(fmt.Sprint(k), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+				c.wait(2 * sec)
+				for _, m := range c.allBut(c.n3) {
+					c.link(m, c.n3).bytesPerSecond = k[1]
+				}
+				c.set(c.n1, strings.Repeat("x", k[0]))
+				c.wait(10 * sec)
+				each((*machine).kill, c.n4, c.n5)
+				c.servesFor(20*sec, 1)
+			})
+		})
+	}
+}
+
+// The same with small values: many groups' appends share one frame.
+func TestAFollowerBehindAThinLinkCatchesUpInManyGroups(t *testing.T) {
+	for _, bytes := range []int{100, 500} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 12, 64<<20 }), func(c stage) {
+				c.wait(2 * sec)
+				c.n3.kill()
+				_, stop := c.anyWrite(bytes)
+				c.wait(sec)
+				stop()
+				for _, m := range c.allBut(c.n3) {
+					c.link(m, c.n3).bytesPerSecond = 200 * bytes * 4
+				}
+				c.n3.start()
+				c.expect(c.within(30*sec, 50*ms, c.agreed), "n3 never caught up")
+			})
+		})
+	}
+}

@@ -145,7 +145,14 @@ func (r *Replica) Step(m *Message) {
 // stepRaft is the one way into the library, for the replica's messages to itself too.
 func (r *Replica) stepRaft(m *Message) {
 	r.roll.Hear(m.From, m.Mark, r.moment())
-	if r.overtaken(m) || m.leads() && r.stale(m) || r.extendRun(m) {
+	if r.overtaken(m) {
+		return
+	}
+	if m.leads() && r.stale(m) {
+		r.takeWithoutLoyalty(m)
+		return
+	}
+	if r.extendRun(m) {
 		return
 	}
 	if m.Kind == AppendReply && r.lead != nil && m.Term == r.term {
