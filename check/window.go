@@ -205,7 +205,7 @@ func (f *follower) dueBy() int64 {
 // refute looks for a core among the window and all that its keys remember.
 func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits search.Limits) *refutation {
 	// A fault is to be reported within two seconds, and the stream does not wait.
-	const shrinkTime, confirmTime = 500 * time.Millisecond, 3 * time.Second
+	const shrinkTime, shrinkTimeMax, confirmTime = 500 * time.Millisecond, 32 * time.Second, 3 * time.Second
 	all := &records{data: slices.Clone(s.records.data), starts: slices.Clone(s.records.starts), names: s.names}
 	for _, k := range s.scratch {
 		for record := range k.records() {
@@ -235,10 +235,15 @@ func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits sear
 			found = r.solve(ctx, r.core, keys, limits) == search.Impossible
 		}
 	}
-	if !found || s.prove(ctx, r, shrinkTime, confirmTime) != nil {
-		return nil
+	// On a busy machine the core may still be too large to confirm. A late proof is better than none.
+	for budget := shrinkTime; found && budget <= shrinkTimeMax; budget *= 4 {
+		if s.prove(ctx, r, budget, confirmTime) == nil {
+			return r
+		} else if r.minimal || ctx.Err() != nil {
+			break
+		}
 	}
-	return r
+	return nil
 }
 
 // pins reports whether an operation shows what its i-th key held, or makes that irrelevant.
