@@ -98,3 +98,9 @@ None of these found a fault, and they are not in the harness. The first ran on `
 - 5,000 random commands got the same replies as from `redis-server`, comparing errors by their code.
 - 63 attempts at a stale leased read in idle groups, by restarting a voter or delaying messages while leaders were being moved.
 - `init` on wiped nodes, another node's disk, three of five after a reboot, `node vouch`, and `SCAN` and `DBSIZE` in a minority.
+
+## The run that failed, and its repeat
+
+On `0e5f9f7` there was no wrong answer in 37,086,953 operations, but the store broke two promises. A majority took 5.85 s to serve after every link had slowed
+at once ([health.md](health.md)). And when a replaced node woke, its successor exited: it had called itself ready before the map had its address, which
+our own test hid by waiting for the map. The same harness and seed passed on `ab4bf0c`.
