@@ -236,7 +236,7 @@ func TestFollowersLeaveAFrozenLeadersQueue(t *testing.T) {
 	}
 }
 
-// n1's disk is slow, but only it has the whole log. Each resignation would start the snapshots again.
+// n1's disk is slow, but only it has the whole log. It resigns while its snapshots are on their way.
 func TestAStrainedLeaderFinishesItsSnapshots(t *testing.T) {
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.n5.backUp()
@@ -293,6 +293,85 @@ func TestAFollowerBehindAThinLinkCatchesUpInManyGroups(t *testing.T) {
 				}
 				c.n3.start()
 				c.expect(c.within(30*sec, 50*ms, c.agreed), "n3 never caught up")
+			})
+		})
+	}
+}
+
+// As TestFollowersLeaveAFrozenLeadersQueue, but an append leaves the queue every 10 or 20 ms: sooner than a pre-vote can wait out a sync.
+func TestAFrozenLeadersAppendsEndNoCampaign(t *testing.T) {
+	for _, k := range []struct {
+		hop, sync time.Duration
+		rate      int
+	}{{ms, 15 * ms, 8000}, {ms, 30 * ms, 6000}, {5 * ms, 30 * ms, 4000}, {15 * ms, ms, 8000}} {
+		t.Run(fmt.Sprint(k.hop, k.sync, k.rate), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.hop, s.sync = k.hop, k.sync }), func(c stage) {
+				c.wait(3 * sec)
+				c.elected(c.n1)
+				for _, peer := range c.allBut(c.n1) {
+					c.link(c.n1, peer).bytesPerSecond = k.rate
+				}
+				for range 900 {
+					c.begin(c.n1, counting)
+					c.wait(ms)
+				}
+				c.n1.pause()
+				since := c.now
+				c.within(time.Minute, 10*ms, func() bool { m, _ := c.leader(0); return m != nil })
+				if took := c.now - since; took > 5*sec {
+					c.violated("four healthy nodes had no leader for %v", took)
+				}
+				c.n1.kill()
+			})
+		})
+	}
+}
+
+// n1, n2 and n3 are sound, well and in touch, but n2 and n3 need a snapshot that takes a few seconds.
+// n5 has rebooted, and its process dies again and again. Each time the leader makes way for a term in which n5 would count.
+func TestASnapshotOutlastsASuspectInACrashLoop(t *testing.T) {
+	for name, start := range map[string]func(*machine){"dead": func(*machine) {}, "sound": (*machine).start, "suspect": (*machine).start} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+				each((*machine).kill, c.n2, c.n3)
+				c.busy(c.n1, 20)
+				c.n5.kill()
+				c.transfer = 3 * sec
+				if name == "suspect" {
+					c.n5.reboot()
+				}
+				c.n4.kill()
+				c.wait(2 * sec)
+				each((*machine).start, c.n2, c.n3)
+				watches, stop := c.anyWrite(1)
+				for range 60 {
+					start(c.n5)
+					c.wait(300 * ms)
+					c.n5.kill()
+					c.wait(700 * ms)
+				}
+				stop()
+				c.expect(watches[0].longest < 5*sec, "no write was acknowledged for %v", watches[0].longest)
+				c.transfer = ms
+			})
+		})
+	}
+}
+
+// Every frame of n1's waits behind its snapshots, so it resigns before they arrive. Only it can win the next term.
+func TestASnapshotOutlastsTheJamThatItMakes(t *testing.T) {
+	for _, buffer := range []time.Duration{300 * ms, 600 * ms, sec} {
+		t.Run(buffer.String(), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes, s.buffer = 4<<10, buffer }), func(c stage) {
+				each((*machine).kill, c.n2, c.n3)
+				c.busy(c.n1, 20)
+				each((*machine).kill, c.n4, c.n5)
+				c.wait(2 * sec)
+				c.transfer = 5 * sec
+				each((*machine).start, c.n2, c.n3)
+				longestSnapshot := c.transfer * 3 / 2
+				c.expect(c.within(longestSnapshot+5*sec, 10*ms, func() bool { m, _ := c.leader(0); return m != nil }), "a majority does not serve")
+				c.transfer = ms
 			})
 		})
 	}

@@ -42,6 +42,8 @@ type machine struct {
 	cpuWait   time.Duration // a turn may be put off this much longer
 	syncTime  time.Duration
 	diskHangs bool
+	// uploadsUntil is when the last snapshot will have left it.
+	uploadsUntil time.Duration
 	// onFuse is how the process dies when the file system's fuse blows.
 	onFuse func(*machine)
 
@@ -164,6 +166,7 @@ func (m *machine) kill() {
 
 // abandonQueues ends what had yet to leave the machine: a node has its kernel reset its streams.
 func (m *machine) abandonQueues() {
+	m.uploadsUntil = 0
 	for _, peer := range m.sim.machines {
 		m.sim.link(m, peer).abandon()
 	}

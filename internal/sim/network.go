@@ -98,7 +98,8 @@ func (s *simulation) carry(from, to *machine, arrive func(*process)) {
 		s.after(s.upTo(oneOf(s.dice, 50*ms, sec, 5*sec)), deliver)
 		return
 	}
-	l.lastArrival = max(l.lastArrival, s.now+s.about(s.hop+l.delay))
+	behindSnapshots := min(s.buffer, max(0, from.uploadsUntil-s.now))
+	l.lastArrival = max(l.lastArrival, s.now+behindSnapshots+s.about(s.hop+l.delay))
 	s.after(l.lastArrival-s.now, deliver)
 }
 

@@ -247,9 +247,8 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 			s.carry(to, p.machine, func(*process) { report(err == nil) })
 		})
 	}
-	if s.transfer == 0 {
-		s.carry(p.machine, to, arrive)
-	} else {
-		s.after(s.about(s.transfer), func() { s.carry(p.machine, to, arrive) })
-	}
+	// The states here are tiny. A real one takes time, and fills the uplink meanwhile.
+	took := s.about(s.transfer)
+	p.uploadsUntil = max(p.uploadsUntil, s.now+took)
+	s.after(took, func() { s.queue(p.machine, to, body.Len(), arrive) })
 }

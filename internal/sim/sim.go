@@ -35,6 +35,7 @@ type settings struct {
 	logBytes      int64
 	hop, sync     time.Duration // a typical frame's journey, and a typical fsync
 	transfer      time.Duration // what a snapshot typically takes besides
+	buffer        time.Duration // the longest that a frame waits behind its sender's snapshots
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
 	drift         float64       // how far a monotonic clock's rate may be from 1
 }
@@ -76,7 +77,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		logBytes: oneOf[int64](d, 1<<10, 4<<10, 64<<10),
 		hop:      oneOf(d, 100*µs, ms, 15*ms),
 		sync:     oneOf(d, 300*µs, 3*ms, 30*ms),
-		transfer: oneOf(d, 0, 0, 0, 150*ms),
+		transfer: oneOf(d, 0, 0, 0, 0, 0, 150*ms, 150*ms, 600*ms),
+		buffer:   oneOf(d, 30*ms, 600*ms),
 		drift:    oneOf(d, 0.001, 0.001, 0.25),
 	}, trace)
 	err := s.play(func() {

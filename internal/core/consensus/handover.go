@@ -14,8 +14,7 @@ const (
 // GiveWay begins to pass the leadership on, or ends it, and reports whether it could.
 func (r *Replica) GiveWay() bool {
 	r.process()
-	// No successor would get the whole log. But a stall may also be a wait for a snapshot, which would only start again.
-	if r.Stalled() && !slices.ContainsFunc(r.lead.followers, r.awaitsSnapshot) {
+	if r.Stalled() { // no successor would get the whole log
 		r.resign()
 		return true
 	}

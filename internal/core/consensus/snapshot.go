@@ -3,7 +3,6 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
@@ -77,10 +76,6 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 	return true
 }
 
-func (r *Replica) awaitsSnapshot(f follower) bool {
-	return f.restoring || r.tracked(f.id).State == tracker.StateSnapshot
-}
-
 // SnapshotSent ends what Host.SendSnapshot began.
 func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 	f := r.follower(to)
@@ -97,14 +92,20 @@ func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 
 // Install takes in a leader's snapshot, whose file the host has already saved.
 // If the replica needs it, Machine.Restore is called before Install returns.
+//
+// A snapshot is committed state, so it is good however old its term is. The library
+// would drop it, and one that takes longer than a term lasts would never be had.
 func (r *Replica) Install(m *Message) {
-	if m.Kind == Install && m.To == r.id {
-		r.stepRaft(m)
+	if m.Kind != Install || m.To != r.id {
+		return
 	}
-}
-
-func (r *Replica) install(m *Message) {
-	r.applied, r.log, r.saving = m.position(), log{base: m.position()}, nil
-	r.setConfig(m.Config)
-	r.machine.Restore()
+	r.endRun()
+	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
+		r.applied, r.log, r.saving = at, log{base: at}, nil
+		r.setConfig(m.Config)
+		r.learnCommit(m.Term, at.Index)
+		r.machine.Restore()
+		r.writeBase(at, &r.config)
+	}
+	r.stepRaft(m) // to acknowledge it, if its term is not over
 }

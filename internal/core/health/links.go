@@ -50,6 +50,7 @@ func DecodeReport(d *wire.Decoder) Report {
 type peer struct {
 	Report     // the last one heard,
 	heardAt    time.Duration
+	gap        time.Duration // between that and the one before
 	quietTicks int
 	fitSince   time.Duration // it has been heard, and has called itself fit, from then until heardAt
 	roundTrips recent
@@ -65,9 +66,10 @@ func (p *peer) jammed() bool {
 }
 
 // late goes by the latest frame alone: those from a long queue may come too seldom to be sampled.
+// It counts only the wait behind other frames, so none is late merely for its size.
 func (p *peer) late() bool {
-	trip := p.roundTrip()
-	return trip >= 2*stall && p.delays[network]*strainFactor < trip
+	queued := p.roundTrip() - p.gap
+	return queued >= 2*stall && p.delays[network]*strainFactor < queued
 }
 
 type links struct {
@@ -114,7 +116,7 @@ func (l *links) Hear(from placement.NodeID, r Report, now time.Duration) {
 	if !p.heard() || !p.fit || p.heardAt == 0 {
 		p.fitSince = now
 	}
-	p.Report, p.heardAt, p.quietTicks = r, now, 0
+	p.Report, p.heardAt, p.gap, p.quietTicks = r, now, now-p.heardAt, 0
 }
 
 // Lost says that a node's connection has closed.
