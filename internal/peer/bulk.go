@@ -24,18 +24,18 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 	}
 	defer conn.Close()
 	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
-	c := patient{conn}
+	known, _ := t.baselines.LoadOrStore(to, new(baseline))
+	c := &window{conn: patient{conn}, baseline: known.(*baseline)}
 	if err := wire.WriteChecked(c, "head", bytes.NewReader(head)); err != nil {
 		return err
 	}
 	if err := wire.WriteChecked(c, "body", body); err != nil {
 		return err
 	}
-	_, err = io.ReadFull(c, make([]byte, 1))
-	return err
+	return c.awaitAcceptance()
 }
 
-func (t *Transport) receiveBulk(from placement.NodeID, c patient) error {
+func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	ctx, cancel := context.WithTimeout(t.ctx, idleTimeout)
 	defer cancel()
 	select {
@@ -44,6 +44,7 @@ func (t *Transport) receiveBulk(from placement.NodeID, c patient) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	c := &acknowledger{conn: conn}
 	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), headBytesMax))
 	if err != nil {
 		return err
@@ -51,6 +52,6 @@ func (t *Transport) receiveBulk(from placement.NodeID, c patient) error {
 	if err := t.Bulk(from, head, wire.ReadChecked(c, "body")); err != nil {
 		return err
 	}
-	_, err = c.Write([]byte{1})
+	_, err = conn.Write([]byte{bulkAccepted})
 	return err
 }

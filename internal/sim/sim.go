@@ -78,7 +78,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		hop:      oneOf(d, 100*µs, ms, 15*ms),
 		sync:     oneOf(d, 300*µs, 3*ms, 30*ms),
 		transfer: oneOf(d, 0, 0, 0, 0, 0, 150*ms, 150*ms, 600*ms),
-		buffer:   oneOf(d, 30*ms, 600*ms),
+		buffer:   oneOf(d, 25*ms, 100*ms), // as much as package peer lets snapshots queue
 		drift:    oneOf(d, 0.001, 0.001, 0.25),
 	}, trace)
 	err := s.play(func() {

@@ -1,0 +1,43 @@
+package peer
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A bottleneck is a link with an endless buffer, and a receiver behind it. Each write must be a whole chunk.
+type bottleneck struct {
+	perChunk, roundTrip time.Duration
+	busyUntil           time.Time
+	longestQueue        time.Duration
+	acknowledgedAt      []time.Time
+}
+
+func (b *bottleneck) Write(p []byte) (int, error) {
+	queue := max(0, time.Until(b.busyUntil))
+	b.longestQueue, b.busyUntil = max(b.longestQueue, queue), time.Now().Add(queue+b.perChunk)
+	b.acknowledgedAt = append(b.acknowledgedAt, b.busyUntil.Add(b.roundTrip))
+	return len(p), nil
+}
+
+func (b *bottleneck) Read([]byte) (int, error) {
+	time.Sleep(time.Until(b.acknowledgedAt[0]))
+	b.acknowledgedAt = b.acknowledgedAt[1:]
+	return 1, nil
+}
+
+func TestBulkFillsTheLinkButNotItsBuffer(t *testing.T) {
+	const ms, chunks = time.Millisecond, 4000
+	for _, link := range []bottleneck{{perChunk: 30 * ms, roundTrip: ms}, {perChunk: 6 * ms, roundTrip: 30 * ms}, {perChunk: ms / 4, roundTrip: 3 * ms}} {
+		synctest.Test(t, func(t *testing.T) {
+			start, w := time.Now(), &window{conn: &link, baseline: new(baseline)}
+			if _, err := w.Write(make([]byte, chunks*chunkBytes)); err != nil {
+				t.Fatal(err)
+			}
+			if took, least := link.busyUntil.Sub(start), chunks*link.perChunk; took > least*5/4 || link.longestQueue > 100*ms {
+				t.Errorf("what the link can carry in %v took %v, and queued for up to %v", least, took, link.longestQueue)
+			}
+		})
+	}
+}
