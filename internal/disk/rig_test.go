@@ -64,7 +64,7 @@ func store(d *Disk, id placement.GroupID, index uint64) error {
 		return err
 	}
 	const recordBase = 1
-	base := (&membership.Config{}).Append(wire.AppendUints(nil, recordBase, uint64(id), 1, 0, 1, index))
+	base := (&membership.Config{}).Append(wire.AppendUints(nil, recordBase, uint64(id), 1, 0, 0, 1, index))
 	return d.Append(d.LastBatch()+1, wire.AppendBytes(nil, wire.AppendUints(base, 1, 0, index, 0, index+1, 0)))
 }
 

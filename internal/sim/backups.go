@@ -169,6 +169,33 @@ func (s *simulation) mislay(m *machine) {
 	})
 }
 
+// emigrate runs a copy of the directory on another machine. The node may later go back to the first,
+// whose witness vouches for what was left there.
+func (s *simulation) emigrate(m *machine) {
+	if m.alone() || m.suspect || m.lost || m.process == nil || !m.startsAtOnce() || !m.mayLoseDisk() || m.deceivedByOthers() != 0 {
+		return
+	}
+	m.kill()
+	home := backup{m.fs.find(dataRoot).copy(), m.plan, everyGroup}
+	witnesses, boots, rollbacks := m.fs.find(witnessRoot), m.boots, m.rollbacks
+	m.mark("moved to another machine")
+	m.forked = true
+	m.restartWith(newDirectory())
+	s.later(func() {
+		if m.rollbacks != rollbacks || !m.startsAtOnce() || !m.mayLoseDisk() {
+			return
+		}
+		m.restore(home)
+		m.mark("went back to its first machine")
+		m.fs.root.put(witnessRoot[1:], witnesses)
+		m.boots, m.returnedAt = boots, nil
+		for _, l := range s.ledgers {
+			m.returnedAt = append(m.returnedAt, l.top)
+		}
+		m.start()
+	})
+}
+
 // ageWitness puts an earlier witness back beside a disk that has lost nothing. If the node has run
 // without it since, it must not complain. If not it cannot tell which is old, but must keep its data.
 func (s *simulation) ageWitness(m *machine) {

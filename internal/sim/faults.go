@@ -41,6 +41,7 @@ var machineFaults = []fault{
 	(*simulation).rollBack,
 	(*simulation).flipBit,
 	(*simulation).mislay,
+	(*simulation).emigrate,
 	(*simulation).ageWitness,
 	(*simulation).shun,
 

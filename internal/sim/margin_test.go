@@ -92,8 +92,9 @@ func TestASuspectIsNotCountedOn(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.n5.reboot()
 		c.wait(sec)
-		clearing := func(m *consensus.Message) bool { return m.Kind == consensus.Heartbeat && m.Addressee != 0 }
-		c.hold(clearing)
+		before := c.status(c.n1).Commit
+		var clearing pattern = func(m *consensus.Message) bool { return m.Commit > before }
+		c.hold(clearing.to(c.n5))
 		c.n5.start()
 		c.says(1)
 		c.release()

@@ -9,6 +9,7 @@ import (
 //
 //   - In each group, at most one disk at a time deceives: it is old or damaged, and
 //     its node cannot tell. It counts until that replica is sound again, or deleted.
+//     So does one that is left on another machine, to which the node may go back.
 //     Safety rests on this.
 //   - A disk is lost only while a majority of every group is sound without it. It
 //     counts until its node votes again, up to date, in all of its groups. Only
@@ -31,6 +32,9 @@ type health struct {
 	dead        bool     // it will never start again
 	gone        bool     // removed from the cluster
 	syncedBatch uint64
+
+	forked     bool     // it has moved, and the log has yet to disown the directory that it left
+	returnedAt []uint64 // what each group had committed when it last went back to that
 }
 
 // tamper stops the process so that something can be done to its disk, which may then forget in the groups.
@@ -66,6 +70,9 @@ func (m *machine) deceivedByOthers() (groups groupSet) {
 		if !other.dead {
 			groups |= other.deceives
 		}
+		if !other.dead && other.forked {
+			groups = everyGroup
+		}
 	}
 	return groups
 }
@@ -96,7 +103,7 @@ func (s *simulation) review() {
 	for _, m := range s.machines {
 		if (m.suspect || m.lost) && m.recovered() {
 			m.mark("recovered")
-			m.suspect, m.lost = false, false
+			m.suspect, m.lost, m.forked = false, false, false
 		}
 	}
 }
@@ -118,6 +125,9 @@ func (m *machine) recovered() bool {
 			return false
 		}
 		if status := r.Status(); !status.Voting || !status.Settled || r.Replica().Applied().Term != status.Term {
+			return false
+		}
+		if m.returnedAt != nil && r.Replica().Applied().Index <= m.returnedAt[g] {
 			return false
 		}
 	}

@@ -90,7 +90,7 @@ func (s *simulation) bitten(before map[string]int) bool {
 func (s *simulation) ruin() {
 	s.marks["ruined"]++
 	s.lulled, s.reckless = false, true
-	losses := []fault{(*simulation).wipe, (*simulation).mislay, (*simulation).rollBack, (*simulation).rollBack, (*simulation).forget, (*simulation).crash}
+	losses := []fault{(*simulation).wipe, (*simulation).mislay, (*simulation).emigrate, (*simulation).rollBack, (*simulation).rollBack, (*simulation).forget, (*simulation).crash}
 	if s.chance(0.5) {
 		s.plot()
 	}

@@ -207,7 +207,7 @@ func (s *simulation) vouch() {
 
 // vouchFor gives the operator's word, if it is the truth.
 func (s *simulation) vouchFor(m *machine) {
-	if p := m.process; p != nil && m.forgetful == 0 {
+	if p := m.process; p != nil && m.forgetful == 0 && !m.forked {
 		m.mark("was vouched for")
 		p.input(p.engine.Vouch)
 	}

@@ -37,7 +37,7 @@ var mustHappen = []string{
 	"wiped", "rolled back", "had a bit flipped", "saw that its disk was bad", "suspect elected",
 	"had its uplink throttled", "frame lost", "frame repeated", "frame overtaken", "had its wall clock stepped",
 	"snapshot saved", "took in a snapshot", "joined", "died for good", "was removed", "members changed",
-	"got its former directory back", "got an old witness", "went back beside a deceiver", "was vouched for",
+	"got its former directory back", "got an old witness", "went back to its first machine", "went back beside a deceiver", "was vouched for",
 	"hears no gossip", "group sent back", "deleted a replica", "snapshots sent side by side", "left with a bare quorum",
 	"write left uncertain", "doubtful write sent again",
 }

@@ -72,23 +72,22 @@ func TestForgottenVoteInALaterTerm(t *testing.T) {
 	}
 }
 
-// The heartbeat that cleared n3 after a reboot is repeated after a rollback.
+// All that cleared n3 after a reboot is repeated after a rollback.
 func TestAnOldClearanceIsRepeated(t *testing.T) {
 	scenario(t, five, func(c stage) {
-		clearance := func(m *consensus.Message) bool { return m.Kind == consensus.Heartbeat && m.Addressee != 0 }
-		c.hold(clearance)
 		c.n3.reboot()
+		c.n3.backUp()
+		c.record()
 		c.n3.start()
-		c.awaitMessage(clearance)
-		repeat := c.take()
-		c.release()
 		c.awaitVoting(c.n3)
+		clearance := c.stopRecording()
 		c.wait(100 * ms)
 		c.onThreeDisks()
 		each((*machine).kill, c.n1, c.n2)
 		c.wait(10 * ms)
+		c.n3.backups = c.n3.backups[:1]
 		c.rollBackUnseen(c.n3)
-		repeat()
+		c.replay(clearance, c.n3)
 		c.leaderless(c.n3, c.n4, c.n5)
 	})
 }
@@ -96,7 +95,7 @@ func TestAnOldClearanceIsRepeated(t *testing.T) {
 // A suspect catches up a little, takes a snapshot, and restarts.
 func TestSuspectStaysOneThroughASnapshot(t *testing.T) {
 	scenario(t, with(five, func(s *settings) { s.logBytes = 256 }), func(c stage) {
-		c.hold(kind(consensus.Heartbeat).to(c.n3))
+		c.cut([]*machine{c.n3}, c.allBut(c.n3)) // so nobody records its generation
 		c.n3.reboot()
 		c.n3.start()
 		c.busy(c.n1, 20)

@@ -54,7 +54,7 @@ func (r *Replica) onConfirm(m *Message) {
 // A replica leads a term only once, so a term and a round name one question.
 func (r *Replica) onConfirmReply(m *Message) {
 	f := r.follower(m.From)
-	if f == nil || m.Term != r.lead.term || m.Index <= f.round {
+	if f == nil || m.Term != r.lead.term || m.Index <= f.round || r.outdated(m.From, m.Mark) {
 		return
 	}
 	f.round = m.Index

@@ -37,7 +37,7 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func FuzzReplay(f *testing.F) {
-	base := (&membership.Config{Voters: []membership.ID{1}}).Append(wire.AppendUints(nil, recordBase, 7, 1, 0, 1, 1))
+	base := (&membership.Config{Voters: []membership.ID{1}}).Append(wire.AppendUints(nil, recordBase, 7, 1, 0, 0, 1, 1))
 	base = appendEntries(wire.AppendUints(base, 3, 1, 2, 0, 2), someEntries())
 	if rec := (Replay{}); rec.Add(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
 		f.Fatal("the seed is not a valid record")

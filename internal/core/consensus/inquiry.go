@@ -48,7 +48,9 @@ func (r *Replica) onAsk(m *Message) {
 	if m.From == r.leader {
 		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
 	}
-	r.send(Message{Kind: Report, To: m.From, Term: r.term, Config: r.config, Leader: r.leader})
+	report := Message{Kind: Report, To: m.From, Term: r.term, Config: r.config, Leader: r.leader}
+	report.Config.Generations = r.recorded // so that an outdated asker can tell its operator why nobody counts it
+	r.send(report)
 	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
 		r.proposeChange(change)
 	}
@@ -63,6 +65,7 @@ func (r *Replica) onReport(m *Message) {
 		r.rumoured, r.rumouredAt = m.Leader, r.lostTicks
 	}
 	r.aimAt(m.Config.Target)
+	r.compareGeneration(m.Config.Generations.Of(r.id))
 	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.Needs(r.id) {
 		r.dismissed = true
 	}

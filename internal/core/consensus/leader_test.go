@@ -83,6 +83,8 @@ func TestOneEntryServesAllDoubters(t *testing.T) {
 	before := r.log.last().Index
 	r.hear(as(recovery.Suspect, r.ackOf(2)), as(recovery.Suspect, r.ackOf(3)))
 	r.tick(3)
+	r.commitWith(4, 5)
+	r.tick(3)
 	r.expect(r.log.last().Index == before+1, "it made %d entries", r.log.last().Index-before)
 }
 

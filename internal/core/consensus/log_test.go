@@ -36,7 +36,7 @@ func TestALogKeepsWithinItsBounds(t *testing.T) {
 }
 
 func TestReplayRefusesRecordsThatMakeNoSense(t *testing.T) {
-	head := (&membership.Config{}).Append(wire.AppendUints(nil, recordBase, 7, 1, 0, 1, 1))
+	head := (&membership.Config{}).Append(wire.AppendUints(nil, recordBase, 7, 1, 0, 0, 1, 1))
 	base := appendEntries(wire.AppendUints(slices.Clone(head), 2, 0, 1, 0, 2), plainEntries(2, 2))
 	progress := func(commit, first uint64) []byte {
 		return appendEntries(wire.AppendUints(nil, recordEntries, 7, 2, 0, commit, 0, first), plainEntries(first, 1))
@@ -52,7 +52,7 @@ func TestReplayRefusesRecordsThatMakeNoSense(t *testing.T) {
 		"a base that is cut short":     {base[:len(base)-1], false},
 		"a base with a gap":            {appendEntries(wire.AppendUints(slices.Clone(head), 2, 0, 1, 0, 3), plainEntries(3, 1)), false},
 		"an unknown kind":              {wire.AppendUints(nil, 99, 7, 0), false},
-		"an unknown standing":          {wire.AppendUints(nil, recordStanding, 7, 3), false},
+		"an unknown standing":          {wire.AppendUints(nil, recordStanding, 7, 3, 0), false},
 	} {
 		replay := Replay{}
 		if err := replay.Add(1, base); err != nil {

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -26,11 +28,22 @@ func (r *Replica) changeMembers() {
 	}
 	if change, ok := r.config.Next(r.id, r.target, r.progress); ok {
 		r.proposeChange(change)
+	} else if !slices.Equal(r.generations(), r.recorded) {
+		r.proposeChange(membership.Change{Step: membership.Seal})
 	} else if r.lead.ticks%goalTicks == 0 {
 		for i := range r.lead.followers {
 			r.lead.followers[i].goal = r.commit
 		}
 	}
+}
+
+// generations returns what the leader's next change is to record (R5).
+func (r *Replica) generations() membership.Generations {
+	generations := r.recorded.With(r.id, r.mark().Generation)
+	for _, f := range r.lead.followers {
+		generations = generations.With(f.id, f.generation)
+	}
+	return generations.Trim(&r.config)
 }
 
 func (r *Replica) progress(id membership.ID) membership.Progress {
@@ -42,7 +55,7 @@ func (r *Replica) progress(id membership.ID) membership.Progress {
 }
 
 func (r *Replica) proposeChange(change membership.Change) {
-	c := &pb.ConfChangeV2{Context: r.target.Append(nil)}
+	c := &pb.ConfChangeV2{Context: r.generations().Append(r.target.Append(nil))}
 	add := func(kind pb.ConfChangeType, id membership.ID) {
 		if id != 0 {
 			c.Changes = append(c.Changes, &pb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))})
@@ -65,20 +78,38 @@ func (r *Replica) proposeChange(change membership.Change) {
 	r.process()
 }
 
-func (r *Replica) applyChange(e *pb.Entry) {
+func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, membership.Target, membership.Generations) {
 	change := &pb.ConfChangeV2{}
 	must(proto.Unmarshal(e.Data, change))
-	context, members := wire.NewDecoder(change.Context), r.raft.ApplyConfChange(change)
+	context := wire.NewDecoder(change.Context)
+	return change, membership.DecodeTarget(&context), membership.DecodeGenerations(&context)
+}
+
+// findRecorded does not wait for a commit, which whoever holds the change may never hear of (R8).
+func (r *Replica) findRecorded() {
+	r.recorded = r.config.Generations
+	for _, e := range r.log.slice(r.applied.Index+1, r.log.last().Index+1, noLimit) {
+		if changesMembers(e) {
+			_, _, r.recorded = decodeChange(e)
+		}
+	}
+}
+
+func (r *Replica) applyChange(e *pb.Entry) {
+	change, target, generations := decodeChange(e)
+	members := r.raft.ApplyConfChange(change)
 	r.setConfig(membership.Config{
 		Term: e.GetTerm(), Index: e.GetIndex(),
-		Voters:   convert[membership.ID](members.Voters),
-		Outgoing: convert[membership.ID](members.VotersOutgoing),
-		Learners: convert[membership.ID](members.Learners),
-		Former:   r.config.Outgoing,
-		Target:   membership.DecodeTarget(&context),
-		Founding: r.config.Founding && !r.config.Joint(),
+		Voters:      convert[membership.ID](members.Voters),
+		Outgoing:    convert[membership.ID](members.VotersOutgoing),
+		Learners:    convert[membership.ID](members.Learners),
+		Former:      r.config.Outgoing,
+		Target:      target,
+		Generations: generations,
+		Founding:    r.config.Founding && !r.config.Joint(),
 	})
 	r.writeEntries(nil) // the commit index, or a restart could bring back voters that are gone
+	r.settledBy = r.written
 }
 
 func (r *Replica) setConfig(c membership.Config) {

@@ -95,3 +95,16 @@ func TestAGroupThatHasShrunkToOneIsNotFounding(t *testing.T) {
 	}
 	r.expect(r.config.Arrived() && r.config.Alone(r.id) && !r.config.Founding, "it has %+v", r.config)
 }
+
+// Nodes 3 and 4 are gone. Without node 2 there would be no majority, and no way back.
+func TestANewLeaderCountsOnNobodyThatItHasNotHeard(t *testing.T) {
+	r := newRig(t, 5)
+	r.stand()
+	r.hear(r.voteOf(2), r.voteOf(5))
+	r.want(1, 3, 4, 5)
+	for range 5 {
+		r.commitWith(2, 5)
+		r.tick(1)
+	}
+	r.expect(r.config.Target.Epoch == 2 && len(r.config.Voters) == 5, "it went on to %+v", r.config)
+}

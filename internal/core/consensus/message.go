@@ -55,7 +55,7 @@ type Message struct {
 	Group    placement.GroupID
 	From, To membership.ID
 	Mark     recovery.Mark // the sender's
-	// Addressee is an incarnation of To: the one that a vote is for, or that a heartbeat clears of doubt.
+	// Addressee is the incarnation of To that a vote is for.
 	Addressee uint64
 
 	Term     uint64
@@ -89,7 +89,7 @@ func (m *Message) String() string {
 
 // Append appends the encoding of m to b.
 func (m *Message) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), m.Term, m.Index)
+	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), uint64(m.Mark.Generation), m.Term, m.Index)
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return b
 	}
@@ -108,12 +108,12 @@ func (m *Message) Append(b []byte) []byte {
 func (m *Message) Decode(d *wire.Decoder) error {
 	*m = Message{
 		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: membership.ID(d.Uint()), To: membership.ID(d.Uint()),
-		Term: d.Uint(), Index: d.Uint(),
+		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())}, Term: d.Uint(), Index: d.Uint(),
 	}
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return d.Err()
 	}
-	m.Mark, m.Addressee = recovery.Mark{Incarnation: d.Uint(), Standing: decodeStanding(d)}, d.Uint()
+	m.Mark.Incarnation, m.Mark.Standing, m.Addressee = d.Uint(), decodeStanding(d), d.Uint()
 	m.LogTerm, m.Commit, m.Hint, m.Reject, m.Transfer = d.Uint(), d.Uint(), d.Uint(), d.Bool(), d.Bool()
 	switch m.Kind {
 	case Append:

@@ -19,7 +19,7 @@ import (
 const (
 	recordBase     = iota + 1 // all that a replica keeps, so it needs no earlier record
 	recordEntries             // term, vote, commit and new entries
-	recordStanding            // a new standing
+	recordStanding            // a new standing and generation
 	recordDrop                // the replica is gone
 	recordDoubt               // its standing is no better than this
 	recordNonce
@@ -29,6 +29,7 @@ const (
 type kept struct {
 	id           membership.ID
 	standing     recovery.Standing
+	generation   membership.Generation
 	term, commit uint64
 	vote         membership.ID
 	snapshot     Position // where the snapshot file ends and the log's records take over
@@ -121,7 +122,7 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 }
 
 func (r *Replica) writeStanding() {
-	r.write(wire.AppendUints(r.record(recordStanding), uint64(r.standing)))
+	r.write(wire.AppendUints(r.record(recordStanding), uint64(r.standing), uint64(r.generation)))
 }
 
 func (r *Replica) writeEntries(entries []*pb.Entry) {
@@ -130,7 +131,7 @@ func (r *Replica) writeEntries(entries []*pb.Entry) {
 
 // writeBase restates the replica on top of a snapshot that is already on disk.
 func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
-	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), snapshot.Term, snapshot.Index))
+	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
 	r.write(r.appendProgress(b, r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
 	r.snapshot, r.baseBatch = snapshot, r.written
 	r.host.DiscardSnapshots(r.group, snapshot.Index)
@@ -148,7 +149,7 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	switch s := rec[group]; {
 	case kind == recordBase:
 		s = &Stored{Group: group}
-		s.id, s.standing = membership.ID(d.Uint()), decodeStanding(&d)
+		s.id, s.standing, s.generation = membership.ID(d.Uint()), decodeStanding(&d), membership.Generation(d.Uint())
 		s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(&d)
 		s.log.base, s.baseBatch = s.snapshot, batch
 		rec[group], err = s, s.replayProgress(&d)
@@ -158,7 +159,7 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	case kind == recordEntries:
 		err = s.replayProgress(&d)
 	case kind == recordStanding:
-		s.standing = decodeStanding(&d)
+		s.standing, s.generation = decodeStanding(&d), membership.Generation(d.Uint())
 	case kind == recordDoubt:
 		s.doubt(decodeStanding(&d))
 	default:

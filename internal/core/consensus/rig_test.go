@@ -207,12 +207,18 @@ func (r *rig) want(nodes ...placement.NodeID) {
 
 // as marks a message as that of an unsound replica.
 func as(standing recovery.Standing, m Message) Message {
-	m.Mark = recovery.Mark{Incarnation: 3, Standing: standing}
+	m.Mark = recovery.Mark{Incarnation: 3, Standing: standing, Generation: membership.Generation(standing) << 32}
 	return m
 }
 
 // seal is a change of members that changes nothing.
-var seal = func() entry {
-	data, _ := proto.Marshal(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(1))}}})
+var seal = recording(0, 0)
+
+// recording is a seal that records a replica's generation.
+func recording(id membership.ID, generation membership.Generation) entry {
+	data, _ := proto.Marshal(&pb.ConfChangeV2{
+		Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(1))}},
+		Context: membership.Generations{}.With(id, generation).Append(membership.Target{}.Append(nil)),
+	})
 	return entry{kind: pb.EntryConfChangeV2, data: data}
-}()
+}

@@ -103,9 +103,11 @@ func (r *Replica) Install(m *Message) {
 	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
 		r.setConfig(m.Config)
+		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)
 		r.machine.Restore()
 		r.writeBase(at, &r.config)
+		r.settledBy = r.written
 	}
 	r.stepRaft(m) // to acknowledge it, if its term is not over
 }

@@ -1,33 +1,76 @@
 package consensus
 
-import "github.com/harrowgate/tappet/internal/core/recovery"
+import (
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
 
 // This file is a replica's own side of package recovery: how it comes to doubt its disk, and to trust it again.
 
 func (r *Replica) mark() recovery.Mark {
-	return recovery.Mark{Incarnation: r.incarnation, Standing: r.standing}
+	mark := recovery.Mark{Incarnation: r.incarnation, Standing: r.standing}
+	if r.standing == recovery.Sound || r.settled() {
+		mark.Generation = r.generation
+	}
+	return mark
 }
 
-func (r *Replica) moment() recovery.Moment {
-	return recovery.Moment{Term: r.term, Index: r.log.last().Index}
-}
+// settled reports whether the replica's generation and its configuration are on its disk.
+func (r *Replica) settled() bool { return r.settledBy <= r.host.Synced() }
 
 // incarnate is R2.
 func (r *Replica) incarnate() {
 	r.incarnation = r.host.Random() | 1
-	r.roll.Hear(r.id, r.mark(), r.moment())
+	r.roll.Hear(r.id, r.mark(), r.term)
+	if r.standing != recovery.Sound {
+		r.drawGeneration()
+	}
 }
 
-func (r *Replica) setStanding(s recovery.Standing) {
-	r.standing = s
-	r.roll.Hear(r.id, r.mark(), r.moment())
+func (r *Replica) drawGeneration() {
+	r.generation = r.generation.Next(r.host.Random())
 	r.writeStanding()
+	r.settledBy = r.written
+}
+
+// expose is for a replica that thought itself sound, and has been shown that it has forgotten something.
+func (r *Replica) expose(evidence string) {
+	r.logger().Error(evidence + "; it will not count until it has caught up")
+	r.standing = recovery.Amnesiac
+	r.incarnate() // since an incarnation's standing only improves
+}
+
+// outdated is R8: the sender thinks itself sound, but the log has it that a copy of it has run since.
+func (r *Replica) outdated(id membership.ID, mark recovery.Mark) bool {
+	return mark.Standing == recovery.Sound && r.recorded.Of(id).After(mark.Generation)
+}
+
+// compareGeneration is the replica's own side of R8. It is given what some log records of it.
+func (r *Replica) compareGeneration(recorded membership.Generation) {
+	switch sound := r.standing == recovery.Sound; {
+	case sound && recorded.After(r.generation):
+		r.generation = recorded
+		r.expose("a copy of this disk has run since")
+	case !sound && recorded != r.generation && !r.generation.After(recorded): // another copy got that far first
+		r.generation = recorded
+		r.drawGeneration()
+	}
+}
+
+// reviewStanding is R5.
+func (r *Replica) reviewStanding() {
+	r.compareGeneration(r.recorded.Of(r.id))
+	if r.standing != recovery.Sound && r.config.Generations.Of(r.id) == r.generation && r.settled() {
+		r.clearDoubt()
+	}
 }
 
 func (r *Replica) clearDoubt() {
 	if r.standing != recovery.Sound {
 		r.logger().Debug("trusts its disk again")
-		r.setStanding(recovery.Sound)
+		r.standing = recovery.Sound
+		r.roll.Hear(r.id, r.mark(), r.term)
+		r.writeStanding()
 	}
 }
 
@@ -42,23 +85,16 @@ func (r *Replica) Vouch(worst recovery.Standing) {
 	r.clearDoubt()
 }
 
-// onHeartbeat is R5 and R6. The library would believe the commit index unchecked,
+// onHeartbeat is R6. The library would believe the commit index unchecked,
 // since this replica has acknowledged that much; but it may have forgotten.
 func (r *Replica) onHeartbeat(m *Message) {
 	checked := *m
-	switch {
-	case m.Term < r.term:
-	case r.holds(Position{m.LogTerm, m.Commit}):
-		if m.Addressee == r.incarnation {
-			r.clearDoubt()
-		}
-	default:
+	if m.Term >= r.term && !r.holds(Position{m.LogTerm, m.Commit}) {
 		checked.Commit = 0
 		if r.standing == recovery.Sound {
-			r.logger().Error("the leader has an acknowledgement that this disk has forgotten; it will not count until it has caught up")
-			r.setStanding(recovery.Amnesiac)
-			r.incarnate() // after that, since an incarnation's standing only improves
+			r.expose("the leader has an acknowledgement that this disk has forgotten")
 		}
+		r.hold(Message{Kind: AppendReply, To: m.From, Term: m.Term, Index: m.Commit, Reject: true}) // an idle leader would never find out
 	}
 	r.show(&checked)
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
@@ -37,10 +38,82 @@ func TestAHeartbeatExposesWhatASoundReplicaHasForgotten(t *testing.T) {
 	r.Vouch(recovery.Amnesiac)
 	r.hear(Message{Kind: Heartbeat, From: 3, Term: 2, LogTerm: 2, Commit: 5})
 	r.expect(r.standing == recovery.Sound, "an earlier leader was believed")
+	r.hear(r.next(0, recording(r.id, r.generation)))
 	r.hear(beyond)
 	r.expect(r.standing == recovery.Amnesiac && r.roll.Latest(r.id) == recovery.Amnesiac, "it still counts")
-	r.hear(Message{Kind: Heartbeat, From: 2, Term: 3, LogTerm: 3, Commit: 2, Addressee: first})
-	r.expect(r.standing == recovery.Amnesiac, "it was cleared by a heartbeat from before it knew")
+	r.hear(Message{Kind: Heartbeat, From: 2, Term: 3, LogTerm: 3, Commit: 3})
+	r.expect(r.applied.Index == 3 && r.standing == recovery.Amnesiac, "it was cleared by an entry from before it knew")
+}
+
+func TestAReplicaIsSoundOnlyOnceItsDiskHasTheEntryThatClearsIt(t *testing.T) {
+	r := newRig(t, 3)
+	r.restartAs(recovery.Suspect)
+	rival := r.generation ^ 1
+	r.follow(2, recording(r.id, rival))
+	r.hear(r.next(2))
+	r.expect(r.standing == recovery.Suspect && r.generation.After(rival), "a rival's entry left standing %d and generation %x", r.standing, r.generation)
+	r.hear(r.next(2, recording(r.id, r.generation)))
+	r.expect(r.standing == recovery.Suspect, "an entry that is not committed cleared it")
+	r.slowDisk = true
+	r.hear(r.next(3))
+	r.expect(r.standing == recovery.Suspect && r.AwaitsDisk(), "it did not wait for its disk")
+	r.slowDisk = false
+	r.hear()
+	r.expect(r.standing == recovery.Sound, "it was not cleared")
+}
+
+func TestAGenerationIsOnDiskBeforeAnyoneHearsOfIt(t *testing.T) {
+	r := newRig(t, 3)
+	r.slowDisk = true
+	r.restartAs(recovery.Suspect)
+	r.expect(r.mark().Generation == 0, "a crash could make it forget generation %d", r.mark().Generation)
+	r.slowDisk = false
+	r.Vouch(recovery.Suspect)
+	r.hear()
+	spoken := r.mark().Generation
+	r.Checkpoint()
+	r.hear()
+	r.restart()
+	r.expect(spoken != 0 && r.generation == spoken, "a sound start went from generation %d to %d", spoken, r.generation)
+}
+
+const later = membership.Generation(1 << 50)
+
+func TestAReplicaFindsALaterGenerationOfItselfInItsLog(t *testing.T) {
+	for was, becomes := range map[recovery.Standing]recovery.Standing{recovery.Sound: recovery.Amnesiac, recovery.Suspect: recovery.Suspect} {
+		r := newRig(t, 3)
+		r.restartAs(was)
+		r.follow(2, recording(r.id, later))
+		stored := r.replay()[7]
+		r.expect(stored.standing == becomes && stored.generation.After(later), "it has standing %d and generation %x", stored.standing, stored.generation)
+	}
+}
+
+func TestAnOutdatedReplicaCountsForNothingThoughTheEntryIsNotCommitted(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := newRig(t, 3)
+		r.follow(2, recording(3, later))
+		if restarts {
+			r.restart()
+		}
+		r.stand()
+		r.hear(r.voteOf(3))
+		r.expect(!r.Leads(), "its vote was counted")
+		r.hear(r.voteOf(2))
+		r.commitWith(3)
+		r.expect(r.Leads() && !r.Current(), "its acknowledgement was counted")
+		round := r.NextRound()
+		r.hear()
+		r.hear(Message{Kind: ConfirmReply, From: 3, Term: r.term, Index: round})
+		r.expect(r.Confirmed() < round, "its confirmation was counted")
+	}
+}
+
+func TestAnEntryThatIsOverwrittenOutdatesNobody(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, recording(3, later))
+	r.hear(Message{Kind: Append, From: 2, Term: 3, LogTerm: 1, Index: 1, Entries: raftEntries(2, 2, func(int) entry { return entry{term: 3} })})
+	r.expect(r.recorded.Of(3) == 0, "it goes by generation %x", r.recorded.Of(3))
 }
 
 func TestATrimmedEntryIsStillHeld(t *testing.T) {
@@ -57,7 +130,7 @@ func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
 	r.follow(2, entry{})
 	replay, lost := r.replay(), len(r.records)
 	r.hear(r.next(0, entry{}), r.next(0, entry{}, entry{}))
-	r.setStanding(recovery.Sound)
+	r.writeStanding()
 	replay.Interrupt(7)
 	for i, record := range r.records[lost+1:] {
 		r.expect(replay.Add(uint64(lost+2+i), record) == nil, "a later record was refused")

@@ -24,7 +24,7 @@ const (
 	// out a suspect may share nobody with a majority of the neighbouring set.
 	EnterJoint
 	LeaveJoint
-	// Seal changes no member. It records a newer target, and ends the need for Former.
+	// Seal changes no member. It records a newer target or generation, and ends the need for Former.
 	Seal
 )
 

@@ -60,6 +60,8 @@ type Config struct {
 	// that this one is committed still need them; whoever holds the next one has heard.
 	Former []ID
 	Target Target // the newest that any change has served
+	// Generations is what the leader that made the change had heard.
+	Generations Generations
 	// Founding is true until the first change of voters has ended.
 	Founding bool
 }
@@ -141,12 +143,15 @@ func (c *Config) Append(b []byte) []byte {
 	for _, ids := range [][]ID{c.Voters, c.Outgoing, c.Learners, c.Former} {
 		b = appendList(b, ids)
 	}
-	return wire.AppendUints(c.Target.Append(b), wire.Bit(c.Founding))
+	return wire.AppendUints(c.Generations.Append(c.Target.Append(b)), wire.Bit(c.Founding))
 }
 
 // DecodeConfig is the inverse of Config.Append.
 func DecodeConfig(d *wire.Decoder) Config {
-	return Config{d.Uint(), d.Uint(), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), DecodeTarget(d), d.Bool()}
+	return Config{
+		d.Uint(), d.Uint(), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d),
+		DecodeTarget(d), DecodeGenerations(d), d.Bool(),
+	}
 }
 
 // Append appends the encoding of t to b.

@@ -73,9 +73,30 @@ func TestReachedNeedsAMajorityOfEachSet(t *testing.T) {
 }
 
 func TestAConfigSurvivesEncoding(t *testing.T) {
-	c := Config{1, 2, []ID{3, NewID(4, 5)}, []ID{6}, []ID{7}, []ID{8}, Target{9, nodes{10, 11}}, true}
+	c := Config{1, 2, []ID{3, NewID(4, 5)}, []ID{6}, []ID{7}, []ID{8}, Target{9, nodes{10, 11}}, Generations{{12, 13}}, true}
 	d := wire.NewDecoder(c.Append(nil))
 	if got := DecodeConfig(&d); !reflect.DeepEqual(got, c) || d.More() {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestGenerationsOnlyRise(t *testing.T) {
+	first := Generation(0).Next(1 << 40)
+	rival, second := Generation(0).Next(1<<50), first.Next(0)
+	known := Generations{}.With(1, first).With(2, first)
+	merged := known.With(1, rival).With(2, second).With(3, rival)
+	if !reflect.DeepEqual(merged, Generations{{1, first}, {2, second}, {3, rival}}) || rival == first || known.Of(2) != first {
+		t.Errorf("%v became %v", known, merged)
+	}
+}
+
+func TestOnlyTheOldestOfThoseWhoHaveLeftAreForgotten(t *testing.T) {
+	var gs Generations
+	for id := range ID(generationsMax + 2) {
+		gs = gs.With(id+1, 1<<drawnBits)
+	}
+	gs = gs.Trim(&Config{Voters: []ID{1}})
+	if gs.Of(1) == 0 || gs.Of(2) != 0 || gs.Of(3) != 0 || gs.Of(4) == 0 {
+		t.Errorf("it kept %v", gs[:3])
 	}
 }

@@ -1,14 +1,18 @@
 // Package recovery decides what the word of a replica is worth when its disk
-// may have gone back in time. It is rules R2, R4 and R5 of spec/README.md.
+// may have gone back in time. It is rules R2, R4, R5 and R8 of spec/README.md.
 //
 // Raft assumes that a member remembers its votes and acknowledgements. One that
 // cannot be sure goes on as before, but marks all that it says. Since at most
 // one disk deceives at a time, a quorum is trusted if it would hold with any
 // one such member left out: Raft then runs as if the deceiver were down.
 //
-// The doubt ends when the replica holds a committed entry that was made after it
-// started. Whatever it has forgotten that it acknowledged is before that entry.
-// Whoever it has forgotten that it voted for lacks that entry, and cannot win.
+// A replica in doubt draws a new generation, and the doubt ends when it holds a committed
+// entry that records it. That entry was made after it started. Whatever it has forgotten that it
+// acknowledged comes earlier. Whoever it has forgotten that it voted for lacks the entry, and cannot win.
+//
+// The entry also disowns every older copy of the replica, such as one that was left on another
+// machine and seems sound there. It was committed without the replica's word, so in any majority
+// with that copy someone else holds it. Only such a holder can lead, and it does not count the copy.
 package recovery
 
 import (
@@ -31,10 +35,9 @@ type Mark struct {
 	// Incarnation is drawn at random at each start, and is never 0.
 	Incarnation uint64
 	Standing    Standing
+	// Generation is 0 until it is on disk, so that the log outdates only a disk that went back.
+	Generation membership.Generation
 }
-
-// A Moment is a point in one replica's life: its term, and the end of its log.
-type Moment struct{ Term, Index uint64 }
 
 // A Roll notes when one replica first heard of each unsound incarnation, its own included.
 type Roll struct{ notes []note }
@@ -43,7 +46,7 @@ type Roll struct{ notes []note }
 type note struct {
 	id membership.ID
 	Mark
-	since Moment
+	since uint64 // a term
 }
 
 func (r *Roll) find(id membership.ID) *note {
@@ -56,14 +59,14 @@ func (r *Roll) find(id membership.ID) *note {
 }
 
 // Hear takes note of the mark on a message, before the message has any effect.
-func (r *Roll) Hear(from membership.ID, mark Mark, now Moment) {
+func (r *Roll) Hear(from membership.ID, mark Mark, term uint64) {
 	known := r.find(from)
 	switch {
 	case known != nil && known.Incarnation == mark.Incarnation:
 		known.Standing = min(known.Standing, mark.Standing) // it only improves, but messages overtake
 	case known != nil || mark.Standing != Sound:
 		r.notes = slices.DeleteFunc(r.notes, func(n note) bool { return n.id.Node() == from.Node() })
-		r.notes = append(r.notes, note{from, mark, now})
+		r.notes = append(r.notes, note{from, mark, term})
 	}
 }
 
@@ -80,21 +83,8 @@ func (r *Roll) Latest(id membership.ID) Standing {
 // A suspect counts only if it was heard of before the term began. All that count
 // were then suspects at one instant, and only one of them can be deceiving.
 func (r *Roll) Weigh(from membership.ID, standing Standing, term uint64) Standing {
-	if standing == Suspect && r.find(from).since.Term >= term {
+	if standing == Suspect && r.find(from).since >= term {
 		return Amnesiac
 	}
 	return standing
-}
-
-// Clears returns the member's incarnation if it is unsound, and would be sound once it
-// held the entry as committed; otherwise 0. This replica must have made the entry.
-func (r *Roll) Clears(id membership.ID, entry Moment) (incarnation uint64) {
-	known := r.find(id)
-	if known == nil || known.Standing == Sound {
-		return 0
-	}
-	if known.since.Term < entry.Term || known.since.Index < entry.Index {
-		return known.Incarnation
-	}
-	return 0
 }

@@ -1,0 +1,76 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Generation tells a replica from its own older copies; see package recovery.
+// It is a count, above a random number in which two copies that have counted as far differ.
+type Generation uint64
+
+const drawnBits = 32
+
+// Next returns a later generation.
+func (g Generation) Next(random uint64) Generation {
+	return (g>>drawnBits+1)<<drawnBits | Generation(random>>(64-drawnBits))
+}
+
+// After goes by the count alone, so of two rivals the first to be recorded stays.
+func (g Generation) After(other Generation) bool { return g>>drawnBits > other>>drawnBits }
+
+// generationsMax leaves room for many replicas that have left, since one may be let in again.
+const generationsMax = 256
+
+// Generations has the latest known of each replica, if that is not 0. It is immutable, and in order of change.
+type Generations []generationOf
+
+type generationOf struct {
+	id         ID
+	generation Generation
+}
+
+// Of returns a replica's generation.
+func (gs Generations) Of(id ID) Generation {
+	for _, g := range gs {
+		if g.id == id {
+			return g.generation
+		}
+	}
+	return 0
+}
+
+// With returns the generations, with the given one for the replica if that is later.
+func (gs Generations) With(id ID, generation Generation) Generations {
+	if !generation.After(gs.Of(id)) {
+		return gs
+	}
+	return append(slices.DeleteFunc(slices.Clone(gs), func(g generationOf) bool { return g.id == id }), generationOf{id, generation})
+}
+
+// Trim forgets replicas that the configuration does not need, oldest first, if there are too many.
+func (gs Generations) Trim(c *Config) Generations {
+	if len(gs) <= generationsMax {
+		return gs
+	}
+	i := slices.IndexFunc(gs, func(g generationOf) bool { return !c.Needs(g.id) })
+	return slices.Delete(slices.Clone(gs), i, i+1).Trim(c)
+}
+
+// Append appends the encoding of gs to b.
+func (gs Generations) Append(b []byte) []byte {
+	b = wire.AppendUints(b, uint64(len(gs)))
+	for _, g := range gs {
+		b = wire.AppendUints(b, uint64(g.id), uint64(g.generation))
+	}
+	return b
+}
+
+// DecodeGenerations is the inverse of Generations.Append.
+func DecodeGenerations(d *wire.Decoder) (gs Generations) {
+	for range d.Count() {
+		gs = append(gs, generationOf{ID(d.Uint()), Generation(d.Uint())})
+	}
+	return gs
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+)
+
+// Old directories that no witness can expose, and that only the other replicas can.
+
+// n3's directory is copied to another machine, and the node runs there. That machine dies, and the node is
+// started where it was before. The first machine's witness names the last frame of the old copy.
+func TestANodeGoesBackToTheMachineThatItLeft(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.wait(100 * ms)
+		c.n3.kill()
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+
+		c.n3.restartWith(newDirectory()) // on the other machine
+		c.awaitVoting(c.n3)
+		c.onThreeDisks() // n1, n2, n3
+		each((*machine).kill, c.n1, c.n2, c.n3)
+		c.wait(20 * ms)
+
+		c.n3.fs.root.put(witnessRoot[1:], witness) // on the first again
+		c.n3.swapDirectory(directory)
+		c.wait(4 * sec)
+		for _, m := range c.machines[2:] {
+			c.end(c.begin(m, reading))
+		}
+		c.expect(c.status(c.n3).Amnesiac, "n3 has not been told that its disk is old")
+	})
+}
+
+// All five move to new machines at once, and one of them later goes back.
+func TestOneOfAClusterThatHasMovedGoesBack(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		each((*machine).kill, c.machines...)
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+		each(func(m *machine) { m.restartWith(newDirectory()) }, c.machines...)
+		c.awaitSettled()
+		c.elected(c.n1)
+		c.onThreeDisks() // n1, n2, n3
+		each((*machine).kill, c.n1, c.n2, c.n3)
+		c.wait(20 * ms)
+		c.n3.fs.root.put(witnessRoot[1:], witness)
+		c.n3.swapDirectory(directory)
+		c.leaderless(c.n3, c.n4, c.n5)
+	})
+}
+
+// n1 sleeps through a term that n3 took part in elsewhere. The old n3 must not confirm its reads.
+func TestADirectoryThatWasLeftBehindConfirmsNothing(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.n3.kill()
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+		c.n3.restartWith(newDirectory())
+		c.awaitVoting(c.n3)
+		c.n1.pause()
+		c.split(c.n1, c.n2)
+		c.set(c.elected(c.n3, c.n4, c.n5), "new")
+		c.links = network{}.links
+		c.split(c.n4, c.n5)
+		c.wait(10 * ms)
+		c.n3.kill()
+		c.n3.fs.root.put(witnessRoot[1:], witness)
+		c.n3.swapDirectory(directory)
+		c.n3.returnedAt = []uint64{c.ledgers[0].top}
+		c.hold(kind(consensus.Heartbeat, consensus.Append, consensus.Report))
+		c.keepReading(c.n1, 300*ms)
+		c.n1.resume()
+		c.wait(sec)
+	})
+}
+
+// A leader applies entries without its own disk. If that made n2 sound, n1's disk might go back too.
+// When n2 then restarted there would be two deceivers: with those that missed the move, a quorum of the old voters.
+func TestALeaderIsNotSoundBeforeItsDiskIs(t *testing.T) {
+	for name, set := range map[string]settings{"three": three, "five": five} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, set, func(c stage) {
+				old := c.allBut()
+				away, leaving := old[len(old)/2+1:len(old):len(old)], old[len(old)-1]
+				c.spare()
+				each((*machine).backUp, c.n1, c.n2)
+				each((*machine).kill, away...)
+				c.move(c.allBut(leaving)...)
+				c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
+				c.set(c.n1, "acknowledged")
+				c.reckless = true // this lifts only the limit that progress rests on
+
+				// n2 goes back, and its disk hangs as it begins to catch up.
+				c.n2.kill()
+				c.hold(rivalsOf(c.n1))
+				c.n1.kill()
+				c.n1.start()
+				c.elected(c.n1)
+				c.expect(c.goBackUnseen(c.n2), "the script is stuck: n2 may not go back")
+				c.n2.tell(c.plan)
+				c.take()
+				c.hold(kind(consensus.AppendReply).from(c.n2))
+				c.awaitMessage(kind(consensus.AppendReply).from(c.n2))
+				c.wait(50 * ms)
+				c.n2.diskHangs = true
+				c.release()
+				c.wait(50 * ms)
+
+				// It wins the next election, on the votes of the others, and then gives the group away.
+				c.hold(rivalsOf(c.n2))
+				c.unseatFrom(0)
+				votes := c.within(5*sec, ms, func() bool { return c.status(c.n2).Voting })
+				c.take()
+				c.release()
+				if !votes {
+					c.expect(c.status(c.n2).Applied == c.ledgers[0].top, "the script is stuck: n2 has not led")
+					return // as it should be
+				}
+				s := c.status(c.n2)
+				c.expect(s.Settled && s.Applied == c.ledgers[0].top, "the script is stuck: n2 says %+v", s)
+				c.wait(10 * sec) // or as long as its disk hangs
+				c.elected(c.allBut(c.n2)...)
+				s = c.status(c.n2)
+				c.expect(s.Voting && !s.Doubted && s.Waiting == "", "the script is stuck: n2 says %+v", s)
+
+				each((*machine).kill, c.allBut(c.n1, c.n2)...)
+				c.wait(20 * ms)
+				c.expect(c.goBackUnseen(c.n1), "the script is stuck: n1 may not go back")
+				c.n2.kill()
+				c.n2.diskHangs = false
+				each((*machine).start, append(away, c.n2)...)
+				c.wait(4 * sec)
+				for _, m := range append(away, c.n1, c.n2) {
+					c.end(c.begin(m, reading))
+				}
+			})
+		})
+	}
+}
