@@ -44,6 +44,12 @@ func (k *kept) ID() membership.ID { return k.id }
 // Standing is how far the replica trusts its memory.
 func (k *kept) Standing() recovery.Standing { return k.standing }
 
+// Term is the newest that the replica knows of.
+func (k *kept) Term() uint64 { return k.term }
+
+// LogEnd is the position of the last entry in its log.
+func (k *kept) LogEnd() Position { return k.log.last() }
+
 // Stored is a replica as read from the disk.
 type Stored struct {
 	Group placement.GroupID
