@@ -12,11 +12,16 @@ import (
 var hunt = flag.Int("hunt", 0, "how many seeds TestHitRates plays against each planted bug")
 
 const (
-	heirs       = "a voter left out once its node has another ID"
-	oldSighting = "a move ended by a report with no epoch"
+	heirs        = "a voter left out once its node has another ID"
+	oldSighting  = "a move ended by a report with no epoch"
+	earlyTrust   = "a leader that is sound before its disk is"
+	appliersTerm = "a configuration with the term of whoever applies it"
+
+	// A guard ends a run before its bug has done harm, so the tests that look for harm switch them off.
+	noGuards = "guards that let everything pass"
 )
 
-// spreadBugs take several substitutions each, and only random runs look for them.
+// spreadBugs may take several substitutions each, and only random runs look for them.
 var spreadBugs = []plantedBug{
 	{name: heirs, file: "core/consensus/election.go", old: "type election struct {", new: `
 		func (r *Replica) counted() *membership.Config {
@@ -45,12 +50,19 @@ var spreadBugs = []plantedBug{
 		awaited := m.Groups[g].Epoch
 		if BUG { awaited = 0; for _, node := range m.Groups[g].Members { awaited |= 1 << node } }
 		if seen[g].Arrived == awaited {`},
+
+	{name: earlyTrust, file: "core/consensus/driver.go", old: "r.machine.Apply(Entries{entries})", new: `
+		if BUG && r.Current() && r.standing != 0 { r.setStanding(0) }
+		r.machine.Apply(Entries{entries})`},
+	{name: appliersTerm, file: "core/consensus/members.go", old: "Term: e.GetTerm(),", new: "Term: func() uint64 { if BUG { return r.term }; return e.GetTerm() }(),"},
+	{name: noGuards, file: "sim/guards.go", old: "{ s.violated(format, args...) }", new: "{ if !BUG { s.violated(format, args...) } }"},
 }
 
 // An independent review found these three after 100,000 seeds had not. The rarest is now noticed by
 // about one seed in 300, so only a blunted nemesis can miss one in as many seeds as are allowed here.
 func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
 	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	t.Setenv("PLANTED_TOO", noGuards)
 	for bug, complaint := range map[string]string{
 		heirs:                                lost + "|" + stale + "|two leaders in a term",
 		oldSighting:                          "a move was ended too soon",
@@ -60,6 +72,25 @@ func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
 			out, _ := runPlanted(binary, bug, "-test.run=^TestSeeds$", "-seeds=5000", "-failures=2")
 			if !regexp.MustCompile(complaint).MatchString(out) {
 				t.Errorf("no seed failed with %q:\n%s", complaint, out)
+			}
+		})
+	}
+}
+
+func TestEachGuardCatchesAPlantedBug(t *testing.T) {
+	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	for _, tc := range []struct{ bug, test, complaint string }{
+		{"a quorum that needs its suspect", "ThreeOfFiveCannotRuleOutARollback", "a win without a quorum"},
+		{"a suspect's acknowledgement shown in full", "ForgottenVote", "a commit without a quorum"},
+		{"a suspect that confirms reads", "RolledBackNodeConfirmsTheOldLeader", "a confirmation from an unsound replica"},
+		{"a confirmation one term late", "ConfirmedByThoseWhoLostTheNextLeader", "a confirmation from a later term"},
+		{earlyTrust, "Seeds", "sound before its disk"},
+		{appliersTerm, "Seeds", "two configurations at an index"},
+	} {
+		t.Run(tc.bug, func(t *testing.T) {
+			out, _ := runPlanted(binary, tc.bug, "-test.run=^Test"+tc.test+"$", "-seeds=5000", "-failures=2")
+			if !strings.Contains(out, tc.complaint) {
+				t.Errorf("Test%s should have failed with %q:\n%s", tc.test, tc.complaint, out)
 			}
 		})
 	}

@@ -44,6 +44,7 @@ type ledger struct {
 
 	config    membership.Config // the latest applied anywhere
 	proposals []proposal
+	guards
 
 	readAt, wroteAt time.Duration // when it last served each
 
@@ -81,6 +82,7 @@ func newAudit(groups int) audit {
 			leaders: map[uint64]reign{}, votes: map[ballot]candidate{}, entries: map[consensus.Position]logEntry{},
 			stood: map[candidacy]bool{}, won: map[candidacy]bool{}, void: map[candidacy]bool{},
 			committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
+			guards: guards{ends: map[uint64]uint64{}, configs: map[uint64]*membership.Config{}},
 		})
 	}
 	return a
@@ -132,6 +134,7 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 		}
 		previousTerm = at.Term
 	}
+	s.guardMessage(from, m)
 }
 
 // Only a disk that went back may vote twice. Once it is sound again, the candidate that had its first vote must never win.
@@ -174,6 +177,7 @@ func (s *simulation) auditTurn(p *process) {
 			l.digests[at.Index] = digest
 		}
 	}
+	s.guardTurn(p)
 	s.auditDeadlines(p)
 }
 

@@ -124,6 +124,7 @@ func (m *machine) launch(found bool) {
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))
 	p.reviewMemory()
+	s.guardStart(p)
 	p.wake()
 	if !s.scripted {
 		p.enterCluster()

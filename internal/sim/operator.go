@@ -209,6 +209,14 @@ func (s *simulation) vouch() {
 func (s *simulation) vouchFor(m *machine) {
 	if p := m.process; p != nil && m.forgetful == 0 && !m.forked {
 		m.mark("was vouched for")
-		p.input(p.engine.Vouch)
+		p.vouch(p.engine.Vouch)
 	}
+}
+
+// vouch gives the process an operator's word, which alone may make a replica sound with no disk behind it.
+func (p *process) vouch(word func()) {
+	p.input(func() {
+		p.vouched = true
+		word()
+	})
 }

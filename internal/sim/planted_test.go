@@ -253,6 +253,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Setenv("PLANTED_TOO", noGuards)
 			if slices.Contains(covered, bug.name) {
 				t.Setenv("PLANTED_TOO", lateFramesHeeded)
 			}

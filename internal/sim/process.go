@@ -26,6 +26,7 @@ type process struct {
 	engine *engine.Engine
 	disk   *disk.Disk
 	member
+	guarded
 
 	inbox   []func()
 	jobs    []func()

@@ -442,7 +442,7 @@ func TestVouchingHelpsANodeThatWasCatchingUp(t *testing.T) {
 		each((*machine).kill, c.n1, c.n2)
 		c.wait(10 * sec)
 		for _, m := range []*machine{c.n3, c.n4, c.n5} {
-			m.process.input(m.process.engine.Vouch)
+			m.process.vouch(m.process.engine.Vouch)
 		}
 		c.elected(c.n3, c.n4, c.n5)
 	})

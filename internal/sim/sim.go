@@ -6,9 +6,9 @@
 // clocks that disagree. Time is a queue of events, so a seed replays exactly.
 //
 // model.go, faults.go and backups.go say what may go wrong, and nemesis.go and
-// plots.go when. invariants.go, members.go, service.go and settle.go say what must
-// hold anyway. The tests add scripted scenarios, and plant bugs to show that they
-// would be noticed.
+// plots.go when. invariants.go, guards.go, members.go, service.go and settle.go say
+// what must hold anyway. The tests add scripted scenarios, and plant bugs to show
+// that they would be noticed.
 package sim
 
 import (
