@@ -58,6 +58,7 @@ func TestAReplicaIsGivenUpOnlyOnTheNewestWord(t *testing.T) {
 		"one as late as its own":       {func(r *rig) { r.hear(away(1, 2)) }, true},
 		"and then the map of the same": {func(r *rig) { r.hear(away(5, 2)); r.Want(placement.Group{Epoch: 2}) }, true},
 		"an earlier configuration":     {func(r *rig) { r.hear(away(0, 2)) }, false},
+		"one before its latest change": {func(r *rig) { r.follow(2, seal); r.hear(r.next(2)); r.Lost(2); r.hear(away(1, 2)) }, false},
 		"one for an earlier target":    {func(r *rig) { r.want(1, 2); r.want(2, 3); r.hear(away(5, 2)) }, false},
 		"and then a later target":      {func(r *rig) { r.hear(away(5, 2)); r.want(2, 4) }, false},
 		"while it has a leader":        {func(r *rig) { r.follow(2); r.hear(away(5, 2)) }, false},
@@ -83,4 +84,18 @@ func TestAReportedCommitComesWithItsTerm(t *testing.T) {
 		r.expect(r.config.Index == 2 && r.term == want.term && r.vote == want.vote,
 			"a report of term %d left term %d, a vote for %v, and %+v", reported, r.term, r.vote, r.config)
 	}
+}
+
+// The reporter applies the change in a later term than the one that made it.
+func TestWhatOneReplicaReportsAnotherCanUse(t *testing.T) {
+	reporter, asker := newRig(t, 3), newRig(t, 3)
+	reporter.follow(2, seal)
+	asker.follow(2, seal)
+	reporter.hear(Message{Kind: Heartbeat, From: 3, Term: 3, LogTerm: 2, Commit: 2})
+	reporter.hear(Message{Kind: Ask, From: 2})
+	report := reporter.take(Report)[0]
+	report.From, report.To = 3, asker.id
+	asker.Lost(2)
+	asker.hear(report)
+	asker.expect(asker.config.Index == 2 && asker.term == 3, "the report left term %d, and %+v", asker.term, asker.config)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -84,6 +85,32 @@ func TestARestartKeepsTheNewestTarget(t *testing.T) {
 	r.expect(r.target.Has(4), "an old map brought back %+v", r.target)
 }
 
+// An ID that is drawn twice would let an empty replica answer for one that has made promises (R1).
+func TestEmptyReplicasDrawDifferentIDs(t *testing.T) {
+	const randomBits = 45
+	seen := map[membership.ID]bool{}
+	for bit := range randomBits {
+		seen[Empty(7, 1, 2<<bit).id] = true
+	}
+	if len(seen) != randomBits {
+		t.Errorf("%d random bits gave %d IDs", randomBits, len(seen))
+	}
+}
+
+// Whether a reboot raises a doubt goes by the disk, and no later record may come to put that right.
+func TestTheRecordOfAChangeSaysWhetherItLeftTheReplicaAlone(t *testing.T) {
+	r := newRig(t, 2)
+	r.win()
+	r.want(1)
+	for ticks := 0; !r.config.Alone(r.id); ticks++ {
+		r.expect(ticks < 10, "it is not alone in %+v", r.config)
+		r.tick(1)
+		r.commitWith(2)
+	}
+	r.restartAs(recovery.Suspect)
+	r.expect(r.standing == recovery.Sound, "a reboot gave a sole voter standing %d", r.standing)
+}
+
 // Were it founding again, a suspect would be taken at its word when the group next grows.
 func TestAGroupThatHasShrunkToOneIsNotFounding(t *testing.T) {
 	r := newRig(t, 2)
@@ -94,6 +121,22 @@ func TestAGroupThatHasShrunkToOneIsNotFounding(t *testing.T) {
 		r.commitWith(2)
 	}
 	r.expect(r.config.Arrived() && r.config.Alone(r.id) && !r.config.Founding, "it has %+v", r.config)
+
+	r.Checkpointed(r.Checkpoint(), true)
+	r.hear()
+	r.restart()
+	r.expect(!r.config.SoleFounder(r.config.Voters), "a restart made it a sole founder")
+}
+
+func TestALearnerDoesNotAnswerForItsNodesVoter(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	learner := membership.NewID(5, 9)
+	r.hear(Message{Kind: Ask, From: learner})
+	r.commitWith(2, 3, 5)
+	r.propose()
+	r.hear(r.ackOf(2), r.ackOf(learner), as(recovery.Amnesiac, r.ackOf(3)))
+	r.expect(r.config.Has(learner) && !r.Idle(), "two voters, a learner and an amnesiac committed")
 }
 
 // Nodes 3 and 4 are gone. Without node 2 there would be no majority, and no way back.

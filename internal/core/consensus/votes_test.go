@@ -29,6 +29,18 @@ func TestATermAndAVoteAreEachOnDiskBeforeTheVoteIsSent(t *testing.T) {
 	r.expect(len(replies) == 1 && replies[0].Reject, "it answered a second candidate with %v", replies)
 }
 
+func TestAHeldVoteKeepsTheStandingThatItWasCastWith(t *testing.T) {
+	r := newRig(t, 3)
+	r.restartAs(recovery.Suspect)
+	r.slowDisk = true
+	r.hear(Message{Kind: Vote, From: 3, Term: 2, LogTerm: 1, Index: 1})
+	r.Vouch(recovery.Suspect)
+	r.slowDisk = false
+	r.hear()
+	replies := r.take(VoteReply)
+	r.expect(len(replies) == 1 && replies[0].Mark.Standing == recovery.Suspect, "a suspect's vote left as %v", replies)
+}
+
 func TestAHungDiskHoldsABoundedNumberOfMessages(t *testing.T) {
 	r := newRig(t, 3)
 	r.follow(2)

@@ -65,6 +65,8 @@ func TestReachedNeedsAMajorityOfEachSet(t *testing.T) {
 		{Config{Voters: []ID{3, 5, 1, 4, 2}, Learners: []ID{8, 9}}, 3},
 		{Config{Voters: []ID{1, 2, 3}, Outgoing: []ID{3, 4, 5}}, 2},
 		{Config{Voters: []ID{3, 4, 5}, Outgoing: []ID{1, 2, 3}}, 2},
+		{Config{Voters: []ID{1, 2}, Outgoing: []ID{2}}, 1},
+		{Config{Voters: []ID{2, 3, 4}, Outgoing: []ID{1, 2, 3, 4}}, 2},
 	} {
 		if got := tc.Reached(func(id ID) uint64 { return uint64(id) }); got != tc.want {
 			t.Errorf("%+v: got %d", tc, got)
