@@ -28,28 +28,41 @@ func TestDeposedLeaderPausedThreeSeconds(t *testing.T) {
 	})
 }
 
+// promisedDrift is that of docs/guarantees.md. It is not the code's constant, which is what is being tested.
+const promisedDrift = 500 * ms
+
 func TestLeadersClockLoses500ms(t *testing.T) {
 	inBothReadModes(t, func(c stage) {
 		c.set(c.n1, "old")
 		c.split(c.n1)
 		c.n1.clock.setRate(c.now, 0)
-		c.after(consensus.DriftMax, func() { c.n1.clock.setRate(c.now, 1) })
+		c.after(promisedDrift, func() { c.n1.clock.setRate(c.now, 1) })
 		c.overtake(c.n1)
 	})
 }
 
 func TestFollowersClocksGain500ms(t *testing.T) {
-	inBothReadModes(t, func(c stage) {
-		c.set(c.n1, "old")
-		c.awaitMessage(kind(consensus.Heartbeat))
-		c.wait(5 * ms)
-		c.split(c.n1)
-		for _, m := range c.allBut(c.n1) {
-			m.clock.reading += consensus.DriftMax
-			m.process.input(func() { m.process.engine.Lost(c.n1.id) })
-		}
-		c.overtake(c.n1)
+	inBothReadModes(t, func(c stage) { c.gainJustAfter(kind(consensus.Heartbeat)) })
+}
+
+// The lease is as young as it can be, and no promise from the followers' starts is left.
+func TestFollowersClocksGain500msAsTheLeaseIsRenewed(t *testing.T) {
+	scenario(t, leased, func(c stage) {
+		c.wait(sec)
+		c.gainJustAfter(kind(consensus.ConfirmReply))
 	})
+}
+
+func (c stage) gainJustAfter(p pattern) {
+	c.set(c.n1, "old")
+	c.awaitMessage(p)
+	c.wait(5 * ms)
+	c.split(c.n1)
+	for _, m := range c.allBut(c.n1) {
+		m.clock.reading += promisedDrift
+		m.process.input(func() { m.process.engine.Lost(c.n1.id) })
+	}
+	c.overtake(c.n1)
 }
 
 // overtake writes through the next leader as soon as there is one, while clients read from the old.
@@ -184,6 +197,29 @@ func TestConfirmedByThoseWhoLostTheNextLeader(t *testing.T) {
 		c.links = network{}.links
 		c.keepReading(c.n1, 300*ms)
 		c.n1.resume()
+		c.wait(sec)
+	})
+}
+
+// n3 has voted in the next term, but holds no entry of it yet.
+func TestVoterOfTheNextTermPromisesNothing(t *testing.T) {
+	scenario(t, with(three, func(s *settings) { s.leases = 1 }), func(c stage) {
+		c.wait(sec)
+		c.set(c.n1, "old")
+		c.n1.pause()
+		c.split(c.n1)
+		c.hold(rivalsOf(c.n2), kind(consensus.VoteReply))
+		c.awaitMessage(kind(consensus.VoteReply).from(c.n3))
+		c.wait(5 * ms)
+		vote := c.take()
+		c.hold(rivalsOf(c.n2), kind(consensus.Heartbeat, consensus.Append).from(c.n1))
+		c.link(c.n1, c.n3).cut, c.link(c.n3, c.n1).cut = false, false
+		c.n1.resume()
+		c.begin(c.n1, reading)
+		c.wait(10 * ms)
+		c.split(c.n1)
+		vote()
+		c.keepReading(c.n1, 300*ms)
 		c.wait(sec)
 	})
 }
