@@ -234,24 +234,29 @@ func TestDepartingNodeHasTheLongestLog(t *testing.T) {
 
 // The newcomer has the longest log but has not heard that it is a voter, when the power fails
 // everywhere. The others need its vote, it refuses their shorter logs, and it does not stand.
+// Of five, they need it only while another is down.
 func TestLongestLogIsOnAVoterThatThinksItIsALearner(t *testing.T) {
 	for name, set := range map[string]settings{"three": three, "five": five, "four of five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
 				old := c.allBut()
 				newcomer, swap := c.spare(), swapOfVoters()
+				// If n1 kept the change and not its commit, the old voters alone would elect it.
+				c.onNext(swap.seen, func(*consensus.Message) { c.n1.diskHangs = true })
 				c.hold(swap.acknowledged)
 				c.move(c.allBut(old[len(old)-1])...)
 				c.reach(swap)
 				acks := c.take()
-				c.n1.diskHangs = true
 				c.hold(kind(consensus.Append).to(c.allBut(c.n1, newcomer)...))
 				c.begin(c.n1, setting("on the newcomer alone"))
 				c.wait(10 * ms)
 				c.cut([]*machine{c.n1}, []*machine{newcomer})
 				acks()
-				c.await("a follower to apply it", func() bool { return c.joint(c.n2) })
+				for _, m := range old {
+					c.await("the old voters to apply it", func() bool { return c.joint(m) })
+				}
 				c.wait(10 * ms)
+				c.expect(!c.joint(newcomer), "the newcomer knows that it is a voter")
 				each((*machine).reboot, c.machines...)
 				c.n1.diskHangs = false
 				c.take()
@@ -392,5 +397,40 @@ func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
 		c.release()
 		each((*machine).start, c.machines...)
 		c.set(c.elected(c.machines...), "with no operator")
+	})
+}
+
+// n5's new ID is a learner, and its acknowledgement must not stand for the old one's.
+func TestLearnerDoesNotAnswerForItsNodesVoter(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n3.backUp()
+		c.n5.kill()
+		voter := c.n5.fs.find(dataRoot).copy()
+		c.hold(kind(consensus.Install))
+		c.n5.wipe()
+		c.n5.start()
+		c.awaitMessage(kind(consensus.Install))
+		install := c.take()
+		c.hold(kind(consensus.AppendReply, consensus.HeartbeatReply).from(c.n5))
+		install()
+		c.wait(150 * ms)
+		c.n1.pause()
+		learner := c.n5.swapDirectory(voter)
+		c.take()
+		c.release()
+
+		c.split(c.n1, c.n2)
+		c.hold(rivalsOf(c.n4))
+		c.set(c.elected(c.n4), "acknowledged") // by n3, n4 and n5's old ID
+		c.n4.pause()
+		c.links = network{}.links
+		c.split(c.n4)
+		c.wait(10 * ms)
+		c.hold(preVotes)
+		c.rollBackUnseen(c.n3)
+		c.n5.swapDirectory(learner)
+		c.n1.resume()
+		c.end(c.begin(c.n1, setting("in the old term")))
+		c.n5.swapDirectory(voter)
 	})
 }
