@@ -60,6 +60,38 @@ the simulator show that the rules suffice, and these hold the code to each rule.
 **Code that did nothing** was deleted: a second round of sending in `Flush`, three resets of tallies that the next campaign
 makes anyway, two halves of conditions, and a function that nobody called.
 
+## The kinds that it does not make
+
+A second independent review made 40 by hand, of the kinds that the generator leaves out: a wrong term or index, swapped
+variables, reordered statements, missing fields and changed constants. These passed every test, and each now has one that fails with it.
+The last column is from 1,000 seeds with the simulator's [guards](simulator.md).
+
+| Mistake | Now fails | Seeds alone |
+|---|---|---|
+| A configuration has the term of whoever applies it | `TestWhatOneReplicaReportsAnotherCanUse` | yes |
+| A report has no term | the same | no |
+| Every configuration is decoded as a founding one | `TestAGroupThatHasShrunkToOneIsNotFounding` | yes |
+| Answers are tallied by node, not by id | `TestALearnerDoesNotAnswerForItsNodesVoter`, and a scenario that loses a write | yes |
+| An id has 8 random bits | `TestEmptyReplicasDrawDifferentIDs` | no |
+| A held vote is marked as it leaves, not as it is cast | `TestAHeldVoteKeepsTheStandingThatItWasCastWith` | no |
+| A confirmation goes by the log's term | `TestVoterOfTheNextTermPromisesNothing` | yes |
+| Leases allow for 300 ms of drift | `TestLeadersClockLoses500ms`, `TestFollowersClocksGain500msAsTheLeaseIsRenewed` | no |
+| A follower is cleared by a commit that it may not hold | the guard on clearing, in scenarios | yes |
+| A report older than the replica's own configuration dismisses it | `TestAReplicaIsGivenUpOnlyOnTheNewestWord` | no |
+| Reads take the size of the new half for the old one's too | `TestReachedNeedsAMajorityOfEachSet` | no |
+| A change is recorded before it takes effect | `TestTheRecordOfAChangeSaysWhetherItLeftTheReplicaAlone` | no |
+
+All 40 are now killed, four of them only by seeds. We have shown no wrong answer from the last three rows. The first of those breaks
+M3, and the second holds up reads while a group grows. The third leaves the disk wrong, until the next record, about whether the replica
+is alone, and a reboot goes by that.
+
+Two tests could not fail:
+
+- **The drift scenarios took the drift from the constant that they tested,** so they shrank with it. They now have the 500 ms of the documents.
+- **`TestLongestLogIsOnAVoterThatThinksItIsALearner` passed without M3's learning of the commit.** Its old leader came back with the change but
+  not its commit, and the old voters alone elected it. Now that disk hangs before the change, so every log that could win needs the
+  newcomer. A planted bug keeps it so. With five voters and all up, four are a quorum without the newcomer, so that case still passes either way.
+
 ## Wrong guesses, and limits
 
 - We took a guard of 2 GB against mutants that loop to be generous. One scenario needs 1.5 GB, and in the first run it killed

@@ -103,6 +103,50 @@ Our wrong guesses:
 The new runs found three stalls in the new rules, each in fewer than one seed in 3,000, and no wrong answer. One more, behind a
 throttled leader, was let pass for half an hour, and then mended ([health.md](health.md)).
 
+## Guards: a broken rule should show before it does harm
+
+The simulator judged outcomes: a lost entry, a stale read, two leaders. But the rules for suspects guard against a second
+accident, so a run can break one and come to no harm. A second independent review found a leader that was sound before its
+disk was, and [mutants](mutants.md) that passed every seed.
+
+We could have aimed a plot at each, but a plot finds only what somebody has thought of. Assertions inside the replica would
+share its mistakes. So [guards.go](../internal/sim/guards.go) asks from outside what the model asks before it takes a step:
+
+| Step | Must have |
+|---|---|
+| A win, or the first applying of an entry | a quorum by R4, counted afresh from the frames sent and from the replica's own disk |
+| A replica turns sound, with no vouch | on its *disk*, a committed entry that was made after its process started |
+| A confirmation | a sound replica, of no higher term |
+| Any entry applied | the configuration that every other replica had at that index |
+
+Frames do not show a replica's answer to itself, a term that has not been synced, or an entry that has not been sent. So a
+replica has two more accessors, for its term and the end of its log, which are read after each turn. What it had then is on
+its disk once that turn's batch is synced. `Status` has the term, but allocates.
+
+| Mistake | Seeds that noticed, before | With guards |
+|---|---|---|
+| A leader is sound before its disk is (it was real) | 0 of 1,000 | 8 of 1,000 |
+| A follower is cleared by a commit that it may not hold | 0 of 1,000 | 10 of 79 |
+| A learner's answer counts for its node's voter | 0 of 1,000 | 10 of 332 |
+| A suspect's acknowledgement counts a term early | 10 of 548 | 10 of 95 |
+| A suspect is noted under the log's term, not the replica's | 10 of 801 | 10 of 583 |
+| A confirmation goes by the log's term | 0 of 1,000 | 10 of 277 |
+| A configuration has the term of whoever applies it | 0 of 1,000 | 10 of 56 |
+| Every configuration is decoded as a founding one | 0 of 1,000 | 11 of 21 |
+| A snapshot drops the former voters | 4 of 1,000 | 10 of 162 |
+
+(`go test ./internal/sim -run TestSeeds -v -failures 10`, with each mistake in an `-overlay`; the first with no limit on failures.) With the first
+mended, no guard fired in 40,000 fresh seeds (`-first 41000001 -seeds 40000`). One of those, 41010058, missed the 5 s behind a throttled
+leader, as it does without them: they draw no dice, so a seed is the same run as before.
+They are 3.5% of a profile of the seeds (`-cpuprofile`). In three pairs of runs of 400 seeds they added 10, 12 and 23% of
+CPU time, at a load average of 26 on 32 cores; the last had 16 s of steal time, and the others 5 and 2.
+
+A guard ends a run before the harm, and would so hide whether a scenario still sets its trap. So the planted bugs are tried with the guards
+off, and `TestEachGuardCatchesAPlantedBug` tries each guard.
+
+They are as lenient as the model: an answer counts once it is sent, though it may never arrive, and a suspect counts if it started
+before the term did, heard of or not. They believe the standing on a message, and do not judge a leader's count of confirmations, or leases.
+
 ## What it found
 
 [docs/bugs.md](../docs/bugs.md) has the list. Nearly all of it was a group that
