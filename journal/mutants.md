@@ -81,7 +81,10 @@ The last column is from 1,000 seeds with the simulator's [guards](simulator.md).
 | Reads take the size of the new half for the old one's too | `TestReachedNeedsAMajorityOfEachSet` | no |
 | A change is recorded before it takes effect | `TestTheRecordOfAChangeSaysWhetherItLeftTheReplicaAlone` | no |
 
-All 40 are now killed, four of them only by seeds. We have shown no wrong answer from the last three rows. The first of those breaks
+All 40 are now killed, three of them only by seeds. A lease counted from the latest round, and not the promised one, gave a stale read in
+just 1 seed of 1,000, so it has `TestALatePromiseCountsFromItsOwnRound`.
+
+We have shown no wrong answer from the last three rows. The first of those breaks
 M3, and the second holds up reads while a group grows. The third leaves the disk wrong, until the next record, about whether the replica
 is alone, and a reboot goes by that.
 

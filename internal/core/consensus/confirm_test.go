@@ -55,6 +55,17 @@ func TestAMajorityOfPromisesGivesALease(t *testing.T) {
 	r.expect(!r.Leased(), "the lease outlasts its time, counted from the start of the round")
 }
 
+func TestALatePromiseCountsFromItsOwnRound(t *testing.T) {
+	r := newRig(t, 3)
+	r.leases, r.now = true, time.Second
+	r.win()
+	first := r.ask()
+	r.now += LeaseTime
+	r.ask()
+	r.confirm(first, 2)
+	r.expect(!r.Leased(), "it was taken for a promise in the latest round")
+}
+
 func TestAHandOverEndsLeasesForTheTerm(t *testing.T) {
 	r := newRig(t, 3)
 	r.leases, r.now = true, time.Second
