@@ -11,8 +11,10 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [routes.md](routes.md) | leading clients out of the small side of a split |
 | [rejoining.md](rejoining.md) | a disk that may have forgotten: the first design, which lost writes |
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
+| [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
 | [members.md](members.md) | changing members without losing the leader, and ending a move |
+| [snapshots.md](snapshots.md) | a snapshot that outlasts its term, and does not jam its link |
 | [recovery.md](recovery.md) | where the five seconds of an outage went |
 | [retries.md](retries.md) | a retry applies once |
 | [booking.md](booking.md) | selling a seat once, though requests come late |

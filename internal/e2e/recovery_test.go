@@ -199,3 +199,30 @@ func TestADamagedFullDiskWaitsForRoomAndIsTidied(t *testing.T) {
 	c.Nodes[0].Kill()
 	intact()
 }
+
+// No machine reboots. The first machine's witness has been idle, so it vouches for the directory that was left there.
+func TestANodeThatGoesBackToItsOldMachineDoesNotCount(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	n1, n2, n3, n4, n5 := c.Nodes[0], c.Nodes[1], c.Nodes[2], c.Nodes[3], c.Nodes[4]
+	setEverywhere(t, c, time.Minute, "free")
+	n3.Kill()
+	home, copied := slices.Clone(n3.Argv), t.TempDir()
+	noError(t, os.CopyFS(copied, os.DirFS(n3.Dir)))
+	setFlag(n3, "--dir", copied)
+	setFlag(n3, "--witness-dir", t.TempDir())
+	noError(t, errors.Join(n3.Start(), c.WaitServing(t.Context())))
+
+	n4.Kill()
+	n5.Kill()
+	setEverywhere(t, c, time.Minute, "sold")
+	c.Each((*lab.Node).Kill)
+	n3.Argv = home
+	noError(t, errors.Join(n3.Start(), n4.Start(), n5.Start()))
+	readEverywhere(t, c, 5*time.Second, "sold")
+	awaitLog(t, &n3.Process, "a copy of this disk has run since")
+
+	noError(t, errors.Join(n1.Start(), n2.Start()))
+	if unanswered := readEverywhere(t, c, time.Minute, "sold"); unanswered > 0 {
+		t.Errorf("%d reads went unanswered with every node back", unanswered)
+	}
+}

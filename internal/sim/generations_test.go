@@ -23,12 +23,15 @@ func TestANodeGoesBackToTheMachineThatItLeft(t *testing.T) {
 		each((*machine).kill, c.n1, c.n2, c.n3)
 		c.wait(20 * ms)
 
+		c.hold(kind(consensus.Report))             // it must not count even before it has been told
 		c.n3.fs.root.put(witnessRoot[1:], witness) // on the first again
 		c.n3.swapDirectory(directory)
 		c.wait(4 * sec)
 		for _, m := range c.machines[2:] {
 			c.end(c.begin(m, reading))
 		}
+		c.release()
+		c.wait(sec)
 		c.expect(c.status(c.n3).Amnesiac, "n3 has not been told that its disk is old")
 	})
 }

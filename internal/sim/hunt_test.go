@@ -52,7 +52,7 @@ var spreadBugs = []plantedBug{
 		if seen[g].Arrived == awaited {`},
 
 	{name: earlyTrust, file: "core/consensus/driver.go", old: "r.machine.Apply(Entries{entries})", new: `
-		if BUG && r.Current() && r.standing != 0 { r.setStanding(0) }
+		if BUG && r.Current() { r.clearDoubt() }
 		r.machine.Apply(Entries{entries})`},
 	{name: appliersTerm, file: "core/consensus/members.go", old: "Term: e.GetTerm(),", new: "Term: func() uint64 { if BUG { return r.term }; return e.GetTerm() }(),"},
 	{name: noGuards, file: "sim/guards.go", old: "{ s.violated(format, args...) }", new: "{ if !BUG { s.violated(format, args...) } }"},

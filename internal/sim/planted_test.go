@@ -133,7 +133,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/standing.go", "if r.standing != recovery.Sound && r.config", "if BUG && r.leader != 0 || r.standing != recovery.Sound && r.config",
 		"ForgottenVote/still_a_suspect", "trusted too soon|" + lost},
 	{"a replica that is sound before its disk is",
-		"core/consensus/standing.go", "&& r.settled():", "&& (BUG || r.settled()):",
+		"core/consensus/standing.go", "&& r.settled() {", "&& (BUG || r.settled()) {",
 		"ALeaderIsNotSoundBeforeItsDiskIs/five", "two leaders in a term|" + lost},
 	{"a directory that was left behind is believed",
 		"core/consensus/standing.go", "return mark.Standing ==", "return !BUG && mark.Standing ==",
