@@ -15,7 +15,7 @@ groups:
         expr: min by (job) (tappet_cluster_groups{state="stopped"}) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} groups take no writes. Any node's status page says why."}
+        annotations: {summary: "{{ $value }} groups refuse writes. Any node's status page says why."}
 
       - alert: TappetGroupsAtRisk
         # Stopped groups count too, or a node that is cut off, and sees only those, would silence this.
@@ -31,6 +31,13 @@ groups:
         for: 3m
         labels: {severity: page}
         annotations: {summary: "{{ $value | humanizePercentage }} of requests fail. Any node's status page says why."}
+
+      # One client with a wrong clock stops no group, but gets nothing done.
+      - alert: TappetTokensRefused
+        expr: sum by (job) (rate(tappet_replica_tokens_refused_total[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Writes keep being refused for their tokens' times. Check the clients' and the nodes' clocks."}
 
       - alert: TappetNodeDown
         expr: min by (job) (tappet_cluster_nodes{state="down"}) > 0

@@ -76,7 +76,7 @@ func printStatus(out io.Writer, s *admin.Status) {
 		}
 		return strings.Join(list, ",")
 	}
-	var up, serving, stopped, atRisk, outOfMemory int
+	var up, serving, stopped, atRisk, outOfMemory, refusingTokens int
 	lacked := map[placement.NodeID]int{} // by how many groups
 
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -95,6 +95,9 @@ func printStatus(out io.Writer, s *admin.Status) {
 		}
 		if g.OutOfMemory {
 			outOfMemory++
+		}
+		if g.RefusesTokens {
+			refusingTokens++
 		}
 		if g.Serves() && g.ID != placement.Meta {
 			serving++
@@ -142,6 +145,9 @@ func printStatus(out io.Writer, s *admin.Status) {
 	}
 	if outOfMemory > 0 {
 		fmt.Fprintf(out, "%d groups refuse writes that add data, as their leaders are at --memory-bytes.\n", outOfMemory)
+	}
+	if refusingTokens > 0 {
+		fmt.Fprintf(out, "%d groups refuse writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.\n", refusingTokens)
 	}
 	if n := s.Restoring(); n > 0 {
 		fmt.Fprintf(out, "The cluster is being restored, and %d groups are closed. If 'tappet restore' has stopped, run it again.\n", n)

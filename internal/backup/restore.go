@@ -29,7 +29,7 @@ const (
 // Restore fills the cluster of the node at addr from dir, or goes on with doing so. It changes nothing unless the
 // backup is sound and the cluster is empty. Holds get the time that they had left, counted from the first run.
 func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
-	backup, tokensBefore, err := verify(ctx, dir, a.Progress)
+	backup, tokens, err := verify(ctx, dir, a.Progress)
 	var t *target
 	if err == nil {
 		t, err = findTarget(ctx, a, addr, backup)
@@ -52,7 +52,7 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 		err = t.fill(ctx, int(filesIn))
 	}
 	if err == nil {
-		err = t.open(ctx, tokensBefore)
+		err = t.open(ctx, tokens)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the restore is unfinished: %w; run this command again to go on with it", err)
@@ -164,9 +164,17 @@ func setsOf(items []kv.Item) (commands []kv.Command) {
 
 // open lets clients in. Retry records do not say which key they are for, so they cannot be dealt out
 // to new groups. Instead, no token that may have run in the old cluster will run in this one.
-func (t *target) open(ctx context.Context, tokensBefore int64) error {
+func (t *target) open(ctx context.Context, tokens kv.Spans) error {
 	open := func(ctx context.Context, group placement.GroupID) error {
-		return t.step(ctx, group, kv.Command{Verb: kv.Open, N: tokensBefore})
+		var spend []kv.Command
+		for _, span := range tokens {
+			spend = append(spend, kv.Command{Verb: kv.Spend, Cursor: uint64(span.From), N: span.To})
+		}
+		// Apart, since part of a batch may run without the rest.
+		if err := t.step(ctx, group, spend...); err != nil {
+			return err
+		}
+		return t.step(ctx, group, kv.Command{Verb: kv.Open})
 	}
 	if err := t.eachOtherGroup(ctx, open); err != nil {
 		return err

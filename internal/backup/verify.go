@@ -3,9 +3,9 @@ package backup
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
+	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -18,13 +18,13 @@ func Verify(ctx context.Context, dir string, progress func(string)) (*Manifest, 
 	return &backup.Manifest, nil
 }
 
-// verify also returns a time before which every token that ran in the backup was made.
-func verify(ctx context.Context, dir string, progress func(string)) (_ *archive, tokensBefore int64, _ error) {
+// verify also returns when the tokens were made that ran in the backup.
+func verify(ctx context.Context, dir string, progress func(string)) (_ *archive, tokens kv.Spans, _ error) {
 	backup, err := open(dir)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	before := make([]int64, backup.Groups)
+	ran := make([]kv.Spans, backup.Groups)
 	var keys atomic.Int64
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
 		state, err := backup.load(group)
@@ -34,12 +34,12 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		if state.Restoring() {
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}
-		before[group-1] = state.TokensBefore()
+		ran[group-1] = state.Tokens()
 		keys.Add(int64(state.Keys()))
 		return nil
 	})
 	if err == nil && keys.Load() != backup.Keys {
 		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, keys.Load())
 	}
-	return backup, slices.Max(before), err
+	return backup, kv.Union(ran...), err
 }

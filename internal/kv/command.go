@@ -46,9 +46,10 @@ const (
 	Incr   // Int: the new value
 	Expire // Int: 1 if the key exists and the condition held, else 0
 
-	Open  // ends a restore. From now on no token made before Unix millisecond N runs
+	Open  // ends a restore. Earlier versions had no Spend, and spent all before Unix millisecond N
 	Close // begins a restore, or goes on with it. Int: the highest Mark
 	Mark  // records that the restore has got as far as N
+	Spend // from now on, no token runs that was made from Unix millisecond Cursor to N
 
 	verbsEnd
 )
@@ -113,6 +114,9 @@ const (
 
 // Writes reports whether op must go through the log.
 func (op Op) Writes() bool { return len(op) > 0 && Verb(op[0]) >= Set }
+
+// HasToken reports whether op is to run only once.
+func (op Op) HasToken() bool { return len(op) >= opHeaderBytes+len(Token{}) && op[3]&flagToken != 0 }
 
 // newer reports whether op has a number or a flag that this version has yet to give a meaning.
 // Every new kind of write must have one, or old versions could not tell it from a malformed op.
@@ -198,7 +202,7 @@ func (c *Command) hasItsParts() bool {
 	switch c.Verb {
 	case Scan, Count, Freeze, Open:
 		return len(c.Keys) == 0
-	case Close, Mark:
+	case Close, Mark, Spend:
 		return len(c.Keys) == 0 && c.Backup != 0
 	case TTL, Length, Incr, Expire:
 		return len(c.Keys) == 1

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,12 +10,13 @@ import (
 
 // A token never runs twice, whatever any clock does, because of two rules:
 //
-//   - its record is kept until the token is older than the watermark;
-//   - a token older than the watermark never runs, and the watermark only rises.
+//   - by the time that its record expires, a closed span covers the time at which it was made;
+//   - a token in a closed span never runs, and closed spans only grow.
 //
-// Clocks only decide how soon memory comes back and which unseen tokens are turned away.
+// Records expire by log time, within about a minute. So wall clocks only decide which unseen tokens
+// are turned away, and when they have been wrong, nothing stays closed but the times of tokens that ran.
 
-// retryWindowMillis is how far an unseen token may be from the majority's clocks, either way,
+// retryWindowMillis is how far an unseen token may be from the agreed time, either way,
 // and the least log time for which a reply is kept.
 const retryWindowMillis = 30_000
 
@@ -27,8 +27,8 @@ func (s *State) writeOnce(op Op, c *Command, r *Reply) {
 	made, rank := c.Token.unixMilli(), c.Token.rank()
 	fingerprint := xxhash.Sum64(op)
 
-	// A forgotten record may still be in memory here and not on another replica, so it must not count.
-	if kept, expiry, found := s.retries.get(rank, c.Token[:]); found && !s.forgotten(rank, expiry) {
+	// An expired record may still be in memory here and not on another replica, so it must not count.
+	if kept, expiry, found := s.retries.get(rank, c.Token[:]); found && !s.expired(expiry) {
 		if first, _ := decodeRetry(kept, r); first != fingerprint {
 			r.Reset()
 			r.Err = TokenReused
@@ -36,15 +36,16 @@ func (s *State) writeOnce(op Op, c *Command, r *Reply) {
 		return
 	}
 	switch {
-	case made < max(s.watermark, s.Agreed-retryWindowMillis):
+	case made < s.Agreed-retryWindowMillis || s.Spent(made):
 		r.Err = TokenTooOld
 	case made-retryWindowMillis > s.Agreed:
 		r.Err = TokenTooNew
 	default:
 		whole := &s.whole // whatever r's Budget says, the record is the same on every replica
 		s.write(c, whole)
-		s.newestToken = max(s.newestToken, made)
-		record := s.remember(&c.Token, fingerprint, whole, millisUp(s.Log)+retryWindowMillis)
+		expiry := s.recordExpiry(made)
+		s.ran.note(made, expiry)
+		record := s.remember(&c.Token, fingerprint, whole, expiry)
 		whole.Reset()
 		decodeRetry(record, r)
 	}
@@ -65,31 +66,29 @@ func (s *State) Adds(op Op, retryBytesMax int64) bool {
 	return !repeat && (grows || s.retries.bytes > retryBytesMax)
 }
 
-// raiseWatermark follows the majority's clocks, but only just past the newest token that ran, since
-// there is nothing later to forget. So if those clocks leap a year and come back, so does service.
-func (c *clocks) raiseWatermark() {
-	c.watermark = max(c.watermark, min(c.Agreed-retryWindowMillis, c.newestToken+1))
+// recordExpiry outlasts the token's own window, so that a client whose clock is ahead closes no time that others
+// have yet to use. It is a whole second, so that records leave whole pages at a time.
+func (s *State) recordExpiry(made int64) int64 {
+	return (millisUp(s.Log) + max(0, made-s.Agreed) + retryWindowMillis + 999) / 1000 * 1000
 }
 
-// TokensBefore returns a Unix millisecond before which every token was made that has run here,
-// or in a cluster from which this one was restored.
-func (s *State) TokensBefore() int64 { return max(s.newestToken+1, s.watermark) }
+// Spent reports whether an unseen token of this Unix millisecond is refused, as it may be one that was forgotten.
+func (s *State) Spent(made int64) bool { return s.ran.closed.cover(made) }
 
-func (c *clocks) forgotten(rank uint64, expiry int64) bool {
-	return int64(rank>>16) < c.watermark && c.expired(expiry)
+// spend closes a stretch of time in which tokens ran elsewhere.
+func (s *State) spend(from, to int64) {
+	if now := s.Log.Milliseconds(); 0 <= from && from <= to {
+		s.ran.closed = s.ran.closed.add(Span{from, to, now}, now)
+	}
 }
 
-// canForgetPage reports whether all of the oldest page of retry records is forgotten.
-func (s *State) canForgetPage() bool {
-	if s.retries.records == 0 {
-		return false
+// Timely reports whether the clock is near enough to op's token for that to run. Any clock will do without a token.
+func (op Op) Timely(clock int64) bool {
+	if !op.HasToken() {
+		return true
 	}
-	for _, e := range slices.Backward(s.retries.pages[0].entries) {
-		if !s.forgotten(e.rank, e.expiry) {
-			return false
-		}
-	}
-	return true
+	made := Token(op[opHeaderBytes:]).unixMilli()
+	return clock-retryWindowMillis <= made && made-retryWindowMillis <= clock
 }
 
 // remember stores a retry record: the op's fingerprint, the error, the number, then the reply's one value

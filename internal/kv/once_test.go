@@ -118,6 +118,14 @@ func TestTokenNeverRunsTwiceWhateverClocksDo(t *testing.T) {
 				steady.Advance(stamp)
 				restored.Advance(stamp)
 			},
+			"back up": func(t *rapid.T) {
+				spans := Union(steady.Tokens(), New().Tokens())
+				for token := range replies {
+					if !spans.cover(token.unixMilli()) {
+						t.Fatalf("%v would let a token of %d run again", spans, token.unixMilli())
+					}
+				}
+			},
 			"restore": func(t *rapid.T) { restored = reload(t, restored) },
 		})
 		if steady.Digest() != restored.Digest() {

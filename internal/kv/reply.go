@@ -117,7 +117,7 @@ func (e Error) String() string {
 		ReplyTooLarge: "ERR the reply would exceed 16 MiB; ask for fewer keys at a time",
 		TokenReused:   "ERR this token was used with other arguments; make a new token for each write",
 		TokenTooNew:   "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
-		TokenTooOld:   "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's clock",
+		TokenTooOld:   "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's and the nodes' clocks",
 		Restoring:     "LOADING the cluster is being restored from a backup, and serves once 'tappet restore' has finished; nothing was done",
 		NotEmpty:      "ERR the group has keys",
 		OtherBackup:   "ERR the group is not being restored from this backup",

@@ -91,10 +91,35 @@ func TestRestoredHoldsEndTogetherHoweverOftenTheyAreSent(t *testing.T) {
 func TestOldTokensStayRefusedThroughASecondRestore(t *testing.T) {
 	s := New()
 	do(s, Command{Verb: Close, Backup: monday})
-	do(s, Command{Verb: Open, N: today, Backup: monday})
-	if got := reload(t, s).TokensBefore(); got != today {
-		t.Fatalf("tokens before %d, want %d", got, int64(today))
+	do(s, Command{Verb: Spend, Cursor: uint64(today - 5), N: today, Backup: monday})
+	do(s, Command{Verb: Open, Backup: monday})
+	if got, want := reload(t, s).Tokens(), (Spans{{From: today - 5, To: today}}); !slices.Equal(got, want) {
+		t.Fatalf("tokens in %v, want %v", got, want)
 	}
+}
+
+func TestAnEarlierVersionsRestoreStillRefusesOldTokens(t *testing.T) {
+	s := New()
+	s.Advance(Stamp{Agreed: today})
+	do(s, Command{Verb: Close, Backup: monday})
+	do(s, Command{Verb: Open, N: today, Backup: monday})
+	expect(t, s, increment(tokenAt(today-1, 1)), TokenTooOld)
+	expect(t, s, increment(tokenAt(today, 2)), "1")
+}
+
+// The record is past its expiry, and was kept only as the watermark had yet to reach it.
+func TestSnapshotOfVersion3KeepsItsTokensFromRunning(t *testing.T) {
+	token := tokenAt(today+5, 1)
+	record := append(wire.AppendBytes(nil, token[:]), make([]byte, 10)...)
+	s, err := Load(bytes.NewReader(slices.Concat(
+		wire.AppendUints(nil, 3, uint64(time.Minute), 0, uint64(today), uint64(today), uint64(today+5), 0),
+		[]byte{0, 0, 0, 0}, []byte{0}, wire.AppendUints(nil, uint64(len(record)), 30_001, 0), record, []byte{0})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, increment(tokenAt(today-1, 2)), TokenTooOld)
+	expect(t, s, increment(token), TokenTooOld)
+	expect(t, s, increment(tokenAt(today, 3)), "1")
 }
 
 func TestSnapshotOfVersion1Loads(t *testing.T) {

@@ -16,33 +16,34 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A snapshot is its version, the clocks, the restoration, the keys and the retry records. Each of the last
-// two is a series of (size, expiry, large, key length, key, small value) in table order, closed by a size of
+// A snapshot is its version, the clocks, the restoration, the spans, the keys and the retry records. Each of the
+// last two is a series of (size, expiry, large, key length, key, small value) in table order, closed by a size of
 // zero. Large values are numbered from 1 as they first appear, when their length and bytes follow the number.
 // It leaves out what has expired and says nothing of pages, so equal states have equal snapshots.
 //
-// Version 2 has every value in its record. Version 1 also lacks the restoration and one clock.
-// Backups outlive programs, so both are still read.
-const snapshotVersion = 3
+// Version 3 has a watermark in place of the spans. Version 2 also has every value in its record, and
+// version 1 lacks the restoration and one clock. Backups outlive programs, so all are still read.
+const snapshotVersion = 4
 
 // A Frozen is a state as it was at one instant. It is safe for concurrent use.
 type Frozen struct {
 	clocks
 	restoration   restoration
+	ran           tokenTimes
 	keys, retries []contents
 	larges        larges
 }
 
 // Freeze returns the state as it is now. It copies no data: a page is copied when it next changes.
 func (s *State) Freeze() *Frozen {
-	return &Frozen{s.clocks, s.restoration, s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values)}
+	return &Frozen{s.clocks, s.restoration, s.ran.clone(), s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values)}
 }
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = (&Frozen{s.clocks, s.restoration, s.keys.view(false), s.retries.view(false), s.shelf.values}).WriteTo(hash) // a hash never fails
+	_, _ = (&Frozen{s.clocks, s.restoration, s.ran, s.keys.view(false), s.retries.view(false), s.shelf.values}).WriteTo(hash) // a hash never fails
 	return hash.Sum64()
 }
 
@@ -67,10 +68,10 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 		numbers[place] = count
 		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, count), f.larges.at(place).bytes)
 	}
-	writeTable := func(pages []contents, gone func(entry) bool) {
+	writeTable := func(pages []contents) {
 		for _, page := range pages {
 			for _, e := range page.entries {
-				if !gone(e) {
+				if !f.expired(e.expiry) {
 					buffer = binary.AppendUvarint(buffer, uint64(e.size))
 					buffer = binary.AppendUvarint(buffer, uint64(e.expiry+1)&math.MaxInt64) // never is 0
 					writeLarge(e.large)
@@ -83,22 +84,20 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		buffer = append(buffer, 0)
 	}
-	for _, clock := range f.fields(snapshotVersion) {
-		buffer = binary.AppendUvarint(buffer, uint64(*clock))
-	}
-	buffer = f.restoration.append(buffer)
-	writeTable(f.keys, func(e entry) bool { return f.expired(e.expiry) })
-	writeTable(f.retries, func(e entry) bool { return f.forgotten(e.rank, e.expiry) })
+	buffer = wire.AppendUints(buffer, uint64(f.Log), uint64(f.Wall), uint64(f.Agreed), uint64(f.wallToLog))
+	buffer = f.ran.closed.append(f.ran.open.append(f.restoration.append(buffer)))
+	writeTable(f.keys)
+	writeTable(f.retries)
 	flush()
 	return written, err
 }
 
-func (c *clocks) fields(version uint64) []*int64 {
-	fields := []*int64{(*int64)(&c.Log), &c.Wall, &c.Agreed, &c.watermark, &c.newestToken}
-	if version > 1 {
-		fields = append(fields, &c.wallToLog)
+func (spans Spans) append(b []byte) []byte {
+	b = wire.AppendUints(b, uint64(len(spans)))
+	for _, s := range spans {
+		b = wire.AppendUints(b, uint64(s.From), uint64(s.To), uint64(s.closesAt))
 	}
-	return fields
+	return b
 }
 
 func (r *restoration) append(b []byte) []byte {
@@ -115,12 +114,17 @@ func Load(r io.Reader) (*State, error) {
 	}
 	in.require(version > 0)
 	in.version = version
-	for _, clock := range s.fields(version) {
-		*clock = int64(in.number())
-	}
+	s.Stamp = Stamp{time.Duration(in.number()), int64(in.number()), int64(in.number())}
 	in.require(s.Log >= 0 && s.Log < math.MaxInt64-time.Minute)
+	if version < 4 {
+		watermark, _ := in.number(), in.number()
+		s.spend(0, int64(watermark)-1)
+	}
 	if version > 1 {
-		s.restoration = in.restoration()
+		s.wallToLog, s.restoration = int64(in.number()), in.restoration()
+	}
+	if version > 3 {
+		s.ran = tokenTimes{open: in.spans(), closed: in.spans()}
 	}
 	for key, v, expiry := in.record(); key != nil; key, v, expiry = in.record() {
 		if v.large == nil {
@@ -135,8 +139,12 @@ func Load(r io.Reader) (*State, error) {
 		reply.Reset()
 		if fingerprint, ok := decodeRetry(v, &reply); in.require(ok && len(key) == len(Token{})) {
 			s.remember((*Token)(key), fingerprint, &reply, expiry)
+			if version < 4 {
+				s.ran.note((*Token)(key).unixMilli(), expiry)
+			}
 		}
 	}
+	s.ran.closeDue(s.Log.Milliseconds())
 	if in.err != nil {
 		return nil, fmt.Errorf("reading snapshot: %w", in.err)
 	}
@@ -185,6 +193,15 @@ func (r *snapshotReader) number() uint64 {
 
 func (r *snapshotReader) restoration() restoration {
 	return restoration{backup: BackupID(r.number()), closed: r.number() != 0, closedAt: int64(r.number()), progress: int64(r.number())}
+}
+
+func (r *snapshotReader) spans() (spans Spans) {
+	for n, last := r.number(), int64(-1); n > 0 && r.err == nil; n-- {
+		s := Span{int64(r.number()), int64(r.number()), int64(r.number())}
+		r.require(last < s.From && s.From <= s.To)
+		spans, last = append(spans, s), s.To
+	}
+	return spans
 }
 
 // record returns the next record, valid until the next call, or a nil key at the end of a series.

@@ -81,6 +81,7 @@ func (out sink) replica(r *group.Status) {
 	out.gauge("replica_keys", "Keys in this replica.", float64(r.Keys), group...)
 	out.counter("replica_operations_total", "Operations served as leader.", float64(r.Ops), group...)
 	out.counter("replica_reads_total", "Reads served as leader.", float64(r.Reads), group...)
+	out.counter("replica_tokens_refused_total", "Writes refused as leader, for a token that was too old or too new.", float64(r.TokensRefused), group...)
 	out.counter("replica_read_rounds_total", "Rounds in which a majority was asked to confirm those reads.", float64(r.Rounds), group...)
 }
 

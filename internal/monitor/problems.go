@@ -49,6 +49,10 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	if full := c.groups(func(g group.Condition) bool { return g.OutOfMemory }); len(full) > 0 {
 		say(stopped, "%s %s writes that add data, for lack of memory.", several("Group", full), plural(len(full), "refuses", "refuse"))
 	}
+	if refusing := c.groups(func(g group.Condition) bool { return g.RefusesTokens }); len(refusing) > 0 {
+		say(stopped, "%s %s writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",
+			several("Group", refusing), plural(len(refusing), "refuses", "refuse"))
+	}
 	if 2*len(c.down) > len(c.nodes) {
 		say(stopped, "This node hears from only %d of %d. It may be the one that is cut off: compare another node's page.", len(c.nodes)-len(c.down), len(c.nodes))
 	}

@@ -20,6 +20,7 @@ type clients struct {
 	writes   map[string]*call // by encoding
 	history  []history.Op
 	load
+	clientClocks
 }
 
 func newClients() clients {
@@ -32,6 +33,7 @@ type call struct {
 	group    int
 	encoded  kv.Op
 	token    bool
+	made     time.Duration // by its token
 	patience time.Duration // for each attempt
 	// retry says where to send the next attempt, or nil to give up.
 	retry func(last *attempt) *machine
@@ -77,11 +79,13 @@ func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 	if op.TTL > 0 {
 		command.Expiry, command.N = kv.After, op.TTL.Milliseconds()
 	}
+	var made time.Duration
 	if token {
-		binary.BigEndian.PutUint64(command.Token[:], uint64(epoch+s.now.Milliseconds())<<16)
+		made = s.tokenTime()
+		binary.BigEndian.PutUint64(command.Token[:], uint64(epoch+made.Milliseconds())<<16)
 		binary.BigEndian.PutUint64(command.Token[8:], uint64(s.calls))
 	}
-	c := &call{Op: op, group: group, encoded: command.Append(nil), token: token, patience: 10 * sec}
+	c := &call{Op: op, group: group, encoded: command.Append(nil), token: token, made: made, patience: 10 * sec}
 	if op.Kind != history.Get {
 		s.writes[string(c.encoded)] = c
 	}
@@ -146,6 +150,7 @@ func (a *attempt) Answered(*group.Request) {
 	switch outcome {
 	case group.Done:
 		s.auditServed(a)
+		s.auditToken(a)
 	case group.Uncertain:
 		s.marks["write left uncertain"]++
 	default:

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"time"
-
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
@@ -45,11 +43,7 @@ var machineFaults = []fault{
 	(*simulation).ageWitness,
 	(*simulation).shun,
 
-	func(s *simulation, m *machine) {
-		m.mark("had its wall clock stepped")
-		m.clock.wallOffset = oneOf[time.Duration](s.dice, -1, 1) * oneOf(s.dice, 500*ms, 40*sec, 365*24*time.Hour)
-		s.later(func() { m.clock.wallOffset = 0 })
-	},
+	(*simulation).stepClock,
 }
 
 var clusterFaults = []fault{
@@ -71,6 +65,7 @@ var clusterFaults = []fault{
 	(*simulation).vouchFor,
 	(*simulation).withhold,
 	(*simulation).tangle,
+	(*simulation).leap,
 }
 
 // memoryFaults aim at rejoining: a replica forgets what it has just promised,

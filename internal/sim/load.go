@@ -183,6 +183,7 @@ func (s *simulation) pipelined(group int, kinds ...history.Kind) (calls []*call)
 // sweep writes once to every group, and reads every key that has been named.
 func (s *simulation) sweep() {
 	s.lostReplies, s.lateRequests = 0, 0
+	s.within(time.Minute, 100*ms, func() bool { return !s.leaptTo(s.now) })
 	insist := func(group int, op history.Op) {
 		c, hint := s.newCall(group, op, op.Kind != history.Get), s.machine(s.plan.Groups[group].Leader)
 		c.patience, c.retry = 500*ms, s.followHints(c, &hint, 5*sec)

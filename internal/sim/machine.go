@@ -55,6 +55,7 @@ type clock struct {
 	rate           float64
 	setAt, reading time.Duration // true time, and what it read then
 	wallOffset     time.Duration
+	trustedFrom    time.Duration // when no peer will still go by a wrong reading of it
 }
 
 func (c *clock) read(now time.Duration) engine.Time {

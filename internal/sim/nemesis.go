@@ -203,10 +203,12 @@ func (s *simulation) mend() {
 	s.note("healing")
 	s.spell++
 	s.victims, s.traps, s.tape, s.gossipDelayMax = nil, nil, nil, 0
+	s.clientsOffset = 0
 	s.reconnect()
 	for _, m := range s.allBut() {
 		m.fs.fuse, m.fs.full, m.fs.failsSync, m.shunned = 0, false, false, false
-		m.syncTime, m.diskHangs, m.cpuWait, m.clock.wallOffset = s.sync, false, 0, 0
+		m.syncTime, m.diskHangs, m.cpuWait = s.sync, false, 0
+		m.setWall(0)
 		if m.process != nil && m.process.draining {
 			m.kill()
 		}

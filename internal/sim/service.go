@@ -171,6 +171,9 @@ func (s *simulation) abandon(g int, spared ...*machine) {
 		each(s.vouchFor, s.allBut()...)
 		s.wait(2 * turnDelayMax)
 	}
+	if s.chance(0.3) {
+		each(s.stepClock, s.minority()...)
+	}
 	v := s.survey()
 	var quorum nodeSet
 	for _, m := range s.allBut() {

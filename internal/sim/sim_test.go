@@ -39,7 +39,7 @@ var mustHappen = []string{
 	"snapshot saved", "took in a snapshot", "joined", "died for good", "was removed", "members changed",
 	"got its former directory back", "got an old witness", "went back to its first machine", "went back beside a deceiver", "was vouched for",
 	"hears no gossip", "group sent back", "deleted a replica", "snapshots sent side by side", "left with a bare quorum",
-	"write left uncertain", "doubtful write sent again",
+	"write left uncertain", "doubtful write sent again", "all clocks leapt", "token made during a leap", "token ran beside a wrong clock",
 }
 
 // TestSeeds plays random runs on every core. For many:

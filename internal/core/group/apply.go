@@ -118,6 +118,7 @@ func (g *Group) apply(term uint64, entry []byte) {
 	eachWrite(g.state, entry, func(serial uint64, op kv.Op) {
 		if req := g.proposed.head; req != nil && req.term == term && req.serial == serial {
 			g.state.Apply(op, &req.Reply)
+			g.noteToken(req)
 			g.endWrite(g.proposed.pop(), Done)
 		} else {
 			g.state.Apply(op, nil)

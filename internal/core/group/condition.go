@@ -12,8 +12,9 @@ import (
 type Condition struct {
 	consensus.Margin
 	// These refuse clients' writes, though the group commits.
-	Restoring   bool `json:"restoring,omitempty"`
-	OutOfMemory bool `json:"out_of_memory,omitempty"`
+	Restoring     bool `json:"restoring,omitempty"`
+	OutOfMemory   bool `json:"out_of_memory,omitempty"`
+	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 }
 
 // Condition is the zero value unless the replica is Serving.
@@ -21,11 +22,13 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens}
 }
 
-// Serves reports whether the group would take a client's write.
-func (c Condition) Serves() bool { return c.Commits && !c.Restoring && !c.OutOfMemory }
+// Serves reports whether the group would take any client's write.
+func (c Condition) Serves() bool {
+	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens
+}
 
 // AtRisk reports whether the group could not commit after one more failure, or cannot already.
 func (c Condition) AtRisk() bool { return c.Spare == 0 }
@@ -38,5 +41,5 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 // Equal reports whether two conditions say the same.
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
-	return margins && c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory
+	return margins && c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
 }

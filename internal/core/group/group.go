@@ -49,6 +49,7 @@ type reign struct {
 	clockOffset time.Duration // log time less the monotonic clock
 
 	entry      []byte // to be proposed at the end of this turn
+	agreed     int64  // its stamp's
 	unproposed queue  // the writes in it
 	serial     uint64 // of the next write
 	// uncommittedBytes is kept here, not by the library: refusing a write that
@@ -56,6 +57,7 @@ type reign struct {
 	uncommittedBytes int
 
 	unconfirmed queue // reads
+	refusals    refusals
 }
 
 // A stream is the requests whose order must be kept.
@@ -161,17 +163,21 @@ type Status struct {
 	Counts
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
+	// RefusesTokens means that the leader turns away writes with tokens, for what some clocks say or have said.
+	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 }
 
 // Counts only rise, for as long as the process lives.
 type Counts struct {
 	Ops   uint64 `json:"ops"`   // requests served
 	Reads uint64 `json:"reads"` // of which reads
+	// TokensRefused counts the writes whose tokens were too old or too new.
+	TokensRefused uint64 `json:"tokens_refused"`
 }
 
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
-	return Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts}
+	return Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
 }
 
 // Stored is a group as read from the disk.

@@ -1,9 +1,10 @@
 package group
 
 import (
+	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (g *Group) addWrite(req *Request) {
 		g.answer(req, Busy)
 		return
 	}
-	g.beginEntry()
+	g.stampFor(req.Op)
 	reign.entry = wire.AppendBytes(reign.entry, req.Op)
 	req.term, req.serial = reign.term, reign.serial
 	reign.serial++
@@ -34,13 +35,20 @@ func (g *Group) addWrite(req *Request) {
 	}
 }
 
-func (g *Group) beginEntry() {
-	if len(g.reign.entry) > 0 {
+// stampFor makes sure of an open entry, whose agreed time suits op's token if any clock that may be right does.
+func (g *Group) stampFor(op kv.Op) {
+	reign := g.reign
+	if len(reign.entry) > 0 && op.Timely(reign.agreed) {
 		return
 	}
-	// The clock that a majority has reached: no minority can move it far.
-	agreed := g.replica.Config().Reached(func(id membership.ID) uint64 { return uint64(max(0, g.host.Health(id.Node()).Wall)) })
-	g.reign.entry = wire.AppendUints(g.reign.entry, uint64(g.logTime()), uint64(g.host.Health(g.host.Self()).Wall), agreed, g.reign.serial)
+	clocks := g.credibleClocks()
+	i := slices.IndexFunc(clocks, op.Timely)
+	if len(reign.entry) > 0 && i < 0 {
+		return
+	}
+	g.propose()
+	reign.agreed = clocks[max(i, 0)]
+	reign.entry = wire.AppendUints(reign.entry, uint64(g.logTime()), uint64(g.host.Health(g.host.Self()).Wall), uint64(reign.agreed), reign.serial)
 }
 
 // logTime carries on from the last stamp of earlier leaders, by this one's
@@ -52,7 +60,7 @@ func (g *Group) logTime() time.Duration { return g.host.Now() + g.reign.clockOff
 func (g *Group) proposeTime() {
 	due, ok := g.state.Due()
 	if ok && due <= g.logTime() && g.replica.Idle() {
-		g.beginEntry()
+		g.stampFor(nil)
 	}
 }
 

@@ -1,0 +1,72 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/kv"
+)
+
+// credibleClocks returns the voters' wall clocks that may be right, in order; at least one, which is 0 if none is known.
+//
+// A clock is out if a majority of all the voters read later than it, or a majority earlier. So with all in touch, only the
+// middle is left; and while wrong clocks are a minority, a right one is left, whoever is down. Safety needs none of this.
+func (g *Group) credibleClocks() []int64 {
+	voters := g.replica.Config().Voters
+	clocks := make([]int64, 0, len(voters))
+	for _, id := range voters {
+		if health := g.host.Health(id.Node()); health.Linked {
+			clocks = append(clocks, max(0, health.Wall))
+		}
+	}
+	out := len(clocks) - membership.Majority(len(voters))
+	if out < 0 {
+		// This leader is out of touch, but its entry may yet commit: it goes by what it last heard.
+		clocks, out = clocks[:0], 0
+		for _, id := range voters {
+			clocks = append(clocks, max(0, g.host.Health(id.Node()).Wall))
+		}
+	}
+	slices.Sort(clocks)
+	return clocks[out : len(clocks)-out]
+}
+
+const (
+	refusingAfter = 2 * time.Second  // so one late retry is no alarm
+	refusingFor   = 10 * time.Second // after the last refusal, if no token comes to show otherwise
+)
+
+// refusals is a run of tokens that were turned away, with none let in between them.
+type refusals struct {
+	begun       bool
+	first, last time.Duration
+}
+
+// noteToken is for a write that has just been applied.
+func (g *Group) noteToken(req *Request) {
+	if g.reign == nil || !req.Op.HasToken() {
+		return
+	}
+	run, now := &g.reign.refusals, g.host.Now()
+	if req.Reply.Err != kv.TokenTooOld && req.Reply.Err != kv.TokenTooNew {
+		*run = refusals{}
+		return
+	}
+	g.counts.TokensRefused++
+	if !run.begun {
+		run.begun, run.first = true, now
+	}
+	run.last = now
+}
+
+// refusesTokens reports whether the leader would refuse a token made by its voters' clocks, or has lately refused
+// every one. Only the second shows that all of those clocks are wrong together.
+func (g *Group) refusesTokens() bool {
+	if g.reign == nil {
+		return false
+	}
+	run := g.reign.refusals
+	lately := run.last-run.first >= refusingAfter && g.host.Now()-run.last < refusingFor
+	return lately || !slices.ContainsFunc(g.credibleClocks(), func(clock int64) bool { return !g.state.Spent(clock) })
+}

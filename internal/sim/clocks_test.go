@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// once makes a write with a token, and reports whether it ran.
+func (c stage) once(m *machine) (*call, bool) {
+	call := c.newCall(0, counting, true)
+	c.try(m, call)
+	return call, c.end(call).Answered()
+}
+
+func (c stage) takesTokens(m *machine) *call {
+	call, ran := c.once(m)
+	c.expect(ran, "a timely token was refused: %v", call)
+	c.expect(!c.status(m).RefusesTokens, "a false alarm: %v takes tokens, and says that it does not", m)
+	return call
+}
+
+// The last nodes are down, and the first have wrong clocks, so they may be most of those that are left.
+func TestAMinorityOfWrongClocksStopsNoToken(t *testing.T) {
+	for _, offsets := range [][]time.Duration{
+		{-time.Minute}, {time.Minute}, {-year, 0}, {0, year}, {-time.Minute, -time.Minute}, {year, year}, {-year, time.Minute},
+	} {
+		for down := range len(offsets) + 1 {
+			t.Run(fmt.Sprint(offsets, " with ", down, " down"), func(t *testing.T) {
+				scenario(t, with(five, func(s *settings) { s.nodes = 2*len(offsets) + 1 }), func(c stage) {
+					for i, offset := range offsets {
+						c.machines[i].setWall(offset)
+					}
+					up := c.machines[:c.nodes-down]
+					each((*machine).kill, c.machines...) // so that none remembers the clocks of those that stay down
+					each((*machine).start, up...)
+					c.elected(up...)
+					for range 70 { // past the time when records expire
+						c.wait(sec)
+						c.takesTokens(c.elected(up...))
+					}
+				})
+			})
+		}
+	}
+}
+
+// If its tokens ran, they would close a time that has yet to come.
+func TestAnOutvotedClockLetsNoTokenIn(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.setAllWalls(0, time.Hour)
+		c.n1.setWall(time.Hour)
+		c.n5.kill()
+		c.wait(2 * sec)
+		_, ran := c.once(c.n1)
+		c.expect(!ran, "it ran")
+	})
+}
+
+func TestTokensRunAgainAsSoonAsALeapIsOver(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		before := c.takesTokens(c.n1)
+		c.setAllWalls(2*time.Hour, 2*time.Hour)
+		c.wait(sec)
+		during := c.takesTokens(c.n1)
+		c.wait(40 * sec)
+		c.setAllWalls(0, 0)
+		c.wait(sec)
+		c.takesTokens(c.n1)
+
+		c.resend(before, c.n1)
+		c.setAllWalls(2*time.Hour-40*sec, 0)
+		c.wait(sec)
+		c.resend(during, c.n1)
+	})
+}
+
+func TestALeaderSaysWhenItRefusesTokens(t *testing.T) {
+	says := func(c stage, refuses bool, when string) {
+		status := c.status(c.n1)
+		c.expect(status.Condition().Serves() != refuses, "%s, the leader says %+v", when, status.Condition())
+	}
+	t.Run("all nodes' clocks are wrong", func(t *testing.T) {
+		scenario(t, three, func(c stage) {
+			c.setAllWalls(time.Hour, 0)
+			c.wait(sec)
+			c.once(c.n1)
+			says(c, false, "after one refusal")
+			for _, pause := range []time.Duration{3 * sec, 11 * sec} {
+				c.wait(pause)
+				says(c, false, "with no news")
+				c.once(c.n1)
+				says(c, true, "after more refusals")
+			}
+			c.setAllWalls(0, 0)
+			c.wait(sec)
+			c.takesTokens(c.n1)
+		})
+	})
+	t.Run("the time that they leapt to has come", func(t *testing.T) {
+		scenario(t, three, func(c stage) {
+			c.setAllWalls(time.Minute, time.Minute)
+			c.wait(sec)
+			for end := c.now + 5*sec; c.now < end; {
+				c.takesTokens(c.n1)
+			}
+			c.setAllWalls(0, 0)
+			c.wait(57 * sec)
+			says(c, true, "though no client has tried")
+			c.wait(4 * sec)
+			says(c, false, "once it has passed")
+		})
+	})
+}
