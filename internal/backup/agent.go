@@ -49,6 +49,7 @@ type transfer struct {
 
 // A chunkRequest begins a transfer of the group, or goes on with one.
 type chunkRequest struct {
+	Cluster  string            `json:"cluster"` // as another may have been founded at the same addresses
 	Group    placement.GroupID `json:"group"`
 	Transfer string            `json:"transfer,omitempty"`
 }
@@ -57,14 +58,25 @@ type chunk struct {
 	Data     []byte   `json:"data"`
 	Transfer string   `json:"transfer,omitempty"` // empty in the last chunk
 	Refusal  kv.Error `json:"refusal,omitempty"`
+	// OtherCluster is the node's, if that is not the one asked for.
+	OtherCluster string `json:"other_cluster,omitempty"`
 }
 
 // Backup answers a chunkRequest with a chunk.
 func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	var req chunkRequest
 	err := json.Unmarshal(arg, &req)
-	if err == nil && req.Transfer == "" {
-		req.Transfer, err = a.begin(req.Group)
+	view := a.View()
+	switch {
+	case err != nil:
+	case view == nil:
+		err = errNotServed(req.Group)
+	case req.Cluster == "":
+		err = refusal(kv.Malformed) // an earlier version, which could not read the file
+	case req.Cluster != view.Map.Cluster:
+		return chunk{OtherCluster: view.Map.Cluster}, nil
+	case req.Transfer == "":
+		req.Transfer, err = a.begin(view.Map.Cluster, req.Group)
 	}
 	if why, refused := errors.AsType[refusal](err); refused {
 		return chunk{Refusal: kv.Error(why)}, nil
@@ -88,7 +100,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	return chunk{Data: data, Transfer: req.Transfer}, err
 }
 
-func (a *Agent) begin(g placement.GroupID) (id string, _ error) {
+func (a *Agent) begin(cluster string, g placement.GroupID) (id string, _ error) {
 	requests, err := a.submit(g, (&kv.Command{Verb: kv.Freeze}).Append(nil))
 	if err != nil {
 		return "", err
@@ -114,10 +126,7 @@ func (a *Agent) begin(g placement.GroupID) (id string, _ error) {
 	id = rand.Text()
 	r, w := io.Pipe()
 	a.transfers[id] = &transfer{r, time.AfterFunc(transferIdleMax, func() { a.end(id) })}
-	go func() {
-		_, err := requests[0].Reply.Frozen.WriteTo(w)
-		w.CloseWithError(err)
-	}()
+	go func() { w.CloseWithError(writeGroup(w, cluster, requests[0].Reply.Frozen)) }()
 	return id, nil
 }
 
@@ -133,7 +142,7 @@ func (a *Agent) end(id string) {
 
 // A batch is ops for one group.
 type batch struct {
-	Cluster string            `json:"cluster"` // as another may have been founded at the same addresses
+	Cluster string            `json:"cluster"` // as in a chunkRequest
 	Group   placement.GroupID `json:"group"`
 	Ops     []kv.Op           `json:"ops"`
 }

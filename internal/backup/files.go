@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -21,13 +22,25 @@ import (
 	"github.com/harrowgate/tappet/internal/wal"
 )
 
-// A backup is a directory: a kv snapshot for each group, a manifest, and their checksums in the
-// format of sha256sum. The checksums are written last, so without them a backup is unfinished.
+// A backup is a directory: a file for each group, a manifest, and their checksums in the format
+// of sha256sum. The checksums are written last, so without them a backup is unfinished.
+//
+// A group's file is a line that names the cluster, and a kv snapshot. Both come from the node, so
+// no file can pass for another cluster's. In format 1 the line is missing.
 const (
-	format       = 1
+	format       = 2
 	manifestName = "manifest.json"
 	sumsName     = "SHA256SUMS"
 )
+
+// writeGroup writes a group's file.
+func writeGroup(w io.Writer, cluster string, state *kv.Frozen) error {
+	if _, err := fmt.Fprintln(w, cluster); err != nil {
+		return err
+	}
+	_, err := state.WriteTo(w)
+	return err
+}
 
 func fileOf(group placement.GroupID) string { return fmt.Sprintf("group-%04d", group) }
 
@@ -43,7 +56,7 @@ type Manifest struct {
 
 const manifestBytesMax = 64 << 10
 
-func (m *Manifest) decode(r io.Reader) error {
+func (m *Manifest) decode(r *bufio.Reader) error {
 	text, err := io.ReadAll(io.LimitReader(r, manifestBytesMax))
 	if err != nil {
 		return err
@@ -95,8 +108,8 @@ func open(dir string) (*archive, error) {
 	if err := a.read(manifestName, a.Manifest.decode); err != nil {
 		return nil, err
 	}
-	if a.Format != format {
-		return nil, fmt.Errorf("%s has format %d, and this program reads format %d; use the version that made it", dir, a.Format, format)
+	if a.Format < 1 || a.Format > format {
+		return nil, fmt.Errorf("%s has format %d, and this program reads formats 1 to %d; use the version that made it", dir, a.Format, format)
 	}
 	if files := len(a.sums) - 1; a.Groups < 1 || a.Groups != files {
 		return nil, fmt.Errorf("the backup is damaged: %s says %d groups, and %s lists %d; use another copy", manifestName, a.Groups, sumsName, files)
@@ -114,7 +127,7 @@ func (a *archive) id() kv.BackupID {
 }
 
 // read succeeds only if all of the file matches its checksum.
-func (a *archive) read(name string, parse func(io.Reader) error) error {
+func (a *archive) read(name string, parse func(*bufio.Reader) error) error {
 	f, err := os.Open(filepath.Join(a.dir, name))
 	if err != nil {
 		return fmt.Errorf("the backup is incomplete: %w", err)
@@ -135,7 +148,13 @@ func (a *archive) read(name string, parse func(io.Reader) error) error {
 }
 
 func (a *archive) load(group placement.GroupID) (state *kv.State, err error) {
-	err = a.read(fileOf(group), func(r io.Reader) (err error) {
+	err = a.read(fileOf(group), func(r *bufio.Reader) (err error) {
+		if a.Format > 1 {
+			if line, _ := r.ReadSlice('\n'); string(line) != a.Cluster+"\n" {
+				return fmt.Errorf("it is of cluster %.32q, and the backup is of %q; a mix of two clusters cannot be restored, so use another backup",
+					bytes.TrimSpace(line), a.Cluster)
+			}
+		}
 		state, err = kv.Load(r)
 		return err
 	})

@@ -29,6 +29,9 @@ func backupOf(t *testing.T, m Manifest, commands ...kv.Command) (dir string) {
 		state := kv.New()
 		state.Apply(c.Append(nil), nil)
 		sum, err := writeFile(dir, fileOf(placement.GroupID(i+1)), func(w io.Writer) error {
+			if m.Format > 1 {
+				return writeGroup(w, m.Cluster, state.Freeze())
+			}
 			_, err := state.Freeze().WriteTo(w)
 			return err
 		})
@@ -97,7 +100,7 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 		``:                                                   manifestName,
 		`null`:                                               "format 0",
 	} {
-		dir := smallBackup(t, format)
+		dir := smallBackup(t, 1)
 		sums, _ := os.ReadFile(filepath.Join(dir, sumsName))
 		_, groupSums, _ := strings.Cut(string(sums), "\n")
 		sums = fmt.Appendf(nil, "%x  %s\n%s", sha256.Sum256([]byte(manifest)), manifestName, groupSums)

@@ -45,7 +45,7 @@ func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(add
 		if addr := l.addrOf(group); addr != "" {
 			err = work(addr)
 		}
-		if err == nil || errors.As(err, new(refusal)) {
+		if err == nil || errors.As(err, new(refusal)) || errors.As(err, new(otherCluster)) {
 			return err
 		}
 		if since.IsZero() {

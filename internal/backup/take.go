@@ -38,14 +38,14 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 	err = eachGroup(ctx, 1, m.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
 		name, sum := fileOf(group), &sums[group-1]
 		err := l.at(ctx, group, func(leader string) (err error) {
-			*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, group, w) })
+			*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, m.Cluster, group, w) })
 			return err
 		})
 		if err != nil {
 			return err
 		}
 		// Read it back as a restore would: a backup is only as good as that.
-		state, err := (&archive{dir: dir, sums: map[string]string{name: *sum}}).load(group)
+		state, err := (&archive{Manifest: *m, dir: dir, sums: map[string]string{name: *sum}}).load(group)
 		if err == nil {
 			keys.Add(int64(state.Keys()))
 			origins[group-1] = state.Origin()
@@ -65,11 +65,21 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 	return m, nil
 }
 
-func download(ctx context.Context, a admin.Admin, leader string, group placement.GroupID, w io.Writer) error {
-	for req := (chunkRequest{Group: group}); ; {
+// otherCluster ends a backup, as the groups that it has yet to copy may be gone.
+type otherCluster struct{ addr, is, was string }
+
+func (e otherCluster) Error() string {
+	return fmt.Sprintf("%s now belongs to cluster %q, and the backup is of %q", e.addr, e.is, e.was)
+}
+
+func download(ctx context.Context, a admin.Admin, leader, cluster string, group placement.GroupID, w io.Writer) error {
+	for req := (chunkRequest{Cluster: cluster, Group: group}); ; {
 		var c chunk
 		if err := a.Call(ctx, leader, "backup", req, &c); err != nil {
 			return err
+		}
+		if c.OtherCluster != "" {
+			return otherCluster{addr: leader, is: c.OtherCluster, was: cluster}
 		}
 		if c.Refusal != kv.OK {
 			return refusal(c.Refusal)

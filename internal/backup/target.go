@@ -34,6 +34,9 @@ func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, 
 
 // step runs commands as part of the restore. A group that some run has opened is past every step.
 func (t *target) step(ctx context.Context, group placement.GroupID, commands ...kv.Command) error {
+	if len(commands) == 0 {
+		return nil
+	}
 	for i := range commands {
 		commands[i].Backup = t.id
 	}

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -143,7 +146,8 @@ func TestBackupAndRestore(t *testing.T) {
 	keysByMillisLeft := map[int64]int{}
 	for _, name := range files {
 		data, _ := os.ReadFile(name)
-		state, err := kv.Load(strings.NewReader(string(data)))
+		_, snapshot, _ := strings.Cut(string(data), "\n")
+		state, err := kv.Load(strings.NewReader(snapshot))
 		must(err)
 		for item := range state.All() {
 			keysByMillisLeft[item.MillisLeft]++
@@ -156,6 +160,46 @@ func TestBackupAndRestore(t *testing.T) {
 			t.Fatalf("keys by milliseconds left: %v", keysByMillisLeft)
 		}
 	}
+}
+
+// While a backup is held up, another cluster is founded at the same address.
+func TestABackupIsOfOneCluster(t *testing.T) {
+	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
+	n, first, second, torn := c.Nodes[0], t.TempDir(), t.TempDir(), t.TempDir()
+	run := func(args ...string) {
+		t.Helper()
+		_, err := c.Tappet(t.Context(), args...)
+		noError(t, err)
+	}
+	run("backup", n.Addr, first)
+	last := c.hold(kv.Freeze, restoredGroups)
+	backup := c.runUntil(last, "backup", n.Addr, torn)
+	eventually(t, func() error {
+		if files, _ := filepath.Glob(filepath.Join(torn, "group-000[1-7]")); len(files) < restoredGroups-1 {
+			return fmt.Errorf("the backup has only %v", files)
+		}
+		return nil
+	})
+	noError(t, errors.Join(n.Wipe(), n.Start()))
+	eventually(t, func() error {
+		_, err := c.Tappet(t.Context(), "init", "--groups", strconv.Itoa(restoredGroups), n.Addr)
+		return err
+	})
+	run("backup", n.Addr, second)
+	last.release()
+	failWith(t, <-backup.ended, "now belongs to cluster")
+	runRefused(t, "not a finished backup", "restore", "--verify", torn)
+
+	// A mix that was made by hand, checksums and all.
+	own, err1 := os.ReadFile(filepath.Join(first, "group-0002"))
+	other, err2 := os.ReadFile(filepath.Join(second, "group-0002"))
+	sums, err3 := os.ReadFile(filepath.Join(first, "SHA256SUMS"))
+	sumOf := func(file []byte) []byte { return fmt.Appendf(nil, "%x  group-0002", sha256.Sum256(file)) }
+	noError(t, errors.Join(err1, err2, err3,
+		os.WriteFile(filepath.Join(first, "group-0002"), other, 0o600),
+		os.WriteFile(filepath.Join(first, "SHA256SUMS"), bytes.Replace(sums, sumOf(own), sumOf(other), 1), 0o600)))
+	runRefused(t, "a mix of two clusters", "restore", "--verify", first)
+	runRefused(t, "so use another backup (nothing was changed)", "restore", n.Addr, first)
 }
 
 // incrementOnce sends one write with the given token to whichever node takes it.
