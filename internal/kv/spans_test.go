@@ -103,3 +103,13 @@ func TestSpansStayFewAndNeverUncover(t *testing.T) {
 		}
 	})
 }
+
+// The way that docs/operating.md gives.
+func TestClocksThatAreSetBackInSmallStepsCostNothing(t *testing.T) {
+	c := &steadyClient{State: New()}
+	for off := 5 * time.Minute; off >= 0; off -= 20 * time.Second {
+		if refused := c.write(time.Minute, 50*time.Millisecond, off); refused > 0 {
+			t.Fatalf("refused for %v when %v ahead", refused, off)
+		}
+	}
+}

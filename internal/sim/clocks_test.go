@@ -34,7 +34,7 @@ func TestAMinorityOfWrongClocksStopsNoToken(t *testing.T) {
 					up := c.machines[:c.nodes-down]
 					each((*machine).kill, c.machines...) // so that none remembers the clocks of those that stay down
 					each((*machine).start, up...)
-					c.elected(up...)
+					c.takesTokens(c.elected(up...))
 					for range 70 { // past the time when records expire
 						c.wait(sec)
 						c.takesTokens(c.elected(up...))

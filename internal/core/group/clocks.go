@@ -8,7 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/kv"
 )
 
-// credibleClocks returns the voters' wall clocks that may be right, in order; at least one, which is 0 if none is known.
+// credibleClocks returns the voters' wall clocks that may be right, in order. There is one at least; 0 is not known.
 //
 // A clock is out if a majority of all the voters read later than it, or a majority earlier. So with all in touch, only the
 // middle is left; and while wrong clocks are a minority, a right one is left, whoever is down. Safety needs none of this.
@@ -16,8 +16,8 @@ func (g *Group) credibleClocks() []int64 {
 	voters := g.replica.Config().Voters
 	clocks := make([]int64, 0, len(voters))
 	for _, id := range voters {
-		if health := g.host.Health(id.Node()); health.Linked {
-			clocks = append(clocks, max(0, health.Wall))
+		if health := g.host.Health(id.Node()); health.Linked && health.Wall > 0 {
+			clocks = append(clocks, health.Wall)
 		}
 	}
 	out := len(clocks) - membership.Majority(len(voters))

@@ -201,6 +201,32 @@ func TestClocksBefore1970AndEmptyEntriesLeaveTheTimeAlone(t *testing.T) {
 	r.expect(r.State().Stamp == stamp, "an empty entry made it %+v", r.State().Stamp)
 }
 
+// Just after a start, a peer counts as linked before it has been heard.
+func TestAClockThatWasNeverHeardOutvotesNobody(t *testing.T) {
+	r := newRig(t, false)
+	r.walls = [...]int64{0, 1000, 1 << 24, 0}
+	write := r.submit(kv.Command{Verb: kv.Incr, Token: kv.Token{2: 1}})
+	r.Flush()
+	r.acknowledge()
+	r.expect(write.Outcome == Done && write.Reply.Err == kv.OK, "it got %v", write.Reply.Err)
+}
+
+func TestEachTokenOfOneTurnGoesByItsOwnClock(t *testing.T) {
+	r := newRig(t, false)
+	r.walls = [...]int64{0, 1 << 24, 2 << 24, 0}
+	var writes []*Request
+	for i, time := range []byte{1, 2, 3, 1} {
+		writes = append(writes, r.submit(kv.Command{Verb: kv.Incr, N: 1, Token: kv.Token{2: time, 15: byte(i)}}))
+	}
+	r.Flush()
+	r.acknowledge()
+	for i, want := range []kv.Reply{{Int: 1}, {Int: 2}, {Err: kv.TokenTooNew}, {Int: 3}} {
+		got := writes[i].Reply
+		r.expect(got.Int == want.Int && got.Err == want.Err, "write %d got %d, %v", i, got.Int, got.Err)
+	}
+	r.expect(r.Status().TokensRefused == 1, "it counted %d refusals", r.Status().TokensRefused)
+}
+
 func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
 	r := newRig(t, false)
 	r.submit(kv.Command{Verb: kv.Set, Values: [][]byte{make([]byte, 10<<10)}})

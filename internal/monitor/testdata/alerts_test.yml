@@ -33,11 +33,12 @@ tests:
       - {series: 'tappet_data_bytes{job="t", instance="a"}', values: '95x20'}
       - {series: 'tappet_data_limit_bytes{job="t", instance="a"}', values: '100x20'}
       - {series: 'tappet_requests_failed_total{job="t", instance="a"}', values: '0+600x20'}
+      - {series: 'tappet_replica_tokens_refused_total{job="t", instance="a", group="1"}', values: '0+5x20'}
       - {series: 'tappet_request_duration_seconds_count{job="t", instance="a", kind="write"}', values: '0+6000x20'}
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="0.05"}', values: '0+5000x20'}
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="+Inf"}', values: '0+6000x20'}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 10}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 11}]}
   - name: a disk that loses 1% a minute pages with over half an hour to go
     interval: 1m
     input_series:
