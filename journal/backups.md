@@ -20,7 +20,7 @@ must not become a second way to found a cluster, or a way round the rules for di
 | **Ordinary writes, with expiries in the new group's log time** | Raft, engine and disk know nothing of it. Chosen |
 
 Retry records cannot follow their keys into other groups, because they do not name them. Dropping them would let a retry
-run again after a quick restore. So the restore ends by raising each group's watermark past every token in the backup.
+run again after a quick restore. So the restore ends by closing, in each group, the [spans of time](retries.md) in which the backup's tokens were made.
 
 We do not make one instant across groups. No command spans groups, and it would take stopping writes everywhere at once.
 The cost: of two writes to different trains made during the backup, it may hold only the later.
@@ -55,9 +55,12 @@ that was empty a moment before, so the command says what happened, and can be ru
 What we got wrong on the way:
 
 - Dropping the tokens nearly opened a hole. A backup knew the tokens to refuse by the newest that had *run*, and in a restored cluster those had been
-  the restore's own. Without them, a backup of a restored cluster forgot the first cluster's tokens. It now takes the watermark too.
+  the restore's own. Without them, a backup of a restored cluster forgot the first cluster's tokens. It now takes all that a group refuses.
 - Refusing to copy a closed group is not enough. A slow backup can copy some groups before a restore and the rest after it. So a backup
   compares which restore each of its groups has been through.
+- A restore named its cluster in each request, and a backup did not. One that was held up while another cluster was founded at the same addresses
+  finished with groups of both. Checking the request would mend that, but leave nothing to verify. So the node also begins each file with
+  its cluster's name, and the one reader that taking, verifying and restoring share compares it with the manifest. Format 1 is still read, and cannot be checked.
 - Killing the command at random, we hit the moment after its last step. The next run said only that the cluster had keys, which reads as a failure
   and invites wiping it. It now says that the restore has finished. It still exits 1, or someone who meant to roll back would think that they had.
 
