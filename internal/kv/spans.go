@@ -20,8 +20,11 @@ const spansMax = 32
 type Spans []Span
 
 func (spans Spans) cover(made int64) bool {
+	if len(spans) == 0 || spans[len(spans)-1].To < made { // as with nearly every token
+		return false
+	}
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].To >= made })
-	return i < len(spans) && spans[i].From <= made
+	return spans[i].From <= made
 }
 
 // add returns spans that also cover one that has closed by now, in log time.
@@ -55,12 +58,13 @@ func (spans Spans) leastGap(now int64) (at int, least float64) {
 
 // tokenTimes is when the tokens were made that have run: each is in an open span or a closed one.
 type tokenTimes struct {
-	open   Spans // one for each second of tokens' time, so never more than there are records
-	closed Spans
+	open    Spans // one for each second of tokens' time, so never more than there are records
+	closed  Spans
+	soonest int64 // no open span closes before this
 }
 
 func (t tokenTimes) clone() tokenTimes {
-	return tokenTimes{slices.Clone(t.open), slices.Clone(t.closed)}
+	return tokenTimes{slices.Clone(t.open), slices.Clone(t.closed), t.soonest}
 }
 
 // note takes in a token that has run, and whose record has the given expiry.
@@ -71,14 +75,21 @@ func (t *tokenTimes) note(made, expiry int64) {
 	}
 	s := &t.open[i]
 	*s = Span{min(s.From, made), max(s.To, made), min(s.closesAt, expiry)}
+	t.soonest = min(t.soonest, expiry)
 }
 
 // closeDue closes each span in which a record has expired.
 func (t *tokenTimes) closeDue(now int64) {
+	if now < t.soonest {
+		return
+	}
+	t.soonest = never
 	due := func(s Span) bool { return s.closesAt <= now }
 	for _, s := range t.open {
 		if due(s) {
 			t.closed = t.closed.add(s, now)
+		} else {
+			t.soonest = min(t.soonest, s.closesAt)
 		}
 	}
 	t.open = slices.DeleteFunc(t.open, due)

@@ -88,7 +88,7 @@ var plantedBugs = []plantedBug{
 		"core/group/write.go", "clocks[max(i, 0)]", "clocks[max(i, 0)]; if BUG { reign.agreed = clocks[0] }",
 		"AMinorityOfWrongClocksStopsNoToken", "a timely token was refused"},
 	{"a watermark in place of spans",
-		"kv/spans.go", "&& spans[i].From <= made", "&& (BUG || spans[i].From <= made)",
+		"kv/spans.go", "return spans[i].From <= made", "return BUG || spans[i].From <= made",
 		"TokensRunAgainAsSoonAsALeapIsOver", "a timely token was refused"},
 	{"expiry by the local clock",
 		"core/group/write.go", "return g.host.Now() + g.reign.clockOffset",
