@@ -313,6 +313,7 @@ func (c stage) deceiveInTurn(asker *machine, question func()) {
 		c.wait(10 * ms)
 		c.links = network{}.links
 		c.split(asker)
+		c.hold() // the leader may give way, and another must then be able to clear it
 		c.awaitVoting(m)
 	}
 	asker.resume()
