@@ -29,6 +29,7 @@ import (
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/security"
 	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const joinEvery = 500 * time.Millisecond
@@ -106,7 +107,7 @@ func Open(config Config) (*Member, error) {
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, wire.ErrDamaged) {
 		config.Log.Warn("the record of this node's identity is damaged; it will be fetched again from the other nodes", "reason", err)
 		m.config.HasData = true
 	} else if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // The record says who the node is, and holds the last map that it knew:
@@ -23,8 +24,6 @@ const (
 	recordFormat      = 1
 	recordHeaderBytes = 7
 )
-
-var errDamaged = errors.New("damaged")
 
 // readRecord returns no map, and no error, if there is no record.
 func readRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, error) {
@@ -40,14 +39,14 @@ func readRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, erro
 	case err != nil:
 		return 0, nil, err
 	case len(b) < recordHeaderBytes || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[4:]):
-		return 0, nil, fmt.Errorf("%s is %w: wrong checksum", path, errDamaged)
+		return 0, nil, fmt.Errorf("%s is %w: wrong checksum", path, wire.ErrDamaged)
 	case b[4] != recordFormat:
 		return 0, nil, fmt.Errorf("%s has format %d, and this Tappet reads %d; run the version that wrote it", path, b[4], recordFormat)
 	}
 	self := placement.NodeID(binary.BigEndian.Uint16(b[5:]))
 	m, err := placement.Decode(b[recordHeaderBytes:])
 	if err != nil || m.Node(self) == nil {
-		return 0, nil, fmt.Errorf("%s is %w: no map with node %d", path, errDamaged, self)
+		return 0, nil, fmt.Errorf("%s is %w: no map with node %d", path, wire.ErrDamaged, self)
 	}
 	return self, m, nil
 }

@@ -4,75 +4,92 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// Each frame of the log begins with a summary of the one before. So if a frame is
-// damaged, the next says whose records it held, and all other groups are whole.
+// A head comes before the records in each frame of the log.
+type head struct {
+	// A run is all that follows a start which no witness vouched for. Its number is random: a history may
+	// fork there, and two starts from one backup must not write the same frame.
+	run    uint32
+	doubt  recovery.Standing // in a run's first frame: no replica before it is better than this (W1)
+	before summary
+}
+
+// Each frame summarises the one before. So if a frame is damaged, the next says
+// what it held, and all other groups are whole (W4).
 type summary struct {
-	follows uint32              // the checksum of the frame before the one summarised
+	follows uint32 // the checksum of the frame before the one summarised
+	doubt   recovery.Standing
 	groups  []placement.GroupID // ascending
 }
 
-func (s summary) append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(s.follows), uint64(len(s.groups)))
+func (h *head) append(b []byte) []byte {
+	s := &h.before
+	b = wire.AppendUints(b, uint64(h.run), uint64(h.doubt), uint64(s.follows), uint64(s.doubt), uint64(len(s.groups)))
 	for _, g := range s.groups {
 		b = wire.AppendUints(b, uint64(g))
 	}
 	return b
 }
 
-func decodeSummary(d *wire.Decoder) summary {
-	s := summary{follows: uint32(d.Uint())}
+func decodeHead(d *wire.Decoder) head {
+	h := head{uint32(d.Uint()), consensus.DecodeStanding(d), summary{follows: uint32(d.Uint()), doubt: consensus.DecodeStanding(d)}}
 	for range d.Count() {
-		s.groups = append(s.groups, placement.GroupID(d.Uint()))
+		h.before.groups = append(h.before.groups, placement.GroupID(d.Uint()))
 	}
-	return s
+	return h
 }
 
-func (s *summary) summarise(follows wal.Mark, records []byte) {
-	s.follows, s.groups = follows.Sum, s.groups[:0]
+// advance turns a frame's head into that of the next.
+func (h *head) advance(follows wal.Mark, records []byte) {
+	groups := h.before.groups[:0]
 	for d := wire.NewDecoder(records); d.More(); {
-		s.groups = append(s.groups, consensus.GroupOf(d.Bytes()))
+		groups = append(groups, consensus.GroupOf(d.Bytes()))
 	}
-	slices.Sort(s.groups)
-	s.groups = slices.Compact(s.groups)
+	slices.Sort(groups)
+	h.doubt, h.before = recovery.Sound, summary{follows.Sum, h.doubt, slices.Compact(groups)}
 }
 
 // A reading is a pass over the log.
 type reading struct {
 	replicas consensus.Replay
 	end      end
-	last     summary // of the latest frame
-	damage   error   // the latest found
-	skipped  bool    // some of it, just before the next frame
+	next     head
+	damage   error // the latest found
+	gap      bool  // some of it comes after the latest frame
 }
 
-func (r *reading) skip(damage error) { r.damage, r.skipped = damage, true }
+func (r *reading) Gap(damage error)      { r.damage, r.gap = damage, true }
+func (r *reading) Beheaded(damage error) { r.damage = damage }
 
-func (r *reading) add(frame wal.Mark, data []byte) error {
+func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	d := wire.NewDecoder(data)
-	before := decodeSummary(&d)
-	previous := r.end[1]
-	if r.skipped {
-		if before.follows != previous.Sum { // more than one frame is gone
-			before.groups = slices.Collect(maps.Keys(r.replicas))
+	h, previous := decodeHead(&d), r.end.Last
+	if r.gap {
+		if h.before.follows != previous.Sum { // more than one frame is gone
+			h.before.doubt = recovery.Amnesiac
 		}
-		for _, g := range before.groups {
+		r.replicas.Doubt(h.before.doubt)
+		for _, g := range h.before.groups {
 			r.replicas.Interrupt(g)
 		}
-		r.skipped, previous = false, wal.Mark{} // the frame before this one is not known
+		r.gap, previous = false, wal.Mark{} // the frame before this one is not known
 	}
-	r.last.summarise(previous, d.Rest())
-	r.end.add(frame)
+	r.replicas.Doubt(h.doubt)
+	if r.end = (end{Last: frame}); h.run == r.next.run {
+		r.end.Before = previous
+	}
+	r.next = h
+	r.next.advance(previous, d.Rest())
 	for d.More() {
 		if err := r.replicas.Add(frame.Batch, d.Bytes()); err != nil {
 			return fmt.Errorf("%w: %w", wire.ErrDamaged, err)
@@ -81,25 +98,42 @@ func (r *reading) add(frame wal.Mark, data []byte) error {
 	return d.Err()
 }
 
+// weighDamage reports damage that costs the node a group. Any other has been healed, or hit nothing that counts.
+func (d *Disk) weighDamage(standing recovery.Standing, read *reading) error {
+	lost, endIsGone := 0, read.gap && standing != recovery.Sound
+	for _, g := range d.Groups {
+		if s := read.replicas[g]; s == nil || s.Interrupted() || endIsGone {
+			lost++
+		}
+	}
+	if read.damage == nil || lost == 0 {
+		return nil
+	}
+	if d.Sole {
+		return read.damage
+	}
+	d.Log.Error("part of the log cannot be read; in the groups that it held, the node will not count until it has caught up. "+putBackAdvice,
+		"groups", lost, "reason", read.damage)
+	return nil
+}
+
 const setAside = ".set-aside"
 
-// DeleteSetAside deletes what was found damaged, and returns the paths. That is safe once
-// every group that the node should have has let it vote again, and so has all that was there.
+// DeleteSetAside deletes the directories that could not be read, and returns their paths. That is safe
+// once every group that the node should have has let it vote again, and so has all that was there.
 func (d *Disk) DeleteSetAside() (deleted []string, err error) {
-	for _, dir := range []string{filepath.Dir(d.Dir), d.Dir} {
-		names, failed := d.FS.List(dir)
-		err = errors.Join(err, failed)
-		for _, name := range names {
-			if path := filepath.Join(dir, name); strings.HasPrefix(path, d.Dir) && strings.Contains(name, setAside) {
-				deleted, err = append(deleted, path), errors.Join(err, d.removeAll(path))
-			}
+	parent := filepath.Dir(d.Dir)
+	names, err := d.FS.List(parent)
+	for _, name := range names {
+		if path := filepath.Join(parent, name); strings.HasPrefix(path, d.Dir+setAside) {
+			deleted, err = append(deleted, path), errors.Join(err, d.removeAll(path))
 		}
 	}
 	return deleted, err
 }
 
 func (d *Disk) removeAll(path string) error {
-	names, _ := d.FS.List(path) // it may be a file
+	names, _ := d.FS.List(path) // if that fails, so does the removal
 	for _, name := range names {
 		if err := d.FS.Remove(filepath.Join(path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

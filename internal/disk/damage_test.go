@@ -3,12 +3,12 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/placement"
 	"github.com/harrowgate/tappet/internal/wal"
@@ -17,8 +17,9 @@ import (
 
 // recordsOf returns records that change nothing, one for each group.
 func recordsOf(groups ...placement.GroupID) (records []byte) {
+	const recordStanding = 3
 	for _, g := range groups {
-		records = wire.AppendBytes(records, consensus.DoubtRecord(g, recovery.Sound))
+		records = wire.AppendBytes(records, wire.AppendUints(nil, recordStanding, uint64(g), uint64(recovery.Sound)))
 	}
 	return records
 }
@@ -29,13 +30,13 @@ func TestADamagedFrameCostsTheGroupsThatItHeldEvenAcrossARestart(t *testing.T) {
 	r.must(errors.Join(store(d, 1, 2), store(d, 2, 2), store(d, 3, 2), d.Append(d.LastBatch()+1, recordsOf(3, 1, 3))))
 	logs, _ := filepath.Glob(r.path("*.log")) // a frame in each
 	d, _ = r.start()
-	if !slices.Equal(d.summary.groups, []placement.GroupID{1, 3}) {
-		t.Errorf("the summary is %v", d.summary)
+	if !slices.Equal(d.head.before.groups, []placement.GroupID{1, 3}) {
+		t.Errorf("the summary is %v", d.head.before)
 	}
 	r.must(d.Append(d.LastBatch()+1, recordsOf(2)))
 	r.damage(filepath.Base(slices.Max(logs)))
 
-	r.Sole = true
+	r.Sole, r.Groups = true, []placement.GroupID{1, 2, 3}
 	if _, _, err := Open(r.Config); !errors.Is(err, wire.ErrDamaged) {
 		t.Errorf("the only copy gave %v", err)
 	}
@@ -61,7 +62,7 @@ func TestARecordThatMakesNoSenseIsDamage(t *testing.T) {
 }
 
 func TestAFrameWithoutASummaryIsRefused(t *testing.T) {
-	if err := new(reading).add(wal.Mark{Batch: 1}, nil); err == nil {
+	if err := new(reading).Frame(wal.Mark{Batch: 1}, nil); err == nil {
 		t.Error("it was taken for an empty one")
 	}
 }
@@ -73,7 +74,6 @@ func TestOnlyWhatThisDiskSetAsideIsDeleted(t *testing.T) {
 		r.damage("identity")
 		d, _ := r.start()
 		r.must(store(d, 1, 2))
-		r.damage("2-2.snapshot" + setAside)
 		r.damage("../other" + setAside)
 		r.calls, r.failing = nil, failing
 		deleted, err := d.DeleteSetAside()
@@ -87,8 +87,23 @@ func TestOnlyWhatThisDiskSetAsideIsDeleted(t *testing.T) {
 			continue
 		}
 		beside, _ := wal.OS{}.List(filepath.Dir(r.Dir))
-		if err != nil || len(deleted) != 2 || r.files() != "1-2.snapshot identity" || !slices.Equal(beside, []string{"other" + setAside, "store"}) {
+		if err != nil || len(deleted) != 1 || r.files() != "1-2.snapshot identity" || !slices.Equal(beside, []string{"other" + setAside, "store"}) {
 			t.Fatalf("it deleted %v, and left %s and %v: %v", deleted, r.files(), beside, err)
 		}
+	}
+}
+
+// One half of a mirror is behind, say.
+func TestAnEndThatIsKnownToBeGoneIsNotWrittenOver(t *testing.T) {
+	r := threeGroups(t)
+	whole, _ := os.ReadFile(r.segment(1))
+	r.must(os.Truncate(r.segment(1), 1536))
+	d, _ := r.start()
+	if short, _ := os.ReadFile(r.segment(1)); !d.Incomplete() || len(short) != 1536 {
+		t.Errorf("incomplete: %v; the file has %d bytes", d.Incomplete(), len(short))
+	}
+	r.must(os.WriteFile(r.segment(1), whole, 0o600))
+	if got := r.standings(); got != "1:amnesiac 2:amnesiac 3:amnesiac" {
+		t.Error(got)
 	}
 }

@@ -2,12 +2,13 @@
 // start how far that directory can be believed.
 //
 //	identity          format version, cluster, node, and a random id
-//	starts            where the log ended when no witness vouched for it
+//	starts            where the log ended at each start that no witness vouched for
 //	0000…01.log …     the write-ahead log of all groups
 //	7-1234.snapshot   group 7's state at index 1234
 //
 // The log alone says what counts: a snapshot file that it does not name is
 // garbage. Every call blocks until it is done, so the simulator runs them as they are.
+// Rules such as W1 are those of spec/README.md.
 package disk
 
 import (
@@ -32,10 +33,9 @@ import (
 )
 
 // formatVersion covers the log's frames and records and the snapshots' framing.
-const formatVersion = 2
+const formatVersion = 3
 
-// keepAdvice goes with all that is set aside: the other copies may be damaged too.
-const keepAdvice = "The old files may be the last copy of some writes: leave them. The node deletes them once it has caught up"
+const putBackAdvice = "If a file is missing, stop the node and put it back"
 
 // ErrFatal marks an error after which the process must end.
 var ErrFatal = errors.New("cannot go on")
@@ -48,8 +48,8 @@ type Config struct {
 	Boot       string // names this boot of the machine
 	Cluster    string
 	Node       placement.NodeID
-	// Sole means that no other node has a copy, so damage is an error, and not
-	// a reason to start over.
+	Groups     []placement.GroupID // that the map gives the node
+	// Sole means that no other node has a copy, so to lose a group is an error.
 	Sole         bool
 	SegmentBytes int64
 	Loaders      int // groups loaded at once
@@ -63,8 +63,10 @@ type Disk struct {
 	log     *wal.Log
 	witness *witness
 	saves   atomic.Uint64
-	summary summary // of the last frame
+	head    head // of the next frame
 	frame   []byte
+
+	incomplete bool
 }
 
 type identity struct {
@@ -72,21 +74,26 @@ type identity struct {
 	Cluster string           `json:"cluster"`
 	Node    placement.NodeID `json:"node"`
 	ID      string           `json:"id"`
+	Logged  bool             `json:"logged"` // the log has had a frame
 }
 
+const identityFile = "identity"
+
 // Open returns the disk and the replicas on it, with the standing that the witness
-// gives them. Damage costs only the groups that it touches, if that can be told.
-// Otherwise the directory is set aside whole, and the node starts empty.
+// gives them. Damage costs only the groups that it touches, and what is damaged is left where
+// it is. A directory that makes no sense at all is set aside, and the node starts empty.
 func Open(c Config) (*Disk, []*group.Stored, error) {
 	d, replicas, err := open(c)
 	if !errors.Is(err, wire.ErrDamaged) {
 		return d, replicas, err
 	}
 	if c.Sole {
-		return nil, nil, fmt.Errorf("%w; no other node has this data, so nothing was changed: restore a backup", err)
+		return nil, nil, fmt.Errorf("%w; no other node has this data, so nothing was changed: put back what is missing, or restore a backup", err)
 	}
 	aside := fmt.Sprintf("%s%s-%08x", c.Dir, setAside, uint32(c.Random()))
-	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others. "+keepAdvice,
+	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others. "+
+		"The old files may be the last copy of some writes: leave them. The node deletes them once it has caught up. "+
+		"If it cannot, mend them and move them back",
 		"reason", err, "old_files", aside)
 	if err := c.FS.Rename(c.Dir, aside); err != nil {
 		return nil, nil, err
@@ -101,11 +108,11 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 			d.Close()
 		}
 	}()
-	id, err := d.identify()
+	who, err := d.identify()
 	if err != nil {
 		return nil, nil, err
 	}
-	if d.witness, err = openWitness(&c, id); err != nil {
+	if d.witness, err = openWitness(&c, who.ID); err != nil {
 		return nil, nil, fmt.Errorf("the witness directory must be writable: %w", err)
 	}
 	witnessed, err := d.witness.read()
@@ -114,51 +121,56 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	}
 
 	read := &reading{replicas: consensus.Replay{}}
-	log := wal.Config{FS: c.FS, Dir: c.Dir, ID: id, SegmentBytes: c.SegmentBytes}
-	if !c.Sole {
-		log.Skip = read.skip
-	}
-	if d.log, err = wal.Open(log, read.add); err != nil {
+	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes}, read); err != nil {
 		return nil, nil, err
 	}
-	d.summary = read.last
-	if whole := slices.DeleteFunc(read.replicas.Replicas(), (*consensus.Stored).Interrupted); len(whole) < len(read.replicas) {
-		c.Log.Error("part of the log cannot be trusted; in the groups that it held, the node will not count until it has caught up",
-			"groups", len(read.replicas)-len(whole), "reason", read.damage)
+	if who.Logged && d.LastBatch() == 0 {
+		read.Gap(fmt.Errorf("%s: %w: its log is missing or empty", c.Dir, wire.ErrDamaged))
 	}
-	if err := d.judge(witnessed, read); err != nil {
+	d.head = read.next
+	standing := d.standing(witnessed, read)
+	if err := d.weighDamage(standing, read); err != nil {
 		return nil, nil, err
 	}
-	groups, err := d.loadStates(read.replicas.Replicas())
+	if err := d.judge(standing, witnessed, read); err != nil {
+		return nil, nil, err
+	}
+	if !who.Logged {
+		who.Logged = true
+		if err := d.writeJSON(identityFile, who); err != nil {
+			return nil, nil, err
+		}
+	}
+	replicas := read.replicas.Replicas()
+	groups, err := d.loadStates(replicas)
+	d.incomplete = read.damage != nil || len(groups) < len(replicas) || slices.ContainsFunc(replicas, (*consensus.Stored).Interrupted)
 	return d, groups, err
 }
 
 // judge puts any doubt on the disk before the witness speaks for that disk again.
-func (d *Disk) judge(witnessed wal.Mark, read *reading) error {
-	standing := d.standing(witnessed, read.end)
+func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *reading) error {
 	if standing == recovery.Sound {
 		return d.witness.write(d.log.Last())
 	}
 	if standing == recovery.Amnesiac {
-		d.Log.Error("this is not the disk that the node last ran on, by its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
-	}
-	d.noteUnwitnessedStart(read.end)
-	// A history may fork here. Two starts from one backup must not write the same frame, or the witness could not tell them apart.
-	batch, doubts := d.LastBatch()+1, wire.AppendBytes(nil, consensus.NonceRecord(d.Random()))
-	for _, s := range read.replicas.Replicas() {
-		doubt := consensus.DoubtRecord(s.Group, standing)
-		if err := read.replicas.Add(batch, doubt); err != nil {
-			return err
+		d.log.Fork()
+		if witnessed.Batch != 0 {
+			d.Log.Error("this is not the disk that the node last ran on, by its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
 		}
-		doubts = wire.AppendBytes(doubts, doubt)
 	}
-	return d.Append(batch, doubts)
+	d.beginRun(read.end)
+	read.replicas.Doubt(standing)
+	d.head.doubt = standing
+	return d.Append(d.LastBatch()+1, nil)
 }
 
-// identify returns the directory's id, after making the directory if it is new.
-func (d *Disk) identify() (string, error) {
+// Incomplete reports whether the start missed something, which may yet turn up.
+func (d *Disk) Incomplete() bool { return d.incomplete }
+
+// identify returns the directory's identity, after making the directory if it is new.
+func (d *Disk) identify() (who identity, err error) {
 	if err := d.FS.MkdirAll(d.Dir); err != nil {
-		return "", err
+		return who, err
 	}
 	// At every start: the process that made the path may have died before it got this far.
 	parent := filepath.Dir(d.Dir)
@@ -166,41 +178,40 @@ func (d *Disk) identify() (string, error) {
 		_ = d.FS.SyncDir(filepath.Dir(dir)) // one that cannot be opened was not made by this user
 	}
 	if err := d.FS.SyncDir(parent); err != nil {
-		return "", err
+		return who, err
 	}
 	names, err := d.FS.List(d.Dir)
 	if err != nil {
-		return "", err
+		return who, err
 	}
 	empty := true
 	for _, name := range names {
 		if !strings.HasSuffix(name, ".tmp") {
 			empty = false
 		} else if err := d.FS.Remove(filepath.Join(d.Dir, name)); err != nil {
-			return "", err
+			return who, err
 		}
 	}
 
-	const label = "identity"
-	name := filepath.Join(d.Dir, label)
-	who := identity{formatVersion, d.Cluster, d.Node, fmt.Sprintf("%016x", d.Random())}
+	name := filepath.Join(d.Dir, identityFile)
 	if empty {
-		return who.ID, d.writeJSON(label, who)
+		who = identity{Format: formatVersion, Cluster: d.Cluster, Node: d.Node, ID: fmt.Sprintf("%016x", d.Random())}
+		return who, d.writeJSON(identityFile, who)
 	}
-	err = d.readJSON(label, &who)
+	err = d.readJSON(identityFile, &who)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return "", fmt.Errorf("%w: %s is missing", wire.ErrDamaged, name)
+		return who, fmt.Errorf("%w: %s is missing", wire.ErrDamaged, name)
 	case err != nil:
-		return "", fmt.Errorf("%s: %w", name, err)
+		return who, fmt.Errorf("%s: %w", name, err)
 	case who.Format != formatVersion:
-		return "", fmt.Errorf("%s is in format %d, and this program reads only format %d: "+
+		return who, fmt.Errorf("%s is in format %d, and this program reads only format %d: "+
 			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", d.Dir, who.Format, formatVersion)
 	case who.Cluster != d.Cluster || who.Node != d.Node:
-		return "", fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
+		return who, fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)
 	}
-	return who.ID, nil
+	return who, nil
 }
 
 func (d *Disk) writeJSON(file string, value any) error {
@@ -221,10 +232,10 @@ func (d *Disk) LastBatch() uint64 { return d.log.Last().Batch }
 // not ErrFatal it may be called again, with the same records and perhaps more.
 func (d *Disk) Append(batch uint64, records []byte) error {
 	before := d.log.Last()
-	d.frame = append(d.summary.append(wire.Reusable(d.frame)), records...)
+	d.frame = append(d.head.append(wire.Reusable(d.frame)), records...)
 	err := d.log.Append(batch, d.frame)
 	if err == nil {
-		d.summary.summarise(before, records)
+		d.head.advance(before, records)
 		// A witness left behind the log would later vouch for a rollback.
 		err = d.witness.write(d.log.Last())
 	} else if !errors.Is(err, wal.ErrSync) {

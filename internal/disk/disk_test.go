@@ -29,7 +29,7 @@ func (r *rig) live() error {
 	for _, step := range []func() error{
 		func() error {
 			return run(func(d *Disk) (err error) {
-				for index := uint64(2); index < 8 && err == nil; index++ {
+				for index := uint64(2); index < 9 && err == nil; index++ {
 					err = store(d, 1, index)
 					d.Release(index / 6 * 5) // all at once, so that some segments are deleted and one is reused
 				}
@@ -40,7 +40,7 @@ func (r *rig) live() error {
 			r.damage("left.tmp")
 			return run(func(d *Disk) error { return d.DiscardSnapshots(1, 3) })
 		},
-		func() error { r.damage("1-7.snapshot"); return run(idle) },
+		func() error { r.damage("1-8.snapshot"); return run(idle) },
 		func() error { r.damage("identity"); return run(idle) },
 	} {
 		if err := step(); err != nil {
@@ -80,7 +80,7 @@ func TestWhatIsReliedOnIsSyncedFirst(t *testing.T) {
 		"each directory on the path":           `SyncDir \n(SyncDir .*\n)*SyncDir /parent\n`,
 		"a file, before it gets its name":      `Sync (.*/identity.tmp)\nRename .*\nSyncDir /parent/store\n`,
 		"each deletion, so that no gap opens":  `Remove 1.log\nSyncDir /parent/store\nRemove 2.log\nSyncDir /parent/store\n`,
-		"the last frame, which a start trusts": `Write 7.log\nSync 7.log\nSyncDir /parent/store\nOpen 7.log\n`,
+		"the last frame, which a start trusts": `Write 8.log\nSync 8.log\nSyncDir /parent/store\nOpen 8.log\n`,
 	} {
 		if !regexp.MustCompile(want).MatchString(story) {
 			t.Errorf("%s: no %q in\n%s", why, want, story)
@@ -118,13 +118,13 @@ func TestAnotherNodesDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestDamageIsSetAsideUnlessItIsTheOnlyCopy(t *testing.T) {
+func TestDamageIsKeptAndIsAnErrorInTheOnlyCopy(t *testing.T) {
 	for _, tc := range []struct {
 		file, aside string
 		groups      int
 	}{
 		{"identity", ".set-aside-*/2-2.snapshot", 0},
-		{"1-2.snapshot", "/1-2.snapshot.set-aside", 1},
+		{"1-2.snapshot", "/1-2.snapshot", 1},
 	} {
 		for _, missing := range []bool{false, true} {
 			r := newRig(t)
@@ -177,16 +177,60 @@ func TestAWitnessSpeaksOnlyOfItsOwnBoot(t *testing.T) {
 func TestTheWitnessIsComparedWithTheEndOfTheLogAndWithItsStarts(t *testing.T) {
 	d, _ := newRig(t).start()
 	mark := func(n uint64) wal.Mark { return wal.Mark{Batch: n, Sum: 1} }
-	for n := uint64(1); n < startsMarksMax+2; n += 2 {
-		d.noteUnwitnessedStart(end{mark(n), mark(n + 1)})
+	for n := uint64(1); n < 2*startsMax+4; n += 2 {
+		d.beginRun(end{mark(n), mark(n + 1)})
 	}
+	read := &reading{end: end{mark(9100), mark(9101)}, next: d.head}
 	for witnessed, want := range map[wal.Mark]recovery.Standing{
 		mark(9100): recovery.Sound, mark(9101): recovery.Sound,
-		{}: recovery.Suspect, mark(3): recovery.Suspect, mark(startsMarksMax + 2): recovery.Suspect,
-		mark(2): recovery.Amnesiac, mark(9099): recovery.Amnesiac, mark(9102): recovery.Amnesiac, {Batch: 9101, Sum: 2}: recovery.Amnesiac,
+		{}: recovery.Suspect, mark(5): recovery.Suspect, mark(2*startsMax + 4): recovery.Suspect,
+		mark(4): recovery.Amnesiac, mark(9099): recovery.Amnesiac, mark(9102): recovery.Amnesiac, {Batch: 9101, Sum: 2}: recovery.Amnesiac,
 	} {
-		if got := d.standing(witnessed, end{mark(9100), mark(9101)}); got != want {
+		if got := d.standing(witnessed, read); got != want {
 			t.Errorf("%v: got %d, not %d", witnessed, got, want)
 		}
+	}
+}
+
+// The directory runs under another witness, and comes back with that run's starts file but without its log.
+func TestANewerStartsFileExcusesNoRollback(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), store(d, 1, 3)))
+	home := r.WitnessDir
+	r.WitnessDir += "2"
+	r.start()
+	r.WitnessDir = home
+	r.must(errors.Join(os.Remove(r.segment(4)), os.Remove(r.segment(3)), os.Truncate(r.segment(2), 512)))
+	if got := r.standings(); got != "1:amnesiac" {
+		t.Error(got)
+	}
+}
+
+// If it took the frame for its own, two witnesses would vouch for one log, and each for its own sequel.
+func TestAWitnessDoesNotAdoptAnotherMachinesFrame(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	home := r.WitnessDir
+	r.WitnessDir += "2"
+	away, _ := r.start()
+	r.WitnessDir = home
+	if back, _ := r.start(); back.head.run == away.head.run {
+		t.Error("it went on with the other machine's run")
+	}
+}
+
+// That frame has no records, and the next repeats its doubt.
+func TestADamagedFirstFrameOfARunStillDoubtsAndCostsNoMore(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	r.Boot = "another"
+	d, _ = r.start()
+	r.must(store(d, 2, 2))
+	r.damage(filepath.Base(r.segment(3)))
+	if got := r.standings(); got != "1:suspect 2:sound" {
+		t.Error(got)
 	}
 }

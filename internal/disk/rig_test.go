@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -69,6 +70,19 @@ func store(d *Disk, id placement.GroupID, index uint64) error {
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.Dir, name) }
+
+func (r *rig) segment(n int) string { return r.path(fmt.Sprintf("%016x.log", n)) }
+
+// standings starts the disk, and describes its replicas.
+func (r *rig) standings() string {
+	r.t.Helper()
+	_, groups := r.start()
+	var all []string
+	for _, s := range groups {
+		all = append(all, fmt.Sprint(s.Group, ":", []string{"sound", "suspect", "amnesiac"}[s.Standing()]))
+	}
+	return strings.Join(all, " ")
+}
 
 func (r *rig) damage(name string) {
 	r.must(os.WriteFile(r.path(name), []byte("not what was written"), 0o600))

@@ -42,7 +42,7 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) error {
 	return err
 }
 
-// loadStates gives each replica its snapshot and the writes since. It gives up
+// loadStates gives each replica its snapshot and the writes since. It leaves out
 // one whose snapshot is damaged, so that the node rejoins only that group.
 func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error) {
 	groups := make([]*group.Stored, len(replicas))
@@ -60,20 +60,10 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 	if err := loaders.Wait(); err != nil {
 		return nil, err
 	}
-	var drops []byte
-	for i, s := range replicas {
-		if groups[i] == nil {
-			drops = wire.AppendBytes(drops, consensus.DropRecord(s.Group))
-		}
-	}
-	groups = slices.DeleteFunc(groups, func(s *group.Stored) bool { return s == nil })
-	if len(drops) > 0 {
-		return groups, d.Append(d.LastBatch()+1, drops)
-	}
-	return groups, nil
+	return slices.DeleteFunc(groups, func(s *group.Stored) bool { return s == nil }), nil
 }
 
-// loadSnapshot returns no state, and no error, if it has set a damaged file aside.
+// loadSnapshot returns no state, and no error, if the file is damaged and other nodes may have the group.
 func (d *Disk) loadSnapshot(s *consensus.Stored) (state *kv.State, err error) {
 	index, ok := s.SnapshotIndex()
 	if !ok {
@@ -94,10 +84,7 @@ func (d *Disk) loadSnapshot(s *consensus.Stored) (state *kv.State, err error) {
 	if d.Sole || !errors.Is(err, wire.ErrDamaged) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	d.Log.Error("a snapshot cannot be trusted; the node will copy that group from the others. "+keepAdvice,
-		"group", s.Group, "reason", err, "old_files", path+setAside)
-	if err := d.FS.Rename(path, path+setAside); !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
+	d.Log.Error("a snapshot cannot be read; the node will copy that group from the others. "+putBackAdvice,
+		"group", s.Group, "file", path, "reason", err)
 	return nil, nil
 }

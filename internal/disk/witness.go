@@ -53,40 +53,50 @@ func (w *witness) write(m wal.Mark) error {
 	return err
 }
 
-// An end is a log's last two frames. The witness may name either: the process can die between a sync and its note.
-type end [2]wal.Mark
+// An end is the frames that a witness may name, if it saw all of a log (W2). The process can
+// die between a sync and its note, so the one before the last will do, if it is of the same run.
+type end struct{ Before, Last wal.Mark }
 
-func (e *end) add(frame wal.Mark) { e[0], e[1] = e[1], frame }
+func (e end) has(m wal.Mark) bool { return m == e.Before || m == e.Last }
 
 // standing compares a log with its witness. Batch numbers do not help: after a
 // rollback there are two histories, and the one that was given up may be the longer.
-func (d *Disk) standing(witnessed wal.Mark, now end) recovery.Standing {
+func (d *Disk) standing(witnessed wal.Mark, read *reading) recovery.Standing {
 	switch {
+	case witnessed.Batch != 0 && read.end.has(witnessed):
+		return recovery.Sound
+	case read.gap: // the log itself shows that its end is gone
 	case witnessed.Batch == 0:
 		return recovery.Suspect
-	case slices.Contains(now[:], witnessed):
-		return recovery.Sound
-	case slices.Contains(d.unwitnessedStarts(), witnessed): // the node has since run without this witness
-		return recovery.Suspect
+	case slices.ContainsFunc(d.startsUpTo(read.next.run), func(s start) bool { return s.After.has(witnessed) }):
+		return recovery.Suspect // the node has since run without this witness
 	}
 	return recovery.Amnesiac
 }
 
-// The directory remembers where its log ended at the latest starts that no witness vouched for.
+// The directory remembers where its log ended as each of the latest runs began (W3).
 // Without that it would only be doubted more, so errors are ignored.
-const (
-	startsFile     = "starts"
-	startsMarksMax = 1024
-)
-
-func (d *Disk) unwitnessedStarts() (marks []wal.Mark) {
-	if d.readJSON(startsFile, &marks) != nil {
-		return nil
-	}
-	return marks
+type start struct {
+	Run   uint32
+	After end
 }
 
-func (d *Disk) noteUnwitnessedStart(at end) {
-	marks := append(d.unwitnessedStarts(), at[:]...)
-	_ = d.writeJSON(startsFile, marks[max(0, len(marks)-startsMarksMax):])
+const (
+	startsFile = "starts"
+	startsMax  = 512
+)
+
+// startsUpTo returns the starts that led to a run. The file may be newer than the log, or of another history.
+func (d *Disk) startsUpTo(run uint32) (starts []start) {
+	if d.readJSON(startsFile, &starts) != nil {
+		return nil
+	}
+	return starts[:1+slices.IndexFunc(starts, func(s start) bool { return s.Run == run })]
+}
+
+func (d *Disk) beginRun(after end) {
+	starts := d.startsUpTo(d.head.run)
+	d.head.run = uint32(d.Random())
+	starts = append(starts, start{d.head.run, after})
+	_ = d.writeJSON(startsFile, starts[max(0, len(starts)-startsMax):])
 }

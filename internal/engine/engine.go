@@ -62,6 +62,8 @@ type Config struct {
 	// Stored and LastBatch are what the disk holds.
 	Stored    []*group.Stored
 	LastBatch uint64
+	// Incomplete means that the disk may hold more, out of sight.
+	Incomplete bool
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so; any other joins empty.
 	Found bool
@@ -180,8 +182,11 @@ func (e *Engine) SetMap(m *placement.Map) {
 // Vouch takes an operator's word that this node's disk was not rolled back. That says nothing of replicas that are known to have lost something.
 func (e *Engine) Vouch() { e.vouch(recovery.Suspect) }
 
-// ForceVouch takes their word for those too.
-func (e *Engine) ForceVouch() { e.vouch(recovery.Amnesiac) }
+// ForceVouch takes their word for those too, and that nothing more will turn up.
+func (e *Engine) ForceVouch() {
+	e.Incomplete = false
+	e.vouch(recovery.Amnesiac)
+}
 
 func (e *Engine) vouch(worst recovery.Standing) {
 	for _, h := range e.replicas {

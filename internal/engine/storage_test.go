@@ -110,3 +110,28 @@ func TestASnapshotMayBeSavedAfterItsGroupHasLeft(t *testing.T) {
 		t.Error("it wrote a base for the group, or will save no other")
 	}
 }
+
+func TestTheLogIsKeptWhileAGroupMayBeOutOfSightInIt(t *testing.T) {
+	here, away := []placement.NodeID{1}, []placement.NodeID{2}
+	for name, tc := range map[string]struct {
+		third            placement.Group
+		incomplete, kept bool
+	}{
+		"empty":              {placement.Group{Members: here}, true, true},
+		"moving off":         {placement.Group{Members: away, Former: here}, true, true},
+		"elsewhere":          {placement.Group{Members: away}, true, false},
+		"empty, but no loss": {placement.Group{Members: here}, false, false},
+	} {
+		s := newShelf(t)
+		e, next := s.engine, s.engine.Map.Next()
+		next.Groups[0].Former = here
+		next.Groups = append(next.Groups, tc.third)
+		e.byGroup, e.Incomplete = append(e.byGroup, nil), tc.incomplete
+		e.SetMap(next)
+		s.checkpoint(0)
+		s.sync(s.checkpoint(1))
+		if kept := s.released == 1; kept != tc.kept || e.Incomplete != kept {
+			t.Errorf("%s: it released the log before %d; incomplete: %v", name, s.released, e.Incomplete)
+		}
+	}
+}

@@ -53,7 +53,7 @@ var scope = []struct{ files, functions string }{
 	{"core/group/write.go", ""},
 	{"disk/*.go", ""},
 	{"wal/*.go", ""},
-	{"engine/storage.go", "^(Write|Synced|DiscardSnapshots|flushRecords|oldest|Saved)$"},
+	{"engine/storage.go", "^(Write|Synced|DiscardSnapshots|flushRecords|keepsLog|oldest|Saved)$"},
 }
 
 // judges are the packages whose tests may kill a mutant.

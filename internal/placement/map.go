@@ -108,6 +108,16 @@ func (m *Map) Sole() bool {
 	return len(slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.State == Removed })) == 1
 }
 
+// GroupsOn lists the groups that should have a replica on the node.
+func (m *Map) GroupsOn(node NodeID) (groups []GroupID) {
+	for id, g := range m.Groups {
+		if g.Has(node) {
+			groups = append(groups, GroupID(id))
+		}
+	}
+	return groups
+}
+
 // DataGroups is the number of groups that have slots.
 func (m *Map) DataGroups() int { return len(m.Groups) - 1 }
 

@@ -233,3 +233,35 @@ func (s *simulation) flipBit(m *machine) {
 		s.later(m.start)
 	}
 }
+
+// hidePart takes away a file, or a sector of one. The file may come back as it was.
+func (s *simulation) hidePart(m *machine) {
+	dir := m.fs.find(storeDir)
+	stop := func(what string) bool {
+		if !m.mayLoseDisk() || m.deceivedByOthers() != 0 || m.fs.find(storeDir) != dir {
+			return false
+		}
+		m.tamper(what, everyGroup)
+		oneOf(s.dice, m.kill, m.kill, m.reboot)()
+		s.later(m.start)
+		return true
+	}
+	if dir == nil || !stop("lost part of its directory") || len(dir.entries) == 0 {
+		return
+	}
+	name := oneOf(s.dice, dir.names()...)
+	whole, part := dir.entries[name].copy(), (*inode)(nil)
+	dir.take(name)
+	if s.chance(0.5) {
+		part = whole.copy()
+		at := s.rand.IntN(len(part.cached)/sectorBytes+1) * sectorBytes
+		clear(part.cached[at:min(at+sectorBytes, len(part.cached))])
+		part = part.copy()
+		dir.put(name, part)
+	}
+	s.later(func() {
+		if dir.entries[name] == part && stop("got that part back") {
+			dir.put(name, whole)
+		}
+	})
+}

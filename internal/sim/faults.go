@@ -38,6 +38,7 @@ var machineFaults = []fault{
 	(*simulation).wipe,
 	(*simulation).rollBack,
 	(*simulation).flipBit,
+	(*simulation).hidePart,
 	(*simulation).mislay,
 	(*simulation).emigrate,
 	(*simulation).ageWitness,

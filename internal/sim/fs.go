@@ -235,6 +235,14 @@ func (n *inode) copy() *inode {
 // put links a name for good.
 func (dir *inode) put(name string, n *inode) { dir.entries[name], dir.storedEntries[name] = n, n }
 
+// take unlinks one.
+func (dir *inode) take(name string) *inode {
+	n := dir.entries[name]
+	delete(dir.entries, name)
+	delete(dir.storedEntries, name)
+	return n
+}
+
 // flipBit damages one of a directory's files.
 func (f *fileSystem) flipBit(dir *inode) {
 	if len(dir.entries) == 0 {

@@ -116,12 +116,13 @@ func (m *machine) launch(found bool) {
 		return
 	}
 	m.mark("started")
+	m.scarred = d.Incomplete() && (m.lost || m.scarred)
 	s.auditRecovery(m, d.LastBatch())
 	m.clock.setAt, m.clock.reading = s.now, s.upTo(10*sec) // a new process has a new origin
 	p := &process{machine: m, disk: d, runningSince: s.now, applied: make([]consensus.Position, s.groups), ids: make([]membership.ID, s.groups)}
 	m.process = p
 	p.engine = engine.New(engine.Config{
-		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Found: found,
+		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), Found: found,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))
 	p.reviewMemory()
@@ -135,7 +136,7 @@ func (m *machine) launch(found bool) {
 func (m *machine) diskConfig(plan *placement.Map) disk.Config {
 	return disk.Config{
 		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
-		Cluster: plan.Cluster, Node: m.id, Sole: plan.Sole(),
+		Cluster: plan.Cluster, Node: m.id, Groups: plan.GroupsOn(m.id), Sole: plan.Sole(),
 		SegmentBytes: 4 * m.sim.logBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
 	}
 }

@@ -26,6 +26,7 @@ const everyGroup = ^groupSet(0)
 type health struct {
 	suspect     bool     // it lost its witness, and has yet to show that its disk is current
 	lost        bool     // its disk may lack what it had synced
+	scarred     bool     // its last start found damage that it was dealt, and so may the next
 	forgetful   groupSet // where a replica may have forgotten what it promised
 	deceives    groupSet // those of them in which it has not been found out
 	unwanted    bool     // the operator is to remove it

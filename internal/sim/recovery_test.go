@@ -41,7 +41,7 @@ func TestFollowerReturnsWithABadDisk(t *testing.T) {
 }
 
 // Nothing takes the place of this replica, as the group has moved on.
-func TestReplicaWithADamagedSnapshotIsGivenUpForGood(t *testing.T) {
+func TestReplicaWithADamagedSnapshotIsGivenUpOnceItIsReplaced(t *testing.T) {
 	scenario(t, cramped, func(c stage) {
 		c.busy(c.n1, 10)
 		c.move(c.n1, c.n2)
@@ -52,10 +52,12 @@ func TestReplicaWithADamagedSnapshotIsGivenUpForGood(t *testing.T) {
 			}
 		}
 		c.n3.start()
+		c.expect(c.marks["saw that its disk was bad"] == 1 && c.n3.replica(0) == nil, "the replica was not left out")
+		c.move(c.machines...)
+		c.wait(3 * sec)
 		c.n3.kill()
 		c.n3.start()
 		c.expect(c.marks["saw that its disk was bad"] == 1, "the replica was given up twice")
-		c.move(c.machines...)
 	})
 }
 

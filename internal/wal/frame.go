@@ -14,12 +14,13 @@ import (
 //	8  the previous frame's first four bytes
 //	12 length of the data
 //	16 batch
-//	24 data, padded to the next sector
+//	24 how many segments before this one the log still needs
+//	28 data, padded to the next sector
 //
 // The salt makes strangers of the frames left in a reused file, and of a
 // client's value that imitates one.
 const (
-	headerBytes = 24
+	headerBytes = 28
 	sectorBytes = 512
 )
 
@@ -32,6 +33,7 @@ type Mark struct {
 type frame struct {
 	Mark
 	previous uint32
+	reach    uint32
 	data     []byte
 }
 
@@ -49,22 +51,35 @@ func (f *frame) encode(b []byte, salt uint32) []byte {
 	start := len(b)
 	b = le.AppendUint32(le.AppendUint32(b, 0), wire.Checksum(0, f.data))
 	b = le.AppendUint64(le.AppendUint32(le.AppendUint32(b, f.previous), uint32(len(f.data))), f.Batch)
+	b = le.AppendUint32(b, f.reach)
 	f.Sum = wire.Checksum(salt, b[start+4:])
 	le.PutUint32(b[start:], f.Sum)
 	b = append(b, f.data...)
 	return append(b, make([]byte, start+frameBytes(len(f.data))-len(b))...)
 }
 
+// extent is the length of the frame that b begins with, or of a sector if it begins with no header.
+func extent(b []byte, salt uint32) (bytes int, ok bool) {
+	le := binary.LittleEndian
+	if len(b) < headerBytes || le.Uint32(b) != wire.Checksum(salt, b[4:headerBytes]) {
+		return sectorBytes, false
+	}
+	return headerBytes + int(le.Uint32(b[12:])), true
+}
+
 // decodeFrame reports whether b begins with a whole, intact frame.
 func decodeFrame(b []byte, salt uint32) (f frame, ok bool) {
 	le := binary.LittleEndian
-	if len(b) < headerBytes || le.Uint32(b) != wire.Checksum(salt, b[4:headerBytes]) {
+	size, ok := extent(b, salt)
+	if !ok || size > len(b) {
 		return f, false
 	}
-	size := uint64(le.Uint32(b[12:]))
-	if size > uint64(len(b)-headerBytes) {
-		return f, false
-	}
-	f = frame{Mark{le.Uint64(b[16:]), le.Uint32(b)}, le.Uint32(b[8:]), b[headerBytes:][:size]}
+	f = frame{Mark{le.Uint64(b[16:]), le.Uint32(b)}, le.Uint32(b[8:]), le.Uint32(b[24:]), b[headerBytes:size]}
 	return f, f.Batch != 0 && le.Uint32(b[4:]) == wire.Checksum(0, f.data)
+}
+
+// A seal follows a segment's last frame once the next segment exists. Without it, a log
+// that has lost its newest file would pass for a whole one.
+func seal(salt uint32) []byte {
+	return binary.LittleEndian.AppendUint32([]byte("sealed"), salt)
 }

@@ -8,26 +8,44 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-func data(batch uint64) []byte { return bytes.Repeat([]byte{byte(batch)}, 1000) }
+const dataBytes = 1024 - headerBytes
 
-// open returns the log and the batches that it replayed.
+func data(batch uint64) []byte { return bytes.Repeat([]byte{byte(batch)}, dataBytes) }
+
+// A reader passes frames on, and collects the damage.
+type reader struct {
+	frame  func(Mark, []byte) error
+	damage error
+}
+
+func (r *reader) Frame(m Mark, data []byte) error { return r.frame(m, data) }
+func (r *reader) Gap(damage error)                { r.damage = errors.Join(r.damage, damage) }
+func (r *reader) Beheaded(damage error)           { r.Gap(damage) }
+
+func scan(id string, contents []byte, frame func(Mark, []byte) error) error {
+	return (&replay{Log: &Log{Config: Config{ID: id}}, reader: &reader{frame: frame}, contents: contents}).scan(1)
+}
+
+// open returns the log, the batches that it replayed, and any damage.
 func open(t testing.TB, dir string) (l *Log, batches []uint64, err error) {
-	l, err = Open(Config{FS: OS{}, Dir: dir, ID: "test", SegmentBytes: 4096}, func(m Mark, got []byte) error {
+	r := &reader{frame: func(m Mark, got []byte) error {
 		if !bytes.Equal(got, data(m.Batch)) {
 			t.Errorf("batch %d came back changed", m.Batch)
 		}
 		batches = append(batches, m.Batch)
 		return nil
-	})
+	}}
+	l, err = Open(Config{FS: OS{}, Dir: dir, ID: "test", SegmentBytes: 4096}, r)
 	if err == nil {
 		t.Cleanup(func() { l.Close() })
 	}
-	return l, batches, err
+	return l, batches, errors.Join(err, r.damage)
 }
 
 // fill appends batches 1 to n, four to a segment, and keeps the last few or, with 0, all.
@@ -83,7 +101,7 @@ func TestATornLastFrameIsWrittenOver(t *testing.T) {
 func TestAFlipInAnyEarlierFrameIsDamage(t *testing.T) {
 	dir, segments := fill(t, 10, 0)
 	for frame := range 9 {
-		for _, offset := range []int{0, 5, 9, 13, 17, 600} {
+		for _, offset := range []int{0, 5, 9, 13, 17, 25, 600} {
 			name, at := segments[frame/4], frame%4*1024+offset
 			flip(t, name, at)
 			if _, _, err := open(t, dir); !errors.Is(err, wire.ErrDamaged) {
@@ -98,10 +116,25 @@ func TestAFlipInAnyEarlierFrameIsDamage(t *testing.T) {
 }
 
 func TestAMissingSegmentIsDamage(t *testing.T) {
-	dir, segments := fill(t, 10, 0)
-	os.Remove(segments[1])
-	if _, _, err := open(t, dir); !errors.Is(err, wire.ErrDamaged) {
-		t.Fatal(err)
+	for _, kept := range []uint64{0, 10} {
+		dir, segments := fill(t, 30, kept)
+		needed := 0
+		for _, name := range segments {
+			os.Rename(name, name+".away")
+			_, batches, err := open(t, dir)
+			if whole := kept > 0 && len(batches) >= 11 && batches[len(batches)-11] == 20; whole == errors.Is(err, wire.ErrDamaged) {
+				t.Errorf("without %s it replayed %v, %v", name, batches, err)
+			} else if !whole {
+				needed++
+			}
+			if end := name == slices.Max(segments); end && !strings.Contains(fmt.Sprint(err), name) {
+				t.Errorf("%v does not name %s", err, name)
+			}
+			os.Rename(name+".away", name)
+		}
+		if needed < 3 {
+			t.Errorf("only %d of %v were needed", needed, segments)
+		}
 	}
 }
 
@@ -110,8 +143,7 @@ func FuzzScan(f *testing.F) {
 	seed, _ := os.ReadFile(segments[0])
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		l := &Log{Config: Config{ID: "test"}}
-		_ = l.scan(segment{number: 1}, contents, func(m Mark, got []byte) error {
+		_ = scan("test", contents, func(m Mark, got []byte) error {
 			if !bytes.Equal(got, data(m.Batch)) {
 				t.Errorf("batch %d was never written so", m.Batch)
 			}
@@ -149,7 +181,7 @@ func TestBatchesThatDoNotRiseAreDamage(t *testing.T) {
 }
 
 func TestALogMayEndAnywhereInItsLastFrame(t *testing.T) {
-	for size, want := range map[int64]int{1024 + headerBytes - 1: 1, 1024 + 600: 1, 1024 + headerBytes + 1000: 2} {
+	for size, want := range map[int64]int{1024 + headerBytes - 1: 1, 1024 + 600: 1, 1024 + headerBytes + dataBytes: 2} {
 		dir, segments := fill(t, 2, 0)
 		if err := errors.Join(os.Truncate(segments[0], size), os.WriteFile(segments[0]+".copy", data(1), 0o600)); err != nil {
 			t.Fatal(err)
@@ -188,12 +220,15 @@ func TestTheNewestFrameIsNeverReleased(t *testing.T) {
 	if _, batches, err := open(t, dir); err != nil || !slices.Contains(batches, 4) {
 		t.Fatalf("of %v it replayed %v, %v", segments, batches, err)
 	}
+	if err := l.Append(5, data(5)); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestARefusedBatchEndsTheReplay(t *testing.T) {
 	dir, _ := fill(t, 2, 0)
 	refusal := errors.New("no")
-	if _, err := Open(Config{FS: OS{}, Dir: dir, ID: "test"}, func(Mark, []byte) error { return refusal }); !errors.Is(err, refusal) {
+	if _, err := Open(Config{FS: OS{}, Dir: dir, ID: "test"}, &reader{frame: func(Mark, []byte) error { return refusal }}); !errors.Is(err, refusal) {
 		t.Fatal(err)
 	}
 }
@@ -213,10 +248,10 @@ func TestTheRealFileSystemReportsWhatIsMissingOrClosed(t *testing.T) {
 
 func TestTheSmallestFrames(t *testing.T) {
 	for batch, want := range map[uint64]bool{1: true, 0: false} { // with one salt in 2^32, zeros would pass for the second
-		f, l := frame{Mark: Mark{Batch: batch}}, Log{}
+		f := frame{Mark: Mark{Batch: batch}}
 		unpadded := slices.Clip(f.encode(nil, salt("", 1))[:headerBytes])
 		found := false
-		if err := l.scan(segment{number: 1}, unpadded, func(Mark, []byte) error { found = true; return nil }); err != nil || found != want {
+		if err := scan("", unpadded, func(Mark, []byte) error { found = true; return nil }); err != nil || found != want {
 			t.Errorf("batch %d: found: %v, %v", batch, found, err)
 		}
 	}

@@ -42,7 +42,7 @@ func FuzzReplay(f *testing.F) {
 	if rec := (Replay{}); rec.Add(1, base) != nil || rec[7].log.last() != (Position{3, 3}) {
 		f.Fatal("the seed is not a valid record")
 	}
-	f.Add(DoubtRecord(7, recovery.Suspect))
+	f.Add(wire.AppendUints(nil, recordStanding, 7, uint64(recovery.Suspect)))
 	f.Add(appendEntries(wire.AppendUints(nil, recordEntries, 7, 3, 1, 2, 0, 3), someEntries()))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		rec := Replay{}

@@ -113,7 +113,7 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return d.Err()
 	}
-	m.Mark.Incarnation, m.Mark.Standing, m.Addressee = d.Uint(), decodeStanding(d), d.Uint()
+	m.Mark.Incarnation, m.Mark.Standing, m.Addressee = d.Uint(), DecodeStanding(d), d.Uint()
 	m.LogTerm, m.Commit, m.Hint, m.Reject, m.Transfer = d.Uint(), d.Uint(), d.Uint(), d.Bool(), d.Bool()
 	switch m.Kind {
 	case Append:

@@ -21,8 +21,6 @@ const (
 	recordEntries             // term, vote, commit and new entries
 	recordStanding            // a new standing and generation
 	recordDrop                // the replica is gone
-	recordDoubt               // its standing is no better than this
-	recordNonce
 )
 
 // kept is the part of a replica that outlives its process.
@@ -96,16 +94,6 @@ func Empty(group placement.GroupID, node placement.NodeID, random uint64) *Store
 	return &Stored{Group: group, kept: kept{id: membership.NewID(node, random)}}
 }
 
-// DoubtRecord lowers a replica to the standing, unless it is lower.
-func DoubtRecord(group placement.GroupID, standing recovery.Standing) []byte {
-	return wire.AppendUints(nil, recordDoubt, uint64(group), uint64(standing))
-}
-
-// NonceRecord only makes its frame unlike any other.
-func NonceRecord(nonce uint64) []byte {
-	return wire.AppendUints(nil, recordNonce, uint64(placement.Meta), nonce)
-}
-
 // DropRecord ends a group's replica.
 func DropRecord(group placement.GroupID) []byte {
 	return wire.AppendUints(nil, recordDrop, uint64(group))
@@ -127,12 +115,30 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, wire.Bit(r.config.Alone(r.id)), first), entries)
 }
 
+// A replica that starts empty or interrupted may be all that can be seen of a better one, which its base would
+// replace for good. So it has none until it takes entries or votes, which shows that the group lives elsewhere.
+// Until then it has promised nothing, and found is what it began with.
+type found struct {
+	config membership.Config // at its snapshot
+	term   uint64
+	vote   membership.ID
+}
+
 func (r *Replica) writeStanding() {
-	r.write(wire.AppendUints(r.record(recordStanding), uint64(r.standing), uint64(r.generation)))
+	if r.baseBatch == 0 {
+		r.writeBase(r.snapshot, &r.found.config)
+	} else {
+		r.write(wire.AppendUints(r.record(recordStanding), uint64(r.standing), uint64(r.generation)))
+	}
 }
 
 func (r *Replica) writeEntries(entries []*pb.Entry) {
-	r.write(r.appendProgress(r.record(recordEntries), entries))
+	switch voted := r.vote != 0 && (r.term != r.found.term || r.vote != r.found.vote); {
+	case r.baseBatch != 0:
+		r.write(r.appendProgress(r.record(recordEntries), entries))
+	case len(entries) > 0 || voted:
+		r.writeBase(r.snapshot, &r.found.config)
+	}
 }
 
 // writeBase restates the replica on top of a snapshot that is already on disk.
@@ -155,19 +161,17 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	switch s := rec[group]; {
 	case kind == recordBase:
 		s = &Stored{Group: group}
-		s.id, s.standing, s.generation = membership.ID(d.Uint()), decodeStanding(&d), membership.Generation(d.Uint())
+		s.id, s.standing, s.generation = membership.ID(d.Uint()), DecodeStanding(&d), membership.Generation(d.Uint())
 		s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(&d)
 		s.log.base, s.baseBatch = s.snapshot, batch
 		rec[group], err = s, s.replayProgress(&d)
 	case kind == recordDrop:
 		delete(rec, group)
-	case kind == recordNonce || s == nil || s.Interrupted():
+	case s == nil || s.Interrupted():
 	case kind == recordEntries:
 		err = s.replayProgress(&d)
 	case kind == recordStanding:
-		s.standing, s.generation = decodeStanding(&d), membership.Generation(d.Uint())
-	case kind == recordDoubt:
-		s.doubt(decodeStanding(&d))
+		s.standing, s.generation = DecodeStanding(&d), membership.Generation(d.Uint())
 	default:
 		d.Fail()
 	}
@@ -177,10 +181,17 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	return d.Err()
 }
 
-// doubt is R2. A sole voter is not made a suspect, for nobody could ever clear it.
-func (s *Stored) doubt(standing recovery.Standing) {
-	if standing == recovery.Amnesiac || !s.alone {
-		s.standing = max(s.standing, standing)
+// Doubt is R2: no replica so far is better than the standing. A sole voter is not made a suspect, for nobody could ever clear it.
+func (rec Replay) Doubt(standing recovery.Standing) {
+	if standing == recovery.Sound {
+		return
+	}
+	for group, s := range rec {
+		if standing == recovery.Amnesiac {
+			rec.Interrupt(group)
+		} else if !s.alone {
+			s.standing = max(s.standing, standing)
+		}
 	}
 }
 
@@ -207,7 +218,8 @@ func (rec Replay) Replicas() []*Stored {
 	return slices.SortedFunc(maps.Values(rec), func(a, b *Stored) int { return cmp.Compare(a.Group, b.Group) })
 }
 
-func decodeStanding(d *wire.Decoder) recovery.Standing {
+// DecodeStanding fails the decoder if the number is no standing.
+func DecodeStanding(d *wire.Decoder) recovery.Standing {
 	standing := d.Uint()
 	if standing > uint64(recovery.Amnesiac) {
 		d.Fail()

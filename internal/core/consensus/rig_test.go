@@ -32,7 +32,8 @@ type rig struct {
 	full  placement.NodeID
 	unfit placement.NodeID
 
-	records       [][]byte // one batch each
+	records       [][]byte                  // one batch each
+	doubts        map[int]recovery.Standing // by the record that they follow
 	synced        uint64
 	discardBefore uint64
 	sent          []Message // and not yet taken
@@ -41,7 +42,7 @@ type rig struct {
 }
 
 func newRig(t rapid.TB, voters placement.NodeID) *rig {
-	r := &rig{t: t, said: map[string]bool{}, plan: placement.Group{Leader: 1, Epoch: 1}}
+	r := &rig{t: t, said: map[string]bool{}, doubts: map[int]recovery.Standing{}, plan: placement.Group{Leader: 1, Epoch: 1}}
 	for node := range voters {
 		r.plan.Members = append(r.plan.Members, node+1)
 	}
@@ -122,6 +123,7 @@ func (r *rig) replay() Replay {
 		if err := replay.Add(uint64(i+1), record); err != nil {
 			r.t.Fatal(err)
 		}
+		replay.Doubt(r.doubts[i])
 	}
 	return replay
 }
@@ -134,7 +136,8 @@ func (r *rig) restart() {
 }
 
 func (r *rig) restartAs(standing recovery.Standing) {
-	r.synced = r.Write(DoubtRecord(7, standing))
+	last := len(r.records) - 1
+	r.synced, r.doubts[last] = uint64(len(r.records)), max(r.doubts[last], standing)
 	r.restart()
 }
 

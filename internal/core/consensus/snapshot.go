@@ -13,7 +13,7 @@ type Checkpoint struct {
 	config membership.Config
 }
 
-// BaseBatch is the oldest batch of the write-ahead log that the replica needs.
+// BaseBatch is the oldest batch of the write-ahead log that the replica needs, or 0 if it has written nothing yet.
 func (r *Replica) BaseBatch() uint64 { return r.baseBatch }
 
 // Checkpoint begins to move BaseBatch up to the present. Unless it returns nil, the
@@ -39,8 +39,10 @@ func (r *Replica) Checkpointed(c *Checkpoint, saved bool) {
 
 // TrimLog forgets the oldest applied entries until the rest fit. A follower that needs them gets a snapshot.
 func (r *Replica) TrimLog(bytesMax int64) {
-	index := r.applied.Index
-	if r.saving != nil {
+	index := r.applied.Index // or less, if a base is to come that needs them
+	if r.baseBatch == 0 {
+		index = r.snapshot.Index
+	} else if r.saving != nil {
 		index = r.saving.Index
 	}
 	r.log.trim(index, bytesMax)

@@ -29,8 +29,10 @@ func (r *Replica) incarnate() {
 
 func (r *Replica) drawGeneration() {
 	r.generation = r.generation.Next(r.host.Random())
-	r.writeStanding()
-	r.settledBy = r.written
+	if r.baseBatch != 0 { // or else it goes with the base; see found
+		r.writeStanding()
+		r.settledBy = r.written
+	}
 }
 
 // expose is for a replica that thought itself sound, and has been shown that it has forgotten something.

@@ -136,9 +136,33 @@ func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
 		r.expect(replay.Add(uint64(lost+2+i), record) == nil, "a later record was refused")
 	}
 	r.Replica = New(r, r, replay[7], r.plan)
-	r.hear()
+	r.follow(r.term, entry{})
 	r.restart()
-	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 2, "it has standing %d, and a log up to %v", r.standing, r.log.last())
+	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 3, "it has standing %d, and a log up to %v", r.standing, r.log.last())
+}
+
+// Its base would replace the records that it has lost sight of.
+func TestAnInterruptedReplicaWritesNothingUntilItPromisesSomething(t *testing.T) {
+	for name, promise := range map[string]func(*rig){
+		"an entry":            func(r *rig) { r.hear(r.next(0, entry{})) },
+		"a vote":              func(r *rig) { r.hear(Message{Kind: Vote, From: 3, Term: 6, LogTerm: 2, Index: 3, Transfer: true}) },
+		"the same vote again": func(r *rig) { r.hear(Message{Kind: Vote, From: 2, Term: 6, LogTerm: 2, Index: 3, Transfer: true}) },
+		"a vouch":             func(r *rig) { r.Vouch(recovery.Amnesiac); r.hear() },
+	} {
+		r := newRig(t, 3)
+		r.hear(Message{Kind: Vote, From: 2, Term: 2, LogTerm: 1, Index: 1, Transfer: true})
+		r.follow(2, entry{}, entry{})
+		r.restartAs(recovery.Amnesiac)
+		before := len(r.records)
+		r.writeEntries(nil) // as when it applies a change of members again
+		r.hear(Message{Kind: Heartbeat, From: 2, Term: 5, LogTerm: 2, Commit: 3})
+		r.TrimLog(0)
+		r.expect(len(r.records) == before, "it wrote for a mere term")
+		promise(r)
+		was := r.kept
+		r.restart()
+		r.expect(r.term == was.term && r.vote == was.vote && r.standing == was.standing && r.log.last() == was.log.last(), "it has forgotten %s", name)
+	}
 }
 
 func TestASoleVoterIsDoubtedOnlyIfItsWitnessExposesIt(t *testing.T) {
@@ -147,4 +171,13 @@ func TestASoleVoterIsDoubtedOnlyIfItsWitnessExposesIt(t *testing.T) {
 	r.expect(r.standing == recovery.Sound, "a reboot gave it standing %d", r.standing)
 	r.restartAs(recovery.Amnesiac)
 	r.expect(r.standing == recovery.Amnesiac, "a known rollback gave it standing %d", r.standing)
+}
+
+func TestAnInterruptedReplicaKeepsAVoteInTheTermThatItBeganWith(t *testing.T) {
+	r := newRig(t, 3)
+	r.hear(Message{Kind: AppendReply, From: 2, Term: 2})
+	r.restartAs(recovery.Amnesiac)
+	r.hear(Message{Kind: Vote, From: 3, Term: 2, LogTerm: 1, Index: 1, Transfer: true})
+	r.restart()
+	r.expect(r.term == 2 && r.vote == 3, "it has voted for %v in term %d", r.vote, r.term)
 }

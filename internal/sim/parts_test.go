@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/disk"
+)
+
+// Parts of a directory that go missing, and come back.
+
+// The witness may name the last frame but one. Here the last frame does not follow that one.
+func TestTheWitnessDoesNotVouchAcrossAGap(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.onThreeDisks() // n1, n2, n3
+		each((*machine).kill, c.n1, c.n2, c.n3)
+		c.wait(20 * ms)
+
+		name := fmt.Sprintf("%016x.log", 1)
+		store := c.n3.fs.find(storeDir)
+		second := slices.Clone(store.entries[name].cached[sectorBytes : 2*sectorBytes]) // it has a base record
+		c.n3.tamper("lost its log", everyGroup)
+		store.take(name)
+		c.n3.start()
+		c.n3.kill()
+
+		log := store.entries[name] // one sector has its old contents again, as on a mirror whose halves differ
+		copy(log.cached[sectorBytes:], second)
+		copy(log.stored[sectorBytes:], second)
+		c.n3.start()
+		c.wait(4 * sec)
+		for _, m := range c.machines[2:] {
+			c.end(c.begin(m, reading))
+		}
+	})
+}
+
+// n3 is started, for a moment, while an old copy is still being copied in. Then the rest arrives.
+func TestADoubtReachesAReplicaThatWasOutOfSight(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		first, second := fmt.Sprintf("%016x.log", 1), fmt.Sprintf("%016x.log", 2)
+		for c.n3.fs.find(storeDir+"/"+second) == nil {
+			c.set(c.n1, fmt.Sprint(c.calls))
+			c.wait(5 * ms)
+		}
+		c.onThreeDisks() // n1, n2, n3
+		each((*machine).kill, c.n1, c.n2)
+		c.wait(20 * ms)
+
+		c.n3.rollBack()
+		store := c.n3.fs.find(storeDir)
+		late := store.entries[first]
+		delete(store.entries, first)
+		c.n3.start()
+		c.n3.kill() // before its first turn is on disk
+		store.put(first, late)
+		c.n3.start()
+		c.wait(4 * sec)
+		for _, m := range c.machines[2:] {
+			c.end(c.begin(m, reading))
+		}
+	})
+}
+
+// A part picks some of a store's files.
+var parts = map[string]func(segments, snapshots []string) []string{
+	"oldest segment": func(s, _ []string) []string { return s[:1] },
+	"middle segment": func(s, _ []string) []string { return s[len(s)-2:][:1] },
+	"newest segment": func(s, _ []string) []string { return s[len(s)-1:] },
+	"whole log":      func(s, _ []string) []string { return s },
+	"snapshots":      func(_, s []string) []string { return s[:len(s)/2] },
+}
+
+// hide reboots or kills the machine, and takes a part away until the result is called.
+func (m *machine) hide(part string, stop func(*machine)) (putBack func()) {
+	m.tamper("lost its "+part, everyGroup)
+	stop(m)
+	dir := m.fs.find(storeDir)
+	ending := func(suffix string) []string {
+		return slices.DeleteFunc(dir.names(), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+	}
+	files := map[string]*inode{}
+	for _, name := range parts[part](ending(".log"), ending(".snapshot")) {
+		files[name] = dir.take(name)
+	}
+	return func() {
+		m.kill()
+		for name, file := range files {
+			dir.put(name, file)
+		}
+	}
+}
+
+// manyGroups has a snapshot or two, and bases in each of several segments, after fillLog.
+var manyGroups = with(five, func(s *settings) { s.groups, s.logBytes = 12, 4<<10 })
+
+// offer sends a write to a group's leader, if it has one, and waits for the outcome.
+func (c stage) offer(g int) {
+	if leader, _ := c.leader(g); leader != nil {
+		call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, "a")}, Values: []string{fmt.Sprint(c.calls)}}, false)
+		c.try(leader, call)
+		c.end(call)
+	}
+}
+
+func (c stage) fillLog() {
+	for i := 0; c.machines[0].fs.find(fmt.Sprintf("%s/%016x.log", storeDir, 3)) == nil || i%c.groups != 0; i++ {
+		c.offer(i % c.groups)
+	}
+	c.wait(50 * ms)
+}
+
+func (c stage) allServe() {
+	for g := range c.groups {
+		c.expect(c.within(5*sec, ms, func() bool { leader, _ := c.leader(g); return leader != nil }), "group %d does not serve", g)
+	}
+}
+
+func TestASoleNodeWaitsForAMissingFile(t *testing.T) {
+	for part := range parts {
+		t.Run(part, func(t *testing.T) {
+			scenario(t, with(manyGroups, func(s *settings) { s.nodes = 1 }), func(c stage) {
+				c.fillLog()
+				putBack := c.n1.hide(part, (*machine).reboot)
+				_, _, err := disk.Open(c.n1.diskConfig(c.plan))
+				c.expect(err != nil, "it started without its %s", part)
+				putBack()
+				c.n1.start()
+				c.allServe()
+			})
+		})
+	}
+}
+
+// Most of the nodes, or all, start from the same incomplete copy. The groups that are whole go on for a good while.
+func TestAFileThatIsPutBackHelps(t *testing.T) {
+	for part := range parts {
+		for _, nodes := range []int{3, 5} {
+			t.Run(fmt.Sprint(part, ", ", nodes), func(t *testing.T) {
+				scenario(t, manyGroups, func(c stage) {
+					c.fillLog()
+					each((*machine).kill, c.machines...)
+					var putBack []func()
+					for _, m := range c.machines[:nodes] {
+						putBack = append(putBack, m.hide(part, (*machine).kill))
+					}
+					each((*machine).start, c.machines...)
+					c.wait(3 * sec)
+					c.expect(slices.ContainsFunc(c.n1.process.engine.Status().Groups, func(g group.Status) bool { return g.Leader == 0 }), "the script is stuck: nothing was lost")
+					for i := range 50 * c.groups {
+						c.offer(i % c.groups)
+					}
+					for i, m := range c.machines[:nodes] {
+						putBack[i]()
+						if m.start(); part == "newest segment" || part == "whole log" { // the witness has followed the shorter log
+							m.process.input(m.process.engine.ForceVouch)
+						}
+					}
+					c.allServe()
+				})
+			})
+		}
+	}
+}
+
+// Once it has copied its groups, it has no reason to keep the log.
+func TestANodeThatHasCaughtUpLetsGoOfItsDamagedLog(t *testing.T) {
+	scenario(t, manyGroups, func(c stage) {
+		c.fillLog()
+		c.n3.hide("oldest segment", (*machine).kill)
+		c.n3.start()
+		c.wait(3 * sec)
+		for i := range 50 * c.groups {
+			c.offer(i % c.groups)
+		}
+		c.n3.kill()
+		c.n3.start()
+		c.expect(!c.n3.process.disk.Incomplete(), "the damage is still there")
+	})
+}

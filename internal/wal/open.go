@@ -1,0 +1,154 @@
+package wal
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Reader is told what a log holds, in order.
+type Reader interface {
+	// Frame's data is valid only during the call.
+	Frame(Mark, []byte) error
+	// Gap says that frames are damaged or missing here. After the last frame, it says that some may be.
+	Gap(damage error)
+	// Beheaded says, at the end, that the log should have begun earlier.
+	Beheaded(damage error)
+}
+
+// Open replays the log in the directory, which must exist, and readies it for appending. It changes nothing.
+func Open(config Config, reader Reader) (*Log, error) {
+	r := &replay{Log: &Log{Config: config}, reader: reader}
+	names, err := r.FS.List(r.Dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, segmentName, &number); err != nil || name != fmt.Sprintf(segmentName, number) {
+			continue
+		}
+		err := ReadFile(r.FS, r.path(number), r.load)
+		if err == nil {
+			err = r.scan(number)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", r.path(number), err)
+		}
+	}
+	if r.first > r.oldest {
+		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"))
+	}
+	if r.sealed {
+		reader.Gap(r.damage(r.segments[len(r.segments)-1].number+1, "it is missing"))
+	} else if r.hidden != nil {
+		reader.Gap(r.hidden)
+	}
+	if err := r.resume(); err != nil {
+		return nil, err
+	}
+	return r.Log, nil
+}
+
+// A replay is a log that is being opened.
+type replay struct {
+	*Log
+	reader Reader
+
+	contents   []byte // of one segment
+	unreadable []int  // the offsets of its bad sectors, which read as zeros
+
+	first        uint64 // the segments of the oldest frame,
+	newest       uint64 // and of the newest,
+	newestOffset int64  // which is left in the buffer
+	hidden       error  // a bad sector is where the frame after that would be
+	sealed       bool   // the latest segment is
+}
+
+func (r *replay) damage(segment uint64, what string) error {
+	return fmt.Errorf("%s: %w: %s", r.path(segment), wire.ErrDamaged, what)
+}
+
+func (r *replay) load(file *io.SectionReader) error {
+	r.contents, r.unreadable = slices.Grow(r.contents[:0], int(file.Size()))[:file.Size()], nil
+	if _, err := io.ReadFull(file, r.contents); !errors.Is(err, wire.ErrDamaged) {
+		return err
+	}
+	for at := 0; at < len(r.contents); at += sectorBytes {
+		sector := r.contents[at:min(at+sectorBytes, len(r.contents))]
+		if _, err := file.ReadAt(sector, int64(at)); errors.Is(err, wire.ErrDamaged) {
+			clear(sector)
+			r.unreadable = append(r.unreadable, at)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scan replays the segment that has been loaded.
+func (r *replay) scan(number uint64) error {
+	salt, start, end := salt(r.ID, number), 0, 0
+	for at := 0; at < len(r.contents); {
+		f, ok := decodeFrame(r.contents[at:], salt)
+		if !ok {
+			at += sectorBytes
+			continue
+		}
+		if chained := r.first == 0 || f.previous == r.last.Sum; at != end || !chained {
+			r.reader.Gap(r.damage(number, fmt.Sprint("synced data is missing before offset ", at)))
+		} else if f.Batch <= r.last.Batch {
+			return fmt.Errorf("%w: batch %d is out of order", wire.ErrDamaged, f.Batch)
+		}
+		if err := r.reader.Frame(f.Mark, f.data); err != nil {
+			return err
+		}
+		r.first, r.last, r.oldest, r.hidden = cmp.Or(r.first, number), f.Mark, number-uint64(f.reach), nil
+		start, end = at, at+frameBytes(len(f.data))
+		at = end
+	}
+	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
+	r.offset, r.fileBytes = int64(end), int64(len(r.contents))
+
+	rest := r.contents[min(end, len(r.contents)):]
+	if end > 0 {
+		r.newest, r.newestOffset = number, int64(start)
+		r.buffer = append(r.buffer[:0], r.contents[start:len(r.contents)-len(rest)]...)
+	}
+	r.sealed = bytes.HasPrefix(rest, seal(salt))
+	if next, _ := extent(rest, salt); slices.ContainsFunc(r.unreadable, func(at int) bool { return end <= at && at < end+next }) {
+		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
+	}
+	return nil
+}
+
+// resume makes sure that what was replayed is on the disk. The last frame may
+// be only in the page cache, even marked clean there after a failed sync, so it
+// is written again.
+func (r *replay) resume() error {
+	if len(r.segments) == 0 {
+		return nil
+	}
+	if len(r.buffer) > 0 {
+		f, err := r.FS.Open(r.path(r.newest), false)
+		if err != nil {
+			return err
+		}
+		if _, err = f.WriteAt(r.buffer, r.newestOffset); err == nil {
+			err = f.Sync()
+		}
+		if err = errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+	}
+	err := r.FS.SyncDir(r.Dir)
+	if last := r.segments[len(r.segments)-1]; err == nil && !last.flawed {
+		r.file, err = r.FS.Open(r.path(last.number), false)
+	}
+	return err
+}
