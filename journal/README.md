@@ -13,6 +13,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
+| [witness.md](witness.md) | a model of the witness, and never writing over the only copy |
 | [members.md](members.md) | changing members without losing the leader, and ending a move |
 | [snapshots.md](snapshots.md) | a snapshot that outlasts its term, and does not jam its link |
 | [recovery.md](recovery.md) | where the five seconds of an outage went |

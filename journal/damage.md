@@ -24,4 +24,4 @@ shows that exactly one is missing. (At first that held even after an earlier ski
 ## What is left
 
 A busy frame holds a good part of the groups, so three damaged nodes can still have one in common. The records that an interrupted
-replica wrote after the damage are released with their segments, where setting the store aside kept them; no tool could have read them.
+replica wrote after the damage are [kept until it has been replaced](witness.md), but no tool reads past the gap.

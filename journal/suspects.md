@@ -85,7 +85,7 @@ It also found that we had weakened the simulator's audit of votes more than the 
 
 A third reading found two more lost writes, with one cause, and again in the part that the model takes for granted: that the witness can tell two histories apart.
 One backup, started twice, wrote the same first frame. Every fork begins with such a frame, so it now carries a random number. No rule changed.
-We first put the number in each replica's record. A fourth reading lost a write with a directory that had no replicas; it is now a record of its own.
+We first put the number in each replica's record. A fourth reading lost a write with a directory that had no replicas; it is now [in every frame](witness.md).
 
 ## Why the old tests missed it
 
