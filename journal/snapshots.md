@@ -16,6 +16,10 @@ The simulator's snapshots took no room on a link, so it had seen none of the fir
 **A snapshot is committed state, so a replica takes it in any term.** It is installed as a commit is learned from a report, and the library only
 acknowledges it. That ended both loops, and a rule went with it: a stalled leader no longer stays on for a snapshot's sake.
 
+Playing the scenarios on 40 seeds showed that this was half of it. A leader that came back in a new term sent a second snapshot beside the
+first, and one that committed meanwhile trimmed the entries that came after it. A replica now waits for the one that is on its way, whichever term sent it, and
+keeps up to 8 MiB more of its log for it. Of those 40, 2 still take 5.3 s, with a snapshot of 4.5 s and then an election.
+
 **A frame is late only for the time that it waited behind others.** We first dropped late appends unless their sender was the known leader.
 A follower behind a thin link then never took a large entry, because it had forgotten its leader by the time the last byte came. Taking them
 without disturbing the library would not do either: voters' logs keep growing, so each refuses the others' pre-votes. The measure was

@@ -19,7 +19,7 @@ import (
 func recordsOf(groups ...placement.GroupID) (records []byte) {
 	const recordStanding = 3
 	for _, g := range groups {
-		records = wire.AppendBytes(records, wire.AppendUints(nil, recordStanding, uint64(g), uint64(recovery.Sound)))
+		records = wire.AppendBytes(records, wire.AppendUints(nil, recordStanding, uint64(g), uint64(recovery.Sound), 0))
 	}
 	return records
 }

@@ -157,7 +157,7 @@ func TestAFileThatIsPutBackHelps(t *testing.T) {
 					for i, m := range c.machines[:nodes] {
 						putBack[i]()
 						if m.start(); part == "newest segment" || part == "whole log" { // the witness has followed the shorter log
-							m.process.input(m.process.engine.ForceVouch)
+							m.process.vouch(m.process.engine.ForceVouch)
 						}
 					}
 					c.allServe()

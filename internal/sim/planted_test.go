@@ -160,7 +160,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/standing.go", "checked.Commit = 0", "if !BUG { checked.Commit = 0 }",
 		"HeartbeatDoesNotCommitWhatARollbackBroughtBack", lost},
 	{"no snapshot for a follower that has forgotten",
-		"core/consensus/snapshot.go", "!f.restoring &&", "!BUG && !f.restoring &&",
+		"core/consensus/snapshot.go", "if r.applied.Index >= acknowledged", "if !BUG && r.applied.Index >= acknowledged",
 		"FollowerReturnsWithABadDisk/rolled_back", "did not settle"},
 	{"a leader that waits for suspects",
 		"core/consensus/leader.go", "if r.standsInTheWay()", "if !BUG && r.standsInTheWay()",

@@ -116,7 +116,7 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 }
 
 // A replica that starts empty or interrupted may be all that can be seen of a better one, which its base would
-// replace for good. So it has none until it takes entries or votes, which shows that the group lives elsewhere.
+// replace for good. So it has none until it votes or follows a leader, which shows that the group lives elsewhere.
 // Until then it has promised nothing, and found is what it began with.
 type found struct {
 	config membership.Config // at its snapshot
@@ -145,6 +145,9 @@ func (r *Replica) writeEntries(entries []*pb.Entry) {
 func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
 	r.write(r.appendProgress(b, r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
+	if r.baseBatch == 0 {
+		r.settledBy = r.written
+	}
 	r.snapshot, r.baseBatch = snapshot, r.written
 	r.host.DiscardSnapshots(r.group, snapshot.Index)
 }

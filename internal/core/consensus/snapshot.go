@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"maps"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -45,20 +47,39 @@ func (r *Replica) TrimLog(bytesMax int64) {
 	} else if r.saving != nil {
 		index = r.saving.Index
 	}
+	r.log.trim(index, bytesMax+catchUpBytesMax)
+	// One that is taking a snapshot will need what follows it, or it would need another, and so on.
+	for to, sent := range r.snapshots {
+		if f := r.follower(to); f != nil && f.quietTicks < liveTicks && r.tracked(to).Match <= sent.index {
+			index = min(index, sent.index)
+		}
+	}
 	r.log.trim(index, bytesMax)
+}
+
+// catchUpBytesMax is how much more of its log a leader keeps for a follower that is taking a snapshot.
+const catchUpBytesMax = 8 << 20
+
+// A transfer is the latest snapshot that a member was sent, in whichever term.
+type transfer struct {
+	index    uint64
+	underWay bool
 }
 
 // sendPromisedSnapshot may break the promise. The library then asks again after the next heartbeat.
 func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
-	to, appliedSince := membership.ID(m.GetTo()), m.Snapshot.Metadata.GetIndex() != r.applied.Index
-	if appliedSince || !r.host.CanSendSnapshot(to.Node()) {
+	switch to := membership.ID(m.GetTo()); {
+	case r.snapshots[to].underWay: // that one will do
+	case m.Snapshot.Metadata.GetIndex() == r.applied.Index && r.host.CanSendSnapshot(to.Node()):
+		r.sendSnapshot(to, m.GetTerm())
+	default:
 		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
-		return
 	}
-	r.sendSnapshot(to, m.GetTerm())
 }
 
 func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
+	maps.DeleteFunc(r.snapshots, func(id membership.ID, _ transfer) bool { return !r.config.Has(id) })
+	r.snapshots[to] = transfer{r.applied.Index, true}
 	r.host.SendSnapshot(new(r.signed(Message{
 		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: r.config,
 	})))
@@ -71,8 +92,7 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 	if f == nil || rejection.Index > acknowledged {
 		return false
 	}
-	if !f.restoring && r.applied.Index >= acknowledged && r.host.CanSendSnapshot(f.id.Node()) {
-		f.restoring = true
+	if r.applied.Index >= acknowledged && !r.snapshots[f.id].underWay && r.host.CanSendSnapshot(f.id.Node()) {
 		r.sendSnapshot(f.id, r.term)
 	}
 	return true
@@ -80,16 +100,13 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 
 // SnapshotSent ends what Host.SendSnapshot began.
 func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
-	f := r.follower(to)
-	if f == nil {
-		return
-	}
-	f.restoring = false
-	status := raft.SnapshotFailure
 	if ok {
-		status = raft.SnapshotFinish
+		r.snapshots[to] = transfer{index: r.snapshots[to].index}
+		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
+	} else {
+		delete(r.snapshots, to)
+		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 	}
-	r.raft.ReportSnapshot(uint64(to), status)
 }
 
 // Install takes in a leader's snapshot, whose file the host has already saved.

@@ -16,7 +16,7 @@ func (r *Replica) mark() recovery.Mark {
 }
 
 // settled reports whether the replica's generation and its configuration are on its disk.
-func (r *Replica) settled() bool { return r.settledBy <= r.host.Synced() }
+func (r *Replica) settled() bool { return r.baseBatch != 0 && r.settledBy <= r.host.Synced() }
 
 // incarnate is R2.
 func (r *Replica) incarnate() {
@@ -62,6 +62,9 @@ func (r *Replica) compareGeneration(recorded membership.Generation) {
 // reviewStanding is R5.
 func (r *Replica) reviewStanding() {
 	r.compareGeneration(r.recorded.Of(r.id))
+	if r.standing != recovery.Sound && r.baseBatch == 0 && r.leader != 0 {
+		r.writeStanding() // or an idle leader would never hear of a generation to record
+	}
 	if r.standing != recovery.Sound && r.config.Generations.Of(r.id) == r.generation && r.settled() {
 		r.clearDoubt()
 	}
