@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"core/group", "core/health"},
 	{"core/consensus", "kv"},
 	{"core/recovery"},
-	{"core/membership"},
+	{"core/membership", "lobby"},
 	{"placement", "wire", "resp", "poll", "tcp", "pause", "history"},
 }
 

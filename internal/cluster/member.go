@@ -25,9 +25,9 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/engine"
 	"github.com/harrowgate/tappet/internal/gossip"
+	"github.com/harrowgate/tappet/internal/lobby"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/security"
 	"github.com/harrowgate/tappet/internal/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -49,6 +49,8 @@ type Config struct {
 	HasData bool
 
 	Listener net.Listener // the peer port
+	Lobby    *lobby.Lobby
+	Secure   func(net.Conn) (net.Conn, error) // if set, puts TLS on what the port accepts
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
 	Log      *slog.Logger
 }
@@ -94,7 +96,6 @@ type Member struct {
 	view    atomic.Pointer[placement.View]
 	newMap  chan struct{} // the view has a map that the store lacks
 	streams *streams
-	lobby   security.Lobby
 
 	strangers, otherBuilds rate.Sometimes // they try twice a second
 }
@@ -102,7 +103,7 @@ type Member struct {
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
-		config: config, process: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()), lobby: security.Lobby{Max: lobbyMax},
+		config: config, process: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}

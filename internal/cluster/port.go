@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/gossip"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/lobby"
 	"github.com/harrowgate/tappet/internal/placement"
 )
 
@@ -22,7 +21,6 @@ const (
 	helloTimeout   = 5 * time.Second
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
-	lobbyMax       = 1024 // connections that have yet to say hello
 )
 
 type purpose string
@@ -60,34 +58,28 @@ var (
 
 // Serve answers the peer port until ctx ends.
 func (m *Member) Serve(ctx context.Context) error {
-	var conns sync.WaitGroup
-	defer conns.Wait()
-	context.AfterFunc(ctx, func() { m.config.Listener.Close() })
-	for {
-		conn, err := m.config.Listener.Accept()
-		switch {
-		case err == nil:
-			m.lobby.Enter(conn)
-			conns.Go(func() { m.greet(ctx, conn) })
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default: // out of file descriptors, which passes
-			m.config.Log.Warn("cannot accept on the peer port", "reason", err)
-			pause.For(ctx, 100*time.Millisecond)
-		}
-	}
+	return m.config.Lobby.Serve(ctx, lobby.Port{
+		Listener: m.config.Listener, Greet: func(guest *lobby.Guest) { m.greet(ctx, guest) }, Patience: helloTimeout,
+	})
 }
 
-func (m *Member) greet(ctx context.Context, conn net.Conn) {
+func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 	var h hello
-	err := within(ctx, conn, func(ctx context.Context) error {
-		err := gossip.ReadFrame(conn, &h, helloBytesMax)
-		if m.lobby.Leave(conn); err != nil {
+	conn := net.Conn(guest)
+	err := within(ctx, guest, func(ctx context.Context) (err error) {
+		if m.config.Secure != nil {
+			if conn, err = m.config.Secure(guest); err != nil {
+				return err
+			}
+		}
+		if err := gossip.ReadFrame(conn, &h, helloBytesMax); err != nil {
 			return err
 		}
-		a, err := m.consider(ctx, &h)
+		var a answer
+		if err = m.screen(&h); err == nil {
+			guest.Admit()
+			a, err = m.consider(ctx, &h)
+		}
 		if err != nil {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
 		}
@@ -95,8 +87,8 @@ func (m *Member) greet(ctx context.Context, conn net.Conn) {
 	})
 	switch {
 	case err != nil:
-		m.config.Log.Debug("turned a peer away", "from", conn.RemoteAddr(), "reason", err)
-		conn.Close()
+		m.config.Log.Debug("turned a peer away", "from", guest.RemoteAddr(), "reason", err)
+		guest.Close()
 	case h.Purpose == forRaft:
 		m.streams.deliver(ctx, conn)
 	case h.Purpose == forGossip:
@@ -106,29 +98,35 @@ func (m *Member) greet(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
+// screen turns away whoever has no business with this cluster.
+func (m *Member) screen(h *hello) error {
 	if h.Protocol != protocol {
 		m.otherBuilds.Do(func() {
 			m.config.Log.Warn("turned away a node that speaks another peer protocol; run one version of Tappet on all nodes",
 				"from", h.FromAddr, "its", h.Protocol, "ours", protocol)
 		})
-		return answer{}, fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
+		return fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
 	}
 	if !closed(m.admitted) {
 		if h.ToName == m.config.Name {
 			// A cluster misses a node of this name: this one, before it lost its disk.
 			offer(m.caller, h.FromAddr)
 		}
-		return answer{}, errNoCluster
+		return errNoCluster
 	}
-	self, ours := m.admission.Self, m.admission.Map.Cluster
+	ours := m.admission.Map.Cluster
 	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Join != nil
-	switch {
-	case h.Cluster != ours && !newcomer:
+	if h.Cluster != ours && !newcomer {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
 		})
-		return answer{}, fmt.Errorf("the node belongs to another cluster, %s", ours)
+		return fmt.Errorf("the node belongs to another cluster, %s", ours)
+	}
+	return nil
+}
+
+func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
+	switch self := m.admission.Self; {
 	case h.Purpose == forIdentity:
 		return answer{Node: self, Process: m.process}, nil
 	case h.To != 0 && h.To != self || h.From == self:
@@ -141,8 +139,9 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 		return answer{Node: self, Map: changed.Encode()}, nil
 	case !closed(m.running):
 		return answer{}, errStarting
+	default:
+		return answer{Node: self}, nil
 	}
-	return answer{Node: self}, nil
 }
 
 // dial connects to a peer port and says hello. The caller closes the connection.

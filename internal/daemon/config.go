@@ -45,15 +45,15 @@ type Config struct {
 
 // A world is the process's only way to its peers, its disk and its clocks.
 type world struct {
-	peers net.Listener
-	dial  func(ctx context.Context, addr string) (net.Conn, error)
-	fs    wal.FS
-	clock node.Clock
-	gauge node.Gauge
+	accept func(net.Conn) (net.Conn, error) // nil without TLS
+	dial   func(ctx context.Context, addr string) (net.Conn, error)
+	fs     wal.FS
+	clock  node.Clock
+	gauge  node.Gauge
 }
 
-func realWorld(peers net.Listener) world {
-	return world{peers, tcp.Dial, wal.OS{}, node.RealClock, node.RealGauge}
+func realWorld() world {
+	return world{nil, tcp.Dial, wal.OS{}, node.RealClock, node.RealGauge}
 }
 
 // misbehave is for tests of the store under faults, and for nothing else.

@@ -1,25 +1,40 @@
 package daemon
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"io"
+	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/lobby"
 	"github.com/harrowgate/tappet/internal/monitor"
+	"github.com/harrowgate/tappet/internal/security"
 )
 
+const httpPatience, httpIdleMax = 10 * time.Second, 2 * time.Minute
+
 // serveHTTP answers the monitoring port, which changes nothing, until ctx ends.
+// Given credentials, a port beyond loopback takes TLS, and a password for all but the health checks.
 func (d *daemon) serveHTTP(ctx context.Context, listener net.Listener) error {
 	watcher := monitor.New(d.sample, d.ready, d.member.OKToStop)
 	go watcher.Run(ctx, d.server.Stats, d.member.Load)
 
-	s := &http.Server{Handler: watcher, ReadHeaderTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute}
-	context.AfterFunc(ctx, func() { s.Close() })
-	if err := s.Serve(d.guardHTTP(s, listener)); ctx.Err() == nil {
-		return err
+	site := site{handler: watcher, log: d.config.Log}
+	if c := d.config.Credentials; c != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		mux := http.NewServeMux()
+		mux.Handle("/healthz", watcher)
+		mux.Handle("/readyz", watcher)
+		mux.Handle("/ok-to-stop", watcher)
+		mux.Handle("/", c.RequireUser(watcher))
+		site.handler, site.tls, site.credentials = mux, c.HTTPPort(), c
 	}
-	return nil
+	return d.lobby.Serve(ctx, lobby.Port{Listener: listener, Greet: site.greet, Patience: httpPatience})
 }
 
 func (d *daemon) sample() monitor.Sample {
@@ -28,4 +43,67 @@ func (d *daemon) sample() monitor.Sample {
 		s.Self, s.Cluster, s.Node = d.member.View().Self, *d.member.Overview(), *n.Status()
 	}
 	return s
+}
+
+// A site serves HTTP from within the lobby. An http.Server cannot: it reads on a
+// second goroutine while a handler runs, which would end the turn that pays for the handler.
+type site struct {
+	handler     http.Handler
+	log         *slog.Logger
+	tls         *security.Port // these two may be nil
+	credentials *security.Node
+}
+
+// greet answers one request of a stranger's, and any number of a user's.
+func (s site) greet(guest *lobby.Guest) {
+	defer func() {
+		if why := recover(); why != nil { // looking at a node must not stop it
+			s.log.Error("cannot answer an HTTP request", "reason", why, "stack", string(debug.Stack()))
+		}
+	}()
+	conn, err := s.tls.Secure(guest)
+	if err != nil {
+		return
+	}
+	for requests := bufio.NewReader(conn); ; {
+		request, err := http.ReadRequest(requests)
+		if err != nil {
+			io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\n")
+			return
+		}
+		known := s.credentials != nil && s.credentials.IsUser(request)
+		if known {
+			guest.Recognize()
+			guest.SetDeadline(time.Now().Add(httpIdleMax))
+		}
+		last := !known || request.Close || request.ContentLength != 0
+		w := response{header: http.Header{"Content-Type": {"text/plain; charset=utf-8"}}}
+		s.handler.ServeHTTP(&w, request)
+		guest.Hold(w.Cap())
+		if w.send(conn, request, last) != nil || last {
+			return
+		}
+		if _, err := requests.Peek(1); err != nil {
+			return
+		}
+	}
+}
+
+// A response is made whole before any of it is sent, so no handler ever waits for a client.
+type response struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (r *response) Header() http.Header    { return r.header }
+func (r *response) WriteHeader(status int) { r.status = status }
+
+func (r *response) send(conn net.Conn, to *http.Request, last bool) error {
+	out := bufio.NewWriter(conn)
+	err := (&http.Response{
+		StatusCode: cmp.Or(r.status, http.StatusOK), ProtoMajor: 1, ProtoMinor: 1, Request: to,
+		Header: r.header, Body: io.NopCloser(r), ContentLength: int64(r.Len()), Close: last,
+	}).Write(out)
+	return cmp.Or(err, out.Flush())
 }

@@ -1,21 +1,35 @@
 package monitor
 
 import (
+	"cmp"
+	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/server"
 )
 
-func metricsHandler(sample func() Sample) http.Handler {
+const metricsFreshFor = 50 * time.Millisecond
+
+var metricsHeader = http.Header{"Content-Type": {string(expfmt.NewFormat(expfmt.TypeTextPlain))}}
+
+func metricsRenderer(sample func() Sample) func(io.Writer) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(sample), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	return func(w io.Writer) error {
+		families, err := registry.Gather()
+		for _, family := range families {
+			_, failed := expfmt.MetricFamilyToText(w, family)
+			err = cmp.Or(err, failed)
+		}
+		return err
+	}
 }
 
 // A collector makes metrics from a sample when it is scraped. A node has series for its own

@@ -5,8 +5,11 @@
 package monitor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -35,21 +38,53 @@ type Monitor struct {
 	http.ServeMux
 	sample func() Sample
 
-	mu       sync.Mutex
-	trend    trend
-	page     []byte
-	pageMade time.Time
+	mu    sync.Mutex
+	trend trend
 }
 
 // New returns a monitor of the node that the functions describe. They may be called concurrently.
 func New(sample func() Sample, ready, okToStop func() error) *Monitor {
 	m := &Monitor{sample: sample}
-	m.HandleFunc("GET /{$}", m.servePage)
-	m.Handle("GET /metrics", metricsHandler(sample))
+	m.Handle("GET /{$}", &document{header: pageHeader, freshFor: pageFreshFor, render: m.renderPage})
+	m.Handle("GET /metrics", &document{header: metricsHeader, freshFor: metricsFreshFor, render: metricsRenderer(sample)})
 	m.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	m.Handle("GET /readyz", verdict(ready, "ready"))
 	m.Handle("GET /ok-to-stop", verdict(okToStop, "every group would go on without this node"))
 	return m
+}
+
+// A document is rendered once for all who ask at about the same time, so a crowd costs little more than one reader.
+type document struct {
+	header   http.Header
+	freshFor time.Duration
+	render   func(io.Writer) error
+
+	mu   sync.Mutex
+	body []byte
+	made time.Time
+}
+
+func (d *document) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	body, err := d.fresh()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	maps.Copy(w.Header(), d.header)
+	w.Write(body)
+}
+
+func (d *document) fresh() ([]byte, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.made) > d.freshFor {
+		var body bytes.Buffer
+		if err := d.render(&body); err != nil {
+			return nil, err
+		}
+		d.body, d.made = body.Bytes(), time.Now()
+	}
+	return d.body, nil
 }
 
 // verdict answers 200, or 503 and the reason.

@@ -1,10 +1,10 @@
 package monitor
 
 import (
-	"bytes"
 	"cmp"
 	_ "embed"
 	"html/template"
+	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -24,7 +24,6 @@ var pageTemplate = template.Must(template.New("").Funcs(template.FuncMap{
 }).Parse(pageText))
 
 const (
-	// pageFreshFor bounds what any number of viewers can cost the node.
 	pageFreshFor = time.Second
 
 	// Past these, tables keep only what most needs attention, and tiles shrink to squares.
@@ -33,29 +32,16 @@ const (
 	groupRowsMin, groupRowsMax = 5, 8
 )
 
-func (m *Monitor) servePage(w http.ResponseWriter, _ *http.Request) {
-	html, err := m.render()
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'; connect-src 'self'; img-src data:")
-	w.Write(html)
+var pageHeader = http.Header{
+	"Content-Type":            {"text/html; charset=utf-8"},
+	"Cache-Control":           {"no-store"},
+	"Content-Security-Policy": {"default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'; connect-src 'self'; img-src data:"},
 }
 
-func (m *Monitor) render() ([]byte, error) {
+func (m *Monitor) renderPage(w io.Writer) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.pageMade) > pageFreshFor {
-		var html bytes.Buffer
-		if err := pageTemplate.Execute(&html, newPage(m.sample(), &m.trend)); err != nil {
-			return nil, err
-		}
-		m.page, m.pageMade = html.Bytes(), time.Now()
-	}
-	return m.page, nil
+	return pageTemplate.Execute(w, newPage(m.sample(), &m.trend))
 }
 
 // A page is what page.html shows.

@@ -14,7 +14,6 @@ import (
 // crypto/tls takes as temporary, and Write keeps what the kernel will not take.
 type Socket struct {
 	net.Conn
-	GiveUp    func() // ends the handshake, if there is one
 	fd        int    // -1 until detached
 	allowance int    // how many bytes may yet be read in this turn
 	unsent    []byte // written, but not yet taken by the kernel
@@ -23,19 +22,6 @@ type Socket struct {
 
 // Wrap returns conn as a Socket, to put TLS on top of.
 func Wrap(conn net.Conn) *Socket { return &Socket{Conn: conn, fd: -1} }
-
-// Listener wraps what l accepts.
-func Listener(l net.Listener) net.Listener { return listener{l} }
-
-type listener struct{ net.Listener }
-
-func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Wrap(conn), nil
-}
 
 // Under returns the Socket beneath conn's layers of TLS, and what to read and write it through.
 func Under(conn net.Conn) (*Socket, io.ReadWriter) {
@@ -133,18 +119,6 @@ func (s *Socket) send(p []byte) (int, error) {
 		err = nil
 	}
 	return 0, err
-}
-
-// Interrupt makes the socket's owner see the connection end.
-func (s *Socket) Interrupt() {
-	if s.fd >= 0 {
-		unix.Shutdown(s.fd, unix.SHUT_RDWR)
-		return
-	}
-	s.Conn.Close()
-	if s.GiveUp != nil {
-		s.GiveUp()
-	}
 }
 
 // CloseWrite ends the stream in one direction.

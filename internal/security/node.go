@@ -102,9 +102,13 @@ func load(files [][]byte) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
+	var chain []*x509.Certificate
 	identity, err := tls.X509KeyPair(files[1], files[1])
 	if err == nil {
-		err = verify(identity, authority)
+		chain, err = x509.ParseCertificates(bytes.Join(identity.Certificate, nil))
+	}
+	if err == nil {
+		err = verify(chain, authority)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", identityFile, err)
@@ -125,7 +129,8 @@ func load(files [][]byte) (*loaded, error) {
 	toPeers.MinVersion, toPeers.RootCAs, toPeers.ServerName = tls.VersionTLS13, authority, peerName
 	toPeers.VerifyConnection = func(s tls.ConnectionState) error { return requirePeerName(s.PeerCertificates[0]) }
 	forPeers := toPeers.Clone()
-	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAndVerifyClientCert
+	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAnyClientCert
+	forPeers.VerifyConnection = func(s tls.ConnectionState) error { return verify(s.PeerCertificates, authority) }
 	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
 }
 
@@ -137,23 +142,24 @@ func requirePeerName(c *x509.Certificate) error {
 	return nil
 }
 
-// verify refuses a certificate that peers would refuse.
-func verify(identity tls.Certificate, authority *x509.CertPool) error {
-	options := x509.VerifyOptions{DNSName: peerName, Roots: authority, Intermediates: x509.NewCertPool()}
-	for _, der := range identity.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(der)
-		if err != nil {
-			return err
+// verify takes only a node's certificate, followed by those that lead from it to the authority.
+func verify(chain []*x509.Certificate, authority *x509.CertPool) error {
+	// From the authority down, so that no signature is checked with a key that a stranger chose.
+	// Left to itself, Verify would try a hundred.
+	options := x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	for _, intermediate := range slices.Backward(chain[1:]) {
+		if _, err := intermediate.Verify(options); err == nil {
+			options.Intermediates.AddCert(intermediate)
 		}
-		options.Intermediates.AddCert(intermediate)
 	}
+	options.DNSName = peerName
 	for _, use := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options.KeyUsages = []x509.ExtKeyUsage{use}
-		if _, err := identity.Leaf.Verify(options); err != nil {
+		if _, err := chain[0].Verify(options); err != nil {
 			return err
 		}
 	}
-	return requirePeerName(identity.Leaf)
+	return requirePeerName(chain[0])
 }
 
 // Users returns the users now. The pointer changes when the files do.
@@ -164,28 +170,23 @@ func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
 // ClientPort is for clients, who go on to prove themselves with a password.
 func (n *Node) ClientPort() *Port {
-	return newPort(func() *tls.Config { return n.current.Load().forClients }, "-ERR this port requires TLS\r\n")
+	return &Port{func() *tls.Config { return n.current.Load().forClients }, "-ERR this port requires TLS\r\n"}
 }
 
 // HTTPPort is for browsers and monitors; see RequireUser.
 func (n *Node) HTTPPort() *Port {
-	return newPort(func() *tls.Config { return n.current.Load().forClients }, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires https.\n")
+	return &Port{func() *tls.Config { return n.current.Load().forClients }, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires https.\n"}
 }
 
 // PeerPort lets in only this cluster's nodes.
 func (n *Node) PeerPort() *Port {
-	return newPort(func() *tls.Config { return n.current.Load().forPeers }, "")
+	return &Port{func() *tls.Config { return n.current.Load().forPeers }, ""}
 }
 
 // ToPeer secures a connection to a peer port. The handshake comes with its first use.
 func (n *Node) ToPeer(conn net.Conn) net.Conn {
-	return abrupt{tls.Client(conn, n.current.Load().toPeers)}
+	return Conn{tls.Client(conn, n.current.Load().toPeers)}
 }
-
-// abrupt closes as a Conn does.
-type abrupt struct{ *tls.Conn }
-
-func (c abrupt) Close() error { return c.NetConn().Close() }
 
 func parseAuthority(pem []byte) (*x509.CertPool, error) {
 	pool := x509.NewCertPool()

@@ -2,6 +2,7 @@ package security
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,24 +32,25 @@ func newSet(t *testing.T) (Set, *Node) {
 }
 
 // shake returns what each side made of a handshake.
-func shake(t *testing.T, server func(net.Listener) net.Listener, client func(net.Conn) net.Conn) (serverErr, clientErr error) {
+func shake(t *testing.T, server func(net.Conn) (net.Conn, error), client func(net.Conn) net.Conn) (serverErr, clientErr error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
 	raw, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	defer raw.Close()
-	accepted, err := server(listener).Accept()
+	accepted, err := listener.Accept()
 	must(t, err)
 	defer accepted.Close()
 	type shaker interface{ HandshakeContext(context.Context) error }
 	result := make(chan error)
 	go func() { result <- client(raw).(shaker).HandshakeContext(t.Context()) }()
-	return accepted.(shaker).HandshakeContext(t.Context()), <-result
+	_, err = server(accepted)
+	return err, <-result
 }
 
-func serving(config *tls.Config) func(net.Listener) net.Listener {
-	return func(l net.Listener) net.Listener { return tls.NewListener(l, config) }
+func serving(config *tls.Config) func(net.Conn) (net.Conn, error) {
+	return (&Port{config: func() *tls.Config { return config }}).Secure
 }
 
 func as(config *tls.Config) func(net.Conn) net.Conn {
@@ -57,7 +60,7 @@ func as(config *tls.Config) func(net.Conn) net.Conn {
 func TestOnlyNodesArePeers(t *testing.T) {
 	s, ours := newSet(t)
 	_, foreign := newSet(t)
-	must(t, errors.Join(shake(t, ours.PeerPort().Listener, ours.ToPeer)))
+	must(t, errors.Join(shake(t, ours.PeerPort().Secure, ours.ToPeer)))
 
 	authority, err := tls.LoadX509KeyPair(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
 	must(t, err)
@@ -75,7 +78,7 @@ func TestOnlyNodesArePeers(t *testing.T) {
 		"ours, for a wildcard":  signed("*.tappet.invalid", time.Hour),
 		"a node's, but expired": signed(peerName, -time.Hour),
 	} {
-		err, _ := shake(t, ours.PeerPort().Listener, as(&tls.Config{InsecureSkipVerify: true,
+		err, _ := shake(t, ours.PeerPort().Secure, as(&tls.Config{InsecureSkipVerify: true,
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }}))
 		if err == nil {
 			t.Errorf("%s was let in", name)
@@ -84,8 +87,41 @@ func TestOnlyNodesArePeers(t *testing.T) {
 			t.Errorf("%s was taken for a peer", name)
 		}
 	}
-	if verify(*signed("*.tappet.invalid", time.Hour), ours.current.Load().toPeers.RootCAs) == nil {
+	if verify([]*x509.Certificate{signed("*.tappet.invalid", time.Hour).Leaf}, ours.current.Load().toPeers.RootCAs) == nil {
 		t.Error("a node would start with a certificate that its peers refuse")
+	}
+}
+
+func TestAChainIsFollowedOnlyFromTheAuthority(t *testing.T) {
+	// chain returns a node's certificate, so many intermediates, and their root.
+	chain := func(intermediates int) (chain []*x509.Certificate) {
+		var parent *tls.Certificate
+		for i := range intermediates + 2 {
+			template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true}
+			if template.Subject.CommonName = "alike"; i > intermediates {
+				template.DNSNames = []string{peerName}
+			}
+			certificate, key, err := issue(template, parent)
+			must(t, err)
+			pair, err := tls.X509KeyPair(certificate, key)
+			must(t, err)
+			parent, chain = &pair, slices.Insert(chain, 0, pair.Leaf)
+		}
+		return chain
+	}
+	ours, foreign, authority := chain(3), chain(20), x509.NewCertPool()
+	authority.AddCert(ours[4])
+	must(t, errors.Join(verify(ours, authority), verify(ours[:4], authority)))
+	if verify(ours[:3], authority) == nil {
+		t.Error("a chain with a gap passed")
+	}
+
+	// A check would crash on a key that is not one.
+	for _, c := range foreign {
+		c.PublicKey = (*ecdsa.PublicKey)(nil)
+	}
+	if verify(foreign, authority) == nil {
+		t.Error("a foreign chain passed")
 	}
 }
 
@@ -93,7 +129,7 @@ func TestRenewalKeepsTheHostsAndIsTakenUp(t *testing.T) {
 	s, n := newSet(t)
 	login, err := OpenClient(s.LoginDir("app"))
 	must(t, err)
-	port := n.ClientPort().Listener
+	port := n.ClientPort().Secure
 	reachable := func(host string) bool {
 		_, err := shake(t, port, as(&tls.Config{RootCAs: login.TLS.RootCAs, ServerName: host}))
 		return err == nil
@@ -153,35 +189,4 @@ func TestUsers(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestHandshakesTakeTurns(t *testing.T) {
-	_, n := newSet(t)
-	port := n.PeerPort()
-	port.turns = make(chan struct{}, 1)
-	begin := func(caller func(net.Conn)) (*Conn, chan error) {
-		near, far := net.Pipe()
-		t.Cleanup(func() { near.Close(); far.Close() })
-		go caller(far)
-		conn, result := port.Secure(near), make(chan error, 1)
-		go func() { result <- conn.HandshakeContext(t.Context()) }()
-		return conn, result
-	}
-	peer := func(c net.Conn) { n.ToPeer(c).Read(make([]byte, 1)) }
-
-	port.turns <- struct{}{}
-	begin(func(c net.Conn) { c.Write([]byte{22, 3, 1}) }) // stalls, and must not keep its turn
-	evicted, evictedResult := begin(peer)
-	_, result := begin(peer)
-	select {
-	case <-result:
-		t.Fatal("a handshake went out of turn")
-	case <-time.After(100 * time.Millisecond):
-	}
-	if evicted.Close(); <-evictedResult == nil {
-		t.Error("a closed connection shook hands")
-	}
-	<-port.turns
-	must(t, <-result)
-	port.turns <- struct{}{}
 }

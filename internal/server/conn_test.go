@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/kv"
 	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/security"
 )
 
 const shortTick = 20 * time.Millisecond
@@ -192,21 +193,27 @@ func TestSlowClientsGoAndIdleOnesStay(t *testing.T) {
 }
 
 func TestFloodOfIdleConnectionsLocksNobodyOut(t *testing.T) {
-	r := newRig(t, Config{ConnectionsMax: 10})
-	regular := r.dial()
-	regular.play("PING -> PONG")
-	first := r.dial()
+	var users security.Users
+	ann := resp.Dialer{Username: "ann", Password: users.Add("ann", security.ReadOnly)}
+	r := newRig(t, Config{Users: func() *security.Users { return &users }, ConnectionsMax: 10})
+	regular := r.dialWith(ann)
 	for range 50 {
 		r.dial()
 	}
-	first.expect("EOF")
 	regular.play("PING -> PONG")
 	for range 9 {
-		await(t, "the evicted have gone", func() bool { return r.Stats().Connections == 10 })
-		r.dial().play("PING -> PONG")
+		r.dialWith(ann).play("PING -> PONG")
 	}
-	await(t, "the evicted have gone", func() bool { return r.Stats().Connections == 10 })
+	last := r.dial()
+	last.send(encode("AUTH", ann.Username, ann.Password))
+	last.expect("ERR max number of clients reached", "EOF")
+}
+
+func TestConnectionsAreLimitedWithoutUsersToo(t *testing.T) {
+	r := newRig(t, Config{ConnectionsMax: 1})
+	first := r.dial()
 	r.dial().expect("ERR max number of clients reached", "EOF")
+	first.play("PING -> PONG")
 }
 
 func TestStoppingAnswersWhatIsInFlight(t *testing.T) {

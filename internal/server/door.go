@@ -2,124 +2,104 @@ package server
 
 import (
 	"cmp"
-	"container/list"
-	"context"
-	"net"
-	"sync"
+	"io"
+	"slices"
+	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/harrowgate/tappet/internal/lobby"
 	"github.com/harrowgate/tappet/internal/poll"
 	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/security"
 )
 
 const (
 	connectionsDefault = 1 << 16
-	// Clients must never take the descriptors that the log and the peers need.
+	// Clients must never take the descriptors that the log, the peers and the lobby need.
 	filesReserved = 2048
-	// A TLS handshake costs a goroutine and buffers, before anyone is known.
-	tlsStrangersMax = 8192
+	// A client must have logged in within so many bytes of commands.
+	strangerBytesMax = 4 << 10
 )
 
-// The door counts connections. One is a stranger until it has sent a command
-// as someone who is allowed to. When there is no room, the oldest stranger
-// gives way, so a flood of idle connections locks nobody out.
-type door struct {
-	connectionsMax, strangersMax int
-
-	mu          sync.Mutex
-	connections int
-	strangers   list.List // of *poll.Socket, oldest first
+func connectionsMax(wanted int) int {
+	files := lobby.FilesMax()
+	return min(cmp.Or(wanted, connectionsDefault), files-min(files/2, filesReserved))
 }
 
-func (d *door) init(config Config) error {
-	var files unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
-		return err
-	}
-	open := int(min(files.Cur, 1<<30))
-	d.connectionsMax = min(cmp.Or(config.ConnectionsMax, connectionsDefault), open-min(open/2, filesReserved))
-	d.strangersMax = d.connectionsMax
-	if config.TLS != nil {
-		d.strangersMax = tlsStrangersMax
-	}
-	return nil
-}
-
-// enter returns the socket's place among the strangers, or nil if there is no room.
-func (d *door) enter(s *poll.Socket) *list.Element {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.connections >= d.connectionsMax || d.strangers.Len() >= d.strangersMax {
-		oldest := d.strangers.Front()
-		if oldest == nil {
-			return nil
-		}
-		d.strangers.Remove(oldest).(*poll.Socket).Interrupt()
-	}
-	d.connections++
-	return d.strangers.PushBack(s)
-}
-
-func (d *door) recognize(stranger *list.Element) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.strangers.Remove(stranger)
-}
-
-// leave must come before the socket is closed, or a descriptor that has been
-// reused could be interrupted.
-func (d *door) leave(stranger *list.Element) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.connections--
-	if stranger != nil {
-		d.strangers.Remove(stranger)
-	}
-}
-
-func (d *door) population() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.connections
-}
-
-// admit takes a new client as far as a loop.
-func (s *Server) admit(ctx context.Context, client net.Conn) {
-	c := &conn{socket: poll.Wrap(client), version: resp.V2, session: s.sessions.Add(1)}
-	c.stream = c.socket
-	if c.stranger = s.door.enter(c.socket); c.stranger == nil {
+// greet takes a new client as far as a loop, which it reaches only once it has logged in.
+func (s *Server) greet(guest *lobby.Guest) {
+	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, session: s.sessions.Add(1)}
+	var err error
+	if c.stream, err = s.config.TLS.Secure(c.socket); err != nil {
 		s.dropped.Add(1)
-		client.Write(resp.AppendError(nil, "ERR max number of clients reached")) // too little to block
-		client.Close()
 		return
 	}
-	if s.config.TLS == nil {
-		s.handOver(c)
-		return
-	}
-	ctx, giveUp := context.WithTimeout(ctx, patienceTicks*s.config.tick)
-	c.socket.GiveUp = giveUp
-	go func() {
-		defer giveUp()
-		secure := s.config.TLS.Secure(c.socket)
-		if secure.HandshakeContext(ctx) != nil {
-			s.dropped.Add(1)
-			s.door.leave(c.stranger)
-			client.Close()
-			return
+	var replies []byte
+	if s.config.Users == nil {
+		c.role = security.Admin
+	} else if replies = c.awaitLogin(); c.role == security.Nobody {
+		s.dropped.Add(1)
+		guest.SetDeadline(time.Now().Add(s.config.tick))
+		c.stream.Write(replies)
+		if secure, ok := c.stream.(security.Conn); ok {
+			secure.CloseWrite()
 		}
-		c.stream = secure
-		s.handOver(c)
-	}()
+		guest.CloseWrite()
+		io.Copy(io.Discard, guest) // closing while input still arrives would reset the replies away
+		return
+	}
+
+	guest.Admit()
+	if s.connections.Add(1) > int64(s.config.ConnectionsMax) {
+		s.dropped.Add(1)
+		guest.SetDeadline(time.Now().Add(s.config.tick))
+		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
+		guest.Close()
+	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.pickLoop().adopt(c) {
+		return
+	}
+	s.connections.Add(-1)
+	c.socket.Release()
 }
 
-func (s *Server) handOver(c *conn) {
-	s.door.mu.Lock() // against socket.Interrupt
-	err := c.socket.Detach()
-	s.door.mu.Unlock()
-	if err != nil || !s.pickLoop().adopt(c) {
-		s.door.leave(c.stranger)
-		c.socket.Release()
+// awaitLogin answers a stranger until it has logged in or has had its chance. It returns
+// the replies that it has yet to send, and leaves the input that follows a login in c.in.
+func (c *conn) awaitLogin() (replies []byte) {
+	room := make([]byte, strangerBytesMax)
+	for read, taken := 0, 0; c.role == security.Nobody; {
+		args, n, err := resp.ParseCommand(room[taken:read], nil)
+		if err != nil {
+			return resp.AppendError(replies, "ERR "+err.Error())
+		}
+		if taken += n; n == 0 {
+			if read == len(room) || c.send(replies) != nil {
+				return resp.AppendError(replies, errNoAuth)
+			}
+			replies = nil
+			if n, err = c.stream.Read(room[read:]); n == 0 && err != nil {
+				return resp.AppendError(nil, errNoAuth)
+			}
+			read += n
+		} else if len(args) > 0 {
+			var w word
+			switch cmd := commands[string(w.of(args[0]))]; {
+			case cmd == nil || cmd.role > security.Nobody:
+				replies = resp.AppendError(replies, errNoAuth)
+			case cmd.name == "quit":
+				return append(replies, ok...)
+			default:
+				replies = cmd.local(c, args, replies)
+			}
+		}
+		if c.role != security.Nobody {
+			c.in = slices.Clone(room[taken:read])
+		}
 	}
+	return replies
+}
+
+func (c *conn) send(replies []byte) (err error) {
+	if len(replies) > 0 {
+		_, err = c.stream.Write(replies)
+	}
+	return err
 }

@@ -59,9 +59,7 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	r.view = placement.NewView(m, 1)
 
 	config.Log = slog.New(slog.DiscardHandler)
-	var err error
-	r.Server, err = New(config)
-	must(t, err)
+	r.Server = New(config)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r.addr = listener.Addr().String()

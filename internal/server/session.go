@@ -52,7 +52,9 @@ func hello(c *conn, args [][]byte, b []byte) []byte {
 func auth(c *conn, args [][]byte, b []byte) []byte {
 	var err error = errSyntax
 	switch {
-	case len(args) == 2 && c.loop.server.config.Users == nil:
+	case len(args) == 1:
+		err = errArity("auth")
+	case len(args) == 2 && c.server.config.Users == nil:
 		err = errNoPassword
 	case len(args) == 2:
 		err = c.logIn(nil, args[1])
@@ -63,7 +65,7 @@ func auth(c *conn, args [][]byte, b []byte) []byte {
 }
 
 func (c *conn) logIn(name, password []byte) error {
-	server := c.loop.server
+	server := c.server
 	login, role := security.NewLogin(string(name), string(password)), security.Nobody
 	if server.config.Users != nil {
 		role = server.config.Users().RoleOf(login)

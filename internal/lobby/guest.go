@@ -1,0 +1,201 @@
+package lobby
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A guest may send a TLS handshake and the largest record. Each read counts for at least readBytesMin,
+// which bounds its turns too.
+const (
+	guestBytesMax = 32 << 10
+	readBytesMin  = 512
+
+	pollPeerClosed = 0x2000 // POLLRDHUP, which only Linux names
+)
+
+var errTooMuch = errors.New("the connection sent too much before it logged in")
+
+// A Guest is a connection in the lobby, and once admitted an ordinary one.
+// Until then it is for one goroutine, but for Close.
+type Guest struct {
+	net.Conn
+	lobby    *Lobby
+	admitted atomic.Bool
+	read     int // towards guestBytesMax
+	woken    chan struct{}
+	overdue  *time.Timer
+
+	// Guarded by the lobby's lock.
+	port      *port
+	host      *host
+	self      party
+	held      int
+	late      bool      // its first turn has been long in coming
+	since     time.Time // its arrival, its first input, or the end of its first turn: the latest of these
+	waiting   bool
+	turnBegan time.Time // zero unless it has a turn
+}
+
+func (l *Lobby) newGuest(conn net.Conn) *Guest {
+	g := &Guest{Conn: conn, lobby: l, woken: make(chan struct{}, 1)}
+	g.overdue = time.AfterFunc(time.Hour, g.endTurn)
+	g.overdue.Stop()
+	return g
+}
+
+// visit puts off the greeting, and the buffers that come with it, until there is input and a turn for it.
+func (g *Guest) visit(p Port) {
+	defer func() {
+		if !g.admitted.Load() {
+			g.Close()
+		}
+	}()
+	_ = g.awaitInput() // the greeting's first Read fails likewise
+	g.lobby.mu.Lock()
+	g.since = time.Now()
+	g.lobby.mu.Unlock()
+	giveUp := time.AfterFunc(p.Patience, func() { g.Close() })
+	err := g.takeTurn()
+	if giveUp.Stop(); err != nil || g.late && g.shows(pollPeerClosed) {
+		return
+	}
+	g.Hold(greetedBytes)
+	p.Greet(g)
+}
+
+// Admit lets a guest that has proved itself out of the lobby, and clears its deadline.
+// If it has just been evicted, it is closed all the same.
+func (g *Guest) Admit() {
+	if g.admitted.Swap(true) {
+		return
+	}
+	g.SetDeadline(time.Time{})
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.leave(g) {
+		l.refund(g)
+	}
+}
+
+// Recognize is for a guest that has proved itself, but whose work nothing else would bound.
+// It starts afresh, in a party that no stranger can join.
+func (g *Guest) Recognize() {
+	l := g.lobby
+	l.mu.Lock()
+	if l.leave(g) {
+		l.join(g, g.port, netip.Prefix{})
+	}
+	l.mu.Unlock()
+	g.Hold(greetedBytes + parsedFactor*g.read)
+	g.read = 0
+	_ = g.takeTurn() // the next Read or Write fails likewise
+}
+
+func (g *Guest) Read(p []byte) (int, error) {
+	if g.admitted.Load() {
+		return g.Conn.Read(p)
+	}
+	if g.read >= guestBytesMax {
+		return 0, errTooMuch
+	}
+	if err := g.awaitInput(); err != nil {
+		return 0, err
+	}
+	if err := g.takeTurn(); err != nil {
+		return 0, err
+	}
+	n, err := g.Conn.Read(p[:min(len(p), guestBytesMax-g.read)])
+	g.read += max(n, readBytesMin)
+	g.Hold(parsedFactor * n)
+	return n, err
+}
+
+func (g *Guest) Write(p []byte) (sent int, err error) {
+	if g.admitted.Load() {
+		return g.Conn.Write(p)
+	}
+	_ = g.raw().Write(func(fd uintptr) bool {
+		n, _ := unix.Write(int(fd), p) // whatever goes wrong does so again below
+		sent = max(n, 0)
+		return true
+	})
+	if sent == len(p) {
+		return sent, nil
+	}
+	g.Hold(len(p))
+	g.endTurn()
+	n, err := g.Conn.Write(p[sent:])
+	return sent + n, errors.Join(err, g.takeTurn())
+}
+
+// Close may be called from any goroutine.
+func (g *Guest) Close() error {
+	g.lobby.mu.Lock()
+	g.lobby.leave(g)
+	g.lobby.mu.Unlock()
+	return g.Conn.Close()
+}
+
+// CloseWrite ends the stream in one direction.
+func (g *Guest) CloseWrite() error { return g.Conn.(*net.TCPConn).CloseWrite() }
+
+// SyscallConn lets an admitted guest's descriptor be taken over.
+func (g *Guest) SyscallConn() (syscall.RawConn, error) { return g.Conn.(*net.TCPConn).SyscallConn() }
+
+func (g *Guest) raw() syscall.RawConn {
+	raw, _ := g.SyscallConn() // even of a closed connection
+	return raw
+}
+
+// awaitInput keeps the turn only if there is no need to wait.
+func (g *Guest) awaitInput() error {
+	return g.raw().Read(func(uintptr) bool {
+		if g.shows(unix.POLLIN) {
+			return true
+		}
+		g.endTurn()
+		return false
+	})
+}
+
+// shows reports whether the socket has that event now, or is broken.
+func (g *Guest) shows(event int16) (yes bool) {
+	return g.raw().Control(func(fd uintptr) {
+		var n int
+		for err := error(unix.EINTR); err == unix.EINTR; {
+			n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+		}
+		yes = n > 0
+	}) != nil || yes
+}
+
+// takeTurn returns at once if the guest has one.
+func (g *Guest) takeTurn() error {
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.has(g) && g.turnBegan.IsZero() {
+		l.request(g)
+		l.mu.Unlock()
+		<-g.woken
+		l.mu.Lock()
+	}
+	if !l.has(g) {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func (g *Guest) endTurn() {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	g.lobby.endTurn(g)
+}
