@@ -43,6 +43,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [slow-nodes.md](slow-nodes.md) | a node that is up, but short of CPU |
 | [idle.md](idle.md) | what an idle node pays for |
 | [security.md](security.md) | keeping strangers out |
+| [strangers.md](strangers.md) | one allowance for all who have not logged in |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 

@@ -21,6 +21,8 @@ clients reconnecting into minutes of work. We removed the weak passwords instead
 
 ## Floods
 
+[strangers.md](strangers.md) tells what has since replaced this.
+
 A plain limit on connections lets whoever fills it lock out everyone else. On every port, when there is no room, the oldest connection
 that has not proved itself is closed instead. The limits leave the log its file descriptors.
 
