@@ -185,7 +185,7 @@ func (f fortress) joinWithForeignCertificate(t *testing.T) {
 	}
 }
 
-// flood opens more connections than the ports let wait, some silent and some stuck mid-handshake.
+// flood opens connections that the node must not keep, some silent and some stuck mid-handshake.
 func (f fortress) flood(t *testing.T) {
 	n := f.Nodes[0]
 	for addr, count := range map[string]int{n.Addr: 500, n.Peer: 1500, n.HTTP: 500} {
