@@ -1,0 +1,63 @@
+# Strangers: one allowance, beneath every protocol
+
+## The problem
+
+Strangers met five separate limits: a count on the client port, one on each of the other ports, turns for handshakes, and four scrapes at
+a time. An independent review went between them, with no password. Half-sent TLS hellos were few enough, but large. Blank lines were not
+commands, so the loops read them for nothing. `/readyz` had no limit on time. Four scrapes that were never read kept all four places.
+
+## What was chosen
+
+Every port accepts through one `lobby`, which knows no protocol. A greeting is ordinary blocking code over a connection that the lobby
+meters: the code runs only in turns, its real time is charged, and what it reads is counted as memory. The server's loops never see a stranger.
+
+| Option | Why not |
+|---|---|
+| Charge for blank lines, cap the hello, limit `/readyz` | A case for each attack, and the loops would go on knowing of strangers |
+| A fixed share for all who have not yet logged in | A handshake takes about 0.3 ms, so at half a core 8,000 honest clients would need 5 s. Instead a login refunds its time |
+| Only a few seats, and the rest left in the kernel's backlog | The backlog is one queue for all addresses, and whoever fills it keeps everyone out |
+| Keep `http.Server` | It reads on a second goroutine while a handler runs, so the handler's time would go uncharged. `http.ReadRequest` and `Response.Write` still speak the protocol |
+| Let users out of the lobby on the HTTP port too | Nothing else there bounds a user. They get a share of their own instead |
+
+## Figures
+
+`go test ./internal/e2e -run '^$' -bench 'Strangers|Rush' -benchtime 1x`, with `-against` for the build before. One run each, on 32 shared
+cores with a load of 13 to 20 after, and 20 to 46 before; steal time was under 0.1%. The bystander writes 500 times a second.
+
+| Flood | Before: p99, ms | Peak, MiB | Also | After: p99, ms | Peak, MiB | Worst login, ms | Worst scrape, ms |
+|---|---|---|---|---|---|---|---|
+| handshakes | 20 | 120 | | 7 | 47 | 24 | 14 |
+| half hellos | writes failed | 1,010 | | 4 | 81 | 31 | 12 |
+| blank lines | 1,079 | 120 | | 3 | 46 | 12 | 10 |
+| readiness | 66 | 60 | 2 elections | 4 | 33 | 6 | 9 |
+| unread metrics | | | scrapes got 503 | 4 | 32 | 17 | 5 |
+| endless headers | | | scrapes were reset | 3 | 206 | 43 | 29 |
+
+8,000 honest clients, with TLS and passwords, were all in after 2.4 s, and after 3.5 s during a flood. Before, in several runs, it took 2.0 to 3.7 s, and 2.8 to 3.4.
+
+With a throwaway program we also killed one node of five, and at once sent 10,000 clients from 200 addresses to each of the others. Each gave up
+after 3 s and tried again. The load was 28 to 40, with the clients on the same machine.
+
+| | Longest gap in a group's writes | Clients in |
+|---|---|---|
+| Before | 7.5 s | 23,153, and two nodes were still stuck after 15 s |
+| The first lobby | 6.4 s | 34,209 after 18 s |
+| Now | 2.0 s | half after 6 s, and all after 10 s |
+
+## What we got wrong
+
+- **Memory at four times the bytes read.** 21 KB of the shortest HTTP headers become some hundreds of KB once parsed, and took a node to
+  609 MiB. A hello can list short items too. The factor is now 24 for all input, and a test weighs the real heap.
+- **Refunds to the common credit alone.** A flood took half of each refund, and a rush needed 8.5 s. Now a refund also lengthens the next quantum of its address and port.
+- **Strict turns among addresses, and strict order within one.** A rush from many addresses began everyone and finished nobody, and a long
+  line served only those who were about to give up. Guests who have begun now have a line of their own, and the late go last.
+- **A turn is short.** Refuting a chain of look-alike certificates took tens of milliseconds, and every port waited for the debt: up to 1 s.
+  A limit of four certificates changed nothing. Verifying from the authority down did, since a stranger's keys are then never used.
+- Our first benchmark ran the flood in the bystander's process, and showed a p99 of 262 ms that was its own scheduler's.
+
+## What is left
+
+- A newcomer that shares a flood's address cannot be told from it. Against 2,000 handshakes in a loop, one HTTP request of six failed.
+- Thousands of hostile addresses delay new connections to that port by seconds, a peer's included. Favouring addresses that have logged in before would help.
+- Accepting is limited by rate, not charged. On a node with one core, 18,000 connections delayed a login by 1.6 s in the kernel's backlog.
+- The kernel's buffers for strangers' sockets are not counted.
