@@ -55,10 +55,10 @@ func (e *Engine) tickHealth() {
 // heartbeats in them would keep followers loyal; a closed connection tells them that the leader has gone.
 func (e *Engine) clearJams() {
 	jammed := slices.ContainsFunc(e.neighbours, func(p *peer) bool { return e.health.Of(p.id).Jammed })
-	deposed := false
+	deposed, resigned := false, false
 	for _, h := range e.replicas {
-		if jammed {
-			h.Replica().ResignIfJammed()
+		if jammed && h.Replica().ResignIfJammed() {
+			resigned = true
 		}
 		deposed = deposed || h.led && !h.Replica().Leads()
 		h.led = h.Replica().Leads()
@@ -71,7 +71,7 @@ func (e *Engine) clearJams() {
 	}
 	for _, p := range e.neighbours {
 		// A link that is not heard from cannot be timed, and may be jammed too.
-		if link := e.health.Of(p.id); link.Jammed || deposed && !link.Linked {
+		if link := e.health.Of(p.id); resigned || link.Jammed || deposed && !link.Linked {
 			e.World.Hangup(p.id)
 		}
 	}

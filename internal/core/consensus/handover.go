@@ -21,13 +21,15 @@ func (r *Replica) GiveWay() bool {
 	return r.Serving() && r.handOver(true)
 }
 
-// ResignIfJammed ends a leadership that has no quorum but over jammed links.
+// ResignIfJammed ends a leadership that has no quorum but over jammed links, and reports whether it did.
 // A hand-over would be stuck in the same queues.
-func (r *Replica) ResignIfJammed() {
+func (r *Replica) ResignIfJammed() bool {
 	jammed := func(f follower) bool { return f.votes && r.host.Health(f.id.Node()).Jammed }
-	if r.lead != nil && slices.ContainsFunc(r.lead.followers, jammed) && r.outdone(electionTicks) {
+	resigns := r.lead != nil && slices.ContainsFunc(r.lead.followers, jammed) && r.outdone(electionTicks)
+	if resigns {
 		r.resign()
 	}
+	return resigns
 }
 
 // resign ends a leadership without a word to anyone.

@@ -144,7 +144,8 @@ func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
 // Its base would replace the records that it has lost sight of.
 func TestAnInterruptedReplicaWritesNothingUntilItPromisesSomething(t *testing.T) {
 	for name, promise := range map[string]func(*rig){
-		"an entry":            func(r *rig) { r.hear(r.next(0, entry{})) },
+		"an entry":            func(r *rig) { r.hear(r.next(3, entry{})) },
+		"a leader":            func(r *rig) { r.hear(Message{Kind: Heartbeat, From: 2, Term: 5, LogTerm: 2, Commit: 3}) },
 		"a vote":              func(r *rig) { r.hear(Message{Kind: Vote, From: 3, Term: 6, LogTerm: 2, Index: 3, Transfer: true}) },
 		"the same vote again": func(r *rig) { r.hear(Message{Kind: Vote, From: 2, Term: 6, LogTerm: 2, Index: 3, Transfer: true}) },
 		"a vouch":             func(r *rig) { r.Vouch(recovery.Amnesiac); r.hear() },
@@ -154,8 +155,8 @@ func TestAnInterruptedReplicaWritesNothingUntilItPromisesSomething(t *testing.T)
 		r.follow(2, entry{}, entry{})
 		r.restartAs(recovery.Amnesiac)
 		before := len(r.records)
-		r.writeEntries(nil) // as when it applies a change of members again
-		r.hear(Message{Kind: Heartbeat, From: 2, Term: 5, LogTerm: 2, Commit: 3})
+		r.writeEntries(nil)                                                                 // as when it applies a change of members again
+		r.hear(Message{Kind: Vote, From: 2, Term: 5, LogTerm: 1, Index: 1, Transfer: true}) // which it refuses
 		r.TrimLog(0)
 		r.expect(len(r.records) == before, "it wrote for a mere term")
 		promise(r)
