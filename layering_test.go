@@ -24,35 +24,35 @@ const (
 
 // layers lists every package, without "internal/". One imports only from the rows below its own.
 var layers = [][]string{
-	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "e2e", "sim", "mutate", "mutate/mutant"},
+	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/bench", "lab/torture"},
 	{"lab/judge"},
 	{"lab", "lab/load", "lab/hostile"},
 	{"client/booking"},
 	{"daemon", "client"},
-	{"backup", "monitor", "fault"},
-	{"admin", "server"},
+	{"ops/backup", "ops/monitor", "lab/fault"},
+	{"ops/admin", "front"},
 	{"cluster", "node"},
-	{"disk", "peer", "gossip", "security", "check", "cluster/controller"},
+	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view"},
-	{"gossip/news", "engine", "wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history/jepsen"},
+	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history/jepsen"},
 	{"core/group", "core/health"},
-	{"core/consensus", "kv"},
+	{"core/consensus", "core/kv"},
 	{"core/recovery"},
-	{"core/membership", "lobby"},
-	{"placement", "wire", "resp", "poll", "tcp", "pause", "history"},
+	{"core/membership", "net/lobby"},
+	{"core/placement", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "kv", "placement", "wire",
-		"cluster/controller", "cluster/view", "gossip/news",
+		"core/engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "core/kv", "core/placement", "wire",
+		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "history", "pause", "placement", "resp", "security", "tcp", "wal", "wire"}
+	client = []string{"client", "client/booking", "history", "pause", "core/placement", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

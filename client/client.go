@@ -30,7 +30,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/tcp"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // Options configure a Client. Only Addrs is needed.

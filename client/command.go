@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Kind says what a command does.

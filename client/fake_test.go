@@ -11,7 +11,7 @@ import (
 )
 
 // fakeCluster is nodes that answer as a script says. One of them leads every slot.
-// The client meets real nodes in internal/e2e.
+// The client meets real nodes in internal/lab/e2e.
 type fakeCluster struct {
 	addrs  []string
 	ports  []net.Listener

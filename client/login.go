@@ -1,6 +1,6 @@
 package client
 
-import "github.com/harrowgate/tappet/internal/security"
+import "github.com/harrowgate/tappet/internal/net/security"
 
 // Login sets TLS, Username and Password from a user's directory, as made by
 // `tappet credentials`. That keeps secrets out of code and of process arguments.

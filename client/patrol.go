@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 const (

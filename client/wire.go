@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // A request is one command in RESP, built without allocating once it has grown.

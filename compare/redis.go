@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
-	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const redisShards, redisCopies = 5, 5

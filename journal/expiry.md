@@ -41,7 +41,7 @@ To find what is due, we considered:
 | **A heap of pages, by their soonest expiry** | No memory for each key, and nothing left behind. A sweep reads up to 128 entries in a row |
 
 Each entry sweeps at most 8 pages. With 300,000 holds ending together, that is 5.6 µs an entry
-(`go test ./internal/kv -run '^$' -bench Group/load`, `ns/Advance`). A fixed 8 is not enough, though: entries that each
+(`go test ./internal/core/kv -run '^$' -bench Group/load`, `ns/Advance`). A fixed 8 is not enough, though: entries that each
 bring 3,000 short holds outrun it (`TestSweepingKeepsUpWithLargeEntries` fails). So an entry may also sweep two pages
 for each one that the last entry added.
 

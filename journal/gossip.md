@@ -11,9 +11,9 @@ right for an answer to be right: a wrong hint costs one redirection.
 **hashicorp/memberlist**, the plan. We ran version 0.7.0 with its LAN settings, all members in one process on loopback and six cores,
 changed one member's 100 bytes of metadata, and timed it until the last member had it, eight times. That program was not kept.
 
-**Link-state flooding** (`internal/gossip`). Each node keeps TCP links to its cell and to the nodes 1, 4, 16… places away in the
+**Link-state flooding** (`internal/cluster/gossip`). Each node keeps TCP links to its cell and to the nodes 1, 4, 16… places away in the
 map. It floods a numbered report about itself when that changes: its addresses, its links, the groups it leads. A node is up if a
-chain of links reaches it. Measured the same way by `GOMAXPROCS=6 go test ./internal/gossip -run - -bench Spread -benchtime 8x`:
+chain of links reaches it. Measured the same way by `GOMAXPROCS=6 go test ./internal/cluster/gossip -run - -bench Spread -benchtime 8x`:
 
 | Nodes | memberlist: all know all | one change reaches all | flooding: all know all | one change reaches all |
 |---|---|---|---|---|

@@ -19,7 +19,7 @@ The host's speed drifted by more than some steps gained, so the builds ran side 
 | | Switches a second | CPU, against the first row |
 |---|---|---|
 | before | 557 | 1.1 to 1.6% of a core |
-| the loops' timeouts come from a `timerfd`, through the gate that packets already use (`internal/poll`) | 293 | 26 to 28% less |
+| the loops' timeouts come from a `timerfd`, through the gate that packets already use (`internal/net/poll`) | 293 | 26 to 28% less |
 | Go's remaining timers, and gossip's deadlines, end on shared instants (`pause.Beat`) | 262 | 31 to 33% less |
 | the view's refresh, ten times a second, uses such a timeout too | 195 | 38 to 40% less |
 

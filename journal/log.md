@@ -7,7 +7,7 @@ syncs a second on every node, and one sync takes 0.15 to 0.8 ms.
 
 ## What we chose
 
-One write-ahead log a node (`internal/wal`), and one sync for whatever has gathered while the last was running. We
+One write-ahead log a node (`internal/disk/wal`), and one sync for whatever has gathered while the last was running. We
 looked for a library first. Those that exist hold one group, lack checksums, or bring a whole database with them.
 
 **A torn tail or damage?** A frame is written only after the one before it is synced, and starts on a sector boundary.
@@ -31,7 +31,7 @@ then waits for the fastest three disks of five.
 
 ## Numbers
 
-`go test ./internal/wal -run '^$' -bench Sync`, one writer, 7.5 KiB frames, ext4 on a virtual disk, two runs each:
+`go test ./internal/disk/wal -run '^$' -bench Sync`, one writer, 7.5 KiB frames, ext4 on a virtual disk, two runs each:
 
 | The file is | One write and sync |
 |---|---|

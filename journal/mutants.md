@@ -11,7 +11,7 @@ thought of, and those are the ones that we have tested for.
 1. **More by hand.** It has the same blind spot, and every redesign of the core makes the list stale.
 2. **A ready-made tool,** such as Gremlins or go-mutesting. Not tried. They compile each mutant and run whole packages
    against it, and ours are judged mostly from another package, the simulator, whose tests took over 4 s a time without seeds.
-3. **A generator of our own, with one build.** Chosen: `internal/mutate`, 650 lines.
+3. **A generator of our own, with one build.** Chosen: `internal/lab/mutate`, 650 lines.
 
 It forces each condition, and each part of one, to true or false; moves the boundary of each comparison; takes either side
 of each `min` and `max`; and leaves out each statement, each part of an assignment, each early exit and each `± 1`. Every
@@ -21,7 +21,7 @@ because its script got stuck does not count: it never set its trap.
 
 ## Numbers
 
-`go run ./internal/mutate -cores 8`, on a shared machine. The first run had `-seeds 200`, and the core grew between the two.
+`go run ./internal/lab/mutate -cores 8`, on a shared machine. The first run had `-seeds 200`, and the core grew between the two.
 A mutant is counted under the first test that kills it, and unit tests go first.
 
 | | Before | After |
@@ -31,7 +31,7 @@ A mutant is counted under the first test that kills it, and unit tests go first.
 | by a scenario | 750 | 134 |
 | only by a seed | 51 | 0 |
 | by looping for ever | 20 | 17 |
-| Survived | 417 | 85, each [with its reason](../internal/mutate/harmless.txt) |
+| Survived | 417 | 85, each [with its reason](../internal/lab/mutate/harmless.txt) |
 | Minutes | 10 | 8 |
 
 ## What the survivors taught

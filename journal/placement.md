@@ -9,8 +9,8 @@ own crash half way.
 
 The controller runs on whichever node leads group 0, and only edits the map, by compare-and-set. Each group's leader moves its own
 group towards the map, and gossips when it has arrived. So there is no plan to resume: a new controller reads the map and carries on, and a
-dead one stops nothing but further changes. All of the choosing is pure functions in `internal/placement`. A round takes 5 ms at
-1,000 nodes and 2,000 groups (`go test ./internal/placement -run - -bench StartMoves`), on that one node.
+dead one stops nothing but further changes. All of the choosing is pure functions in `internal/core/placement`. A round takes 5 ms at
+1,000 nodes and 2,000 groups (`go test ./internal/core/placement -run - -bench StartMoves`), on that one node.
 
 ## What went wrong on the way
 

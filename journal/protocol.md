@@ -24,7 +24,7 @@ The last column shaped the server:
   run its commands one by one.
 
 To find where we differ from Redis by accident, random pipelines go to both. 641,776 replies were equal, errors' words included
-(`go test ./internal/e2e -run SameReplies -rapid.checks 3000`). It passed the first time, so we made `EXPIRE … XX LT` ignore its `XX`;
+(`go test ./internal/lab/e2e -run SameReplies -rapid.checks 3000`). It passed the first time, so we made `EXPIRE … XX LT` ignore its `XX`;
 the test caught that in its 11th pipeline.
 
 ## Event loops, not a goroutine for each connection
@@ -37,7 +37,7 @@ writes once to each client. Buffers belong to the loop, and a connection gets it
 The event-loop libraries have no TLS. But `crypto/tls` survives a temporary error from `Read`, so after a handshake on a goroutine
 the same loops serve it, over a socket that never blocks.
 
-`go test -run - -bench . ./internal/server`, which counts the state machine and the client's end too:
+`go test -run - -bench . ./internal/front`, which counts the state machine and the client's end too:
 
 | | |
 |---|---|

@@ -9,7 +9,7 @@ same one twice.
 ## What is real in it
 
 The engine has no I/O, clock or goroutines, and the log and the disk code block on a small file system interface. So
-[internal/sim](../internal/sim) runs all of that as shipped, and stands in only for package `node`. The
+[internal/lab/sim](../internal/lab/sim) runs all of that as shipped, and stands in only for package `node`. The
 controller, the merging of gossip and the view have no I/O or clock either, so it runs those too, with the map in group 0. Followers keep their
 own election timers, so the Raft library's private random source never matters, and seeds run side by side in one process.
 
@@ -67,7 +67,7 @@ stopped a group with every disk whole. The simulator could not have found the se
 
 We had three options. More seeds: 160,000 had found nothing. More scripts: they catch only what somebody has already thought of. Or **plots**,
 which fix the order of five or six faults, and draw who, when and what else. We took plots, beside the independent draws. There are five, in
-[plots.go](../internal/sim/plots.go). The 5 s are now judged all the time, from the voter sets in the logs, and about half of all spells
+[plots.go](../internal/lab/sim/plots.go). The 5 s are now judged all the time, from the voter sets in the logs, and about half of all spells
 end with only a bare quorum left alive.
 
 | Planted bug | Seeds that notice |
@@ -86,7 +86,7 @@ end with only a bare quorum left alive.
 | A suspect that confirms reads | 50 of 1,539 |
 | A leader that waits for suspects | 40 of 2,000 |
 
-(`go test ./internal/sim -run TestHitRates -v -timeout 0 -hunt 2000`; a hunt stops at 50 failures, and the counts move with
+(`go test ./internal/lab/sim -run TestHitRates -v -timeout 0 -hunt 2000`; a hunt stops at 50 failures, and the counts move with
 every change to the code.) CI requires the first three from random seeds. The missing snapshot is caught only by its scenario; we think
 that the next election hides it, and most spells hold one.
 
@@ -110,7 +110,7 @@ accident, so a run can break one and come to no harm. A second independent revie
 disk was, and [mutants](mutants.md) that passed every seed.
 
 We could have aimed a plot at each, but a plot finds only what somebody has thought of. Assertions inside the replica would
-share its mistakes. So [guards.go](../internal/sim/guards.go) asks from outside what the model asks before it takes a step:
+share its mistakes. So [guards.go](../internal/lab/sim/guards.go) asks from outside what the model asks before it takes a step:
 
 | Step | Must have |
 |---|---|
@@ -135,7 +135,7 @@ its disk once that turn's batch is synced. `Status` has the term, but allocates.
 | Every configuration is decoded as a founding one | 0 of 1,000 | 11 of 21 |
 | A snapshot drops the former voters | 4 of 1,000 | 10 of 162 |
 
-(`go test ./internal/sim -run TestSeeds -v -failures 10`, with each mistake in an `-overlay`; the first with no limit on failures.) With the first
+(`go test ./internal/lab/sim -run TestSeeds -v -failures 10`, with each mistake in an `-overlay`; the first with no limit on failures.) With the first
 mended, no guard fired in 40,000 fresh seeds (`-first 41000001 -seeds 40000`). One of those, 41010058, missed the 5 s behind a throttled
 leader, as it does without them: they draw no dice, so a seed is the same run as before.
 They are 3.5% of a profile of the seeds (`-cpuprofile`). In three pairs of runs of 400 seeds they added 10, 12 and 23% of
@@ -170,7 +170,7 @@ Three wrong guesses of ours:
 A seed is about 15 simulated seconds and 600 operations, checked, in about 70 ms of one core.
 
 ```
-go test ./internal/sim -run TestSeeds -v -timeout 0 -seeds 100000
+go test ./internal/lab/sim -run TestSeeds -v -timeout 0 -seeds 100000
 ```
 
 takes about 15 minutes on 10 cores (20,000 took 3 to 5 on a shared machine), and prints how often each fault struck. A run goes on until its

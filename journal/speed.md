@@ -21,7 +21,7 @@ reader, which woke the loop, which woke four writers, and on a virtual machine e
 
 The last row was useless as it stood, since every sync stalled everything. But it showed what the wake-ups cost. So we
 stopped tuning goroutines and removed them (commit 9a85511): the loop now owns its peers' sockets, and reads them all when it
-wakes (`internal/poll`). Go's own poller sees those sockets only while the loop is asleep with nothing to do.
+wakes (`internal/net/poll`). Go's own poller sees those sockets only while the loop is asleep with nothing to do.
 
 | With the loop polling | CPU | p50 | p99 |
 |---|---|---|---|

@@ -24,7 +24,7 @@ simply a hash.
 
 ## Numbers
 
-`go test ./internal/kv -run '^$' -bench . -cpu 4 -benchtime 2s`, twice, on a shared 32-core virtual machine. Keys are
+`go test ./internal/core/kv -run '^$' -bench . -cpu 4 -benchtime 2s`, twice, on a shared 32-core virtual machine. Keys are
 drawn evenly from 2M, so nearly every access misses the caches; the times include making and encoding the command.
 
 | | Pages | Go maps |

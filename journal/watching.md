@@ -10,7 +10,7 @@ nothing, and must work the same with 1,000 nodes.
 The usual way is a Prometheus histogram on the request path: two clock readings and several atomic additions a request,
 on cache lines that all the loops share. Instead each loop reads the clock once for a connection's batch, counts in plain
 integers, and hands them over once a turn. Everything else is read, when scraped, from the status that the node keeps
-anyway. The worst case, a request alone in its turn, costs 136 ns (`go test ./internal/server -run '^$' -bench Waits`),
+anyway. The worst case, a request alone in its turn, costs 136 ns (`go test ./internal/front -run '^$' -bench Waits`),
 0.3% of an operation's budget; batches share nearly all of that. A scrape at the peak took 5 ms for 605 series.
 
 A node reports its own replicas, and only totals for the cluster. A series for each node on each node would be a million.
@@ -71,4 +71,4 @@ page's own node, which the page must own up to.
 
 For 1,000 nodes and 4,096 groups (made up, not running), a sentence names six things and counts the rest, the table keeps
 ten nodes, and the others become a grid. That fits in 1,280 by 1,420 pixels, and takes 42 ms to draw
-(`go test ./internal/monitor -run '^$' -bench Page`), so a drawing is reused for a second, however many are looking.
+(`go test ./internal/ops/monitor -run '^$' -bench Page`), so a drawing is reused for a second, however many are looking.

@@ -8,7 +8,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 )
 
-// The desk meets real nodes, and late requests, in internal/e2e.
+// The desk meets real nodes, and late requests, in internal/lab/e2e.
 
 // Users keep this text in their databases, so it may not change.
 func TestTheTextOfAHoldAndOfASale(t *testing.T) {

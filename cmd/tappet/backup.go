@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harrowgate/tappet/internal/backup"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func init() {

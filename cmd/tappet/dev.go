@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/daemon"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 func init() {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/harrowgate/tappet/internal/admin"
-	"github.com/harrowgate/tappet/internal/resp"
-	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // login is how any command gets into a cluster. It comes from files, because

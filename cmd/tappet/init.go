@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func init() {

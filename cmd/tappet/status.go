@@ -15,9 +15,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harrowgate/tappet/internal/admin"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/pause"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 func init() {

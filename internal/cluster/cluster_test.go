@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/engine"
-	"github.com/harrowgate/tappet/internal/gossip/news"
-	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
 func open(t *testing.T, dir string) *Member {

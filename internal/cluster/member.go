@@ -22,13 +22,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/engine"
-	"github.com/harrowgate/tappet/internal/gossip"
-	"github.com/harrowgate/tappet/internal/lobby"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/pause"
-	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
-	"github.com/harrowgate/tappet/internal/gossip"
-	"github.com/harrowgate/tappet/internal/lobby"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/lobby"
 )
 
 // Every connection to the peer port opens with a hello and its answer. So one

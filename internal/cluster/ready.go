@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/gossip/news"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A lookout is what one node knows of every group. Nothing here counts who is

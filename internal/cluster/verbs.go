@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // This file is what a member answers to `TAPPET <verb> [json]` on its client

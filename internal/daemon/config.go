@@ -9,12 +9,12 @@ import (
 	"net"
 	"os"
 
-	"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node"
-	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/security"
-	"github.com/harrowgate/tappet/internal/tcp"
-	"github.com/harrowgate/tappet/internal/wal"
 )
 
 // Config is what `tappet serve` is told.

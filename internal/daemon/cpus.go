@@ -1,12 +1,12 @@
 package daemon
 
-import "github.com/harrowgate/tappet/internal/server"
+import "github.com/harrowgate/tappet/internal/front"
 
 // cpus says how many cores the machine has, and how many of them the process is allowed.
 // The second is Go's own count at the start, which heeds a container's limit and $GOMAXPROCS.
 type cpus struct{ machine, allowed int }
 
-func (c cpus) loops() int { return server.LoopsFor(c.allowed) }
+func (c cpus) loops() int { return front.LoopsFor(c.allowed) }
 
 // processors counts Go's processors by what needs one, not by cores. Each loop keeps its own while it
 // naps, as does the log's writer while it syncs; and with one for each of many cores, a collection

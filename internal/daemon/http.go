@@ -12,9 +12,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/lobby"
-	"github.com/harrowgate/tappet/internal/monitor"
-	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/ops/monitor"
 )
 
 const httpPatience, httpIdleMax = 10 * time.Second, 2 * time.Minute

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/lobby"
-	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func must(t *testing.T, err error) {

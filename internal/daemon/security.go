@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/harrowgate/tappet/internal/poll"
-	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 // checkExposure refuses to open a port beyond loopback that anyone could use.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

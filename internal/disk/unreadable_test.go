@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

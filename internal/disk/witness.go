@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/wal"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

@@ -15,7 +15,7 @@ import (
 	"sync"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/security"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/engine"
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // A burst is taken in whole, since it will pass. But a node whose turns stay

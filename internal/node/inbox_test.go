@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 func TestABurstIsTakenAndOverloadIsRefused(t *testing.T) {

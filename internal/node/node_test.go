@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/node"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 const groups = 4

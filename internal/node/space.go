@@ -4,7 +4,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/engine"
+	"github.com/harrowgate/tappet/internal/core/engine"
 )
 
 const statusAgeMax = time.Second

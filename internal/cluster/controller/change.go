@@ -3,7 +3,7 @@ package controller
 import (
 	"fmt"
 
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A Change is what a node or an operator asks of the controller.

@@ -9,9 +9,9 @@ package controller
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/cluster/view"
-	"github.com/harrowgate/tappet/internal/gossip/news"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/gossip/news"
-	"github.com/harrowgate/tappet/internal/kv"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // The map is one value in the meta group. Changing it only by compare-and-set

@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // onDisk describes what a restart would find.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestOnlyAReplicaWithoutALeaderAsks(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 // beat lets ticks pass in which only these followers answer.

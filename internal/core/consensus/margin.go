@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Only the leader knows whether its group can commit, for only it hears the

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 // admit has the leader of three aim at the nodes, and add a learner on the last.

@@ -12,8 +12,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 // A rig is the host and the machine of one replica, on node 1. The test plays all the others.

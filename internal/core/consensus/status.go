@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 // Status is a replica as people and the cluster's controller see it.

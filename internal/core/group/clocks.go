@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/kv"
 )
 
 // credibleClocks returns the voters' wall clocks that may be right, in order. There is one at least; 0 is not known.

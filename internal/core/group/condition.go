@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A Condition is a leader's word on what its group can do now. Readiness, the metrics, the

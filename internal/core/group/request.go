@@ -3,8 +3,8 @@ package group
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/kv"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Deadline is how long a request may wait. It is long enough to sit out an

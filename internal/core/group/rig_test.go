@@ -9,8 +9,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/kv"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 var plan = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: 1, Epoch: 1}

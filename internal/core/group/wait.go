@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // turnAwayTicks paces the answers of a replica that is cut off. If no side has

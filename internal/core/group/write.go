@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/kv"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

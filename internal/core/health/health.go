@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A cause is something that a leader waits for.

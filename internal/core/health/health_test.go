@@ -3,7 +3,7 @@ package health
 import (
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // When all links slow down at once, each node notices its own first. If all then rested, none would stand in its turn.

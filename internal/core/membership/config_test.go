@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/placement"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

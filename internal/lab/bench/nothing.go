@@ -6,9 +6,9 @@ import (
 	"net"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/placement"
-	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Nothing is five listeners in this process that answer Tappet's client at once and keep nothing.

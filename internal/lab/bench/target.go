@@ -12,10 +12,10 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/resp"
-	"github.com/harrowgate/tappet/internal/tcp"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // A Target is a running store.

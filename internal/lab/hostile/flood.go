@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/pause"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 // A Flood is an attack that needs no password.

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // An Attack is one command, sent over and over.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/poll"
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 // A Store is what takes the load: a *client.Client, or another store's client made to look like one.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/admin"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 

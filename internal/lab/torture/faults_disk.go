@@ -11,7 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/lab/fault"
 )
 
 // ailDisk gives the victim a disk on which it must not go on leading.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/fault"
+	"github.com/harrowgate/tappet/internal/lab/fault"
 )
 
 // cut is a layer in which nothing passes from one side to the other.

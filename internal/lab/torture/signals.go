@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/pause"
-	"github.com/harrowgate/tappet/internal/placement"
 )
 
 const (

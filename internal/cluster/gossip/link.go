@@ -1,0 +1,173 @@
+package gossip
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	heartbeat = time.Second
+	// silenceMax is how long a link may carry nothing before it counts as broken.
+	silenceMax = 3500 * time.Millisecond
+	// sendGap follows each message, so that a burst of news travels in batches.
+	sendGap = 20 * time.Millisecond
+)
+
+// A link is a connection with another node. Both ends behave alike.
+type link struct {
+	conn    net.Conn
+	peer    placement.NodeID
+	dialled bool // by this end, which alone may decide that it is not needed
+	since   time.Time
+	woken   chan struct{}
+
+	// What the other end is known to have, under Gossip.mu.
+	seqs    map[placement.NodeID]uint64
+	version uint64 // of the map; 0 until it has said
+	changes uint64 // Gossip.changes when it last had every report
+}
+
+func (l *link) wake() {
+	select {
+	case l.woken <- struct{}{}:
+	default:
+	}
+}
+
+// Serve gossips over a connection that the peer opened, until it breaks or ctx ends.
+func (g *Gossip) Serve(ctx context.Context, conn net.Conn, peer placement.NodeID) {
+	g.talk(ctx, conn, peer, false)
+}
+
+func (g *Gossip) talk(ctx context.Context, conn net.Conn, peer placement.NodeID, dialled bool) {
+	l := &link{conn: conn, peer: peer, dialled: dialled, since: time.Now(), woken: make(chan struct{}, 1), seqs: map[placement.NodeID]uint64{}}
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	g.mu.Lock()
+	g.links[l], g.news = true, nil
+	g.mu.Unlock()
+
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		defer cancel()
+		g.speak(ctx, l)
+	})
+	err := g.listen(l)
+	cancel()
+	sender.Wait()
+	g.config.Log.Debug("gossip link ended", "peer", peer, "reason", err)
+
+	g.mu.Lock()
+	delete(g.links, l)
+	g.news = nil
+	g.mu.Unlock()
+}
+
+func (g *Gossip) speak(ctx context.Context, l *link) {
+	beat := time.NewTimer(0)
+	defer beat.Stop()
+	for {
+		due := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.woken:
+		case <-beat.C:
+			due = true
+		}
+		if msg := g.lacking(l); due || len(msg.encodedMap) > 0 || len(msg.reports) > 0 {
+			if msg.write(l.conn) != nil {
+				return
+			}
+			beat.Reset(time.Until(pause.Beat(heartbeat)))
+			if !due {
+				time.Sleep(sendGap)
+			}
+		}
+	}
+}
+
+func (g *Gossip) lacking(l *link) *message {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	msg := &message{version: g.board.Map().Version}
+	if l.version != 0 && l.version < msg.version {
+		msg.encodedMap, l.version = g.encoded, msg.version
+	}
+	if l.changes != g.changes { // or every heartbeat would look at every node
+		l.changes = g.changes
+		for id, r := range g.reports {
+			if r.seq > l.seqs[id] {
+				msg.reports, l.seqs[id] = append(msg.reports, r), r.seq
+			}
+		}
+	}
+	return msg
+}
+
+func (g *Gossip) listen(l *link) error {
+	r := bufio.NewReader(patient{l.conn})
+	for {
+		msg, err := readMessage(r)
+		if err != nil {
+			return err
+		}
+		if err := g.receive(l, msg); err != nil {
+			return err
+		}
+		if len(msg.encodedMap) > 0 && msg.version > g.version() {
+			m, err := placement.Decode(msg.encodedMap)
+			if err != nil {
+				return err
+			}
+			g.adopt(m, msg.encodedMap)
+		}
+	}
+}
+
+func (g *Gossip) receive(l *link, msg *message) (err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l.version = max(l.version, msg.version)
+	if l.version < g.board.Map().Version {
+		l.wake()
+	}
+	fresh := false
+	for _, s := range msg.reports {
+		l.seqs[s.node] = max(l.seqs[s.node], s.seq)
+		if !g.board.Offered(s.node, s.seq) {
+			continue
+		}
+		s.body = bytes.Clone(s.body) // or it would keep its whole message in memory
+		var r *news.Report
+		if r, err = s.open(); err != nil {
+			break
+		}
+		g.board.Pin(r)
+		g.reports[s.node], fresh = s, true
+	}
+	if fresh {
+		g.changed()
+	}
+	return err
+}
+
+// patient fails on silence, but not on a long message over a slow network.
+type patient struct{ conn net.Conn }
+
+func (p patient) Read(b []byte) (int, error) {
+	// Go wakes for a deadline even after it has been put off, so let it fall on a beat.
+	const grain = mendEvery / 2
+	if err := p.conn.SetReadDeadline(pause.Beat(grain).Add(silenceMax - grain)); err != nil {
+		return 0, err
+	}
+	return p.conn.Read(b)
+}

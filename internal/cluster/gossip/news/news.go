@@ -1,0 +1,154 @@
+// Package news is what one node has heard by gossip, and how it takes in more.
+// It has no I/O and no clock: package gossip carries it over sockets, and the
+// simulator over a seeded network.
+//
+// A report may be of any age, and a dead node's last one stays for ever. So
+// nothing that cannot be undone may rest on one, unless it states a fact that
+// stays true.
+package news
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A Report is what one node says of itself. It is immutable.
+type Report struct {
+	Node  placement.NodeID   `json:"-"`
+	Seq   uint64             `json:"-"` // a higher one replaces a lower
+	Addrs placement.Addrs    `json:"addrs"`
+	Hears []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
+	Leads []Claim            `json:"leads,omitempty"`
+	// Succeeds is the peer address that the map has for the node, if that is another, and nobody answers there.
+	Succeeds string `json:"succeeds,omitempty"`
+}
+
+// A Claim says that the reporting node leads a group. The highest term wins.
+type Claim struct {
+	Group placement.GroupID `json:"group"`
+	Term  uint64            `json:"term"`
+	placement.Sighting
+	group.Condition
+}
+
+func (c Claim) equal(d Claim) bool {
+	return c.Group == d.Group && c.Term == d.Term && c.Sighting == d.Sighting && c.Condition.Equal(d.Condition)
+}
+
+// News is all that a node has heard. It is immutable.
+type News struct {
+	Map     *placement.Map
+	Reports map[placement.NodeID]*Report // the last of each node, up or not
+	Up      map[placement.NodeID]bool
+}
+
+// Addrs returns where a node of the map was last known to listen.
+func (n *News) Addrs(id placement.NodeID) placement.Addrs {
+	if r := n.Reports[id]; r != nil {
+		return r.Addrs
+	}
+	return n.Map.Node(id).Addrs
+}
+
+// A Lead is the best claim to a group; the zero value if there is none.
+type Lead struct {
+	Node placement.NodeID
+	Claim
+}
+
+// Leads returns the lead of each group, by GroupID.
+func (n *News) Leads() []Lead {
+	leads := make([]Lead, len(n.Map.Groups))
+	for node, r := range n.Reports {
+		for _, c := range r.Leads {
+			if int(c.Group) < len(leads) && c.Term > leads[c.Group].Term {
+				leads[c.Group] = Lead{node, c}
+			}
+		}
+	}
+	return leads
+}
+
+// A Board keeps the newest map, and each node's newest report.
+type Board struct {
+	self     placement.NodeID
+	addrs    placement.Addrs
+	succeeds string
+	m        *placement.Map
+	reports  map[placement.NodeID]*Report
+	seq      uint64 // the highest of this node's own, from any of its lives
+}
+
+// NewBoard returns a node's board. The seq is a guess at being ahead of its last life.
+func NewBoard(self placement.NodeID, addrs placement.Addrs, m *placement.Map, seq uint64) *Board {
+	return &Board{self: self, addrs: addrs, m: m, reports: map[placement.NodeID]*Report{}, seq: seq}
+}
+
+// Map returns the newest map.
+func (b *Board) Map() *placement.Map { return b.m }
+
+// Adopt keeps the map if it is newer, and reports whether it was.
+func (b *Board) Adopt(m *placement.Map) bool {
+	newer := m.Cluster == b.m.Cluster && m.Version > b.m.Version
+	if newer {
+		b.m = m
+	}
+	return newer
+}
+
+// Offered notes that a report is going round, and says whether it should be pinned.
+func (b *Board) Offered(node placement.NodeID, seq uint64) (wanted bool) {
+	if node == b.self {
+		b.seq = max(b.seq, seq) // the next report outbids an earlier life
+		return false
+	}
+	last := b.reports[node]
+	return last == nil || seq > last.Seq
+}
+
+// Pin keeps a report that Offered wanted.
+func (b *Board) Pin(r *Report) { b.reports[r.Node] = r }
+
+// Succeed sets Report.Succeeds for this node.
+func (b *Board) Succeed(addr string) { b.succeeds = addr }
+
+// Said reports whether the newest report of this node, anywhere, says just this.
+func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
+	last := b.reports[b.self]
+	if last == nil || last.Seq != b.seq {
+		return false
+	}
+	return last.Succeeds == b.succeeds && slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
+}
+
+// Say makes this node's next report.
+func (b *Board) Say(linked []placement.NodeID, claims []Claim) *Report {
+	b.seq++
+	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.succeeds}
+	b.Pin(r)
+	return r
+}
+
+// News returns a copy of the board, for a node that has links with the given ones.
+func (b *Board) News(linked []placement.NodeID) *News {
+	return &News{b.m, maps.Clone(b.reports), b.Reachable(linked)}
+}
+
+// Reachable follows links outwards from this node. The last report of a dead
+// node is never consulted: nobody hears it.
+func (b *Board) Reachable(linked []placement.NodeID) map[placement.NodeID]bool {
+	up := make(map[placement.NodeID]bool, len(b.reports))
+	up[b.self] = true
+	for todo := slices.Clone(linked); len(todo) > 0; todo = todo[1:] {
+		if id := todo[0]; !up[id] {
+			up[id] = true
+			if r := b.reports[id]; r != nil {
+				todo = append(todo, r.Hears...)
+			}
+		}
+	}
+	return up
+}

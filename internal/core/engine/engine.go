@@ -1,0 +1,307 @@
+// Package engine is all of one node's replicas, run in turns on one thread.
+//
+// A turn is Begin, any inputs, and Flush. Whatever the replicas have to say in
+// a turn leaves as one frame for each peer and one batch for the disk, so the
+// busier a node is, the less each operation costs.
+//
+// The engine has no I/O, no clock and no goroutines. Package node gives it the
+// real ones, and the simulator gives it seeded ones.
+package engine
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/health"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+// The World is what an engine acts on. No call may wait for I/O or call back,
+// and the bytes passed are valid only during the call.
+type World interface {
+	// Send may lose, delay, repeat and reorder whole frames.
+	Send(to placement.NodeID, frame []byte)
+	// Reconnect hints that the connection to a node may be dead without knowing it.
+	Reconnect(to placement.NodeID)
+	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
+	Hangup(to placement.NodeID)
+	// Transfer takes a snapshot to the node of install.To, which saves it and
+	// calls Install. It leads to Transferred.
+	Transfer(install *consensus.Message, state *kv.Frozen)
+
+	// Aside runs jobs in order, at any time before AwaitAside next returns.
+	Aside(jobs []func())
+	AwaitAside()
+
+	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length.
+	Append(batch uint64, records []byte)
+	// Release gives up the log before the batch.
+	Release(batch uint64)
+	// Save writes a snapshot file and leads to Saved.
+	Save(*Snapshot)
+	// Discard deletes a group's snapshot files from before the index.
+	Discard(group placement.GroupID, index uint64)
+}
+
+// Time is a reading of a node's two clocks.
+type Time struct {
+	Monotonic time.Duration
+	Wall      int64 // Unix milliseconds
+}
+
+// Config is what an engine starts from.
+type Config struct {
+	Self  placement.NodeID
+	Map   *placement.Map
+	World World
+	// Stored and LastBatch are what the disk holds.
+	Stored    []*group.Stored
+	LastBatch uint64
+	// Incomplete means that the disk may hold more, out of sight.
+	Incomplete bool
+	// Found creates the cluster's first replicas. Only the one process that
+	// was asked to found it may say so; any other joins empty.
+	Found bool
+	// Leases lets leaders answer reads without asking, at the price of an
+	// assumption about clocks: see consensus.DriftMax.
+	Leases bool
+	// LogBytesMin is the least that the write-ahead log grows by between two
+	// snapshots of a group.
+	LogBytesMin    int64
+	MemoryBytesMax int64 // of keys and values; 0 for no limit
+	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
+	Random         func() uint64
+	Log            *slog.Logger
+}
+
+// An Engine is for one goroutine at a time.
+type Engine struct {
+	Config
+	now      Time
+	nextTick time.Duration
+	ticks    int
+
+	replicas []*hosted // in order of group
+	byGroup  []*hosted // indexed by group; nil where there is none
+	touched  []*hosted // this turn
+	message  consensus.Message
+	jobs     []func() // for World.Aside
+
+	peers
+	storage
+	health     health.Monitor
+	unfit      string // as last logged
+	clearUntil int    // a tick; see clearJams
+	space      Space
+}
+
+type hosted struct {
+	*group.Group
+	id      placement.GroupID
+	touched bool
+	led     bool // at the last tick
+}
+
+// New starts the stored replicas and makes those that are missing. It begins a turn.
+func New(c Config, now Time) *Engine {
+	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
+	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
+	for _, s := range c.Stored {
+		e.start(s)
+	}
+	for id, g := range c.Map.Groups {
+		if c.Found && c.Map.Version == 1 && len(c.Stored) == 0 && g.Has(c.Self) {
+			e.start(group.Load(consensus.Founding(placement.GroupID(id), c.Self, g), kv.New()))
+		}
+	}
+	e.SetMap(c.Map)
+	return e
+}
+
+func (e *Engine) start(s *group.Stored) {
+	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group}
+	e.byGroup[s.Group] = h
+	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
+	e.replicas = slices.Insert(e.replicas, i, h)
+}
+
+// touch returns the group's replica, if there is one, and has it flushed this turn.
+func (e *Engine) touch(group placement.GroupID) *hosted {
+	if int(group) >= len(e.byGroup) || e.byGroup[group] == nil {
+		return nil
+	}
+	h := e.byGroup[group]
+	if !h.touched {
+		h.touched = true
+		e.touched = append(e.touched, h)
+	}
+	return h
+}
+
+// Begin starts a turn. The clocks must have been read after its inputs arrived.
+func (e *Engine) Begin(now Time) { e.now = now }
+
+// NextTick is the monotonic time by which another turn is due, even with no input.
+func (e *Engine) NextTick() time.Duration { return e.nextTick }
+
+// Submit takes in a client's request.
+func (e *Engine) Submit(req *group.Request) {
+	switch h := e.touch(req.Group); {
+	case h == nil:
+		req.Answer(group.Moved, 0)
+	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
+		req.Answer(group.Busy, 0)
+	case e.full() && h.Replica().Leads() && req.Group != placement.Meta && h.State().Adds(req.Op, e.MemoryBytesMax/int64(2*len(e.replicas))):
+		req.Answer(group.Full, 0)
+	default:
+		h.Submit(req)
+	}
+}
+
+// SetMap tells the engine where groups should now be.
+func (e *Engine) SetMap(m *placement.Map) {
+	if m.Version < e.Map.Version {
+		return
+	}
+	e.Map = m
+	for id, g := range m.Groups {
+		if h := e.byGroup[id]; h != nil {
+			h.Replica().Want(g)
+		} else if g.Has(e.Self) {
+			e.start(group.Load(consensus.Empty(placement.GroupID(id), e.Self, e.Random()), kv.New()))
+		}
+	}
+	e.findNeighbours()
+}
+
+// Vouch takes an operator's word that this node's disk was not rolled back. That says nothing of replicas that are known to have lost something.
+func (e *Engine) Vouch() { e.vouch(recovery.Suspect) }
+
+// ForceVouch takes their word for those too, and that nothing more will turn up.
+func (e *Engine) ForceVouch() {
+	e.Incomplete = false
+	e.vouch(recovery.Amnesiac)
+}
+
+func (e *Engine) vouch(worst recovery.Standing) {
+	for _, h := range e.replicas {
+		e.touch(h.id).Replica().Vouch(worst)
+	}
+}
+
+// Drain has the node hand over every group that it leads, and avoid leading again.
+func (e *Engine) Drain() { e.health.Leave() }
+
+// Flush ends a turn.
+func (e *Engine) Flush() {
+	if e.now.Monotonic >= e.nextTick {
+		e.tick()
+	}
+	for _, h := range e.touched {
+		h.Flush()
+		h.touched = false
+	}
+	clear(e.touched)
+	e.touched = e.touched[:0]
+	e.flushRecords()
+	e.flushFrames()
+	if len(e.jobs) >= jobsMin {
+		e.flushJobs()
+	}
+}
+
+func (e *Engine) tick() {
+	e.tickHealth()
+	// Missed ticks are not made up.
+	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
+	e.ticks++
+	e.tickPeers()
+	before := len(e.replicas)
+	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
+		if !h.touched && h.Replica().Retire() {
+			h.Close()
+			e.Log.Info("the group has moved off this node", "group", h.id)
+			e.byGroup[h.id] = nil
+			return true
+		}
+		return false
+	})
+	if len(e.replicas) < before {
+		e.findNeighbours()
+	}
+	for _, h := range e.replicas {
+		e.touch(h.id).Tick()
+	}
+	e.tickStorage()
+	e.flushJobs()
+}
+
+// Close answers every request that is still held.
+func (e *Engine) Close() {
+	for _, h := range e.replicas {
+		h.Close()
+	}
+}
+
+// Group returns the node's replica of a group for a look, or nil.
+func (e *Engine) Group(id placement.GroupID) *group.Group {
+	if int(id) >= len(e.byGroup) || e.byGroup[id] == nil {
+		return nil
+	}
+	return e.byGroup[id].Group
+}
+
+// Status is a node as people and the cluster's controller see it.
+type Status struct {
+	Groups []group.Status `json:"groups"` // those with a replica here, in order
+	// Unfit says, in words, why the node avoids leading.
+	Unfit    string        `json:"unfit,omitempty"`
+	Bytes    int64         `json:"bytes"`     // of keys, values and retry records
+	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
+	SyncTime time.Duration `json:"sync_time"` // spent on them
+	Lateness time.Duration `json:"lateness"`  // of its recent ticks, on average
+	Disk     Space         `json:"disk"`
+}
+
+// Status describes the engine. The result shares no memory with it.
+func (e *Engine) Status() *Status {
+	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.health.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.health.Lateness()}
+	s.Disk = e.space
+	for _, h := range e.replicas {
+		g := h.Status()
+		g.OutOfMemory = e.full() && h.id != placement.Meta
+		s.Groups = append(s.Groups, g)
+	}
+	return s
+}
+
+// host shows an engine to its replicas.
+type host struct{ *Engine }
+
+func (h host) Self() placement.NodeID { return h.Config.Self }
+func (h host) Now() time.Duration     { return h.now.Monotonic }
+func (h host) Ticks() int             { return h.ticks }
+func (h host) Random() uint64         { return h.Config.Random() }
+func (h host) Logger() *slog.Logger   { return h.Log }
+
+// jobsMin is how many jobs are worth waking another thread for before the next tick.
+const jobsMin = 8
+
+func (h host) Aside(job func()) { h.jobs = append(h.jobs, job) }
+
+func (h host) AwaitAside() {
+	h.flushJobs()
+	h.World.AwaitAside()
+}
+
+func (e *Engine) flushJobs() {
+	if len(e.jobs) > 0 {
+		e.World.Aside(e.jobs)
+		e.jobs = nil
+	}
+}

@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/health"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+const (
+	reconnectTicks = 50
+
+	frameBytesFull = 1 << 20 // a frame this large is sent without waiting for the turn's end
+)
+
+// A frame is a header about its sender, and then messages.
+type header struct {
+	health     health.Report
+	leases     bool
+	wall       int64
+	mapVersion uint64
+}
+
+func (h header) append(b []byte) []byte {
+	return wire.AppendUints(h.health.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion)
+}
+
+func decodeHeader(d *wire.Decoder) header {
+	return header{health.DecodeReport(d), d.Bool(), int64(d.Uint()), d.Uint()}
+}
+
+// Messages returns a decoder of the messages in a frame, for whoever watches the network.
+func Messages(frame []byte) wire.Decoder {
+	d := wire.NewDecoder(frame)
+	decodeHeader(&d)
+	return d
+}
+
+type peer struct {
+	header // the last one heard
+	id     placement.NodeID
+	// heardAt lets its wall clock be carried forward while it is silent.
+	heardAt       time.Duration
+	unlinkedTicks int
+	transfers     int    // of snapshots to it, under way
+	frame         []byte // being filled
+}
+
+type peers struct {
+	known      []*peer // indexed by node
+	neighbours []*peer // those that share a group with this node
+	addressed  []*peer // this turn
+}
+
+func (e *Engine) peer(id placement.NodeID) *peer {
+	for int(id) >= len(e.known) {
+		e.known = append(e.known, nil)
+	}
+	if e.known[id] == nil {
+		e.known[id] = &peer{id: id}
+	}
+	return e.known[id]
+}
+
+func (e *Engine) findNeighbours() {
+	var members, former []placement.NodeID
+	for _, h := range e.replicas {
+		g := &e.Map.Groups[h.id]
+		members, former = append(members, g.Members...), append(former, g.Former...)
+	}
+	neighbours := e.othersAmong(append(former, members...))
+	e.health.SetPeers(neighbours, e.othersAmong(members))
+	e.neighbours = nil
+	for _, id := range neighbours {
+		e.neighbours = append(e.neighbours, e.peer(id))
+	}
+}
+
+func (e *Engine) othersAmong(nodes []placement.NodeID) []placement.NodeID {
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id placement.NodeID) bool { return id == e.Self })
+}
+
+// Receive takes in a peer's frame, which must stay untouched until Flush.
+func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
+	d := wire.NewDecoder(frame)
+	heard := decodeHeader(&d)
+	if d.Err() != nil {
+		return d.Err()
+	}
+	p := e.peer(from)
+	p.header, p.heardAt = heard, e.now.Monotonic
+	e.health.Hear(from, heard.health, e.now.Monotonic)
+	for m := &e.message; d.More(); {
+		if err := m.Decode(&d); err != nil {
+			return err
+		}
+		if m.From.Node() != from || m.To.Node() != e.Self || from == e.Self {
+			return wire.ErrMalformed
+		}
+		if len(m.Entries) > 0 && e.backedUp() {
+			continue // the leader will send them again
+		}
+		if h := e.touch(m.Group); h != nil {
+			h.Replica().Step(m)
+		}
+	}
+	return nil
+}
+
+// Lost says that a node's connection has closed.
+func (e *Engine) Lost(node placement.NodeID) {
+	e.health.Lost(node)
+	for _, h := range e.replicas {
+		e.touch(h.id).Replica().Lost(node)
+	}
+}
+
+func (e *Engine) tickPeers() {
+	for _, p := range e.neighbours {
+		p.unlinkedTicks++
+		if e.health.Of(p.id).Linked {
+			p.unlinkedTicks = 0
+		} else if p.unlinkedTicks%reconnectTicks == 0 {
+			e.World.Reconnect(p.id) // after a split, TCP alone would back off for many seconds
+		}
+		if e.ticks%health.GreetTicks == 0 {
+			e.beginFrame(p)
+		}
+	}
+}
+
+func (h host) MapIsOld() bool {
+	return slices.ContainsFunc(h.neighbours, func(p *peer) bool { return p.mapVersion > h.Map.Version && h.health.Of(p.id).Linked })
+}
+
+func (h host) Send(m *consensus.Message) {
+	p := h.peer(m.To.Node())
+	h.beginFrame(p)
+	if p.frame = m.Append(p.frame); len(p.frame) >= frameBytesFull {
+		h.sendFrame(p)
+	}
+}
+
+func (e *Engine) beginFrame(p *peer) {
+	if len(p.frame) == 0 {
+		p.frame = header{e.health.ReportTo(p.id, e.now.Monotonic), e.Leases, e.now.Wall, e.Map.Version}.append(p.frame)
+		e.addressed = append(e.addressed, p)
+	}
+}
+
+func (e *Engine) sendFrame(p *peer) {
+	if len(p.frame) > 0 {
+		e.World.Send(p.id, p.frame)
+		p.frame = p.frame[:0]
+	}
+}
+
+func (e *Engine) flushFrames() {
+	for _, p := range e.addressed {
+		e.sendFrame(p)
+	}
+	e.addressed = e.addressed[:0]
+}

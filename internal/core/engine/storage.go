@@ -1,0 +1,206 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+const (
+	unsyncedBytesMax = 64 << 20
+	measureTicks     = 25 // each time, the loop waits for what is being applied aside
+	transfersMax     = 2  // to each peer, so that a sick one holds up no other
+
+	// spareBytesPerSecond is what snapshots may write merely to shorten the next start.
+	spareBytesPerSecond = 12 << 20
+)
+
+type storage struct {
+	batch, synced uint64 // the one being filled, and the newest that is durable
+	records       []byte
+	unsynced      []unsyncedBatch
+	unsyncedBytes int
+	discards      []discard
+
+	syncs    uint64
+	syncTime time.Duration
+
+	stateBytes int64
+	logDebt    int64         // bytes of log that no snapshot has yet made up for
+	spareAt    time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
+	saving     *hosted       // whose snapshot is being written
+}
+
+// A Snapshot is a group's state at one position, on its way to this node's disk.
+type Snapshot struct {
+	Group placement.GroupID
+	*consensus.Checkpoint
+	State *kv.Frozen
+}
+
+type unsyncedBatch struct {
+	batch uint64
+	bytes int
+	since time.Duration
+}
+
+// A discard waits until the records that make the files garbage are durable.
+type discard struct {
+	batch uint64
+	group placement.GroupID
+	index uint64
+}
+
+func (h host) Write(record []byte) uint64 {
+	h.records = wire.AppendBytes(h.records, record)
+	return h.batch
+}
+
+func (h host) Synced() uint64 { return h.synced }
+
+func (h host) DiscardSnapshots(group placement.GroupID, index uint64) {
+	h.discards = append(h.discards, discard{h.batch, group, index})
+}
+
+func (h host) LogBytesMin() int64 { return h.Config.LogBytesMin / 64 }
+
+func (e *Engine) flushRecords() {
+	if len(e.records) == 0 {
+		return
+	}
+	e.World.Append(e.batch, e.records)
+	e.unsynced = append(e.unsynced, unsyncedBatch{e.batch, len(e.records), e.now.Monotonic})
+	e.unsyncedBytes += len(e.records)
+	e.logDebt += int64(len(e.records))
+	e.batch, e.records = e.batch+1, e.records[:0]
+}
+
+// Synced says that the log is durable up to the batch, and how long that sync took.
+func (e *Engine) Synced(batch uint64, took time.Duration) {
+	e.synced = batch
+	e.health.Synced(took)
+	e.syncs, e.syncTime = e.syncs+1, e.syncTime+took
+	e.unsynced = slices.DeleteFunc(e.unsynced, func(u unsyncedBatch) bool {
+		if u.batch <= batch {
+			e.unsyncedBytes -= u.bytes
+		}
+		return u.batch <= batch
+	})
+	for _, h := range e.replicas {
+		if h.Replica().AwaitsDisk() {
+			e.touch(h.id)
+		}
+	}
+	// Every new base comes with a discard. With none left waiting, all the
+	// bases are durable, and the log before the oldest can go.
+	for len(e.discards) > 0 && e.discards[0].batch <= batch {
+		e.World.Discard(e.discards[0].group, e.discards[0].index)
+		if e.discards = e.discards[1:]; len(e.discards) == 0 {
+			if oldest := e.oldest(); oldest != nil && !e.keepsLog() {
+				e.World.Release(oldest.Replica().BaseBatch())
+			}
+		}
+	}
+}
+
+// keepsLog reports whether the log may have the only copy of a group: the start
+// missed something, and a group has since neither been copied here nor moved off.
+func (e *Engine) keepsLog() bool {
+	if !e.Incomplete {
+		return false
+	}
+	for id, g := range e.Map.Groups {
+		if h := e.byGroup[id]; h != nil && h.Replica().BaseBatch() == 0 || h == nil && slices.Contains(g.Former, e.Self) {
+			return true
+		}
+	}
+	e.Incomplete = false
+	return false
+}
+
+func (e *Engine) backedUp() bool { return e.unsyncedBytes > unsyncedBytesMax }
+
+func (e *Engine) full() bool {
+	return e.ShortOfMemory || e.MemoryBytesMax > 0 && e.stateBytes >= e.MemoryBytesMax
+}
+
+// tickStorage takes snapshots one at a time, evenly spaced through the log, and
+// always of the group that holds back its oldest part. One round of them costs
+// the size of the state, so twice as much log is allowed for it. But a start must
+// replay that log, so while it costs the disk little, only a quarter of that is.
+func (e *Engine) tickStorage() {
+	e.stateBytes = 0
+	for _, h := range e.replicas {
+		if e.ticks%measureTicks == 1 {
+			h.Measure()
+		}
+		e.stateBytes += h.Bytes()
+	}
+	roundBytes := max(e.LogBytesMin, 2*e.stateBytes)
+	if e.now.Monotonic >= e.spareAt {
+		roundBytes = max(e.LogBytesMin, e.stateBytes/2)
+	}
+	share := roundBytes / int64(max(1, len(e.replicas)))
+	if e.saving != nil || e.logDebt < share {
+		return
+	}
+	e.logDebt = min(e.logDebt-share, roundBytes)
+	if h := e.oldest(); h != nil {
+		defer e.payForRestating(len(e.records))
+		if at := e.touch(h.id).Replica().Checkpoint(); at != nil {
+			e.saving, e.spareAt = h, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond)
+			e.World.Save(&Snapshot{h.id, at, h.State().Freeze()})
+		}
+	}
+}
+
+// payForRestating is for the records since the given length. A checkpoint writes the entries that are not
+// applied yet again. Those bytes put the next checkpoint off; were they to bring it on, it would never end.
+func (e *Engine) payForRestating(since int) { e.logDebt -= 2 * int64(len(e.records)-since) }
+
+func (e *Engine) oldest() (oldest *hosted) {
+	for _, h := range e.replicas {
+		if base := h.Replica().BaseBatch(); base != 0 && (oldest == nil || base < oldest.Replica().BaseBatch()) {
+			oldest = h
+		}
+	}
+	return oldest
+}
+
+// Saved ends what World.Save began.
+func (e *Engine) Saved(s *Snapshot, ok bool) {
+	if h := e.touch(s.Group); h == e.saving {
+		defer e.payForRestating(len(e.records))
+		h.Replica().Checkpointed(s.Checkpoint, ok)
+	}
+	e.saving = nil
+}
+
+// CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
+func (h host) CanSendSnapshot(to placement.NodeID) bool {
+	return h.peer(to).transfers < transfersMax && h.health.Of(to).Stores
+}
+
+func (h host) SendSnapshot(install *consensus.Message) {
+	h.peer(install.To.Node()).transfers++
+	h.World.Transfer(install, h.byGroup[install.Group].State().Freeze())
+}
+
+// Transferred ends what World.Transfer began.
+func (e *Engine) Transferred(install *consensus.Message, ok bool) {
+	e.peer(install.To.Node()).transfers--
+	if h := e.touch(install.Group); h != nil {
+		h.Replica().SnapshotSent(install.To, ok)
+	}
+}
+
+// Install takes in a leader's snapshot, whose file must have been saved.
+func (e *Engine) Install(install *consensus.Message, state *kv.State) {
+	if h := e.touch(install.Group); h != nil {
+		h.Install(install, state)
+	}
+}

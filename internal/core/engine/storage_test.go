@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A shelf is the world of an only node with two groups. Its disk syncs when the test says so.
+type shelf struct {
+	World
+	engine             *Engine
+	appended, released uint64
+	discarded          []uint64
+}
+
+func (s *shelf) Append(batch uint64, _ []byte)         { s.appended = batch }
+func (s *shelf) Release(batch uint64)                  { s.released = batch }
+func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.discarded, i) }
+func (s *shelf) AwaitAside()                           {}
+
+func newShelf(t *testing.T) *shelf {
+	s, alone := &shelf{}, placement.Group{Members: []placement.NodeID{1}, Leader: 1, Epoch: 1}
+	s.engine = New(Config{
+		Self: 1, World: s, Found: true, LogBytesMin: 1 << 20, Random: func() uint64 { return 1 }, Log: slog.New(slog.DiscardHandler),
+		Map: &placement.Map{Version: 1, Nodes: []placement.Node{{ID: 1}}, Groups: []placement.Group{alone, alone}},
+	}, Time{})
+	for tick := range time.Duration(50) {
+		s.engine.Begin(Time{Monotonic: tick * consensus.TickInterval})
+		s.sync(s.appended)
+	}
+	if !s.engine.Group(0).Status().Serving || !s.engine.Group(1).Status().Serving {
+		t.Fatal("the groups do not serve")
+	}
+	s.discarded = nil
+	return s
+}
+
+func (s *shelf) sync(batch uint64) {
+	s.engine.Synced(batch, time.Millisecond)
+	s.engine.Flush()
+}
+
+// checkpoint returns the batch that holds the group's new base.
+func (s *shelf) checkpoint(id placement.GroupID) uint64 {
+	replica := s.engine.Group(id).Replica()
+	if c := replica.Checkpoint(); c != nil {
+		replica.Checkpointed(c, true)
+	}
+	s.engine.Flush()
+	return s.appended
+}
+
+// A crash would otherwise bring back a base whose snapshot, or whose log, is gone.
+func TestNothingIsDeletedUntilWhatReplacesItIsSynced(t *testing.T) {
+	s := newShelf(t)
+	check := func(released uint64, discarded ...uint64) {
+		t.Helper()
+		if s.released != released || !slices.Equal(s.discarded, discarded) {
+			t.Fatalf("the log before %d and the snapshots before %v are gone, not those before %d and %v", s.released, s.discarded, released, discarded)
+		}
+	}
+	first, second := s.checkpoint(0), s.checkpoint(1)
+	s.sync(first - 1)
+	check(1)
+	s.sync(first)
+	check(1, 2)
+	s.sync(second)
+	check(first, 2, 2)
+	s.sync(s.checkpoint(0))
+	check(second, 2, 2, 2)
+}
+
+func TestASyncAnswersWhatWaitedForItAndNoMore(t *testing.T) {
+	s := newShelf(t)
+	write := func() (*group.Request, uint64) {
+		incr := kv.Command{Verb: kv.Incr, Keys: [][]byte{{1}}}
+		req := &group.Request{Group: 1, Op: incr.Append(nil), Caller: make(group.Signal, 1)}
+		s.engine.Submit(req)
+		s.engine.Flush()
+		return req, s.appended
+	}
+	first, batch := write()
+	bytes, before := s.engine.unsyncedBytes, s.engine.Status()
+	second, _ := write()
+	s.sync(batch)
+	if first.Outcome != group.Done || second.Outcome != 0 {
+		t.Errorf("the outcomes are %d and %d", first.Outcome, second.Outcome)
+	}
+	if bytes == 0 || s.engine.unsyncedBytes != bytes || len(s.engine.unsynced) != 1 {
+		t.Errorf("with one batch of %d bytes to go, it has %+v", bytes, s.engine.storage)
+	}
+	if after := s.engine.Status(); after.Syncs != before.Syncs+1 || after.SyncTime != before.SyncTime+time.Millisecond {
+		t.Errorf("it counts %d syncs, of %v", after.Syncs, after.SyncTime)
+	}
+}
+
+func TestASnapshotMayBeSavedAfterItsGroupHasLeft(t *testing.T) {
+	s := newShelf(t)
+	e := s.engine
+	saved := &Snapshot{Group: 1, Checkpoint: e.Group(1).Replica().Checkpoint()}
+	e.saving, e.byGroup[1] = e.byGroup[1], nil
+	if e.Saved(saved, true); len(e.records) > 0 || e.saving != nil {
+		t.Error("it wrote a base for the group, or will save no other")
+	}
+}
+
+func TestTheLogIsKeptWhileAGroupMayBeOutOfSightInIt(t *testing.T) {
+	here, away := []placement.NodeID{1}, []placement.NodeID{2}
+	for name, tc := range map[string]struct {
+		third            placement.Group
+		incomplete, kept bool
+	}{
+		"empty":              {placement.Group{Members: here}, true, true},
+		"moving off":         {placement.Group{Members: away, Former: here}, true, true},
+		"elsewhere":          {placement.Group{Members: away}, true, false},
+		"empty, but no loss": {placement.Group{Members: here}, false, false},
+	} {
+		s := newShelf(t)
+		e, next := s.engine, s.engine.Map.Next()
+		next.Groups[0].Former = here
+		next.Groups = append(next.Groups, tc.third)
+		e.byGroup, e.Incomplete = append(e.byGroup, nil), tc.incomplete
+		e.SetMap(next)
+		s.checkpoint(0)
+		s.sync(s.checkpoint(1))
+		if kept := s.released == 1; kept != tc.kept || e.Incomplete != kept {
+			t.Errorf("%s: it released the log before %d; incomplete: %v", name, s.released, e.Incomplete)
+		}
+	}
+}

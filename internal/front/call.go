@@ -1,0 +1,217 @@
+package front
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A call is one command on its way to a reply.
+type call struct {
+	group.Request
+	conn    *conn
+	next    *call
+	shape   shape
+	version resp.Version  // as it was when the command came
+	taken   time.Duration // by the loop's clock
+	done    bool
+	alone   bool   // the connection runs nothing else meanwhile
+	text    []byte // the whole reply, if its shape is verbatim
+
+	shown int // values that have been written, of a reply that takes several turns
+
+	work       time.Duration // counted in conn.work, until it is done
+	bytes      int           // counted in conn.callBytes
+	replyBytes int64         // counted in conn.replyBytes and Server.replyBytes
+}
+
+// A shape says how a command shows its kv.Reply.
+type shape uint8
+
+const (
+	verbatim shape = iota
+	asValue
+	asValues
+	asInt
+	asFlag    // 1 for any number but 0
+	asSeconds // of milliseconds
+	asOK      // or null if the condition was false
+	asType
+)
+
+// A reply's size is not known when its command is taken, so the store asks
+// before it makes a large one. These bound those that have yet to be written.
+const (
+	connReplyBytesMax = 2 * kv.ReplyBytesMax
+	nodeReplyBytesMax = 3 * connReplyBytesMax
+
+	// The last of the node's room is for connections that hold little, whatever others ask for.
+	reservedReplyBytes = connReplyBytesMax
+	littleReplyBytes   = 256 << 10
+)
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+func (c *conn) newCall(shape shape) *call {
+	k := callPool.Get().(*call)
+	k.conn, k.shape, k.version, k.taken = c, shape, c.version, c.loop.now
+	return k
+}
+
+// say queues a reply that needs nothing of the store. It copies it.
+func (c *conn) say(reply []byte) {
+	k := c.newCall(verbatim)
+	k.text, k.done = append(k.text, reply...), true
+	c.push(k)
+	c.loop.touch(c)
+}
+
+func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why)) }
+
+// Spend and Answered run on the store's goroutine.
+
+func (k *call) Spend(bytes int) bool {
+	c, n := k.conn, int64(bytes)
+	held, free := c.replyBytes.Load()+n, nodeReplyBytesMax-c.loop.server.replyBytes.Load()-n
+	if held > littleReplyBytes {
+		free -= reservedReplyBytes
+	}
+	if held > connReplyBytesMax || free < 0 {
+		return false
+	}
+	k.countReply(n)
+	return true
+}
+
+func (k *call) Answered(*group.Request) {
+	k.conn.loop.post(func(in *inbox) { in.answered = append(in.answered, k) })
+}
+
+func (k *call) countReply(bytes int64) {
+	k.replyBytes += bytes
+	k.conn.replyBytes.Add(bytes)
+	k.conn.loop.server.replyBytes.Add(bytes)
+}
+
+// release recycles the call, and those of its buffers that are small.
+func (k *call) release() {
+	k.conn.end(k)
+	if k.replyBytes > 0 {
+		k.countReply(-k.replyBytes)
+	}
+	k.Reply.Reset()
+	*k = call{Request: group.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
+	callPool.Put(k)
+}
+
+func emptied(b []byte) []byte {
+	if cap(b) > 1<<10 {
+		return nil
+	}
+	return b[:0]
+}
+
+// largeBytes is about the size of the reply, if that is large.
+func (k *call) largeBytes() int { return int(k.replyBytes) + len(k.text) }
+
+// partlyShown reports whether appendReply has more to append.
+func (k *call) partlyShown() bool { return k.shown > 0 && k.shown < k.Reply.Len() }
+
+func (k *call) appendReply(b []byte) []byte {
+	if k.shape == verbatim {
+		return append(b, k.text...)
+	}
+	if why := k.conn.loop.server.failure(&k.Request); why != "" {
+		return resp.AppendError(b, why)
+	}
+	n := k.Reply.Int
+	switch k.shape {
+	case asValue:
+		return k.appendValue(b, 0)
+	case asValues:
+		if k.shown == 0 {
+			b = resp.AppendArray(b, k.Reply.Len())
+		}
+		for ; k.shown < k.Reply.Len() && (k.shown == 0 || len(b) < writeBytesMax); k.shown++ {
+			b = k.appendValue(b, k.shown)
+		}
+		return b
+	case asOK:
+		if n == 0 {
+			return k.version.AppendNull(b)
+		}
+		return append(b, ok...)
+	case asType:
+		if n == 0 {
+			return resp.AppendStatus(b, "none")
+		}
+		return resp.AppendStatus(b, "string")
+	case asFlag:
+		n = min(n, 1)
+	case asSeconds:
+		if n > 0 {
+			n = (n + 500) / 1000
+		}
+	}
+	return resp.AppendInt(b, n)
+}
+
+func (k *call) appendValue(b []byte, i int) []byte {
+	if value, present := k.Reply.Value(i); present {
+		return resp.AppendBulk(b, value)
+	}
+	return k.version.AppendNull(b)
+}
+
+// failure returns the error for an answered request, or "". Clients resend on
+// every code but UNCERTAIN, so that is the one for any outcome not listed.
+func (s *Server) failure(r *group.Request) string {
+	switch {
+	case r.Outcome == group.Done && r.Reply.Err != kv.OK:
+		return r.Reply.Err.String()
+	case r.Outcome == group.Done && !r.Reply.Withheld:
+		return ""
+	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
+		view := s.member.Load().view()
+		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
+			s.moved.Add(1)
+			return fmt.Sprintf("MOVED %d %s", r.Slot, addr)
+		}
+	}
+	s.failed.Add(1)
+	switch r.Outcome {
+	case group.Done:
+		if r.Op.Writes() {
+			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
+		}
+		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
+	case group.Unavailable, group.Moved, group.CutOff:
+		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
+	case group.Busy:
+		return "TRYAGAIN the node is busy; nothing was done"
+	case group.Full:
+		return "OOM the node is at its memory limit; reads and deletes still work"
+	}
+	return "UNCERTAIN the write may or may not take effect; resend it with the same ONCE token, or read the key"
+}
+
+// whomToAsk returns the best guess at a group's leader that is not this node, or 0.
+func whomToAsk(view *placement.View, r *group.Request) placement.NodeID {
+	if r.Leader != 0 && r.Leader != view.Self {
+		return r.Leader
+	}
+	if id := view.Leaders[r.Group]; id != view.Self {
+		return id
+	}
+	for _, id := range view.Map.Groups[r.Group].Members {
+		if id != view.Self && !view.Peer(id).Down {
+			return id
+		}
+	}
+	return 0
+}

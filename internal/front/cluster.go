@@ -1,0 +1,156 @@
+package front
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A master is a node as Redis clients must see it. They assume that a process
+// is either a master or a replica, and ours are both; told the truth, they skip
+// nodes or lose slots. So each is shown as the master of the slots that it
+// leads, with no replicas, and every slot is shown with its last known leader.
+type master struct {
+	placement.Presence
+	id     string
+	self   bool
+	host   string
+	port   int
+	ranges [][2]uint16 // ascending, both ends included
+}
+
+func mastersOf(view *placement.View) []master {
+	m := view.Map
+	ranges := make([][][2]uint16, len(m.Nodes)+1)
+	for g := 1; g <= m.DataGroups(); g++ {
+		first, last := m.SlotsOf(placement.GroupID(g))
+		leader := view.Leaders[g]
+		if m.Node(leader) == nil {
+			leader = m.Groups[g].Leader
+		}
+		ranges[leader] = append(ranges[leader], [2]uint16{first, last})
+	}
+	var up, down []master
+	for _, node := range m.Nodes {
+		peer := view.Peer(node.ID)
+		if peer.Down && node.ID != view.Self && len(ranges[node.ID]) == 0 {
+			continue
+		}
+		host, port, _ := net.SplitHostPort(peer.Client)
+		number, _ := strconv.Atoi(port)
+		shown := master{peer, redisID(m, node.ID), node.ID == view.Self, host, number, ranges[node.ID]}
+		if peer.Down {
+			down = append(down, shown)
+		} else {
+			up = append(up, shown)
+		}
+	}
+	return append(up, down...) // redis-py does not start unless it can reach the first
+}
+
+// redisID is 40 hex digits, as in Redis.
+func redisID(m *placement.Map, id placement.NodeID) string {
+	cluster := sha256.Sum256([]byte(m.Cluster))
+	return fmt.Sprintf("%08x%x", id, cluster[:16])
+}
+
+func cluster(c *conn, args [][]byte, b []byte) []byte {
+	var w word
+	sub := string(w.of(args[1]))
+	if sub == "keyslot" && len(args) == 3 {
+		return resp.AppendInt(b, int64(placement.Slot(args[2])))
+	}
+	member := c.loop.server.member.Load()
+	if member == nil {
+		if sub == "info" {
+			return c.version.AppendText(b, "cluster_state:fail\r\ncluster_slots_assigned:0\r\ncluster_known_nodes:1\r\ncluster_size:0\r\n")
+		}
+		return resp.AppendError(b, errNoCluster)
+	}
+	switch view := member.view(); sub {
+	case "myid":
+		return resp.AppendBulk(b, redisID(view.Map, view.Self))
+	case "slots":
+		return appendSlots(b, view)
+	case "shards":
+		return appendShards(b, c.version, view)
+	case "nodes":
+		return c.version.AppendText(b, clusterNodes(view))
+	case "info":
+		return c.version.AppendText(b, clusterInfo(view))
+	}
+	return appendUnknownSubcommand(b, args, "INFO, KEYSLOT, MYID, NODES, SHARDS and SLOTS")
+}
+
+func appendSlots(b []byte, view *placement.View) []byte {
+	b = resp.AppendArray(b, view.Map.DataGroups())
+	for _, m := range mastersOf(view) {
+		for _, r := range m.ranges {
+			b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), int64(r[0])), int64(r[1]))
+			b = resp.AppendBulk(resp.AppendInt(resp.AppendBulk(resp.AppendArray(b, 3), m.host), int64(m.port)), m.id)
+		}
+	}
+	return b
+}
+
+func appendShards(b []byte, version resp.Version, view *placement.View) []byte {
+	var shards []byte
+	count := 0
+	for _, m := range mastersOf(view) {
+		if len(m.ranges) == 0 {
+			continue
+		}
+		slots := resp.AppendArray(nil, 2*len(m.ranges))
+		for _, r := range m.ranges {
+			slots = resp.AppendInt(resp.AppendInt(slots, int64(r[0])), int64(r[1]))
+		}
+		// Always online: clients drop the slots of a master that is not, and then have nobody to ask.
+		nodes := appendFields(resp.AppendArray(nil, 1), version, "id", m.id, "port", m.port, "ip", m.host, "endpoint", m.host,
+			"role", "master", "replication-offset", 0, "health", "online")
+		shards = appendFields(shards, version, "slots", encoded(slots), "nodes", encoded(nodes))
+		count++
+	}
+	return append(resp.AppendArray(b, count), shards...)
+}
+
+func clusterNodes(view *placement.View) string {
+	var text strings.Builder
+	for _, m := range mastersOf(view) {
+		flags, link := "master", "connected"
+		if m.self {
+			flags = "myself,master"
+		} else if m.Down {
+			flags, link = "master,fail?", "disconnected"
+		}
+		_, peerPort, _ := net.SplitHostPort(m.Peer)
+		fmt.Fprintf(&text, "%s %s:%d@%s %s - 0 0 %d %s", m.id, m.host, m.port, peerPort, flags, view.Map.Version, link)
+		for _, r := range m.ranges {
+			fmt.Fprintf(&text, " %d-%d", r[0], r[1])
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}
+
+// clusterInfo always says ok: ioredis sends nothing at all to a cluster that
+// says otherwise, and one group's trouble is not the others'.
+func clusterInfo(view *placement.View) string {
+	masters := mastersOf(view)
+	size, doubtful := 0, 0
+	for _, m := range masters {
+		size += min(len(m.ranges), 1)
+		for _, r := range m.ranges {
+			if m.Down {
+				doubtful += int(r[1]-r[0]) + 1
+			}
+		}
+	}
+	return fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:%d\r\n"+
+		"cluster_slots_fail:0\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\ncluster_current_epoch:%d\r\n",
+		placement.Slots, placement.Slots-doubtful, doubtful, len(masters), size, view.Map.Version)
+}

@@ -1,0 +1,105 @@
+package front
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+const (
+	connectionsDefault = 1 << 16
+	// Clients must never take the descriptors that the log, the peers and the lobby need.
+	filesReserved = 2048
+	// A client must have logged in within so many bytes of commands.
+	strangerBytesMax = 4 << 10
+)
+
+func connectionsMax(wanted int) int {
+	files := lobby.FilesMax()
+	return min(cmp.Or(wanted, connectionsDefault), files-min(files/2, filesReserved))
+}
+
+// greet takes a new client as far as a loop, which it reaches only once it has logged in.
+func (s *Server) greet(guest *lobby.Guest) {
+	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, session: s.sessions.Add(1)}
+	var err error
+	if c.stream, err = s.config.TLS.Secure(c.socket); err != nil {
+		s.dropped.Add(1)
+		return
+	}
+	var replies []byte
+	if s.config.Users == nil {
+		c.role = security.Admin
+	} else if replies = c.awaitLogin(); c.role == security.Nobody {
+		s.dropped.Add(1)
+		guest.SetDeadline(time.Now().Add(s.config.tick))
+		c.stream.Write(replies)
+		if secure, ok := c.stream.(security.Conn); ok {
+			secure.CloseWrite()
+		}
+		guest.CloseWrite()
+		io.Copy(io.Discard, guest) // closing while input still arrives would reset the replies away
+		return
+	}
+
+	guest.Admit()
+	if s.connections.Add(1) > int64(s.config.ConnectionsMax) {
+		s.dropped.Add(1)
+		guest.SetDeadline(time.Now().Add(s.config.tick))
+		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
+		guest.Close()
+	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.pickLoop().adopt(c) {
+		return
+	}
+	s.connections.Add(-1)
+	c.socket.Release()
+}
+
+// awaitLogin answers a stranger until it has logged in or has had its chance. It returns
+// the replies that it has yet to send, and leaves the input that follows a login in c.in.
+func (c *conn) awaitLogin() (replies []byte) {
+	room := make([]byte, strangerBytesMax)
+	for read, taken := 0, 0; c.role == security.Nobody; {
+		args, n, err := resp.ParseCommand(room[taken:read], nil)
+		if err != nil {
+			return resp.AppendError(replies, "ERR "+err.Error())
+		}
+		if taken += n; n == 0 {
+			if read == len(room) || c.send(replies) != nil {
+				return resp.AppendError(replies, errNoAuth)
+			}
+			replies = nil
+			if n, err = c.stream.Read(room[read:]); n == 0 && err != nil {
+				return resp.AppendError(nil, errNoAuth)
+			}
+			read += n
+		} else if len(args) > 0 {
+			var w word
+			switch cmd := commands[string(w.of(args[0]))]; {
+			case cmd == nil || cmd.role > security.Nobody:
+				replies = resp.AppendError(replies, errNoAuth)
+			case cmd.name == "quit":
+				return append(replies, ok...)
+			default:
+				replies = cmd.local(c, args, replies)
+			}
+		}
+		if c.role != security.Nobody {
+			c.in = slices.Clone(room[taken:read])
+		}
+	}
+	return replies
+}
+
+func (c *conn) send(replies []byte) (err error) {
+	if len(replies) > 0 {
+		_, err = c.stream.Write(replies)
+	}
+	return err
+}

@@ -1,0 +1,58 @@
+package front
+
+// patternBytesMax bounds a match, whose cost is at worst the pattern's length times the key's.
+const patternBytesMax = 256
+
+// matches reports whether key fits a Redis pattern, of *, ?, [a-c], [^x] and
+// backslash escapes. It works on bytes, and gives / no meaning, unlike path.Match.
+func matches(pattern, key []byte) bool {
+	var afterStar, retry []byte // where to go on, should the last star have to take another byte
+	starred := false
+	for len(key) > 0 {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			pattern = pattern[1:]
+			afterStar, retry, starred = pattern, key, true
+		} else if rest, ok := matchByte(pattern, key[0]); ok {
+			pattern, key = rest, key[1:]
+		} else if starred {
+			retry = retry[1:]
+			pattern, key = afterStar, retry
+		} else {
+			return false
+		}
+	}
+	for len(pattern) > 0 && pattern[0] == '*' {
+		pattern = pattern[1:]
+	}
+	return len(pattern) == 0
+}
+
+// matchByte tries the pattern's first element.
+func matchByte(p []byte, c byte) (rest []byte, ok bool) {
+	switch {
+	case len(p) == 0:
+		return nil, false
+	case p[0] == '?':
+		return p[1:], true
+	case p[0] == '\\' && len(p) > 1:
+		return p[2:], p[1] == c
+	case p[0] != '[':
+		return p[1:], p[0] == c
+	}
+	p = p[1:]
+	negated := len(p) > 0 && p[0] == '^'
+	if negated {
+		p = p[1:]
+	}
+	for len(p) > 0 && p[0] != ']' {
+		switch {
+		case p[0] == '\\' && len(p) > 1:
+			ok, p = ok || p[1] == c, p[2:]
+		case len(p) > 2 && p[1] == '-':
+			ok, p = ok || min(p[0], p[2]) <= c && c <= max(p[0], p[2]), p[3:]
+		default:
+			ok, p = ok || p[0] == c, p[1:]
+		}
+	}
+	return p[min(len(p), 1):], ok != negated
+}

@@ -1,0 +1,241 @@
+package front
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A rig is a server on node 1 of 3, in front of real state machines with no Raft.
+type rig struct {
+	*Server
+	t    testing.TB
+	addr string
+	view *placement.View
+	stop func() // returns once Serve has
+
+	mu        sync.Mutex
+	states    map[placement.GroupID]*kv.State
+	intercept func(*group.Request) bool // true if it will answer the request itself
+	submits   int
+	turns     atomic.Uint64
+	stuck     atomic.Bool // in a turn
+}
+
+const groups = 6
+
+func newRig(t testing.TB, config Config) *rig {
+	r := newLoneRig(t, config)
+	r.Attach(r, func() *placement.View { return r.view })
+	return r
+}
+
+// newLoneRig has no cluster yet.
+func newLoneRig(t testing.TB, config Config) *rig {
+	m := &placement.Map{Cluster: "test", Version: 1, Groups: make([]placement.Group, groups+1)}
+	for id := range placement.NodeID(3) {
+		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Addrs: placement.Addrs{
+			Client: fmt.Sprintf("10.0.0.%d:7001", id+1), Peer: fmt.Sprintf("10.0.0.%d:9001", id+1)}})
+	}
+	r := &rig{t: t, states: map[placement.GroupID]*kv.State{}}
+	for g := range m.Groups {
+		m.Groups[g] = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: placement.NodeID(1 + g%2)}
+		state, now := kv.New(), time.Now().UnixMilli()
+		state.Advance(kv.Stamp{Log: time.Second, Wall: now, Agreed: now})
+		r.states[placement.GroupID(g)] = state
+	}
+	r.view = placement.NewView(m, 1)
+
+	config.Log = slog.New(slog.DiscardHandler)
+	r.Server = New(config)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	r.addr = listener.Addr().String()
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan error, 1)
+	go func() { served <- r.Serve(ctx, listener) }()
+	r.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() {
+		r.stop()
+		for _, l := range r.loops {
+			if l.calls != 0 || l.heldBytes != 0 || len(l.pacer.claims) != 0 {
+				t.Errorf("a loop still counts %d calls, %d bytes and %d claims", l.calls, l.heldBytes, len(l.pacer.claims))
+			}
+		}
+		if r.replyBytes.Load() != 0 || r.busy.Load() != 0 {
+			t.Errorf("the server still counts %d bytes of replies, and %d busy connections", r.replyBytes.Load(), r.busy.Load())
+		}
+	})
+	return r
+}
+
+func (r *rig) Submit(requests ...*group.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.submits++
+	for _, req := range requests {
+		if r.intercept == nil || !r.intercept(req) {
+			r.execute(req)
+		}
+	}
+}
+
+func (r *rig) Turns() uint64 {
+	if r.stuck.Load() {
+		return r.turns.Load()
+	}
+	return r.turns.Add(1)
+}
+
+func (r *rig) execute(req *group.Request) {
+	if state := r.states[req.Group]; req.Op.Writes() {
+		state.Apply(req.Op, &req.Reply)
+	} else {
+		state.Read(req.Op, state.Now(), &req.Reply)
+	}
+	req.Answer(group.Done, 0)
+}
+
+func (r *rig) setIntercept(f func(*group.Request) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.intercept = f
+}
+
+// stall holds the key's group, as an election does. It counts the requests for all groups.
+func (r *rig) stall(key string) (seen func() int, release func()) {
+	var held []*group.Request
+	count := 0
+	r.setIntercept(func(req *group.Request) bool {
+		count++
+		if req.Group != r.view.Map.GroupOf(placement.Slot([]byte(key))) {
+			return false
+		}
+		held = append(held, req)
+		return true
+	})
+	seen = func() int {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return count
+	}
+	return seen, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.intercept = nil
+		for _, req := range held {
+			r.execute(req)
+		}
+	}
+}
+
+// A user is a test's end of a connection.
+type user struct {
+	*resp.Conn
+	t testing.TB
+}
+
+func (r *rig) dial() user { return r.dialWith(resp.Dialer{}) }
+
+func (r *rig) dialWith(d resp.Dialer) user {
+	r.t.Helper()
+	c, err := d.Dial(r.t.Context(), r.addr)
+	must(r.t, err)
+	c.SetDeadline(time.Now().Add(time.Minute))
+	r.t.Cleanup(func() { c.Close() })
+	return user{c, r.t}
+}
+
+func (u user) send(raw string) {
+	u.t.Helper()
+	_, err := io.WriteString(u, raw)
+	must(u.t, err)
+}
+
+// reply returns the next reply as show has it, or "EOF".
+func (u user) reply() string {
+	v, err := u.Replies.Read()
+	if err != nil {
+		return err.Error()
+	}
+	return show(v)
+}
+
+// expect reads replies. One that is wanted with a trailing … need only start so.
+func (u user) expect(wants ...string) {
+	u.t.Helper()
+	for _, want := range wants {
+		got := u.reply()
+		if prefix, open := strings.CutSuffix(want, "…"); got != want && !(open && strings.HasPrefix(got, prefix)) {
+			u.t.Fatalf("got %.200s, want %.200s", got, want)
+		}
+	}
+}
+
+// play runs lines of the form "command -> reply".
+func (u user) play(script string) {
+	u.t.Helper()
+	for line := range strings.Lines(script) {
+		if command, want, found := strings.Cut(strings.TrimSpace(line), " -> "); found {
+			u.t.Log(command)
+			u.send(command + "\r\n")
+			u.expect(want)
+		}
+	}
+}
+
+func show(v resp.Value) string {
+	switch v.Kind {
+	case resp.Null:
+		return "nil"
+	case resp.Int:
+		return fmt.Sprint(v.Int)
+	case resp.Bulk:
+		return `"` + v.Text + `"`
+	case resp.Status, resp.Error:
+		return v.Text
+	}
+	var items []string
+	for _, item := range v.Items {
+		items = append(items, show(item))
+	}
+	if v.Kind == resp.Map {
+		return "{" + strings.Join(items, " ") + "}"
+	}
+	return "[" + strings.Join(items, " ") + "]"
+}
+
+func encode(args ...string) string { return string(resp.AppendCommand(nil, args...)) }
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func await(t testing.TB, what string, happened func() bool) {
+	t.Helper()
+	for start := time.Now(); !happened(); time.Sleep(2 * time.Millisecond) {
+		if time.Since(start) > 30*time.Second {
+			t.Fatal("waited in vain until " + what)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+func TestRoles(t *testing.T) {
+	var users security.Users
+	passwords := strings.NewReplacer("$R", users.Add("r", security.ReadOnly), "$W", users.Add("default", security.ReadWrite),
+		"$A", users.Add("a", security.Admin))
+	r := newRig(t, Config{
+		Users: func() *security.Users { return &users },
+		Admin: map[string]AdminFunc{"x": func(context.Context, []byte) (any, error) { return 1, nil }},
+	})
+	u := r.dial()
+	for name := range commands {
+		if name != "auth" && name != "quit" {
+			u.play(name + " -> NOAUTH…")
+		}
+	}
+	u.play(passwords.Replace(`
+		AUTH a $R -> WRONGPASS…
+		HELLO 3 AUTH nobody "" -> WRONGPASS…
+		GET k -> NOAUTH…
+		HELLO 3 AUTH r $R -> {…
+		GET k -> nil`))
+	for name, cmd := range commands {
+		if cmd.translate != nil && !strings.Contains("get mget exists type ttl pttl strlen", name) {
+			u.play(name + " k -> NOPERM…")
+		}
+	}
+	u.play(passwords.Replace(`
+		AUTH $W -> OK
+		SET k v -> OK
+		TAPPET x -> NOPERM…
+		AUTH a $A -> OK
+		TAPPET x -> "1"`))
+}
+
+func TestStrangersGetLittleTimeAndMemory(t *testing.T) {
+	var users, none security.Users
+	password := users.Add("ann", security.ReadOnly)
+	var current atomic.Pointer[security.Users]
+	current.Store(&users)
+	r := newRig(t, Config{Users: current.Load, tick: 3 * shortTick})
+	ann, silent, chatty, large := r.dialWith(resp.Dialer{Username: "ann", Password: password}), r.dial(), r.dial(), r.dial()
+
+	large.send("*2\r\n$4\r\nAUTH\r\n$100000\r\n" + bigValue[:strangerBytesMax])
+	large.expect("NOAUTH…", "EOF")
+	for start := time.Now(); ; time.Sleep(shortTick) {
+		if chatty.send("AUTH guess\r\n"); chatty.reply() == errNoAuth {
+			break
+		}
+		if time.Since(start) > 20*time.Second {
+			t.Fatal("guessing keeps a connection open")
+		}
+	}
+	silent.expect("NOAUTH…", "EOF")
+
+	ann.play("PING -> PONG")
+	current.Store(&none)
+	ann.expect("NOAUTH…", "EOF")
+}
+
+func TestOnlyWhatFollowsALoginReachesALoop(t *testing.T) {
+	var users security.Users
+	password := users.Add("default", security.ReadWrite)
+	r := newRig(t, Config{Users: func() *security.Users { return &users }})
+	blank, leaving, u := r.dial(), r.dial(), r.dial()
+	blank.send(strings.Repeat("\n", strangerBytesMax) + "AUTH " + password + "\r\n")
+	blank.expect("NOAUTH…", "EOF")
+	leaving.send("AUTH\r\nQUIT\r\nAUTH " + password + "\r\n")
+	leaving.expect("ERR wrong number…", "OK", "EOF")
+	u.send("\r\nSET k early\r\nHELLO 3 AUTH default " + password + " SETNAME ann\r\nGET k\r\n" + encode("SET", "k", bigValue) + "CLIENT GETNAME\r\n")
+	u.expect("NOAUTH…", "{…", "nil", "OK", `"ann"`)
+	if s := r.Stats(); s.Commands != 3 || s.Connections != 1 {
+		t.Errorf("the loops saw %d commands, and have %d connections", s.Commands, s.Connections)
+	}
+}
+
+// This checks the lobby's estimate of what a guest holds.
+func TestStrangersHoldBoundedMemory(t *testing.T) {
+	hello := func(protocols int) []byte {
+		near, far := net.Pipe()
+		defer far.Close()
+		go tls.Client(near, &tls.Config{InsecureSkipVerify: true, NextProtos: slices.Repeat([]string{"x"}, protocols)}).Handshake()
+		record := make([]byte, 1<<16)
+		n, _ := far.Read(record)
+		return record[:n]
+	}
+	node, login := newCredentials(t)
+	for name, tc := range map[string]struct {
+		sent        []byte
+		connections int
+	}{
+		"a record that is only announced": {[]byte{22, 3, 1, 0x40, 0}, 4000},
+		"a whole hello":                   {hello(0), 2500},
+		"a hello of many small parts":     {hello(7000), 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if lobby.FilesMax() < 3*tc.connections {
+				t.Skip("the limit on open files is too low")
+			}
+			r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users, tick: time.Hour})
+			before := heapBytes(t)
+			for range tc.connections {
+				stranger, err := net.Dial("tcp", r.addr)
+				must(t, err)
+				defer stranger.Close()
+				stranger.Write(tc.sent)
+			}
+			await(t, "a user gets in behind them", func() bool {
+				conn, err := login.Dial(t.Context(), r.addr)
+				return err == nil && conn.Close() == nil
+			})
+			held := heapBytes(t) - before
+			if t.Logf("they hold %d MiB", held>>20); held > 100<<20 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func newCredentials(t *testing.T) (*security.Node, resp.Dialer) {
+	set := security.Set(filepath.Join(t.TempDir(), "credentials"))
+	must(t, set.Create())
+	node, err := security.OpenNode(set.NodeDir())
+	must(t, err)
+	login, err := security.OpenClient(set.LoginDir("app"))
+	must(t, err)
+	return node, resp.Dialer(login)
+}
+
+func TestTLS(t *testing.T) {
+	node, login := newCredentials(t)
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users, ConnectionsMax: 20})
+
+	r.dial().play("GET seat -> ERR this port requires TLS")
+	for range 100 { // handshakes that never finish
+		stalled, err := net.Dial("tcp", r.addr)
+		must(t, err)
+		defer stalled.Close()
+		stalled.Write([]byte{22, 3, 1, 1, 0})
+	}
+
+	// Records then straddle reads, and replies outrun the socket.
+	u := r.dialWith(login)
+	const depth = 20_000
+	go io.WriteString(u, encode("SET", "big", bigValue)+strings.Repeat("GET big\r\n", 20)+strings.Repeat("INCR n\r\n", depth)+"QUIT\r\n")
+	u.expect("OK")
+	for range 20 {
+		u.expect(`"` + bigValue + `"`)
+	}
+	for i := range depth {
+		u.expect(fmt.Sprint(i + 1))
+	}
+	u.expect("OK", "EOF")
+}

@@ -1,0 +1,159 @@
+package front
+
+import (
+	"bytes"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+// redisVersion is what clients are told. From 8 on, rueidis would ask for
+// CLUSTER SHARDS and others would expect commands that we lack.
+const redisVersion = "7.2.0"
+
+const clientNameBytesMax = 256
+
+// errNoPassword has Redis's words, by which ioredis knows to carry on.
+const errNoPassword resp.ServerError = "ERR AUTH <password> called without any password configured for the default user. " +
+	"Are you sure your configuration is correct?"
+
+func hello(c *conn, args [][]byte, b []byte) []byte {
+	version := c.version
+	if args = args[1:]; len(args) > 0 {
+		n, _ := resp.ParseInt(args[0])
+		if n != 2 && n != 3 {
+			return resp.AppendError(b, "NOPROTO unsupported protocol version")
+		}
+		version, args = resp.Version(n), args[1:]
+	}
+	for len(args) > 0 {
+		var w word
+		var err error
+		switch option := w.of(args[0]); {
+		case string(option) == "auth" && len(args) >= 3:
+			err, args = c.logIn(args[1], args[2]), args[3:]
+		case string(option) == "setname" && len(args) >= 2:
+			err, args = c.setName(args[1]), args[2:]
+		default:
+			err = errSyntax
+		}
+		if err != nil {
+			return resp.AppendError(b, err.Error())
+		}
+	}
+	if c.role == security.Nobody {
+		return resp.AppendError(b, errNoAuth)
+	}
+	c.version = version
+	return appendFields(b, version, "server", "redis", "version", redisVersion, "proto", int(version), "id", int(c.session),
+		"mode", "cluster", "role", "master", "modules", encoded(resp.AppendArray(nil, 0)))
+}
+
+func auth(c *conn, args [][]byte, b []byte) []byte {
+	var err error = errSyntax
+	switch {
+	case len(args) == 1:
+		err = errArity("auth")
+	case len(args) == 2 && c.server.config.Users == nil:
+		err = errNoPassword
+	case len(args) == 2:
+		err = c.logIn(nil, args[1])
+	case len(args) == 3:
+		err = c.logIn(args[1], args[2])
+	}
+	return appendResult(b, err)
+}
+
+func (c *conn) logIn(name, password []byte) error {
+	server := c.server
+	login, role := security.NewLogin(string(name), string(password)), security.Nobody
+	if server.config.Users != nil {
+		role = server.config.Users().RoleOf(login)
+	} else if string(name) == "default" {
+		role = security.Admin // Redis without users has this one, who takes any password
+	}
+	if role == security.Nobody {
+		server.loginsFailed.Add(1)
+		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
+	}
+	c.login, c.role = login, role
+	return nil
+}
+
+func (c *conn) setName(name []byte) error {
+	if len(name) > clientNameBytesMax || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
+		return resp.ServerError("ERR a client's name may be at most 256 printable characters, with no spaces")
+	}
+	c.name = string(name)
+	return nil
+}
+
+func client(c *conn, args [][]byte, b []byte) []byte {
+	var w word
+	switch sub := string(w.of(args[1])); {
+	case sub == "setinfo" && len(args) == 4:
+		return append(b, ok...)
+	case sub == "setname" && len(args) == 3:
+		return appendResult(b, c.setName(args[2]))
+	case sub == "getname" && c.name == "":
+		return c.version.AppendNull(b)
+	case sub == "getname":
+		return resp.AppendBulk(b, c.name)
+	case sub == "id":
+		return resp.AppendInt(b, int64(c.session))
+	case sub == "tracking":
+		return resp.AppendError(b, "ERR CLIENT TRACKING is not supported, because a cached read is a stale read; "+
+			"turn client-side caching off (in rueidis, DisableCache)")
+	}
+	return appendUnknownSubcommand(b, args, "GETNAME, ID, SETINFO and SETNAME")
+}
+
+func ping(_ *conn, args [][]byte, b []byte) []byte {
+	switch len(args) {
+	case 1:
+		return resp.AppendStatus(b, "PONG")
+	case 2:
+		return resp.AppendBulk(b, args[1])
+	}
+	return appendResult(b, errArity("ping"))
+}
+
+func selectDB(_ *conn, args [][]byte, b []byte) []byte {
+	if string(args[1]) != "0" {
+		return resp.AppendError(b, "ERR SELECT is not allowed in cluster mode")
+	}
+	return append(b, ok...)
+}
+
+func agree(_ *conn, _ [][]byte, b []byte) []byte { return append(b, ok...) }
+
+func quit(c *conn, _ [][]byte, b []byte) []byte {
+	c.finish()
+	return append(b, ok...)
+}
+
+func appendResult(b []byte, err error) []byte {
+	if err != nil {
+		return resp.AppendError(b, err.Error())
+	}
+	return append(b, ok...)
+}
+
+// encoded is RESP already.
+type encoded []byte
+
+// appendFields appends a map of strings, ints and encoded values.
+func appendFields(b []byte, version resp.Version, namesAndValues ...any) []byte {
+	b = version.AppendMap(b, len(namesAndValues)/2)
+	for _, item := range namesAndValues {
+		switch item := item.(type) {
+		case string:
+			b = resp.AppendBulk(b, item)
+		case int:
+			b = resp.AppendInt(b, int64(item))
+		case encoded:
+			b = append(b, item...)
+		}
+	}
+	return b
+}

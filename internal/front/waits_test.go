@@ -1,0 +1,21 @@
+package front
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// BenchmarkWaits is all that the histogram adds to a request that shares its turn with no other.
+func BenchmarkWaits(b *testing.B) {
+	l, k := &loop{server: &Server{started: time.Now()}}, &call{}
+	k.Op = (&kv.Command{Verb: kv.Count}).Append(nil)
+	for b.Loop() {
+		l.readClock()
+		k.taken = l.now - 2*time.Millisecond
+		l.readClock()
+		l.observe(k)
+		l.publishWaits()
+	}
+}

@@ -1,0 +1,235 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+// plantKeys writes a key to each of some slots, and returns a test that all are still there.
+func plantKeys(t *testing.T, c *lab.Cluster) (intact func()) {
+	each := func(do func(store *client.Client, key string) client.Result) {
+		t.Helper()
+		store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
+		noError(t, err)
+		defer store.Close()
+		for i := range 100 {
+			key := "planted:" + strconv.Itoa(i)
+			if r := do(store, key); r.Outcome != client.Done || len(r.Saw) > 0 && r.Saw[0].Data != key {
+				t.Fatalf("%s: %+v", key, r)
+			}
+		}
+	}
+	each(func(store *client.Client, key string) client.Result {
+		return store.Do(t.Context(), client.Command{Kind: client.Set, Keys: []string{key}, Values: []string{key}})
+	})
+	return func() {
+		t.Helper()
+		each(func(store *client.Client, key string) client.Result {
+			return store.Do(t.Context(), client.Command{Kind: client.Get, Keys: []string{key}})
+		})
+	}
+}
+
+func TestSmallClustersKeepTheirData(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		c := startCluster(t, lab.Config{Nodes: nodes, Groups: 4})
+		intact := plantKeys(t, c)
+		c.Each(func(n *lab.Node) { _ = n.Reboot() })
+		for _, n := range c.Nodes {
+			noError(t, n.Start())
+		}
+		noError(t, c.WaitServing(t.Context()))
+		intact()
+	}
+}
+
+func TestClusterIsFoundedOnce(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6, Prepare: func(n *lab.Node) { setFlag(n, "--join", "") }})
+	plantKeys(t, c)
+	initAll := append([]string{"init"}, c.Addrs()...)
+	refuses(t, c, "already belongs", initAll...)
+
+	// Three wiped nodes are a majority, and empty. They must not start the groups afresh.
+	c.Each((*lab.Node).Kill)
+	for _, n := range c.Nodes[:3] {
+		noError(t, n.Wipe())
+	}
+	for _, n := range c.Nodes {
+		noError(t, n.Start())
+	}
+	refuses(t, c, "already belongs", initAll...)
+	awaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return !n.Up })
+	})
+	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs(), Timeout: 3 * time.Second})
+	noError(t, err)
+	defer store.Close()
+	if _, found, err := store.Get(t.Context(), "planted:1"); err == nil && !found {
+		t.Fatal("the wiped nodes answered that an acknowledged key is absent")
+	}
+}
+
+func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6, Prepare: func(n *lab.Node) { setFlag(n, "--join", "") }})
+	intact := plantKeys(t, c)
+	wiped, damaged := c.Nodes[0], c.Nodes[1]
+	noError(t, wiped.Wipe())
+	damaged.Kill()
+	noError(t, os.WriteFile(filepath.Join(damaged.Dir, "member"), []byte("not what was written"), 0o600))
+	noError(t, wiped.Start())
+	noError(t, damaged.Start())
+	noError(t, c.WaitServing(t.Context()))
+
+	c.Nodes[2].Kill() // so that both are needed for a majority
+	c.Nodes[3].Kill()
+	intact()
+}
+
+func TestNodeOfAnotherClusterIsTurnedAway(t *testing.T) {
+	ours, theirs := startCluster(t, lab.Config{Nodes: 3, Groups: 2}), startCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	intact := plantKeys(t, ours)
+	// The stranger has the name, the number and now the address of one of ours.
+	absent, stranger := ours.Nodes[2], theirs.Nodes[2]
+	absent.Kill()
+	theirs.Each((*lab.Node).Kill)
+	setFlag(stranger, "--peer", absent.Peer)
+	setFlag(stranger, "--join", ours.Nodes[0].Peer)
+	noError(t, stranger.Start())
+	noError(t, stranger.Await(t.Context(), func(context.Context) error {
+		if !strings.Contains(stranger.LogTail(100), "another cluster") {
+			return fmt.Errorf("its log does not mention the other cluster")
+		}
+		return nil
+	}))
+	awaitStatus(t, ours.Nodes[0], func(s *admin.Status) bool { return len(s.Nodes) == 3 && !s.Nodes[2].Up })
+	awaitStatus(t, stranger, func(s *admin.Status) bool { return !s.Nodes[0].Up && s.Groups[1].Leader == 0 })
+	stranger.Kill()
+	intact()
+}
+
+func TestServeRefusesWhatWouldHarmANode(t *testing.T) {
+	c := startCluster(t, lab.Config{Nodes: 1, Groups: 2})
+	intact, n := plantKeys(t, c), c.Nodes[0]
+	const free = "127.0.0.1:0"
+	refuses(t, c, "another process is using", "serve", "--dir", n.Dir, "--listen", free, "--peer", free, "--http", free)
+	refuses(t, c, "give --peer a free", "serve", "--dir", t.TempDir(), "--listen", free, "--peer", n.Peer, "--http", free)
+	refuses(t, c, "does not answer as a node's client port", "status", n.Peer)
+	refuses(t, c, "last node", "node", "remove", n.Addr, n.Name)
+
+	twin, err := c.Add(t.Context())
+	noError(t, err)
+	noError(t, twin.Wipe())
+	setFlag(twin, "--name", n.Name)
+	noError(t, twin.Start())
+	noError(t, twin.Await(t.Context(), func(context.Context) error {
+		if !strings.Contains(twin.LogTail(100), "is running at") {
+			return fmt.Errorf("its log does not say that the name is taken")
+		}
+		return nil
+	}))
+	twin.Kill()
+
+	n.Stop()
+	refuses(t, c, "belongs to the node", "serve", "--dir", n.Dir, "--name", "other", "--listen", free, "--peer", free, "--http", free)
+	noError(t, n.Start())
+	noError(t, c.WaitServing(t.Context()))
+	intact()
+}
+
+func TestEveryAddressChangesAcrossARestart(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact := plantKeys(t, c)
+	c.Each((*lab.Node).Kill)
+	for _, n := range c.Nodes {
+		var err error
+		n.Addr, err = lab.FreeAddr(0)
+		noError(t, err)
+		n.Peer, err = lab.FreeAddr(0)
+		noError(t, err)
+		setFlag(n, "--listen", n.Addr)
+		setFlag(n, "--peer", n.Peer)
+		setFlag(n, "--join", c.Nodes[0].Peer)
+		setFlag(n, "--advertise", "localhost")
+		noError(t, n.Start())
+	}
+	noError(t, c.WaitServing(t.Context()))
+	intact()
+
+	// Status has its addresses from gossip. They must reach the map too, which is all that a node has at its next start.
+	eventually(t, func() error {
+		saved := savedMap(t, c.Nodes[4])
+		for _, n := range c.Nodes {
+			got := saved.Named(n.Name)
+			if got.Client != onLocalhost(n.Addr) || got.Peer != onLocalhost(n.Peer) {
+				return fmt.Errorf("map %d has %s at %+v", saved.Version, n.Name, got.Addrs)
+			}
+		}
+		return nil
+	})
+	s, err := admin.Admin{}.Status(t.Context(), c.Nodes[4].Addr)
+	noError(t, err)
+	if want := onLocalhost(c.Nodes[1].Addr); s.Nodes[1].Client != want {
+		t.Errorf("n2 is advertised at %s, not %s", s.Nodes[1].Client, want)
+	}
+}
+
+func onLocalhost(addr string) string { return strings.Replace(addr, "127.0.0.1", "localhost", 1) }
+
+// savedMap returns the map in the node's directory.
+func savedMap(t *testing.T, n *lab.Node) *placement.Map {
+	const headerBytes = 7
+	record, err := os.ReadFile(filepath.Join(n.Dir, "member"))
+	noError(t, err)
+	m, err := placement.Decode(record[headerBytes:])
+	noError(t, err)
+	return m
+}
+
+func TestThreeRebootedNodesWaitForAVouch(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact := plantKeys(t, c)
+	c.Each(func(n *lab.Node) { _ = n.Reboot() })
+	back := c.Nodes[:3]
+	for _, n := range back {
+		noError(t, n.Start())
+	}
+	awaitStatus(t, back[0], func(s *admin.Status) bool { return s.Nodes[1].Up && s.Nodes[2].Up })
+	time.Sleep(2 * time.Second) // time for an election, if they would hold one
+	out, err := c.Tappet(t.Context(), "status", back[0].Addr)
+	failWith(t, err, "exit status 1")
+	if !strings.Contains(string(out), "tappet node vouch") || !strings.Contains(string(out), " 0 of 6 groups serve") {
+		t.Fatalf("status says:\n%s", out)
+	}
+	for _, n := range back {
+		_, err := c.Tappet(t.Context(), "node", "vouch", n.Addr)
+		noError(t, err)
+	}
+	intact()
+}
+
+func TestNewMachineTakesOverAName(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact, gone := plantKeys(t, c), c.Nodes[0]
+	noError(t, gone.Wipe())
+	var err error
+	gone.Peer, err = lab.FreeAddr(0)
+	noError(t, err)
+	setFlag(gone, "--peer", gone.Peer)
+	noError(t, gone.Start())
+	noError(t, c.WaitServing(t.Context()))
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	intact()
+}

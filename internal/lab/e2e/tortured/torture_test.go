@@ -1,0 +1,109 @@
+package tortured
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/torture"
+)
+
+// planOf strikes with each of the faults once, under a load that two cores can carry.
+func planOf(t *testing.T, faults ...string) torture.Plan {
+	named, err := torture.Named(faults...)
+	noError(t, err)
+	plan := torture.Plan{Seed: 1, Faults: named, Load: torture.DefaultLoad(), Progress: t.Logf}
+	plan.Cluster.Binary, plan.Load.Seats, plan.Load.Rate = binary, 10_000, 3000
+	return plan
+}
+
+func survive(t *testing.T, plan torture.Plan) {
+	t.Helper()
+	report, err := torture.Run(t.Context(), plan)
+	noError(t, err)
+	if !report.Passed {
+		t.Fatalf("\n%v", report)
+	}
+}
+
+// inBothReadModes runs a case with reads confirmed by a majority, and with leases.
+func inBothReadModes(t *testing.T, plan torture.Plan) {
+	t.Run("confirmed", func(t *testing.T) { survive(t, plan) })
+	plan.Cluster.Flags = []string{"--leases"}
+	t.Run("leased", func(t *testing.T) { survive(t, plan) })
+}
+
+func TestADeposedLeaderPaused3Seconds(t *testing.T) { inBothReadModes(t, planOf(t, "deposed-leader")) }
+
+func Test500MillisecondsOfDrift(t *testing.T) { inBothReadModes(t, planOf(t, "drifting-leader")) }
+
+func Test5PercentTimeoutsWithRetries(t *testing.T) { survive(t, planOf(t, "timeouts")) }
+
+func TestLateDeliveries(t *testing.T) { survive(t, planOf(t, "late-delivery")) }
+
+// The old Confirm kept the hold's value. Owners are patient here, so that only a request that
+// comes late can follow a sale. One strike nearly always shows it, and two leave little to chance.
+// A checker that followed would stop the run before either, and leave the audit nothing to find.
+func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
+	const sound, planted = `soldPrefix = "held:", "sold:"`, `soldPrefix = "sold:", "sold:"`
+	file, err := filepath.Abs("../../../../client/booking/claim.go")
+	noError(t, err)
+	text, err := os.ReadFile(file)
+	noError(t, err)
+	if !strings.Contains(string(text), sound) {
+		t.Fatalf("%s has changed: plant the bug anew", file)
+	}
+	dir := t.TempDir()
+	altered, overlay, tappet := filepath.Join(dir, "claim.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tappet")
+	noError(t, os.WriteFile(altered, []byte(strings.Replace(string(text), sound, planted, 1)), 0o600))
+	noError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, altered), 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", tappet, "../../../../cmd/tappet").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	run := exec.CommandContext(t.Context(), tappet, strings.Fields(
+		"torture --faults late-delivery,late-delivery --duration 0 --overlap=false --impatient=false --seats 500 --rate 3000 --dir run --check-afterwards")...)
+	run.Dir = dir
+	if out, _ := run.CombinedOutput(); !regexp.MustCompile(`BROKEN +No seat is sold twice.*\n.* was sold:`).Match(out) {
+		t.Fatalf("not caught:\n%s", out)
+	}
+}
+
+func Test200ClientsOnOneKey(t *testing.T) {
+	plan := planOf(t, "timeouts", "kill")
+	plan.Cluster.Groups, plan.Load.Seats, plan.Load.Clients, plan.Load.Rate = 10, 1, 200, 5000
+	plan.Load.Hold = 50 * time.Millisecond
+	survive(t, plan)
+}
+
+func TestAMinorityCrash(t *testing.T) { survive(t, planOf(t, "minority-crash")) }
+
+func TestAWholeRestart(t *testing.T) { survive(t, planOf(t, "whole-restart", "power-cut")) }
+
+func TestAHungDiskBesideALaggingNode(t *testing.T) { survive(t, planOf(t, "hung-and-lagging")) }
+
+func TestASplit(t *testing.T) { survive(t, planOf(t, "split")) }
+
+// Here it is a few episodes; CI goes through every fault.
+func TestAShareOfTorture(t *testing.T) {
+	plan := planOf(t)
+	plan.Faults, plan.Overlap, plan.Cluster.Flags = torture.Faults, true, []string{"--log-bytes", "4000000"}
+	if os.Getenv("CI") == "" {
+		plan.Duration = 15 * time.Second
+	}
+	survive(t, plan)
+}
+
+func TestTheDemoEndsWithAVerdictAndAPage(t *testing.T) {
+	demo := exec.CommandContext(t.Context(), binary, "demo")
+	demo.Dir, demo.Env = t.TempDir(), append(os.Environ(), "GOMAXPROCS=2")
+	out, err := demo.CombinedOutput()
+	page, _ := os.ReadFile(filepath.Join(demo.Dir, "tappet-demo.html"))
+	if err != nil || !strings.Contains(string(out), "The history is valid") || !strings.Contains(string(page), "deposed-leader") {
+		t.Fatalf("%v, with a page of %d bytes:\n%s", err, len(page), out)
+	}
+}

@@ -1,0 +1,119 @@
+package fault
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/node"
+)
+
+// Disk returns a file system on which the files under dir are slow, hang, fill
+// up and fail. Their unsynced writes stay in this process, so that killing it
+// loses them, as a power cut would.
+func (in *Injector) Disk(real wal.FS, dir string) wal.FS {
+	return disk{real, in, filepath.Clean(dir) + string(filepath.Separator)}
+}
+
+// Gauge returns a gauge that finds no room while the disk is full.
+func (in *Injector) Gauge(real node.Gauge) node.Gauge {
+	return func(dir string) engine.Space {
+		space := real(dir)
+		if in.current.Load().DiskFull {
+			space.FreeBytes = 0
+		}
+		return space
+	}
+}
+
+type disk struct {
+	wal.FS
+	in  *Injector
+	dir string
+}
+
+func (d disk) Open(name string, create bool) (wal.File, error) {
+	f, err := d.FS.Open(name, create)
+	if err != nil || !strings.HasPrefix(filepath.Clean(name), d.dir) {
+		return f, err
+	}
+	return &file{File: f, in: d.in}, nil
+}
+
+type file struct {
+	wal.File
+	in       *Injector
+	unsynced []write
+}
+
+type write struct {
+	data   []byte
+	offset int64
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	var err error
+	if s := f.in.current.Load(); s.DiskFull {
+		f.in.feel(s, DiskFailed)
+		p, err = p[:len(p)/2], syscall.ENOSPC
+	}
+	f.unsynced = append(f.unsynced, write{slices.Clone(p), offset})
+	return len(p), err
+}
+
+func (f *file) Sync() error {
+	s := f.in.current.Load()
+	for ; s.DiskHung; s = f.in.current.Load() {
+		f.in.feel(s, DiskSlowed)
+		<-s.over
+	}
+	if s.SyncDelay > 0 {
+		f.in.feel(s, DiskSlowed)
+		time.Sleep(s.SyncDelay)
+	}
+	if s.SyncFails {
+		// As on Linux, the data is dropped and a second try would not bring it back.
+		for i, w := range f.unsynced {
+			f.unsynced[i].data = w.data[:len(w.data)/2]
+		}
+		f.in.feel(s, DiskFailed)
+		return errors.Join(syscall.EIO, f.flush())
+	}
+	if err := f.flush(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *file) flush() error {
+	for ; len(f.unsynced) > 0; f.unsynced = f.unsynced[1:] {
+		if _, err := f.File.WriteAt(f.unsynced[0].data, f.unsynced[0].offset); err != nil {
+			return err
+		}
+	}
+	f.unsynced = nil
+	return nil
+}
+
+// A process must see its own writes, so looking at a file or leaving it lets them through.
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.flush(); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f *file) Size() (int64, error) {
+	if err := f.flush(); err != nil {
+		return 0, err
+	}
+	return f.File.Size()
+}
+
+func (f *file) Close() error { return errors.Join(f.flush(), f.File.Close()) }

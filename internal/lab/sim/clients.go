@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Clients reach every machine, whatever has been cut: a deposed leader always has callers.
+type clients struct {
+	calls    int
+	sessions uint64
+	pending  int
+	writes   map[string]*call // by encoding
+	history  []history.Op
+	load
+	clientClocks
+}
+
+func newClients() clients {
+	return clients{writes: map[string]*call{}, load: load{holds: map[string]hold{}, latest: map[string]string{}}}
+}
+
+// A call is one operation, with all its attempts.
+type call struct {
+	history.Op
+	group    int
+	encoded  kv.Op
+	token    bool
+	made     time.Duration // by its token
+	patience time.Duration // for each attempt
+	// retry says where to send the next attempt, or nil to give up.
+	retry func(last *attempt) *machine
+	ended func()
+
+	attempts, refusals, committed int
+	doubtful                      bool          // some attempt may have been applied
+	answer                        group.Outcome // to the last attempt; 0 if none came
+}
+
+func (c *call) String() string {
+	return fmt.Sprintf("call %d, %v %v %v", c.Client, c.Kind, c.Keys, c.Values)
+}
+
+type attempt struct {
+	group.Request
+	*call
+	to              *machine
+	floor           uint64        // what had been applied anywhere when it arrived
+	submitted       time.Duration // by the node's clock
+	answered, ended bool
+}
+
+var (
+	verbs      = [...]kv.Verb{history.Get: kv.Get, history.Set: kv.Set, history.Del: kv.Delete, history.Incr: kv.Incr, history.Expire: kv.Expire}
+	conditions = [...]kv.Condition{
+		history.IfAbsent: kv.IfAbsent, history.IfPresent: kv.IfPresent, history.IfEquals: kv.IfEqual, history.IfDiffers: kv.IfDiffers,
+	}
+)
+
+// newCall makes a call that is tried once. The history's Client numbers it.
+func (s *simulation) newCall(group int, op history.Op, token bool) *call {
+	s.calls++
+	s.pending++
+	op.Client, op.Call = s.calls, int64(s.now)
+	// Writes ignore the cursor, so it can tell them apart in the log.
+	command := kv.Command{Verb: verbs[op.Kind], If: conditions[op.If], Expect: []byte(op.Expect), N: op.By, Cursor: uint64(s.calls)}
+	for i, key := range op.Keys {
+		if command.Keys = append(command.Keys, []byte(key)); op.Kind == history.Set {
+			command.Values = append(command.Values, []byte(op.Values[i]))
+		}
+	}
+	if op.TTL > 0 {
+		command.Expiry, command.N = kv.After, op.TTL.Milliseconds()
+	}
+	var made time.Duration
+	if token {
+		made = s.tokenTime()
+		binary.BigEndian.PutUint64(command.Token[:], uint64(epoch+made.Milliseconds())<<16)
+		binary.BigEndian.PutUint64(command.Token[8:], uint64(s.calls))
+	}
+	c := &call{Op: op, group: group, encoded: command.Append(nil), token: token, made: made, patience: 10 * sec}
+	if op.Kind != history.Get {
+		s.writes[string(c.encoded)] = c
+	}
+	return c
+}
+
+// try sends calls down one new connection, in order.
+func (s *simulation) try(m *machine, calls ...*call) {
+	s.sessions++
+	delay := s.about(s.hop)
+	if s.lateRequests > 0 && s.chance(s.lateRequests) {
+		delay = s.upTo(2 * sec)
+	}
+	for _, c := range calls {
+		a := &attempt{call: c, to: m}
+		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Op: c.encoded, Caller: a}
+		c.attempts++
+		s.after(c.patience, func() { s.conclude(a, 0) })
+		s.after(delay, a.arrive)
+		if len(calls) > 1 {
+			delay += s.upTo(oneOf(s.dice, 0, s.sync, 50*ms))
+		}
+	}
+}
+
+// echo delivers a copy of a call that has a token, as a network might at any time. Nobody waits for the answer.
+func (s *simulation) echo(c *call, m *machine) *attempt {
+	if c.Outcome == history.Failed {
+		return nil // then no copy was left
+	}
+	a := &attempt{call: c, to: m, ended: true}
+	a.Request = group.Request{Group: placement.GroupID(c.group), Op: c.encoded, Caller: a}
+	c.attempts, c.doubtful = c.attempts+1, true
+	a.arrive()
+	return a
+}
+
+func (a *attempt) arrive() {
+	s, p := a.to.sim, a.to.process
+	if p == nil {
+		a.Answer(group.Unavailable, 0) // the connection is refused
+		return
+	}
+	a.floor = s.ledgers[a.group].top
+	p.input(func() {
+		a.submitted = p.clock.read(s.now).Monotonic
+		p.outstanding = append(p.outstanding, a)
+		p.engine.Submit(&a.Request)
+	})
+}
+
+func (a *attempt) Answered(*group.Request) {
+	s, outcome := a.to.sim, a.Request.Outcome
+	if s.trace != nil {
+		s.note("  %v answers %v: outcome %d", a.to, a.call, outcome)
+	}
+	if a.answered {
+		s.violated("a request was answered twice: %v", a.call)
+	}
+	a.answered = true
+	s.witness([]byte{byte(outcome), byte(a.Reply.Int)})
+	switch outcome {
+	case group.Done:
+		s.auditServed(a)
+		s.auditToken(a)
+	case group.Uncertain:
+		s.marks["write left uncertain"]++
+	default:
+		a.refusals++
+		s.auditRefusals(a.call)
+	}
+	if s.lostReplies == 0 || !s.chance(s.lostReplies) {
+		s.after(s.about(s.hop), func() { s.conclude(a, outcome) })
+	}
+}
+
+// conclude ends an attempt, with its answer or with 0 when patience has run out.
+func (s *simulation) conclude(a *attempt, answer group.Outcome) {
+	if a.ended {
+		return
+	}
+	c := a.call
+	a.ended, c.answer = true, answer
+	if answer == group.Done && a.Reply.Err == kv.OK {
+		s.end(c, c.read(&a.Reply))
+		return
+	}
+	if answer == group.Done && a.Reply.Err != kv.TokenTooOld && a.Reply.Err != kv.TokenTooNew {
+		s.violated("%v got %v", c, a.Reply.Err)
+	}
+	if c.Kind != history.Get && (answer == 0 || answer == group.Uncertain || answer == group.Done && a.Reply.Err == kv.TokenTooOld) {
+		c.doubtful = true
+	}
+	var next *machine
+	if c.retry != nil && (c.token || !c.doubtful) {
+		next = c.retry(a)
+	}
+	switch {
+	case next != nil:
+		if c.doubtful {
+			s.marks["doubtful write sent again"]++
+		}
+		s.after(s.upTo(time.Duration(c.attempts-1)*20*ms), func() { s.try(next, c) })
+	case c.doubtful:
+		s.end(c, history.Unknown)
+	default:
+		s.end(c, history.Failed)
+	}
+}
+
+func (c *call) read(r *kv.Reply) history.Outcome {
+	switch {
+	case c.Kind == history.Get:
+		for i := range r.Len() {
+			value, present := r.Value(i)
+			c.Saw = append(c.Saw, history.Value{Text: string(value), Present: present})
+		}
+	case c.Kind == history.Incr:
+		c.Saw = []history.Value{history.Some(strconv.FormatInt(r.Int, 10))}
+	case c.If != history.Always && r.Int == 0:
+		return history.Refused
+	}
+	return history.OK
+}
+
+func (s *simulation) end(c *call, outcome history.Outcome) {
+	c.Outcome, c.Return = outcome, int64(s.now)
+	s.pending--
+	s.history = append(s.history, c.Op)
+	if c.ended != nil {
+		c.ended()
+	}
+}

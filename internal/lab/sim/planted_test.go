@@ -1,0 +1,340 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A plantedBug is a substitution in the source, made only in a copy. BUG in the
+// new text is true when this bug is switched on, so one build serves for all.
+type plantedBug struct {
+	name           string
+	file, old, new string
+	scenario       string // must fail,
+	complaint      string // and for this reason
+}
+
+const (
+	invalid  = "the history is not valid"
+	stale    = "a stale read"
+	lost     = "a committed entry was lost"
+	noLeader = "serves after 5 s"
+)
+
+var plantedBugs = []plantedBug{
+	{"reads with no confirmation",
+		"core/group/read.go", "if g.replica.Leased() {", "if g.replica.Leased() || BUG {",
+		"DeposedLeaderPausedThreeSeconds/confirmed", stale},
+	{"a lease that looks at no clock",
+		"core/consensus/lease.go", "r.host.Now() < r.lead.leasedUntil", "r.host.Now() < r.lead.leasedUntil || BUG && r.lead.leasedUntil != 0",
+		"DeposedLeaderPausedThreeSeconds/leased", stale},
+	{"a lease with no margin for drift",
+		"core/consensus/lease.go", "time.Duration(start) + LeaseTime", "time.Duration(start) + LeaseTime\nif BUG { l.leasedUntil += DriftMax }",
+		"LeadersClockLoses500ms/leased", stale},
+	{"a promise forgotten at a restart",
+		"core/consensus/replica.go", "\tr.promise()\n", "if !BUG { r.promise() }\n",
+		"RestartedFollowersKeepTheirPromise", stale},
+	{"a promise that stops only pre-votes",
+		"core/consensus/votes.go", "r.promised() && !m.Transfer", "r.promised() && !m.Transfer && !(BUG && m.Kind == Vote)",
+		"VoteArrivesAfterAPromise", stale},
+	{"a lease from followers that promise nothing",
+		"core/consensus/confirm.go", "r.host.Health(f.id.Node()).Leases", "BUG || r.host.Health(f.id.Node()).Leases",
+		"LeaderAloneHasLeasesOn", stale},
+	{"a lease kept through a hand-over",
+		"core/consensus/handover.go", "r.forfeitLease()", "if !BUG { r.forfeitLease() }",
+		"HandOverArrivesLate/leased", stale},
+	{"a read that joins a round already begun",
+		"core/group/read.go", "req.serial = g.replica.NextRound()", "req.serial = g.replica.NextRound()\nif BUG && g.reign.unconfirmed.head != nil { req.serial-- }",
+		"ConfirmationsArriveLate", stale},
+	{"a read before the term's first commit",
+		"core/group/group.go", "\tif g.waiting.head == nil &&", "if BUG && g.reign == nil && g.replica.Leads() && !req.Op.Writes() { g.state.Read(req.Op, 0, &req.Reply); g.answerRead(req) } else if g.waiting.head == nil &&",
+		"ReadBeforeTheTermsFirstCommit", stale},
+	{"a confirmation one term late",
+		"core/consensus/confirm.go", "r.term <= m.Term", "(r.term <= m.Term || BUG && r.term == m.Term+1)",
+		"ConfirmedByThoseWhoLostTheNextLeader", stale},
+	{"a confirmation from an earlier term",
+		"core/consensus/confirm.go", "m.Term != r.lead.term", "m.Term != r.lead.term && !BUG",
+		"ConfirmationsOfAnEarlierReign", stale},
+	{"a suspect that confirms reads",
+		"core/consensus/confirm.go", "r.standing == recovery.Sound", "(BUG || r.standing == recovery.Sound)",
+		"RolledBackNodeConfirmsTheOldLeader", stale},
+
+	{"an acknowledgement before fsync",
+		"core/consensus/driver.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].Kind == AppendReply)",
+		"PowerFailsEverywhereJustAfterAnAcknowledgement", lost},
+	{"no fsync",
+		"disk/wal/wal.go", "l.file.Sync()", "func() error { if BUG { return nil }; return l.file.Sync() }()",
+		"PowerFailsEverywhereJustAfterAnAcknowledgement", "synced data was lost|distrusts a disk that nobody has touched"},
+	{"a shortcut that ignores the previous entry's term",
+		"core/consensus/follow.go", "m.position() != r.log.last()", "m.position() != r.log.last() && !(BUG && m.Index == r.log.last().Index)",
+		"DivergentTailOfTheSameLength", "diverge|" + lost},
+	{"no retry table",
+		"core/kv/write.go", "c.Token == Token{}", "c.Token == Token{} || BUG",
+		"RetryReachesALeaderThatHasOnlyASnapshot", invalid},
+	{"retry records missing from a snapshot",
+		"core/kv/snapshot.go", "writeTable(f.retries)", "if BUG { writeTable(nil) } else { writeTable(f.retries) }",
+		"RetryReachesALeaderThatHasOnlyASnapshot", "states diverge"},
+	{"forgotten tokens that run again when the clocks go back",
+		"core/kv/once.go", "|| s.Spent(made)", "|| !BUG && s.Spent(made)",
+		"RetryOutlivesItsRecordAndTheClocksGoBack", invalid},
+	{"tokens judged by the slowest clock that may be right",
+		"core/group/write.go", "clocks[max(i, 0)]", "clocks[max(i, 0)]; if BUG { reign.agreed = clocks[0] }",
+		"AMinorityOfWrongClocksStopsNoToken", "a timely token was refused"},
+	{"a watermark in place of spans",
+		"core/kv/spans.go", "return spans[i].From <= made", "return BUG || spans[i].From <= made",
+		"TokensRunAgainAsSoonAsALeapIsOver", "a timely token was refused"},
+	{"expiry by the local clock",
+		"core/group/write.go", "return g.host.Now() + g.reign.clockOffset",
+		"if BUG { return time.Duration(g.host.Health(g.host.Self()).Wall) * time.Millisecond }; return g.host.Now() + g.reign.clockOffset",
+		"HoldOutlastsWallClocksAndLeadersAndThenEnds", invalid},
+	{"time that passes only with writes",
+		"core/group/group.go", "g.proposeTime()", "if !BUG { g.proposeTime() }",
+		"HoldEndsOnTimeInAnIdleGroup", "a hold ended late"},
+	{"a write refused though it may be committed",
+		"core/group/wait.go", "g.endWrite(g.proposed.pop(), Uncertain)", "if BUG { g.endWrite(g.proposed.pop(), Busy); continue }\ng.endWrite(g.proposed.pop(), Uncertain)",
+		"WriteIsCommittedAfterItsDeadline", "a refused write was committed"},
+	{"a torn party hold",
+		"core/kv/write.go", "if !s.holds(c, key, expiry) {", "if ok := s.holds(c, key, expiry); ok && BUG && c.Verb == Set { s.set(key, valueOf(c.Values[0]), expiry) } else if !ok {",
+		"PartyGetsAllItsSeatsOrNone", invalid},
+	{"a read that overtakes its pipeline",
+		"core/group/group.go", "write != nil {", "write != nil && !BUG {",
+		"PipelineAcrossAChangeOfLeader", "out of order"},
+
+	{"a vote from a wiped disk",
+		"core/engine/engine.go", "consensus.Empty(placement.GroupID(id), e.Self, e.Random())",
+		"func() *consensus.Stored { if BUG { return consensus.Founding(placement.GroupID(id), e.Self, g) }; return consensus.Empty(placement.GroupID(id), e.Self, e.Random()) }()",
+		"WipedNodeDoesNotVote", lost},
+	{"a vote from a rolled-back disk",
+		"core/consensus/record.go", "} else if !s.alone {", "} else if !s.alone && !BUG {",
+		"ThreeOfFiveCannotRuleOutARollback", lost},
+	{"a witness that vouches for any log",
+		"disk/witness.go", "read.end.has(witnessed)", "(BUG || read.end.has(witnessed))",
+		"WitnessExposesARollback", lost},
+	{"a known rollback taken for a possible one",
+		"disk/witness.go", "\treturn recovery.Amnesiac", "if BUG { return recovery.Suspect }\nreturn recovery.Amnesiac",
+		"TwoExposedRollbacksCountForNothing", lost},
+	{"the witness written before the doubt",
+		"disk/disk.go", "\td.head.doubt = standing", "if BUG { _ = d.witness.write(d.log.Last()) }\nd.head.doubt = standing",
+		"KilledAtEveryStepOfDoubting", lost},
+	{"a damaged frame passed over",
+		"disk/damage.go", "r.replicas.Interrupt(g)", "if !BUG { r.replicas.Interrupt(g) }",
+		"ADamagedFrameCostsOnlyItsOwnGroups/data", "misjudges"},
+	{"a sole voter taken at its word",
+		"core/recovery/tally.go", "if c.SoleFounder(voters) {", "if c.SoleFounder(voters) || BUG && len(voters) == 1 && !c.Joint() {",
+		"SuspectThatLearnsThatItIsAloneStaysOne", lost},
+	{"a quorum that needs its suspect",
+		"core/recovery/tally.go", "int { return (n+1)/2", "int { if BUG { return n/2 + 1 }; return (n+1)/2",
+		"ThreeOfFiveCannotRuleOutARollback", lost},
+	{"a suspect's acknowledgement shown in full",
+		"core/consensus/leader.go", "\tif !sound {", "if !sound && !BUG {",
+		"ForgottenVote/still_a_suspect", "trusted too soon|" + lost},
+	{"a suspect cleared by an old entry",
+		"core/consensus/standing.go", "if r.standing != recovery.Sound && r.config", "if BUG && r.leader != 0 || r.standing != recovery.Sound && r.config",
+		"ForgottenVote/still_a_suspect", "trusted too soon|" + lost},
+	{"a replica that is sound before its disk is",
+		"core/consensus/standing.go", "&& r.settled() {", "&& (BUG || r.settled()) {",
+		"ALeaderIsNotSoundBeforeItsDiskIs/five", "two leaders in a term|" + lost},
+	{"a directory that was left behind is believed",
+		"core/consensus/standing.go", "return mark.Standing ==", "return !BUG && mark.Standing ==",
+		"ANodeGoesBackToTheMachineThatItLeft", lost},
+	{"a confirmation from a directory that was left behind",
+		"core/consensus/confirm.go", "|| r.outdated(", "|| !BUG && r.outdated(",
+		"ADirectoryThatWasLeftBehindConfirmsNothing", stale},
+	{"suspects of different times counted together",
+		"core/recovery/recovery.go", "standing == Suspect &&", "!BUG && standing == Suspect &&",
+		"TwoDeceiversInTurnVoteForOneCandidate", "two leaders in a term"},
+	{"a vote granted again",
+		"core/consensus/votes.go", "m.From == r.vote", "m.From == r.vote && !BUG",
+		"CandidateCrashesBeforeItsTermIsSynced", "two (leaders|votes) in a term"},
+	{"a vote for an earlier incarnation",
+		"core/consensus/votes.go", "m.Addressee == r.incarnation", "(BUG || m.Addressee == r.incarnation)",
+		"RolledBackLeaderDoesNotWinItsTermAgain", "two leaders in a term"},
+	{"a heartbeat believed unchecked",
+		"core/consensus/standing.go", "checked.Commit = 0", "if !BUG { checked.Commit = 0 }",
+		"HeartbeatDoesNotCommitWhatARollbackBroughtBack", lost},
+	{"no snapshot for a follower that has forgotten",
+		"core/consensus/snapshot.go", "if r.applied.Index >= acknowledged", "if !BUG && r.applied.Index >= acknowledged",
+		"FollowerReturnsWithABadDisk/rolled_back", "did not settle"},
+	{"a leader that waits for suspects",
+		"core/consensus/leader.go", "if r.standsInTheWay()", "if !BUG && r.standsInTheWay()",
+		"LeaderMakesWayForAnElectionInWhichSuspectsCount", "did not serve"},
+	{"one voter removed without joint consensus",
+		"core/consensus/members.go", "c.Transition = pb.ConfChangeTransitionJointExplicit.Enum()", "if !BUG || change.Add != 0 { c.Transition = pb.ConfChangeTransitionJointExplicit.Enum() }",
+		"RollbackJustAfterAVoterWasRemoved", lost},
+
+	// These were once real: see docs/bugs.md.
+	{"a promise broken by one's own pre-vote",
+		"core/consensus/votes.go", "!r.withdrawn && !r.promised()", "!r.withdrawn && (BUG && m.From == r.id || !r.promised())",
+		"OwnPreVoteDoesNotBreakAPromise", stale},
+	{"a commit learned only from leaders",
+		"core/consensus/inquiry.go", "made.Index > r.commit &&", "!BUG && made.Index > r.commit &&",
+		"DepartingNodeHasTheLongestLog/three", noLeader},
+	{"a learner that only a leader can tell that it votes",
+		"core/consensus/inquiry.go", "&& r.holds(made) {", "&& r.holds(made) && !(BUG && !r.config.Votes(r.id)) {",
+		"LongestLogIsOnAVoterThatThinksItIsALearner", noLeader},
+	{"a leader's word still doubted after vouching",
+		"core/consensus/standing.go", "&& r.lead != nil {", "&& r.lead != nil && !BUG {",
+		"VouchingHelpsALeaderThatHasYetToCommit", noLeader},
+	{"a leader that stays with no quorum",
+		"core/consensus/leader.go", "!quorum(&answering)", "!BUG && !quorum(&answering)",
+		"SuspectBesideAnAmnesiacAsksToBeVouchedFor", "does not say what would end its wait"},
+	{"a change of members forgotten at a restart",
+		"core/consensus/members.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
+		"RestartJustAfterAChangeKeepsItsNewMembers", noLeader},
+	{"a move reported over before followers know it",
+		"core/consensus/members.go", "r.config.Outgoing,", "func() []membership.ID { if BUG { return nil }; return r.config.Outgoing }(),",
+		"MoveIsOverOnlyOnceFollowersKnowIt", noLeader},
+	{"members changed by an old map",
+		"core/consensus/inquiry.go", "if target.Epoch > r.target.Epoch {", "if BUG { r.target = membership.Target{Epoch: r.wanted.Epoch, Nodes: r.wanted.Members} } else if target.Epoch > r.target.Epoch {",
+		"LeaderWithAnOldMapDoesNotMoveTheGroupBack", "moved back"},
+	{"former members counted as lost peers",
+		"core/engine/peers.go", "e.othersAmong(members))", "e.othersAmong(members))\nif BUG { e.health.SetPeers(neighbours, neighbours) }",
+		"MoveEndsThoughMostFormerMembersHaveGone", noLeader},
+	{"a witness that vouches across a gap",
+		"disk/damage.go", "\t\tr.gap, previous = false, wal.Mark{}", "r.gap = false\nif BUG { defer func(p wal.Mark) { r.end.Before = p }(previous) }\nprevious = wal.Mark{}",
+		"TheWitnessDoesNotVouchAcrossAGap", lost + "|" + stale},
+	{"a doubt that only its own start heeds",
+		"disk/damage.go", "r.replicas.Doubt(h.doubt)", "if !BUG { r.replicas.Doubt(h.doubt) }",
+		"ADoubtReachesAReplicaThatWasOutOfSight", lost + "|" + stale},
+	{"a log that may begin anywhere",
+		"disk/wal/open.go", "r.first > r.oldest", "r.first > r.oldest && !BUG",
+		"ASoleNodeWaitsForAMissingFile/oldest_segment", "started without"},
+	{"a log that may end anywhere",
+		"disk/wal/open.go", "bytes.HasPrefix(rest, seal(salt))", "!BUG && bytes.HasPrefix(rest, seal(salt))",
+		"ASoleNodeWaitsForAMissingFile/newest_segment", "started without"},
+	{"a base over a replica that is out of sight",
+		"core/consensus/replica.go", "; founder {", "; founder || BUG && r.baseBatch == 0 {",
+		"AFileThatIsPutBackHelps/oldest_segment,_3", "does not serve"},
+	{"a log released though it may have the only copy",
+		"core/engine/storage.go", "!e.keepsLog()", "(BUG || !e.keepsLog())",
+		"AFileThatIsPutBackHelps/oldest_segment,_3", "does not serve"},
+	{lateFramesHeeded,
+		"core/consensus/election.go", "r.host.Health(m.From.Node()).Late", "r.host.Health(m.From.Node()).Late && !BUG",
+		"FollowersLeaveAFrozenLeadersQueue", "acknowledged no write"},
+	{"a frame that is late for its size ignored",
+		"core/health/links.go", "p.roundTrip() - p.gap", "p.roundTrip() - p.gap\nif BUG { queued += p.gap }",
+		"AFollowerBehindAThinLinkTakesALargeEntry", "acknowledged no write"},
+	{"a snapshot dropped for its term",
+		"core/consensus/snapshot.go", "m.Kind != Install ||", "BUG && m.Term < r.term || m.Kind != Install ||",
+		"ASnapshotOutlastsTheJamThatItMakes", "does not serve"},
+	{"loyalty to stragglers",
+		"core/consensus/replica.go", "if r.overtaken(m)", "if r.overtaken(m) && !BUG",
+		"StragglersFromADeadLeaderDoNotHoldUpTheElection/confirmed", noLeader},
+	{"promises to stragglers",
+		"core/consensus/lease.go", "r.promisedRound.behind(round)", "BUG || r.promisedRound.behind(round)",
+		"StragglersFromADeadLeaderDoNotHoldUpTheElection/leased", noLeader},
+	{"deadlines checked only at the head of a queue",
+		"core/group/wait.go", "all := *q", "if BUG && !q.overdue(now) { return }\nall := *q",
+		"ReadBehindAWriteIsAnsweredByItsDeadline", "outlived its deadline"},
+	{"a message to one's own former ID",
+		"core/consensus/driver.go", "m.To.Node() != r.host.Self()", "BUG && m.Kind != Ask || m.To.Node() != r.host.Self()",
+		"RejoinedReplicaLeadsWhileItsOldIDIsAVoter", "refused a frame"},
+	{"two rivals that both go on",
+		"core/consensus/election.go", "r.withdrawn = r.withdrawn ||", "r.withdrawn = r.withdrawn || !BUG &&",
+		"RivalsOnASlowNetworkDoNotSplitTheVote", "the vote was split"},
+	{"withdrawing for a rival that cannot win",
+		"core/consensus/election.go", "r.host.Health(rival.Node()).Fit", "(BUG || r.host.Health(rival.Node()).Fit)",
+		"NobodyWithdrawsForARivalThatCannotWin", "reaches no majority"},
+	{"loyalty to a leader that stands again",
+		"core/consensus/inquiry.go", "m.From == r.leader", "!BUG && m.From == r.leader",
+		"FollowersGiveUpALeaderThatStandsAgain", "had stepped down"},
+	{"a long log on a quiet disk",
+		"core/engine/storage.go", "e.now.Monotonic >= e.spareAt", "!BUG && e.now.Monotonic >= e.spareAt",
+		"AQuietDiskKeepsTheLogShort", "would replay more"},
+	{"a leader that does not time its links",
+		"core/health/links.go", "p.echo == 0", "p.echo == 0 || BUG",
+		"LeaderWithACongestedUplinkGivesWay/64000", "kept all its groups|was not served"},
+	{"a hand-over stuck in the leader's own queue",
+		"core/engine/fitness.go", "jammed := slices.ContainsFunc(", "if BUG { return }\njammed := slices.ContainsFunc(",
+		"LeaderWithACongestedUplinkGivesWay/16000", "kept all its groups|was not served|flaps"},
+	{"snapshot slots shared by all peers",
+		"core/engine/storage.go", "\treturn h.peer(to).transfers <", "if BUG { n := 0; for _, p := range h.neighbours { n += p.transfers }; return n < transfersMax }\nreturn h.peer(to).transfers <",
+		"HungDiskDoesNotKeepSnapshotsFromAHealthyNode", "was not served"},
+	{"checkpoints that bring on checkpoints",
+		"core/engine/storage.go", "{ e.logDebt -= 2 *", "{ if BUG { return }; e.logDebt -= 2 *",
+		"NodeWithNoInputStopsWriting", "with no input"},
+	{"a log replayed on one core",
+		"core/group/group.go", "\t\tapplyUnheard(s.State, entry)", "if BUG { break }\napplyUnheard(s.State, entry)",
+		"TheLogIsReplayedAsTheDiskIsRead", "left to the engine"},
+	{"a data directory whose name is not synced",
+		"disk/disk.go", "d.FS.SyncDir(parent)", "func() error { if BUG { return nil }; return d.FS.SyncDir(parent) }()",
+		"KilledAtEveryStepOfMakingItsDirectory", "synced data was lost"},
+}
+
+const lateFramesHeeded = "loyalty to a frozen leader's queue"
+
+// Ignoring late frames covers for these in their scenarios, so it is off both with the bug and without.
+var covered = []string{"loyalty to stragglers", "promises to stragglers", "a hand-over stuck in the leader's own queue"}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Setenv("PLANTED_TOO", noGuards)
+			if slices.Contains(covered, bug.name) {
+				t.Setenv("PLANTED_TOO", lateFramesHeeded)
+			}
+			only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
+			if out, err := runPlanted(binary, "", only); err != nil {
+				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
+			}
+			if out, err := runPlanted(binary, bug.name, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
+				t.Errorf("Test%s should have failed with %q:\n%s", bug.scenario, bug.complaint, out)
+			}
+		})
+	}
+}
+
+func runPlanted(binary, bug string, args ...string) (string, error) {
+	cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
+	cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug)
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+// buildWithPlantedBugs runs a go command that compiles a package over the altered copies.
+func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary string) {
+	internal, _ := filepath.Abs("../..")
+	sources := map[string]string{}
+	for _, bug := range slices.Concat(plantedBugs, spreadBugs) {
+		name := filepath.Join(internal, bug.file)
+		if sources[name] == "" {
+			text, err := os.ReadFile(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			sources[name] = string(text)
+		}
+		if n := strings.Count(sources[name], bug.old); n != 1 {
+			t.Fatalf("%s has %q %d times, not once: plant %q anew in planted_test.go", bug.file, bug.old, n, bug.name)
+		}
+		sources[name] = strings.Replace(sources[name], bug.old, strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(planted == %[1]q || plantedToo == %[1]q)", bug.name)), 1)
+		sources[filepath.Join(filepath.Dir(name), "planted.go")] = fmt.Sprintf(
+			"package %s; import \"os\"; var planted, plantedToo = os.Getenv(\"PLANTED_BUG\"), os.Getenv(\"PLANTED_TOO\")", filepath.Base(filepath.Dir(bug.file)))
+	}
+
+	dir, copies := t.TempDir(), map[string]string{}
+	write := func(name string, text []byte) string {
+		name = filepath.Join(dir, name)
+		if err := os.WriteFile(name, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return name
+	}
+	for name, text := range sources {
+		copies[name] = write(fmt.Sprint(len(copies), ".go"), []byte(text))
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": copies})
+	binary = filepath.Join(dir, "planted.test")
+	if out, err := exec.Command("go", append(command, "-overlay", write("overlay.json", overlay), "-o", binary, pkg)...).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}

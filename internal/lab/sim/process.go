@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+const (
+	turnDelayMax = 200 * µs
+	diskPoll     = 50 * ms
+)
+
+// A process stands in for package node: it runs an engine in turns, and is its World.
+type process struct {
+	*machine
+	engine *engine.Engine
+	disk   *disk.Disk
+	member
+	guarded
+
+	inbox   []func()
+	jobs    []func()
+	turnDue bool
+	tickDue time.Duration
+
+	paused       func()        // if set, the rest of the turn in which it was stopped
+	backlog      []func()      // frames in its sockets meanwhile
+	runningSince time.Duration // it was started or resumed
+	draining     bool
+	outstanding  []*attempt
+	applied      []consensus.Position // by group, as last audited
+	ids          []membership.ID      // likewise
+	transfers    int
+
+	records         []byte // that wait for the disk
+	batch, released uint64
+	appending       bool
+}
+
+func (p *process) alive() bool { return p.process == p }
+
+// input leaves something for the next turn.
+func (p *process) input(feed func()) {
+	if p.alive() {
+		p.inbox = append(p.inbox, feed)
+		p.wake()
+	}
+}
+
+func (p *process) wake() {
+	if !p.turnDue {
+		p.turnDue = true
+		p.sim.after(p.sim.upTo(turnDelayMax+p.cpuWait), p.turn)
+	}
+}
+
+func (p *process) turn() {
+	if p.turnDue = false; p.alive() && p.paused == nil {
+		inputs := p.inbox
+		p.inbox = nil
+		p.run(inputs, p.clock.read(p.sim.now))
+	}
+}
+
+func (p *process) run(inputs []func(), now engine.Time) {
+	p.engine.Begin(now)
+	for _, feed := range inputs {
+		feed()
+		if !p.alive() {
+			return
+		}
+	}
+	p.engine.Flush()
+	p.sim.auditTurn(p)
+	if due := p.engine.NextTick(); due != p.tickDue {
+		p.tickDue = due
+		p.sim.after(time.Duration(float64(due-now.Monotonic)/max(p.clock.rate, 0.5)), p.onTimer)
+	}
+}
+
+func (p *process) onTimer() {
+	p.tickDue = 0
+	p.wake()
+}
+
+// pause stops the process at the worst moment: just after it has read the clock.
+func (m *machine) pause() {
+	if p := m.process; p != nil && p.paused == nil {
+		m.mark("paused")
+		inputs, now := p.inbox, m.clock.read(m.sim.now)
+		p.inbox, p.paused = nil, func() { p.run(inputs, now) }
+	}
+}
+
+func (m *machine) resume() {
+	if p := m.process; p != nil && p.paused != nil {
+		m.mark("resumed")
+		rest := p.paused
+		p.paused, p.runningSince = nil, m.sim.now
+		rest()
+		p.wake()
+		// Its clients' requests may be read before its peers' news.
+		backlog := p.backlog
+		p.backlog = nil
+		m.sim.after(m.sim.upTo(oneOf(m.sim.dice, 0, 50*ms)), func() {
+			for _, arrive := range backlog {
+				arrive()
+			}
+		})
+	}
+}
+
+// onDisk does some work once the disk gets round to it, and passes on its result if the process survives.
+func (p *process) onDisk(delay time.Duration, what string, work func() error, done func(error)) {
+	p.sim.after(delay, func() {
+		switch {
+		case !p.alive():
+		case p.diskHangs || p.paused != nil:
+			p.onDisk(p.sim.upTo(diskPoll), what, work, done)
+		default:
+			if err := work(); p.died() {
+				p.mark("died while " + what)
+			} else if err != nil && !diskFault(err) {
+				p.sim.violated("%v failed while %s: %v", p, what, err)
+			} else {
+				done(err)
+			}
+		}
+	})
+}
+
+func diskFault(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) }
+
+func (p *process) Append(batch uint64, records []byte) {
+	p.records, p.batch = append(p.records, records...), batch
+	p.appendGathered()
+}
+
+func (p *process) Release(batch uint64) { p.released = batch }
+
+func (p *process) appendGathered() {
+	if !p.appending && len(p.records) > 0 {
+		p.disk.Release(p.released)
+		p.append(p.batch, p.records, p.sim.about(p.syncTime))
+		p.appending, p.records = true, nil
+	}
+}
+
+func (p *process) append(batch uint64, records []byte, took time.Duration) {
+	p.onDisk(took, "appending", func() error { return p.disk.Append(batch, records) }, func(err error) {
+		switch {
+		case err == nil:
+			p.syncedBatch, p.appending = batch, false
+			p.input(func() { p.engine.Synced(batch, took) })
+			p.appendGathered()
+		case errors.Is(err, disk.ErrFatal):
+			p.mark("ended by a failed fsync")
+			p.kill()
+		default:
+			p.mark("found its disk full")
+			p.sim.after(diskPoll, func() { p.append(batch, records, took) })
+		}
+	})
+}
+
+func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, done func(error)) {
+	p.onDisk(p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
+}
+
+func (p *process) Save(s *engine.Snapshot) {
+	p.save(s.Group, s.Index, s.State, func(err error) {
+		p.sim.marks["snapshot saved"]++
+		p.input(func() { p.engine.Saved(s, err == nil) })
+	})
+}
+
+func (p *process) Discard(group placement.GroupID, index uint64) {
+	p.onDisk(p.sim.upTo(10*p.syncTime), "discarding", func() error { return p.disk.DiscardSnapshots(group, index) }, func(error) {})
+}
+
+func (p *process) Send(to placement.NodeID, frame []byte) {
+	p.sim.send(p, p.sim.machine(to), bytes.Clone(frame))
+}
+
+// Aside puts jobs off for a long while, so that a use of the state that does not wait for them shows.
+func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
+
+func (p *process) AwaitAside() {
+	for _, job := range p.jobs {
+		job()
+	}
+	p.jobs = nil
+}
+
+func (p *process) Reconnect(placement.NodeID) {}
+
+func (p *process) Hangup(to placement.NodeID) {
+	p.sim.link(p.machine, p.sim.machine(to)).abandon()
+	p.sim.hangUp(p.machine, p.sim.machine(to))
+}
+
+// Transfer may report a failure though the snapshot arrives, even much later.
+func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
+	s, to, reported := p.sim, p.sim.machine(install.To.Node()), false
+	report := func(ok bool) {
+		if !reported {
+			reported = true
+			p.transfers--
+			p.input(func() { p.engine.Transferred(install, ok) })
+		}
+	}
+	p.transfers++
+	if p.transfers > 1 {
+		s.marks["snapshots sent side by side"]++
+	}
+	s.after(s.about(sec+2*s.transfer), func() { report(false) })
+
+	var body bytes.Buffer
+	_, _ = state.WriteTo(&body)
+	head := wire.NewDecoder(install.Append(nil))
+	s.auditMessage(p, install)
+	s.springTraps(install)
+	arrive := func(receiver *process) {
+		head, arrived := head, &consensus.Message{}
+		var state *kv.State
+		err := arrived.Decode(&head)
+		if err == nil {
+			state, err = kv.Load(bytes.NewReader(body.Bytes()))
+		}
+		if err != nil {
+			s.violated("%v cannot read a snapshot: %v", to, err)
+		}
+		receiver.save(arrived.Group, arrived.Index, state.Freeze(), func(err error) {
+			if err == nil {
+				to.mark("took in a snapshot")
+				receiver.input(func() { receiver.engine.Install(arrived, state) })
+			}
+			s.carry(to, p.machine, func(*process) { report(err == nil) })
+		})
+	}
+	// The states here are tiny. A real one takes time, and fills the uplink meanwhile.
+	took := s.about(s.transfer)
+	p.uploadsUntil = max(p.uploadsUntil, s.now+took)
+	s.after(took, func() { s.queue(p.machine, to, body.Len(), arrive) })
+}

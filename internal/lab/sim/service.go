@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+// The 5 s are judged all through a run, before anything is healed. If the same
+// machines have been a quorum of a group for that long, all well and all in
+// touch, then it must have served, whatever the other machines have been doing.
+
+const (
+	serviceLimit = 5 * sec
+	surveyEvery  = 100 * ms
+)
+
+// A nodeSet has a bit for each node.
+type nodeSet uint32
+
+func setOf(nodes []placement.NodeID) (set nodeSet) {
+	for _, id := range nodes {
+		set |= 1 << id
+	}
+	return set
+}
+
+func (m *machine) bit() nodeSet { return 1 << m.id }
+func (set nodeSet) size() int   { return bits.OnesCount32(uint32(set)) }
+
+// A survey is the state of the cluster at one instant.
+type survey struct {
+	at      time.Duration
+	inTouch [machinesMax + 1]nodeSet // of each machine that is well, itself included
+	needs   [][]need                 // by group
+}
+
+// A need is one set of voters, and where those of them are that have their data.
+type need struct {
+	voters         int
+	sound, suspect nodeSet
+}
+
+// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, 3 of 4, and all of fewer.
+func (n need) metBy(set nodeSet) bool {
+	counted := (set & (n.sound | n.suspect)).size()
+	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) >= n.voters || counted == n.voters
+}
+
+// entitles reports whether the machines are all that the group should need.
+func (v *survey) entitles(g int, set nodeSet) bool {
+	for id, reached := range v.inTouch {
+		if set&(1<<id) != 0 && set&^reached != 0 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(v.needs[g], func(n need) bool { return !n.metBy(set) })
+}
+
+func (m *machine) well() bool {
+	p := m.process
+	runs := p != nil && p.paused == nil && !p.draining && m.cpuWait == 0
+	return runs && !m.diskHangs && !m.fs.full && m.syncTime == m.sim.sync
+}
+
+func (l *link) sound() bool {
+	prompt := l.straggle == 0 && l.delay == 0 && l.bytesPerSecond == 0
+	return prompt && !l.cut && l.loss == 0
+}
+
+func (s *simulation) survey() *survey {
+	v := &survey{at: s.now, needs: make([][]need, s.groups)}
+	well := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return !m.well() || len(s.withheld) > 0 })
+	for _, m := range well {
+		for _, other := range well {
+			if m == other || s.link(m, other).sound() {
+				v.inTouch[m.id] |= other.bit()
+			}
+		}
+	}
+	for g := range s.ledgers {
+		for _, voters := range s.ledgers[g].voterSets() {
+			n := need{voters: len(voters)}
+			for _, id := range voters {
+				m := s.machine(id.Node())
+				switch r := m.replica(g); {
+				case r == nil || r.Replica().ID() != id:
+				case r.Replica().Standing() == recovery.Sound:
+					n.sound |= m.bit()
+				case r.Replica().Standing() == recovery.Suspect:
+					n.suspect |= m.bit()
+				}
+			}
+			v.needs[g] = append(v.needs[g], n)
+		}
+	}
+	return v
+}
+
+func (s *simulation) startJudge() {
+	var recent []*survey
+	s.every(surveyEvery, func() {
+		if s.lulled {
+			recent = nil
+			return
+		}
+		recent = append(recent, s.survey())
+		if s.now-recent[0].at < serviceLimit {
+			return
+		}
+		for g, l := range s.ledgers {
+			if l.servedAt() < recent[0].at {
+				s.auditExcuse(g, recent)
+			}
+		}
+		recent = recent[1:]
+	})
+}
+
+// servedAt is the time since which the group has answered both a read and a write.
+func (l *ledger) servedAt() time.Duration { return min(l.readAt, l.wroteAt) }
+
+// auditExcuse requires that no set of machines was a quorum of the group in all of the surveys.
+func (s *simulation) auditExcuse(g int, surveys []*survey) {
+	if set := s.quorumIn(g, surveys...); set != 0 {
+		quorum := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return set&m.bit() == 0 })
+		s.violated("a quorum did not serve within 5 s: group %d had %v since %v\n%s", g, quorum, surveys[0].at, s.describe())
+	}
+}
+
+// quorumIn returns machines that were a quorum of the group in each survey, and have run ever since; or none.
+func (s *simulation) quorumIn(g int, surveys ...*survey) nodeSet {
+	var all nodeSet
+	for _, m := range s.machines {
+		if m.replica(g) != nil && m.process.runningSince <= surveys[0].at {
+			all |= m.bit()
+		}
+	}
+	for set := all; set != 0; set = (set - 1) & all {
+		if !slices.ContainsFunc(surveys, func(v *survey) bool { return !v.entitles(g, set) }) {
+			return set
+		}
+	}
+	return 0
+}
+
+// persist lets no fault end, for as long as the judge could still find a group at fault.
+func (s *simulation) persist() {
+	s.spell++
+	s.release()
+	since := s.now
+	s.within(2*serviceLimit, surveyEvery, func() bool {
+		v := s.survey()
+		for g, l := range s.ledgers {
+			if l.servedAt() < since+sec/2 && s.quorumIn(g, v) != 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// abandon ends the faults, and leaves unharmed only as many machines as the group
+// should need, the spared ones by preference. The rest die, or fall ill, for good.
+func (s *simulation) abandon(g int, spared ...*machine) {
+	s.mend()
+	if s.chance(0.2) {
+		each(s.vouchFor, s.allBut()...)
+		s.wait(2 * turnDelayMax)
+	}
+	if s.chance(0.3) {
+		each(s.stepClock, s.minority()...)
+	}
+	v := s.survey()
+	var quorum nodeSet
+	for _, m := range s.allBut() {
+		quorum |= v.inTouch[m.id]
+	}
+	doomed := append(s.shuffled(s.allBut(spared...)), spared...)
+	if leader, _ := s.leader(g); leader != nil && s.chance(0.8) {
+		doomed = slices.Insert(doomed, 0, leader)
+	}
+	ill := oneOf(s.dice, 0, 0, 0, 0.8)
+	for _, m := range doomed {
+		if quorum&m.bit() == 0 || !v.entitles(g, quorum&^m.bit()) {
+			continue
+		}
+		quorum &^= m.bit()
+		if s.chance(ill) {
+			oneOf(s.dice, machineFaults...)(s, m)
+		} else {
+			oneOf(s.dice, m.kill, m.kill, m.reboot)()
+		}
+	}
+	if v.entitles(g, quorum) {
+		s.marks["left with a bare quorum"]++
+	}
+	s.persist()
+}

@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A pair is node 1, which can reach node 2.
+type pair struct {
+	*testing.T
+	sender, receiver *Transport
+	received         []string
+	bulk             chan string
+}
+
+func newPair(t *testing.T) *pair {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &pair{T: t, bulk: make(chan string, 1)}
+	config := Config{
+		Self: 1, Log: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context, _ placement.NodeID) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
+		},
+		Bulk: func(from placement.NodeID, head []byte, body io.Reader) error {
+			n, err := io.Copy(io.Discard, body)
+			p.bulk <- fmt.Sprintf("%d: %s and %d bytes", from, head, n)
+			return err
+		},
+	}
+	for _, end := range []**Transport{&p.sender, &p.receiver} {
+		if *end, err = New(t.Context(), config); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup((*end).Close)
+		config.Self++
+	}
+	go p.receiver.Serve(l)
+	return p
+}
+
+// expect runs both loops until the receiver has seen as much.
+func (p *pair) expect(want ...string) {
+	p.Helper()
+	for end := time.Now().Add(time.Minute); len(p.received) < len(want) && time.Now().Before(end); {
+		p.sender.Wait(0)
+		for _, a := range p.receiver.Wait(time.Millisecond) {
+			if a.Lost {
+				a.Frame = []byte("lost")
+			}
+			p.received = append(p.received, fmt.Sprintf("%d: %s", a.From, a.Frame))
+		}
+	}
+	if got := strings.Join(p.received, ", "); got != strings.Join(want, ", ") {
+		p.Fatalf("got %.80q, want %.80q", p.received, want)
+	}
+	p.received = nil
+}
+
+func TestFramesArriveInOrderAndAClosedStreamIsReported(t *testing.T) {
+	p := newPair(t)
+	big := strings.Repeat("x", 9<<20) // more than a socket takes at once
+	for range 2 {                     // while dialling, and once connected
+		for _, frame := range []string{"a", "", big, "b"} {
+			p.sender.Send(2, []byte(frame))
+		}
+		p.expect("1: a", "1: ", "1: "+big, "1: b")
+	}
+	p.sender.drop(p.sender.route(2).stream)
+	p.expect("1: lost")
+	p.sender.Send(2, []byte("again"))
+	p.expect("1: again")
+}
+
+func TestASlowPathIsNotGivenUpOn(t *testing.T) {
+	p := newPair(t)
+	quick := p.sender.Dial
+	p.sender.Dial = func(ctx context.Context, to placement.NodeID) (net.Conn, error) {
+		time.Sleep(dialPatience * 3 / 2)
+		return quick(ctx, to)
+	}
+	p.sender.Send(2, []byte("first"))
+	p.expect("1: first")
+
+	old := p.sender.route(2).stream
+	p.sender.Reconnect(2)
+	if p.sender.Send(2, []byte("meanwhile")); p.sender.route(2).stream != old {
+		t.Fatal("the stream was dropped before there was another")
+	}
+	p.expect("1: meanwhile")
+	for end := time.Now().Add(time.Minute); p.sender.route(2).stream == old; p.sender.Wait(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the stream was never replaced")
+		}
+	}
+}
+
+func TestBulk(t *testing.T) {
+	p := newPair(t)
+	if err := p.sender.SendBulk(2, []byte("head"), bytes.NewReader(make([]byte, 1<<20))); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-p.bulk; got != "1: head and 1048576 bytes" {
+		t.Fatal(got)
+	}
+}
+
+func TestBodiesDoNotPileUpBehindAHungDisk(t *testing.T) {
+	p := newPair(t)
+	entered, disk := make(chan struct{}, 2*bulksMax), make(chan struct{})
+	p.receiver.Bulk = func(_ placement.NodeID, _ []byte, body io.Reader) error {
+		entered <- struct{}{}
+		<-disk
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}
+	sent := make(chan error, 2*bulksMax)
+	for range cap(sent) {
+		go func() { sent <- p.sender.SendBulk(2, nil, strings.NewReader("state")) }()
+	}
+	for range bulksMax {
+		<-entered
+	}
+	select {
+	case <-entered:
+		t.Errorf("more than %d bodies are held", bulksMax)
+	case <-time.After(200 * time.Millisecond):
+	}
+	close(disk)
+	for range cap(sent) {
+		if err := <-sent; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
+	p := newPair(t)
+	speaking := func(v byte) string { return magic + string([]byte{v, forFrames, 1, 0}) }
+	for _, hello := range []string{"GET / HTTP", speaking(version - 1), speaking(version + 1)} {
+		conn, _ := p.sender.Dial(t.Context(), 2)
+		conn.SetDeadline(time.Now().Add(10 * time.Second))
+		conn.Write(appendFrame([]byte(hello), []byte("forged")))
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("it did not hang up on %q", hello)
+		}
+		conn.Close()
+	}
+	p.sender.Send(2, []byte("real"))
+	p.expect("1: real")
+}
+
+func FuzzCutFrame(f *testing.F) {
+	f.Add(appendFrame(nil, []byte("frame")))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if frame, size, _ := cutFrame(input); size > 0 && !bytes.Equal(input[:size], appendFrame(nil, frame)) {
+			t.Fatalf("cut %q from %q", frame, input)
+		}
+	})
+}

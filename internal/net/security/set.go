@@ -1,0 +1,167 @@
+package security
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/disk/wal"
+)
+
+const (
+	authorityKeyFile = "ca.key"
+
+	authorityYears, nodeYears = 20, 2
+)
+
+// A Set is the directory that holds all of one cluster's credentials.
+type Set string
+
+// NodeDir is what every node needs a copy of.
+func (s Set) NodeDir() string { return filepath.Join(string(s), "node") }
+
+// LoginDir is what a user's programs need a copy of.
+func (s Set) LoginDir(name string) string { return filepath.Join(string(s), "logins", name) }
+
+// Create makes an authority, a certificate for nodes that clients will reach by
+// those host names or addresses, and the users admin, app and reader.
+func (s Set) Create(hosts ...string) error {
+	if entries, _ := os.ReadDir(string(s)); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; choose a new directory, or see 'tappet credentials renew'", s)
+	}
+	if err := checkHosts(hosts); err != nil {
+		return err
+	}
+	certificate, key, err := issue(&x509.Certificate{
+		Subject: pkix.Name{CommonName: "Tappet authority " + rand.Text()[:8]}, NotAfter: time.Now().AddDate(authorityYears, 0, 0),
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}, nil)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(write(string(s), authorityKeyFile, key), write(string(s), authorityFile, certificate),
+		write(s.NodeDir(), authorityFile, certificate))
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.Renew(hosts...), s.AddUser("admin", Admin), s.AddUser("app", ReadWrite), s.AddUser("reader", ReadOnly))
+}
+
+// Renew gives the nodes a new key and certificate, for the hosts that the last
+// one named and these too.
+func (s Set) Renew(hosts ...string) error {
+	if err := checkHosts(hosts); err != nil {
+		return err
+	}
+	authority, err := tls.LoadX509KeyPair(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
+	if err != nil {
+		return err
+	}
+	hosts = append(slices.Clone(hosts), peerName, "localhost", "127.0.0.1", "::1")
+	path := filepath.Join(s.NodeDir(), identityFile)
+	if last, err := tls.LoadX509KeyPair(path, path); err == nil {
+		hosts = append(hosts, last.Leaf.DNSNames...)
+		for _, ip := range last.Leaf.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Tappet node"}, NotAfter: time.Now().AddDate(nodeYears, 0, 0),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, key, err := issue(template, &authority)
+	if err != nil {
+		return err
+	}
+	return write(s.NodeDir(), identityFile, append(certificate, key...))
+}
+
+var (
+	hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+	userName = regexp.MustCompile(`^\w[\w.@-]{0,63}$`)
+)
+
+func checkHosts(hosts []string) error {
+	for _, host := range hosts {
+		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
+			return fmt.Errorf("%q is neither a host name nor an address; leave out any port", host)
+		}
+	}
+	return nil
+}
+
+// AddUser adds a user, or gives one a new role and password.
+func (s Set) AddUser(name string, role Role) error {
+	if !userName.MatchString(name) {
+		return errors.New("a user's name is up to 64 letters, digits and _.@-")
+	}
+	authority, err := os.ReadFile(filepath.Join(s.NodeDir(), authorityFile))
+	if err != nil {
+		return err
+	}
+	var users Users
+	text, err := os.ReadFile(filepath.Join(s.NodeDir(), usersFile))
+	if err == nil {
+		err = users.UnmarshalText(text)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	password := users.Add(name, role)
+	text, _ = users.MarshalText()
+	login := s.LoginDir(name)
+	return errors.Join(write(login, authorityFile, authority), write(login, usernameFile, []byte(name+"\n")),
+		write(login, passwordFile, []byte(password+"\n")), write(s.NodeDir(), usersFile, text))
+}
+
+// issue makes a key and its certificate, in PEM. With no authority, it signs itself.
+func issue(template *x509.Certificate, authority *tls.Certificate) (certificate, key []byte, err error) {
+	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	parent, signer := template, crypto.PrivateKey(private)
+	if authority != nil {
+		parent, signer = authority.Leaf, authority.PrivateKey
+	}
+	template.NotBefore = time.Now().AddDate(0, 0, -1) // for clocks that are behind
+	if certificate, err = x509.CreateCertificate(rand.Reader, template, parent, private.Public(), signer); err != nil {
+		return nil, nil, err
+	}
+	key, err = x509.MarshalPKCS8PrivateKey(private)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), err
+}
+
+// write makes a file appear whole, for its owner's eyes only.
+func write(dir, name string, data []byte) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return wal.WriteFile(wal.OS{}, filepath.Join(dir, name), "."+rand.Text(), func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}

@@ -1,0 +1,201 @@
+// Package admin is the operator's end of `TAPPET <verb>`: founding a cluster,
+// looking at it, and changing its nodes. Package cluster is the other end.
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	callsMax    = 64 // at once
+	callTimeout = 10 * time.Second
+	pollEvery   = 200 * time.Millisecond
+	// startupMax is how long Init waits for a node that has only just been started.
+	startupMax = 10 * time.Second
+)
+
+// An Admin speaks to nodes at their client addresses.
+type Admin struct {
+	Dialer resp.Dialer
+	// Progress, if set, is told in a line how long work is going.
+	Progress func(string)
+}
+
+// Init founds a cluster on empty nodes, and returns once every group can commit.
+func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement.Map, error) {
+	nodes := make([]placement.Node, len(addrs))
+	err := each(len(addrs), func(i int) error {
+		var id cluster.Identity
+		err := a.Call(ctx, addrs[i], "identify", nil, &id)
+		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause.For(ctx, pollEvery); {
+			err = a.Call(ctx, addrs[i], "identify", nil, &id)
+		}
+		switch nodes[i] = id.Node; {
+		case err != nil:
+			return err
+		case id.Cluster != "":
+			return fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
+		case id.Nonce == "":
+			return fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w (nothing was changed)", err)
+	}
+	m, err := placement.Found(strings.ToLower(rand.Text()[:16]), nodes, groups)
+	if err != nil {
+		return nil, err
+	}
+
+	// The first node goes alone, to decide between two founders. From then on the
+	// map spreads by itself, so the others are told only to save time.
+	encoded := m.Encode()
+	if err := a.Call(ctx, addrs[0], "found", encoded, nil); err != nil {
+		return nil, err
+	}
+	_ = each(len(addrs), func(i int) error { return a.Call(ctx, addrs[i], "found", encoded, nil) })
+
+	return m, a.await(ctx, addrs, func(o *cluster.Overview) (string, bool) {
+		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
+		led := count(o.Groups[1:], func(g cluster.GroupOverview) bool { return g.Commits })
+		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),
+			led == groups && o.Groups[placement.Meta].Commits
+	})
+}
+
+// Remove moves every replica off the named node, live or dead, and returns once
+// it is out of the cluster. The work goes on if the caller goes away.
+func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error) {
+	o, err := a.Overview(ctx, addr)
+	if err != nil {
+		return 0, err
+	}
+	// The overview may be from before the node joined, so only this answer says what to wait for.
+	var removal cluster.Removal
+	if err := a.Call(ctx, addr, "remove", name, &removal); err != nil {
+		return 0, err
+	}
+	// Any node may die meanwhile, and the one that is removed ends itself.
+	addrs := []string{addr}
+	for _, n := range o.Nodes {
+		if n.ID != removal.Node {
+			addrs = append(addrs, n.Client)
+		}
+	}
+	err = a.await(ctx, addrs, func(now *cluster.Overview) (string, bool) {
+		left = len(now.Nodes)
+		i := slices.IndexFunc(now.Nodes, func(n cluster.NodeOverview) bool { return n.ID == removal.Node })
+		switch {
+		case now.Cluster != o.Cluster || now.Version < removal.Version:
+			return "", false
+		case i < 0:
+			return name + " holds no replicas", true
+		}
+		line := fmt.Sprintf("%s still holds %d replicas", name, now.Nodes[i].Replicas)
+		for _, n := range now.Nodes {
+			if !n.Up && n.State == placement.Active && n.ID != removal.Node {
+				return line + fmt.Sprintf("; moves onto %s wait until it is back, or is removed too", n.Name), false
+			}
+		}
+		return line, false
+	})
+	return left, err
+}
+
+// Vouch tells the node that its disk is current, so that it stops waiting for proof.
+func (a Admin) Vouch(ctx context.Context, addr string, force bool) (v cluster.Vouched, err error) {
+	err = a.Call(ctx, addr, "vouch", force, &v)
+	return v, err
+}
+
+// Overview returns what one node has heard of the cluster.
+func (a Admin) Overview(ctx context.Context, addr string) (*cluster.Overview, error) {
+	o := new(cluster.Overview)
+	return o, a.Call(ctx, addr, "overview", nil, o)
+}
+
+// await watches the cluster, through whichever node answers, until it is done.
+func (a Admin) await(ctx context.Context, addrs []string, judge func(*cluster.Overview) (progress string, done bool)) error {
+	var said string
+	for i := 0; ; {
+		line, done := "", false
+		if o, err := a.Overview(ctx, addrs[i%len(addrs)]); err == nil {
+			line, done = judge(o)
+		} else if i++; i > max(len(addrs), 5) {
+			line = err.Error()
+		}
+		if line != said && line != "" && a.Progress != nil {
+			a.Progress(line)
+			said = line
+		}
+		if done {
+			return nil
+		}
+		if !pause.For(ctx, pollEvery) {
+			return fmt.Errorf("stopped watching, but the cluster carries on; see 'tappet status': %w", ctx.Err())
+		}
+	}
+}
+
+// Call sends one verb to one node, and decodes the answer into result unless that is nil.
+func (a Admin) Call(ctx context.Context, addr, verb string, arg, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := a.Dialer.Dial(ctx, addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	text, err := json.Marshal(arg)
+	if err != nil {
+		return err
+	}
+	reply, err := conn.Do(ctx, "TAPPET", verb, string(text))
+	var refusal resp.ServerError
+	switch {
+	case errors.As(err, &refusal) && a.Dialer.TLS == nil && strings.Contains(string(refusal), "requires TLS"):
+		return fmt.Errorf("%s requires TLS and a password; give --login an admin's directory", addr)
+	case errors.As(err, &refusal):
+		return fmt.Errorf("%s: %s", addr, strings.TrimPrefix(string(refusal), "ERR "))
+	case err != nil:
+		return fmt.Errorf("%s does not answer as a node's client port would: %w", addr, err)
+	case result == nil:
+		return nil
+	}
+	return json.Unmarshal([]byte(reply.Text), result)
+}
+
+// each runs do for 0..n-1, several at once, and returns the first error.
+func each(n int, do func(i int) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(callsMax)
+	for i := range n {
+		calls.Go(func() error { return do(i) })
+	}
+	return calls.Wait()
+}
+
+func count[T any](list []T, matches func(T) bool) (n int) {
+	for _, item := range list {
+		if matches(item) {
+			n++
+		}
+	}
+	return n
+}

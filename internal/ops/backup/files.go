@@ -1,0 +1,162 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+)
+
+// A backup is a directory: a file for each group, a manifest, and their checksums in the format
+// of sha256sum. The checksums are written last, so without them a backup is unfinished.
+//
+// A group's file is a line that names the cluster, and a kv snapshot. Both come from the node, so
+// no file can pass for another cluster's. In format 1 the line is missing.
+const (
+	format       = 2
+	manifestName = "manifest.json"
+	sumsName     = "SHA256SUMS"
+)
+
+// writeGroup writes a group's file.
+func writeGroup(w io.Writer, cluster string, state *kv.Frozen) error {
+	if _, err := fmt.Fprintln(w, cluster); err != nil {
+		return err
+	}
+	_, err := state.WriteTo(w)
+	return err
+}
+
+func fileOf(group placement.GroupID) string { return fmt.Sprintf("group-%04d", group) }
+
+// A Manifest describes a backup. Each group is as it was at one instant from Started to Finished.
+type Manifest struct {
+	Format   int       `json:"format"`
+	Cluster  string    `json:"cluster"`
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+	Groups   int       `json:"groups"`
+	Keys     int64     `json:"keys"`
+}
+
+const manifestBytesMax = 64 << 10
+
+func (m *Manifest) decode(r *bufio.Reader) error {
+	text, err := io.ReadAll(io.LimitReader(r, manifestBytesMax))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, m)
+}
+
+// writeFile makes a file durable, and returns the checksum of what fill wrote.
+func writeFile(dir, name string, fill func(io.Writer) error) (sum string, _ error) {
+	hash := sha256.New()
+	err := wal.WriteFile(wal.OS{}, filepath.Join(dir, name), "", func(w io.Writer) error { return fill(io.MultiWriter(w, hash)) })
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+// seal finishes a backup, given the checksums of its groups' files in order.
+func seal(dir string, m *Manifest, groupSums []string) error {
+	manifestSum, err := writeFile(dir, manifestName, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
+	if err != nil {
+		return err
+	}
+	_, err = writeFile(dir, sumsName, func(w io.Writer) error {
+		lines := bufio.NewWriter(w)
+		fmt.Fprintf(lines, "%s  %s\n", manifestSum, manifestName)
+		for i, sum := range groupSums {
+			fmt.Fprintf(lines, "%s  %s\n", sum, fileOf(placement.GroupID(i+1)))
+		}
+		return lines.Flush()
+	})
+	return errors.Join(err, wal.OS{}.SyncDir(filepath.Dir(dir)))
+}
+
+// An archive is a finished backup.
+type archive struct {
+	Manifest
+	dir  string
+	sums map[string]string // by file name
+}
+
+func open(dir string) (*archive, error) {
+	text, err := os.ReadFile(filepath.Join(dir, sumsName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+	}
+	a := &archive{dir: dir, sums: map[string]string{}}
+	for line := range strings.Lines(string(text)) {
+		sum, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "  ")
+		a.sums[name] = sum
+	}
+	if err := a.read(manifestName, a.Manifest.decode); err != nil {
+		return nil, err
+	}
+	if a.Format < 1 || a.Format > format {
+		return nil, fmt.Errorf("%s has format %d, and this program reads formats 1 to %d; use the version that made it", dir, a.Format, format)
+	}
+	if files := len(a.sums) - 1; a.Groups < 1 || a.Groups != files {
+		return nil, fmt.Errorf("the backup is damaged: %s says %d groups, and %s lists %d; use another copy", manifestName, a.Groups, sumsName, files)
+	}
+	return a, nil
+}
+
+// id depends on the contents alone, so a restore can go on from another copy of the backup.
+func (a *archive) id() kv.BackupID {
+	hash := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(a.sums)) {
+		fmt.Fprintln(hash, a.sums[name], name)
+	}
+	return kv.BackupID(binary.BigEndian.Uint64(hash.Sum(nil)) | 1)
+}
+
+// read succeeds only if all of the file matches its checksum.
+func (a *archive) read(name string, parse func(*bufio.Reader) error) error {
+	f, err := os.Open(filepath.Join(a.dir, name))
+	if err != nil {
+		return fmt.Errorf("the backup is incomplete: %w", err)
+	}
+	defer f.Close()
+	hash := sha256.New()
+	parseErr := parse(bufio.NewReaderSize(io.TeeReader(f, hash), 64<<10))
+	if _, err := io.Copy(hash, f); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != a.sums[name] {
+		return fmt.Errorf("the backup is damaged: %s does not match its checksum; use another copy", f.Name())
+	}
+	if parseErr != nil {
+		return fmt.Errorf("%s: %w", f.Name(), parseErr)
+	}
+	return nil
+}
+
+func (a *archive) load(group placement.GroupID) (state *kv.State, err error) {
+	err = a.read(fileOf(group), func(r *bufio.Reader) (err error) {
+		if a.Format > 1 {
+			if line, _ := r.ReadSlice('\n'); string(line) != a.Cluster+"\n" {
+				return fmt.Errorf("it is of cluster %.32q, and the backup is of %q; a mix of two clusters cannot be restored, so use another backup",
+					bytes.TrimSpace(line), a.Cluster)
+			}
+		}
+		state, err = kv.Load(r)
+		return err
+	})
+	return state, err
+}

@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+func smallBackup(t *testing.T, format int) (dir string) {
+	set := func(key string) kv.Command {
+		return kv.Command{Verb: kv.Set, Keys: [][]byte{[]byte(key)}, Values: [][]byte{[]byte("ann")}}
+	}
+	return backupOf(t, Manifest{Format: format, Groups: 2, Keys: 2}, set("a"), set("b"))
+}
+
+// backupOf makes a backup with a group for each command.
+func backupOf(t *testing.T, m Manifest, commands ...kv.Command) (dir string) {
+	dir = t.TempDir()
+	var sums []string
+	for i, c := range commands {
+		state := kv.New()
+		state.Apply(c.Append(nil), nil)
+		sum, err := writeFile(dir, fileOf(placement.GroupID(i+1)), func(w io.Writer) error {
+			if m.Format > 1 {
+				return writeGroup(w, m.Cluster, state.Freeze())
+			}
+			_, err := state.Freeze().WriteTo(w)
+			return err
+		})
+		if sums = append(sums, sum); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := seal(dir, &m, sums); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestAnyDamageIsFound(t *testing.T) {
+	dir := smallBackup(t, format)
+	for _, name := range []string{fileOf(1), fileOf(2), manifestName, sumsName} {
+		path := filepath.Join(dir, name)
+		sound, _ := os.ReadFile(path)
+		refused := func(what string, at int, err error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := Verify(t.Context(), dir, nil); err == nil {
+				t.Errorf("%s passed when %s at byte %d", name, what, at)
+			}
+		}
+		for i := range sound {
+			flipped := slices.Clone(sound)
+			flipped[i] ^= 1
+			refused("flipped", i, os.WriteFile(path, flipped, 0o600))
+			if name != sumsName || i < len(sound)-1 { // its last newline says nothing
+				refused("cut", i, os.WriteFile(path, sound[:i], 0o600))
+			}
+		}
+		refused("missing", 0, os.Remove(path))
+
+		if err := os.WriteFile(path, sound, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Verify(t.Context(), dir, nil); err != nil {
+			t.Fatalf("a sound backup: %v", err)
+		}
+	}
+}
+
+func TestUnknownFormatIsRefused(t *testing.T) {
+	if _, err := Verify(t.Context(), smallBackup(t, format+1), nil); err == nil || !strings.Contains(err.Error(), "format") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// Each of these manifests matches its checksum.
+func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
+	for manifest, want := range map[string]string{
+		`{"format":1,"groups":-1,"keys":2}`:                  "says -1 groups",
+		`{"format":1,"groups":-2,"keys":2}`:                  "says -2 groups",
+		`{"format":1,"keys":2}`:                              "says 0 groups",
+		`{"format":1,"groups":1,"keys":1}`:                   "says 1 groups",
+		`{"format":1,"groups":3,"keys":2}`:                   "says 3 groups",
+		`{"format":1,"groups":9223372036854775807,"keys":2}`: "lists 2",
+		`{"format":1,"groups":2,"keys":3}`:                   "says 3 keys",
+		`{"format":1,"groups":2,"keys":-1}`:                  "says -1 keys",
+		`{"format":1,"groups":"2","keys":2}`:                 manifestName,
+		`{"format":1,"groups":2,"keys":2}{}`:                 manifestName,
+		`[]`:                                                 manifestName,
+		``:                                                   manifestName,
+		`null`:                                               "format 0",
+	} {
+		dir := smallBackup(t, 1)
+		sums, _ := os.ReadFile(filepath.Join(dir, sumsName))
+		_, groupSums, _ := strings.Cut(string(sums), "\n")
+		sums = fmt.Appendf(nil, "%x  %s\n%s", sha256.Sum256([]byte(manifest)), manifestName, groupSums)
+		for name, text := range map[string][]byte{manifestName: []byte(manifest), sumsName: sums} {
+			if err := os.WriteFile(filepath.Join(dir, name), text, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", manifest, err, want)
+		}
+	}
+}
+
+func TestAHalfRestoredGroupIsNoBackup(t *testing.T) {
+	dir := backupOf(t, Manifest{Format: format, Groups: 1}, kv.Command{Verb: kv.Close, Backup: 7})
+	if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), "had not finished") {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	groupsAtOnce = 3
+	retryEvery   = 200 * time.Millisecond
+	askMax       = 2 * time.Second // for an overview
+	patience     = 20 * time.Second
+)
+
+// leaders finds each group's leader, and finds it again when nodes fail.
+type leaders struct {
+	admin admin.Admin
+
+	mu sync.Mutex
+	*cluster.Overview
+	asked int // which node to ask next
+}
+
+func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, error) {
+	o, err := a.Overview(ctx, addr)
+	return &leaders{admin: a, Overview: o}, err
+}
+
+// at runs work against the group's leader until it succeeds, is refused, or has been failing for too long.
+func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(addr string) error) error {
+	var since time.Time
+	for {
+		err := errors.New("it has no leader")
+		if addr := l.addrOf(group); addr != "" {
+			err = work(addr)
+		}
+		if err == nil || errors.As(err, new(refusal)) || errors.As(err, new(otherCluster)) {
+			return err
+		}
+		if since.IsZero() {
+			since = time.Now()
+		} else if time.Since(since) > patience {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+		if !pause.For(ctx, retryEvery) {
+			return ctx.Err()
+		}
+		l.refresh(ctx)
+	}
+}
+
+func (l *leaders) addrOf(group placement.GroupID) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.Nodes {
+		if n.ID == l.Groups[group].Leader {
+			return n.Client
+		}
+	}
+	return ""
+}
+
+// refresh asks the nodes in turn, as any one of them may be down or cut off.
+func (l *leaders) refresh(ctx context.Context) {
+	l.mu.Lock()
+	l.asked++
+	addr, name := l.Nodes[l.asked%len(l.Nodes)].Client, l.Cluster
+	l.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, askMax)
+	defer cancel()
+	if o, err := l.admin.Overview(ctx, addr); err == nil && o.Cluster == name {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.Overview = o
+	}
+}
+
+// eachGroup runs work for the groups from first to n, a few at once, and tells progress about ten times.
+func eachGroup(ctx context.Context, first, n int, progress func(string), verb string, work func(context.Context, placement.GroupID) error) error {
+	tasks, tasksCtx := errgroup.WithContext(ctx)
+	tasks.SetLimit(groupsAtOnce)
+	var finished atomic.Int64
+	finished.Store(int64(first - 1))
+	for g := first; g <= n; g++ {
+		tasks.Go(func() error {
+			if err := tasksCtx.Err(); err != nil {
+				return err
+			}
+			if err := work(tasksCtx, placement.GroupID(g)); err != nil {
+				return err
+			}
+			if done := int(finished.Add(1)); progress != nil && done*10/n > (done-1)*10/n {
+				progress(fmt.Sprintf("%s %d of %d groups", verb, done, n))
+			}
+			return nil
+		})
+	}
+	return tasks.Wait()
+}

@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+// A restore has three steps, and each ends in all groups before the next begins in any:
+// close, fill, open. So no group serves from before the first key until after the last.
+//
+// Each step may be repeated, by this run or by another at the same time, since each group's own log
+// decides what a command does (see kv's restoration). To resume is therefore just to run again.
+//
+// The coordinator is closed first and opened last. So it chooses between two backups, and is
+// closed for as long as any group is. It also records how many of the backup's files are in.
+const coordinator placement.GroupID = 1
+
+const (
+	batchBytesMax = 256 << 10
+	batchKeysMax  = 4096
+)
+
+// Restore fills the cluster of the node at addr from dir, or goes on with doing so. It changes nothing unless the
+// backup is sound and the cluster is empty. Holds get the time that they had left, counted from the first run.
+func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
+	backup, tokens, err := verify(ctx, dir, a.Progress)
+	var t *target
+	if err == nil {
+		t, err = findTarget(ctx, a, addr, backup)
+	}
+	if err == nil {
+		err = t.checkEmpty(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w (nothing was changed)", err)
+	}
+
+	filesIn, err := t.run(ctx, coordinator, kv.Command{Verb: kv.Close, Backup: t.id})
+	if errors.As(err, new(refusal)) {
+		return nil, fmt.Errorf("%w (nothing was changed)", err)
+	}
+	if err == nil {
+		err = t.closeOthers(ctx)
+	}
+	if err == nil {
+		err = t.fill(ctx, int(filesIn))
+	}
+	if err == nil {
+		err = t.open(ctx, tokens)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the restore is unfinished: %w; run this command again to go on with it", err)
+	}
+	return &backup.Manifest, nil
+}
+
+// checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.
+func (t *target) checkEmpty(ctx context.Context) error {
+	_, err := t.run(ctx, coordinator, kv.Command{Verb: kv.Count, Backup: t.id})
+	if !errors.Is(err, refusal(kv.OtherBackup)) {
+		return err // this restore has begun, so the keys may be its own
+	}
+	check := func(ctx context.Context, group placement.GroupID) error {
+		keys, err := t.run(ctx, group, kv.Command{Verb: kv.Count})
+		if err == nil && keys > 0 {
+			return refusal(kv.NotEmpty)
+		}
+		return err
+	}
+	err = check(ctx, coordinator)
+	if err == nil {
+		err = t.eachOtherGroup(ctx, check)
+	}
+	if errors.Is(err, refusal(kv.Restoring)) {
+		return nil // the coordinator will say whether that is this restore
+	}
+	return err
+}
+
+func (t *target) closeOthers(ctx context.Context) error {
+	return t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
+		err := t.step(ctx, group, kv.Command{Verb: kv.Close})
+		if errors.Is(err, refusal(kv.NotEmpty)) {
+			return fmt.Errorf("a client wrote to group %d just before it could be closed, so nothing has been restored; "+
+				"stop the clients, and delete what they wrote or found the cluster afresh", group)
+		}
+		return err
+	})
+}
+
+// fill writes the backup's files, except the first few that an earlier run has.
+func (t *target) fill(ctx context.Context, filesIn int) error {
+	if filesIn > 0 && t.admin.Progress != nil {
+		t.admin.Progress(fmt.Sprintf("resuming after %d of %d groups", filesIn, t.backup.Groups))
+	}
+	var mu sync.Mutex
+	written := map[int]bool{}
+	return eachGroup(ctx, filesIn+1, t.backup.Groups, t.admin.Progress, "restored", func(ctx context.Context, file placement.GroupID) error {
+		state, err := t.backup.load(file)
+		if err != nil {
+			return err
+		}
+		if err := t.write(ctx, state); err != nil {
+			return err
+		}
+		mu.Lock()
+		written[int(file)] = true
+		for written[filesIn+1] {
+			filesIn++
+		}
+		mark := kv.Command{Verb: kv.Mark, N: int64(filesIn)}
+		mu.Unlock()
+		return t.step(ctx, coordinator, mark)
+	})
+}
+
+// write deals out one old group's keys to the new groups.
+func (t *target) write(ctx context.Context, state *kv.State) error {
+	pending := make([][]kv.Item, len(t.layout.Groups))
+	bytes := make([]int, len(pending))
+	for item := range state.All() {
+		g := t.layout.GroupOf(placement.Slot(item.Key))
+		pending[g], bytes[g] = append(pending[g], item), bytes[g]+len(item.Key)+len(item.Value)
+		if len(pending[g]) >= batchKeysMax || bytes[g] >= batchBytesMax {
+			if err := t.step(ctx, g, setsOf(pending[g])...); err != nil {
+				return err
+			}
+			pending[g], bytes[g] = pending[g][:0], 0
+		}
+	}
+	for g, items := range pending {
+		if len(items) > 0 {
+			if err := t.step(ctx, placement.GroupID(g), setsOf(items)...); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// setsOf returns one command for each expiry among the items.
+func setsOf(items []kv.Item) (commands []kv.Command) {
+	byExpiry := map[int64]int{}
+	for _, item := range items {
+		i, found := byExpiry[item.MillisLeft]
+		if !found {
+			c := kv.Command{Verb: kv.Set}
+			if item.MillisLeft > 0 {
+				c.Expiry, c.N = kv.AfterClose, item.MillisLeft
+			}
+			i, byExpiry[item.MillisLeft], commands = len(commands), len(commands), append(commands, c)
+		}
+		c := &commands[i]
+		c.Keys, c.Values = append(c.Keys, item.Key), append(c.Values, item.Value)
+	}
+	return commands
+}
+
+// open lets clients in. Retry records do not say which key they are for, so they cannot be dealt out
+// to new groups. Instead, no token that may have run in the old cluster will run in this one.
+func (t *target) open(ctx context.Context, tokens kv.Spans) error {
+	open := func(ctx context.Context, group placement.GroupID) error {
+		var spend []kv.Command
+		for _, span := range tokens {
+			spend = append(spend, kv.Command{Verb: kv.Spend, Cursor: uint64(span.From), N: span.To})
+		}
+		// Apart, since part of a batch may run without the rest.
+		if err := t.step(ctx, group, spend...); err != nil {
+			return err
+		}
+		return t.step(ctx, group, kv.Command{Verb: kv.Open})
+	}
+	if err := t.eachOtherGroup(ctx, open); err != nil {
+		return err
+	}
+	return open(ctx, coordinator)
+}

@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+// A target is the cluster into which a backup is being restored.
+type target struct {
+	*leaders
+	cluster string
+	layout  placement.Map // only for its division of the slots
+	backup  *archive
+	id      kv.BackupID
+}
+
+func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive) (*target, error) {
+	l, err := findLeaders(ctx, a, addr)
+	if err != nil {
+		return nil, err
+	}
+	layout := placement.Map{Groups: make([]placement.Group, len(l.Groups))}
+	return &target{leaders: l, cluster: l.Cluster, layout: layout, backup: backup, id: backup.id()}, nil
+}
+
+// eachOtherGroup runs work for every group but the coordinator.
+func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
+	return eachGroup(ctx, int(coordinator)+1, t.layout.DataGroups(), nil, "", work)
+}
+
+// step runs commands as part of the restore. A group that some run has opened is past every step.
+func (t *target) step(ctx context.Context, group placement.GroupID, commands ...kv.Command) error {
+	if len(commands) == 0 {
+		return nil
+	}
+	for i := range commands {
+		commands[i].Backup = t.id
+	}
+	_, err := t.run(ctx, group, commands...)
+	if errors.Is(err, refusal(kv.Restored)) {
+		return nil
+	}
+	return err
+}
+
+// run sends commands until the group has answered them all, and returns the last one's number.
+func (t *target) run(ctx context.Context, group placement.GroupID, commands ...kv.Command) (int64, error) {
+	b := batch{Cluster: t.cluster, Group: group}
+	for _, c := range commands {
+		b.Ops = append(b.Ops, c.Append(nil))
+	}
+	var result batchResult
+	err := t.at(ctx, group, func(leader string) error { return t.admin.Call(ctx, leader, "restore", b, &result) })
+	switch {
+	case err != nil:
+		return 0, err
+	case result.Full:
+		return 0, errors.New("a node is at its memory limit; add nodes, or restart them with a higher --memory-bytes")
+	case result.Refusal != kv.OK:
+		return 0, refusal(result.Refusal)
+	}
+	return result.Int, nil
+}

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Verify reads all of a backup, and fails if any of it is missing or damaged.
+func Verify(ctx context.Context, dir string, progress func(string)) (*Manifest, error) {
+	backup, _, err := verify(ctx, dir, progress)
+	if err != nil {
+		return nil, err
+	}
+	return &backup.Manifest, nil
+}
+
+// verify also returns when the tokens were made that ran in the backup.
+func verify(ctx context.Context, dir string, progress func(string)) (_ *archive, tokens kv.Spans, _ error) {
+	backup, err := open(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	ran := make([]kv.Spans, backup.Groups)
+	var keys atomic.Int64
+	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
+		state, err := backup.load(group)
+		if err != nil {
+			return err
+		}
+		if state.Restoring() {
+			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
+		}
+		ran[group-1] = state.Tokens()
+		keys.Add(int64(state.Keys()))
+		return nil
+	})
+	if err == nil && keys.Load() != backup.Keys {
+		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, keys.Load())
+	}
+	return backup, kv.Union(ran...), err
+}

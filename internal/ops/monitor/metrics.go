@@ -1,0 +1,143 @@
+package monitor
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/common/expfmt"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front"
+)
+
+const metricsFreshFor = 50 * time.Millisecond
+
+var metricsHeader = http.Header{"Content-Type": {string(expfmt.NewFormat(expfmt.TypeTextPlain))}}
+
+func metricsRenderer(sample func() Sample) func(io.Writer) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(sample), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return func(w io.Writer) error {
+		families, err := registry.Gather()
+		for _, family := range families {
+			_, failed := expfmt.MetricFamilyToText(w, family)
+			err = cmp.Or(err, failed)
+		}
+		return err
+	}
+}
+
+// A collector makes metrics from a sample when it is scraped. A node has series for its own
+// replicas and only totals for the cluster, so their number does not grow with the cluster.
+type collector func() Sample
+
+// Describe says nothing, which lets the series come and go with the node's replicas.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (sample collector) Collect(metrics chan<- prometheus.Metric) {
+	s, out := sample(), sink(metrics)
+	out.gauge("ready", "1 if /readyz passes.", bit(s.Unready == nil))
+
+	out.waits("read", &s.Clients.Reads)
+	out.waits("write", &s.Clients.Writes)
+	out.counter("requests_failed_total", "Requests answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN.", float64(s.Clients.Failed))
+	out.counter("requests_moved_total", "Requests answered MOVED.", float64(s.Clients.Moved))
+	out.gauge("connections", "Open client connections.", float64(s.Clients.Connections))
+	out.counter("requests_slowed_total", "Heavy commands and replies that waited for their share of the node's time.", float64(s.Clients.Slowed))
+	out.counter("connections_dropped_total", "Client connections refused, or closed for their conduct.", float64(s.Clients.Dropped))
+	out.counter("logins_failed_total", "Wrong user names and passwords.", float64(s.Clients.LoginsFailed))
+	if s.Self == 0 {
+		return
+	}
+
+	out.gauge("unfit", "1 while the node avoids leading, for a slow disk, too little CPU, lost peers or a shutdown.", bit(s.Node.Unfit != ""))
+	out.gauge("lateness_seconds", "How late the node's timer has lately been, on average: what a request waits for the CPU.", s.Node.Lateness.Seconds())
+	out.gauge("data_bytes", "Keys, values and retry records in all of the node's replicas.", float64(s.Node.Bytes))
+	out.gauge("data_limit_bytes", "The memory limit on tappet_data_bytes.", float64(s.MemoryBytesMax))
+	if disk := s.Node.Disk; disk.SizeBytes > 0 {
+		out.gauge("disk_free_bytes", "Room left on the file system of the node's directory.", float64(disk.FreeBytes))
+		out.gauge("disk_size_bytes", "The size of that file system.", float64(disk.SizeBytes))
+	}
+	metrics <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),
+		s.Node.Syncs, s.Node.SyncTime.Seconds(), nil)
+	for _, r := range s.Node.Groups {
+		out.replica(&r)
+	}
+
+	c := takeCensus(&s.Cluster)
+	const nodes = "The cluster's nodes, as this one has heard."
+	out.gauge("cluster_nodes", nodes, float64(len(c.nodes)-len(c.down)), "state", "up")
+	out.gauge("cluster_nodes", nodes, float64(len(c.down)), "state", "down")
+	for _, h := range []health{whole, degraded, stopped} {
+		groups := c.groups(func(g group.Condition) bool { return healthOf(g) == h })
+		out.gauge("cluster_groups", "The cluster's groups, by what this node has heard from their leaders. Stopped ones would not take a write.",
+			float64(len(groups)), "state", string(h))
+	}
+	out.gauge("cluster_groups_at_risk", "Groups that could not commit after one more failure, or cannot already.", float64(len(c.groups(group.Condition.AtRisk))))
+	out.gauge("cluster_spare_nodes", "How many more nodes could fail, whichever they are; -1 if some group cannot commit.", float64(c.spare()))
+	out.gauge("cluster_groups_unsettled", "Groups that are moving between nodes, or have yet to.", float64(s.Cluster.Unsettled))
+}
+
+type sink chan<- prometheus.Metric
+
+func (out sink) replica(r *group.Status) {
+	group := []string{"group", strconv.Itoa(int(r.Group))}
+	out.gauge("replica_leading", "1 if this replica leads its group.", bit(r.Serving), group...)
+	out.gauge("replica_waiting", "1 while this replica takes no part; the log and the status page say why.", bit(r.Waiting != ""), group...)
+	out.gauge("replica_term", "The Raft term, which rises with each election.", float64(r.Term), group...)
+	out.gauge("replica_applied_index", "The last log entry applied.", float64(r.Applied), group...)
+	out.gauge("replica_lag_entries", "On a leader: committed entries that the furthest live follower lacks.", float64(liveLag(r)), group...)
+	out.gauge("replica_keys", "Keys in this replica.", float64(r.Keys), group...)
+	out.counter("replica_operations_total", "Operations served as leader.", float64(r.Ops), group...)
+	out.counter("replica_reads_total", "Reads served as leader.", float64(r.Reads), group...)
+	out.counter("replica_tokens_refused_total", "Writes refused as leader, for a token that was too old or too new.", float64(r.TokensRefused), group...)
+	out.counter("replica_read_rounds_total", "Rounds in which a majority was asked to confirm those reads.", float64(r.Rounds), group...)
+}
+
+func liveLag(r *group.Status) (lag uint64) {
+	for _, f := range r.Followers {
+		if f.Live {
+			lag = max(lag, f.Lag)
+		}
+	}
+	return lag
+}
+
+func (out sink) waits(kind string, w *front.Waits) {
+	buckets, below := map[float64]uint64{}, uint64(0)
+	for i, bound := range front.WaitBounds {
+		below += w.Buckets[i]
+		buckets[bound.Seconds()] = below
+	}
+	desc := describe("request_duration_seconds", "Time from reading a request to writing its reply.", "kind", kind)
+	out <- prometheus.MustNewConstHistogram(desc, w.Count, w.Seconds, buckets)
+}
+
+func (out sink) gauge(name, help string, value float64, label ...string) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, label...), prometheus.GaugeValue, value)
+}
+
+func (out sink) counter(name, help string, value float64, label ...string) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, label...), prometheus.CounterValue, value)
+}
+
+// describe takes no label, or one label's name and value.
+func describe(name, help string, label ...string) *prometheus.Desc {
+	var labels prometheus.Labels
+	if len(label) > 0 {
+		labels = prometheus.Labels{label[0]: label[1]}
+	}
+	return prometheus.NewDesc("tappet_"+name, help, nil, labels)
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

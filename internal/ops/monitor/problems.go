@@ -1,0 +1,138 @@
+package monitor
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	namesMax      = 6 // in one sentence
+	slowMillis    = 50
+	lagEntriesMax = 1000
+)
+
+// A problem is a sentence or two: what is wrong, and what it means or what to do.
+type problem struct {
+	Health health // stopped if clients suffer now; whole if it is only worth knowing
+	Text   string
+}
+
+// problems says what is wrong, worst first. It never has more than a few, however large the cluster.
+func problems(s *Sample, c *census, now point) (all []problem) {
+	say := func(h health, format string, args ...any) {
+		all = append(all, problem{h, fmt.Sprintf(format, args...)})
+	}
+	if s.Self == 0 {
+		say(stopped, "This node serves no data yet: %v.", s.Unready)
+		return all
+	}
+
+	halted := c.groups(func(g group.Condition) bool { return !g.Commits })
+	mapHalted := len(halted) > 0 && halted[0] == placement.Meta
+	if mapHalted {
+		halted = halted[1:]
+	}
+	if len(c.groups(func(g group.Condition) bool { return g.Restoring })) > 0 {
+		say(stopped, "The cluster is being restored, and serves once 'tappet restore' has finished. If that has stopped, run it again.")
+	}
+	if len(halted) > 0 {
+		say(stopped, "%s cannot commit, for lack of a leader or of a majority that can store. An election takes a few seconds; past that, see to the nodes that are down or ailing.",
+			several("Group", halted))
+	}
+	if full := c.groups(func(g group.Condition) bool { return g.OutOfMemory }); len(full) > 0 {
+		say(stopped, "%s %s writes that add data, for lack of memory.", several("Group", full), plural(len(full), "refuses", "refuse"))
+	}
+	if refusing := c.groups(func(g group.Condition) bool { return g.RefusesTokens }); len(refusing) > 0 {
+		say(stopped, "%s %s writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",
+			several("Group", refusing), plural(len(refusing), "refuses", "refuse"))
+	}
+	if 2*len(c.down) > len(c.nodes) {
+		say(stopped, "This node hears from only %d of %d. It may be the one that is cut off: compare another node's page.", len(c.nodes)-len(c.down), len(c.nodes))
+	}
+	if now.failed > 0 {
+		say(stopped, "This node is failing %s requests a second.", figure(now.failed))
+	}
+	if used, limit := s.Node.Bytes, s.MemoryBytesMax; limit > 0 && used >= limit {
+		say(stopped, "This node is at its memory limit, and refuses writes that add data. Delete keys, add nodes or raise --memory-bytes.")
+	} else if limit > 0 && used >= limit/10*9 {
+		say(degraded, "This node has used %d%% of its memory limit. At 100%% it will refuse writes that add data.", 100*used/limit)
+	}
+	if disk := s.Node.Disk; disk.Full() {
+		say(stopped, "This node's disk is full. Make room, and it goes on by itself.")
+	} else if disk.FreeBytes < disk.SizeBytes/10 {
+		say(degraded, "This node's disk has only %s free.", humanize.Bytes(uint64(disk.FreeBytes)))
+	}
+
+	if brink := c.groups(func(g group.Condition) bool { return g.Commits && g.AtRisk() }); len(brink) > 0 {
+		say(degraded, "One more failure would stop %s.", several("group", brink))
+	}
+	if len(c.down) > 0 {
+		text := fmt.Sprintf("%s %s down.", several("Node", c.down), plural(len(c.down), "is", "are"))
+		if len(c.groups(group.Condition.Serves)) == len(c.Groups) {
+			text += " Every group still serves."
+		}
+		say(degraded, "%s Restart what is down or, if it is gone for good, run 'tappet node remove'.", text)
+	}
+	if n := len(c.ailing); n > 0 {
+		say(degraded, "%s %s ailing: up, but behind, out of touch, or with a full or stalled disk. Groups cannot count on %s.",
+			several("Node", c.ailing), plural(n, "is", "are"), plural(n, "it", "them"))
+	}
+	if mapHalted {
+		say(degraded, "The group that holds the cluster's map cannot commit, so nodes cannot join or leave.")
+	}
+	if s.Node.Unfit != "" {
+		say(degraded, "This node avoids leading, because %s.", s.Node.Unfit)
+	}
+	waiting, lagging := map[string][]placement.GroupID{}, []placement.GroupID{}
+	for _, r := range s.Node.Groups {
+		if r.Waiting != "" {
+			waiting[r.Waiting] = append(waiting[r.Waiting], r.Group)
+		}
+		if liveLag(&r) > lagEntriesMax {
+			lagging = append(lagging, r.Group)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(waiting)) {
+		say(degraded, "In %s, this node waits %s.", several("group", waiting[reason]), reason)
+	}
+	if len(lagging) > 0 {
+		say(degraded, "In %s, a follower is over %d entries behind this node.", several("group", lagging), lagEntriesMax)
+	}
+	if now.writeP99 > slowMillis {
+		say(degraded, "Writes are slow on this node: one in a hundred waits over %s ms. Look at its disk, CPU and network.", figure(now.writeP99))
+	}
+	if n := s.Cluster.Unsettled; n > 0 {
+		say(whole, "%s %s moving between nodes, and %s meanwhile.", figure(float64(n)), plural(n, "group is", "groups are"), plural(n, "serves", "serve"))
+	}
+	return all
+}
+
+// several names a few things, and counts the rest: "Groups 1, 2, 3, 4, 5, 6 and 54 more".
+func several[T any](noun string, things []T) string {
+	var names []string
+	for _, thing := range things[:min(len(things), namesMax)] {
+		names = append(names, fmt.Sprint(thing))
+	}
+	if more := len(things) - namesMax; more > 0 {
+		names = append(names, figure(float64(more))+" more")
+	}
+	last := len(names) - 1
+	if last == 0 {
+		return noun + " " + names[0]
+	}
+	return noun + "s " + strings.Join(names[:last], ", ") + " and " + names[last]
+}
+
+func plural(n int, one, many string) string {
+	if n == 1 {
+		return one
+	}
+	return many
+}
