@@ -55,7 +55,7 @@ var spreadBugs = []plantedBug{
 		if BUG && r.Current() { r.clearDoubt() }
 		r.machine.Apply(Entries{entries})`},
 	{name: appliersTerm, file: "core/consensus/members.go", old: "Term: e.GetTerm(),", new: "Term: func() uint64 { if BUG { return r.term }; return e.GetTerm() }(),"},
-	{name: noGuards, file: "sim/guards.go", old: "{ s.violated(format, args...) }", new: "{ if !BUG { s.violated(format, args...) } }"},
+	{name: noGuards, file: "lab/sim/guards.go", old: "{ s.violated(format, args...) }", new: "{ if !BUG { s.violated(format, args...) } }"},
 }
 
 // An independent review found these three after 100,000 seeds had not. The rarest is now noticed by
