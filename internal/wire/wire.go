@@ -56,6 +56,11 @@ func (d *Decoder) Fail() { d.rest, d.bad = nil, true }
 
 // Uint reads one number.
 func (d *Decoder) Uint() uint64 {
+	if len(d.rest) > 0 && d.rest[0] < 0x80 { // as most are
+		n := d.rest[0]
+		d.rest = d.rest[1:]
+		return uint64(n)
+	}
 	n, size := binary.Uvarint(d.rest)
 	if size <= 0 {
 		d.Fail()

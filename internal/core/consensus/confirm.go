@@ -58,7 +58,7 @@ func (r *Replica) onConfirmReply(m *Message) {
 		return
 	}
 	f.round = m.Index
-	if r.host.Health(f.id.Node()).Leases {
+	if r.lead.leases && r.host.Health(f.id.Node()).Leases {
 		f.promised = m.Index
 		r.renewLease()
 	}

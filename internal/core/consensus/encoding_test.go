@@ -20,7 +20,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	for _, m := range []Message{
 		{Kind: Append, Group: 7, From: 1, To: 2, Term: 3, Index: 1, Commit: 1, Entries: someEntries()},
 		{Kind: Confirm, Term: 3, Index: 9},
-		{Kind: Report, Config: config, Leader: 2},
+		{Kind: Report, Config: &config, Leader: 2},
 	} {
 		f.Add(m.Append(nil))
 	}

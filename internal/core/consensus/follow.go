@@ -9,7 +9,7 @@ import "slices"
 // those entries later, a run at a time, and always before anything else. To the
 // library this is a slow network that merges appends.
 
-const runEntriesMax = 16
+const runEntriesMax = 64
 
 // A run is the end of the log that the library has not seen.
 type run struct {
@@ -47,7 +47,7 @@ func (r *Replica) endRun() {
 			Kind: Append, From: r.leader, To: r.id, Term: r.term, LogTerm: r.log.termAt(seen), Index: seen, Commit: r.run.commit,
 			Entries: r.log.slice(seen+1, r.log.last().Index+1, noLimit),
 		}
-		must(r.raft.Step(merged.toRaft()))
+		must(r.stir().Step(r.shown.set(&merged)))
 	}
 	r.process()
 }

@@ -65,7 +65,7 @@ func (r *Replica) handOver(unfit bool) bool {
 	}
 	l.handOverAt = l.ticks + electionTicks + handOverRestTicks
 	r.forfeitLease()
-	r.raft.TransferLeader(uint64(l.successor))
+	r.stir().TransferLeader(uint64(l.successor))
 	return true
 }
 

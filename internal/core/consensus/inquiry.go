@@ -48,7 +48,7 @@ func (r *Replica) onAsk(m *Message) {
 	if m.From == r.leader {
 		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
 	}
-	report := Message{Kind: Report, To: m.From, Term: r.term, Config: r.config, Leader: r.leader}
+	report := Message{Kind: Report, To: m.From, Term: r.term, Config: new(r.config), Leader: r.leader}
 	report.Config.Generations = r.recorded // so that an outdated asker can tell its operator why nobody counts it
 	r.send(report)
 	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {

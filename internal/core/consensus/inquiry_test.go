@@ -33,7 +33,7 @@ func TestAReportedLeaderIsBelievedForAWhile(t *testing.T) {
 	r.Lost(2)
 	r.tick(2 * rumourTicks)
 	report := func(term uint64, leader membership.ID) {
-		r.hear(Message{Kind: Report, From: 2, Term: term, Leader: leader})
+		r.hear(Message{Kind: Report, From: 2, Term: term, Config: &membership.Config{}, Leader: leader})
 	}
 	report(2, 3)
 	report(1, 2)
@@ -48,7 +48,7 @@ func TestAReportedLeaderIsBelievedForAWhile(t *testing.T) {
 func TestAReplicaIsGivenUpOnlyOnTheNewestWord(t *testing.T) {
 	away := func(index, epoch uint64) Message {
 		target := membership.Target{Epoch: epoch, Nodes: []placement.NodeID{2, 3}}
-		return Message{Kind: Report, From: 2, Config: membership.Config{Term: 9, Index: index, Voters: []membership.ID{2, 3}, Target: target}}
+		return Message{Kind: Report, From: 2, Config: &membership.Config{Term: 9, Index: index, Voters: []membership.ID{2, 3}, Target: target}}
 	}
 	for name, tc := range map[string]struct {
 		news    func(r *rig)
@@ -79,7 +79,7 @@ func TestAReportedCommitComesWithItsTerm(t *testing.T) {
 		r := newRig(t, 3)
 		r.follow(2, seal)
 		r.hear(Message{Kind: Vote, From: 3, Term: 3, LogTerm: 2, Index: 2, Transfer: true})
-		r.hear(Message{Kind: Report, From: 2, Term: reported, Config: membership.Config{Term: 2, Index: 2}})
+		r.hear(Message{Kind: Report, From: 2, Term: reported, Config: &membership.Config{Term: 2, Index: 2}})
 		r.restart()
 		r.expect(r.config.Index == 2 && r.term == want.term && r.vote == want.vote,
 			"a report of term %d left term %d, a vote for %v, and %+v", reported, r.term, r.vote, r.config)

@@ -74,7 +74,7 @@ func (r *Replica) proposeChange(change membership.Change) {
 	case membership.Seal:
 		add(pb.ConfChangeUpdateNode, r.id)
 	}
-	must(r.raft.ProposeConfChange(c))
+	must(r.stir().ProposeConfChange(c))
 	r.process()
 }
 
@@ -97,7 +97,7 @@ func (r *Replica) findRecorded() {
 
 func (r *Replica) applyChange(e *pb.Entry) {
 	change, target, generations := decodeChange(e)
-	members := r.raft.ApplyConfChange(change)
+	members := r.stir().ApplyConfChange(change)
 	r.setConfig(membership.Config{
 		Term: e.GetTerm(), Index: e.GetIndex(),
 		Voters:      convert[membership.ID](members.Voters),

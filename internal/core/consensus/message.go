@@ -66,7 +66,7 @@ type Message struct {
 	Reject   bool
 	Transfer bool
 	Entries  []*pb.Entry
-	Config   membership.Config
+	Config   *membership.Config
 	Leader   membership.ID
 }
 
@@ -104,11 +104,12 @@ func (m *Message) Append(b []byte) []byte {
 	return b
 }
 
-// Decode sets m to the next message of d. Its entries point into d's input.
+// Decode sets m to the next message of d. Its entries point into d's input, and take the place of those that it had.
 func (m *Message) Decode(d *wire.Decoder) error {
+	spare := m.Entries[:0]
 	*m = Message{
 		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: membership.ID(d.Uint()), To: membership.ID(d.Uint()),
-		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())}, Term: d.Uint(), Index: d.Uint(),
+		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())}, Term: d.Uint(), Index: d.Uint(), Entries: spare,
 	}
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return d.Err()
@@ -117,9 +118,9 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	m.LogTerm, m.Commit, m.Hint, m.Reject, m.Transfer = d.Uint(), d.Uint(), d.Uint(), d.Bool(), d.Bool()
 	switch m.Kind {
 	case Append:
-		m.Entries = decodeEntries(d, m.Index+1)
+		m.Entries = decodeEntries(spare, d, m.Index+1)
 	case Install, Report:
-		m.Config, m.Leader = membership.DecodeConfig(d), membership.ID(d.Uint())
+		m.Config, m.Leader = new(membership.DecodeConfig(d)), membership.ID(d.Uint())
 	}
 	// The library would take a message without a term for one of its own.
 	ofRaft := m.Kind >= Append && m.Kind <= Install && m.Term != 0
@@ -129,14 +130,17 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	return d.Err()
 }
 
-// toRaft returns m as the library wants it, in one allocation.
-func (m *Message) toRaft() *pb.Message {
-	box := &struct {
-		pb.Message
-		kind                                         pb.MessageType
-		reject                                       bool
-		from, to, term, logTerm, index, commit, hint uint64
-	}{
+// A raftMessage is room for a message as the library wants it, which has a pointer for each field.
+type raftMessage struct {
+	pb.Message
+	kind                                         pb.MessageType
+	reject                                       bool
+	from, to, term, logTerm, index, commit, hint uint64
+}
+
+// set returns m for one step. The library keeps no message that it is given.
+func (box *raftMessage) set(m *Message) *pb.Message {
+	*box = raftMessage{
 		kind: raftTypes[m.Kind], reject: m.Reject, from: uint64(m.From), to: uint64(m.To),
 		term: m.Term, logTerm: m.LogTerm, index: m.Index, commit: m.Commit, hint: m.Hint,
 	}
@@ -148,7 +152,7 @@ func (m *Message) toRaft() *pb.Message {
 		out.Context = transferContext
 	}
 	if m.Kind == Install {
-		out.Snapshot = raftSnapshot(m.position(), &m.Config)
+		out.Snapshot = raftSnapshot(m.position(), m.Config)
 	}
 	return out
 }
@@ -173,8 +177,14 @@ func appendEntries(b []byte, entries []*pb.Entry) []byte {
 	return b
 }
 
-func decodeEntries(d *wire.Decoder, first uint64) []*pb.Entry {
-	return raftEntries(first, d.Count(), func(int) entry {
-		return entry{term: d.Uint(), kind: pb.EntryType(d.Uint()), data: d.Bytes()}
-	})
+// decodeEntries uses the entries beyond the end of spare again, if there are enough.
+func decodeEntries(spare []*pb.Entry, d *wire.Decoder, first uint64) []*pb.Entry {
+	n := d.Count()
+	if n > cap(spare) {
+		spare = raftEntries(first, n, func(int) entry { return entry{} })
+	}
+	for i, e := range spare[:n] {
+		*e.Index, *e.Term, *e.Type, e.Data = first+uint64(i), d.Uint(), pb.EntryType(d.Uint()), d.Bytes()
+	}
+	return spare[:n]
 }

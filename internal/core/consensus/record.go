@@ -232,7 +232,7 @@ func DecodeStanding(d *wire.Decoder) recovery.Standing {
 
 func (s *Stored) replayProgress(d *wire.Decoder) error {
 	s.term, s.vote, s.commit, s.alone = d.Uint(), membership.ID(d.Uint()), d.Uint(), d.Bool()
-	if err := s.log.append(decodeEntries(d, d.Uint())); err != nil {
+	if err := s.log.append(decodeEntries(nil, d, d.Uint())); err != nil {
 		return err
 	}
 	if s.commit < s.snapshot.Index || s.commit > s.log.last().Index {

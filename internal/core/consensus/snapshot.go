@@ -73,7 +73,7 @@ func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
 	case m.Snapshot.Metadata.GetIndex() == r.applied.Index && r.host.CanSendSnapshot(to.Node()):
 		r.sendSnapshot(to, m.GetTerm())
 	default:
-		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+		r.stir().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
 	maps.DeleteFunc(r.snapshots, func(id membership.ID, _ transfer) bool { return !r.config.Has(id) })
 	r.snapshots[to] = transfer{r.applied.Index, true}
 	r.host.SendSnapshot(new(r.signed(Message{
-		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: r.config,
+		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: new(r.config),
 	})))
 }
 
@@ -102,10 +102,10 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 	if ok {
 		r.snapshots[to] = transfer{index: r.snapshots[to].index}
-		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
+		r.stir().ReportSnapshot(uint64(to), raft.SnapshotFinish)
 	} else {
 		delete(r.snapshots, to)
-		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+		r.stir().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 	}
 }
 
@@ -121,7 +121,7 @@ func (r *Replica) Install(m *Message) {
 	r.endRun()
 	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
-		r.setConfig(m.Config)
+		r.setConfig(*m.Config)
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)
 		r.machine.Restore()

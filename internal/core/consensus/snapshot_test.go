@@ -36,7 +36,7 @@ func TestASnapshotIsInstalledOnlyWithItsStateAndOutranksACheckpoint(t *testing.T
 	r.follow(2, entry{})
 	r.hear(r.next(2))
 	c := r.Checkpoint()
-	install := Message{Kind: Install, From: 2, To: 1, Term: 2, LogTerm: 2, Index: 9, Config: r.config}
+	install := Message{Kind: Install, From: 2, To: 1, Term: 2, LogTerm: 2, Index: 9, Config: new(r.config)}
 	misdirected, mislabelled := install, Message{Kind: Heartbeat, From: 2, To: 1, Term: 3}
 	misdirected.To = membership.NewID(1, 9)
 	r.hear(install)

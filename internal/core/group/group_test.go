@@ -132,7 +132,7 @@ func TestAWriteThatASnapshotMayHoldIsUncertain(t *testing.T) {
 	write := r.add(1)
 	r.Flush()
 	term := r.term() + 1
-	r.Install(&consensus.Message{Kind: consensus.Install, From: 2, To: 1, Term: term, LogTerm: term, Index: 9, Config: *r.replica.Config()}, kv.New())
+	r.Install(&consensus.Message{Kind: consensus.Install, From: 2, To: 1, Term: term, LogTerm: term, Index: 9, Config: r.replica.Config()}, kv.New())
 	r.ended(Uncertain, write)
 }
 
