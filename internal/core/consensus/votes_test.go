@@ -128,11 +128,11 @@ func TestAReplicaStandsInItsTurnUnlessAnElectionIsUnderWay(t *testing.T) {
 	r := newRig(t, 3)
 	r.hear(Message{Kind: Vote, From: 3, Term: 2, LogTerm: 1, Index: 1})
 	r.restart()
-	r.expect(r.preStand() == staggerTicks, "it did not take its turn after a start")
+	r.expect(r.preStand() == 1, "it did not take its turn after a start")
 	r.expect(r.preStand() == retryTicks, "it gave its own attempt no time")
 	r.follow(3)
 	r.hear(Message{Kind: Vote, From: 3, Term: 4, Transfer: true}) // whose log is too short
-	r.expect(r.preStand() == staggerTicks, "it waited for a candidate that it had refused")
+	r.expect(r.preStand() == 1, "it waited for a candidate that it had refused")
 }
 
 func TestAnUnfitRivalIsHeardOnlyOnceTheOthersHaveHadTheirTurn(t *testing.T) {
@@ -144,7 +144,7 @@ func TestAnUnfitRivalIsHeardOnlyOnceTheOthersHaveHadTheirTurn(t *testing.T) {
 	}
 	for range 2 {
 		r.follow(r.term + 1)
-		r.tick(electionTicks + unfitTicks - 1)
+		r.tick(patienceTicks + unfitTicks - 1)
 		r.expect(!answers(PreVote, PreVoteReply, 2) && answers(PreVote, PreVoteReply, 3), "the fit did not come first")
 		r.tick(1)
 		r.expect(answers(PreVote, PreVoteReply, 2), "the unfit never come")

@@ -185,7 +185,7 @@ func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
 		each((*machine).kill, c.n4, c.n5)
 		c.hold(kind(consensus.Heartbeat, consensus.Confirm).to(c.n2))
 		var stragglers []func()
-		for range 15 {
+		for range 25 {
 			c.wait(100 * ms)
 			stragglers = append(stragglers, c.take())
 			c.begin(c.n1, counting) // appends keep n2 in touch
@@ -195,7 +195,7 @@ func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
 		c.n4.start()
 		c.n1.reboot()
 		for i, deliver := range stragglers {
-			c.after(time.Duration(i)*500*ms, deliver)
+			c.after(time.Duration(i)*300*ms, deliver)
 		}
 		c.elected(c.n2, c.n3, c.n4)
 	})
