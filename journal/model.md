@@ -18,6 +18,8 @@ took Rumur. We did not write the model twice, so the comparison is a judgement a
 Rumur then turned out to be slow: 5,000 states a second on one core, half of it in two routines that unpack a variable of any
 width. Short cuts for variables that fit in a byte ([fast.h](../spec/fast.h)) made it four times as fast, and at `-O1` the
 checker compiles in less than half the time. Writing and compiling a checker for each size is still most of what the test costs.
+Rumur copies a routine at each call, and a variable's whole type at each mention, so small records passed as parameters matter:
+with everything in one record and reached through aliases, writing a checker took 25 s in place of 8.
 
 ## Making it small
 
@@ -68,11 +70,43 @@ whose history the model has to keep.
 An assumption in a model is a claim like any other, and the checker cannot test it. Each that remains is a switch, and is
 worded as the documents word it.
 
+## Copies of a directory
+
+An independent review lost a write with one old directory and no reboot. A node ran on another machine for a while, and went
+back to the first, whose idle witness took the old copy for sound. The model had no such fault: in it, a rollback was either
+exposed or made a suspect. With the fault added, the checker loses that write in 18 steps.
+
+No local file can know that its directory has since run elsewhere, so the peers must. The log now records a generation for
+each replica, and the same record clears it. That replaced the heartbeat that named an incarnation, and the leader's own case.
+
+| Option | Outcome |
+|---|---|
+| Every request names the addressee's generation, and an addressee that has a lower one turns amnesiac before it answers | Not modelled. It needs a field in five kinds of request. On paper it also fails with leases: a request sent before the record was made reaches the old copy after the new one has voted in a later term |
+| The receiver of an answer compares the sender's generation with its own log | Taken. Messages already say who sent them, and safety does not wait for the old copy to find out |
+
+What the model changed:
+
+- **A record must outlive its member.** Otherwise the old copy joins again with its low generation, and the newer copy, which
+  has been idle since, is the one that deceives. Nothing outdates it.
+- **A replica that becomes sound must acknowledge again.** A change that it acknowledged as a suspect could not commit, no other
+  change could follow, and in an idle group the next suspect stayed one. The check that every replica can become sound found
+  this at its first run.
+- **A copy deceives before anything has gone back.** The answers that it gives on the second machine are the ones that will be
+  forgotten, so they must not share a quorum with another deceiver's. With five voters that gives two leaders in one term.
+
+We expected to need a further limit, one old copy at a time, as two of them and a laggard are a majority of five. It follows from the
+others. The second copy was taken after the first was outdated, so it or the laggard holds that record.
+
+The same review found that a leader was sound before its disk was, and that the model weighed a held answer at the sync where the
+code weighs it as it is made. The model had both all along, and showed them at a size that nobody had run: a move, a slow disk, a
+crash and two deceivers together. Each fault had been tried with each other, but not four at once.
+
 ## Would it have caught the old faults?
 
 Yes, all six, with three voters and at most five entries. The two losses of data take one to three million states with no
 steering but the budget of faults. We knew what to look for, though. The old protocol's model makes an inquiry one step, so it
 could find faults but not show that there are no more, and we chose each size with its fault in mind.
+That model shared most of its files with this one, and was deleted when generations changed them. Commit ecca3b1 has it.
 
 ## Wrong guesses
 

@@ -10,21 +10,24 @@ import (
 
 // A model without the rules that a size cannot use compiles and runs faster.
 var (
-	state    = model{"constants", "log", "replica"}
-	steps    = model{"disk", "replication", "election", "faults", "safety"}
-	recovery = slices.Concat(state, model{"quorum"}, steps, model{"trust", "progress"})
+	raft     = model{"constants", "log", "replica", "quorum", "disk", "generation", "replication", "election"}
+	recovery = slices.Concat(raft, model{"faults", "safety", "trust", "progress"})
 	members  = slices.Concat(recovery, model{"members"})
 	reads    = slices.Concat(recovery, model{"reads"})
 	whole    = slices.Concat(members, model{"reads"})
+	healing  = slices.Concat(members, model{"healing"})
 	moves    = model{"moves"}
-	old      = slices.Concat(state, model{"old/silence"}, steps, model{"members", "old/rejoin"})
 )
+
+func (m model) forked() model { return slices.Concat(m, model{"copies"}) }
 
 // The defaults in constants.murphi are three voters, two terms, two entries and no faults.
 const (
 	five   = "Ids=5 Founders=5 "
 	aMove  = "Ids=4 Learners=1 Moves=1 "
 	resize = "Resizes=true Replaces=false "
+	aFork  = "Copies=1 Returns=1 "
+	seals  = "Seals=true TermMax=1 IndexMax=4 LowDraws=true " // with room for every change that two faults call for
 )
 
 // The properties.
@@ -40,6 +43,8 @@ const (
 	moveEnds   = "every move can end"
 	oneVote    = "a node has one vote"
 	leaderSits = "a leader is a voter"
+	upToDate   = "a disk that has not gone back is not outdated"
+	heals      = "every replica can become sound"
 	trueAcks   = "acknowledgements are true"
 )
 
@@ -64,6 +69,12 @@ func TestTheProtocolPasses(t *testing.T) {
 		{"a move back and progress", members, "Ids=4 Learners=1 Moves=2 TermMax=1 IndexMax=7 Progress=true"},
 		{"down to one and back", members, resize + "Ids=2 Founders=2 Moves=2 IndexMax=6 Writes=1 Deceits=1 Progress=true"},
 		{"up from one", members, resize + "Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Writes=1 Reboots=1 Deceits=1 Progress=true"},
+		{"a fork", reads.forked(), aFork + "Writes=1 Rounds=true Leases=true"},
+		{"a fork and progress", members.forked(), aFork + "Seals=true IndexMax=3 Writes=1 Progress=true"},
+		{"a fork and a deceiver", recovery.forked(), five + aFork + "TermMax=1 IndexMax=1 Rivals=1 Deceits=1"},
+		{"lost draws", recovery, "LowDraws=true SlowDisks=1 Crashes=1 Reboots=1 Progress=true"},
+		{"healing", healing.forked(), seals + aFork + "Deceits=1 IndexMax=5"},
+		{"late snapshots", recovery, "LateSnapshots=true TermMax=3 Writes=1 Deceits=1 Progress=true"},
 		{"targets", moves, "Nodes=4 Size=3 Ids=5 EpochMax=3"},
 	} {
 		t.Run(s.name, func(t *testing.T) { s.model.passes(t, s.settings) })
@@ -90,11 +101,25 @@ var rules = []struct {
 	{size{"SpareInHalfOfOne", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 Deceits=1"}, stays},
 	{size{"SinceInVotes", recovery, "TermMax=1 Rivals=1 Deceits=2"}, oneLeader},
 	{size{"SinceInAcks", recovery, "Deceits=2"}, stays},
-	{size{"TrustAfterHearing", recovery, "IndexMax=3 Writes=1 Deceits=1"}, stays},
-	{size{"TrustAfterCommit", recovery, "IndexMax=3 Writes=1 Deceits=1"}, stays},
-	{size{"TrustAfterAck", recovery, five + "Writes=1 Deceits=1"}, stays},
-	{size{"TrustNamesIncarnation", recovery, "IndexMax=3 Writes=2 Deceits=2"}, stays},
+	{size{"UnsoundStartDraws", recovery, "Writes=1 Deceits=1"}, stays},
+	{size{"DrawsDiffer", recovery, "IndexMax=3 Writes=2 Deceits=2 LowDraws=true"}, stays},
+	{size{"SpeaksAfterSync", recovery, "LowDraws=true SlowDisks=1 Crashes=1 Reboots=1 Progress=true"}, upToDate},
+	{size{"SealsNews", healing, seals + "Deceits=1"}, heals},
+	{size{"RecordsOnlyRise", recovery.forked(), aFork + "IndexMax=3 Writes=2 CalmUntil=3"}, stays},
+	{size{"RecordsOutliveMembers", members.forked(), "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=6 Rivals=1 Copies=1 Returns=2 CalmUntil=5"}, oneLeader},
+	{size{"TrustAfterCommit", recovery, "IndexMax=3 Writes=2 Deceits=1"}, stays},
+	{size{"TrustAfterHolding", recovery, five + "Writes=1 Deceits=1"}, stays},
+	{size{"TrustAfterSync", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 SlowDisks=1 Crashes=1 Deceits=2 CalmUntil=3"}, stays},
+	{size{"SoundAcksAgain", healing, seals + "Reboots=1 Deceits=1"}, heals},
+	{size{"OutdatedNeverCount", recovery.forked(), aFork + "Writes=1"}, stays},
+	{size{"OutdatedNeverConfirm", reads.forked(), aFork + "Writes=1 Rounds=true"}, confirmed},
+	{size{"OutdatedByWholeLog", members.forked(), aFork + "Seals=true IndexMax=3 Writes=1"}, stays},
+	{size{"OutdatedTurnsAmnesiac", recovery.forked(), aFork + "IndexMax=3 Writes=2 CalmUntil=3"}, stays},
+	{size{"OutdatedSuspectDraws", healing, seals + "Reboots=1 Deceits=1"}, heals},
 	{size{"HeartbeatNamesTerm", recovery, "Deceits=1"}, applies},
+	{size{"SnapshotSparesLog", recovery, "LateSnapshots=true TermMax=3 IndexMax=3 Writes=1"}, stays},
+	{size{"SnapshotKeepsTerm", recovery, "LateSnapshots=true TermMax=3 Writes=1"}, stays},
+	{size{"SnapshotEndsCampaign", members, aMove + "LateSnapshots=true IndexMax=4"}, leaderSits},
 	{size{"OnlySoundConfirm", reads, "Deceits=1 Rounds=true"}, confirmed},
 	{size{"ServesAfterOwnEntry", reads, "Rounds=true"}, confirmed},
 	{size{"ConfirmComparesTerms", reads, "Rounds=true"}, confirmed},
@@ -116,6 +141,9 @@ var rules = []struct {
 	{size{"LeaseFollowsVoters", whole, aMove + "IndexMax=4 Leases=true CalmUntil=3"}, leased},
 	{size{"OneDeceiverAtATime", recovery, "Deceits=2"}, stays},
 	{size{"NeverBackToAlone", members, resize + "Ids=2 Founders=1 Learners=1 Moves=1 Deceits=1"}, stays},
+	{size{"CopyDeceivesAtFirst", recovery.forked(), five + aFork + "TermMax=1 IndexMax=1 Rivals=1 Deceits=1"}, oneLeader},
+	{size{"CopyStartsUnsound", recovery.forked(), aFork}, stays},
+	{size{"VouchEndsOlderCopies", recovery.forked(), aFork}, stays},
 	{size{"ReplacesOnSameNode", moves, ""}, oneVote},
 	{size{"YieldsLearnersSeat", moves, ""}, moveEnds},
 	{size{"FollowsNewerTarget", moves, ""}, notNeeded},
@@ -143,41 +171,29 @@ func TestEverySwitchIsTried(t *testing.T) {
 	}
 }
 
-const (
-	asItWas   = "Lemmas=false Reports=false ListsFormer=false "
-	emptyHeir = "Ids=5 Learners=1 Moves=2 TermMax=3 IndexMax=4 Wipes=1 Deceits=1 "
-	ancestor  = "Ids=4 Moves=1 TermMax=3 IndexMax=5 Writes=1 Wipes=1 Deceits=1 Returns=true "
-)
-
-// Each fault must also go away with its cause, or the model has found something else.
-// The sixth, a lease broken by the replica's own pre-vote, is PromiseBarsOwnPreVote above.
-func TestTheOldProtocolFails(t *testing.T) {
-	t.Parallel()
-	for _, f := range []struct{ name, settings, property, cure string }{
-		{"empty heir", emptyHeir + "CalmUntil=4", stays, "Succession=false"},
-		{"ancestor passes for an heir", ancestor + "CalmUntil=5", stays, "Returns=false"},
-		{"vote given up", "Ids=4 Moves=1 TermMax=1 Reboots=1 Inherits=true Progress=true", elects, "Inherits=false"},
-		{"floor held by a learner", aMove + "TermMax=1 IndexMax=3 Writes=1 SlowDisks=1 Reboots=1 Progress=true WholeGroupIsUp=true", elects, "Floors=false"},
-		{"departing voter has the longest log", aMove + "TermMax=1 IndexMax=4 Writes=1 Progress=true CalmUntil=3", elects, "Writes=0"},
-	} {
-		t.Run(f.name, func(t *testing.T) { old.fails(t, asItWas+f.settings, f.property) })
-		t.Run(f.name+" cured", func(t *testing.T) { old.passes(t, asItWas+f.settings+" "+f.cure) })
-	}
-}
-
-func TestLargeOldProtocolFailsUnsteered(t *testing.T) {
-	if !*large {
-		t.Skip("needs -large")
-	}
-	old.fails(t, asItWas+emptyHeir, stays)
-	old.fails(t, asItWas+ancestor, stays)
-}
-
 func TestLargeSizes(t *testing.T) {
 	if !*large {
 		t.Skip("needs -large")
 	}
 	for _, s := range []size{
+		{"fork, slow disk", recovery.forked(), aFork + "Writes=1 SlowDisks=1 Crashes=1"},
+		{"fork, deceiver", recovery.forked(), aFork + "IndexMax=3 Writes=2 Deceits=1"},
+		{"fork, three terms", reads.forked(), aFork + "TermMax=3 IndexMax=3 Writes=1 Rounds=true LateSnapshots=true"},
+		{"fork, leases", reads.forked(), aFork + "IndexMax=3 Writes=1 Leases=true HandOvers=true"},
+		{"fork, progress", recovery.forked(), aFork + "Writes=1 Reboots=1 Exposures=1 Progress=true"},
+		{"back and forth", recovery.forked(), "Copies=1 Returns=Any IndexMax=3 Writes=2 Reboots=1"},
+		{"two forks", recovery.forked(), "Copies=2 Returns=2 IndexMax=3 Writes=2"},
+		{"fork, a move", members.forked(), aMove + aFork + "IndexMax=4 Writes=1"},
+		{"fork, a move, seals", members.forked(), aMove + aFork + "IndexMax=4 Seals=true"},
+		{"fork, added again", members.forked(), "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=6 Rivals=1 Copies=1 Returns=2 CalmUntil=5"},
+		{"five, a fork", reads.forked(), five + aFork + "Writes=1 Rounds=true"},
+		{"five, a fork and a deceiver", recovery.forked(), five + aFork + "Writes=1 Deceits=1"},
+		{"five, two forks", recovery.forked(), five + "Copies=2 Returns=2 Writes=1"},
+		{"resize, slow disk, two deceivers", members, resize + "Founders=2 Learners=1 Moves=1 IndexMax=4 Writes=1 SlowDisks=1 Crashes=1 Deceits=2 CalmUntil=3"},
+		{"move, held votes", members, aMove + "IndexMax=4 Rivals=1 SlowDisks=1 Deceits=1 CalmUntil=3"},
+		{"move, slow disk, two deceivers", members, aMove + "IndexMax=4 Rivals=1 SlowDisks=1 Crashes=1 Deceits=2 CalmUntil=3"},
+		{"move, late snapshots", members, aMove + "IndexMax=4 Deceits=1 LateSnapshots=true"},
+		{"late snapshots, slow disk", reads, "TermMax=3 LateSnapshots=true SlowDisks=1 Crashes=1 Deceits=1 Rounds=true"},
 		{"four terms", recovery, "TermMax=4 IndexMax=4 Writes=1 Deceits=Any"},
 		{"every fault", recovery, "Rivals=1 SlowDisks=1 Crashes=Any Reboots=Any Exposures=Any Deceits=Any"},
 		{"slow disks", recovery, "Rivals=1 SlowDisks=3 Crashes=Any Deceits=Any"},
