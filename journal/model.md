@@ -94,12 +94,15 @@ What the model changed:
 - **A copy deceives before anything has gone back.** The answers that it gives on the second machine are the ones that will be
   forgotten, so they must not share a quorum with another deceiver's. With five voters that gives two leaders in one term.
 
+One gap was found by reading. An old copy that hears only from leaders never finds out in a group that cannot elect without it, and
+an operator's vouch does nothing for a replica that takes itself for sound. So a report tells it too.
+
 We expected to need a further limit, one old copy at a time, as two of them and a laggard are a majority of five. It follows from the
 others. The second copy was taken after the first was outdated, so it or the laggard holds that record.
 
 The same review found that a leader was sound before its disk was, and that the model weighed a held answer at the sync where the
 code weighs it as it is made. The model had both all along, and showed them at a size that nobody had run: a move, a slow disk, a
-crash and two deceivers together. Each fault had been tried with each other, but not four at once.
+crash and two deceivers together, one entry and one deceiver beyond "move, slow disk".
 
 ## Would it have caught the old faults?
 

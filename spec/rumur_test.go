@@ -124,7 +124,10 @@ func hasten(c, shortCuts string) string {
 }
 
 func run(t *testing.T, name string, args ...string) {
-	if output, err := exec.CommandContext(t.Context(), name, args...).CombinedOutput(); err != nil {
+	cmd := exec.CommandContext(t.Context(), name, args...)
+	// Rumur spends its time in malloc, and less than half as much of it without glibc's fast bins.
+	cmd.Env = append(os.Environ(), "GLIBC_TUNABLES=glibc.malloc.mxfast=0")
+	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%.2000s", name, err, output)
 	}
 }
