@@ -108,7 +108,7 @@ var rules = []struct {
 	{size{"RecordsOnlyRise", recovery.forked(), aFork + "IndexMax=3 Writes=2 CalmUntil=3"}, stays},
 	{size{"RecordsOutliveMembers", members.forked(), "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=6 Rivals=1 Copies=1 Returns=2 CalmUntil=5"}, oneLeader},
 	{size{"TrustAfterCommit", recovery, "IndexMax=3 Writes=2 Deceits=1"}, stays},
-	{size{"TrustAfterHolding", recovery, five + "Writes=1 Deceits=1"}, stays},
+	{size{"TrustAfterHolding", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 Deceits=2 CalmUntil=3"}, stays},
 	{size{"TrustAfterSync", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 SlowDisks=1 Crashes=1 Deceits=2 CalmUntil=3"}, stays},
 	{size{"SoundAcksAgain", healing, seals + "Reboots=1 Deceits=1"}, heals},
 	{size{"OutdatedNeverCount", recovery.forked(), aFork + "Writes=1"}, stays},
