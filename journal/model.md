@@ -50,9 +50,8 @@ The core of the design passed at the first run, and has passed since. The edges 
 It also corrected us about what is needed. We thought it unsafe to take a reported commit without the reporter's term, as the
 library acknowledges anything below its commit index unseen. The false acknowledgement is real, but no wrong answer follows:
 the stale leader's majority must include someone who voted for its successor, and that one has the term already. Nor does a
-replica need to forget the answers of an incarnation that has been replaced. And R5's demand that the follower *hold* the new
-entry can be dropped with three voters, but not with five, where a forgetful replica must learn the term or it completes an
-old leader's majority. A rule that looks needless at one size may not be.
+replica need to forget the answers of an incarnation that has been replaced. And R5's demand that a replica *hold* the entry
+that clears it can be dropped with three voters and one deceiver, but not with a change of voters and two. A rule that looks needless at one size may not be.
 
 ## The model was wrong too
 
@@ -113,6 +112,8 @@ That model shared most of its files with this one, and was deleted when generati
 
 ## Wrong guesses
 
+- The model let a replica know of the commit that clears it without learning the term. With three terms and a slow disk, a suspect
+  then cleared itself while it led an earlier term, and committed there. No message of the protocol tells a commit without its term.
 - Five switches survived their first test. Two needed a larger size, and one is the term above. In the other two, the model had thrown away the very message that the rule guards against:
   a vote, and a clearing, for an earlier incarnation. A model that passes proves little until each of its rules has been seen to fail.
 - "Every move can end" passed with two rules removed, because a further fault or a stale map could always shake the group
