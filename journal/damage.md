@@ -25,3 +25,8 @@ shows that exactly one is missing. (At first that held even after an earlier ski
 
 A busy frame holds a good part of the groups, so three damaged nodes can still have one in common. The records that an interrupted
 replica wrote after the damage are [kept until it has been replaced](witness.md), but no tool reads past the gap.
+
+## Where the log ends
+
+To notice a missing newest file, we first wrote a seal at the end of the one before. It was not synced, and could not be written at all after a fork, so an independent
+review lost a write both ways. The `identity` file now has the newest segment's number, before that has a frame. It costs one small durable file for each segment.

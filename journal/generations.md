@@ -42,6 +42,14 @@ We wrote a first version while the model was being extended, and the model and t
 We had also meant to drop a record when its replica left the group. An id can be let in again, and the model loses a write that way. Records
 now stay, up to 256 a group.
 
+## What a reader found
+
+An independent review then lost a write with four voters, a size at which the model had not been run. Three of four cleared a copy, itself among them, so only two others
+held its record. One of those was rolled back, and with the old directory and the fourth node it made a quorum. A quorum with a suspect must now be a
+majority *without* it, and not merely meet every majority. That changes only groups of four, which now bear no more than groups of three do.
+
+It also stopped a majority. A leader can now serve while it is a suspect, and its own acknowledgements stayed a suspect's once it was cleared. The model had shown that too.
+
 ## What cannot be had
 
 Two nodes that move at the same time are cleared by four of five, themselves among them. If both then go back, the two old directories and the fifth node see

@@ -27,7 +27,7 @@ wrong. It counted a frame's own length as lateness, and the rule about loyalty h
 
 **A snapshot does not fill the buffer.** With snapshots of 600 ms in a buffer of 600 ms, 6 of 3,000 seeds still missed the 5 s: nothing was lost, but every
 round trip was so slow that leaders came and went. No rule for leaders can mend a link that we jam ourselves. The receiver now acknowledges
-every 32 KiB, and the sender keeps just enough in flight to queue for 25 ms. A fixed window would suit only one speed of link. One that moved
+every 32 KiB, and the sender keeps just enough in flight to queue for 25 ms. (At first it renewed its idea of an empty link every minute, from a link that it was filling; a review showed the queue creep up to 150 ms.) A fixed window would suit only one speed of link. One that moved
 by a chunk up or down swung so widely that it used 72% of a link with a round trip of 30 ms. The simulator's random runs now have buffers of 25 and
 100 ms, which is what this sender leaves, and the scenarios keep the deep ones.
 

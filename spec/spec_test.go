@@ -23,6 +23,7 @@ func (m model) forked() model { return slices.Concat(m, model{"copies"}) }
 
 // The defaults in constants.murphi are three voters, two terms, two entries and no faults.
 const (
+	four   = "Ids=4 Founders=4 "
 	five   = "Ids=5 Founders=5 "
 	aMove  = "Ids=4 Learners=1 Moves=1 "
 	resize = "Resizes=true Replaces=false "
@@ -99,6 +100,7 @@ var rules = []struct {
 	{size{"SpareInOldHalf", members, aMove + "IndexMax=3 Writes=1 Deceits=1 CalmUntil=3"}, stays},
 	{size{"SpareInNewHalf", members, aMove + "IndexMax=4 Writes=1 Deceits=1 CalmUntil=4"}, stays},
 	{size{"SpareInHalfOfOne", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 Deceits=1"}, stays},
+	{size{"SpareOfFour", recovery.forked(), four + aFork + "Writes=1 Deceits=1"}, stays},
 	{size{"SinceInVotes", recovery, "TermMax=1 Rivals=1 Deceits=2"}, oneLeader},
 	{size{"SinceInAcks", recovery, "Deceits=2"}, stays},
 	{size{"UnsoundStartDraws", recovery, "Writes=1 Deceits=1"}, stays},
@@ -186,6 +188,7 @@ func TestLargeSizes(t *testing.T) {
 		{"fork, a move", members.forked(), aMove + aFork + "IndexMax=4 Writes=1"},
 		{"fork, a move, seals", members.forked(), aMove + aFork + "IndexMax=4 Seals=true"},
 		{"fork, added again", members.forked(), "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=6 Rivals=1 Copies=1 Returns=2 CalmUntil=5"},
+		{"four, a fork and a deceiver", recovery.forked(), four + aFork + "Writes=1 Deceits=1"},
 		{"five, a fork", reads.forked(), five + aFork + "Writes=1 Rounds=true"},
 		{"five, a fork and a deceiver", recovery.forked(), five + aFork + "Writes=1 Deceits=1"},
 		{"five, two forks", recovery.forked(), five + "Copies=2 Returns=2 Writes=1"},

@@ -75,6 +75,7 @@ type identity struct {
 	Node    placement.NodeID `json:"node"`
 	ID      string           `json:"id"`
 	Logged  bool             `json:"logged"` // the log has had a frame
+	Newest  uint64           `json:"newest"` // of its segments
 }
 
 const identityFile = "identity"
@@ -121,7 +122,11 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	}
 
 	read := &reading{replicas: consensus.Replay{}}
-	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes}, read); err != nil {
+	begin := func(segment uint64) error {
+		who.Newest = segment
+		return d.writeJSON(identityFile, who)
+	}
+	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes, Begin: begin, Newest: who.Newest}, read); err != nil {
 		return nil, nil, err
 	}
 	if who.Logged && d.LastBatch() == 0 {

@@ -85,7 +85,7 @@ func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, membership.Target, membership.
 	return change, membership.DecodeTarget(&context), membership.DecodeGenerations(&context)
 }
 
-// findRecorded does not wait for a commit, which whoever holds the change may never hear of (R8).
+// findRecorded does not wait for a commit, which whoever holds the change may never hear of (R5).
 func (r *Replica) findRecorded() {
 	r.recorded = r.config.Generations
 	for _, e := range r.log.slice(r.applied.Index+1, r.log.last().Index+1, noLimit) {

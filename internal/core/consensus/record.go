@@ -116,7 +116,7 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 }
 
 // A replica that starts empty or interrupted may be all that can be seen of a better one, which its base would
-// replace for good. So it has none until it votes or follows a leader, which shows that the group lives elsewhere.
+// replace for good. So it has none until it votes or is level with a leader, which shows that the group lives elsewhere.
 // Until then it has promised nothing, and found is what it began with.
 type found struct {
 	config membership.Config // at its snapshot

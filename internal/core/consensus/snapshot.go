@@ -119,6 +119,7 @@ func (r *Replica) Install(m *Message) {
 		return
 	}
 	r.endRun()
+	leader := r.leader
 	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
 		r.setConfig(*m.Config)
@@ -128,5 +129,9 @@ func (r *Replica) Install(m *Message) {
 		r.writeBase(at, &r.config)
 		r.settledBy = r.written
 	}
-	r.stepRaft(m) // to acknowledge it, if its term is not over
+	if m.Term >= r.term {
+		r.stepRaft(m) // to acknowledge it
+	} else if leader != 0 && leader != r.id && r.holds(m.position()) { // who may be waiting for one of its own
+		r.hold(Message{Kind: AppendReply, To: leader, Term: r.term, Index: m.Index})
+	}
 }

@@ -106,3 +106,12 @@ func TestAFollowerBehindTheLogGetsSnapshotsUntilOneArrives(t *testing.T) {
 	r.SnapshotSent(3, true)
 	r.expect(answer() == 0, "one was sent after a success")
 }
+
+func TestALateSnapshotDropsNoAcknowledgedEntry(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{}, entry{}, entry{})
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 3, Config: new(r.config)})
+	r.hear()
+	r.restart()
+	r.expect(r.log.last().Index == 4, "it acknowledged 4, and has %v", r.log.last())
+}

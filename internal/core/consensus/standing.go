@@ -42,12 +42,12 @@ func (r *Replica) expose(evidence string) {
 	r.incarnate() // since an incarnation's standing only improves
 }
 
-// outdated is R8: the sender thinks itself sound, but the log has it that a copy of it has run since.
+// outdated reports whether a sender thinks itself sound, but the log has it that a copy of it has run since (R5).
 func (r *Replica) outdated(id membership.ID, mark recovery.Mark) bool {
 	return mark.Standing == recovery.Sound && r.recorded.Of(id).After(mark.Generation)
 }
 
-// compareGeneration is the replica's own side of R8. It is given what some log records of it.
+// compareGeneration is the replica's own side of R5. It is given what some log records of it.
 func (r *Replica) compareGeneration(recorded membership.Generation) {
 	switch sound := r.standing == recovery.Sound; {
 	case sound && recorded.After(r.generation):
@@ -62,9 +62,6 @@ func (r *Replica) compareGeneration(recorded membership.Generation) {
 // reviewStanding is R5.
 func (r *Replica) reviewStanding() {
 	r.compareGeneration(r.recorded.Of(r.id))
-	if r.standing != recovery.Sound && r.baseBatch == 0 && r.leader != 0 {
-		r.writeStanding() // or an idle leader would never hear of a generation to record
-	}
 	if r.standing != recovery.Sound && r.config.Generations.Of(r.id) == r.generation && r.settled() {
 		r.clearDoubt()
 	}
@@ -76,30 +73,33 @@ func (r *Replica) clearDoubt() {
 		r.standing = recovery.Sound
 		r.roll.Hear(r.id, r.mark(), r.term)
 		r.writeStanding()
+		if r.lead != nil { // it has acknowledged its own entries in doubt, and nothing would ask it again
+			r.hold(Message{Kind: AppendReply, To: r.id, Term: r.term, Index: r.log.last().Index})
+		}
 	}
 }
 
 // Vouch takes an operator's word that the disk has forgotten nothing, unless its standing is worse than they have allowed for.
 func (r *Replica) Vouch(worst recovery.Standing) {
-	if r.standing > worst {
-		return
+	if r.standing <= worst {
+		r.clearDoubt()
 	}
-	if r.standing != recovery.Sound && r.lead != nil {
-		r.Propose(nil) // it acknowledged its first entry in doubt, and nothing would ask it again
-	}
-	r.clearDoubt()
 }
 
 // onHeartbeat is R6. The library would believe the commit index unchecked,
 // since this replica has acknowledged that much; but it may have forgotten.
 func (r *Replica) onHeartbeat(m *Message) {
 	checked := *m
-	if m.Term >= r.term && !r.holds(Position{m.LogTerm, m.Commit}) {
+	switch {
+	case m.Term < r.term:
+	case !r.holds(Position{m.LogTerm, m.Commit}):
 		checked.Commit = 0
 		if r.standing == recovery.Sound {
 			r.expose("the leader has an acknowledgement that this disk has forgotten")
 		}
 		r.hold(Message{Kind: AppendReply, To: m.From, Term: m.Term, Index: m.Commit, Reject: true}) // an idle leader would never find out
+	case r.standing != recovery.Sound && r.baseBatch == 0 && m.Commit > 0:
+		r.writeStanding() // it has all that the leader counts on it for, and an idle leader must hear of its generation
 	}
 	r.show(&checked)
 }

@@ -182,3 +182,55 @@ func TestAnInterruptedReplicaKeepsAVoteInTheTermThatItBeganWith(t *testing.T) {
 	r.restart()
 	r.expect(r.term == 2 && r.vote == 3, "it has voted for %v in term %d", r.vote, r.term)
 }
+
+func TestALeaderKeepsTheRecordsOfThoseItHasNotHeard(t *testing.T) {
+	r := newRig(t, 5)
+	r.follow(2, recording(5, later))
+	r.hear(r.next(2))
+	r.stand()
+	r.hear(r.voteOf(2), r.voteOf(3))
+	r.commitWith(2, 3)
+	r.hear(as(recovery.Suspect, r.ackOf(4)))
+	r.tick(3)
+	r.expect(r.recorded.Of(4) != 0 && r.recorded.Of(5) == later, "it records %v", r.recorded)
+}
+
+func TestADeferredBaseHasTheConfigurationOfItsSnapshot(t *testing.T) {
+	for _, byEntry := range []bool{false, true} {
+		r := newRig(t, 3)
+		r.follow(2, seal)
+		r.hear(r.next(2))
+		r.restartAs(recovery.Amnesiac)
+		if byEntry {
+			r.hear(r.next(2, entry{}))
+		} else {
+			r.hear(Message{Kind: Heartbeat, From: 2, Term: 2, LogTerm: 2, Commit: 2})
+		}
+		s := r.replay()[7]
+		r.expect(!s.Interrupted() && s.config.Index <= s.snapshot.Index, "the snapshot is at %d, and its configuration of %d", s.snapshot.Index, s.config.Index)
+	}
+}
+
+func TestAGenerationThatHasNoBaseYetIsNotSpokenOf(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{})
+	r.restartAs(recovery.Amnesiac)
+	r.expect(r.mark().Generation == 0, "it speaks of a generation that it has not written")
+	r.slowDisk = true
+	r.hear(r.next(0, entry{}))
+	r.expect(r.mark().Generation == 0, "it speaks of a generation that it has not synced")
+}
+
+func TestAReportHasGenerationsThatAreNotKnownToBeCommitted(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, recording(3, later))
+	r.hear(Message{Kind: Ask, From: 3})
+	r.expect(r.take(Report)[0].Config.Generations.Of(3) == later, "the asker is not told")
+}
+
+func TestASuspectThatAnswersIsNoSpare(t *testing.T) {
+	r := newRig(t, 5)
+	r.win()
+	r.hear(as(recovery.Suspect, r.ackOf(5)))
+	r.expect(r.Status().Margin.Spare == 1, "its margin is %+v", r.Status().Margin)
+}

@@ -1,5 +1,5 @@
 // Package recovery decides what the word of a replica is worth when its disk
-// may have gone back in time. It is rules R2, R4, R5 and R8 of spec/README.md.
+// may have gone back in time. It is rules R2, R4 and R5 of spec/README.md.
 //
 // Raft assumes that a member remembers its votes and acknowledgements. One that
 // cannot be sure goes on as before, but marks all that it says. Since at most

@@ -44,9 +44,9 @@ func (t *Tally) Reached(c *membership.Config) uint64 {
 	})
 }
 
-// Quorum is how many of n voters must answer if any of them is a suspect: with
-// one left out, the rest still meet every majority. So one is never enough.
-func Quorum(n int) int { return (n+1)/2 + 1 }
+// Quorum is how many of n voters must answer if any of them is a suspect: with one
+// left out, the rest are still a majority. Of two it is both, and one is never enough.
+func Quorum(n int) int { return min(n/2+2, max(n, 2)) }
 
 // Release passes on as much of each unsound answer as can no longer decide anything:
 // up to what a quorum has reached, or what was decided before. Each is passed on once.

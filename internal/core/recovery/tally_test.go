@@ -32,7 +32,7 @@ func isQuorum(answers []given, voters []membership.ID, founders bool, value uint
 			counted++
 		}
 	}
-	return 2*sound > n || 2*counted > n && (n == 1 && founders || 2*(counted-1) >= n)
+	return 2*sound > n || 2*counted > n && (n == 1 && founders || 2*(counted-1) > n || n == 2)
 }
 
 // Raft must hear of each member all that is harmless, and nothing that is not.

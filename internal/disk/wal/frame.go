@@ -77,9 +77,3 @@ func decodeFrame(b []byte, salt uint32) (f frame, ok bool) {
 	f = frame{Mark{le.Uint64(b[16:]), le.Uint32(b)}, le.Uint32(b[8:]), le.Uint32(b[24:]), b[headerBytes:size]}
 	return f, f.Batch != 0 && le.Uint32(b[4:]) == wire.Checksum(0, f.data)
 }
-
-// A seal follows a segment's last frame once the next segment exists. Without it, a log
-// that has lost its newest file would pass for a whole one.
-func seal(salt uint32) []byte {
-	return binary.LittleEndian.AppendUint32([]byte("sealed"), salt)
-}

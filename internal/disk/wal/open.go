@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -33,6 +32,9 @@ func Open(config Config, reader Reader) (*Log, error) {
 		if _, err := fmt.Sscanf(name, segmentName, &number); err != nil || name != fmt.Sprintf(segmentName, number) {
 			continue
 		}
+		if n := len(r.segments); n > 0 && r.segments[n-1].number != number-1 {
+			reader.Gap(r.damage(number-1, "it is missing"))
+		}
 		err := ReadFile(r.FS, r.path(number), r.load)
 		if err == nil {
 			err = r.scan(number)
@@ -44,8 +46,8 @@ func Open(config Config, reader Reader) (*Log, error) {
 	if r.first > r.oldest {
 		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"))
 	}
-	if r.sealed {
-		reader.Gap(r.damage(r.segments[len(r.segments)-1].number+1, "it is missing"))
+	if r.Newest != 0 && !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
+		reader.Gap(r.damage(r.Newest, "it is missing"))
 	} else if r.hidden != nil {
 		reader.Gap(r.hidden)
 	}
@@ -67,7 +69,6 @@ type replay struct {
 	newest       uint64 // and of the newest,
 	newestOffset int64  // which is left in the buffer
 	hidden       error  // a bad sector is where the frame after that would be
-	sealed       bool   // the latest segment is
 }
 
 func (r *replay) damage(segment uint64, what string) error {
@@ -120,7 +121,6 @@ func (r *replay) scan(number uint64) error {
 		r.newest, r.newestOffset = number, int64(start)
 		r.buffer = append(r.buffer[:0], r.contents[start:len(r.contents)-len(rest)]...)
 	}
-	r.sealed = bytes.HasPrefix(rest, seal(salt))
 	if next, _ := extent(rest, salt); slices.ContainsFunc(r.unreadable, func(at int) bool { return end <= at && at < end+next }) {
 		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
 	}

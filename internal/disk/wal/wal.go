@@ -4,7 +4,7 @@
 // A frame is written only after the one before it has been synced. So only the
 // last can be torn by a crash, and a bad frame with a good one anywhere after
 // it is damage, which is reported and never cut away. Each frame says where the
-// log begins, and a seal that it goes on, so a missing file is noticed at either end.
+// log begins, and the owner keeps the number of its newest segment, so a missing file is noticed at either end.
 package wal
 
 import (
@@ -29,6 +29,9 @@ type Config struct {
 	Dir          string
 	ID           string // unique to this log
 	SegmentBytes int64
+	// Begin durably notes a segment's number, before that has a frame. Newest is the last that it noted.
+	Begin  func(segment uint64) error
+	Newest uint64
 }
 
 // A Log is for one goroutine at a time.
@@ -63,6 +66,12 @@ func (l *Log) Append(batch uint64, data []byte) error {
 		}
 	}
 	current := &l.segments[len(l.segments)-1]
+	if l.Newest != current.number {
+		if err := l.Begin(current.number); err != nil {
+			return err
+		}
+		l.Newest = current.number
+	}
 	oldest := cmp.Or(l.oldest, current.number)
 	for i := 1; i < len(l.segments) && l.segments[i-1].lastBatch < l.released; i++ {
 		oldest = max(oldest, l.segments[i].number)
@@ -97,9 +106,10 @@ func (l *Log) Fork() {
 // nextSegment reuses a released file if it can: writing over blocks that are
 // already allocated spares each sync a commit of the file system's journal.
 func (l *Log) nextSegment() error {
-	next := segment{number: 1, lastBatch: l.last.Batch}
+	// The name of one that is missing stays free, for it to be put back.
+	next := segment{number: l.Newest + 1, lastBatch: l.last.Batch}
 	if n := len(l.segments); n > 0 {
-		next.number = l.segments[n-1].number + 1
+		next.number = max(next.number, l.segments[n-1].number+1)
 	}
 	// Oldest first and one at a time, so that a crash leaves no gap. One spare is kept.
 	for l.spare(2) || l.spare(0) && l.segments[0].flawed {
@@ -122,16 +132,9 @@ func (l *Log) nextSegment() error {
 		return err
 	}
 	l.fileBytes, _ = file.Size() // a wrong one costs only time
-	full, end := l.file, l.offset
+	_ = l.Close()                // all of it was synced
 	l.file, l.offset, l.segments = file, 0, append(l.segments, next)
-	err = l.syncDir()
-	if full != nil {
-		if err == nil { // it is not synced: to lose it is only to notice less
-			_, err = full.WriteAt(seal(salt(l.ID, next.number-1)), end)
-		}
-		_ = full.Close()
-	}
-	return err
+	return l.syncDir()
 }
 
 // spare reports whether the i'th oldest segment is no longer needed. A durable frame must say so first.

@@ -32,6 +32,9 @@ func scan(id string, contents []byte, frame func(Mark, []byte) error) error {
 	return (&replay{Log: &Log{Config: Config{ID: id}}, reader: &reader{frame: frame}, contents: contents}).scan(1)
 }
 
+// newest is what the owner of each directory would keep.
+var newest = map[string]uint64{}
+
 // open returns the log, the batches that it replayed, and any damage.
 func open(t testing.TB, dir string) (l *Log, batches []uint64, err error) {
 	r := &reader{frame: func(m Mark, got []byte) error {
@@ -41,7 +44,11 @@ func open(t testing.TB, dir string) (l *Log, batches []uint64, err error) {
 		batches = append(batches, m.Batch)
 		return nil
 	}}
-	l, err = Open(Config{FS: OS{}, Dir: dir, ID: "test", SegmentBytes: 4096}, r)
+	begin := func(segment uint64) error {
+		newest[dir] = segment
+		return nil
+	}
+	l, err = Open(Config{FS: OS{}, Dir: dir, ID: "test", SegmentBytes: 4096, Begin: begin, Newest: newest[dir]}, r)
 	if err == nil {
 		t.Cleanup(func() { l.Close() })
 	}
@@ -272,5 +279,19 @@ func TestALogOfOneEmptySegmentOpens(t *testing.T) {
 	}
 	if _, batches, err := open(t, dir); err != nil || len(batches) != 0 {
 		t.Fatalf("replayed %v, %v", batches, err)
+	}
+}
+
+func TestAMissingNewestSegmentKeepsItsNameAndIsStillMissed(t *testing.T) {
+	dir, segments := fill(t, 30, 0)
+	missing := slices.Max(segments)
+	os.Remove(missing)
+	l, _, _ := open(t, dir)
+	l.Fork()
+	if err := l.Append(31, data(31)); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := open(t, dir); !strings.Contains(fmt.Sprint(err), missing) {
+		t.Errorf("%v does not name %s", err, missing)
 	}
 }

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"bytes"
 	"log/slog"
+	"regexp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -90,12 +90,17 @@ func (m *machine) wouldDeceive(b backup, rebooted bool) (groups groupSet) {
 	// A sound node's witness is for its present directory, and lets pass only the state that it is in.
 	witnessed := m.process != nil && !rebooted && !m.suspect && m.forgetful == 0
 	if p := m.process; witnessed && groups != 0 && d.LastBatch() != p.disk.LastBatch() {
-		if identity := storeDir + "/identity"; bytes.Equal(trial.find(identity).cached, m.fs.find(identity).cached) {
+		if trial.find(storeDir).id() == m.fs.find(storeDir).id() {
 			m.sim.violated("a witness missed a rollback: %v would go from batch %d to %d", m, p.disk.LastBatch(), d.LastBatch())
 		}
 	}
 	return groups & b.forgets
 }
+
+// id returns the id in a store's identity file.
+func (store *inode) id() string { return string(storeID.Find(store.entries["identity"].cached)) }
+
+var storeID = regexp.MustCompile(`"id":"\w+"`)
 
 // startsAtOnce reports whether a start now would get as far as judging the disk.
 func (m *machine) startsAtOnce() bool {

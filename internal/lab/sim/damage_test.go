@@ -89,8 +89,7 @@ func TestFuzzDamage(t *testing.T) {
 			}
 			c.wait(20 * ms)
 			c.n3.kill()
-			identity := c.n3.fs.find(storeDir + "/identity").cached
-			pasts = slices.DeleteFunc(pasts, func(dir *inode) bool { return !slices.Equal(dir.entries["identity"].cached, identity) })
+			pasts = slices.DeleteFunc(pasts, func(dir *inode) bool { return dir.id() != c.n3.fs.find(storeDir).id() })
 			open := func(f *fileSystem, boot string) (_ map[placement.GroupID]*group.Stored, endIsGone bool) {
 				config, logged := c.n3.diskConfig(c.plan), new(strings.Builder)
 				config.FS, config.Log, config.Boot = f, slog.New(slog.NewTextHandler(logged, nil)), config.Boot+boot

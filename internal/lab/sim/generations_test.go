@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -141,4 +142,79 @@ func TestALeaderIsNotSoundBeforeItsDiskIs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Of four voters, three would clear a copy with only two other holders of its record. Its old directory may then come
+// back beside a deceiver, and if that is one of the two, no holder is in the quorum.
+func TestAnOldDirectoryBesideOneDeceiver(t *testing.T) {
+	for _, nodes := range []int{4, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.nodes = nodes }), func(c stage) {
+				c.set(c.n1, "old")
+				c.wait(100 * ms)
+				c.n2.backUp()
+				c.n3.kill()
+				directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+				last := c.machines[nodes-1]
+				last.kill()
+				c.n3.restartWith(newDirectory()) // on the other machine
+				if !c.within(10*sec, ms, func() bool { return c.status(c.n3).Voting }) {
+					return // a safe way out
+				}
+				c.set(c.elected(c.allBut()...), "acknowledged")
+				c.wait(sec)
+				each((*machine).kill, c.n1, c.n2, c.n3)
+				c.wait(20 * ms)
+
+				c.n3.fs.root.put(witnessRoot[1:], witness) // on the first again
+				c.n3.swapDirectory(directory)
+				c.rollBackUnseen(c.n2) // the one deceiver
+				last.start()
+				c.wait(4 * sec)
+				for _, m := range c.machines[1:] {
+					c.end(c.begin(m, reading))
+				}
+			})
+		})
+	}
+}
+
+// The leader takes one write while it is a suspect, and the last node dies before it has that. The rest are cleared.
+func TestALeaderThatIsClearedAcknowledgesItsEntriesAgain(t *testing.T) {
+	for name, set := range map[string]settings{"three": three, "five": five} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, set, func(c stage) {
+				majority := c.machines[:c.nodes/2+1]
+				last := c.machines[len(majority)]
+				c.set(c.n1, "old")
+				each((*machine).reboot, c.machines...)
+				c.hold(rivalsOf(c.n1))
+				each((*machine).start, c.machines[:len(majority)+1]...)
+				c.awaitMessage(pattern(changesMembers).from(c.n1)) // the seal that records them
+				c.release()
+				c.cut([]*machine{c.n1}, []*machine{last})
+				c.begin(c.n1, setting("proposed in doubt"))
+				c.wait(20 * ms)
+				last.kill()
+				each(c.awaitVoting, majority...)
+				c.wait(2 * sec)
+				c.set(c.elected(majority...), "new")
+			})
+		})
+	}
+}
+
+func TestVouchingForALeaderThatIsHandingOver(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n5.reboot()
+		c.hold(rivalsOf(c.n5), kind(consensus.TimeoutNow))
+		c.n1.kill()
+		c.n5.start()
+		c.await("n5 to lead", func() bool { return c.n5.replica(0).Replica().Leads() })
+		c.n5.process.input(c.n5.process.engine.Drain)
+		c.awaitMessage(kind(consensus.TimeoutNow))
+		c.expect(c.status(c.n5).Doubted, "the script is stuck: n5 is sound")
+		c.n5.process.vouch(c.n5.process.engine.Vouch)
+		c.wait(sec)
+	})
 }

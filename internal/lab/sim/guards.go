@@ -90,8 +90,8 @@ func (l *guards) quorum(c *membership.Config, in poll, value uint64) bool {
 				counted++
 			}
 		}
-		// With one suspect left out, those that are left must be enough to meet every majority.
-		return 2*sound > len(half) || counted > 1 && 2*(counted-1) >= len(half) || counted == 1 && l.soleFounder(c, half)
+		// With one suspect left out, the rest must be a majority, or the other one of two.
+		return 2*sound > len(half) || 2*(counted-1) > len(half) || counted == 2 && len(half) == 2 || counted == 1 && l.soleFounder(c, half)
 	}
 	return agrees(c.Voters) && (len(c.Outgoing) == 0 || agrees(c.Outgoing))
 }
@@ -165,6 +165,9 @@ func (s *simulation) guardTurn(p *process) {
 			*sh = shadow{id: r.ID(), standing: r.Standing(), endsAtStart: maps.Clone(l.ends)}
 		}
 		sh.followDisk(p, r.Standing())
+		if r.Standing() == recovery.Sound && sh.acks != nil && sh.disk.end.Term == sh.memory.term { // it answers again once it is cleared
+			sh.file(sh.acks, sh.id, recovery.Sound, p.startedAt, sh.disk.end.Index)
+		}
 
 		before := sh.config
 		if at := r.Applied().Index; at != sh.applied {

@@ -52,28 +52,35 @@ func (c stage) reach(s *milestone) {
 
 func (c stage) joint(m *machine) bool { return m.replica(0).Replica().Config().Joint() }
 
-// An entry is committed by n1, n3 and n5 together with n5's removal. Among the
-// four that remain, three would seem enough, and could miss it.
+// An entry is committed by a bare majority, together with the removal of one of them. Those that remain could miss it.
 func TestRollbackJustAfterAVoterWasRemoved(t *testing.T) {
-	scenario(t, five, func(c stage) {
-		removal := swapOfVoters()
-		c.n3.backUp()
-		c.hold(removal.acknowledged)
-		c.move(c.n1, c.n2, c.n3, c.n4)
-		c.reach(removal)
-		c.cut([]*machine{c.n1}, []*machine{c.n2, c.n4})
-		c.begin(c.n1, setting("acknowledged"))
-		c.wait(10 * ms)
-		c.take()()
-		c.hold(kind(consensus.Append).to(c.n2, c.n4))
-		c.mendLinks(c.n1)
-		c.wait(300 * ms)
-		each((*machine).kill, c.n1, c.n5)
-		c.take()
-		c.release()
-		c.rollBackUnseen(c.n3)
-		c.leaderless(c.n2, c.n3, c.n4)
-	})
+	for name, set := range map[string]settings{"three": three, "five": five} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, set, func(c stage) {
+				removal, removed := swapOfVoters(), c.machines[c.nodes-1]
+				deceiver, unaware := c.n3, []*machine{c.n2, c.n4}
+				if c.nodes == 3 {
+					deceiver, unaware = c.n1, []*machine{c.n2}
+				}
+				deceiver.backUp()
+				c.hold(removal.acknowledged)
+				c.move(c.allBut(removed)...)
+				c.reach(removal)
+				c.cut([]*machine{c.n1}, unaware)
+				c.begin(c.n1, setting("acknowledged"))
+				c.wait(10 * ms)
+				c.take()()
+				c.hold(kind(consensus.Append).to(unaware...))
+				c.mendLinks(c.n1)
+				c.wait(300 * ms)
+				each((*machine).kill, c.n1, removed)
+				c.take()
+				c.release()
+				c.rollBackUnseen(deceiver)
+				c.leaderless(append(unaware, deceiver)...)
+			})
+		})
+	}
 }
 
 // One disk is rolled back; no other is harmed. The group left n3 and is coming back to it. That n3

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
 )
 
@@ -180,5 +181,95 @@ func TestANodeThatHasCaughtUpLetsGoOfItsDamagedLog(t *testing.T) {
 		c.n3.kill()
 		c.n3.start()
 		c.expect(!c.n3.process.disk.Incomplete(), "the damage is still there")
+	})
+}
+
+func (m *machine) segments() []string {
+	return slices.DeleteFunc(m.fs.find(storeDir).names(), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+}
+
+// A start that its witness exposes begins a new file. Two nodes catch up and vote again. Later they reboot without that file.
+func TestAMissingNewestFileAfterAFork(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		for _, m := range []*machine{c.n2, c.n3} {
+			m.backUp()
+			c.set(c.n1, fmt.Sprint("old", m))
+			c.wait(50 * ms)
+			m.rollBack()
+			m.start()
+			c.awaitVoting(m)
+		}
+		c.wait(sec)
+		c.onThreeDisks() // n1, n2, n3
+		c.n1.kill()
+		for _, m := range []*machine{c.n2, c.n3} {
+			m.fs.root = m.fs.root.copy() // the page cache has long been written back
+			m.hide("newest segment", (*machine).reboot)
+		}
+		each((*machine).start, c.n2, c.n3)
+		c.wait(4 * sec)
+		for _, m := range c.machines[1:] {
+			c.end(c.begin(m, reading))
+		}
+	})
+}
+
+// Power fails soon after the file was begun.
+func TestAMissingNewestFileAfterAPowerCut(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		c.cut([]*machine{c.n1}, []*machine{c.n4, c.n5})
+		for len(c.n2.segments()) < 2 || len(c.n3.segments()) < 2 {
+			c.set(c.n1, fmt.Sprint(c.calls))
+		}
+		c.set(c.n1, "acknowledged")
+		c.n1.kill()
+		for _, m := range []*machine{c.n2, c.n3} {
+			m.kill()
+			m.fs.losePower(m.fs.root, 0)
+			m.hide("newest segment", (*machine).reboot)
+			m.start()
+		}
+		c.leaderless(c.machines[1:]...)
+	})
+}
+
+// The write is on n1, n2 and n3. Two of them start with a bad sector, and hear n1 once before it dies for good.
+func TestAHeartbeatWritesOverNothing(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+		c.set(c.n1, "old")
+		c.wait(50 * ms)
+		harmed, at := []*machine{c.n2, c.n3}, map[*machine][]byte{}
+		c.cut([]*machine{c.n1}, []*machine{c.n4, c.n5})
+		for _, m := range harmed {
+			at[m] = slices.Clone(m.fs.find(storeDir).entries[m.segments()[0]].cached)
+		}
+		for range 3 {
+			c.set(c.n1, fmt.Sprint("acknowledged ", c.calls))
+		}
+		c.wait(20 * ms)
+		c.cut(harmed, []*machine{c.n1}) // as if it died before its snapshots were through
+		var putBack []func()
+		for _, m := range harmed {
+			m.tamper("has a bad sector", everyGroup)
+			file := m.fs.find(storeDir).entries[m.segments()[0]]
+			i := 0
+			for file.cached[i] == at[m][i] {
+				i++
+			}
+			file.cached[i] ^= 1
+			putBack = append(putBack, func() { m.kill(); file.cached[i] ^= 1; m.start() })
+			m.start()
+		}
+		c.wait(150 * ms)
+		c.n1.kill()
+		c.wait(sec)
+		for _, f := range putBack {
+			f()
+		}
+		for _, m := range harmed {
+			r := m.replica(0).Replica()
+			c.expect(r.Standing() == recovery.Sound, "%v has every byte back, and standing %d, and a log up to %d of %d committed", m, r.Standing(), r.LogEnd().Index, c.ledgers[0].top)
+		}
+		c.elected(c.machines[1:]...)
 	})
 }

@@ -44,10 +44,10 @@ type need struct {
 	sound, suspect nodeSet
 }
 
-// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, 3 of 4, and all of fewer.
+// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, and all of fewer.
 func (n need) metBy(set nodeSet) bool {
 	counted := (set & (n.sound | n.suspect)).size()
-	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) >= n.voters || counted == n.voters
+	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) > n.voters || counted == n.voters
 }
 
 // entitles reports whether the machines are all that the group should need.

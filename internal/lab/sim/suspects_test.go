@@ -98,8 +98,11 @@ func TestSuspectStaysOneThroughASnapshot(t *testing.T) {
 		c.cut([]*machine{c.n3}, c.allBut(c.n3)) // so nobody records its generation
 		c.n3.reboot()
 		c.n3.start()
-		c.busy(c.n1, 20)
-		c.expect(c.status(c.n3).Snapshot > 1, "the script is stuck, with no snapshot")
+		for i := 0; c.status(c.n3).Snapshot <= 1; i++ {
+			c.expect(i < 200, "the script is stuck, with no snapshot")
+			c.busy(c.n1, 1)
+		}
+		c.wait(20 * ms)
 		c.n3.kill()
 		c.n3.start()
 		c.expect(c.status(c.n3).Doubted, "a snapshot ended the doubt")

@@ -13,7 +13,7 @@ const (
 	chunkBytes      = 32 << 10
 	windowChunksMax = 1024
 	queueTimeMax    = 25 * time.Millisecond
-	baselineLife    = time.Minute // the route may change
+	baselineLife    = 5 * time.Second // unused. The route may change, but only an empty link can be timed anew
 
 	// What the receiver sends back.
 	chunkReceived, bulkAccepted = 0, 1
@@ -31,8 +31,9 @@ func (b *baseline) with(trip time.Duration) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if trip < b.trip || time.Since(b.at) > baselineLife {
-		b.trip, b.at = trip, time.Now()
+		b.trip = trip
 	}
+	b.at = time.Now()
 	return b.trip
 }
 

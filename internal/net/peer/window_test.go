@@ -28,12 +28,13 @@ func (b *bottleneck) Read([]byte) (int, error) {
 }
 
 func TestBulkFillsTheLinkButNotItsBuffer(t *testing.T) {
-	const ms, chunks = time.Millisecond, 4000
+	const ms, chunks = time.Millisecond, 40_000
 	for _, link := range []bottleneck{{perChunk: 30 * ms, roundTrip: ms}, {perChunk: 6 * ms, roundTrip: 30 * ms}, {perChunk: ms / 4, roundTrip: 3 * ms}} {
 		synctest.Test(t, func(t *testing.T) {
 			start, w := time.Now(), &window{conn: &link, baseline: new(baseline)}
-			if _, err := w.Write(make([]byte, chunks*chunkBytes)); err != nil {
-				t.Fatal(err)
+			chunk := make([]byte, chunkBytes)
+			for range chunks {
+				_, _ = w.Write(chunk) // the link never fails
 			}
 			if took, least := link.busyUntil.Sub(start), chunks*link.perChunk; took > least*5/4 || link.longestQueue > 100*ms {
 				t.Errorf("what the link can carry in %v took %v, and queued for up to %v", least, took, link.longestQueue)
