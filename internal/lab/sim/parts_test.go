@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/wire"
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -26,6 +30,11 @@ func TestTheWitnessDoesNotVouchAcrossAGap(t *testing.T) {
 		second := slices.Clone(store.entries[name].cached[sectorBytes : 2*sectorBytes]) // it has a base record
 		c.n3.tamper("lost its log", everyGroup)
 		store.take(name)
+		// Its identity goes back too, so that it begins a file of that name again.
+		var early bytes.Buffer
+		text, _ := io.ReadAll(wire.ReadChecked(bytes.NewReader(store.entries["identity"].cached), "identity"))
+		_ = wire.WriteChecked(&early, "identity", bytes.NewReader(bytes.Replace(text, []byte(`"newest":1`), []byte(`"newest":0`), 1)))
+		store.put("identity", &inode{cached: early.Bytes(), stored: slices.Clone(early.Bytes())})
 		c.n3.start()
 		c.n3.kill()
 
