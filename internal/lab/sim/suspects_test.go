@@ -95,9 +95,10 @@ func TestAnOldClearanceIsRepeated(t *testing.T) {
 // A suspect catches up a little, takes a snapshot, and restarts.
 func TestSuspectStaysOneThroughASnapshot(t *testing.T) {
 	scenario(t, with(five, func(s *settings) { s.logBytes = 256 }), func(c stage) {
-		c.cut([]*machine{c.n3}, c.allBut(c.n3)) // so nobody records its generation
+		c.hold(kind(consensus.AppendReply, consensus.HeartbeatReply).from(c.n3)) // so nobody records its generation
 		c.n3.reboot()
 		c.n3.start()
+		c.wait(300 * ms)
 		for i := 0; c.status(c.n3).Snapshot <= 1; i++ {
 			c.expect(i < 200, "the script is stuck, with no snapshot")
 			c.busy(c.n1, 1)
