@@ -73,6 +73,7 @@ type Config struct {
 	// LogBytesMin is the least that the write-ahead log grows by between two
 	// snapshots of a group.
 	LogBytesMin    int64
+	BlockBytes     int   // each sync is padded to whole ones; 0 to leave that out of account
 	MemoryBytesMax int64 // of keys and values; 0 for no limit
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
 	Random         func() uint64

@@ -16,7 +16,7 @@ const (
 	transfersMax     = 2  // to each peer, so that a sick one holds up no other
 
 	// spareBytesPerSecond is what snapshots may write merely to shorten the next start.
-	spareBytesPerSecond = 12 << 20
+	spareBytesPerSecond = 2 << 20
 )
 
 type storage struct {
@@ -84,12 +84,14 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 	e.synced = batch
 	e.health.Synced(took)
 	e.syncs, e.syncTime = e.syncs+1, e.syncTime+took
+	before := e.unsyncedBytes
 	e.unsynced = slices.DeleteFunc(e.unsynced, func(u unsyncedBatch) bool {
 		if u.batch <= batch {
 			e.unsyncedBytes -= u.bytes
 		}
 		return u.batch <= batch
 	})
+	e.logDebt += int64(e.padding(before - e.unsyncedBytes))
 	for _, h := range e.replicas {
 		if h.Replica().AwaitsDisk() {
 			e.touch(h.id)
@@ -105,6 +107,12 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 			}
 		}
 	}
+}
+
+// padding takes room too, and a start must read it. Under a light load it is most of the log.
+func (e *Engine) padding(frameBytes int) int {
+	block := max(1, e.BlockBytes)
+	return (block - frameBytes%block) % block
 }
 
 // keepsLog reports whether the log may have the only copy of a group: the start

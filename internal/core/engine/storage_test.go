@@ -135,3 +135,17 @@ func TestTheLogIsKeptWhileAGroupMayBeOutOfSightInIt(t *testing.T) {
 		}
 	}
 }
+
+// Under a light load, the log would otherwise grow to many times its allowance.
+func TestPaddingCountsAsLog(t *testing.T) {
+	s := newShelf(t)
+	s.engine.BlockBytes = 4096
+	before := s.engine.logDebt
+	incr := kv.Command{Verb: kv.Incr, Keys: [][]byte{{1}}}
+	s.engine.Submit(&group.Request{Group: 1, Op: incr.Append(nil), Caller: make(group.Signal, 1)})
+	s.engine.Flush()
+	s.engine.Synced(s.appended, time.Millisecond)
+	if grown := s.engine.logDebt - before; grown != 4096 {
+		t.Errorf("one small write counts as %d bytes", grown)
+	}
+}
