@@ -161,6 +161,9 @@ func (t *Transport) handOver(s *stream) {
 // Wake ends the loop's present or next Wait, from any goroutine.
 func (t *Transport) Wake() { t.poller.Wake() }
 
+// WakeOn ends a Wait whenever the descriptor is readable.
+func (t *Transport) WakeOn(fd int) error { return t.poller.WakeOn(fd) }
+
 // Close ends every stream. The context must have ended, and Serve returned.
 func (t *Transport) Close() {
 	t.dialers.Wait()

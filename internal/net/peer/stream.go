@@ -83,6 +83,7 @@ func (t *Transport) Wait(timeout time.Duration) []Arrival {
 
 func (t *Transport) ready(fd int, is poll.Readiness) {
 	switch s := t.byFD[fd]; {
+	case s == nil: // see WakeOn
 	case s.inbound:
 		t.receive(s)
 	case is != poll.Writable: // nothing is ever sent back, so it has closed

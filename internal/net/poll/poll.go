@@ -68,6 +68,9 @@ func (p *Poller) Watch(s *Socket, what Readiness) (err error) {
 	return err
 }
 
+// WakeOn has Wait report a descriptor that is no socket, whenever it is readable.
+func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readable) }
+
 // Wait begins the next turn. It returns once it has reported some descriptors,
 // after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration, report func(fd int, is Readiness)) {
