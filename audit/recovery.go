@@ -111,7 +111,7 @@ func hang(nodes ...*node) (release func()) {
 	var tracers []*exec.Cmd
 	for _, n := range nodes {
 		cmd := exec.Command("strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(n.pid.Load()),
-			"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=600s")
+			"-e", "trace=fsync,fdatasync,io_submit", "-e", "inject=fsync,fdatasync,io_submit:delay_enter=600s")
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		says := must(cmd.StderrPipe())
 		check(cmd.Start())

@@ -107,3 +107,19 @@ func TestAnEndThatIsKnownToBeGoneIsNotWrittenOver(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// With frames packed more tightly than the disk's blocks, one bad block took several, and so cost every group.
+func TestABadBlockCostsOneFrame(t *testing.T) {
+	for block, want := range []string{"1:sound 2:sound 3:sound", "2:sound 3:sound", "1:sound 3:sound"} {
+		r := newRig(t)
+		r.SegmentBytes, r.BlockBytes = 16<<20, wal.BlockBytes
+		d, _ := r.start()
+		r.must(errors.Join(store(d, 1, 2), store(d, 2, 2), store(d, 3, 2)))
+		log, _ := os.ReadFile(r.segment(1))
+		clear(log[block*4096:][:4096])
+		r.must(os.WriteFile(r.segment(1), log, 0o600))
+		if got := r.standings(); got != want {
+			t.Errorf("without block %d it has %s", block, got)
+		}
+	}
+}

@@ -5,9 +5,10 @@
 //	starts            where the log ended at each start that no witness vouched for
 //	0000…01.log …     the write-ahead log of all groups
 //	7-1234.snapshot   group 7's state at index 1234
+//	spare.tmp         an old snapshot, for the next to be written over
 //
 // The log alone says what counts: a snapshot file that it does not name is
-// garbage. Every call blocks until it is done, so the simulator runs them as they are.
+// garbage. No call leaves a goroutine behind, so the simulator runs them as they are.
 // Rules such as W1 are those of spec/README.md.
 package disk
 
@@ -33,7 +34,7 @@ import (
 )
 
 // formatVersion covers the log's frames and records and the snapshots' framing.
-const formatVersion = 3
+const formatVersion = 4
 
 const putBackAdvice = "If a file is missing, stop the node and put it back"
 
@@ -52,19 +53,19 @@ type Config struct {
 	// Sole means that no other node has a copy, so to lose a group is an error.
 	Sole         bool
 	SegmentBytes int64
+	BlockBytes   int // see wal.Config
 	Loaders      int // groups loaded at once
 	Random       func() uint64
 	Log          *slog.Logger
 }
 
-// A Disk's Append and Release are for one goroutine; the rest, for any.
+// A Disk's log is for one goroutine at a time; its snapshots, for any.
 type Disk struct {
 	Config
 	log     *wal.Log
 	witness *witness
 	saves   atomic.Uint64
-	head    head // of the next frame
-	frame   []byte
+	appending
 
 	incomplete bool
 }
@@ -126,7 +127,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		who.Newest = segment
 		return d.writeJSON(identityFile, who)
 	}
-	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes, Begin: begin, Newest: who.Newest}, read); err != nil {
+	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes, BlockBytes: c.BlockBytes, Begin: begin, Newest: who.Newest}, read); err != nil {
 		return nil, nil, err
 	}
 	if who.Logged && d.LastBatch() == 0 {
@@ -149,6 +150,9 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	replicas := read.replicas.Replicas()
 	groups, err := d.loadStates(replicas)
 	d.incomplete = read.damage != nil || len(groups) < len(replicas) || slices.ContainsFunc(replicas, (*consensus.Stored).Interrupted)
+	if err == nil {
+		d.openQueue()
+	}
 	return d, groups, err
 }
 
@@ -230,33 +234,11 @@ func (d *Disk) readJSON(file string, value any) error {
 	})
 }
 
-// LastBatch is the newest durable batch.
-func (d *Disk) LastBatch() uint64 { return d.log.Last().Batch }
-
-// Append makes the records durable as the given batch. After an error that is
-// not ErrFatal it may be called again, with the same records and perhaps more.
-func (d *Disk) Append(batch uint64, records []byte) error {
-	before := d.log.Last()
-	d.frame = append(d.head.append(wire.Reusable(d.frame)), records...)
-	err := d.log.Append(batch, d.frame)
-	if err == nil {
-		d.head.advance(before, records)
-		// A witness left behind the log would later vouch for a rollback.
-		err = d.witness.write(d.log.Last())
-	} else if !errors.Is(err, wal.ErrSync) {
-		return err
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrFatal, err)
-	}
-	return nil
-}
-
-// Release lets go of the log before the batch.
-func (d *Disk) Release(batch uint64) { d.log.Release(batch) }
-
 // Close closes the open files. Everything that matters has been synced.
 func (d *Disk) Close() {
+	if d.queue != nil {
+		d.queue.Close()
+	}
 	if d.log != nil {
 		_ = d.log.Close()
 	}

@@ -66,7 +66,7 @@ func TestEveryFailedCallIsReported(t *testing.T) {
 		if !needless && !errors.Is(err, errInjected) || errors.Is(err, wire.ErrDamaged) {
 			t.Errorf("call %d, %s, failed, and the error was: %v", r.failing, call, err)
 		}
-		if r.open != 0 || strings.Contains(strings.ReplaceAll(r.files(), "left.tmp", ""), ".tmp") {
+		if r.open != 0 || strings.Contains(strings.NewReplacer("left.tmp", "", spareName, "").Replace(r.files()), ".tmp") {
 			t.Errorf("call %d, %s, failed, and left %d files open among: %s", r.failing, call, r.open, r.files())
 		}
 	}
@@ -154,7 +154,7 @@ func TestOnlyAGroupsOwnEarlierSnapshotsAreDiscarded(t *testing.T) {
 	r.must(errors.Join(store(d, 1, 2), store(d, 1, 3), store(d, 2, 2)))
 	r.damage("1-1.snapshot.set-aside")
 	r.must(d.DiscardSnapshots(1, 3))
-	if got := r.files(); got != "1-1.snapshot.set-aside 1-3.snapshot 2-2.snapshot identity" {
+	if got := r.files(); got != "1-1.snapshot.set-aside 1-3.snapshot 2-2.snapshot identity spare.tmp" {
 		t.Errorf("it left %s", got)
 	}
 }
@@ -231,6 +231,23 @@ func TestADamagedFirstFrameOfARunStillDoubtsAndCostsNoMore(t *testing.T) {
 	r.must(store(d, 2, 2))
 	r.damage(filepath.Base(r.segment(3)))
 	if got := r.standings(); got != "1:suspect 2:sound" {
+		t.Error(got)
+	}
+}
+
+func TestASnapshotIsWrittenOverADiscardedOneOnceItsNameIsGoneForGood(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), store(d, 1, 3), os.Truncate(r.path("1-2.snapshot"), 1<<20)))
+	old, _ := os.Stat(r.path("1-2.snapshot"))
+	r.must(d.DiscardSnapshots(1, 3))
+	r.calls = nil
+	r.must(store(d, 2, 2))
+	reused, _ := os.Stat(r.path("2-2.snapshot"))
+	if !os.SameFile(old, reused) || reused.Size() >= old.Size() || r.calls[2] != "SyncDir /parent/store" {
+		t.Errorf("it has %d bytes, after %q", reused.Size(), r.calls)
+	}
+	if got := r.standings(); got != "1:sound 2:sound" {
 		t.Error(got)
 	}
 }

@@ -18,28 +18,51 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const snapshotName = "%d-%d.snapshot"
+const (
+	snapshotName = "%d-%d.snapshot"
+	// The last snapshot to be discarded is written over by the next. To free its blocks
+	// and allocate others would hold up the log. Like any temporary file, a start deletes it.
+	spareName = "spare.tmp"
+)
 
 // SaveSnapshot makes a group's state at an index durable. All replicas have the
 // same state at an index, so it does no harm to save one twice.
 func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.WriterTo) error {
 	name := fmt.Sprintf(snapshotName, group, index)
-	return wal.WriteFile(d.FS, filepath.Join(d.Dir, name), fmt.Sprint(".", d.saves.Add(1)), func(w io.Writer) error {
+	temporary := filepath.Join(d.Dir, fmt.Sprint(name, ".", d.saves.Add(1), ".tmp"))
+	err := d.FS.Rename(filepath.Join(d.Dir, spareName), temporary)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	reused := err == nil
+	return wal.WriteOver(d.FS, temporary, filepath.Join(d.Dir, name), func(w io.Writer) error {
+		if reused { // if a crash brought its old name back, it would be discarded a second time
+			if err := d.FS.SyncDir(d.Dir); err != nil {
+				return err
+			}
+		}
 		return wire.WriteChecked(w, name, state)
 	})
 }
 
-// DiscardSnapshots deletes a group's snapshots from before the index.
+// DiscardSnapshots does away with a group's snapshots from before the index.
 func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) error {
 	names, err := d.FS.List(d.Dir)
 	for _, name := range names {
 		var g placement.GroupID
 		var i uint64
 		if _, _ = fmt.Sscanf(name, snapshotName, &g, &i); name == fmt.Sprintf(snapshotName, g, i) && g == group && i < index {
-			err = errors.Join(err, d.FS.Remove(filepath.Join(d.Dir, name)))
+			err = errors.Join(err, d.discard(filepath.Join(d.Dir, name)))
 		}
 	}
 	return err
+}
+
+func (d *Disk) discard(path string) error {
+	if d.incomplete { // the file may have a bad sector
+		return d.FS.Remove(path)
+	}
+	return d.FS.Rename(path, filepath.Join(d.Dir, spareName))
 }
 
 // loadStates gives each replica its snapshot and the writes since. It leaves out

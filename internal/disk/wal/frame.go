@@ -6,8 +6,8 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A frame is what one sync makes durable. It starts on a sector boundary, so a
-// torn write cannot reach back into the frame before.
+// A frame is what one sync makes durable. It has whole blocks to itself, so a torn
+// write cannot reach back into the frame before, and a bad block costs one frame.
 //
 //	0  checksum of the rest of the header, salted with the log's id and the segment's number
 //	4  checksum of the data
@@ -15,14 +15,11 @@ import (
 //	12 length of the data
 //	16 batch
 //	24 how many segments before this one the log still needs
-//	28 data, padded to the next sector
+//	28 data, padded to the next block
 //
 // The salt makes strangers of the frames left in a reused file, and of a
 // client's value that imitates one.
-const (
-	headerBytes = 28
-	sectorBytes = 512
-)
+const headerBytes = 28
 
 // A Mark identifies one frame and, through the chain of checksums, all before it.
 type Mark struct {
@@ -37,15 +34,15 @@ type frame struct {
 	data     []byte
 }
 
-func frameBytes(dataBytes int) int {
-	return (headerBytes + dataBytes + sectorBytes - 1) / sectorBytes * sectorBytes
+func (c *Config) frameBytes(dataBytes int) int {
+	return (headerBytes + dataBytes + c.BlockBytes - 1) / c.BlockBytes * c.BlockBytes
 }
 
 func salt(id string, segment uint64) uint32 {
 	return wire.Checksum(0, binary.LittleEndian.AppendUint64([]byte(id), segment))
 }
 
-// encode fills in f.Sum and appends the frame to b.
+// encode fills in f.Sum and appends the frame to b, without its padding.
 func (f *frame) encode(b []byte, salt uint32) []byte {
 	le := binary.LittleEndian
 	start := len(b)
@@ -54,15 +51,14 @@ func (f *frame) encode(b []byte, salt uint32) []byte {
 	b = le.AppendUint32(b, f.reach)
 	f.Sum = wire.Checksum(salt, b[start+4:])
 	le.PutUint32(b[start:], f.Sum)
-	b = append(b, f.data...)
-	return append(b, make([]byte, start+frameBytes(len(f.data))-len(b))...)
+	return append(b, f.data...)
 }
 
-// extent is the length of the frame that b begins with, or of a sector if it begins with no header.
+// extent is the length of the frame that b begins with, or of a header if it begins with none.
 func extent(b []byte, salt uint32) (bytes int, ok bool) {
 	le := binary.LittleEndian
 	if len(b) < headerBytes || le.Uint32(b) != wire.Checksum(salt, b[4:headerBytes]) {
-		return sectorBytes, false
+		return headerBytes, false
 	}
 	return headerBytes + int(le.Uint32(b[12:])), true
 }

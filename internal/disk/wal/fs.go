@@ -23,21 +23,22 @@ type FS interface {
 	Remove(name string) error
 	// SyncDir makes the directory's creations, renamings and removals durable.
 	SyncDir(dir string) error
+	// NewQueue fails on a system that has none.
+	NewQueue() (Queue, error)
 }
 
-// A File is an open file. What is written is durable only after Sync.
+// A File is an open file, for one goroutine at a time. What is written is durable only after Sync.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	Truncate(size int64) error
 	Sync() error
 }
 
 // OS is the real file system.
 type OS struct{}
-
-type osFile struct{ *os.File }
 
 func (OS) Open(name string, create bool) (File, error) {
 	flags := os.O_RDWR
@@ -48,7 +49,7 @@ func (OS) Open(name string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return newFile(f), nil
 }
 
 func (OS) List(dir string) (names []string, err error) {
@@ -71,7 +72,7 @@ func (OS) SyncDir(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -85,11 +86,16 @@ func (f osFile) Size() (int64, error) {
 func WriteFile(fs FS, name, tag string, write func(io.Writer) error) error {
 	temporary := name + tag + ".tmp"
 	_ = fs.Remove(temporary) // there is seldom one
+	return WriteOver(fs, temporary, name, write)
+}
+
+// WriteOver is WriteFile by way of the given temporary file, whose blocks it reuses if it exists.
+func WriteOver(fs FS, temporary, name string, write func(io.Writer) error) error {
 	f, err := fs.Open(temporary, true)
 	if err != nil {
 		return err
 	}
-	if err = write(io.NewOffsetWriter(f, 0)); err == nil {
+	if err = writeInPieces(f, write); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

@@ -63,12 +63,13 @@ type replay struct {
 	reader Reader
 
 	contents   []byte // of one segment
-	unreadable []int  // the offsets of its bad sectors, which read as zeros
+	unreadable []int  // the offsets of its bad blocks, which read as zeros
 
 	first        uint64 // the segments of the oldest frame,
 	newest       uint64 // and of the newest,
-	newestOffset int64  // which is left in the buffer
-	hidden       error  // a bad sector is where the frame after that would be
+	newestOffset int64  // which is kept
+	newestFrame  []byte
+	hidden       error // a bad sector is where the frame after that would be
 }
 
 func (r *replay) damage(segment uint64, what string) error {
@@ -80,10 +81,10 @@ func (r *replay) load(file *io.SectionReader) error {
 	if _, err := io.ReadFull(file, r.contents); !errors.Is(err, wire.ErrDamaged) {
 		return err
 	}
-	for at := 0; at < len(r.contents); at += sectorBytes {
-		sector := r.contents[at:min(at+sectorBytes, len(r.contents))]
-		if _, err := file.ReadAt(sector, int64(at)); errors.Is(err, wire.ErrDamaged) {
-			clear(sector)
+	for at := 0; at < len(r.contents); at += r.BlockBytes {
+		block := r.contents[at:min(at+r.BlockBytes, len(r.contents))]
+		if _, err := file.ReadAt(block, int64(at)); errors.Is(err, wire.ErrDamaged) {
+			clear(block)
 			r.unreadable = append(r.unreadable, at)
 		} else if err != nil {
 			return err
@@ -98,7 +99,7 @@ func (r *replay) scan(number uint64) error {
 	for at := 0; at < len(r.contents); {
 		f, ok := decodeFrame(r.contents[at:], salt)
 		if !ok {
-			at += sectorBytes
+			at += r.BlockBytes
 			continue
 		}
 		if chained := r.first == 0 || f.previous == r.last.Sum; at != end || !chained {
@@ -110,7 +111,7 @@ func (r *replay) scan(number uint64) error {
 			return err
 		}
 		r.first, r.last, r.oldest, r.hidden = cmp.Or(r.first, number), f.Mark, number-uint64(f.reach), nil
-		start, end = at, at+frameBytes(len(f.data))
+		start, end = at, at+r.frameBytes(len(f.data))
 		at = end
 	}
 	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
@@ -119,7 +120,7 @@ func (r *replay) scan(number uint64) error {
 	rest := r.contents[min(end, len(r.contents)):]
 	if end > 0 {
 		r.newest, r.newestOffset = number, int64(start)
-		r.buffer = append(r.buffer[:0], r.contents[start:len(r.contents)-len(rest)]...)
+		r.newestFrame = append(r.newestFrame[:0], r.contents[start:len(r.contents)-len(rest)]...)
 	}
 	if next, _ := extent(rest, salt); slices.ContainsFunc(r.unreadable, func(at int) bool { return end <= at && at < end+next }) {
 		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
@@ -134,12 +135,12 @@ func (r *replay) resume() error {
 	if len(r.segments) == 0 {
 		return nil
 	}
-	if len(r.buffer) > 0 {
+	if len(r.newestFrame) > 0 {
 		f, err := r.FS.Open(r.path(r.newest), false)
 		if err != nil {
 			return err
 		}
-		if _, err = f.WriteAt(r.buffer, r.newestOffset); err == nil {
+		if _, err = f.WriteAt(r.newestFrame, r.newestOffset); err == nil {
 			err = f.Sync()
 		}
 		if err = errors.Join(err, f.Close()); err != nil {

@@ -19,8 +19,10 @@ import (
 var ErrSync = errors.New("the disk failed to sync")
 
 const (
-	segmentName     = "%016x.log"
-	stepsPerSegment = 64 // in which a new one grows
+	segmentName      = "%016x.log"
+	stepsPerSegment  = 64 // in which a new one grows
+	growingBlocks    = 4  // about what the file system writes when a file grows
+	segmentsPerSpare = 16
 )
 
 // Config says where a log lives.
@@ -29,6 +31,7 @@ type Config struct {
 	Dir          string
 	ID           string // unique to this log
 	SegmentBytes int64
+	BlockBytes   int // of the disk; it is part of the format
 	// Begin durably notes a segment's number, before that has a frame. Newest is the last that it noted.
 	Begin  func(segment uint64) error
 	Newest uint64
@@ -44,7 +47,15 @@ type Log struct {
 	last      Mark
 	released  uint64 // batches before this are no longer needed
 	oldest    uint64 // the first segment that is needed, as the newest frame says
-	buffer    []byte
+	buffer    []byte // Blocks
+	pending   pending
+}
+
+// pending is the frame that is being written.
+type pending struct {
+	Mark
+	oldest uint64
+	end    int64
 }
 
 type segment struct {
@@ -65,34 +76,78 @@ func (l *Log) Append(batch uint64, data []byte) error {
 			return err
 		}
 	}
-	current := &l.segments[len(l.segments)-1]
-	if l.Newest != current.number {
-		if err := l.Begin(current.number); err != nil {
+	if current := l.current().number; l.Newest != current {
+		if err := l.Begin(current); err != nil {
 			return err
 		}
-		l.Newest = current.number
+		l.Newest = current
 	}
-	oldest := cmp.Or(l.oldest, current.number)
-	for i := 1; i < len(l.segments) && l.segments[i-1].lastBatch < l.released; i++ {
-		oldest = max(oldest, l.segments[i].number)
-	}
-	f := frame{Mark{Batch: batch}, l.last.Sum, uint32(current.number - oldest), data}
-	l.buffer = f.encode(l.buffer[:0], salt(l.ID, current.number))
-	end := l.offset + int64(len(l.buffer))
-	if step := l.SegmentBytes / stepsPerSegment; end > l.fileBytes && int64(len(l.buffer)) < step/4 {
-		// Zeros written ahead spare the next few syncs the growing of the file.
-		l.buffer = append(l.buffer, make([]byte, step)...)
-	}
-	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
+	zeros := l.zerosAfter(len(data))
+	if _, err := l.file.WriteAt(l.encode(batch, data, zeros), l.offset); err != nil {
 		return err
 	}
 	if err := l.file.Sync(); err != nil {
 		return fmt.Errorf("%w: %w", ErrSync, err)
 	}
-	l.last, l.oldest, current.lastBatch = f.Mark, oldest, batch
-	l.offset, l.fileBytes = end, max(l.fileBytes, l.offset+int64(len(l.buffer)))
+	l.fileBytes = max(l.fileBytes, l.pending.end+int64(zeros))
+	l.advance()
 	return nil
 }
+
+// zerosAfter says how far to write ahead of a frame, to spare the next few syncs the growing of the
+// file. That writes each block twice, so it pays only while frames are smaller than the growing costs.
+func (l *Log) zerosAfter(dataBytes int) int {
+	step := int(l.SegmentBytes/stepsPerSegment) / l.BlockBytes * l.BlockBytes
+	if frameBytes := l.frameBytes(dataBytes); l.Overwrites(dataBytes) || frameBytes >= step/4 || frameBytes > growingBlocks*l.BlockBytes {
+		return 0
+	}
+	return step
+}
+
+// Overwrites reports whether a frame of that much data would go over blocks that are there, and so change nothing else.
+func (l *Log) Overwrites(dataBytes int) bool {
+	begun := l.file != nil && l.Newest == l.current().number
+	return begun && l.offset < l.SegmentBytes && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
+}
+
+// Submit begins what Append does, for a frame that Overwrites. No other may be begun until Reap is done.
+func (l *Log) Submit(q Queue, batch uint64, data []byte) {
+	q.Submit(l.file, l.encode(batch, data, 0), l.offset)
+}
+
+// Reap reports whether the submitted frame has come to an end. An error is as from Append.
+func (l *Log) Reap(q Queue) (done bool, err error) {
+	if done, err = q.Reap(); done && err == nil {
+		l.advance()
+	}
+	return done, err
+}
+
+// encode returns the blocks of the next frame, and some more of zeros.
+func (l *Log) encode(batch uint64, data []byte, zeros int) []byte {
+	current := l.current().number
+	oldest := cmp.Or(l.oldest, current)
+	for i := 1; i < len(l.segments) && l.segments[i-1].lastBatch < l.released; i++ {
+		oldest = max(oldest, l.segments[i].number)
+	}
+	f, frameBytes := frame{Mark{Batch: batch}, l.last.Sum, uint32(current - oldest), data}, l.frameBytes(len(data))
+	if frameBytes+zeros > len(l.buffer) {
+		l.buffer = Blocks(frameBytes + frameBytes/4 + zeros)
+	}
+	blocks := l.buffer[:frameBytes+zeros]
+	clear(blocks)
+	f.encode(blocks[:0], salt(l.ID, current))
+	l.pending = pending{f.Mark, oldest, l.offset + int64(frameBytes)}
+	return blocks
+}
+
+// advance takes note that the pending frame is durable.
+func (l *Log) advance() {
+	l.last, l.oldest, l.offset = l.pending.Mark, l.pending.oldest, l.pending.end
+	l.current().lastBatch = l.last.Batch
+}
+
+func (l *Log) current() *segment { return &l.segments[len(l.segments)-1] }
 
 // Release says that batches before this one will never be replayed again.
 func (l *Log) Release(batch uint64) { l.released = max(l.released, batch) }
@@ -111,8 +166,9 @@ func (l *Log) nextSegment() error {
 	if n := len(l.segments); n > 0 {
 		next.number = max(next.number, l.segments[n-1].number+1)
 	}
-	// Oldest first and one at a time, so that a crash leaves no gap. One spare is kept.
-	for l.spare(2) || l.spare(0) && l.segments[0].flawed {
+	// Oldest first and one at a time, so that a crash leaves no gap. A snapshot releases
+	// a share of the log at once, which is kept: to delete it and grow it again would hold up the frames.
+	for l.spare(2+len(l.segments)/segmentsPerSpare) || l.spare(0) && l.segments[0].flawed {
 		if err := l.FS.Remove(l.path(l.segments[0].number)); err != nil {
 			return err
 		}

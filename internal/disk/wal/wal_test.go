@@ -29,7 +29,7 @@ func (r *reader) Gap(damage error)                { r.damage = errors.Join(r.dam
 func (r *reader) Beheaded(damage error)           { r.Gap(damage) }
 
 func scan(id string, contents []byte, frame func(Mark, []byte) error) error {
-	return (&replay{Log: &Log{Config: Config{ID: id}}, reader: &reader{frame: frame}, contents: contents}).scan(1)
+	return (&replay{Log: &Log{Config: Config{ID: id, BlockBytes: 512}}, reader: &reader{frame: frame}, contents: contents}).scan(1)
 }
 
 // newest is what the owner of each directory would keep.
@@ -48,7 +48,7 @@ func open(t testing.TB, dir string) (l *Log, batches []uint64, err error) {
 		newest[dir] = segment
 		return nil
 	}
-	l, err = Open(Config{FS: OS{}, Dir: dir, ID: "test", SegmentBytes: 4096, Begin: begin, Newest: newest[dir]}, r)
+	l, err = Open(Config{FS: OS{}, Dir: dir, ID: "test", BlockBytes: 512, SegmentBytes: 4096, Begin: begin, Newest: newest[dir]}, r)
 	if err == nil {
 		t.Cleanup(func() { l.Close() })
 	}
@@ -235,7 +235,7 @@ func TestTheNewestFrameIsNeverReleased(t *testing.T) {
 func TestARefusedBatchEndsTheReplay(t *testing.T) {
 	dir, _ := fill(t, 2, 0)
 	refusal := errors.New("no")
-	if _, err := Open(Config{FS: OS{}, Dir: dir, ID: "test"}, &reader{frame: func(Mark, []byte) error { return refusal }}); !errors.Is(err, refusal) {
+	if _, err := Open(Config{FS: OS{}, Dir: dir, ID: "test", BlockBytes: 512}, &reader{frame: func(Mark, []byte) error { return refusal }}); !errors.Is(err, refusal) {
 		t.Fatal(err)
 	}
 }
@@ -293,5 +293,15 @@ func TestAMissingNewestSegmentKeepsItsNameAndIsStillMissed(t *testing.T) {
 	}
 	if _, _, err := open(t, dir); !strings.Contains(fmt.Sprint(err), missing) {
 		t.Errorf("%v does not name %s", err, missing)
+	}
+}
+
+// A frame in a segment that its owner has not noted could go missing unseen.
+func TestNothingIsSubmittedToASegmentThatHasNotBegun(t *testing.T) {
+	dir, _ := fill(t, 20, 2)
+	l, _, _ := open(t, dir)
+	l.Begin = func(uint64) error { return io.ErrShortWrite }
+	if l.Append(21, data(21)) == nil || l.fileBytes == 0 || l.Overwrites(dataBytes) {
+		t.Errorf("it would write over a segment of %d bytes", l.fileBytes)
 	}
 }

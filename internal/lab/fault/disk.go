@@ -1,10 +1,11 @@
 package fault
 
 import (
+	"bytes"
 	"errors"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -62,16 +63,25 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 		f.in.feel(s, DiskFailed)
 		p, err = p[:len(p)/2], syscall.ENOSPC
 	}
-	f.unsynced = append(f.unsynced, write{slices.Clone(p), offset})
+	f.unsynced = append(f.unsynced, write{clone(p), offset})
 	return len(p), err
 }
 
-func (f *file) Sync() error {
-	s := f.in.current.Load()
-	for ; s.DiskHung; s = f.in.current.Load() {
-		f.in.feel(s, DiskSlowed)
+// clone keeps a write direct, if it was.
+func clone(p []byte) []byte { return append(wal.Blocks(len(p))[:0], p...) }
+
+// awaitDisk returns the conditions once the disk does not hang.
+func (in *Injector) awaitDisk() *spell {
+	s := in.current.Load()
+	for ; s.DiskHung; s = in.current.Load() {
+		in.feel(s, DiskSlowed)
 		<-s.over
 	}
+	return s
+}
+
+func (f *file) Sync() error {
+	s := f.in.awaitDisk()
 	if s.SyncDelay > 0 {
 		f.in.feel(s, DiskSlowed)
 		time.Sleep(s.SyncDelay)
@@ -117,3 +127,56 @@ func (f *file) Size() (int64, error) {
 }
 
 func (f *file) Close() error { return errors.Join(f.flush(), f.File.Close()) }
+
+// A queue's writes meet the same faults. A hung disk does its worst, and holds up Submit itself.
+type queue struct {
+	wal.Queue
+	in      *Injector
+	delayed sync.WaitGroup
+	failure error
+}
+
+func (d disk) NewQueue() (wal.Queue, error) {
+	q, err := d.FS.NewQueue()
+	if err != nil {
+		return nil, err
+	}
+	return &queue{Queue: q, in: d.in}, nil
+}
+
+func (q *queue) Submit(f wal.File, blocks []byte, offset int64) {
+	s, real := q.in.awaitDisk(), f.(*file).File
+	switch q.failure = nil; {
+	case s.DiskFull:
+		q.failure = syscall.ENOSPC
+	case s.SyncFails:
+		q.failure = errors.Join(wal.ErrSync, syscall.EIO)
+	}
+	if q.failure != nil {
+		q.in.feel(s, DiskFailed)
+		blocks = clone(blocks)
+		clear(blocks[len(bytes.TrimRight(blocks, "\x00"))/2:])
+	}
+	if s.SyncDelay == 0 {
+		q.Queue.Submit(real, blocks, offset)
+		return
+	}
+	q.in.feel(s, DiskSlowed)
+	q.delayed.Go(func() {
+		time.Sleep(s.SyncDelay)
+		q.Queue.Submit(real, blocks, offset)
+	})
+}
+
+func (q *queue) Reap() (done bool, err error) {
+	if done, err = q.Queue.Reap(); done {
+		q.delayed.Wait()
+		err = errors.Join(err, q.failure)
+	}
+	return done, err
+}
+
+func (q *queue) Close() {
+	q.delayed.Wait()
+	q.Queue.Close()
+}

@@ -95,3 +95,56 @@ func TestDriftIsKeptAndAStepLeavesTheMonotonicClockAlone(t *testing.T) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
 }
+
+func TestQueuedWritesMeetTheSameFaults(t *testing.T) {
+	in, impose := follow(t)
+	dir := t.TempDir()
+	fs := in.Disk(wal.OS{}, dir)
+	q, err := fs.NewQueue()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer q.Close()
+	f, _ := fs.Open(filepath.Join(dir, "log"), true)
+	defer f.Close()
+	block := wal.Blocks(wal.BlockBytes)
+	f.WriteAt(block, 0)
+	f.Sync()
+	write := func(text string) error {
+		copy(block, text)
+		q.Submit(f, block, 0)
+		for {
+			if done, err := q.Reap(); done {
+				return err
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if err := write("abcd"); err != nil {
+		t.Skip(err)
+	}
+	const delay = 50 * time.Millisecond
+	impose(Conditions{SyncDelay: delay})
+	if began := time.Now(); write("ijkl") != nil || time.Since(began) < delay {
+		t.Error("the write was not delayed")
+	}
+	impose(Conditions{DiskHung: true})
+	done := make(chan error)
+	go func() { done <- write("mnop") }()
+	select {
+	case <-done:
+		t.Fatal("the write did not hang")
+	case <-time.After(delay):
+	}
+	impose(Conditions{})
+	<-done
+
+	for want, c := range map[error]Conditions{wal.ErrSync: {SyncFails: true}, syscall.ENOSPC: {DiskFull: true}} {
+		if impose(c); !errors.Is(write("efgh"), want) {
+			t.Errorf("under %+v the write did not fail", c)
+		}
+	}
+	if got, _ := os.ReadFile(filepath.Join(dir, "log")); string(got[:3]) != "ef\x00" {
+		t.Errorf("%q is not torn", got[:4])
+	}
+}

@@ -175,6 +175,14 @@ func (f file) WriteAt(p []byte, offset int64) (n int, err error) {
 	return copy(f.cached[at:], p), err
 }
 
+func (f file) Truncate(size int64) error {
+	if f.fs.blown {
+		return errKilled
+	}
+	f.cached = f.cached[:size]
+	return nil
+}
+
 // Sync, when it fails, does as Linux does: the pages stay readable, but count as clean.
 func (f file) Sync() (err error) {
 	if f.fs.dies() {
@@ -189,7 +197,33 @@ func (f file) Sync() (err error) {
 		}
 	}
 	clear(f.dirty)
+	if err == nil {
+		f.stored = f.stored[:min(len(f.stored), len(f.cached))]
+	}
 	return err
+}
+
+// A queue is done whenever it is asked, so the process can die at the same points as in a write and a sync.
+type queue struct {
+	file   wal.File
+	blocks []byte
+	offset int64
+}
+
+func (f *fileSystem) NewQueue() (wal.Queue, error) { return &queue{}, nil }
+
+func (q *queue) Submit(f wal.File, blocks []byte, offset int64) { *q = queue{f, blocks, offset} }
+func (q *queue) Descriptor() int                                { return -1 }
+func (q *queue) Close()                                         {}
+
+func (q *queue) Reap() (done bool, err error) {
+	if _, err := q.file.WriteAt(q.blocks, q.offset); err != nil {
+		return true, err
+	}
+	if err := q.file.Sync(); err != nil {
+		return true, errors.Join(wal.ErrSync, err)
+	}
+	return true, nil
 }
 
 // store copies the first bytes of a sector to the medium.

@@ -157,7 +157,7 @@ func (p *process) appendGathered() {
 }
 
 func (p *process) append(batch uint64, records []byte, took time.Duration) {
-	p.onDisk(took, "appending", func() error { return p.disk.Append(batch, records) }, func(err error) {
+	p.onDisk(took, "appending", func() error { return p.write(batch, records) }, func(err error) {
 		switch {
 		case err == nil:
 			p.syncedBatch, p.appending = batch, false
@@ -171,6 +171,17 @@ func (p *process) append(batch uint64, records []byte, took time.Duration) {
 			p.sim.after(diskPoll, func() { p.append(batch, records, took) })
 		}
 	})
+}
+
+// write uses the queue on every other machine, and on the rest after a reboot.
+func (p *process) write(batch uint64, records []byte) error {
+	if (int(p.id)+p.boots)%2 == 1 || !p.disk.CanSubmit(records) {
+		return p.disk.Append(batch, records)
+	}
+	p.sim.marks["frame submitted"]++
+	p.disk.Submit(batch, records)
+	_, err := p.disk.Reap()
+	return err
 }
 
 func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, done func(error)) {

@@ -33,7 +33,7 @@ func audience() io.Writer {
 var mustHappen = []string{
 	"killed", "lost power", "whole cluster stopped", "paused", "ran short of CPU", "drains", "minority harried", "ruined",
 	"died while appending", "died while saving a snapshot", "died while recovering",
-	"disk hangs", "found its disk full", "ended by a failed fsync",
+	"disk hangs", "found its disk full", "ended by a failed fsync", "frame submitted",
 	"wiped", "rolled back", "had a bit flipped", "lost part of its directory", "got that part back", "saw that its disk was bad", "suspect elected",
 	"had its uplink throttled", "frame lost", "frame repeated", "frame overtaken", "had its wall clock stepped",
 	"snapshot saved", "took in a snapshot", "joined", "died for good", "was removed", "members changed",

@@ -1,0 +1,110 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Whatever the file system makes of a queue, the log is the same. A memory file system refuses it.
+func TestSubmittedFramesReplayBesideAppendedOnes(t *testing.T) {
+	for _, parent := range []string{os.TempDir(), "/dev/shm"} {
+		dir, err := os.MkdirTemp(parent, "tappet-test-")
+		if err != nil {
+			continue
+		}
+		defer os.RemoveAll(dir)
+		q, err := OS{}.NewQueue()
+		if err != nil {
+			t.Skip(err)
+		}
+		defer q.Close()
+		var want, got []Mark
+		config := Config{FS: OS{}, Dir: dir, ID: "test", SegmentBytes: 8 * BlockBytes, BlockBytes: BlockBytes, Begin: func(uint64) error { return nil }}
+		r := &reader{frame: func(m Mark, _ []byte) error { got = append(got, m); return nil }}
+		l, _ := Open(config, r)
+		defer l.Close()
+		queued, refused := 0, 0
+		for batch := uint64(1); batch <= 100; batch++ {
+			contents := bytes.Repeat(data(batch), int(batch%7))
+			if err = unix.EAGAIN; l.Overwrites(len(contents)) {
+				l.Submit(q, batch, contents)
+				if err = await(t, q, func() (bool, error) { return l.Reap(q) }); err == nil {
+					queued++
+				} else if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EAGAIN) {
+					refused++
+				} else {
+					t.Fatal(err)
+				}
+			}
+			if err != nil && l.Append(batch, contents) != nil {
+				t.Fatal("cannot append")
+			}
+			want = append(want, l.Last())
+			l.Release(max(batch, 10) - 9)
+		}
+		again, err := Open(config, r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		again.Close()
+		if t.Logf("%s: %d were queued, and %d refused", parent, queued, refused); queued+refused < 30 {
+			t.Error("that is too few")
+		}
+		if r.damage != nil || len(got) < 10 || got[len(got)-1].Batch != 100 || !slices.Equal(got, want[len(want)-len(got):]) {
+			t.Errorf("it replayed %v, %v", got, r.damage)
+		}
+	}
+}
+
+// Only the kernel knows whether a write was synced, so this can check no more than what it was asked for.
+func TestAQueuedWriteIsDirectAndDurable(t *testing.T) {
+	f, q := writtenFile(t, t.TempDir(), BlockBytes)
+	flags, _ := unix.FcntlInt(f.(*osFile).Fd(), unix.F_GETFL, 0)
+	if flags&unix.O_DIRECT == 0 || q.(*aio).request.keyAndFlags>>32&unix.RWF_DSYNC == 0 {
+		t.Errorf("the file has flags %x, and the request is %+v", flags, q.(*aio).request)
+	}
+	if done, _ := q.Reap(); done {
+		t.Error("it was done twice")
+	}
+	f.Close()
+	q.Submit(f, Blocks(BlockBytes), 0)
+	if err := await(t, q, q.Reap); !errors.Is(err, ErrSync) || !errors.Is(failure(unix.EIO), ErrSync) || errors.Is(failure(unix.ENOSPC), ErrSync) {
+		t.Errorf("it takes the wrong errors for a failed sync: %v", err)
+	}
+}
+
+func TestAFileOfAnyLengthIsWrittenWhole(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "file")
+	for _, length := range []int{1, BlockBytes, pieceBytes - 1, pieceBytes, 3*pieceBytes + 7} {
+		want := bytes.Repeat([]byte("1234567"), length)[:length]
+		err := WriteFile(OS{}, name, "", func(w io.Writer) error {
+			_, err := io.CopyBuffer(w, iotest.HalfReader(bytes.NewReader(want)), make([]byte, 100_000))
+			return err
+		})
+		if got, _ := os.ReadFile(name); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("of %d bytes it has %d: %v", length, len(got), err)
+		}
+	}
+}
+
+func TestAFileThatFallsBehindGoesThroughTheCacheUntilItIsSynced(t *testing.T) {
+	f, _ := writtenFile(t, t.TempDir(), BlockBytes)
+	direct := func() bool {
+		_, err := f.WriteAt(Blocks(BlockBytes), 0)
+		return err == nil && f.(*osFile).direct
+	}
+	first := direct()
+	time.Sleep(2 * directSlack)
+	if late := direct(); !first || late || f.Sync() != nil || !direct() {
+		t.Errorf("direct at first: %v; when late: %v", first, late)
+	}
+}

@@ -1,0 +1,162 @@
+package node
+
+import (
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+const (
+	appendRetryPause = 100 * time.Millisecond
+	// A submission that two checks in a row find under way is stuck, and the next ones are likely to be.
+	stuckCheckInterval = 10 * time.Millisecond
+	stuckRest          = 5 * time.Second
+)
+
+// An appender writes the log, one frame at a time, and gathers batches for the next meanwhile.
+//
+// The loop submits a frame at the end of one turn and reaps it at the start of another, so no thread is
+// woken for it. Whatever is known to wait is left to a worker. But no flag keeps a submission from waiting on a
+// disk that is sick or frozen. So if one is stuck, its goroutine becomes the worker, and a new one runs the loop.
+type appender struct {
+	next, frame batches
+	released    uint64
+	state       appenderState
+	began       time.Time     // of the frame
+	missed      time.Time     // when the loop last found it unfinished,
+	unwatched   time.Duration // and how long that turn took, which is not the disk's fault
+	restUntil   time.Time
+
+	startLoop   func()
+	submissions uint64
+	submitting  atomic.Uint64 // the number of the one that is under way; whoever clears it runs the loop
+	watched     atomic.Bool
+}
+
+type appenderState int
+
+const (
+	idle       appenderState = iota
+	submitted                // the frame is with the kernel
+	withWorker               // it, and the disk's log, are not the loop's to touch
+)
+
+type batches struct {
+	last    uint64
+	records []byte
+}
+
+func (w world) Append(batch uint64, records []byte) {
+	w.appender.next = batches{batch, append(w.appender.next.records, records...)}
+}
+
+func (w world) Release(batch uint64) { w.appender.released = batch }
+
+// host runs the loop until it returns. It may be abandoned in submitLog, and called again on another goroutine.
+func (n *Node) host(loop func()) {
+	ended := make(chan struct{})
+	n.appender.startLoop = func() { n.workers.Go(func() { loop(); close(ended) }) }
+	n.appender.startLoop()
+	<-ended
+}
+
+// reapLog begins a turn, by telling the engine what has been synced.
+func (n *Node) reapLog() {
+	a := &n.appender
+	if a.state != submitted {
+		return
+	}
+	switch done, err := n.disk.Reap(); {
+	case !done:
+		a.missed = time.Now()
+	case err == nil:
+		n.synced(time.Since(a.began) - a.unwatched)
+	case errors.Is(err, disk.ErrFatal):
+		a.state = withWorker // for good
+		n.stop(err)
+	default:
+		n.leaveToWorker()
+	}
+}
+
+func (n *Node) synced(took time.Duration) {
+	n.appender.state = idle
+	n.engine.Synced(n.appender.frame.last, took)
+}
+
+// submitLog must be the last thing in a turn, for it may not return.
+func (n *Node) submitLog() {
+	a := &n.appender
+	if a.state == submitted {
+		a.unwatched = time.Since(a.missed)
+	}
+	if a.state != idle || len(a.next.records) == 0 {
+		return
+	}
+	a.frame, a.next = a.next, batches{records: wire.Reusable(a.frame.records)}
+	a.began, a.unwatched = time.Now(), 0
+	n.disk.Release(a.released)
+	if a.began.Before(a.restUntil) || !n.disk.CanSubmit(a.frame.records) {
+		n.leaveToWorker()
+		return
+	}
+
+	a.state = withWorker
+	a.submissions++
+	number := a.submissions
+	a.submitting.Store(number)
+	a.watch(number)
+	n.disk.Submit(a.frame.last, a.frame.records)
+	if !a.submitting.CompareAndSwap(number, 0) {
+		n.inbox.addEvent(func(*engine.Engine) {
+			a.state, a.restUntil = submitted, time.Now().Add(stuckRest)
+			n.reapLog()
+		})
+		runtime.Goexit()
+	}
+	a.state = submitted
+}
+
+// watch keeps one timer going for as long as checks find submissions. One for each would wake a thread.
+func (a *appender) watch(number uint64) {
+	if number == 0 || a.watched.Swap(true) {
+		return
+	}
+	time.AfterFunc(stuckCheckInterval, func() {
+		a.watched.Store(false)
+		if a.submitting.CompareAndSwap(number, 0) {
+			a.startLoop()
+		}
+		a.watch(a.submitting.Load())
+	})
+}
+
+// leaveToWorker has the frame written by calls that wait, and waits out a full disk.
+func (n *Node) leaveToWorker() {
+	n.appender.state = withWorker
+	frame := n.appender.frame
+	n.workers.Go(func() {
+		for attempt := 0; ; attempt++ {
+			began := time.Now()
+			switch err := n.disk.Append(frame.last, frame.records); {
+			case err == nil:
+				took := time.Since(began)
+				n.inbox.addEvent(func(*engine.Engine) { n.synced(took) })
+				return
+			case errors.Is(err, disk.ErrFatal):
+				n.stop(err)
+			case attempt%int(waitLogInterval/appendRetryPause) == 0:
+				n.config.Log.Error("cannot write the log, so this node acknowledges nothing; it will go on by itself once there is room", "error", err)
+			}
+			if !pause.For(n.ctx, appendRetryPause) {
+				return
+			}
+		}
+	})
+}
