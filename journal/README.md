@@ -7,6 +7,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 |---|---|
 | [read-path.md](read-path.md) | reads confirmed by a majority, and leases as their rival |
 | [log.md](log.md) | one write-ahead log for all of a node's groups |
+| [direct-writes.md](direct-writes.md) | the loop submits the log's writes; whole blocks; snapshots that leave the log alone |
 | [elections.md](elections.md) | how a group gets a new leader |
 | [routes.md](routes.md) | leading clients out of the small side of a split |
 | [rejoining.md](rejoining.md) | a disk that may have forgotten: the first design, which lost writes |

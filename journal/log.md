@@ -10,7 +10,7 @@ syncs a second on every node, and one sync takes 0.15 to 0.8 ms.
 One write-ahead log a node (`internal/disk/wal`), and one sync for whatever has gathered while the last was running. We
 looked for a library first. Those that exist hold one group, lack checksums, or bring a whole database with them.
 
-**A torn tail or damage?** A frame is written only after the one before it is synced, and starts on a sector boundary.
+**A torn tail or damage?** A frame is written only after the one before it is synced, and starts on a block boundary.
 So only the last frame can be torn, and a bad frame with a good one anywhere after it is damage. That leaves one case:
 the last frame was synced and then rotted. The log cannot tell, and does not have to: either the witness names that
 frame, or the machine has rebooted and the node is a suspect anyway ([rejoining.md](rejoining.md)).
@@ -46,3 +46,4 @@ number, so what is left in a reused file cannot pass for new.
 
 In a throwaway test with five writers, `O_DIRECT` was no faster (257 µs against 253) and took half the CPU (35 µs a sync
 against 65). That is about 1 µs an operation, which we left, to keep one plain file interface that the simulator can fake.
+That underrated the waking of threads: see [direct-writes.md](direct-writes.md).
