@@ -30,3 +30,10 @@ replica wrote after the damage are [kept until it has been replaced](witness.md)
 
 To notice a missing newest file, we first wrote a seal at the end of the one before. It was not synced, and could not be written at all after a fork, so an independent
 review lost a write both ways. The `identity` file now has the newest segment's number, before that has a frame. It costs one small durable file for each segment.
+
+## When a damaged replica may write
+
+Its base replaces whatever was out of sight, so it must wait until the group is known to live elsewhere. We tried three signs of that: it takes an entry or casts a vote; it hears
+a leader; it is level with a leader. Two reviews broke them in turn, the last with a paused and deposed leader, as the damage had taken the replica's term back too. Each showed a leader,
+and none a quorum. The only proof is a commit that is newer than the start, and the replica needs one anyway, to be cleared. Until then its word counts for nothing, so none of it need be on
+disk. It now catches up in memory and writes its base as it is cleared, and the three signs are gone.

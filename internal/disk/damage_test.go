@@ -123,3 +123,33 @@ func TestABadBlockCostsOneFrame(t *testing.T) {
 		}
 	}
 }
+
+// The disk fills as a file is begun, so that file stays empty, and later it is missing. Nothing was in it.
+func TestAMissingEmptyFileCostsNothing(t *testing.T) {
+	r := newRig(t)
+	r.Groups = append(r.Groups, 7)
+	r.Sole = true
+	d, _ := r.start()
+	r.must(store(d, 7, 5))
+	probe := len(r.calls)
+	r.must(d.Append(d.LastBatch()+1, nil))
+	write := 0
+	for i, call := range r.calls[probe:] {
+		if write == 0 && call[:5] == "Write" && call[len(call)-4:] == ".log" {
+			write = i + 1
+		}
+	}
+	r.failing = len(r.calls) + write
+	if d.Append(d.LastBatch()+1, nil) == nil {
+		t.Fatal("the script is stuck")
+	}
+	if info, err := os.Stat(r.segment(4)); err != nil || info.Size() != 0 {
+		t.Fatal("the script is stuck", info, err)
+	}
+	r.must(os.Remove(r.segment(4)))
+	d, _ = r.start()
+	r.must(d.Append(d.LastBatch()+1, nil))
+	if _, groups := r.start(); groups[0].Standing() != recovery.Sound {
+		t.Errorf("the second start found standing %d", groups[0].Standing())
+	}
+}

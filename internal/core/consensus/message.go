@@ -138,7 +138,7 @@ type raftMessage struct {
 	from, to, term, logTerm, index, commit, hint uint64
 }
 
-// set returns m for one step. The library keeps no message that it is given.
+// set returns m for one step. The library's answers point into the box, so they must be processed before the next.
 func (box *raftMessage) set(m *Message) *pb.Message {
 	*box = raftMessage{
 		kind: raftTypes[m.Kind], reject: m.Reject, from: uint64(m.From), to: uint64(m.To),

@@ -115,29 +115,22 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, wire.Bit(r.config.Alone(r.id)), first), entries)
 }
 
-// A replica that starts empty or interrupted may be all that can be seen of a better one, which its base would
-// replace for good. So it has none until it votes or is level with a leader, which shows that the group lives elsewhere.
-// Until then it has promised nothing, and found is what it began with.
-type found struct {
-	config membership.Config // at its snapshot
-	term   uint64
-	vote   membership.ID
-}
+// provisional reports whether the replica lives only in memory. One that starts empty or interrupted may be all that can be
+// seen of a better one, which its base would replace for good. So it writes nothing until a commit shows that the group lives
+// elsewhere: that of its admission, or of its generation. Until then its word counts for nothing, so it may forget it.
+func (r *Replica) provisional() bool { return r.baseBatch == 0 }
 
 func (r *Replica) writeStanding() {
-	if r.baseBatch == 0 {
-		r.writeBase(r.snapshot, &r.found.config)
+	if r.provisional() {
+		r.writeBase(r.snapshot, &r.found)
 	} else {
 		r.write(wire.AppendUints(r.record(recordStanding), uint64(r.standing), uint64(r.generation)))
 	}
 }
 
 func (r *Replica) writeEntries(entries []*pb.Entry) {
-	switch voted := r.vote != 0 && (r.term != r.found.term || r.vote != r.found.vote); {
-	case r.baseBatch != 0:
+	if !r.provisional() {
 		r.write(r.appendProgress(r.record(recordEntries), entries))
-	case len(entries) > 0 || voted:
-		r.writeBase(r.snapshot, &r.found.config)
 	}
 }
 
@@ -145,7 +138,7 @@ func (r *Replica) writeEntries(entries []*pb.Entry) {
 func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
 	r.write(r.appendProgress(b, r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
-	if r.baseBatch == 0 {
+	if r.provisional() {
 		r.settledBy = r.written
 	}
 	r.snapshot, r.baseBatch = snapshot, r.written

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
 // A Checkpoint is a position at which the machine's state is being saved.
@@ -42,7 +43,7 @@ func (r *Replica) Checkpointed(c *Checkpoint, saved bool) {
 // TrimLog forgets the oldest applied entries until the rest fit. A follower that needs them gets a snapshot.
 func (r *Replica) TrimLog(bytesMax int64) {
 	index := r.applied.Index // or less, if a base is to come that needs them
-	if r.baseBatch == 0 {
+	if r.provisional() {
 		index = r.snapshot.Index
 	} else if r.saving != nil {
 		index = r.saving.Index
@@ -126,8 +127,12 @@ func (r *Replica) Install(m *Message) {
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)
 		r.machine.Restore()
-		r.writeBase(at, &r.config)
-		r.settledBy = r.written
+		if r.provisional() && r.standing != recovery.Sound {
+			r.snapshot, r.found = at, r.config
+		} else {
+			r.writeBase(at, &r.config)
+			r.settledBy = r.written
+		}
 	}
 	if m.Term >= r.term {
 		r.stepRaft(m) // to acknowledge it

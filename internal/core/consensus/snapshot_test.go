@@ -115,3 +115,25 @@ func TestALateSnapshotDropsNoAcknowledgedEntry(t *testing.T) {
 	r.restart()
 	r.expect(r.log.last().Index == 4, "it acknowledged 4, and has %v", r.log.last())
 }
+
+func TestASnapshotOfAnEarlierTermIsAcknowledgedToThePresentLeader(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(4)
+	late := func(index uint64, config membership.Config) []Message {
+		r.Install(&Message{Kind: Install, From: 3, To: r.id, Term: 3, LogTerm: 3, Index: index, Config: &config})
+		r.hear()
+		return r.take(AppendReply)
+	}
+	r.sent = nil
+	r.expect(len(late(9, membership.Config{})) == 0, "it acknowledged one that it did not take")
+	r.slowDisk = true
+	r.expect(len(late(9, r.config)) == 0, "it did not wait for its disk")
+	r.slowDisk = false
+	r.hear()
+	acks := r.take(AppendReply)
+	r.expect(len(acks) == 1 && acks[0].To == 2 && acks[0].Term == 4 && acks[0].Index == 9, "it sent %v", acks)
+
+	r.hear(Message{Kind: Append, From: 2, Term: 4, LogTerm: 3, Index: 9, Entries: raftEntries(10, 1, func(int) entry { return entry{term: 3} })})
+	r.sent = nil
+	r.expect(late(9, r.config)[0].Index == 9, "it vouched for entries that the leader may not have")
+}

@@ -15,8 +15,8 @@ func (r *Replica) mark() recovery.Mark {
 	return mark
 }
 
-// settled reports whether the replica's generation and its configuration are on its disk.
-func (r *Replica) settled() bool { return r.baseBatch != 0 && r.settledBy <= r.host.Synced() }
+// settled reports whether the replica's generation and its configuration are on its disk, if it has one.
+func (r *Replica) settled() bool { return r.settledBy <= r.host.Synced() }
 
 // incarnate is R2.
 func (r *Replica) incarnate() {
@@ -29,7 +29,7 @@ func (r *Replica) incarnate() {
 
 func (r *Replica) drawGeneration() {
 	r.generation = r.generation.Next(r.host.Random())
-	if r.baseBatch != 0 { // or else it goes with the base; see found
+	if !r.provisional() {
 		r.writeStanding()
 		r.settledBy = r.written
 	}
@@ -62,7 +62,11 @@ func (r *Replica) compareGeneration(recorded membership.Generation) {
 // reviewStanding is R5.
 func (r *Replica) reviewStanding() {
 	r.compareGeneration(r.recorded.Of(r.id))
-	if r.standing != recovery.Sound && r.config.Generations.Of(r.id) == r.generation && r.settled() {
+	switch {
+	case r.standing == recovery.Sound || r.config.Generations.Of(r.id) != r.generation:
+	case r.provisional():
+		r.writeStanding()
+	case r.settled():
 		r.clearDoubt()
 	}
 }
@@ -90,16 +94,12 @@ func (r *Replica) Vouch(worst recovery.Standing) {
 // since this replica has acknowledged that much; but it may have forgotten.
 func (r *Replica) onHeartbeat(m *Message) {
 	checked := *m
-	switch {
-	case m.Term < r.term:
-	case !r.holds(Position{m.LogTerm, m.Commit}):
+	if m.Term >= r.term && !r.holds(Position{m.LogTerm, m.Commit}) {
 		checked.Commit = 0
 		if r.standing == recovery.Sound {
 			r.expose("the leader has an acknowledgement that this disk has forgotten")
 		}
 		r.hold(Message{Kind: AppendReply, To: m.From, Term: m.Term, Index: m.Commit, Reject: true}) // an idle leader would never find out
-	case r.standing != recovery.Sound && r.baseBatch == 0 && m.Commit > 0:
-		r.writeStanding() // it has all that the leader counts on it for, and an idle leader must hear of its generation
 	}
 	r.show(&checked)
 }

@@ -136,33 +136,33 @@ func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
 		r.expect(replay.Add(uint64(lost+2+i), record) == nil, "a later record was refused")
 	}
 	r.Replica = New(r, r, replay[7], r.plan)
-	r.follow(r.term, entry{})
-	r.restart()
-	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 3, "it has standing %d, and a log up to %v", r.standing, r.log.last())
+	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 2, "it has standing %d, and a log up to %v", r.standing, r.log.last())
 }
 
 // Its base would replace the records that it has lost sight of.
-func TestAnInterruptedReplicaWritesNothingUntilItPromisesSomething(t *testing.T) {
-	for name, promise := range map[string]func(*rig){
-		"an entry":            func(r *rig) { r.hear(r.next(3, entry{})) },
-		"a leader":            func(r *rig) { r.hear(Message{Kind: Heartbeat, From: 2, Term: 5, LogTerm: 2, Commit: 3}) },
-		"a vote":              func(r *rig) { r.hear(Message{Kind: Vote, From: 3, Term: 6, LogTerm: 2, Index: 3, Transfer: true}) },
-		"the same vote again": func(r *rig) { r.hear(Message{Kind: Vote, From: 2, Term: 6, LogTerm: 2, Index: 3, Transfer: true}) },
-		"a vouch":             func(r *rig) { r.Vouch(recovery.Amnesiac); r.hear() },
+func TestAnInterruptedReplicaWritesNothingUntilItIsCleared(t *testing.T) {
+	for name, clear := range map[string]func(*rig){
+		"an entry": func(r *rig) {
+			r.hear(r.next(0, recording(r.id, r.generation)))
+			r.hear(r.next(r.log.last().Index))
+		},
+		"a vouch": func(r *rig) { r.Vouch(recovery.Amnesiac); r.hear() },
 	} {
 		r := newRig(t, 3)
-		r.hear(Message{Kind: Vote, From: 2, Term: 2, LogTerm: 1, Index: 1, Transfer: true})
-		r.follow(2, entry{}, entry{})
+		r.follow(2, seal, entry{})
+		r.hear(r.next(2))
 		r.restartAs(recovery.Amnesiac)
 		before := len(r.records)
-		r.writeEntries(nil)                                                                 // as when it applies a change of members again
-		r.hear(Message{Kind: Vote, From: 2, Term: 5, LogTerm: 1, Index: 1, Transfer: true}) // which it refuses
+		r.hear(Message{Kind: Vote, From: 2, Term: 6, LogTerm: 2, Index: 3, Transfer: true})
+		r.follow(6, entry{})
+		r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 6, LogTerm: 6, Index: 9, Config: new(r.config)})
+		r.hear(r.next(10, entry{}))
 		r.TrimLog(0)
-		r.expect(len(r.records) == before, "it wrote for a mere term")
-		promise(r)
+		r.expect(len(r.records) == before, "it wrote for a leader that may have no quorum")
+		clear(r)
 		was := r.kept
 		r.restart()
-		r.expect(r.term == was.term && r.vote == was.vote && r.standing == was.standing && r.log.last() == was.log.last(), "it has forgotten %s", name)
+		r.expect(r.term == was.term && r.standing == recovery.Sound && r.log.last() == was.log.last(), "it has forgotten %s", name)
 	}
 }
 
@@ -172,15 +172,6 @@ func TestASoleVoterIsDoubtedOnlyIfItsWitnessExposesIt(t *testing.T) {
 	r.expect(r.standing == recovery.Sound, "a reboot gave it standing %d", r.standing)
 	r.restartAs(recovery.Amnesiac)
 	r.expect(r.standing == recovery.Amnesiac, "a known rollback gave it standing %d", r.standing)
-}
-
-func TestAnInterruptedReplicaKeepsAVoteInTheTermThatItBeganWith(t *testing.T) {
-	r := newRig(t, 3)
-	r.hear(Message{Kind: AppendReply, From: 2, Term: 2})
-	r.restartAs(recovery.Amnesiac)
-	r.hear(Message{Kind: Vote, From: 3, Term: 2, LogTerm: 1, Index: 1, Transfer: true})
-	r.restart()
-	r.expect(r.term == 2 && r.vote == 3, "it has voted for %v in term %d", r.vote, r.term)
 }
 
 func TestALeaderKeepsTheRecordsOfThoseItHasNotHeard(t *testing.T) {
@@ -195,30 +186,16 @@ func TestALeaderKeepsTheRecordsOfThoseItHasNotHeard(t *testing.T) {
 	r.expect(r.recorded.Of(4) != 0 && r.recorded.Of(5) == later, "it records %v", r.recorded)
 }
 
-func TestADeferredBaseHasTheConfigurationOfItsSnapshot(t *testing.T) {
-	for _, byEntry := range []bool{false, true} {
-		r := newRig(t, 3)
-		r.follow(2, seal)
-		r.hear(r.next(2))
-		r.restartAs(recovery.Amnesiac)
-		if byEntry {
-			r.hear(r.next(2, entry{}))
-		} else {
-			r.hear(Message{Kind: Heartbeat, From: 2, Term: 2, LogTerm: 2, Commit: 2})
-		}
-		s := r.replay()[7]
-		r.expect(!s.Interrupted() && s.config.Index <= s.snapshot.Index, "the snapshot is at %d, and its configuration of %d", s.snapshot.Index, s.config.Index)
-	}
-}
-
-func TestAGenerationThatHasNoBaseYetIsNotSpokenOf(t *testing.T) {
+func TestAProvisionalReplicasBaseHasTheConfigurationOfItsSnapshot(t *testing.T) {
 	r := newRig(t, 3)
-	r.follow(2, entry{})
+	r.follow(2, seal)
+	r.hear(r.next(2))
 	r.restartAs(recovery.Amnesiac)
-	r.expect(r.mark().Generation == 0, "it speaks of a generation that it has not written")
 	r.slowDisk = true
-	r.hear(r.next(0, entry{}))
-	r.expect(r.mark().Generation == 0, "it speaks of a generation that it has not synced")
+	r.hear(r.next(3, recording(r.id, r.generation)))
+	r.expect(r.standing == recovery.Amnesiac, "it was cleared before its base was on disk")
+	s := r.replay()[7]
+	r.expect(!s.Interrupted() && s.config.Index <= s.snapshot.Index, "the snapshot is at %d, and its configuration of %d", s.snapshot.Index, s.config.Index)
 }
 
 func TestAReportHasGenerationsThatAreNotKnownToBeCommitted(t *testing.T) {

@@ -27,13 +27,14 @@ func Open(config Config, reader Reader) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	var missing uint64 // the latest such segment
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, segmentName, &number); err != nil || name != fmt.Sprintf(segmentName, number) {
 			continue
 		}
 		if n := len(r.segments); n > 0 && r.segments[n-1].number != number-1 {
-			reader.Gap(r.damage(number-1, "it is missing"))
+			missing = number - 1
 		}
 		err := ReadFile(r.FS, r.path(number), r.load)
 		if err == nil {
@@ -47,9 +48,18 @@ func Open(config Config, reader Reader) (*Log, error) {
 		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"))
 	}
 	if r.Newest != 0 && !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
-		reader.Gap(r.damage(r.Newest, "it is missing"))
-	} else if r.hidden != nil {
+		missing = r.Newest
+	}
+	if missing > r.newest {
+		reader.Gap(r.damage(missing, "it is missing"))
+	} else if missing != 0 { // the frames after it show whether it held any
+		reader.Beheaded(r.damage(missing, "it is missing"))
+	}
+	if r.hidden != nil {
 		reader.Gap(r.hidden)
+	}
+	for i := len(r.segments) - 2; i >= 0; i-- { // one that was put back may have higher batches than the next
+		r.segments[i].lastBatch = min(r.segments[i].lastBatch, r.segments[i+1].lastBatch)
 	}
 	if err := r.resume(); err != nil {
 		return nil, err

@@ -126,7 +126,7 @@ func (l *Log) Reap(q Queue) (done bool, err error) {
 // encode returns the blocks of the next frame, and some more of zeros.
 func (l *Log) encode(batch uint64, data []byte, zeros int) []byte {
 	current := l.current().number
-	oldest := cmp.Or(l.oldest, current)
+	oldest := cmp.Or(l.oldest, 1) // a log that has no frame may have files out of sight
 	for i := 1; i < len(l.segments) && l.segments[i-1].lastBatch < l.released; i++ {
 		oldest = max(oldest, l.segments[i].number)
 	}

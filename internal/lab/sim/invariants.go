@@ -115,7 +115,7 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 			s.violated("two leaders in a term: group %d, term %d: %v, and now %v", m.Group, m.Term, first.id, m.From)
 		}
 	case consensus.VoteReply:
-		if !m.Reject {
+		if !m.Reject && m.Mark.Standing != recovery.Amnesiac { // which counts for nothing, and need not be on disk
 			s.auditVote(l, m, from.rollbacks)
 		}
 	case consensus.Vote:

@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
@@ -281,4 +282,104 @@ func TestAHeartbeatWritesOverNothing(t *testing.T) {
 		}
 		c.elected(c.machines[1:]...)
 	})
+}
+
+// n1 starts without its log, n2 and n3 without some snapshots. Those groups stop, and the rest go on.
+// n1's log is put back, as the guide says.
+func TestALogThatIsPutBackIsNotDeleted(t *testing.T) {
+	scenario(t, manyGroups, func(c stage) {
+		c.fillLog()
+		c.fillLog()
+		each((*machine).kill, c.machines...)
+		old := c.n1.segments()
+		putBack := c.n1.hide("whole log", (*machine).kill)
+		for _, m := range []*machine{c.n2, c.n3} { // the same groups' snapshots
+			m.tamper("lost snapshots", everyGroup)
+			dir := m.fs.find(storeDir)
+			for _, name := range dir.names() {
+				if strings.HasSuffix(name, ".snapshot") && strings.HasPrefix(name, "0-") {
+					dir.take(name)
+				}
+			}
+		}
+		each((*machine).start, c.machines...)
+		c.wait(3 * sec)
+		leader, _ := c.leader(0)
+		c.expect(leader == nil, "the script is stuck: group 0 serves")
+		putBack()
+		c.n1.start()
+		had := c.n1.replica(0).Replica().LogEnd()
+		c.wait(2 * sec)
+		for i := range 10 * c.groups {
+			c.offer(i % c.groups)
+		}
+		left := c.n1.segments()
+		c.n1.kill()
+		c.n1.start()
+		has := c.n1.replica(0).Replica().LogEnd()
+		c.expect(has == had, "group 0 has had no leader, yet n1's copy went from %v to %v; put back %v, left %v", had, has, old, left)
+		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.allServe()
+	})
+}
+
+// As TestAHeartbeatWritesOverNothing, but the heartbeat is a paused and deposed leader's.
+func TestADeposedLeadersHeartbeatWritesOverNothing(t *testing.T) {
+	for _, wakes := range []string{"after the put-back (control)", "before the put-back", "before, and the guide is followed"} {
+		t.Run(wakes, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+				c.set(c.n1, "old")
+				c.wait(300 * ms)
+				harmed, at := []*machine{c.n2, c.n3}, map[*machine][]byte{}
+				for _, m := range harmed {
+					at[m] = slices.Clone(m.fs.find(storeDir).entries[m.segments()[0]].cached)
+				}
+				c.n1.pause()
+				c.n5.kill()
+				c.split(c.n1, c.n5)
+				c.hold(rivalsOf(c.n4))
+				c.set(c.elected(c.n4), "acknowledged") // on n4, n2 and n3
+				c.wait(20 * ms)
+				c.n4.kill() // for good
+				var putBack []func()
+				for _, m := range harmed {
+					m.tamper("has a bad sector", everyGroup)
+					file := m.fs.find(storeDir).entries[m.segments()[0]]
+					i := 0
+					for file.cached[i] == at[m][i] {
+						i++
+					}
+					file.cached[i] ^= 1
+					putBack = append(putBack, func() { m.kill(); file.cached[i] ^= 1; m.start() })
+				}
+				c.take()
+				c.release()
+				c.wait(100 * ms)
+				c.links = network{}.links
+				each((*machine).start, c.n2, c.n3, c.n5)
+				if strings.HasPrefix(wakes, "before") {
+					c.hold(kind(consensus.Append, consensus.Install).from(c.n1)) // heartbeats alone do it
+					c.n1.resume()
+					c.wait(250 * ms)
+					c.n1.pause()
+					c.take()
+					c.release()
+				}
+				for _, f := range putBack {
+					f()
+				}
+				if strings.HasSuffix(wakes, "followed") { // nothing was served meanwhile, and nothing is missing
+					each(func(m *machine) { m.process.vouch(m.process.engine.ForceVouch) }, harmed...)
+					c.do(c.elected(c.n2, c.n3, c.n5), reading)
+					return
+				}
+				for _, m := range harmed {
+					r := m.replica(0).Replica()
+					c.expect(r.Standing() == recovery.Sound, "%v has every byte back, and standing %d, and a log up to %d of %d committed", m, r.Standing(), r.LogEnd().Index, c.ledgers[0].top)
+				}
+				c.n1.resume()
+				c.elected(c.n1, c.n2, c.n3, c.n5)
+			})
+		})
+	}
 }

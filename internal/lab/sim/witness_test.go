@@ -113,6 +113,7 @@ func TestThreeOfFourWithAnAmnesiac(t *testing.T) {
 		c.n2.start()
 		c.rollBackUnseen(c.n3)
 		c.leaderless(c.n2, c.n3, c.n4)
+		c.mendLinks(c.n1)
 		c.n1.start()
 		c.leaderless(c.machines...)
 		c.n3.process.vouch(c.n3.process.engine.Vouch) // which is safe only as every quorum now has n1

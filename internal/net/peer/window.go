@@ -13,7 +13,7 @@ const (
 	chunkBytes      = 32 << 10
 	windowChunksMax = 1024
 	queueTimeMax    = 25 * time.Millisecond
-	baselineLife    = 5 * time.Second // unused. The route may change, but only an empty link can be timed anew
+	baselineLife    = time.Minute // the route may change, but only an empty link can be timed anew
 
 	// What the receiver sends back.
 	chunkReceived, bulkAccepted = 0, 1
@@ -26,14 +26,13 @@ type baseline struct {
 	at   time.Time
 }
 
-// with returns the baseline, once it has taken in a round trip.
-func (b *baseline) with(trip time.Duration) time.Duration {
+// with returns the baseline, once it has taken in the round trip of a chunk, which may have flown alone.
+func (b *baseline) with(trip time.Duration, alone bool) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if trip < b.trip || time.Since(b.at) > baselineLife {
-		b.trip = trip
+	if trip < b.trip || alone && time.Since(b.at) > baselineLife {
+		b.trip, b.at = trip, time.Now()
 	}
-	b.at = time.Now()
 	return b.trip
 }
 
@@ -72,7 +71,7 @@ func (w *window) awaitChunk() error {
 	}
 	// The link carried so many chunks in that trip, and so this many in the longest that is wanted.
 	trip := max(1, time.Since(w.inFlight[0].sentAt))
-	carried := time.Duration(w.inFlight[0].chunks) * (w.baseline.with(trip) + queueTimeMax) / trip
+	carried := time.Duration(w.inFlight[0].chunks) * (w.baseline.with(trip, w.inFlight[0].chunks == 1) + queueTimeMax) / trip
 	w.chunks = min(w.chunks+1, int(carried), windowChunksMax)
 	w.inFlight = w.inFlight[1:]
 	return nil

@@ -42,3 +42,20 @@ func TestBulkFillsTheLinkButNotItsBuffer(t *testing.T) {
 		})
 	}
 }
+
+func TestBulkFillsTheLinkAgainAfterTheRouteGetsLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, shared, chunk := bottleneck{perChunk: time.Millisecond / 4, roundTrip: time.Millisecond}, new(baseline), make([]byte, chunkBytes)
+		var took time.Duration
+		for range 10 {
+			start, w := time.Now(), &window{conn: &link, baseline: shared}
+			for range 1000 {
+				_, _ = w.Write(chunk)
+			}
+			took, link.roundTrip, link.acknowledgedAt = time.Since(start), 60*time.Millisecond, nil
+		}
+		if took > 5*time.Second {
+			t.Errorf("32 MB still take %v", took)
+		}
+	})
+}
