@@ -3,14 +3,18 @@ package front
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"runtime"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -192,14 +196,32 @@ func TestSlowClientsGoAndIdleOnesStay(t *testing.T) {
 	idle.play("PING -> PONG")
 }
 
+// lobbyWithin is that of a process that may open so many files.
+func lobbyWithin(t *testing.T, files uint64) *lobby.Lobby {
+	var real syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &real))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: real.Max}))
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &real)
+	return lobby.New(slog.New(slog.DiscardHandler))
+}
+
 func TestFloodOfIdleConnectionsLocksNobodyOut(t *testing.T) {
 	var users security.Users
 	ann := resp.Dialer{Username: "ann", Password: users.Add("ann", security.ReadOnly)}
-	r := newRig(t, Config{Users: func() *security.Users { return &users }, ConnectionsMax: 10})
+	const files, idle = 400, 500
+	r := newRig(t, Config{Users: func() *security.Users { return &users }, ConnectionsMax: 10, Lobby: lobbyWithin(t, files), tick: time.Hour})
 	regular := r.dialWith(ann)
-	for range 50 {
-		r.dial()
+	var closed atomic.Int64
+	for range idle {
+		stranger, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", r.addr)
+		must(t, err)
+		defer stranger.Close()
+		go func() {
+			stranger.Read(make([]byte, 1))
+			closed.Add(1)
+		}()
 	}
+	await(t, "they have only their share of the files", func() bool { return idle-closed.Load() <= files/4 })
 	regular.play("PING -> PONG")
 	for range 9 {
 		r.dialWith(ann).play("PING -> PONG")

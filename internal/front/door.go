@@ -14,15 +14,15 @@ import (
 
 const (
 	connectionsDefault = 1 << 16
-	// Clients must never take the descriptors that the log, the peers and the lobby need.
-	filesReserved = 2048
+	// Clients must never take the descriptors that the log and the peers need.
+	filesReserved = 1024
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
 )
 
 func connectionsMax(wanted int) int {
-	files := lobby.FilesMax()
-	return min(cmp.Or(wanted, connectionsDefault), files-min(files/2, filesReserved))
+	files, forGuests := lobby.Files()
+	return min(cmp.Or(wanted, connectionsDefault), files-forGuests-min(files/4, filesReserved))
 }
 
 // greet takes a new client as far as a loop, which it reaches only once it has logged in.

@@ -112,7 +112,7 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 		"a hello of many small parts":     {hello(7000), 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if lobby.FilesMax() < 3*tc.connections {
+			if files, _ := lobby.Files(); files < 3*tc.connections {
 				t.Skip("the limit on open files is too low")
 			}
 			r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users, tick: time.Hour})

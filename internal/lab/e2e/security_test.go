@@ -33,9 +33,15 @@ type fortress struct {
 	foreign security.Set // the attacker's own, good for another cluster
 }
 
+const fewFiles = 1024
+
+func withFewFiles(n *lab.Node) {
+	n.Argv = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, fewFiles), "sh"}, n.Argv...)
+}
+
 func TestAttackers(t *testing.T) {
 	f := fortress{
-		Cluster: startCluster(t, lab.Config{Nodes: 3, Groups: 6, Secure: true, Flags: []string{"--log-level", "debug"}}),
+		Cluster: startCluster(t, lab.Config{Nodes: 3, Groups: 6, Secure: true, Flags: []string{"--log-level", "debug"}, Prepare: withFewFiles}),
 		foreign: security.Set(filepath.Join(t.TempDir(), "foreign")),
 	}
 	noError(t, f.foreign.Create())
@@ -185,21 +191,25 @@ func (f fortress) joinWithForeignCertificate(t *testing.T) {
 	}
 }
 
-// flood opens connections that the node must not keep, some silent and some stuck mid-handshake.
+// flood opens more connections than the node has files, some silent and some stuck mid-handshake.
 func (f fortress) flood(t *testing.T) {
-	n := f.Nodes[0]
+	n, afar := f.Nodes[0], net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}
 	for addr, count := range map[string]int{n.Addr: 500, n.Peer: 1500, n.HTTP: 500} {
 		for i := range count {
-			connect(t, addr).Write([]byte{22, 3, 1, 1, 0}[:i%2*5])
+			conn, err := afar.Dial("tcp", addr)
+			noError(t, err)
+			defer conn.Close()
+			conn.Write([]byte{22, 3, 1, 1, 0}[:i%2*5])
 		}
 	}
-	eventually(t, func() error {
-		if files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID())); len(files) > 500+1024+256+100 {
-			return fmt.Errorf("the node has %d files open", len(files))
-		}
-		return nil
-	})
 	noError(t, attempt(t.Context(), resp.Dialer(f.Login), n.Addr, "PING"))
+	_, err := n.Fetch(t.Context(), "/healthz")
+	noError(t, err)
+	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID()))
+	if log, _ := os.ReadFile(n.Log); len(files) > fewFiles/4+100 || bytes.Contains(log, []byte("too many open files")) {
+		t.Fatalf("the node has run short of files, and has %d open", len(files))
+	}
+	awaitLog(t, &n.Process, "have yet to log in")
 	f.Nodes[1].Kill() // so that a peer has to get through the flood
 	noError(t, f.Nodes[1].Start())
 	noError(t, f.WaitServing(t.Context()))

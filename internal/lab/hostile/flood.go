@@ -26,6 +26,7 @@ type Flood struct {
 	inside      bool // TLS, if the port has it
 	repeated    bool
 	deaf        bool
+	brief       bool // it resets each connection at once
 }
 
 // A Port is one of a node's three.
@@ -50,6 +51,7 @@ var Floods = []Flood{
 	{Name: "half-hellos", Port: ClientPort, connections: 8000, text: halfHello(64000)},
 	{Name: "blank-lines", Port: ClientPort, connections: 1000, inside: true, repeated: true, text: "\n"},
 	{Name: "guesses", Port: ClientPort, connections: 64, inside: true, repeated: true, text: "AUTH a b\r\n"},
+	{Name: "resets", Port: ClientPort, connections: 16, brief: true},
 	{Name: "silence", Port: PeerPort, connections: 4000},
 	{Name: "short-half-hellos", Port: PeerPort, connections: 2000, text: halfHello(30000)},
 	{Name: "readiness", Port: HTTPPort, connections: 16, repeated: true, text: get("/readyz")},
@@ -113,8 +115,11 @@ func (f Flood) Run(ctx context.Context, node placement.Addrs, secure bool) (conn
 	return made.Load()
 }
 
-// send returns once the connection has ended.
+// send returns once the connection is to be closed.
 func (f Flood) send(conn net.Conn, batch []byte) {
+	if f.brief {
+		return
+	}
 	_, err := conn.Write(batch)
 	if !f.repeated {
 		_, _ = io.Copy(io.Discard, conn)

@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -27,41 +28,42 @@ var errTooMuch = errors.New("the connection sent too much before it logged in")
 type Guest struct {
 	net.Conn
 	lobby    *Lobby
+	address  netip.Prefix
 	admitted atomic.Bool
 	read     int // towards guestBytesMax
 	woken    chan struct{}
-	overdue  *time.Timer
 
 	// Guarded by the lobby's lock.
-	port      *port
-	host      *host
-	self      party
-	held      int
-	late      bool      // its first turn has been long in coming
-	since     time.Time // its arrival, its first input, or the end of its first turn: the latest of these
-	waiting   bool
-	turnBegan time.Time // zero unless it has a turn
+	port        *port
+	host        *account
+	self        party
+	needs, held int       // bytes: by estimate, and as counted
+	late        bool      // its first turn has been long in coming
+	since       time.Time // its arrival, its first input, or the end of its first turn: the latest of these
+	waiting     bool
+	turnBegan   time.Time   // zero unless it has a turn
+	overdue     *time.Timer // ends that turn
 }
 
-func (l *Lobby) newGuest(conn net.Conn) *Guest {
-	g := &Guest{Conn: conn, lobby: l, woken: make(chan struct{}, 1)}
-	g.overdue = time.AfterFunc(time.Hour, g.endTurn)
-	g.overdue.Stop()
-	return g
+func (l *Lobby) newGuest(conn net.Conn, address netip.Prefix) *Guest {
+	return &Guest{Conn: conn, lobby: l, address: address, woken: make(chan struct{}, 1)}
 }
 
 // visit puts off the greeting, and the buffers that come with it, until there is input and a turn for it.
-func (g *Guest) visit(p Port) {
-	defer func() {
+func (g *Guest) visit(ctx context.Context, p Port) {
+	dismiss := func() {
 		if !g.admitted.Load() {
 			g.Close()
 		}
-	}()
+	}
+	defer dismiss()
+	defer context.AfterFunc(ctx, dismiss)()
+	g.SetDeadline(time.Now().Add(p.Patience))
 	_ = g.awaitInput() // the greeting's first Read fails likewise
 	g.lobby.mu.Lock()
 	g.since = time.Now()
 	g.lobby.mu.Unlock()
-	giveUp := time.AfterFunc(p.Patience, func() { g.Close() })
+	giveUp := time.AfterFunc(p.Patience, dismiss)
 	err := g.takeTurn()
 	if giveUp.Stop(); err != nil || g.late && g.shows(pollPeerClosed) {
 		return
@@ -86,15 +88,11 @@ func (g *Guest) Admit() {
 }
 
 // Recognize is for a guest that has proved itself, but whose work nothing else would bound.
-// It starts afresh, in a party that no stranger can join.
+// It starts afresh, with room and time that no stranger can take.
 func (g *Guest) Recognize() {
-	l := g.lobby
-	l.mu.Lock()
-	if l.leave(g) {
-		l.join(g, g.port, netip.Prefix{})
+	if g.depart() {
+		g.enter(g.lobby.users, greetedBytes+parsedFactor*g.read)
 	}
-	l.mu.Unlock()
-	g.Hold(greetedBytes + parsedFactor*g.read)
 	g.read = 0
 	_ = g.takeTurn() // the next Read or Write fails likewise
 }
@@ -138,10 +136,14 @@ func (g *Guest) Write(p []byte) (sent int, err error) {
 
 // Close may be called from any goroutine.
 func (g *Guest) Close() error {
-	g.lobby.mu.Lock()
-	g.lobby.leave(g)
-	g.lobby.mu.Unlock()
+	defer g.depart() // its descriptor counts until it is gone
 	return g.Conn.Close()
+}
+
+func (g *Guest) depart() bool {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	return g.lobby.leave(g)
 }
 
 // CloseWrite ends the stream in one direction.
@@ -182,13 +184,13 @@ func (g *Guest) takeTurn() error {
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.has(g) && g.turnBegan.IsZero() {
+	if g.present() && g.turnBegan.IsZero() {
 		l.request(g)
 		l.mu.Unlock()
 		<-g.woken
 		l.mu.Lock()
 	}
-	if !l.has(g) {
+	if !g.present() {
 		return net.ErrClosed
 	}
 	return nil

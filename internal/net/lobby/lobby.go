@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -26,31 +27,35 @@ import (
 const (
 	coresMax       = 4
 	timeParts      = 8    // strangers get one part in so many
-	acceptsPerCore = 2500 // a second
-	acceptsBurst   = 4096
+	acceptsPerCore = 1250 // a second, at each port
 )
 
 // A Lobby serves all of a process's ports.
 type Lobby struct {
 	log        *slog.Logger
-	accepts    *rate.Limiter
 	complaints rate.Sometimes
+	accepts    int
+	// leastBytes is the least that a guest counts for: so much that the rooms are full before the descriptors run out.
+	leastBytes int
 
-	mu       sync.Mutex
-	everyone party
-	tickets  uint64
-	room
+	mu        sync.Mutex
+	everyone  party
+	tickets   uint64
+	strangers room
+	users     *port // all who have been recognized, in a room of their own
 	turns
 }
 
 // New sizes a lobby by the process's cores and its limit on open files.
 func New(log *slog.Logger) *Lobby {
 	cores := min(runtime.GOMAXPROCS(0), coresMax)
+	_, files := Files()
 	l := &Lobby{
-		log: log, accepts: rate.NewLimiter(rate.Limit(cores*acceptsPerCore), acceptsBurst), complaints: rate.Sometimes{Interval: 10 * time.Second},
-		room:  room{guests: map[*Guest]struct{}{}, bytesMax: roomBytesMax, filesMax: FilesMax() - min(FilesMax()/4, filesReserved)},
+		log: log, complaints: rate.Sometimes{Interval: 10 * time.Second}, accepts: cores * acceptsPerCore,
+		leastBytes: lobbyBytesMax / files, strangers: room{free: strangersBytesMax},
 		turns: turns{free: max(1, cores/2), share: float64(cores) / timeParts, credit: creditMax, earnedAt: time.Now()},
 	}
+	l.users = l.newPort(&room{free: usersBytesMax})
 	l.alarm = time.AfterFunc(time.Hour, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -60,11 +65,12 @@ func New(log *slog.Logger) *Lobby {
 	return l
 }
 
-// FilesMax is the process's limit on open files.
-func FilesMax() int {
+// Files returns the process's limit on open files, and how many of them guests may have.
+func Files() (all, forGuests int) {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a wrong argument
-	return int(min(files.Cur, 1<<30))
+	all = int(min(files.Cur, 1<<30))
+	return all, min(all/4, lobbyBytesMax/silentBytes)
 }
 
 // A Port is a TCP listener, and how to receive those who come to it.
@@ -83,23 +89,24 @@ type Port struct {
 func (l *Lobby) Serve(ctx context.Context, p Port) error {
 	var greetings sync.WaitGroup
 	defer greetings.Wait()
-	port := l.newPort()
-	defer l.dismiss(port)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	port := l.newPort(&l.strangers)
+	if !p.Open {
+		p.Listener = tcp.Ration(p.Listener, l.accepts)
+	}
 	context.AfterFunc(ctx, func() { p.Listener.Close() })
 	for {
 		conn, err := p.Listener.Accept()
 		switch {
 		case err == nil && p.Open:
-			g := l.newGuest(conn)
+			g := &Guest{Conn: conn, lobby: l}
 			g.admitted.Store(true)
 			p.Greet(g)
 		case err == nil:
-			g := l.newGuest(conn)
-			g.SetDeadline(time.Now().Add(p.Patience))
-			l.enter(g, port, addressOf(conn))
-			l.spareFiles(g)
-			greetings.Go(func() { g.visit(p) })
-			_ = l.accepts.Wait(ctx) // if it has ended, the next Accept says so
+			g := l.newGuest(conn, tcp.Source(conn))
+			g.enter(port, 0)
+			greetings.Go(func() { g.visit(ctx, p) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -111,36 +118,17 @@ func (l *Lobby) Serve(ctx context.Context, p Port) error {
 	}
 }
 
-// A port is the lobby's account of a Port's guests.
-type port struct {
-	party
-	byStage [stages]party
-	held    int // bytes
-	hosts   map[netip.Prefix]*host
-}
-
-// A host is its account of those of them who come from one address.
-type host struct {
-	byStage [stages]party
-	held    int
-	address netip.Prefix // zero for all who have been recognized
-}
-
-// addressOf takes an IPv6 network for one address, as one machine may have all of it.
-func addressOf(conn net.Conn) netip.Prefix {
-	ip := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	address, _ := ip.Prefix(min(ip.BitLen(), 64)) // the length is in range
-	return address
-}
-
-func (l *Lobby) newPort() *port {
+func (l *Lobby) newPort(r *room) *port {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p := &port{party: l.newParty(&l.everyone), hosts: map[netip.Prefix]*host{}}
-	for stage := range stages {
-		p.byStage[stage] = l.newParty(&p.party)
-	}
+	p := &port{party: l.newParty(&l.everyone), room: r, hosts: map[netip.Prefix]*account{}, heavy: map[*account]struct{}{}}
+	p.account = l.newAccount(&p.party, &p.party)
+	r.ports = append(r.ports, p)
 	return p
+}
+
+func (l *Lobby) newAccount(ofArriving, ofBegun *party) account {
+	return account{guests: map[*Guest]struct{}{}, byStage: [stages]party{l.newParty(ofArriving), l.newParty(ofBegun)}}
 }
 
 func (l *Lobby) newParty(parent *party) party { return party{parent: parent, ticket: l.newTicket()} }
@@ -150,58 +138,33 @@ func (l *Lobby) newTicket() uint64 {
 	return l.tickets
 }
 
-func (l *Lobby) enter(g *Guest, port *port, address netip.Prefix) {
+func (g *Guest) enter(port *port, bytes int) {
+	l := g.lobby
 	l.mu.Lock()
-	l.join(g, port, address)
-	l.mu.Unlock()
-	g.Hold(0)
-}
-
-func (l *Lobby) join(g *Guest, port *port, address netip.Prefix) {
-	h := port.hosts[address]
-	if h == nil {
-		h = &host{address: address}
-		for stage := range stages {
-			h.byStage[stage] = l.newParty(&port.byStage[stage])
-		}
-		port.hosts[address] = h
+	if port.hosts[g.address] == nil {
+		port.hosts[g.address] = new(l.newAccount(&port.byStage[arriving], &port.byStage[begun]))
 	}
-	g.port, g.host, g.since = port, h, time.Now()
-	g.self = l.newParty(&h.byStage[arriving])
-	g.self.guest = g
-	g.count(silentBytes)
-	l.guests[g] = struct{}{}
+	g.port, g.host, g.since, g.needs = port, port.hosts[g.address], time.Now(), silentBytes
+	g.self = party{parent: &g.host.byStage[arriving], guest: g, ticket: l.newTicket()}
+	port.guests[g], g.host.guests[g] = struct{}{}, struct{}{}
+	g.count(l.leastBytes)
+	l.mu.Unlock()
+	g.Hold(bytes)
 }
 
-func (l *Lobby) has(g *Guest) bool {
-	_, has := l.guests[g]
-	return has
-}
+func (g *Guest) present() bool { return g.held > 0 }
 
-// leave undoes join, and reports whether the guest was still there.
+// leave undoes enter, and reports whether the guest was still there.
 func (l *Lobby) leave(g *Guest) bool {
-	if !l.has(g) {
+	if !g.present() {
 		return false
 	}
 	g.wake()
 	l.endTurn(g)
-	delete(l.guests, g)
+	delete(g.port.guests, g)
+	delete(g.host.guests, g)
 	if g.count(-g.held); g.host.held == 0 {
-		delete(g.port.hosts, g.host.address)
+		delete(g.port.hosts, g.address)
 	}
 	return true
-}
-
-func (l *Lobby) dismiss(port *port) {
-	var dismissed []*Guest
-	l.mu.Lock()
-	for g := range l.guests {
-		if g.port == port {
-			dismissed = append(dismissed, g)
-		}
-	}
-	l.mu.Unlock()
-	for _, g := range dismissed {
-		g.Close()
-	}
 }

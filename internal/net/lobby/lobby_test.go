@@ -18,10 +18,10 @@ import (
 	"time"
 )
 
-// newLobby is that of a machine with two cores: one turn at a time, and a quarter of the time.
+// newLobby is that of a machine with two cores: one turn at a time, and a quarter of the time. It has descriptors enough.
 func newLobby() *Lobby {
 	l := New(slog.New(slog.DiscardHandler))
-	l.free, l.share = 1, 0.25
+	l.free, l.share, l.leastBytes = 1, 0.25, silentBytes
 	return l
 }
 
@@ -34,9 +34,16 @@ func (phantom) LocalAddr() net.Addr         { return nil }
 func (phantom) RemoteAddr() net.Addr        { return nil }
 
 func (l *Lobby) arrive(port *port, host int) *Guest {
-	g := l.newGuest(phantom{})
-	l.enter(g, port, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)}), 32))
+	g := l.newGuest(phantom{}, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)}), 32))
+	g.enter(port, 0)
 	return g
+}
+
+func (l *Lobby) guests() (all []*Guest) {
+	for _, port := range append([]*port{l.users}, l.strangers.ports...) {
+		all = slices.AppendSeq(all, maps.Keys(port.guests))
+	}
+	return all
 }
 
 const handshake = 300 * time.Microsecond
@@ -102,7 +109,7 @@ func TestStrangersOnAllPortsGetOneShareHoweverManyTheyAre(t *testing.T) {
 	for _, strangers := range []int{10, 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			l, lasts := newLobby(), 4*time.Second
-			stops := []func() int64{l.flood(l.newPort(), 1, strangers), l.flood(l.newPort(), 2, strangers)}
+			stops := []func() int64{l.flood(l.newPort(&l.strangers), 1, strangers), l.flood(l.newPort(&l.strangers), 2, strangers)}
 			time.Sleep(lasts)
 			var served atomic.Int64
 			var all sync.WaitGroup
@@ -113,8 +120,8 @@ func TestStrangersOnAllPortsGetOneShareHoweverManyTheyAre(t *testing.T) {
 			if work, share := time.Duration(served.Load())*handshake, creditMax+lasts/4; work > share || work < share/2 {
 				t.Errorf("%d strangers a port got %v of work, where their share is %v", strangers, work, share)
 			}
-			if l.held != 0 || len(l.everyone.line) != 0 || l.free != 1 {
-				t.Errorf("an empty lobby has %d bytes, %d in line and %d turns", l.held, len(l.everyone.line), l.free)
+			if held := strangersBytesMax - l.strangers.free; held != 0 || len(l.everyone.line) != 0 || l.free != 1 {
+				t.Errorf("an empty lobby has %d bytes, %d in line and %d turns", held, len(l.everyone.line), l.free)
 			}
 		})
 	}
@@ -126,7 +133,7 @@ func TestHonestGuestsAreNotRationed(t *testing.T) {
 		for _, flooded := range []string{"no port", "theirs", "another"} {
 			synctest.Test(t, func(t *testing.T) {
 				l := newLobby()
-				ports := map[string]*port{"theirs": l.newPort(), "another": l.newPort()}
+				ports := map[string]*port{"theirs": l.newPort(&l.strangers), "another": l.newPort(&l.strangers)}
 				if port := ports[flooded]; port != nil {
 					defer l.flood(port, 1, 1000)()
 					time.Sleep(2 * time.Second)
@@ -142,7 +149,7 @@ func TestHonestGuestsAreNotRationed(t *testing.T) {
 func TestAFloodHardlyDelaysAnotherAddressOrPort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLobby()
-		fromOne, fromMany, quiet := l.newPort(), l.newPort(), l.newPort()
+		fromOne, fromMany, quiet := l.newPort(&l.strangers), l.newPort(&l.strangers), l.newPort(&l.strangers)
 		defer l.flood(fromOne, 1, 1000)()
 		for host := range 200 {
 			defer l.flood(fromMany, host, 1)()
@@ -164,7 +171,7 @@ func TestARushOfImpatientGuestsEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const guests, patience = 10_000, time.Second
 		l, start := newLobby(), time.Now()
-		port, limit := l.newPort(), 2*guests*handshake
+		port, limit := l.newPort(&l.strangers), 2*guests*handshake
 		var all sync.WaitGroup
 		for range guests {
 			all.Go(func() {
@@ -188,7 +195,7 @@ func TestARushOfImpatientGuestsEnds(t *testing.T) {
 func TestAGuestThatIsStuckLosesItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLobby()
-		port := l.newPort()
+		port := l.newPort(&l.strangers)
 		l.arrive(port, 1).takeTurn()
 		if took := l.rush(t, port, 1, 1); took < turnMax || took > 2*turnMax {
 			t.Errorf("the next guest waited for %v", took)
@@ -199,8 +206,8 @@ func TestAGuestThatIsStuckLosesItsTurn(t *testing.T) {
 func TestWhoIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLobby()
-		l.bytesMax = 1000 * silentBytes
-		flooded, otherPort := l.newPort(), l.newPort()
+		l.strangers.free = 1000 * silentBytes
+		flooded, otherPort := l.newPort(&l.strangers), l.newPort(&l.strangers)
 		// survive has some guests arrive, and then a flood from so many addresses.
 		survive := func(who string, at *port, host, flood, hosts int) {
 			var guests []*Guest
@@ -211,8 +218,8 @@ func TestWhoIsEvicted(t *testing.T) {
 				l.arrive(flooded, 1+i%hosts)
 			}
 			for _, g := range guests {
-				if len(l.guests) > 1000 || !l.has(g) {
-					t.Fatalf("%d guests are left, and not all of %s", len(l.guests), who)
+				if len(l.guests()) > 1000 || !g.present() {
+					t.Fatalf("%d guests are left, and not all of %s", len(l.guests()), who)
 				}
 				g.Close()
 			}
@@ -226,6 +233,60 @@ func TestWhoIsEvicted(t *testing.T) {
 	})
 }
 
+// The many light connections are at one port, or from many addresses, and the few heavy ones from one.
+func TestTheHeaviestAreEvictedHoweverFewTheyAre(t *testing.T) {
+	for _, samePort := range []bool{false, true} {
+		l := newLobby()
+		web, other := l.newPort(&l.strangers), l.newPort(&l.strangers)
+		if samePort {
+			other = web
+		}
+		for host := range 7000 {
+			l.arrive(other, 1000+host)
+		}
+		for range 200 {
+			honest := l.arrive(web, 1)
+			honest.Hold(2 * modestBytes)
+			for range 10 {
+				l.arrive(web, 2).Hold(3 * modestBytes)
+			}
+			if !honest.present() || len(l.guests()) < 7000 {
+				t.Fatalf("%d guests are left, and the honest one: %v", len(l.guests()), honest.present())
+			}
+			honest.Close()
+		}
+	}
+}
+
+func TestUsersHaveARoomOfTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLobby()
+		port := l.newPort(&l.strangers)
+		user := func() *Guest {
+			g := l.arrive(port, 1)
+			g.Recognize()
+			g.Hold(2 * modestBytes)
+			g.endTurn()
+			return g
+		}
+		idle := user()
+		time.Sleep(2 * promptWithin)
+		for host := range 5000 {
+			l.arrive(port, 2+host).Hold(greetedBytes)
+		}
+		if !idle.present() {
+			t.Error("strangers had a user evicted")
+		}
+		l.strangers.free += modestBytes
+		for range 100 {
+			user()
+		}
+		if l.users.held > usersBytesMax {
+			t.Errorf("users hold %d bytes", l.users.held)
+		}
+	})
+}
+
 func serve(t *testing.T, l *Lobby, greet func(*Guest)) (dial func(say string) net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -236,8 +297,8 @@ func serve(t *testing.T, l *Lobby, greet func(*Guest)) (dial func(say string) ne
 	go func() { served <- l.Serve(ctx, Port{Listener: listener, Greet: greet, Patience: time.Hour}) }()
 	t.Cleanup(func() {
 		stop()
-		if err := <-served; err != nil || len(l.guests) > 0 {
-			t.Errorf("serving ended with %v, and %d guests", err, len(l.guests))
+		if err := <-served; err != nil || len(l.guests()) > 0 {
+			t.Errorf("serving ended with %v, and %d guests", err, len(l.guests()))
 		}
 	})
 	return func(say string) net.Conn {
@@ -283,19 +344,24 @@ func TestAGuestThatWaitsForTheNetworkHasNoTurn(t *testing.T) {
 	for _, wish := range []string{"r", "w"} {
 		dial(wish)
 		g := <-waiting
+		l.mu.Lock()
 		g.overdue.Stop()
+		l.mu.Unlock()
 		await(t, l, "the turn has ended", func() bool { return l.free == 1 })
 	}
 }
 
 func TestGuestsLeaveTheLastDescriptors(t *testing.T) {
-	l := newLobby()
-	l.filesMax = 0
-	dial := serve(t, l, func(g *Guest) { io.Copy(io.Discard, g) })
-	for range 2 * guestsMin {
-		dial("")
+	l := New(slog.New(slog.DiscardHandler))
+	port := l.newPort(&l.strangers)
+	all, forGuests := Files()
+	for host := range 2 * forGuests {
+		l.arrive(port, host)
+		l.newGuest(phantom{}, netip.Prefix{}).enter(l.users, 0)
 	}
-	await(t, l, "half have been evicted", func() bool { return l.tickets == 5+2*guestsMin && len(l.guests) == guestsMin })
+	if guests := len(l.guests()); guests > forGuests || guests < forGuests*9/10 || forGuests > all/4 {
+		t.Errorf("%d guests have a share of %d descriptors, out of %d", guests, forGuests, all)
+	}
 }
 
 func TestNoTimeIsSpentOnAGuestWhoGaveUpWaiting(t *testing.T) {
@@ -309,7 +375,7 @@ func TestNoTimeIsSpentOnAGuestWhoGaveUpWaiting(t *testing.T) {
 	dial("b")
 	dial("a").Close()
 	await(t, l, "both wait", func() bool {
-		return len(l.guests) == 2 && !slices.ContainsFunc(slices.Collect(maps.Keys(l.guests)), func(g *Guest) bool { return !g.waiting })
+		return len(l.guests()) == 2 && !slices.ContainsFunc(l.guests(), func(g *Guest) bool { return !g.waiting })
 	})
 	time.Sleep(promptWithin)
 	l.mu.Lock()

@@ -2,19 +2,20 @@ package lobby
 
 import (
 	"cmp"
+	"net/netip"
+	"slices"
 	"time"
 )
 
-// What a guest holds is estimated from above. A test in package server weighs the real thing.
+// What a guest holds is estimated from above. A test in package front weighs the real thing.
 const (
-	roomBytesMax = 96 << 20
+	strangersBytesMax = 96 << 20
+	usersBytesMax     = 16 << 20
+	lobbyBytesMax     = strangersBytesMax + usersBytesMax
+
 	silentBytes  = 6 << 10  // a socket and a goroutine
 	greetedBytes = 32 << 10 // more: a deeper stack, TLS's state, and a buffer for a record that is only announced
 	parsedFactor = 24       // what a byte of input can become, in a list of the shortest items
-
-	// Guests never take the descriptors that the log and the peers need, but may always have a few.
-	filesReserved = 1024
-	guestsMin     = 64
 
 	// An honest guest needs no more than this, from its first turn to its last.
 	modestBytes  = 256 << 10
@@ -23,53 +24,40 @@ const (
 	sampleSize = 16
 )
 
-// The room is who is in the lobby, and how much they may hold.
+// A room bounds what the guests of some ports hold.
 type room struct {
-	held               int // bytes
-	guests             map[*Guest]struct{}
-	bytesMax, filesMax int
+	free  int // bytes
+	ports []*port
+}
+
+// An account is of the guests at one port, or of those of them who come from one address.
+type account struct {
+	guests  map[*Guest]struct{}
+	held    int
+	byStage [stages]party
+}
+
+type port struct {
+	account
+	party
+	room  *room
+	hosts map[netip.Prefix]*account
+	heavy map[*account]struct{} // hosts that hold more than an honest guest: a few hundred at most
 }
 
 // Hold counts more bytes against a guest, and closes others, or that one, until all fit.
 // What it reads is counted already.
 func (g *Guest) Hold(bytes int) {
 	l := g.lobby
-	l.mu.Lock()
-	if l.has(g) {
-		g.count(bytes)
-	}
-	l.mu.Unlock()
-	l.evictWhile(func() bool { return l.held > l.bytesMax })
-}
-
-func (g *Guest) count(bytes int) {
-	g.held += bytes
-	g.host.held += bytes
-	g.port.held += bytes
-	g.lobby.held += bytes
-}
-
-// spareFiles keeps an arrival from adding to the open descriptors, if those are short.
-// A new descriptor is the lowest that is free, so its number tells how many are open.
-func (l *Lobby) spareFiles(arrival *Guest) {
-	short := false
-	_ = arrival.raw().Control(func(fd uintptr) { short = int(fd) >= l.filesMax }) // unless it has been evicted
-	if !short {
-		return
-	}
-	l.mu.Lock()
-	allowed := max(len(l.guests)-1, guestsMin)
-	l.mu.Unlock()
-	l.evictWhile(func() bool { return len(l.guests) > allowed })
-}
-
-func (l *Lobby) evictWhile(crowded func() bool) {
 	var evicted []*Guest
 	l.mu.Lock()
-	for crowded() {
-		victim := l.victim()
-		l.leave(victim)
-		evicted = append(evicted, victim)
+	if g.present() {
+		g.needs += bytes
+		for g.count(max(g.needs, l.leastBytes) - g.held); g.port.room.free < 0; {
+			victim := g.port.room.victim()
+			l.leave(victim)
+			evicted = append(evicted, victim)
+		}
 	}
 	l.mu.Unlock()
 	for _, victim := range evicted {
@@ -80,10 +68,26 @@ func (l *Lobby) evictWhile(crowded func() bool) {
 	}
 }
 
-// victim is from the port and the address that hold the most. It is one that has been slow if there is any, and else
-// the last in line, so that in a rush of honest clients no work that has been done is thrown away.
-// A sample finds whoever fills the room, at a cost that does not grow with the crowd.
+func (g *Guest) count(bytes int) {
+	g.held += bytes
+	g.host.held += bytes
+	g.port.held += bytes
+	g.port.room.free -= bytes
+	if delete(g.port.heavy, g.host); g.host.held > g.lobby.leastBytes+modestBytes {
+		g.port.heavy[g.host] = struct{}{}
+	}
+}
+
+// victim is from the port that holds the most, and from its heaviest address if any is heavy. It is one that has been slow,
+// or else the last in line, so that in a rush of honest clients no work that has been done is thrown away.
 func (r *room) victim() (worst *Guest) {
+	port := slices.MaxFunc(r.ports, func(a, b *port) int { return cmp.Compare(a.held, b.held) })
+	crowd, most := port.guests, 0
+	for host := range port.heavy {
+		if host.held > most {
+			crowd, most = host.guests, host.held
+		}
+	}
 	now, seen := time.Now(), 0
 	slowness := func(g *Guest) time.Duration {
 		if took := now.Sub(g.since); took > promptWithin && !g.waiting {
@@ -91,13 +95,8 @@ func (r *room) victim() (worst *Guest) {
 		}
 		return 0
 	}
-	for g := range r.guests { // from a random place
-		if worst == nil || 0 < cmp.Or(
-			cmp.Compare(g.port.held, worst.port.held),
-			cmp.Compare(max(g.host.held, modestBytes), max(worst.host.held, modestBytes)),
-			cmp.Compare(slowness(g), slowness(worst)),
-			cmp.Compare(g.self.ticket, worst.self.ticket),
-		) {
+	for g := range crowd { // from a random place
+		if worst == nil || 0 < cmp.Or(cmp.Compare(slowness(g), slowness(worst)), cmp.Compare(g.self.ticket, worst.self.ticket)) {
 			worst = g
 		}
 		if seen++; seen == sampleSize {

@@ -57,7 +57,7 @@ func (l *Lobby) grant() {
 		}
 		l.free--
 		g.turnBegan = now
-		g.overdue.Reset(turnMax)
+		g.overdue = time.AfterFunc(turnMax, g.endTurn)
 		g.wake()
 	}
 }

@@ -1,4 +1,4 @@
-// Package tcp opens connections that recover quickly from a lost packet.
+// Package tcp opens connections that recover quickly from a lost packet, and rations those that come in.
 package tcp
 
 import (

@@ -2,6 +2,12 @@
 
 package tcp
 
-import "syscall"
+import (
+	"net"
+	"net/netip"
+	"syscall"
+)
 
 func hasten(string, string, syscall.RawConn) error { return nil }
+
+func ignore(net.Listener, []netip.Prefix) {}
