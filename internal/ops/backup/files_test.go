@@ -86,6 +86,10 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 // Each of these manifests matches its checksum.
 func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 	for manifest, want := range map[string]string{
+		`{"format":2,"groups":1,"keys":1}`:                   "says 1 groups",
+		`{"format":2,"groups":3,"keys":2}`:                   "says 3 groups",
+		`{"format":2,"groups":2,"keys":3}`:                   "says 3 keys",
+		`{"format":2,"cluster":"other","groups":2,"keys":2}`: "a mix of two clusters",
 		`{"format":1,"groups":-1,"keys":2}`:                  "says -1 groups",
 		`{"format":1,"groups":-2,"keys":2}`:                  "says -2 groups",
 		`{"format":1,"keys":2}`:                              "says 0 groups",
@@ -101,6 +105,9 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 		`null`:                                               "format 0",
 	} {
 		dir := smallBackup(t, 1)
+		if strings.Contains(manifest, `"format":2`) {
+			dir = smallBackup(t, 2)
+		}
 		sums, _ := os.ReadFile(filepath.Join(dir, sumsName))
 		_, groupSums, _ := strings.Cut(string(sums), "\n")
 		sums = fmt.Appendf(nil, "%x  %s\n%s", sha256.Sum256([]byte(manifest)), manifestName, groupSums)

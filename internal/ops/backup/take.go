@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -83,6 +84,9 @@ func download(ctx context.Context, a admin.Admin, leader, cluster string, group 
 		}
 		if c.Refusal != kv.OK {
 			return refusal(c.Refusal)
+		}
+		if req.Transfer == "" && !bytes.HasPrefix(c.Data, []byte(cluster+"\n")) {
+			return refusal(kv.Malformed) // an earlier version, which sends format 1
 		}
 		if _, err := w.Write(c.Data); err != nil || c.Transfer == "" {
 			return err

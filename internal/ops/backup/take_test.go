@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+// Such a node ignores the cluster in a request, and sends a file of format 1.
+func TestANodeOfAnEarlierVersionIsCalledThat(t *testing.T) {
+	node, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	go func() {
+		var file bytes.Buffer
+		kv.New().Freeze().WriteTo(&file)
+		reply, _ := json.Marshal(chunk{Data: file.Bytes()})
+		if conn, err := node.Accept(); err == nil {
+			defer conn.Close()
+			fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(reply), reply)
+			io.Copy(io.Discard, conn)
+		}
+	}()
+	err = download(t.Context(), admin.Admin{}, node.Addr().String(), "ours", 1, io.Discard)
+	if err == nil || !strings.Contains(err.Error(), "use the version of tappet that the nodes run") {
+		t.Fatalf("got %v", err)
+	}
+}
