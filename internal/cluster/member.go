@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -139,10 +140,20 @@ func (m *Member) errRemoved() error {
 	return fmt.Errorf("%s was removed from its cluster; to use this machine again, delete %s", m.config.Name, m.config.Dir)
 }
 
+func (m *Member) errNotAdmitted() error {
+	if !m.config.HasData {
+		return errNoCluster
+	}
+	return fmt.Errorf("the node has data, but %s is missing or damaged; another node will supply it, and a cluster's only node needs it put back, or a backup restored",
+		filepath.Join(m.config.Dir, recordFile))
+}
+
 // Admission waits until the node belongs to a cluster: by its directory, by
 // founding, by joining through a seed, or by being called for by name.
 func (m *Member) Admission(ctx context.Context) (Admission, error) {
-	if !closed(m.admitted) {
+	if !closed(m.admitted) && m.config.HasData {
+		m.config.Log.Warn("waiting to be let back into a cluster", "reason", m.errNotAdmitted(), "name", m.config.Name, "join", m.config.Seeds)
+	} else if !closed(m.admitted) {
 		m.config.Log.Info("waiting for 'tappet init', or to be let into a cluster", "name", m.config.Name, "join", m.config.Seeds)
 	}
 	seeds := slices.DeleteFunc(slices.Clone(m.config.Seeds), func(seed string) bool { return seed == m.config.Addrs.Peer })
@@ -231,7 +242,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 func (m *Member) started() error {
 	switch {
 	case !closed(m.admitted):
-		return errNoCluster
+		return m.errNotAdmitted()
 	case !closed(m.running):
 		return errStarting
 	}
