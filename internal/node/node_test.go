@@ -165,6 +165,57 @@ func TestLogStaysBoundedAndSurvivesARebootOfAll(t *testing.T) {
 	c.verify(200)
 }
 
+// Three nodes start without group 1's snapshot. Its later writes are only in the log, which the other groups outgrow.
+func TestTheLogIsKeptWhileAFileIsMissing(t *testing.T) {
+	c := newCluster(t)
+	files := func(id placement.NodeID, pattern string) []string {
+		names, _ := filepath.Glob(filepath.Join(c.path("data", id), "store", pattern))
+		return names
+	}
+	rename := func(from, to string) {
+		if err := os.Rename(from, to); err != nil {
+			c.Fatal(err)
+		}
+	}
+	hit, hidden := []placement.NodeID{1, 2, 3}, map[string]string{}
+	for _, id := range hit {
+		for len(files(id, "1-*.snapshot")) == 0 {
+			c.write(0, 200)
+		}
+	}
+	c.write(200, 204)
+	for _, stop := range c.stops[1:] {
+		stop()
+	}
+	for _, id := range hit {
+		for _, name := range files(id, "1-*.snapshot") {
+			hidden[name] = filepath.Join(t.TempDir(), "hidden")
+			rename(name, hidden[name])
+		}
+	}
+	kept := files(1, "*.log")
+	for _, n := range c.m.Nodes {
+		c.start(n.ID, false)
+	}
+	for range 10 {
+		c.do(2, kv.Command{Verb: kv.Set, Keys: key(-1), Values: [][]byte{make([]byte, 64<<10)}})
+		time.Sleep(100 * time.Millisecond)
+	}
+	if now := files(1, "*.log"); !slices.Contains(now, kept[len(kept)-1]) {
+		t.Fatalf("the log has gone from %v to %v", kept, now)
+	}
+	for _, id := range hit {
+		c.stops[id]()
+	}
+	for name, at := range hidden {
+		rename(at, name)
+	}
+	for _, id := range hit {
+		c.start(id, false)
+	}
+	c.verify(204)
+}
+
 func TestVouchEndsTheWait(t *testing.T) {
 	c := newCluster(t)
 	c.write(0, 20)
