@@ -17,7 +17,7 @@ meters: the code runs only in turns, its real time is charged, and what it reads
 | A fixed share for all who have not yet logged in | A handshake takes about 0.3 ms, so at half a core 8,000 honest clients would need 5 s. Instead a login refunds its time |
 | Only a few seats, and the rest left in the kernel's backlog | The backlog is one queue for all addresses, and whoever fills it keeps everyone out |
 | Keep `http.Server` | It reads on a second goroutine while a handler runs, so the handler's time would go uncharged. `http.ReadRequest` and `Response.Write` still speak the protocol |
-| Let users out of the lobby on the HTTP port too | Nothing else there bounds a user. They get a share of their own instead |
+| Let users out of the lobby on the HTTP port too | Nothing else there bounds a user. They get a small room and a share of time of their own instead |
 
 ## Figures
 
@@ -55,9 +55,27 @@ after 3 s and tried again. The load was 28 to 40, with the clients on the same m
   A limit of four certificates changed nothing. Verifying from the authority down did, since a stranger's keys are then never used.
 - Our first benchmark ran the flood in the bystander's process, and showed a p99 of 262 ms that was its own scheduler's.
 
+## What a second review found
+
+- **A descriptor's number is not a count.** Each eviction freed a low number, so silent strangers took all 4,096 files. Now a guest counts for at least
+  the lobby's bytes divided by its share of the files. One measure bounds both, and a node with 4,096 files peaks at 910.
+- **A sample finds who is many, not who is heavy.** Beside 7,300 silent connections it missed 90 large ones, and 31 of 101 scrapes failed. Now the heaviest port and
+  address are found exactly, which is cheap, as only a few hundred addresses can be heavier than an honest guest. The sample only picks among their guests.
+- **Pacing `Accept` hands the kernel's queue to whoever is fastest.** One address that connected and reset, about 100,000 times a second on three ports, failed 3 of 7 logins.
+
+| Against that flood | Logins that failed at 3 s, with 4 cores | A node held to one core |
+|---|---|---|
+| One pace for all ports, as before | 3 of 7 | 0.33 cores, no election |
+| No pace, and close at once what does not fit | 0 of 32, with the queues still nearly full | 0.97 cores, 5 elections |
+| A pace for each port, and a socket filter that drops the flood's SYNs (chosen) | 0 of 50, and 0 of 49 with one core | 0.35 cores, no election |
+
+These are single runs of throwaway scripts, at a load of 45 to 98 on 32 cores. Accepting and closing cost about 20 µs even with bare system calls, so no refusal
+in the process is cheap enough. The filter is more code than we wanted. But a dropped SYN is also the only refusal from which every honest client recovers by itself:
+`BenchmarkRush` took 3.3 s against 3.4 before, and 4.6 against 4.0 during a flood, at a load of 64.
+
 ## What is left
 
 - A newcomer that shares a flood's address cannot be told from it. Against 2,000 handshakes in a loop, one HTTP request of six failed.
-- Thousands of hostile addresses delay new connections to that port by seconds, a peer's included. Favouring addresses that have logged in before would help.
-- Accepting is limited by rate, not charged. On a node with one core, 18,000 connections delayed a login by 1.6 s in the kernel's backlog.
+- Many hostile addresses delay new connections to that port by seconds, a peer's included: the filter holds 64. Favouring addresses that have logged in before would help.
+- Accepting is limited by rate, not charged.
 - The kernel's buffers for strangers' sockets are not counted.
