@@ -37,8 +37,8 @@ var layers = [][]string{
 	{"cluster/view"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history/jepsen"},
 	{"core/group", "core/health"},
-	{"core/consensus", "core/kv"},
-	{"core/recovery"},
+	{"core/consensus", "core/command"},
+	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
 	{"core/placement", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history"},
 }
@@ -46,7 +46,7 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "core/kv", "core/placement", "wire",
+		"core/engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "core/command", "core/kv", "core/placement", "wire",
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}

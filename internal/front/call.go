@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -30,7 +30,7 @@ type call struct {
 	replyBytes int64         // counted in conn.replyBytes and Server.replyBytes
 }
 
-// A shape says how a command shows its kv.Reply.
+// A shape says how a command shows its command.Reply.
 type shape uint8
 
 const (
@@ -47,7 +47,7 @@ const (
 // A reply's size is not known when its command is taken, so the store asks
 // before it makes a large one. These bound those that have yet to be written.
 const (
-	connReplyBytesMax = 2 * kv.ReplyBytesMax
+	connReplyBytesMax = 2 * command.ReplyBytesMax
 	nodeReplyBytesMax = 3 * connReplyBytesMax
 
 	// The last of the node's room is for connections that hold little, whatever others ask for.
@@ -172,7 +172,7 @@ func (k *call) appendValue(b []byte, i int) []byte {
 // every code but UNCERTAIN, so that is the one for any outcome not listed.
 func (s *Server) failure(r *group.Request) string {
 	switch {
-	case r.Outcome == group.Done && r.Reply.Err != kv.OK:
+	case r.Outcome == group.Done && r.Reply.Err != command.OK:
 		return r.Reply.Err.String()
 	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""

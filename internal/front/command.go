@@ -7,14 +7,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
-// A command is one row of the table below. It has exactly one of three ways to run.
-type command struct {
+// A row is one command of the table below. It has exactly one of three ways to run.
+type row struct {
 	name  string
 	arity int // as in Redis: how many words, with its name; if negative, at least that many
 	role  security.Role
@@ -33,45 +33,45 @@ type command struct {
 // we name only the first, which spares clients a COMMAND GETKEYS for each call.
 type keyRange struct{ first, last, step int }
 
-var commands = map[string]*command{}
+var commands = map[string]*row{}
 
 func init() {
 	const anyone, reader, writer, admin = security.Nobody, security.ReadOnly, security.ReadWrite, security.Admin
 	one, all, pairs, counted := keyRange{1, 1, 1}, keyRange{1, -1, 1}, keyRange{1, -1, 2}, keyRange{2, 2, 1}
-	data := func(name string, arity int, role security.Role, keys keyRange, t translator) command {
-		return command{name: name, arity: arity, role: role, keys: keys, translate: t}
+	data := func(name string, arity int, role security.Role, keys keyRange, t translator) row {
+		return row{name: name, arity: arity, role: role, keys: keys, translate: t}
 	}
-	for _, c := range []command{
-		data("get", 2, reader, one, plain(kv.Command{Verb: kv.Get}, asValue)),
-		data("mget", -2, reader, all, plain(kv.Command{Verb: kv.Get}, asValues)),
-		data("exists", -2, reader, all, plain(kv.Command{Verb: kv.Exists}, asInt)),
-		data("type", 2, reader, one, plain(kv.Command{Verb: kv.Exists}, asType)),
-		data("ttl", 2, reader, one, plain(kv.Command{Verb: kv.TTL}, asSeconds)),
-		data("pttl", 2, reader, one, plain(kv.Command{Verb: kv.TTL}, asInt)),
-		data("strlen", 2, reader, one, plain(kv.Command{Verb: kv.Length}, asInt)),
+	for _, c := range []row{
+		data("get", 2, reader, one, plain(command.Command{Verb: command.Get}, asValue)),
+		data("mget", -2, reader, all, plain(command.Command{Verb: command.Get}, asValues)),
+		data("exists", -2, reader, all, plain(command.Command{Verb: command.Exists}, asInt)),
+		data("type", 2, reader, one, plain(command.Command{Verb: command.Exists}, asType)),
+		data("ttl", 2, reader, one, plain(command.Command{Verb: command.TTL}, asSeconds)),
+		data("pttl", 2, reader, one, plain(command.Command{Verb: command.TTL}, asInt)),
+		data("strlen", 2, reader, one, plain(command.Command{Verb: command.Length}, asInt)),
 
 		data("set", -3, writer, one, set),
-		data("setnx", 3, writer, one, setPairs(kv.IfAbsent, asInt)),
+		data("setnx", 3, writer, one, setPairs(command.IfAbsent, asInt)),
 		data("setex", 4, writer, one, setExpiring(seconds)),
 		data("psetex", 4, writer, one, setExpiring(milliseconds)),
-		data("mset", -3, writer, pairs, setPairs(kv.Always, asOK)),
-		data("msetnx", -3, writer, pairs, setPairs(kv.IfAbsent, asInt)),
+		data("mset", -3, writer, pairs, setPairs(command.Always, asOK)),
+		data("msetnx", -3, writer, pairs, setPairs(command.IfAbsent, asInt)),
 		data("msetex", -4, writer, counted, msetex),
-		data("del", -2, writer, all, plain(kv.Command{Verb: kv.Delete}, asInt)),
-		data("unlink", -2, writer, all, plain(kv.Command{Verb: kv.Delete}, asInt)),
-		data("getdel", 2, writer, one, plain(kv.Command{Verb: kv.Delete, Previous: true}, asValue)),
+		data("del", -2, writer, all, plain(command.Command{Verb: command.Delete}, asInt)),
+		data("unlink", -2, writer, all, plain(command.Command{Verb: command.Delete}, asInt)),
+		data("getdel", 2, writer, one, plain(command.Command{Verb: command.Delete, Previous: true}, asValue)),
 		data("delex", -2, writer, one, delex),
 		data("delifeq", 3, writer, one, delifeq),
 		data("mdelifeq", -4, writer, counted, mdelifeq),
-		data("incr", 2, writer, one, plain(kv.Command{Verb: kv.Incr, N: 1}, asInt)),
-		data("decr", 2, writer, one, plain(kv.Command{Verb: kv.Incr, N: -1}, asInt)),
+		data("incr", 2, writer, one, plain(command.Command{Verb: command.Incr, N: 1}, asInt)),
+		data("decr", 2, writer, one, plain(command.Command{Verb: command.Incr, N: -1}, asInt)),
 		data("incrby", 3, writer, one, incrBy(1)),
 		data("decrby", 3, writer, one, incrBy(-1)),
 		data("expire", -3, writer, one, expire(seconds)),
 		data("pexpire", -3, writer, one, expire(milliseconds)),
 		data("expireat", -3, writer, one, expire(unixSeconds)),
 		data("pexpireat", -3, writer, one, expire(unixMilliseconds)),
-		data("persist", 2, writer, one, plain(kv.Command{Verb: kv.Expire, If: kv.IfExpiring}, asInt)),
+		data("persist", 2, writer, one, plain(command.Command{Verb: command.Expire, If: command.IfExpiring}, asInt)),
 		data("once", -5, writer, one, once),
 
 		{name: "scan", arity: -2, role: reader, slow: scan, work: takes(200 * time.Microsecond)},
@@ -152,7 +152,7 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	return true
 }
 
-func (cmd *command) accepts(args [][]byte) bool {
+func (cmd *row) accepts(args [][]byte) bool {
 	return len(args) == cmd.arity || cmd.arity < 0 && len(args) >= -cmd.arity
 }
 
@@ -176,10 +176,10 @@ func (c *conn) unsupported(name string, asSent []byte) {
 }
 
 // submit adds a data command to the loop's batch.
-func (c *conn) submit(cmd *command, args [][]byte) {
+func (c *conn) submit(cmd *row, args [][]byte) {
 	l := c.loop
 	op := &l.command
-	*op = kv.Command{Keys: op.Keys[:0], Values: op.Values[:0]}
+	*op = command.Command{Keys: op.Keys[:0], Values: op.Values[:0]}
 	shape, err := cmd.translate(op, cmd.name, args[1:])
 	if err == nil {
 		err = checkSizes(op)
@@ -236,7 +236,7 @@ func describe(c *conn, args [][]byte, b []byte) []byte {
 	return b
 }
 
-func (cmd *command) appendDescription(b []byte) []byte {
+func (cmd *row) appendDescription(b []byte) []byte {
 	flag := "fast"
 	switch {
 	case cmd.role == security.Admin:

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -265,9 +265,9 @@ func FuzzTranslate(f *testing.F) {
 		if n == 0 || len(args) == 0 {
 			return
 		}
-		var op kv.Command
+		var op command.Command
 		if cmd := commands[string(args[0])]; cmd != nil && cmd.translate != nil && cmd.accepts(args) {
-			if _, err := cmd.translate(&op, cmd.name, args[1:]); err == nil && !new(kv.Command).Decode(op.Append(nil)) {
+			if _, err := cmd.translate(&op, cmd.name, args[1:]); err == nil && !new(command.Command).Decode(op.Append(nil)) {
 				t.Fatalf("%q became %+v", args, op)
 			}
 		}

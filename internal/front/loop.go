@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -51,7 +51,7 @@ type loop struct {
 	// Scratch space, which spares every connection its own.
 	in, out []byte
 	args    [][]byte
-	command kv.Command
+	command command.Command
 }
 
 // An inbox is what other goroutines leave for a loop.

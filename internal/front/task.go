@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -21,7 +22,7 @@ type task struct {
 	session uint64
 }
 
-func (c *conn) spawn(cmd *command, args [][]byte) {
+func (c *conn) spawn(cmd *row, args [][]byte) {
 	args = slices.Clone(args)
 	k := c.newCall(verbatim)
 	k.alone = true
@@ -73,19 +74,19 @@ func (t task) groupsHere() (groups []placement.GroupID, err error) {
 }
 
 // ask reads from a group. One that another node leads gives an empty reply.
-func (t task) ask(g placement.GroupID, read kv.Command) (kv.Reply, error) {
+func (t task) ask(g placement.GroupID, read command.Command) (command.Reply, error) {
 	member, answered := t.member.Load(), make(group.Signal, 1)
 	slot, _ := member.view().Map.SlotsOf(g)
 	r := &group.Request{Group: g, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
 	member.store.Submit(r)
 	switch <-answered; r.Outcome {
 	case group.Moved:
-		return kv.Reply{}, nil
+		return command.Reply{}, nil
 	case group.CutOff:
 		r.Outcome = group.Unavailable // the question is about this node, so no other can answer it
 	}
 	if why := t.failure(r); why != "" {
-		return kv.Reply{}, resp.ServerError(why)
+		return command.Reply{}, resp.ServerError(why)
 	}
 	return r.Reply, nil
 }
@@ -94,8 +95,8 @@ func dbsize(t task, _ [][]byte) []byte {
 	groups, err := t.groupsHere()
 	var keys int64
 	for i := 0; i < len(groups) && err == nil; i++ {
-		var reply kv.Reply
-		reply, err = t.ask(groups[i], kv.Command{Verb: kv.Count})
+		var reply command.Reply
+		reply, err = t.ask(groups[i], command.Command{Verb: command.Count})
 		keys += reply.Int
 	}
 	if err != nil {
@@ -128,7 +129,7 @@ func scan(t task, args [][]byte) []byte {
 	}
 	var keys []string
 	for count > 0 && len(groups) > 0 {
-		reply, err := t.ask(groups[0], kv.Command{Verb: kv.Scan, Cursor: within, N: count})
+		reply, err := t.ask(groups[0], command.Command{Verb: command.Scan, Cursor: within, N: count})
 		if err != nil {
 			return appendResult(nil, err)
 		}

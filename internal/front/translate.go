@@ -6,13 +6,14 @@ import (
 	"math"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// A translator fills in an empty kv.Command from the arguments that follow a
+// A translator fills in an empty command.Command from the arguments that follow a
 // command's name, and says how to show its reply.
-type translator func(op *kv.Command, name string, args [][]byte) (shape, error)
+type translator func(op *command.Command, name string, args [][]byte) (shape, error)
 
 const valueBytesMax = 1 << 20
 
@@ -33,7 +34,7 @@ func errArity(name string) error {
 	return resp.ServerError("ERR wrong number of arguments for '" + name + "' command")
 }
 
-func checkSizes(op *kv.Command) error {
+func checkSizes(op *command.Command) error {
 	for _, key := range op.Keys {
 		if len(key) > kv.KeyBytesMax {
 			return errKeySize
@@ -54,22 +55,22 @@ func checkSizes(op *kv.Command) error {
 }
 
 // plain is for commands whose arguments are all keys.
-func plain(like kv.Command, s shape) translator {
-	return func(op *kv.Command, _ string, args [][]byte) (shape, error) {
+func plain(like command.Command, s shape) translator {
+	return func(op *command.Command, _ string, args [][]byte) (shape, error) {
 		op.Verb, op.If, op.Previous, op.N = like.Verb, like.If, like.Previous, like.N
 		op.Keys = append(op.Keys, args...)
 		return s, nil
 	}
 }
 
-func addPairs(op *kv.Command, pairs [][]byte) {
-	op.Verb = kv.Set
+func addPairs(op *command.Command, pairs [][]byte) {
+	op.Verb = command.Set
 	for i := 0; i < len(pairs); i += 2 {
 		op.Keys, op.Values = append(op.Keys, pairs[i]), append(op.Values, pairs[i+1])
 	}
 }
 
-func set(op *kv.Command, name string, args [][]byte) (shape, error) {
+func set(op *command.Command, name string, args [][]byte) (shape, error) {
 	addPairs(op, args[:2])
 	err := setOptions(op, name, args[2:])
 	if op.Previous {
@@ -78,8 +79,8 @@ func set(op *kv.Command, name string, args [][]byte) (shape, error) {
 	return asOK, err
 }
 
-func setPairs(condition kv.Condition, s shape) translator {
-	return func(op *kv.Command, name string, args [][]byte) (shape, error) {
+func setPairs(condition command.Condition, s shape) translator {
+	return func(op *command.Command, name string, args [][]byte) (shape, error) {
 		if len(args)%2 != 0 {
 			return s, errArity(name)
 		}
@@ -90,13 +91,13 @@ func setPairs(condition kv.Condition, s shape) translator {
 }
 
 func setExpiring(u unit) translator {
-	return func(op *kv.Command, name string, args [][]byte) (shape, error) {
-		op.Verb, op.Keys, op.Values = kv.Set, append(op.Keys, args[0]), append(op.Values, args[2])
+	return func(op *command.Command, name string, args [][]byte) (shape, error) {
+		op.Verb, op.Keys, op.Values = command.Set, append(op.Keys, args[0]), append(op.Values, args[2])
 		return asOK, u.parse(op, name, args[1])
 	}
 }
 
-func msetex(op *kv.Command, name string, args [][]byte) (shape, error) {
+func msetex(op *command.Command, name string, args [][]byte) (shape, error) {
 	n, ok := resp.ParseInt(args[0])
 	if args = args[1:]; !ok || n < 1 || n > int64(len(args)/2) {
 		return asInt, errKeyCount
@@ -111,7 +112,7 @@ func msetex(op *kv.Command, name string, args [][]byte) (shape, error) {
 
 // setOptions follows Redis: an option may be repeated but not contradicted,
 // and bad syntax is reported before a bad number.
-func setOptions(op *kv.Command, name string, args [][]byte) error {
+func setOptions(op *command.Command, name string, args [][]byte) error {
 	var expiry unit
 	var amount []byte
 	for len(args) > 0 {
@@ -121,13 +122,13 @@ func setOptions(op *kv.Command, name string, args [][]byte) error {
 		var w word
 		switch string(w.of(args[0])) {
 		case "nx":
-			condition = kv.IfAbsent
+			condition = command.IfAbsent
 		case "xx":
-			condition = kv.IfPresent
+			condition = command.IfPresent
 		case "ifeq":
-			condition, operand = kv.IfEqual, &op.Expect
+			condition, operand = command.IfEqual, &op.Expect
 		case "ifne":
-			condition, operand = kv.IfDiffers, &op.Expect
+			condition, operand = command.IfDiffers, &op.Expect
 		case "get":
 			op.Previous = true
 		case "ex":
@@ -139,13 +140,13 @@ func setOptions(op *kv.Command, name string, args [][]byte) error {
 		case "pxat":
 			u, operand = unixMilliseconds, &amount
 		case "keepttl":
-			u = unit{expiry: kv.Keep}
+			u = unit{expiry: command.Keep}
 		case "once":
 			operand = &token
 		default:
 			return errSyntax
 		}
-		if op.If != kv.Always && op.If != condition || expiry != (unit{}) && expiry != u || operand != nil && len(args) < 2 {
+		if op.If != command.Always && op.If != condition || expiry != (unit{}) && expiry != u || operand != nil && len(args) < 2 {
 			return errSyntax
 		}
 		op.If, expiry, args = condition, u, args[1:]
@@ -166,33 +167,33 @@ func setOptions(op *kv.Command, name string, args [][]byte) error {
 
 // A unit is a way to write an expiry.
 type unit struct {
-	expiry       kv.Expiry
+	expiry       command.Expiry
 	milliseconds int64
 }
 
 var (
-	seconds          = unit{kv.After, 1000}
-	milliseconds     = unit{kv.After, 1}
-	unixSeconds      = unit{kv.At, 1000}
-	unixMilliseconds = unit{kv.At, 1}
+	seconds          = unit{command.After, 1000}
+	milliseconds     = unit{command.After, 1}
+	unixSeconds      = unit{command.At, 1000}
+	unixMilliseconds = unit{command.At, 1}
 )
 
-func (u unit) parse(op *kv.Command, name string, arg []byte) error {
+func (u unit) parse(op *command.Command, name string, arg []byte) error {
 	n, ok := resp.ParseInt(arg)
 	if !ok {
 		return errNotInteger
 	}
 	op.Expiry, op.N = u.expiry, n*u.milliseconds
 	overflows := op.N/u.milliseconds != n ||
-		u.expiry == kv.After && op.N > math.MaxInt64/2 && op.N > math.MaxInt64-time.Now().UnixMilli()
-	if overflows || op.Verb == kv.Set && n <= 0 {
+		u.expiry == command.After && op.N > math.MaxInt64/2 && op.N > math.MaxInt64-time.Now().UnixMilli()
+	if overflows || op.Verb == command.Set && n <= 0 {
 		return resp.ServerError("ERR invalid expire time in '" + name + "' command")
 	}
 	return nil
 }
 
 func expire(u unit) translator {
-	return func(op *kv.Command, name string, args [][]byte) (shape, error) {
+	return func(op *command.Command, name string, args [][]byte) (shape, error) {
 		var nx, xx, gt, lt bool
 		for _, option := range args[2:] {
 			var w word
@@ -215,23 +216,23 @@ func expire(u unit) translator {
 		case gt && lt:
 			return asInt, resp.ServerError("ERR GT and LT options at the same time are not compatible")
 		case nx:
-			op.If = kv.IfLasting
+			op.If = command.IfLasting
 		case gt:
-			op.If = kv.IfExtends
+			op.If = command.IfExtends
 		case lt && xx:
-			op.If = kv.IfShortensXX
+			op.If = command.IfShortensXX
 		case lt:
-			op.If = kv.IfShortens
+			op.If = command.IfShortens
 		case xx:
-			op.If = kv.IfExpiring
+			op.If = command.IfExpiring
 		}
-		op.Verb, op.Keys = kv.Expire, append(op.Keys, args[0])
+		op.Verb, op.Keys = command.Expire, append(op.Keys, args[0])
 		return asInt, u.parse(op, name, args[1])
 	}
 }
 
-func delex(op *kv.Command, name string, args [][]byte) (shape, error) {
-	op.Verb, op.Keys = kv.Delete, append(op.Keys, args[0])
+func delex(op *command.Command, name string, args [][]byte) (shape, error) {
+	op.Verb, op.Keys = command.Delete, append(op.Keys, args[0])
 	if len(args) == 1 {
 		return asInt, nil
 	}
@@ -241,9 +242,9 @@ func delex(op *kv.Command, name string, args [][]byte) (shape, error) {
 	var w word
 	switch op.Expect = args[2]; string(w.of(args[1])) {
 	case "ifeq":
-		op.If = kv.IfEqual
+		op.If = command.IfEqual
 	case "ifne":
-		op.If = kv.IfDiffers
+		op.If = command.IfDiffers
 	default:
 		return asInt, errSyntax
 	}
@@ -251,13 +252,13 @@ func delex(op *kv.Command, name string, args [][]byte) (shape, error) {
 }
 
 // delifeq takes keys, and then the value that each must have.
-func delifeq(op *kv.Command, _ string, args [][]byte) (shape, error) {
+func delifeq(op *command.Command, _ string, args [][]byte) (shape, error) {
 	last := len(args) - 1
-	op.Verb, op.Keys, op.If, op.Expect = kv.Delete, append(op.Keys, args[:last]...), kv.IfEqual, args[last]
+	op.Verb, op.Keys, op.If, op.Expect = command.Delete, append(op.Keys, args[:last]...), command.IfEqual, args[last]
 	return asFlag, nil
 }
 
-func mdelifeq(op *kv.Command, name string, args [][]byte) (shape, error) {
+func mdelifeq(op *command.Command, name string, args [][]byte) (shape, error) {
 	if n, ok := resp.ParseInt(args[0]); !ok || n != int64(len(args)-2) {
 		return asFlag, errKeyCount
 	}
@@ -265,7 +266,7 @@ func mdelifeq(op *kv.Command, name string, args [][]byte) (shape, error) {
 }
 
 func incrBy(sign int64) translator {
-	return func(op *kv.Command, _ string, args [][]byte) (shape, error) {
+	return func(op *command.Command, _ string, args [][]byte) (shape, error) {
 		n, ok := resp.ParseInt(args[1])
 		if !ok {
 			return asInt, errNotInteger
@@ -273,12 +274,12 @@ func incrBy(sign int64) translator {
 		if sign < 0 && n == math.MinInt64 {
 			return asInt, resp.ServerError("ERR decrement would overflow")
 		}
-		op.Verb, op.Keys, op.N = kv.Incr, append(op.Keys, args[0]), sign*n
+		op.Verb, op.Keys, op.N = command.Incr, append(op.Keys, args[0]), sign*n
 		return asInt, nil
 	}
 }
 
-func once(op *kv.Command, _ string, args [][]byte) (shape, error) {
+func once(op *command.Command, _ string, args [][]byte) (shape, error) {
 	key, token, wrapped := args[0], args[1], args[2:]
 	if err := setToken(op, token); err != nil {
 		return verbatim, err
@@ -295,7 +296,7 @@ func once(op *kv.Command, _ string, args [][]byte) (shape, error) {
 	switch {
 	case err != nil:
 		return s, err
-	case op.Verb < kv.Set:
+	case op.Verb < command.Set:
 		return s, errOnceTarget
 	case !bytes.Equal(op.Keys[0], key):
 		return s, errOnceKey
@@ -303,7 +304,7 @@ func once(op *kv.Command, _ string, args [][]byte) (shape, error) {
 	return s, nil
 }
 
-func setToken(op *kv.Command, text []byte) error {
+func setToken(op *command.Command, text []byte) error {
 	if op.Token != (kv.Token{}) {
 		return errOnceTarget
 	}

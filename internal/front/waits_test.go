@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 )
 
 // BenchmarkWaits is all that the histogram adds to a request that shares its turn with no other.
 func BenchmarkWaits(b *testing.B) {
 	l, k := &loop{server: &Server{started: time.Now()}}, &call{}
-	k.Op = (&kv.Command{Verb: kv.Count}).Append(nil)
+	k.Op = (&command.Command{Verb: command.Count}).Append(nil)
 	for b.Loop() {
 		l.readClock()
 		k.taken = l.now - 2*time.Millisecond

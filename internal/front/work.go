@@ -32,7 +32,7 @@ const (
 )
 
 // workOf estimates a command of so many bytes. If it is unknown, cmd is nil.
-func (c *conn) workOf(cmd *command, args [][]byte, bytes int) time.Duration {
+func (c *conn) workOf(cmd *row, args [][]byte, bytes int) time.Duration {
 	perWord, perByte := readWordWork, byteWork
 	if cmd != nil && cmd.role == security.ReadWrite {
 		perWord, perByte = writeWordWork, loggedByteWork

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/node"
 )
@@ -81,10 +81,10 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 }
 
 // do tries node after node until one has done the command.
-func (c *cluster) do(g int, command kv.Command) *kv.Reply {
+func (c *cluster) do(g int, cmd command.Command) *command.Reply {
 	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
 		w := make(group.Signal, 1)
-		req := &group.Request{Group: placement.GroupID(g), Op: command.Append(nil), Caller: w}
+		req := &group.Request{Group: placement.GroupID(g), Op: cmd.Append(nil), Caller: w}
 		c.nodes[1+i%5].Submit(req)
 		if <-w; req.Outcome == group.Done {
 			return &req.Reply
@@ -100,13 +100,13 @@ func value(i int) string { return strings.Repeat(fmt.Sprint(i), 200) }
 
 func (c *cluster) write(from, to int) {
 	for i := from; i < to; i++ {
-		c.do(1+i%groups, kv.Command{Verb: kv.Set, Keys: key(i), Values: [][]byte{[]byte(value(i))}})
+		c.do(1+i%groups, command.Command{Verb: command.Set, Keys: key(i), Values: [][]byte{[]byte(value(i))}})
 	}
 }
 
 func (c *cluster) verify(to int) {
 	for i := range to {
-		if got, _ := c.do(1+i%groups, kv.Command{Verb: kv.Get, Keys: key(i)}).Value(0); string(got) != value(i) {
+		if got, _ := c.do(1+i%groups, command.Command{Verb: command.Get, Keys: key(i)}).Value(0); string(got) != value(i) {
 			c.Fatalf("key %d is %q", i, got)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -52,8 +52,8 @@ func (c *Controller) Edit(edit func(next *placement.Map) error) *Update {
 func (u *Update) Next() *group.Request {
 	switch last := u.request; {
 	case last == nil:
-		return u.ask(kv.Command{Verb: kv.Get, Keys: mapKey})
-	case last.Outcome != group.Done || last.Reply.Err != kv.OK:
+		return u.ask(command.Command{Verb: command.Get, Keys: mapKey})
+	case last.Outcome != group.Done || last.Reply.Err != command.OK:
 		return u.fail(errNoLeader)
 	case u.next == nil:
 		return u.revise(last.Reply.Value(0))
@@ -88,14 +88,14 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 		return nil
 	}
 	u.next, u.encoded = next, next.Encode()
-	set := kv.Command{Verb: kv.Set, Keys: mapKey, Values: [][]byte{u.encoded}, If: kv.IfAbsent}
+	set := command.Command{Verb: command.Set, Keys: mapKey, Values: [][]byte{u.encoded}, If: command.IfAbsent}
 	if present {
-		set.If, set.Expect = kv.IfEqual, stored
+		set.If, set.Expect = command.IfEqual, stored
 	}
 	return u.ask(set)
 }
 
-func (u *Update) ask(c kv.Command) *group.Request {
+func (u *Update) ask(c command.Command) *group.Request {
 	u.request = &group.Request{Group: placement.Meta, Op: c.Append(nil)}
 	return u.request
 }

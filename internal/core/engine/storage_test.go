@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -80,7 +80,7 @@ func TestNothingIsDeletedUntilWhatReplacesItIsSynced(t *testing.T) {
 func TestASyncAnswersWhatWaitedForItAndNoMore(t *testing.T) {
 	s := newShelf(t)
 	write := func() (*group.Request, uint64) {
-		incr := kv.Command{Verb: kv.Incr, Keys: [][]byte{{1}}}
+		incr := command.Command{Verb: command.Incr, Keys: [][]byte{{1}}}
 		req := &group.Request{Group: 1, Op: incr.Append(nil), Caller: make(group.Signal, 1)}
 		s.engine.Submit(req)
 		s.engine.Flush()

@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -94,11 +95,11 @@ func (g *Group) applyAside(entries consensus.Entries) {
 
 // applyUnheard applies an entry's writes, for which nobody waits.
 func applyUnheard(state *kv.State, entry []byte) {
-	eachWrite(state, entry, func(_ uint64, op kv.Op) { state.Apply(op, nil) })
+	eachWrite(state, entry, func(_ uint64, op command.Op) { state.Apply(op, nil) })
 }
 
 // eachWrite moves the state to an entry's time, and passes on its writes; see addWrite.
-func eachWrite(state *kv.State, entry []byte, apply func(serial uint64, op kv.Op)) {
+func eachWrite(state *kv.State, entry []byte, apply func(serial uint64, op command.Op)) {
 	if d := wire.NewDecoder(entry); d.More() {
 		state.Advance(kv.Stamp{Log: time.Duration(d.Uint()), Wall: int64(d.Uint()), Agreed: int64(d.Uint())})
 		for serial := d.Uint(); d.More(); serial++ {
@@ -115,7 +116,7 @@ func (g *Group) apply(term uint64, entry []byte) {
 	if g.reign != nil {
 		g.reign.uncommittedBytes -= len(entry)
 	}
-	eachWrite(g.state, entry, func(serial uint64, op kv.Op) {
+	eachWrite(g.state, entry, func(serial uint64, op command.Op) {
 		if req := g.proposed.head; req != nil && req.term == term && req.serial == serial {
 			g.state.Apply(op, &req.Reply)
 			g.noteToken(req)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
 
@@ -49,7 +49,7 @@ func (g *Group) noteToken(req *Request) {
 		return
 	}
 	run, now := &g.reign.refusals, g.host.Now()
-	if req.Reply.Err != kv.TokenTooOld && req.Reply.Err != kv.TokenTooNew {
+	if req.Reply.Err != command.TokenTooOld && req.Reply.Err != command.TokenTooNew {
 		*run = refusals{}
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -176,7 +177,7 @@ func TestTheUnansweredAreBounded(t *testing.T) {
 
 func TestAnIdleLeaderMakesOneEntryWhenAHoldIsDue(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(kv.Command{Verb: kv.Set, Values: [][]byte{{1}}, Expiry: kv.After, N: 1000})
+	r.submit(command.Command{Verb: command.Set, Values: [][]byte{{1}}, Expiry: command.After, N: 1000})
 	r.Flush()
 	r.acknowledge()
 	r.tick()
@@ -205,10 +206,10 @@ func TestClocksBefore1970AndEmptyEntriesLeaveTheTimeAlone(t *testing.T) {
 func TestAClockThatWasNeverHeardOutvotesNobody(t *testing.T) {
 	r := newRig(t, false)
 	r.walls = [...]int64{0, 1000, 1 << 24, 0}
-	write := r.submit(kv.Command{Verb: kv.Incr, Token: kv.Token{2: 1}})
+	write := r.submit(command.Command{Verb: command.Incr, Token: kv.Token{2: 1}})
 	r.Flush()
 	r.acknowledge()
-	r.expect(write.Outcome == Done && write.Reply.Err == kv.OK, "it got %v", write.Reply.Err)
+	r.expect(write.Outcome == Done && write.Reply.Err == command.OK, "it got %v", write.Reply.Err)
 }
 
 func TestEachTokenOfOneTurnGoesByItsOwnClock(t *testing.T) {
@@ -216,11 +217,11 @@ func TestEachTokenOfOneTurnGoesByItsOwnClock(t *testing.T) {
 	r.walls = [...]int64{0, 1 << 24, 2 << 24, 0}
 	var writes []*Request
 	for i, time := range []byte{1, 2, 3, 1} {
-		writes = append(writes, r.submit(kv.Command{Verb: kv.Incr, N: 1, Token: kv.Token{2: time, 15: byte(i)}}))
+		writes = append(writes, r.submit(command.Command{Verb: command.Incr, N: 1, Token: kv.Token{2: time, 15: byte(i)}}))
 	}
 	r.Flush()
 	r.acknowledge()
-	for i, want := range []kv.Reply{{Int: 1}, {Int: 2}, {Err: kv.TokenTooNew}, {Int: 3}} {
+	for i, want := range []command.Reply{{Int: 1}, {Int: 2}, {Err: command.TokenTooNew}, {Int: 3}} {
 		got := writes[i].Reply
 		r.expect(got.Int == want.Int && got.Err == want.Err, "write %d got %d, %v", i, got.Int, got.Err)
 	}
@@ -229,7 +230,7 @@ func TestEachTokenOfOneTurnGoesByItsOwnClock(t *testing.T) {
 
 func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(kv.Command{Verb: kv.Set, Values: [][]byte{make([]byte, 10<<10)}})
+	r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 10<<10)}})
 	r.Flush()
 	big := r.acknowledgement()
 	r.add(1)

@@ -3,7 +3,7 @@ package group
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -18,12 +18,12 @@ type Request struct {
 	// Session names the connection. One session's requests on one slot take
 	// effect in the order in which they were submitted.
 	Session uint64
-	Op      kv.Op
+	Op      command.Op
 	Caller  Caller
 
 	Outcome Outcome
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
-	Reply   kv.Reply         // for Done
+	Reply   command.Reply    // for Done
 
 	deadline time.Duration
 	term     uint64 // a write: the term in which it was proposed

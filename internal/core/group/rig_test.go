@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -127,15 +128,15 @@ func (r *rig) confirm() {
 }
 
 // submit does not end the turn. All requests are of one stream.
-func (r *rig) submit(c kv.Command) *Request {
+func (r *rig) submit(c command.Command) *Request {
 	c.Keys = [][]byte{[]byte("k")}
 	req := &Request{Op: c.Append(nil), Caller: make(Signal, 2)}
 	r.Submit(req)
 	return req
 }
 
-func (r *rig) add(n int64) *Request { return r.submit(kv.Command{Verb: kv.Incr, N: n}) }
-func (r *rig) get() *Request        { return r.submit(kv.Command{Verb: kv.Get}) }
+func (r *rig) add(n int64) *Request { return r.submit(command.Command{Verb: command.Incr, N: n}) }
+func (r *rig) get() *Request        { return r.submit(command.Command{Verb: command.Get}) }
 
 // ended requires the outcome of each request; 0 for none yet.
 func (r *rig) ended(outcome Outcome, requests ...*Request) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func (g *Group) addWrite(req *Request) {
 }
 
 // stampFor makes sure of an open entry, whose agreed time suits op's token if any clock that may be right does.
-func (g *Group) stampFor(op kv.Op) {
+func (g *Group) stampFor(op command.Op) {
 	reign := g.reign
 	if len(reign.entry) > 0 && op.Timely(reign.agreed) {
 		return

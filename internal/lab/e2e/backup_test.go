@@ -18,6 +18,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -172,7 +173,7 @@ func TestABackupIsOfOneCluster(t *testing.T) {
 		noError(t, err)
 	}
 	run("backup", n.Addr, first)
-	last := c.hold(kv.Freeze, restoredGroups)
+	last := c.hold(command.Freeze, restoredGroups)
 	backup := c.runUntil(last, "backup", n.Addr, torn)
 	eventually(t, func() error {
 		if files, _ := filepath.Glob(filepath.Join(torn, "group-000[1-7]")); len(files) < restoredGroups-1 {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -35,10 +35,10 @@ func TestARestoreOfALaterVersionStopsNoNode(t *testing.T) {
 	intact, addr := plantKeys(t, c), c.Nodes[0].Addr
 	o, err := admin.Admin{}.Overview(t.Context(), addr)
 	noError(t, err)
-	batch := map[string]any{"cluster": o.Cluster, "group": 1, "ops": []kv.Op{(&kv.Command{Verb: 200}).Append(nil)}}
-	var result struct{ Refusal kv.Error }
+	batch := map[string]any{"cluster": o.Cluster, "group": 1, "ops": []command.Op{(&command.Command{Verb: 200}).Append(nil)}}
+	var result struct{ Refusal command.Error }
 	noError(t, admin.Admin{}.Call(t.Context(), addr, "restore", batch, &result))
-	if result.Refusal != kv.Malformed {
+	if result.Refusal != command.Malformed {
 		t.Errorf("got %v", result.Refusal)
 	}
 	intact()

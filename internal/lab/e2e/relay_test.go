@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -27,14 +27,14 @@ type relayed struct {
 // A step is one request of a backup or a restore.
 type step struct {
 	Group placement.GroupID
-	Ops   []kv.Op
-	verb  kv.Verb
+	Ops   []command.Op
+	verb  command.Verb
 	args  []string
 }
 
 // A trap holds up the first step with its verb and group, until it is released.
 type trap struct {
-	verb                     kv.Verb
+	verb                     command.Verb
 	group                    placement.GroupID
 	sprung, released, passed chan struct{}
 }
@@ -90,12 +90,12 @@ func (c *relayed) relay(caller net.Conn, addr string) {
 
 // inspect notes a command, and returns the trap that it has sprung, if any.
 func (c *relayed) inspect(args []string) *trap {
-	s := step{verb: kv.Freeze, args: args}
+	s := step{verb: command.Freeze, args: args}
 	if args[0] != "TAPPET" || args[1] != "backup" && args[1] != "restore" || json.Unmarshal([]byte(args[2]), &s) != nil {
 		return nil
 	}
 	if len(s.Ops) > 0 {
-		s.verb = kv.Verb(s.Ops[0][0])
+		s.verb = command.Verb(s.Ops[0][0])
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -137,7 +137,7 @@ func (c *relayed) ask(ctx context.Context, n *lab.Node, args ...string) (resp.Va
 }
 
 // hold sets a trap for the next step with this verb for this group.
-func (c *relayed) hold(verb kv.Verb, group placement.GroupID) *trap {
+func (c *relayed) hold(verb command.Verb, group placement.GroupID) *trap {
 	t := &trap{verb, group, make(chan struct{}), make(chan struct{}), make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -158,7 +158,7 @@ func (c *relayed) steps() []step {
 	return c.sent
 }
 
-func (c *relayed) count(verb kv.Verb) (steps int) {
+func (c *relayed) count(verb command.Verb) (steps int) {
 	for _, s := range c.steps() {
 		if s.verb == verb {
 			steps++

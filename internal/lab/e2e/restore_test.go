@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -45,7 +46,7 @@ func backupOfHolds(t *testing.T, seats int, value string) (dir string, size int6
 		states[i] = kv.New()
 	}
 	for i := range seats {
-		hold := kv.Command{Verb: kv.Set, Keys: [][]byte{[]byte(seatName(i))}, Values: [][]byte{[]byte(value)}, Expiry: kv.After, N: 3600_000 + int64(i)}
+		hold := command.Command{Verb: command.Set, Keys: [][]byte{[]byte(seatName(i))}, Values: [][]byte{[]byte(value)}, Expiry: command.After, N: 3600_000 + int64(i)}
 		states[groupOf(seatName(i))-1].Apply(hold.Append(nil), nil)
 	}
 	dir = t.TempDir()
@@ -161,14 +162,14 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 	c := startRelayed(t, lab.Config{Groups: restoredGroups})
 	restore := []string{"restore", c.Nodes[0].Addr, dir}
 
-	c.runUntil(c.hold(kv.Close, 5), restore...).kill()
-	if c.count(kv.Set) > 0 {
+	c.runUntil(c.hold(command.Close, 5), restore...).kill()
+	if c.count(command.Set) > 0 {
 		t.Fatal("keys were sent before every group was closed")
 	}
 
-	filling := c.runUntil(c.hold(kv.Set, 6), restore...)
+	filling := c.runUntil(c.hold(command.Set, 6), restore...)
 	eventually(t, func() error {
-		if n := c.count(kv.Mark); n < restoredGroups-1 {
+		if n := c.count(command.Mark); n < restoredGroups-1 {
 			return fmt.Errorf("only %d groups are in", n)
 		}
 		return nil
@@ -184,7 +185,7 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 	c.requireClosed()
 
 	sentBefore := len(c.steps())
-	missing, opening := c.hold(kv.Set, 6), c.hold(kv.Open, 7)
+	missing, opening := c.hold(command.Set, 6), c.hold(command.Open, 7)
 	resumed := c.runUntil(missing, restore...)
 	victims := []*lab.Node{c.leaderOf(6), c.leaderOf(1)}
 	for _, n := range victims {
@@ -192,7 +193,7 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 	}
 	missing.release()
 	resumed.await(t, opening)
-	if slices.ContainsFunc(c.steps()[sentBefore:], func(s step) bool { return s.verb == kv.Set && s.Group == 1 }) {
+	if slices.ContainsFunc(c.steps()[sentBefore:], func(s step) bool { return s.verb == command.Set && s.Group == 1 }) {
 		t.Error("the restore began again, instead of resuming")
 	}
 	for _, n := range victims {
@@ -219,7 +220,7 @@ func TestALateRestoreUndoesNothing(t *testing.T) {
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	c := startRelayed(t, lab.Config{Nodes: 3, Groups: restoredGroups})
 	restore := []string{"restore", c.Nodes[0].Addr, dir}
-	late := c.hold(kv.Set, 1)
+	late := c.hold(command.Set, 1)
 	stalled := c.runUntil(late, restore...)
 	_, err := c.Tappet(t.Context(), restore...)
 	noError(t, err)
@@ -253,9 +254,9 @@ func TestOfTwoBackupsAtOnceOneIsRestored(t *testing.T) {
 	anns, _ := backupOfHolds(t, restoredSeats, "ann")
 	bobs, _ := backupOfHolds(t, restoredSeats, "bob")
 	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
-	annsClose := c.hold(kv.Close, 1)
+	annsClose := c.hold(command.Close, 1)
 	ann := c.runUntil(annsClose, "restore", c.Nodes[0].Addr, anns)
-	bobsClose := c.hold(kv.Close, 2)
+	bobsClose := c.hold(command.Close, 2)
 	bob := c.runUntil(bobsClose, "restore", c.Nodes[0].Addr, bobs)
 
 	annsClose.release()
@@ -276,7 +277,7 @@ func TestAWriteJustBeforeTheClosingIsNotOverwritten(t *testing.T) {
 	requireSeats(t, c.Cluster, "", map[string]string{seat: "bob"})
 	c.atLeader("DEL", seat)
 
-	closing := c.hold(kv.Close, 1)
+	closing := c.hold(command.Close, 1)
 	overtaken := c.runUntil(closing, restore...)
 	c.atLeader("SET", seat, "bob")
 	closing.release()
@@ -293,7 +294,7 @@ func TestAWriteJustBeforeTheClosingIsNotOverwritten(t *testing.T) {
 func TestABackupThatARestoreOvertakesFails(t *testing.T) {
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
-	last, torn := c.hold(kv.Freeze, restoredGroups), t.TempDir()
+	last, torn := c.hold(command.Freeze, restoredGroups), t.TempDir()
 	backup := c.runUntil(last, "backup", c.Nodes[0].Addr, torn)
 	eventually(t, func() error {
 		if files, _ := filepath.Glob(filepath.Join(torn, "group-000[1-7]")); len(files) < restoredGroups-1 {

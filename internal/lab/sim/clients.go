@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -31,7 +31,7 @@ func newClients() clients {
 type call struct {
 	history.Op
 	group    int
-	encoded  kv.Op
+	encoded  command.Op
 	token    bool
 	made     time.Duration // by its token
 	patience time.Duration // for each attempt
@@ -58,9 +58,9 @@ type attempt struct {
 }
 
 var (
-	verbs      = [...]kv.Verb{history.Get: kv.Get, history.Set: kv.Set, history.Del: kv.Delete, history.Incr: kv.Incr, history.Expire: kv.Expire}
-	conditions = [...]kv.Condition{
-		history.IfAbsent: kv.IfAbsent, history.IfPresent: kv.IfPresent, history.IfEquals: kv.IfEqual, history.IfDiffers: kv.IfDiffers,
+	verbs      = [...]command.Verb{history.Get: command.Get, history.Set: command.Set, history.Del: command.Delete, history.Incr: command.Incr, history.Expire: command.Expire}
+	conditions = [...]command.Condition{
+		history.IfAbsent: command.IfAbsent, history.IfPresent: command.IfPresent, history.IfEquals: command.IfEqual, history.IfDiffers: command.IfDiffers,
 	}
 )
 
@@ -70,22 +70,22 @@ func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 	s.pending++
 	op.Client, op.Call = s.calls, int64(s.now)
 	// Writes ignore the cursor, so it can tell them apart in the log.
-	command := kv.Command{Verb: verbs[op.Kind], If: conditions[op.If], Expect: []byte(op.Expect), N: op.By, Cursor: uint64(s.calls)}
+	cmd := command.Command{Verb: verbs[op.Kind], If: conditions[op.If], Expect: []byte(op.Expect), N: op.By, Cursor: uint64(s.calls)}
 	for i, key := range op.Keys {
-		if command.Keys = append(command.Keys, []byte(key)); op.Kind == history.Set {
-			command.Values = append(command.Values, []byte(op.Values[i]))
+		if cmd.Keys = append(cmd.Keys, []byte(key)); op.Kind == history.Set {
+			cmd.Values = append(cmd.Values, []byte(op.Values[i]))
 		}
 	}
 	if op.TTL > 0 {
-		command.Expiry, command.N = kv.After, op.TTL.Milliseconds()
+		cmd.Expiry, cmd.N = command.After, op.TTL.Milliseconds()
 	}
 	var made time.Duration
 	if token {
 		made = s.tokenTime()
-		binary.BigEndian.PutUint64(command.Token[:], uint64(epoch+made.Milliseconds())<<16)
-		binary.BigEndian.PutUint64(command.Token[8:], uint64(s.calls))
+		binary.BigEndian.PutUint64(cmd.Token[:], uint64(epoch+made.Milliseconds())<<16)
+		binary.BigEndian.PutUint64(cmd.Token[8:], uint64(s.calls))
 	}
-	c := &call{Op: op, group: group, encoded: command.Append(nil), token: token, made: made, patience: 10 * sec}
+	c := &call{Op: op, group: group, encoded: cmd.Append(nil), token: token, made: made, patience: 10 * sec}
 	if op.Kind != history.Get {
 		s.writes[string(c.encoded)] = c
 	}
@@ -169,14 +169,14 @@ func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	}
 	c := a.call
 	a.ended, c.answer = true, answer
-	if answer == group.Done && a.Reply.Err == kv.OK {
+	if answer == group.Done && a.Reply.Err == command.OK {
 		s.end(c, c.read(&a.Reply))
 		return
 	}
-	if answer == group.Done && a.Reply.Err != kv.TokenTooOld && a.Reply.Err != kv.TokenTooNew {
+	if answer == group.Done && a.Reply.Err != command.TokenTooOld && a.Reply.Err != command.TokenTooNew {
 		s.violated("%v got %v", c, a.Reply.Err)
 	}
-	if c.Kind != history.Get && (answer == 0 || answer == group.Uncertain || answer == group.Done && a.Reply.Err == kv.TokenTooOld) {
+	if c.Kind != history.Get && (answer == 0 || answer == group.Uncertain || answer == group.Done && a.Reply.Err == command.TokenTooOld) {
 		c.doubtful = true
 	}
 	var next *machine
@@ -196,7 +196,7 @@ func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	}
 }
 
-func (c *call) read(r *kv.Reply) history.Outcome {
+func (c *call) read(r *command.Reply) history.Outcome {
 	switch {
 	case c.Kind == history.Get:
 		for i := range r.Len() {

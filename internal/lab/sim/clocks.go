@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/command"
 )
 
 // Any wall clock may be wrong, and the checker sees to it that no token runs twice. Besides,
@@ -81,7 +81,7 @@ func (s *simulation) auditToken(a *attempt) {
 		return
 	}
 	wrong := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.clock.wallOffset == 0 && m.clock.trustedFrom <= called })
-	switch refused := a.Reply.Err == kv.TokenTooOld || a.Reply.Err == kv.TokenTooNew; {
+	switch refused := a.Reply.Err == command.TokenTooOld || a.Reply.Err == command.TokenTooNew; {
 	case 2*len(wrong) >= s.smallestGroup:
 	case refused:
 		s.violated("a timely token was refused: %v answered %v with %v, and the wrong clocks are of %v\n%s", a.to, a.call, a.Reply.Err, wrong, s.describe())

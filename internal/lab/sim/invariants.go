@@ -11,9 +11,9 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
@@ -222,7 +222,7 @@ func (s *simulation) auditWrites(entry []byte) {
 }
 
 // expectWrite admits to the log a write that is no client's.
-func (s *simulation) expectWrite(op kv.Op) {
+func (s *simulation) expectWrite(op command.Op) {
 	if s.writes[string(op)] == nil {
 		s.writes[string(op)] = &call{}
 	}

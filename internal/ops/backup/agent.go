@@ -17,8 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 )
@@ -55,9 +55,9 @@ type chunkRequest struct {
 }
 
 type chunk struct {
-	Data     []byte   `json:"data"`
-	Transfer string   `json:"transfer,omitempty"` // empty in the last chunk
-	Refusal  kv.Error `json:"refusal,omitempty"`
+	Data     []byte        `json:"data"`
+	Transfer string        `json:"transfer,omitempty"` // empty in the last chunk
+	Refusal  command.Error `json:"refusal,omitempty"`
 	// OtherCluster is the node's, if that is not the one asked for.
 	OtherCluster string `json:"other_cluster,omitempty"`
 }
@@ -72,14 +72,14 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	case view == nil:
 		err = errNotServed(req.Group)
 	case req.Cluster == "":
-		err = refusal(kv.Malformed) // an earlier version, which could not read the file
+		err = refusal(command.Malformed) // an earlier version, which could not read the file
 	case req.Cluster != view.Map.Cluster:
 		return chunk{OtherCluster: view.Map.Cluster}, nil
 	case req.Transfer == "":
 		req.Transfer, err = a.begin(view.Map.Cluster, req.Group)
 	}
 	if why, refused := errors.AsType[refusal](err); refused {
-		return chunk{Refusal: kv.Error(why)}, nil
+		return chunk{Refusal: command.Error(why)}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -101,14 +101,14 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 }
 
 func (a *Agent) begin(cluster string, g placement.GroupID) (id string, _ error) {
-	requests, err := a.submit(g, (&kv.Command{Verb: kv.Freeze}).Append(nil))
+	requests, err := a.submit(g, (&command.Command{Verb: command.Freeze}).Append(nil))
 	if err != nil {
 		return "", err
 	}
 	if requests[0].Outcome != group.Done {
 		return "", errNotServed(g)
 	}
-	if why := requests[0].Reply.Err; why != kv.OK {
+	if why := requests[0].Reply.Err; why != command.OK {
 		return "", refusal(why)
 	}
 
@@ -144,34 +144,34 @@ func (a *Agent) end(id string) {
 type batch struct {
 	Cluster string            `json:"cluster"` // as in a chunkRequest
 	Group   placement.GroupID `json:"group"`
-	Ops     []kv.Op           `json:"ops"`
+	Ops     []command.Op      `json:"ops"`
 }
 
 type batchResult struct {
 	Int int64 `json:"int"` // of the last op's reply
 	// Either of these says why sending the batch again would not help.
-	Refusal kv.Error `json:"refusal,omitempty"`
-	Full    bool     `json:"full,omitempty"`
+	Refusal command.Error `json:"refusal,omitempty"`
+	Full    bool          `json:"full,omitempty"`
 }
 
 // A refusal is a group's own answer, which asking again would not change.
-type refusal kv.Error
+type refusal command.Error
 
 func (r refusal) Error() string {
 	const elsewhere = "restore into a cluster that 'tappet init' has just founded"
-	switch kv.Error(r) {
-	case kv.Malformed:
+	switch command.Error(r) {
+	case command.Malformed:
 		return "a node does not understand this program; use the version of tappet that the nodes run"
-	case kv.Restoring:
+	case command.Restoring:
 		return "the cluster is being restored, and has only part of its data until 'tappet restore' has finished"
-	case kv.NotEmpty:
+	case command.NotEmpty:
 		return "the cluster already has keys; " + elsewhere
-	case kv.OtherBackup:
+	case command.OtherBackup:
 		return "the cluster has been given a different backup; finish restoring that one, or " + elsewhere
-	case kv.Restored:
+	case command.Restored:
 		return "the restore has finished: the cluster already has keys from this backup, and serves; to start afresh, " + elsewhere
 	}
-	return kv.Error(r).String()
+	return command.Error(r).String()
 }
 
 // Restore answers a batch with a batchResult.
@@ -184,10 +184,10 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 		return nil, fmt.Errorf("this node does not belong to cluster %q", b.Cluster)
 	}
 	// A write of a later version must not reach the log, where it would stop every replica.
-	var c kv.Command
+	var c command.Command
 	for _, op := range b.Ops {
 		if !c.Decode(op) {
-			return batchResult{Refusal: kv.Malformed}, nil
+			return batchResult{Refusal: command.Malformed}, nil
 		}
 	}
 	requests, err := a.submit(b.Group, b.Ops...)
@@ -198,7 +198,7 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 			return batchResult{Full: true}, nil
 		case req.Outcome != group.Done:
 			return nil, errNotServed(b.Group)
-		case req.Reply.Err != kv.OK:
+		case req.Reply.Err != command.OK:
 			return batchResult{Refusal: req.Reply.Err}, nil
 		}
 		result.Int = req.Reply.Int
@@ -211,7 +211,7 @@ func errNotServed(group placement.GroupID) error {
 }
 
 // submit returns once every op is answered, which a replica does by its deadline.
-func (a *Agent) submit(g placement.GroupID, ops ...kv.Op) ([]*group.Request, error) {
+func (a *Agent) submit(g placement.GroupID, ops ...command.Op) ([]*group.Request, error) {
 	store := a.Store()
 	if store == nil || g == placement.Meta {
 		return nil, errNotServed(g)

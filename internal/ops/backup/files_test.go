@@ -10,19 +10,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func smallBackup(t *testing.T, format int) (dir string) {
-	set := func(key string) kv.Command {
-		return kv.Command{Verb: kv.Set, Keys: [][]byte{[]byte(key)}, Values: [][]byte{[]byte("ann")}}
+	set := func(key string) command.Command {
+		return command.Command{Verb: command.Set, Keys: [][]byte{[]byte(key)}, Values: [][]byte{[]byte("ann")}}
 	}
 	return backupOf(t, Manifest{Format: format, Groups: 2, Keys: 2}, set("a"), set("b"))
 }
 
 // backupOf makes a backup with a group for each command.
-func backupOf(t *testing.T, m Manifest, commands ...kv.Command) (dir string) {
+func backupOf(t *testing.T, m Manifest, commands ...command.Command) (dir string) {
 	dir = t.TempDir()
 	var sums []string
 	for i, c := range commands {
@@ -123,7 +124,7 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 }
 
 func TestAHalfRestoredGroupIsNoBackup(t *testing.T) {
-	dir := backupOf(t, Manifest{Format: format, Groups: 1}, kv.Command{Verb: kv.Close, Backup: 7})
+	dir := backupOf(t, Manifest{Format: format, Groups: 1}, command.Command{Verb: command.Close, Backup: 7})
 	if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), "had not finished") {
 		t.Fatalf("got %v", err)
 	}

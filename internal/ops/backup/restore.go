@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -41,7 +42,7 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
 
-	filesIn, err := t.run(ctx, coordinator, kv.Command{Verb: kv.Close, Backup: t.id})
+	filesIn, err := t.run(ctx, coordinator, command.Command{Verb: command.Close, Backup: t.id})
 	if errors.As(err, new(refusal)) {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
@@ -62,14 +63,14 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 
 // checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.
 func (t *target) checkEmpty(ctx context.Context) error {
-	_, err := t.run(ctx, coordinator, kv.Command{Verb: kv.Count, Backup: t.id})
-	if !errors.Is(err, refusal(kv.OtherBackup)) {
+	_, err := t.run(ctx, coordinator, command.Command{Verb: command.Count, Backup: t.id})
+	if !errors.Is(err, refusal(command.OtherBackup)) {
 		return err // this restore has begun, so the keys may be its own
 	}
 	check := func(ctx context.Context, group placement.GroupID) error {
-		keys, err := t.run(ctx, group, kv.Command{Verb: kv.Count})
+		keys, err := t.run(ctx, group, command.Command{Verb: command.Count})
 		if err == nil && keys > 0 {
-			return refusal(kv.NotEmpty)
+			return refusal(command.NotEmpty)
 		}
 		return err
 	}
@@ -77,7 +78,7 @@ func (t *target) checkEmpty(ctx context.Context) error {
 	if err == nil {
 		err = t.eachOtherGroup(ctx, check)
 	}
-	if errors.Is(err, refusal(kv.Restoring)) {
+	if errors.Is(err, refusal(command.Restoring)) {
 		return nil // the coordinator will say whether that is this restore
 	}
 	return err
@@ -85,8 +86,8 @@ func (t *target) checkEmpty(ctx context.Context) error {
 
 func (t *target) closeOthers(ctx context.Context) error {
 	return t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
-		err := t.step(ctx, group, kv.Command{Verb: kv.Close})
-		if errors.Is(err, refusal(kv.NotEmpty)) {
+		err := t.step(ctx, group, command.Command{Verb: command.Close})
+		if errors.Is(err, refusal(command.NotEmpty)) {
 			return fmt.Errorf("a client wrote to group %d just before it could be closed, so nothing has been restored; "+
 				"stop the clients, and delete what they wrote or found the cluster afresh", group)
 		}
@@ -114,7 +115,7 @@ func (t *target) fill(ctx context.Context, filesIn int) error {
 		for written[filesIn+1] {
 			filesIn++
 		}
-		mark := kv.Command{Verb: kv.Mark, N: int64(filesIn)}
+		mark := command.Command{Verb: command.Mark, N: int64(filesIn)}
 		mu.Unlock()
 		return t.step(ctx, coordinator, mark)
 	})
@@ -145,14 +146,14 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 }
 
 // setsOf returns one command for each expiry among the items.
-func setsOf(items []kv.Item) (commands []kv.Command) {
+func setsOf(items []kv.Item) (commands []command.Command) {
 	byExpiry := map[int64]int{}
 	for _, item := range items {
 		i, found := byExpiry[item.MillisLeft]
 		if !found {
-			c := kv.Command{Verb: kv.Set}
+			c := command.Command{Verb: command.Set}
 			if item.MillisLeft > 0 {
-				c.Expiry, c.N = kv.AfterClose, item.MillisLeft
+				c.Expiry, c.N = command.AfterClose, item.MillisLeft
 			}
 			i, byExpiry[item.MillisLeft], commands = len(commands), len(commands), append(commands, c)
 		}
@@ -166,15 +167,15 @@ func setsOf(items []kv.Item) (commands []kv.Command) {
 // to new groups. Instead, no token that may have run in the old cluster will run in this one.
 func (t *target) open(ctx context.Context, tokens kv.Spans) error {
 	open := func(ctx context.Context, group placement.GroupID) error {
-		var spend []kv.Command
+		var spend []command.Command
 		for _, span := range tokens {
-			spend = append(spend, kv.Command{Verb: kv.Spend, Cursor: uint64(span.From), N: span.To})
+			spend = append(spend, command.Command{Verb: command.Spend, Cursor: uint64(span.From), N: span.To})
 		}
 		// Apart, since part of a batch may run without the rest.
 		if err := t.step(ctx, group, spend...); err != nil {
 			return err
 		}
-		return t.step(ctx, group, kv.Command{Verb: kv.Open})
+		return t.step(ctx, group, command.Command{Verb: command.Open})
 	}
 	if err := t.eachOtherGroup(ctx, open); err != nil {
 		return err

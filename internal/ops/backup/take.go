@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -82,7 +83,7 @@ func download(ctx context.Context, a admin.Admin, leader, cluster string, group 
 		if c.OtherCluster != "" {
 			return otherCluster{addr: leader, is: c.OtherCluster, was: cluster}
 		}
-		if c.Refusal != kv.OK {
+		if c.Refusal != command.OK {
 			return refusal(c.Refusal)
 		}
 		if req.Transfer == "" && !bytes.HasPrefix(c.Data, []byte(cluster+"\n")) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -33,7 +34,7 @@ func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, 
 }
 
 // step runs commands as part of the restore. A group that some run has opened is past every step.
-func (t *target) step(ctx context.Context, group placement.GroupID, commands ...kv.Command) error {
+func (t *target) step(ctx context.Context, group placement.GroupID, commands ...command.Command) error {
 	if len(commands) == 0 {
 		return nil
 	}
@@ -41,14 +42,14 @@ func (t *target) step(ctx context.Context, group placement.GroupID, commands ...
 		commands[i].Backup = t.id
 	}
 	_, err := t.run(ctx, group, commands...)
-	if errors.Is(err, refusal(kv.Restored)) {
+	if errors.Is(err, refusal(command.Restored)) {
 		return nil
 	}
 	return err
 }
 
 // run sends commands until the group has answered them all, and returns the last one's number.
-func (t *target) run(ctx context.Context, group placement.GroupID, commands ...kv.Command) (int64, error) {
+func (t *target) run(ctx context.Context, group placement.GroupID, commands ...command.Command) (int64, error) {
 	b := batch{Cluster: t.cluster, Group: group}
 	for _, c := range commands {
 		b.Ops = append(b.Ops, c.Append(nil))
@@ -60,7 +61,7 @@ func (t *target) run(ctx context.Context, group placement.GroupID, commands ...k
 		return 0, err
 	case result.Full:
 		return 0, errors.New("a node is at its memory limit; add nodes, or restart them with a higher --memory-bytes")
-	case result.Refusal != kv.OK:
+	case result.Refusal != command.OK:
 		return 0, refusal(result.Refusal)
 	}
 	return result.Int, nil
