@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history/jepsen"},
-	{"core/group", "core/health"},
+	{"core/group", "core/health", "core/command/commandtest"},
 	{"core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},

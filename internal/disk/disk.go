@@ -33,8 +33,8 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// formatVersion covers the log's frames and records and the snapshots' framing.
-const formatVersion = 4
+// formatVersion covers the log's frames, records and effects, and the snapshots' framing.
+const formatVersion = 5
 
 const putBackAdvice = "If a file is missing, stop the node and put it back"
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -27,6 +28,7 @@ type rig struct {
 	stop func() // returns once Serve has
 
 	mu        sync.Mutex
+	wall      int64
 	states    map[placement.GroupID]*kv.State
 	intercept func(*group.Request) bool // true if it will answer the request itself
 	submits   int
@@ -49,12 +51,10 @@ func newLoneRig(t testing.TB, config Config) *rig {
 		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Addrs: placement.Addrs{
 			Client: fmt.Sprintf("10.0.0.%d:7001", id+1), Peer: fmt.Sprintf("10.0.0.%d:9001", id+1)}})
 	}
-	r := &rig{t: t, states: map[placement.GroupID]*kv.State{}}
+	r := &rig{t: t, wall: time.Now().UnixMilli(), states: map[placement.GroupID]*kv.State{}}
 	for g := range m.Groups {
 		m.Groups[g] = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: placement.NodeID(1 + g%2)}
-		state, now := kv.New(), time.Now().UnixMilli()
-		state.Advance(kv.Stamp{Log: time.Second, Wall: now, Agreed: now})
-		r.states[placement.GroupID(g)] = state
+		r.states[placement.GroupID(g)] = kv.New()
 	}
 	r.view = placement.NewView(m, 1)
 
@@ -105,11 +105,7 @@ func (r *rig) Turns() uint64 {
 }
 
 func (r *rig) execute(req *group.Request) {
-	if state := r.states[req.Group]; req.Op.Writes() {
-		state.Apply(req.Op, &req.Reply)
-	} else {
-		state.Read(req.Op, state.Now(), &req.Reply)
-	}
+	commandtest.Run(r.states[req.Group], req.Op, r.wall, &req.Reply)
 	req.Answer(group.Done, 0)
 }
 

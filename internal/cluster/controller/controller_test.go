@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/cluster/view"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -46,11 +47,7 @@ func (n *node) hear(from placement.NodeID, claims ...news.Claim) {
 
 func (n *node) answer(req *group.Request) {
 	req.Outcome = group.Done
-	if req.Op.Writes() {
-		n.meta.Apply(req.Op, &req.Reply)
-	} else {
-		n.meta.Read(req.Op, 0, &req.Reply)
-	}
+	commandtest.Run(n.meta, req.Op, 0, &req.Reply)
 }
 
 func (n *node) run(u *Update) *Update {

@@ -157,8 +157,6 @@ func (e *Engine) Submit(req *group.Request) {
 		req.Answer(group.Moved, 0)
 	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
 		req.Answer(group.Busy, 0)
-	case e.full() && h.Replica().Leads() && req.Group != placement.Meta && h.State().Adds(req.Op, e.MemoryBytesMax/int64(2*len(e.replicas))):
-		req.Answer(group.Full, 0)
 	default:
 		h.Submit(req)
 	}
@@ -289,6 +287,10 @@ func (h host) Now() time.Duration     { return h.now.Monotonic }
 func (h host) Ticks() int             { return h.ticks }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }
+
+func (h host) Full() (full bool, recordBytesMax int64) {
+	return h.full(), h.MemoryBytesMax / int64(2*len(h.replicas))
+}
 
 // jobsMin is how many jobs are worth waking another thread for before the next tick.
 const jobsMin = 8

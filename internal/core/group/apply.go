@@ -1,12 +1,8 @@
 package group
 
 import (
-	"time"
-
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A store is a group's state. Four fifths of what a node applies is as a
@@ -33,7 +29,7 @@ type Contents struct {
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoring()}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.
@@ -45,8 +41,13 @@ func (g *Group) State() *kv.State {
 	return g.state
 }
 
-// Bytes is about the size of the state.
-func (g *Group) Bytes() int64 { return g.contents.Bytes }
+// Bytes is about the size of the state, with the effects that are on their way to it.
+func (g *Group) Bytes() int64 {
+	if g.reign != nil {
+		return g.contents.Bytes + g.reign.overlay.Bytes()
+	}
+	return g.contents.Bytes
+}
 
 // Install takes in a leader's snapshot, whose file the host has already saved.
 func (g *Group) Install(install *consensus.Message, state *kv.State) {
@@ -59,11 +60,11 @@ func (g *Group) Install(install *consensus.Message, state *kv.State) {
 type machine struct{ *Group }
 
 func (m machine) Deposed()        { m.endReign() }
-func (m machine) Impatient() bool { return m.proposed.head != nil }
+func (m machine) Impatient() bool { return m.decided.head != nil }
 
 func (m machine) Restore() {
 	m.state = m.incoming
-	m.giveUpOnWrites()
+	m.giveUpOnDecided()
 }
 
 func (m machine) Apply(entries consensus.Entries) {
@@ -77,7 +78,7 @@ func (m machine) Apply(entries consensus.Entries) {
 	}
 	m.Measure()
 	if m.reign == nil && m.replica.Current() {
-		m.reign = &reign{term: m.replica.Applied().Term, clockOffset: m.state.Now() - m.host.Now()}
+		m.reign = &reign{term: m.replica.Applied().Term, clockOffset: m.state.Now() - m.host.Now(), overlay: kv.NewOverlay(m.state), latest: map[stream]*Request{}}
 	}
 }
 
@@ -87,42 +88,21 @@ func (g *Group) applyAside(entries consensus.Entries) {
 	g.host.Aside(func() {
 		for at, entry := range entries.All() {
 			if at.Index > replayed {
-				applyUnheard(state, entry)
+				state.Apply(entry)
 			}
 		}
 	})
 }
 
-// applyUnheard applies an entry's writes, for which nobody waits.
-func applyUnheard(state *kv.State, entry []byte) {
-	eachWrite(state, entry, func(_ uint64, op command.Op) { state.Apply(op, nil) })
-}
-
-// eachWrite moves the state to an entry's time, and passes on its writes; see addWrite.
-func eachWrite(state *kv.State, entry []byte, apply func(serial uint64, op command.Op)) {
-	if d := wire.NewDecoder(entry); d.More() {
-		state.Advance(kv.Stamp{Log: time.Duration(d.Uint()), Wall: int64(d.Uint()), Agreed: int64(d.Uint())})
-		for serial := d.Uint(); d.More(); serial++ {
-			apply(serial, d.Bytes())
-		}
-	}
-}
-
+// apply takes even a leader's own effects from the log, so that its state never has what is not committed.
 func (g *Group) apply(term uint64, entry []byte) {
-	// Terms never fall along the log: a write of an earlier term has missed its chance.
-	for g.proposed.head != nil && g.proposed.head.term < term {
-		g.endWrite(g.proposed.pop(), Moved)
+	// Terms never fall along the log: a request of an earlier term has missed its chance.
+	for g.decided.head != nil && g.decided.head.term < term {
+		g.endDecided(g.decided.pop(), Moved)
 	}
+	g.state.Apply(entry)
 	if g.reign != nil {
-		g.reign.uncommittedBytes -= len(entry)
+		g.reign.overlay.Trim()
 	}
-	eachWrite(g.state, entry, func(serial uint64, op command.Op) {
-		if req := g.proposed.head; req != nil && req.term == term && req.serial == serial {
-			g.state.Apply(op, &req.Reply)
-			g.noteToken(req)
-			g.endWrite(g.proposed.pop(), Done)
-		} else {
-			g.state.Apply(op, nil)
-		}
-	})
+	g.answerCommitted(term)
 }

@@ -8,6 +8,25 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
 
+// wallClocks are what the leader last went by. They are its own business: the log has only what it made of them.
+type wallClocks struct {
+	command.Clocks
+	readAt time.Duration
+}
+
+// clocksFor returns an agreed time that suits op's token, if any clock that may be right does.
+func (g *Group) clocksFor(op command.Op) command.Clocks {
+	c, now := &g.reign.clocks, g.host.Now()
+	if c.readAt != now || c.Wall == 0 {
+		*c = wallClocks{command.Clocks{Wall: g.host.Health(g.host.Self()).Wall}, now}
+	}
+	if op.HasToken() && (c.Agreed == 0 || !op.Timely(c.Agreed)) {
+		clocks := g.credibleClocks()
+		c.Agreed = clocks[max(0, slices.IndexFunc(clocks, op.Timely))]
+	}
+	return c.Clocks
+}
+
 // credibleClocks returns the voters' wall clocks that may be right, in order. There is one at least; 0 is not known.
 //
 // A clock is out if a majority of all the voters read later than it, or a majority earlier. So with all in touch, only the
@@ -43,9 +62,9 @@ type refusals struct {
 	first, last time.Duration
 }
 
-// noteToken is for a write that has just been applied.
-func (g *Group) noteToken(req *Request) {
-	if g.reign == nil || !req.Op.HasToken() {
+// noteToken is for a request that is about to be answered.
+func (g *Group) noteToken(req *Request, outcome Outcome) {
+	if g.reign == nil || outcome != Done || !req.Op.HasToken() {
 		return
 	}
 	run, now := &g.reign.refusals, g.host.Now()

@@ -1,6 +1,6 @@
-// Package group serves requests on one replica of a group: it orders them, turns
-// writes into log entries and entries into replies, holds reads until they are
-// confirmed, and ends each request by its deadline.
+// Package group serves requests on one replica of a group: it orders them, runs them
+// on the leader, logs their effects, holds each reply until what it rests on is
+// committed and confirmed, and ends each request by its deadline.
 //
 // It has no I/O, no clock and no goroutines. It is fed with Submit and Tick, and
 // each turn ends with Flush.
@@ -9,6 +9,7 @@ package group
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -24,6 +25,8 @@ type Host interface {
 	AwaitAside()
 	// LogBytesMin is how much of its applied log a replica keeps at least.
 	LogBytesMin() int64
+	// Full reports whether the node is out of memory, and how much a group's retry records may take even so.
+	Full() (full bool, recordBytesMax int64)
 }
 
 // A Group is one replica, its state, and the requests that wait on it.
@@ -33,11 +36,10 @@ type Group struct {
 	store
 	reign *reign // nil unless the replica is the current leader
 
-	waiting  queue // for a leader that can serve them
-	proposed queue // writes in the log; they outlast the reign that proposed them
-	bounced  queue // certainly not applied; they wait only to learn where to go
-	// lastWrites has each stream's latest unanswered write. A read that follows it must see it.
-	lastWrites map[stream]*Request
+	waiting queue // for a leader that can serve them
+	decided queue // in order; they outlast the reign that decided them
+	bounced queue // certainly not applied; they wait only to learn where to go
+
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
@@ -48,13 +50,12 @@ type reign struct {
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
 
-	entry      []byte // to be proposed at the end of this turn
-	agreed     int64  // its stamp's
-	unproposed queue  // the writes in it
-	serial     uint64 // of the next write
-	// uncommittedBytes is kept here, not by the library: refusing a write that
-	// had been taken in would let later reads overtake the writes before it.
-	uncommittedBytes int
+	overlay *kv.Overlay
+	runner  command.Runner
+	clocks  wallClocks
+	// latest has each stream's last request in Group.decided. A read that follows it must take the same view.
+	latest map[stream]*Request
+	alone  bool // the last request to be served wrote to the group as a whole
 
 	unconfirmed queue // reads
 	refusals    refusals
@@ -67,7 +68,7 @@ func streamOf(req *Request) stream { return stream{req.Session, uint64(req.Slot)
 
 // New starts a group from what the disk holds.
 func New(host Host, s *Stored, wanted placement.Group) *Group {
-	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}, lastWrites: map[stream]*Request{}}
+	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}}
 	g.replica = consensus.New(host, machine{g}, s.Stored, wanted)
 	g.replica.Flush()
 	g.Measure()
@@ -85,18 +86,27 @@ func (g *Group) Submit(req *Request) {
 	}
 	g.unanswered++
 	req.deadline = g.host.Now() + Deadline
-	if g.waiting.head == nil && g.replica.Serving() {
+	if g.waiting.head == nil && g.replica.Serving() && g.mayServe(req) {
 		g.serve(req)
 	} else {
 		g.waiting.push(req)
 	}
 }
 
+// ahead reports whether a request must see what the leader has decided, and not only what is committed.
+func (g *Group) ahead(req *Request) bool {
+	return req.Op.Writes() || g.reign.latest[streamOf(req)] != nil
+}
+
+// mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
+func (g *Group) mayServe(req *Request) bool {
+	return g.reign.overlay.Empty() || !g.reign.alone && !(req.Op.WholeGroup() && g.ahead(req))
+}
+
 func (g *Group) serve(req *Request) {
-	if req.Op.Writes() {
-		g.addWrite(req)
-	} else if write := g.lastWrites[streamOf(req)]; write != nil {
-		write.behind.push(req)
+	g.reign.alone = false
+	if req.Op.Writes() || g.ahead(req) && !req.Op.WholeGroup() {
+		g.decide(req)
 	} else {
 		g.read(req)
 	}
@@ -130,18 +140,21 @@ func (g *Group) Flush() {
 	}
 	g.propose()
 	g.replica.Flush()
-	g.answerConfirmed()
+	if g.reign != nil {
+		g.answerConfirmed()
+		g.answerUnlogged()
+	}
 }
 
 // Close answers every request that the group still holds. It must not be used again.
 func (g *Group) Close() {
 	g.endReign()
-	g.giveUpOnWrites()
+	g.giveUpOnDecided()
 	g.answerAll(&g.bounced, Busy)
 	g.answerAll(&g.waiting, Busy)
 }
 
-// endReign leaves the proposed writes waiting, as the next leader may still commit them.
+// endReign leaves those requests waiting that an entry has followed, as the next leader may still commit it.
 func (g *Group) endReign() {
 	ended := g.reign
 	if ended == nil {
@@ -151,8 +164,13 @@ func (g *Group) endReign() {
 	for ended.unconfirmed.head != nil {
 		g.bounced.push(ended.unconfirmed.pop())
 	}
-	for ended.unproposed.head != nil {
-		g.endWrite(ended.unproposed.pop(), Moved)
+	all := g.decided
+	for g.decided = (queue{}); all.head != nil; {
+		if req := all.pop(); req.after < ended.overlay.Sealed() {
+			g.decided.push(req)
+		} else {
+			g.bounced.push(req)
+		}
 	}
 }
 
@@ -192,7 +210,7 @@ type Stored struct {
 func Load(replica *consensus.Stored, snapshot *kv.State) *Stored {
 	s := &Stored{Stored: replica, State: snapshot}
 	for index, entry := range replica.Committed() {
-		applyUnheard(s.State, entry)
+		s.State.Apply(entry)
 		s.replayed = index
 	}
 	return s

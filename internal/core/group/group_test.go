@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,11 +54,12 @@ func TestAWriteThatTimedOutLendsItsReplyToNobody(t *testing.T) {
 	r.tick()
 	r.ended(Uncertain, late)
 	r.ended(Unavailable, behind)
-	r.ended(Busy, later) // it can neither see that write, nor rule it out
+	r.ended(0, later) // it has seen that write
 
 	next := r.add(10)
 	r.Flush()
 	r.acknowledge()
+	r.found(later, "1")
 	r.expect(next.Reply.Int == 11, "the next write was told %d", next.Reply.Int)
 }
 
@@ -112,18 +114,22 @@ func TestAWriteThatWasNeverProposedWaitsToLearnWhereToGo(t *testing.T) {
 	r.expect(write.Outcome == Moved && write.Leader == 2, "it has outcome %d, and leader %d", write.Outcome, write.Leader)
 }
 
-func TestADeposedLeaderServesNoReadBehindItsLastWrite(t *testing.T) {
+// The entry is proposed after the first read, and so shows that the term had not ended then. Nothing shows that for the second.
+func TestADeposedLeaderServesOnlyTheReadsThatItsLastEntryFollowed(t *testing.T) {
 	r := newRig(t, false)
 	r.add(1)
 	r.Flush()
 	first := r.last()
-	write, read := r.add(1), r.get()
+	write, followed := r.add(1), r.get()
+	r.Flush()
+	read := r.get()
 	r.Flush()
 	r.depose()
 	for _, e := range []*pb.Entry{first, r.last()} {
 		r.hear(consensus.Message{Kind: consensus.Heartbeat, LogTerm: e.GetTerm(), Commit: e.GetIndex()})
 	}
 	r.ended(Done, write)
+	r.found(followed, "2")
 	r.ended(Moved, read)
 }
 
@@ -192,14 +198,15 @@ func TestClocksBefore1970AndEmptyEntriesLeaveTheTimeAlone(t *testing.T) {
 	r := newRig(t, false)
 	r.walls[3] = -5
 	r.walls[2] = 900
+	clocks := r.credibleClocks()
+	r.expect(slices.Equal(clocks, []int64{900, 1000}), "it goes by %v", clocks)
+	r.now += time.Second
 	r.add(1)
 	r.Flush()
 	r.acknowledge()
-	stamp := r.State().Stamp
-	r.expect(stamp.Agreed == 900, "the stamp is %+v", stamp)
 	r.elect()
 	r.acknowledge()
-	r.expect(r.State().Stamp == stamp, "an empty entry made it %+v", r.State().Stamp)
+	r.expect(r.State().Now() == time.Second, "an empty entry made it %v", r.State().Now())
 }
 
 // Just after a start, a peer counts as linked before it has been heard.
@@ -233,7 +240,7 @@ func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
 	r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 10<<10)}})
 	r.Flush()
 	big := r.acknowledgement()
-	r.add(1)
+	r.submit(command.Command{Verb: command.Expire})
 	r.Flush()
 	r.acknowledge()
 	r.tick()

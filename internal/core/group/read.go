@@ -5,26 +5,21 @@ package group
 // started. The read then took effect at the moment it was taken: every write
 // acknowledged by then had been applied here, and nothing else had been seen.
 func (g *Group) read(req *Request) {
-	g.state.Read(req.Op, g.logTime(), &req.Reply)
+	g.reign.runner.Read(g.state, req.Op, g.logTime(), &req.Reply)
 	if g.replica.Leased() {
-		g.answerRead(req)
+		g.answer(req, Done)
 		return
 	}
-	req.serial = g.replica.NextRound()
+	req.round = g.replica.NextRound()
 	g.reign.unconfirmed.push(req)
 }
 
 func (g *Group) answerConfirmed() {
-	if g.reign == nil || g.reign.unconfirmed.head == nil {
+	if g.reign.unconfirmed.head == nil {
 		return
 	}
 	reads, confirmed := &g.reign.unconfirmed, g.replica.Confirmed()
-	for reads.head != nil && reads.head.serial <= confirmed {
-		g.answerRead(reads.pop())
+	for reads.head != nil && reads.head.round <= confirmed {
+		g.answer(reads.pop(), Done)
 	}
-}
-
-func (g *Group) answerRead(req *Request) {
-	g.counts.Reads++
-	g.answer(req, Done)
 }

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -26,10 +27,22 @@ type Request struct {
 	Reply   command.Reply    // for Done
 
 	deadline time.Duration
-	term     uint64 // a write: the term in which it was proposed
-	serial   uint64 // a write: its number in that term. A read: the round that confirms it
+	round    uint64 // of confirmation, that it waits for
 	next     *Request
-	behind   queue // a write: the reads that must see it
+
+	// For one that the leader has decided.
+	term   uint64
+	stamp  time.Duration // the log time then
+	after  time.Duration // the last stamp that had been proposed
+	logged bool          // it has effects
+}
+
+// noRound is never confirmed.
+const noRound = math.MaxUint64
+
+// Logged says where an audit may find the request's effects, if it has any and they are committed.
+func (req *Request) Logged() (term uint64, stamp time.Duration, ok bool) {
+	return req.term, req.stamp, req.logged
 }
 
 // A Caller waits for requests.

@@ -22,6 +22,7 @@ type rig struct {
 	t      *testing.T
 	now    time.Duration
 	leases bool
+	full   bool
 	walls  [4]int64
 
 	replay consensus.Replay
@@ -50,6 +51,7 @@ func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
 func (r *rig) Aside(job func())                           { job() }
 func (r *rig) AwaitAside()                                {}
+func (r *rig) Full() (bool, int64)                        { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
@@ -129,7 +131,9 @@ func (r *rig) confirm() {
 
 // submit does not end the turn. All requests are of one stream.
 func (r *rig) submit(c command.Command) *Request {
-	c.Keys = [][]byte{[]byte("k")}
+	if !(command.Op{byte(c.Verb)}).WholeGroup() {
+		c.Keys = [][]byte{[]byte("k")}
+	}
 	req := &Request{Op: c.Append(nil), Caller: make(Signal, 2)}
 	r.Submit(req)
 	return req

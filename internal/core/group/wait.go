@@ -5,6 +5,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // turnAwayTicks paces the answers of a replica that is cut off. If no side has
@@ -16,7 +17,7 @@ func (g *Group) dispatchWaiting() {
 	switch leader := g.replica.Leader(); {
 	case g.replica.Serving():
 		g.answerAll(&g.bounced, Busy) // running one now could put it after a later one of its stream
-		for g.waiting.head != nil {
+		for g.waiting.head != nil && g.mayServe(g.waiting.head) {
 			g.serve(g.waiting.pop())
 		}
 	case leader != 0 && leader != g.host.Self():
@@ -55,26 +56,23 @@ func (g *Group) turnAway() {
 
 func (g *Group) expireRequests() {
 	now := g.host.Now()
-	for g.proposed.overdue(now) {
-		g.endWrite(g.proposed.pop(), Uncertain)
+	for g.decided.overdue(now) {
+		g.giveUp(g.decided.pop())
 	}
 	for g.waiting.overdue(now) {
 		g.answer(g.waiting.pop(), Unavailable)
 	}
-	// Requests join these two after waiting elsewhere, so not in order of deadline.
-	expire := func(q *queue) {
-		all := *q
-		for *q = (queue{}); all.head != nil; {
-			if all.overdue(now) {
-				g.answer(all.pop(), Unavailable)
-			} else {
-				q.push(all.pop())
-			}
-		}
+	for g.reign != nil && g.reign.unconfirmed.overdue(now) {
+		g.answer(g.reign.unconfirmed.pop(), Unavailable)
 	}
-	expire(&g.bounced)
-	if g.reign != nil {
-		expire(&g.reign.unconfirmed)
+	// Requests are bounced after waiting elsewhere, so not in order of deadline.
+	all := g.bounced
+	for g.bounced = (queue{}); all.head != nil; {
+		if all.overdue(now) {
+			g.answer(all.pop(), Unavailable)
+		} else {
+			g.bounced.push(all.pop())
+		}
 	}
 }
 
@@ -88,6 +86,7 @@ func (g *Group) answer(req *Request, outcome Outcome) {
 	g.unanswered--
 	if outcome == Done {
 		g.counts.Ops++
+		g.counts.Reads += wire.Bit(!req.Op.Writes())
 	}
 	req.Answer(outcome, g.replica.Leader())
 }

@@ -1,106 +1,123 @@
 package group
 
 import (
-	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/wire"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
+
+// The leader decides each write at once, against its state and its overlay of uncommitted effects, and
+// logs only what changed. So does a read that follows one. The rules are those of spec/effects.murphi.
+//
+// The reply rests on every entry before it, so it waits for them. It must also know that no later term had
+// begun. An entry of this term shows both, if it is proposed afterwards and committed, by whichever leader.
+// A request that finds no entry open, and opens none, makes do with a round.
 
 const (
-	entryBytesMax       = 256 << 10
-	uncommittedBytesMax = 32 << 20
+	entryBytesMax   = 256 << 10
+	overlayBytesMax = 32 << 20
 )
 
-// addWrite puts a write in the entry that this turn will propose.
-//
-// An entry is a stamp, the serial number of its first write, and the writes.
-// The serial numbers let the proposer find who waits for each.
-func (g *Group) addWrite(req *Request) {
+// decide runs a request against the leader's view. Its effects join the entry that this turn will propose.
+func (g *Group) decide(req *Request) {
 	reign := g.reign
 	// More could only pile up, in the memory of every replica that is well.
-	if reign.uncommittedBytes > uncommittedBytesMax || g.replica.Stalled() {
+	if g.replica.Stalled() || req.Op.Writes() && reign.overlay.Bytes() > overlayBytesMax {
 		g.answer(req, Busy)
 		return
 	}
-	g.stampFor(req.Op)
-	reign.entry = wire.AppendBytes(reign.entry, req.Op)
-	req.term, req.serial = reign.term, reign.serial
-	reign.serial++
-	reign.unproposed.push(req)
-	g.lastWrites[streamOf(req)] = req
-	if len(reign.entry) >= entryBytesMax {
+	draft := reign.overlay.Draft(g.logTime())
+	reign.runner.Run(draft, req.Op, g.clocksFor(req.Op), &req.Reply)
+	if g.lacksRoomFor(draft) {
+		draft.Discard()
+		g.answer(req, Full)
+		return
+	}
+	draft.Admit()
+	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
+	switch {
+	case reign.overlay.Open() > 0:
+		req.round = noRound
+	case g.replica.Leased():
+		req.round = 0
+	default:
+		req.round = g.replica.NextRound()
+	}
+	g.decided.push(req)
+	reign.latest[streamOf(req)], reign.alone = req, req.Op.WholeGroup()
+	if reign.overlay.Open() >= entryBytesMax {
 		g.propose()
 	}
 }
 
-// stampFor makes sure of an open entry, whose agreed time suits op's token if any clock that may be right does.
-func (g *Group) stampFor(op command.Op) {
-	reign := g.reign
-	if len(reign.entry) > 0 && op.Timely(reign.agreed) {
-		return
-	}
-	clocks := g.credibleClocks()
-	i := slices.IndexFunc(clocks, op.Timely)
-	if len(reign.entry) > 0 && i < 0 {
-		return
-	}
-	g.propose()
-	reign.agreed = clocks[max(i, 0)]
-	reign.entry = wire.AppendUints(reign.entry, uint64(g.logTime()), uint64(g.host.Health(g.host.Self()).Wall), uint64(reign.agreed), reign.serial)
+// lacksRoomFor lets a full node go on deleting, and refusing, while their retry records are few.
+func (g *Group) lacksRoomFor(draft *kv.Draft) bool {
+	full, recordBytesMax := g.host.Full()
+	grows := draft.Adds() || draft.Records() && g.reign.overlay.RecordBytes() > recordBytesMax
+	return full && grows && g.replica.Group() != placement.Meta
 }
 
-// logTime carries on from the last stamp of earlier leaders, by this one's
-// monotonic clock. It never runs ahead of real time, and stands still while
-// there is no leader: a hold can end late, but not early.
-func (g *Group) logTime() time.Duration { return g.host.Now() + g.reign.clockOffset }
+// logTime carries on from the last stamp of earlier leaders, by this one's monotonic clock, and stands
+// still while there is no leader: a hold can end late, but not early. No two entries share a stamp.
+func (g *Group) logTime() time.Duration {
+	return max(g.host.Now()+g.reign.clockOffset, g.reign.overlay.Sealed()+time.Nanosecond)
+}
 
 // proposeTime lets time pass in the log when no write does so.
 func (g *Group) proposeTime() {
 	due, ok := g.state.Due()
 	if ok && due <= g.logTime() && g.replica.Idle() {
-		g.stampFor(nil)
+		g.reign.overlay.Stamp(g.logTime())
 	}
 }
 
 func (g *Group) propose() {
-	reign := g.reign
-	if reign == nil || len(reign.entry) == 0 {
-		return
-	}
-	g.replica.Propose(reign.entry)
-	reign.uncommittedBytes += len(reign.entry)
-	reign.entry = wire.Reusable(reign.entry)
-	for reign.unproposed.head != nil {
-		g.proposed.push(reign.unproposed.pop())
+	if g.reign != nil && g.reign.overlay.Open() > 0 {
+		g.replica.Propose(g.reign.overlay.Seal())
 	}
 }
 
-// endWrite answers a write, and lets the reads behind it go on.
-func (g *Group) endWrite(req *Request, outcome Outcome) {
-	if s := streamOf(req); g.lastWrites[s] == req {
-		delete(g.lastWrites, s)
+// answerCommitted is for an entry of the given term that has just been applied.
+func (g *Group) answerCommitted(term uint64) {
+	for req := g.decided.head; req != nil && req.term == term && req.after < g.state.Now(); req = g.decided.head {
+		g.endDecided(g.decided.pop(), Done)
 	}
-	behind, readable := req.behind, outcome == Done && g.reign != nil
-	req.behind = queue{}
+}
+
+// answerUnlogged is for the requests that no entry has followed.
+func (g *Group) answerUnlogged() {
+	for req := g.decided.head; req != nil && req.round != noRound; req = g.decided.head {
+		if req.after > g.state.Now() || req.round > g.replica.Confirmed() {
+			return
+		}
+		g.endDecided(g.decided.pop(), Done)
+	}
+}
+
+// giveUp is for a request whose entry may never be seen.
+func (g *Group) giveUp(req *Request) {
+	if req.logged {
+		g.endDecided(req, Uncertain)
+	} else {
+		g.endDecided(req, Unavailable)
+	}
+}
+
+func (g *Group) giveUpOnDecided() {
+	for g.decided.head != nil {
+		g.giveUp(g.decided.pop())
+	}
+}
+
+func (g *Group) endDecided(req *Request, outcome Outcome) {
+	if s := streamOf(req); g.reign != nil && g.reign.latest[s] == req {
+		delete(g.reign.latest, s)
+	}
 	if outcome == Moved {
 		g.bounced.push(req)
 	} else {
+		g.noteToken(req, outcome)
 		g.answer(req, outcome)
-	}
-	for behind.head != nil {
-		if readable {
-			g.read(behind.pop())
-		} else {
-			g.bounced.push(behind.pop())
-		}
-	}
-}
-
-// giveUpOnWrites is for when the entries that would have settled them will never be seen.
-func (g *Group) giveUpOnWrites() {
-	for g.proposed.head != nil {
-		g.endWrite(g.proposed.pop(), Uncertain)
 	}
 }

@@ -5,30 +5,31 @@ import "bytes"
 // smallBytesMax is the longest value that is ever copied once it has been stored.
 const smallBytesMax = 1 << 10
 
-// A value is what a record or a reply holds: a few bytes in place, a reference to a large value, or both.
-type value struct {
-	small []byte
-	large *large
+// A Value is what a key or a retry record holds: a few bytes in place, a reference to a large value, or for a record both.
+type Value struct {
+	Small []byte
+	Large *Large
 }
 
-// valueOf copies b only if it is large.
-func valueOf(b []byte) value {
+// ValueOf copies b only if it is large.
+func ValueOf(b []byte) Value {
 	if len(b) > smallBytesMax {
-		return value{large: &large{bytes: bytes.Clone(b)}}
+		return Value{Large: &Large{bytes: bytes.Clone(b)}}
 	}
-	return value{small: b}
+	return Value{Small: b}
 }
 
-func (v value) bytes() []byte {
-	if v.large != nil {
-		return v.large.bytes
+// Bytes returns a key's value.
+func (v Value) Bytes() []byte {
+	if v.Large != nil {
+		return v.Large.bytes
 	}
-	return v.small
+	return v.Small
 }
 
-// A large value is stored once, by the write that brought it, and its bytes never change. Pages, retry
+// A Large value is stored once, by the write that brought it, and its bytes never change. Pages, retry
 // records, replies and Frozens all refer to it, so no short request can cost a copy of a long value.
-type large struct {
+type Large struct {
 	bytes []byte
 	users int    // records that refer to it
 	place uint32 // on the shelf, while it has users
@@ -36,7 +37,7 @@ type large struct {
 
 const largeOverheadBytes = 64
 
-func (l *large) size() int64 { return int64(cap(l.bytes)) + largeOverheadBytes }
+func (l *Large) size() int64 { return int64(cap(l.bytes)) + largeOverheadBytes }
 
 // A shelf numbers a state's large values from 1, so that entries can refer to them without pointers.
 type shelf struct {
@@ -45,10 +46,10 @@ type shelf struct {
 	bytes  int64
 }
 
-type larges []*large
+type larges []*Large
 
 // at returns nil for place 0.
-func (all larges) at(place uint32) *large {
+func (all larges) at(place uint32) *Large {
 	if place == 0 {
 		return nil
 	}
@@ -56,7 +57,7 @@ func (all larges) at(place uint32) *large {
 }
 
 // hold adds a user to l, which may be nil, and returns its place.
-func (s *shelf) hold(l *large) (place uint32) {
+func (s *shelf) hold(l *Large) (place uint32) {
 	if l == nil {
 		return 0
 	}

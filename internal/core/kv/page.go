@@ -18,8 +18,8 @@ const (
 	pageBytesMax   = 32 << 10
 )
 
-// never is the expiry of a record that has none. Expiries are milliseconds of log time.
-const never = math.MaxInt64
+// Never is the expiry of a record that has none. Expiries are milliseconds of log time.
+const Never = math.MaxInt64
 
 // An entry places one record. It has no pointers, so the garbage collector skips pages' contents.
 type entry struct {
@@ -140,12 +140,12 @@ func (p *page) insert(i int, rank uint64) {
 	if n := len(p.entries); n == cap(p.entries) {
 		p.entries = append(slices.Grow([]entry(nil), withRoom(n+1)), p.entries...)
 	}
-	p.entries = slices.Insert(p.entries, i, entry{rank: rank, expiry: never})
+	p.entries = slices.Insert(p.entries, i, entry{rank: rank, expiry: Never})
 }
 
 // recount derives live and soonest from the entries.
 func (p *page) recount() {
-	p.live, p.soonest = 0, never
+	p.live, p.soonest = 0, Never
 	for _, e := range p.entries {
 		p.live += int(e.size)
 		p.soonest = min(p.soonest, e.expiry)

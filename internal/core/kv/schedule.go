@@ -7,7 +7,7 @@ type schedule []*page
 // soonest returns a time before which nothing expires.
 func (s schedule) soonest() int64 {
 	if len(s) == 0 {
-		return never
+		return Never
 	}
 	return s[0].soonest
 }

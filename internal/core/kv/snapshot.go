@@ -16,19 +16,20 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A snapshot is its version, the clocks, the restoration, the spans, the keys and the retry records. Each of the
+// A snapshot is its version, the log time, the restoration, the spans, the keys and the retry records. Each of the
 // last two is a series of (size, expiry, large, key length, key, small value) in table order, closed by a size of
 // zero. Large values are numbered from 1 as they first appear, when their length and bytes follow the number.
 // It leaves out what has expired and says nothing of pages, so equal states have equal snapshots.
 //
-// Version 3 has a watermark in place of the spans. Version 2 also has every value in its record, and
-// version 1 lacks the restoration and one clock. Backups outlive programs, so all are still read.
-const snapshotVersion = 4
+// Backups outlive programs, so earlier versions are still read. Their retry records name no slot, and a restore carries
+// none, so those tokens are only marked as spent. Version 4 has three more clocks, and version 3 also has a watermark in place
+// of the spans. Version 2 also has every value in its record, and version 1 lacks the restoration and one clock.
+const snapshotVersion = 5
 
 // A Frozen is a state as it was at one instant. It is safe for concurrent use.
 type Frozen struct {
-	clocks
-	restoration   restoration
+	clock
+	restoration   Restoration
 	ran           tokenTimes
 	keys, retries []contents
 	larges        larges
@@ -36,14 +37,14 @@ type Frozen struct {
 
 // Freeze returns the state as it is now. It copies no data: a page is copied when it next changes.
 func (s *State) Freeze() *Frozen {
-	return &Frozen{s.clocks, s.restoration, s.ran.clone(), s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values)}
+	return &Frozen{s.clock, s.restoration, s.ran.clone(), s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values)}
 }
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = (&Frozen{s.clocks, s.restoration, s.ran, s.keys.view(false), s.retries.view(false), s.shelf.values}).WriteTo(hash) // a hash never fails
+	_, _ = (&Frozen{s.clock, s.restoration, s.ran, s.keys.view(false), s.retries.view(false), s.shelf.values}).WriteTo(hash) // a hash never fails
 	return hash.Sum64()
 }
 
@@ -84,7 +85,7 @@ func (f *Frozen) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		buffer = append(buffer, 0)
 	}
-	buffer = wire.AppendUints(buffer, uint64(f.Log), uint64(f.Wall), uint64(f.Agreed), uint64(f.wallToLog))
+	buffer = wire.AppendUints(buffer, uint64(f.now))
 	buffer = f.ran.closed.append(f.ran.open.append(f.restoration.append(buffer)))
 	writeTable(f.keys)
 	writeTable(f.retries)
@@ -100,10 +101,6 @@ func (spans Spans) append(b []byte) []byte {
 	return b
 }
 
-func (r *restoration) append(b []byte) []byte {
-	return wire.AppendUints(b, uint64(r.backup), wire.Bit(r.closed), uint64(r.closedAt), uint64(r.progress))
-}
-
 // Load reads a snapshot, to the end of r.
 func Load(r io.Reader) (*State, error) {
 	s := New()
@@ -114,37 +111,36 @@ func Load(r io.Reader) (*State, error) {
 	}
 	in.require(version > 0)
 	in.version = version
-	s.Stamp = Stamp{time.Duration(in.number()), int64(in.number()), int64(in.number())}
-	in.require(s.Log >= 0 && s.Log < math.MaxInt64-time.Minute)
+	s.now = time.Duration(in.number())
+	in.require(s.now >= 0 && s.now < math.MaxInt64-time.Minute)
+	in.skipBefore(5, 2)
 	if version < 4 {
 		watermark, _ := in.number(), in.number()
 		s.spend(0, int64(watermark)-1)
 	}
 	if version > 1 {
-		s.wallToLog, s.restoration = int64(in.number()), in.restoration()
+		in.skipBefore(5, 1)
+		s.restoration = restorationOf(in.number)
 	}
 	if version > 3 {
 		s.ran = tokenTimes{open: in.spans(), closed: in.spans()}
 	}
 	for key, v, expiry := in.record(); key != nil; key, v, expiry = in.record() {
-		if v.large == nil {
-			v = valueOf(v.small)
+		if v.Large == nil {
+			v = ValueOf(v.Small)
 		}
-		if in.require(v.large == nil || len(v.small) == 0) {
+		if in.require(v.Large == nil || len(v.Small) == 0) {
 			s.keys.put(rankOf(key), key, v, expiry)
 		}
 	}
-	var reply Reply
-	for key, v, expiry := in.record(); key != nil; key, v, expiry = in.record() {
-		reply.Reset()
-		if fingerprint, ok := decodeRetry(v, &reply); in.require(ok && len(key) == len(Token{})) {
-			s.remember((*Token)(key), fingerprint, &reply, expiry)
-			if version < 4 {
-				s.ran.note((*Token)(key).unixMilli(), expiry)
-			}
+	for key, v, expiry := in.record(); key != nil && in.require(len(key) == len(Token{})); key, v, expiry = in.record() {
+		if token := Token(key); version < 5 {
+			s.ran.note(token.UnixMilli(), s.now.Milliseconds())
+		} else if in.require(slotBytes <= len(v.Small) && len(v.Small) <= slotBytes+RecordBytesMax) {
+			s.retries.put(token.rank(), key, v, expiry)
 		}
 	}
-	s.ran.closeDue(s.Log.Milliseconds())
+	s.ran.closeDue(s.now.Milliseconds())
 	if in.err != nil {
 		return nil, fmt.Errorf("reading snapshot: %w", in.err)
 	}
@@ -191,8 +187,11 @@ func (r *snapshotReader) number() uint64 {
 	return n
 }
 
-func (r *snapshotReader) restoration() restoration {
-	return restoration{backup: BackupID(r.number()), closed: r.number() != 0, closedAt: int64(r.number()), progress: int64(r.number())}
+// skipBefore passes over numbers that a version dropped.
+func (r *snapshotReader) skipBefore(version uint64, numbers int) {
+	for ; r.version < version && numbers > 0; numbers-- {
+		r.number()
+	}
 }
 
 func (r *snapshotReader) spans() (spans Spans) {
@@ -205,27 +204,27 @@ func (r *snapshotReader) spans() (spans Spans) {
 }
 
 // record returns the next record, valid until the next call, or a nil key at the end of a series.
-func (r *snapshotReader) record() (key []byte, v value, expiry int64) {
+func (r *snapshotReader) record() (key []byte, v Value, expiry int64) {
 	size := r.number()
 	if size == 0 {
 		return nil, v, 0
 	}
 	expiry = int64((r.number() - 1) & math.MaxInt64)
 	if r.version > 2 {
-		v.large = r.large()
+		v.Large = r.large()
 	}
 	d := wire.NewDecoder(r.take(size))
-	key, v.small = d.Bytes(), d.Rest()
+	key, v.Small = d.Bytes(), d.Rest()
 	if !r.require(d.Err() == nil && len(key) <= KeyBytesMax) {
 		return nil, v, 0
 	}
 	return key, v, expiry
 }
 
-func (r *snapshotReader) large() *large {
+func (r *snapshotReader) large() *Large {
 	number := r.number()
 	if number == uint64(len(r.larges))+1 {
-		r.larges = append(r.larges, &large{bytes: bytes.Clone(r.take(r.number()))})
+		r.larges = append(r.larges, &Large{bytes: bytes.Clone(r.take(r.number()))})
 	}
 	if !r.require(number <= uint64(len(r.larges))) {
 		return nil

@@ -48,7 +48,7 @@ func (spans Spans) leastGap(now int64) (at int, least float64) {
 	least = math.Inf(1)
 	for i, b := range spans[1:] {
 		a := spans[i]
-		age := now - max(a.closesAt, b.closesAt) + retryWindowMillis
+		age := now - max(a.closesAt, b.closesAt) + RetryWindowMillis
 		if worth := float64(b.From-a.To-1) / float64(age); worth < least {
 			at, least = i, worth
 		}
@@ -83,7 +83,7 @@ func (t *tokenTimes) closeDue(now int64) {
 	if now < t.soonest {
 		return
 	}
-	t.soonest = never
+	t.soonest = Never
 	due := func(s Span) bool { return s.closesAt <= now }
 	for _, s := range t.open {
 		if due(s) {
@@ -98,7 +98,7 @@ func (t *tokenTimes) closeDue(now int64) {
 // Tokens returns spans that cover every token that has run here, or in a cluster from which this one was restored.
 func (s *State) Tokens() (all Spans) {
 	for _, span := range slices.Concat(s.ran.closed, s.ran.open) {
-		span.closesAt = min(0, span.closesAt-s.Log.Milliseconds()) // each group has a log time of its own
+		span.closesAt = min(0, span.closesAt-s.now.Milliseconds()) // each group has a log time of its own
 		all = all.add(span, 0)
 	}
 	return all

@@ -1,9 +1,10 @@
-// Package kv is the state machine that each group replicates: keys, their expiry, and the records
-// that make a retried write apply once.
+// Package kv is the state that each group replicates: keys, their expiry, and the records that make
+// a retried write apply once. It knows no commands. A State changes only by applying the effects in
+// committed entries, which a leader makes with an Overlay.
 //
-// It has no I/O and no clock. Time arrives as a Stamp on each log entry, so every reply is a function
-// of the log alone. What has expired is gone at once for every command, while its memory is given
-// back a few pages at a time; how far that has got may differ between replicas, and never shows.
+// It has no I/O and no clock. Time arrives as a stamp in the log, so the state is a function of the
+// log alone. What has expired is gone at once for every reader, while its memory is given back a few
+// pages at a time; how far that has got may differ between replicas, and never shows.
 package kv
 
 import (
@@ -11,46 +12,39 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// A Stamp is the time as a leader saw it when it proposed an entry.
-type Stamp struct {
-	Log    time.Duration // from leaders' monotonic clocks: the only time by which anything expires
-	Wall   int64         // the leader's wall clock, in Unix milliseconds
-	Agreed int64         // a voter's wall clock that the others do not outvote; 0 if not known
-}
+// KeyBytesMax is the length of the longest key.
+const KeyBytesMax = 4 << 10
 
 // A State is one replica's copy of a group's data. It is not safe for concurrent use.
 type State struct {
-	clocks
-	keys    table // ranked by hash
+	clock
+	keys    table // ranked by slot, then by hash
 	retries table // ranked by the token's time
 	shelf   *shelf
 	ran     tokenTimes
 
-	restoration restoration
+	restoration Restoration
 
-	// Reused by every command.
-	command Command
-	unheard Reply
-	whole   Reply
-	buffer  []byte
+	buffer []byte
 }
 
-// clocks is the replicated state besides the tables.
-type clocks struct {
-	Stamp
-	wallToLog int64 // log time less Unix time, in milliseconds; see followWall
-}
+// A clock is a log time. That comes from leaders' monotonic clocks, and is the only time by which anything expires.
+type clock struct{ now time.Duration }
+
+// Now returns the log time.
+func (c clock) Now() time.Duration { return c.now }
+
+func (c clock) expired(expiry int64) bool { return expiry <= c.now.Milliseconds() }
 
 // New returns an empty state.
 func New() *State {
 	shared := new(shelf)
 	return &State{keys: table{shelf: shared}, retries: table{shelf: shared}, shelf: shared}
 }
-
-// Now returns the log time of the last Advance.
-func (s *State) Now() time.Duration { return s.Log }
 
 // Keys returns the number of keys in memory, which for a moment can include expired ones.
 func (s *State) Keys() int { return s.keys.records }
@@ -62,33 +56,16 @@ func (s *State) Expiring() int { return s.keys.expiring }
 // Room for growth adds about a third.
 func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes + s.shelf.bytes }
 
-// Advance moves time on. Call it once for each log entry, before applying the entry's ops.
-func (s *State) Advance(to Stamp) {
-	s.Log = max(s.Log, to.Log)
-	s.Wall = to.Wall
-	if to.Agreed > 0 {
-		s.Agreed = to.Agreed
-	}
-	s.followWall()
-	s.ran.closeDue(s.Log.Milliseconds())
+func (s *State) advance(to time.Duration) {
+	s.now = max(s.now, to)
+	s.ran.closeDue(s.now.Milliseconds())
 	s.sweep(&s.keys)
 	s.sweep(&s.retries)
 }
 
 func (s *State) sweep(t *table) {
 	for n := t.allowance(); n > 0 && s.expired(t.schedule.soonest()); n-- {
-		t.sweep(t.schedule[0], s.Log.Milliseconds())
-	}
-}
-
-// followWall keeps wallToLog still for as long as the stamps agree with it, so that one Unix time is one log
-// time. Wall is cut to milliseconds, so steady clocks show a lead of Log over it that wavers within one.
-// The true lead is at most that, so rounding up never shortens a hold.
-func (c *clocks) followWall() {
-	wall := max(c.Wall, 0)
-	least, most := c.Log.Milliseconds()-wall, millisUp(c.Log)+1-wall
-	if c.wallToLog < least || c.wallToLog > most {
-		c.wallToLog = millisUp(c.Log) - wall
+		t.sweep(t.schedule[0], s.now.Milliseconds())
 	}
 }
 
@@ -103,31 +80,73 @@ const (
 func (s *State) Due() (at time.Duration, ok bool) {
 	switch {
 	case s.expired(s.retries.schedule.soonest()):
-		return s.Log + tickGapMin, true
+		return s.now + tickGapMin, true
 	case s.keys.expiring > 0:
-		latest := s.Log + tickGapExpiring
+		latest := s.now + tickGapExpiring
 		if soonest := s.keys.schedule.soonest(); soonest <= latest.Milliseconds() {
-			return max(time.Duration(soonest)*time.Millisecond, s.Log+tickGapMin), true
+			return max(time.Duration(soonest)*time.Millisecond, s.now+tickGapMin), true
 		}
 		return latest, true
 	case s.retries.records > 0:
-		return s.Log + tickGapRetries, true
+		return s.now + tickGapRetries, true
 	}
 	return 0, false
 }
 
-func (c *clocks) expired(expiry int64) bool { return expiry <= c.Log.Milliseconds() }
+// A key's rank is its slot and then a hash, so a slot's keys lie together, however many they are, and are
+// spread evenly among themselves. It is also Scan's cursor, so it is the same on every node.
+const (
+	// CursorBits is the width of a cursor; the bits above are free to name the group.
+	CursorBits = 48
+	hashBits   = CursorBits - 14
+)
 
-// rankOf spreads keys evenly. It is also the SCAN cursor, so it is the same on every node, for good.
-func rankOf(key []byte) uint64 { return xxhash.Sum64(key) >> (64 - CursorBits) }
+func rankOf(key []byte) uint64 {
+	return uint64(placement.Slot(key))<<hashBits | xxhash.Sum64(key)>>(64-hashBits)
+}
 
-// lookup returns a key's value, which is valid until the next change, and its expiry.
-func (s *State) lookup(key []byte) (v value, expiry int64, present bool) {
+// Get returns a key's value, which is valid until the state changes, and its expiry.
+func (s *State) Get(key []byte) (v Value, expiry int64, present bool) {
 	v, expiry, present = s.keys.get(rankOf(key), key)
 	if !present || s.expired(expiry) {
-		return value{}, never, false
+		return Value{}, Never, false
 	}
 	return v, expiry, true
+}
+
+// Count returns the number of keys that have not expired.
+func (s *State) Count() int { return s.countAt(s.clock) }
+
+func (s *State) countAt(c clock) int {
+	return s.keys.records - s.keys.schedule.expired(0, c.now.Milliseconds())
+}
+
+// A Scan finds no more than about this much, whatever it asks for, and passes over no more expired keys.
+const (
+	scanKeysMax    = 1000
+	scanBytesMax   = 64 << 10
+	scanExpiredMax = 10_000
+)
+
+// Scan finds about so many keys from a cursor on, and returns the next, or 0 at the end. A cursor is a rank and says
+// nothing of pages, so a key that is present throughout a scan is found exactly once, whichever replicas answer.
+func (s *State) Scan(cursor uint64, count int64, found func(key []byte)) (next uint64) {
+	var last uint64
+	left, bytes, expired := min(max(count, 1), scanKeysMax), 0, 0
+	for record := range s.keys.from(cursor) {
+		// A cursor cannot point between keys of one rank.
+		if full := left <= 0 || bytes >= scanBytesMax || expired >= scanExpiredMax; full && record.rank != last {
+			return record.rank
+		}
+		if s.expired(record.expiry) {
+			expired++
+		} else {
+			found(record.key)
+			left, bytes = left-1, bytes+len(record.key)
+		}
+		last = record.rank
+	}
+	return 0
 }
 
 // An Item is a key as All yields it. Its bytes are valid until the state changes.
@@ -140,9 +159,9 @@ type Item struct {
 func (s *State) All() iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for r := range s.keys.from(0) {
-			item := Item{Key: r.key, Value: r.value.bytes()}
-			if r.expiry != never {
-				item.MillisLeft = r.expiry - s.Log.Milliseconds()
+			item := Item{Key: r.key, Value: r.value.Bytes()}
+			if r.expiry != Never {
+				item.MillisLeft = r.expiry - s.now.Milliseconds()
 			}
 			if !s.expired(r.expiry) && !yield(item) {
 				return
@@ -151,5 +170,5 @@ func (s *State) All() iter.Seq[Item] {
 	}
 }
 
-// millisUp rounds a log time up, so that rounding never shortens a hold.
-func millisUp(d time.Duration) int64 { return (d + time.Millisecond - 1).Milliseconds() }
+// MillisUp rounds a log time up, so that rounding never shortens a hold.
+func MillisUp(d time.Duration) int64 { return (d + time.Millisecond - 1).Milliseconds() }

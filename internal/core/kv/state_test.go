@@ -2,84 +2,140 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
+const today = int64(1_800_000_000_000)
+
 func seat(i int) []byte { return fmt.Appendf(nil, "{train:%d}:seat:%d", i/500, i%500) }
+
+func tokenAt(unixMilli int64, serial uint64) (t Token) {
+	binary.BigEndian.PutUint64(t[:], uint64(unixMilli)<<16|0x7000|serial*2654435761&0xfff)
+	binary.BigEndian.PutUint64(t[8:], serial)
+	return t
+}
+
+// commit applies one entry, with what the drafts do.
+func commit(s *State, now time.Duration, drafts ...func(*Draft)) {
+	o := NewOverlay(s)
+	o.Stamp(now)
+	for _, do := range drafts {
+		d := o.Draft(now)
+		do(d)
+		d.Admit()
+	}
+	s.Apply(o.Seal())
+}
+
+func putting(from, to int, expiry int64) func(*Draft) {
+	return func(d *Draft) {
+		for i := from; i < to; i++ {
+			d.Put(seat(i), []byte("ann"), expiry)
+		}
+	}
+}
 
 // holdSeats holds n seats for a second, with tokens.
 func holdSeats(n int) *State {
 	s := New()
-	s.Advance(Stamp{Agreed: today})
-	for i := range n {
-		do(s, Command{Verb: Set, Keys: [][]byte{seat(i)}, Values: keys("ann"), Expiry: After, N: 1000, Token: tokenAt(today, uint64(i))})
-	}
+	commit(s, 0, putting(0, n, 1000), func(d *Draft) {
+		for i := range n {
+			d.Remember(Record{Token: tokenAt(today, uint64(i)), Slot: placement.Slot(seat(i)), Expiry: RetryWindowMillis, Reply: Value{Small: make([]byte, 10)}})
+		}
+	})
+	commit(s, 0) // uses up the sweeping that those writes paid for
 	return s
 }
 
-func TestHoldNeverEndsEarly(t *testing.T) {
-	s, start := New(), 1900*time.Microsecond
-	s.Advance(Stamp{Log: start, Wall: today})
-	expect(t, s, Command{Verb: Set, Keys: keys("a", "b"), Values: keys("ann", "ann"), Expiry: At, N: today + 100}, "1")
-	expect(t, s, Command{Verb: Set, Keys: keys("far"), Values: keys(""), Expiry: After, N: math.MaxInt64}, "1")
-
-	var r Reply
-	s.Read((&Command{Verb: TTL, Keys: keys("a")}).Append(nil), time.Hour, &r)
-	if r.Int != 0 {
-		t.Fatalf("an overdue hold that the log has not ended has TTL %d", r.Int)
-	}
-	s.Advance(Stamp{Log: start + 100*time.Millisecond - 1, Wall: today + yearMillis})
-	expect(t, s, Command{Verb: Exists, Keys: keys("a", "b", "far")}, "3")
-	s.Advance(Stamp{Log: start + 101*time.Millisecond, Wall: today - yearMillis})
-	s.Advance(Stamp{})
-	expect(t, s, Command{Verb: Exists, Keys: keys("a", "b", "far")}, "1")
+func snapshot(f *Frozen) []byte {
+	var b bytes.Buffer
+	_, _ = f.WriteTo(&b)
+	return b.Bytes()
 }
 
-// The two clocks run together, but their milliseconds begin at different moments.
-func TestOneUnixTimeIsOneExpiry(t *testing.T) {
-	for phase := time.Duration(0); phase < time.Millisecond; phase += 125 * time.Microsecond {
-		s := New()
-		advance := func(elapsed time.Duration) {
-			s.Advance(Stamp{Log: phase + elapsed, Wall: today + elapsed.Milliseconds()})
-		}
-		expireAt := func(at int64, when Condition) Command {
-			return Command{Verb: Expire, Keys: keys("a"), If: when, Expiry: At, N: at}
-		}
-		advance(0)
-		expect(t, s, Command{Verb: Set, Keys: keys("a"), Values: keys("ann"), Expiry: At, N: today + 100}, "1")
-		for i := range int64(50) {
-			advance(time.Duration(i) * 330 * time.Microsecond)
-			s = reload(t, s)
-			expect(t, s, expireAt(today+100+i, IfExtends), "0")
-			expect(t, s, expireAt(today+100+i, IfShortens), "0")
-			expect(t, s, expireAt(today+101+i, IfExtends), "1")
-		}
-		advance(150*time.Millisecond - 1)
-		expect(t, s, Command{Verb: Count}, "1")
-		advance(152 * time.Millisecond)
-		expect(t, s, Command{Verb: Count}, "0")
+func reload(t *testing.T, s *State) *State {
+	loaded, err := Load(bytes.NewReader(snapshot(s.Freeze())))
+	if err != nil {
+		t.Fatal(err)
 	}
+	return loaded
 }
 
-func TestWriteOfALaterVersionStopsTheReplica(t *testing.T) {
-	for at, unknown := range [opHeaderBytes]byte{byte(verbsEnd), byte(conditionsEnd), byte(expiriesEnd), flagsKnown + 1} {
-		op := (&Command{Verb: Set, Keys: keys("a"), Values: keys("ann")}).Append(nil)
-		op[at] = unknown
+func TestAnEffectOfALaterVersionStopsTheReplica(t *testing.T) {
+	for _, entry := range [][]byte{Effect{Kind: Exhaust + 1}.append(nil), {byte(Put), 9}} {
 		func() {
 			defer func() {
-				if got := recover(); got != errNewerWrite {
-					t.Errorf("with %d at byte %d: %v", unknown, at, got)
+				if got := recover(); got != errNewerEffect {
+					t.Errorf("%v: %v", entry, got)
 				}
 			}()
-			New().Apply(op, nil)
+			New().Apply(entry)
 		}()
+	}
+}
+
+func TestASlotsKeysLieTogetherAndItsRecordsNameIt(t *testing.T) {
+	s := reload(t, holdSeats(5000))
+	var slots []uint16
+	for item := range s.All() {
+		slots = append(slots, placement.Slot(item.Key))
+	}
+	if len(slots) != 5000 || !slices.IsSorted(slots) {
+		t.Errorf("%d keys are not in order of slot", len(slots))
+	}
+	for r := range s.retries.from(0) {
+		if i := int(binary.BigEndian.Uint64(r.key[8:])); binary.BigEndian.Uint16(r.value.Small) != placement.Slot(seat(i)) {
+			t.Fatalf("record %d has lost its slot", i)
+		}
+	}
+}
+
+// By the leader's time the record has expired, but the span that takes its place is not closed yet.
+func TestATokenMeetsItsRecordOrItsSpanHoweverFarAheadTheLeaderIs(t *testing.T) {
+	s, token := holdSeats(1), tokenAt(today, 0)
+	for range 2 {
+		d := NewOverlay(s).Draft(time.Hour)
+		if _, found := d.Recall(token); found == d.Spent(today) {
+			t.Fatalf("at %v it is both or neither", s.Now())
+		}
+		commit(s, time.Minute)
+	}
+	if s.retries.records > 0 || len(s.ran.open) > 0 {
+		t.Fatalf("%d records are left, and %v", s.retries.records, s.ran)
+	}
+}
+
+func TestAnEntryLeftOpenTakesANewStamp(t *testing.T) {
+	s := holdSeats(1)
+	o := NewOverlay(s)
+	for _, now := range []time.Duration{time.Millisecond, 999 * time.Millisecond, 5 * time.Second} {
+		d := o.Draft(now)
+		d.Expire(seat(0), now.Milliseconds()+4500)
+		d.Admit()
+	}
+	s.Apply(o.Seal())
+	if v, expiry, _ := s.Get(seat(0)); string(v.Bytes()) != "ann" || expiry != 9500 {
+		t.Fatalf("it holds %q until %d", v.Bytes(), expiry)
+	}
+}
+
+func TestScanPassesOverOnlySoManyExpiredKeys(t *testing.T) {
+	s := holdSeats(2 * scanExpiredMax)
+	commit(s, time.Hour)
+	if next := s.Scan(0, 10, func(key []byte) { t.Errorf("it found %s", key) }); next == 0 {
+		t.Error("it went on to the end")
 	}
 }
 
@@ -95,11 +151,13 @@ func TestIdleGroupEmptiesItself(t *testing.T) {
 			t.Fatalf("tick %d is due after %v", ticks, gap)
 		}
 		before := s.Keys()
-		s.Advance(Stamp{Log: at, Agreed: today + at.Milliseconds()})
+		commit(s, at)
 		if swept := before - s.Keys(); swept > 8*pageEntriesMax {
 			t.Fatalf("one step swept %d keys", swept)
 		}
-		expect(t, s, Command{Verb: Count}, map[bool]string{true: "50000", false: "0"}[at < time.Second])
+		if want := map[bool]int{true: 50_000}[at < time.Second]; s.Count() != want {
+			t.Fatalf("it counts %d keys at %v", s.Count(), at)
+		}
 	}
 	if s.Size() != 0 {
 		t.Fatalf("%d bytes are left", s.Size())
@@ -109,10 +167,7 @@ func TestIdleGroupEmptiesItself(t *testing.T) {
 func TestSweepingKeepsUpWithLargeEntries(t *testing.T) {
 	s := New()
 	for entry := range 100 {
-		s.Advance(Stamp{Log: time.Duration(entry) * time.Second})
-		for i := range 3000 {
-			do(s, Command{Verb: Set, Keys: [][]byte{seat(entry*3000 + i)}, Values: keys(""), Expiry: After, N: 1})
-		}
+		commit(s, time.Duration(entry)*time.Second, putting(entry*3000, (entry+1)*3000, int64(entry)*1000+1))
 	}
 	if s.Keys() > 10_000 {
 		t.Fatalf("%d keys are in memory, of which 3000 are live", s.Keys())
@@ -122,14 +177,10 @@ func TestSweepingKeepsUpWithLargeEntries(t *testing.T) {
 func TestScanSurvivesGrowthAndRestore(t *testing.T) {
 	s, next := holdSeats(2000), 2000
 	seen := map[string]int{}
-	for _, key := range scanAll(s, 100, func() {
-		for range 100 {
-			do(s, Command{Verb: Set, Keys: [][]byte{seat(next)}, Values: keys("bob")})
-			next++
-		}
-		*s = *reload(t, s)
-	}) {
-		seen[key]++
+	found := func(key []byte) { seen[string(key)]++ }
+	for cursor := s.Scan(0, 100, found); cursor != 0; cursor = s.Scan(cursor, 100, found) {
+		commit(s, 0, putting(next, next+100, Never))
+		s, next = reload(t, s), next+100
 	}
 	for i := range 2000 {
 		if n := seen[string(seat(i))]; n != 1 {
@@ -138,21 +189,12 @@ func TestScanSurvivesGrowthAndRestore(t *testing.T) {
 	}
 }
 
-func TestOversizedReplyChangesNothing(t *testing.T) {
-	s := New()
-	expect(t, s, Command{Verb: Set, Keys: keys("a"), Values: keys(strings.Repeat("x", ReplyBytesMax/2+1))}, "1")
-	expect(t, s, Command{Verb: Get, Keys: keys("a", "a")}, ReplyTooLarge)
-	expect(t, s, Command{Verb: Delete, Keys: keys("a", "a"), Previous: true}, ReplyTooLarge)
-	expect(t, s, Command{Verb: Exists, Keys: keys("a")}, "1")
-}
-
 func TestFrozenIgnoresLaterWrites(t *testing.T) {
 	s := holdSeats(5000)
 	want, frozen, got := snapshot(s.Freeze()), s.Freeze(), make(chan []byte)
 	go func() { got <- snapshot(frozen) }()
 	for i := range 5000 {
-		s.Advance(Stamp{Log: time.Duration(i) * 10 * time.Millisecond, Agreed: today + int64(i)*10})
-		do(s, Command{Verb: Set, Keys: [][]byte{seat(i)}, Values: keys("bob")})
+		commit(s, time.Duration(i)*10*time.Millisecond, putting(i, i+1, Never))
 	}
 	if !bytes.Equal(<-got, want) || !bytes.Equal(snapshot(frozen), want) {
 		t.Fatal("the snapshot changed")
@@ -176,41 +218,30 @@ func TestLoadRefusesAnythingButAWholeSnapshot(t *testing.T) {
 	}
 }
 
-func FuzzOp(f *testing.F) {
-	for verb := Get; verb < verbsEnd; verb++ {
-		c := Command{Verb: verb, Keys: [][]byte{seat(0)}, Values: keys("1"), N: 5, Expiry: After, Token: tokenAt(today, 9)}
-		f.Add([]byte(c.Append(nil)))
-	}
-	f.Add([]byte((&Command{Verb: verbsEnd, Keys: [][]byte{seat(0)}}).Append(nil)))
-	f.Fuzz(func(t *testing.T, op []byte) {
-		s, r := holdSeats(2), new(Reply)
-		before := s.Digest()
-		if s.Read(op, 0, r); s.Digest() != before {
-			t.Fatal("a read changed the state")
-		}
-		if Op(op).newer() {
-			defer func() {
-				if recover() != errNewerWrite || s.Digest() != before {
-					t.Error("a later version's op was not refused untouched")
-				}
-			}()
-		}
-		if s.Apply(op, r); r.Err == Malformed && s.Digest() != before {
-			t.Fatal("a malformed op changed the state")
-		}
-		if reload(t, s).Digest() != s.Digest() {
-			t.Fatal("the state does not survive a snapshot")
-		}
-	})
-}
-
 func FuzzLoad(f *testing.F) {
 	f.Add(snapshot(holdSeats(3).Freeze()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if s, err := Load(bytes.NewReader(data)); err == nil {
-			s.Advance(Stamp{Log: time.Second})
-			do(s, increment(tokenAt(today, 1)))
+			commit(s, s.Now()+time.Second, putting(0, 1, Never))
 			reload(t, s)
+		}
+	})
+}
+
+func TestSpansStayFewAndNeverUncover(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var spans, added Spans
+		for now := range int64(3 * spansMax) {
+			from := rapid.Int64Range(0, 2000).Draw(t, "from")
+			span := Span{from, from + rapid.Int64Range(0, 9).Draw(t, "length"), now}
+			spans, added = spans.add(span, now), append(added, span)
+		}
+		for _, span := range added {
+			for made := span.From; made <= span.To; made++ {
+				if len(spans) > spansMax || !spans.cover(made) {
+					t.Fatalf("%v should be few, and cover %d", spans, made)
+				}
+			}
 		}
 	})
 }

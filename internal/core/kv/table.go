@@ -31,7 +31,7 @@ type table struct {
 type record struct {
 	rank   uint64
 	key    []byte
-	value  value
+	value  Value
 	expiry int64
 }
 
@@ -63,25 +63,25 @@ func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
 
 func (t *table) record(p *page, e entry) record {
 	key, small := p.record(e)
-	return record{e.rank, key, value{small, t.shelf.values.at(e.large)}, e.expiry}
+	return record{e.rank, key, Value{small, t.shelf.values.at(e.large)}, e.expiry}
 }
 
-func (t *table) get(rank uint64, key []byte) (_ value, expiry int64, found bool) {
+func (t *table) get(rank uint64, key []byte) (_ Value, expiry int64, found bool) {
 	if t.records == 0 {
-		return value{}, 0, false
+		return Value{}, 0, false
 	}
 	at, i, found := t.seek(rank, key)
 	if !found {
-		return value{}, 0, false
+		return Value{}, 0, false
 	}
 	r := t.record(t.pages[at], t.pages[at].entries[i])
 	return r.value, r.expiry, true
 }
 
-// put adds or replaces a record. Neither key nor v.small may point into the table.
-func (t *table) put(rank uint64, key []byte, v value, expiry int64) {
+// put adds or replaces a record. Neither key nor v.Small may point into the table.
+func (t *table) put(rank uint64, key []byte, v Value, expiry int64) {
 	if t.records == 0 {
-		t.attach(0, &page{soonest: never})
+		t.attach(0, &page{soonest: Never})
 	}
 	at, i, found := t.seek(rank, key)
 	p := t.pages[at]
@@ -91,8 +91,8 @@ func (t *table) put(rank uint64, key []byte, v value, expiry int64) {
 	} else {
 		p.insert(i, rank)
 	}
-	p.store(i, key, v.small, &t.scratch)
-	p.entries[i].expiry, p.entries[i].large = expiry, t.shelf.hold(v.large)
+	p.store(i, key, v.Small, &t.scratch)
+	p.entries[i].expiry, p.entries[i].large = expiry, t.shelf.hold(v.Large)
 	t.count(p.entries[i], +1)
 	if expiry < p.soonest {
 		p.soonest = expiry
@@ -177,7 +177,7 @@ func (t *table) drop(e entry) {
 func (t *table) count(e entry, sign int) {
 	t.records += sign
 	t.bytes += int64(sign) * (entryBytes + int64(e.size))
-	if e.expiry != never {
+	if e.expiry != Never {
 		t.expiring += sign
 	}
 }

@@ -36,7 +36,7 @@ func TestTableUnderChurn(t *testing.T) {
 					if random.IntN(300) == 0 {
 						size = random.IntN(3 * pageBytesMax)
 					}
-					r := record{rank(id), key, valueOf(bytes.Repeat([]byte{byte(step)}, size)), 1 + random.Int64N(1000)}
+					r := record{rank(id), key, ValueOf(bytes.Repeat([]byte{byte(step)}, size)), 1 + random.Int64N(1000)}
 					table.put(r.rank, key, r.value, r.expiry)
 					want[id] = r
 				} else {
@@ -53,7 +53,7 @@ func TestTableUnderChurn(t *testing.T) {
 					value, expiry, found := table.get(r.rank, r.key)
 					if r.expiry <= 100 && !found {
 						delete(want, id)
-					} else if r.expiry <= 100 || expiry != r.expiry || !bytes.Equal(value.bytes(), r.value.bytes()) {
+					} else if r.expiry <= 100 || expiry != r.expiry || !bytes.Equal(value.Bytes(), r.value.Bytes()) {
 						t.Fatalf("step %d: key %d is wrong", step, id)
 					}
 				}
@@ -76,9 +76,9 @@ func checkShape(t *testing.T, table *table, records int) {
 		if last.key != nil && cmp.Or(cmp.Compare(last.rank, r.rank), bytes.Compare(last.key, r.key)) >= 0 {
 			t.Fatalf("%s is before %s", last.key, r.key)
 		}
-		last, size = r, size+int64(entryBytes+recordSize(r.key, r.value.small))
-		if r.value.large != nil {
-			size += r.value.large.size()
+		last, size = r, size+int64(entryBytes+recordSize(r.key, r.value.Small))
+		if r.value.Large != nil {
+			size += r.value.Large.size()
 		}
 	}
 	if table.records != records || table.expiring != records || table.bytes+table.shelf.bytes != size {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -47,7 +48,7 @@ func backupOfHolds(t *testing.T, seats int, value string) (dir string, size int6
 	}
 	for i := range seats {
 		hold := command.Command{Verb: command.Set, Keys: [][]byte{[]byte(seatName(i))}, Values: [][]byte{[]byte(value)}, Expiry: command.After, N: 3600_000 + int64(i)}
-		states[groupOf(seatName(i))-1].Apply(hold.Append(nil), nil)
+		commandtest.Run(states[groupOf(seatName(i))-1], hold.Append(nil), 0, new(command.Reply))
 	}
 	dir = t.TempDir()
 	var sums []byte

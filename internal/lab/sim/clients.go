@@ -17,14 +17,13 @@ type clients struct {
 	calls    int
 	sessions uint64
 	pending  int
-	writes   map[string]*call // by encoding
 	history  []history.Op
 	load
 	clientClocks
 }
 
 func newClients() clients {
-	return clients{writes: map[string]*call{}, load: load{holds: map[string]hold{}, latest: map[string]string{}}}
+	return clients{load: load{holds: map[string]hold{}, latest: map[string]string{}}}
 }
 
 // A call is one operation, with all its attempts.
@@ -69,8 +68,7 @@ func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 	s.calls++
 	s.pending++
 	op.Client, op.Call = s.calls, int64(s.now)
-	// Writes ignore the cursor, so it can tell them apart in the log.
-	cmd := command.Command{Verb: verbs[op.Kind], If: conditions[op.If], Expect: []byte(op.Expect), N: op.By, Cursor: uint64(s.calls)}
+	cmd := command.Command{Verb: verbs[op.Kind], If: conditions[op.If], Expect: []byte(op.Expect), N: op.By}
 	for i, key := range op.Keys {
 		if cmd.Keys = append(cmd.Keys, []byte(key)); op.Kind == history.Set {
 			cmd.Values = append(cmd.Values, []byte(op.Values[i]))
@@ -85,11 +83,7 @@ func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 		binary.BigEndian.PutUint64(cmd.Token[:], uint64(epoch+made.Milliseconds())<<16)
 		binary.BigEndian.PutUint64(cmd.Token[8:], uint64(s.calls))
 	}
-	c := &call{Op: op, group: group, encoded: cmd.Append(nil), token: token, made: made, patience: 10 * sec}
-	if op.Kind != history.Get {
-		s.writes[string(c.encoded)] = c
-	}
-	return c
+	return &call{Op: op, group: group, encoded: cmd.Append(nil), token: token, made: made, patience: 10 * sec}
 }
 
 // try sends calls down one new connection, in order.
@@ -133,6 +127,7 @@ func (a *attempt) arrive() {
 	p.input(func() {
 		a.submitted = p.clock.read(s.now).Monotonic
 		p.outstanding = append(p.outstanding, a)
+		s.expectWrite(&a.Request, a.call)
 		p.engine.Submit(&a.Request)
 	})
 }

@@ -11,9 +11,9 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
@@ -45,6 +45,7 @@ type ledger struct {
 	config    membership.Config // the latest applied anywhere
 	proposals []proposal
 	guards
+	effects
 
 	readAt, wroteAt time.Duration // when it last served each
 
@@ -82,7 +83,8 @@ func newAudit(groups int) audit {
 			leaders: map[uint64]reign{}, votes: map[ballot]candidate{}, entries: map[consensus.Position]logEntry{},
 			stood: map[candidacy]bool{}, won: map[candidacy]bool{}, void: map[candidacy]bool{},
 			committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
-			guards: guards{ends: map[uint64]uint64{}, configs: map[uint64]*membership.Config{}},
+			effects: effects{tokens: map[kv.Token]bool{}},
+			guards:  guards{ends: map[uint64]uint64{}, configs: map[uint64]*membership.Config{}},
 		})
 	}
 	return a
@@ -168,7 +170,9 @@ func (s *simulation) auditTurn(p *process) {
 		if config := r.Replica().Config(); config.Index > l.config.Index {
 			l.config = *config
 		}
-		s.auditCommitted(p, g, at)
+		if s.auditCommitted(p, g, at); l.keys == nil && at.Index == l.top {
+			l.takeKeysFrom(r.State())
+		}
 		if at.Index%4 == 0 { // a digest reads the whole state
 			digest := r.State().Digest()
 			if first, ok := l.digests[at.Index]; ok && first != digest {
@@ -181,64 +185,39 @@ func (s *simulation) auditTurn(p *process) {
 	s.auditDeadlines(p)
 }
 
-// auditCommitted follows the chain of entries back from one that has been applied.
+// auditCommitted follows the chain of entries back from one that has been applied, and audits those that are new, in order.
 func (s *simulation) auditCommitted(p *process, group int, at consensus.Position) {
-	for l := &s.ledgers[group]; ; {
-		if term, ok := l.committed[at.Index]; ok {
-			if term != at.Term {
-				s.violated("a committed entry was lost: group %d, index %d had term %d, and %v applied term %d", group, at.Index, term, p, at.Term)
-			}
-			return
+	l := &s.ledgers[group]
+	if term, ok := l.committed[at.Index]; ok {
+		if term != at.Term {
+			s.violated("a committed entry was lost: group %d, index %d had term %d, and %v applied term %d", group, at.Index, term, p, at.Term)
 		}
-		l.committed[at.Index] = at.Term
-		e, ok := l.entries[at]
-		if !ok {
-			return // a group of one sends nothing
-		}
-		if e.kind == pb.EntryConfChangeV2 {
-			s.marks["members changed"]++
-		} else {
-			s.auditWrites(e.data)
-		}
-		at = consensus.Position{Term: e.previousTerm, Index: at.Index - 1}
+		return
+	}
+	l.committed[at.Index] = at.Term
+	e, ok := l.entries[at]
+	if !ok {
+		l.keys = nil // a group of one sends nothing
+		return
+	}
+	s.auditCommitted(p, group, consensus.Position{Term: e.previousTerm, Index: at.Index - 1})
+	if e.kind == pb.EntryConfChangeV2 {
+		s.marks["members changed"]++
+	} else {
+		s.auditEffects(l, at.Term, e.data)
 	}
 }
 
-// auditWrites counts each write's appearances in the committed log.
-func (s *simulation) auditWrites(entry []byte) {
-	const headerNumbers = 4
-	d := wire.NewDecoder(entry)
-	for range headerNumbers {
-		d.Uint()
-	}
-	for d.More() {
-		c := s.writes[string(d.Bytes())]
-		if c == nil {
-			s.violated("the log holds a write that no client sent")
-		}
-		c.committed++
-		s.auditRefusals(c)
-	}
-}
-
-// expectWrite admits to the log a write that is no client's.
-func (s *simulation) expectWrite(op command.Op) {
-	if s.writes[string(op)] == nil {
-		s.writes[string(op)] = &call{}
-	}
-	s.writes[string(op)].attempts++
-}
-
-// auditServed finds a stale read even if the key that it read has not changed.
+// auditServed finds a stale read or refusal, even if the key that it saw has not changed.
 func (s *simulation) auditServed(a *attempt) {
 	s.marks["served"]++
 	s.notePrompt(a)
-	l := &s.ledgers[a.group]
-	if a.Kind != history.Get {
+	if l := &s.ledgers[a.group]; a.Kind == history.Get {
+		l.readAt = s.now
+	} else {
 		l.wroteAt = s.now
-		return
 	}
-	if l.readAt = s.now; a.to.replica(a.group).Replica().Applied().Index < a.floor {
+	if a.to.replica(a.group).Replica().Applied().Index < a.floor {
 		s.violated("a stale read: %v answered %v without entry %d", a.to, a.call, a.floor)
 	}
 }

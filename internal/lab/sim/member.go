@@ -180,11 +180,11 @@ func (p *process) update(u *controller.Update, ended func()) {
 		ended()
 		return
 	}
-	if req.Op.Writes() {
-		p.sim.expectWrite(req.Op)
-	}
 	req.Caller = answered(func() { p.input(func() { p.update(u, ended) }) })
-	p.input(func() { p.engine.Submit(req) })
+	p.input(func() {
+		p.sim.expectWrite(req, &call{attempts: 1})
+		p.engine.Submit(req)
+	})
 }
 
 type answered func()

@@ -247,7 +247,7 @@ func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
 		calls := c.pipelined(0, history.Incr, history.Get)
 		pipeline := []*call{calls[0]}
 		for range 6 {
-			pipeline = append(pipeline, c.newCall(0, history.Op{Kind: history.Del, Keys: theKey, If: history.IfEquals, Expect: bulk}, false))
+			pipeline = append(pipeline, c.newCall(0, setting(bulk), false))
 		}
 		c.try(c.n1, append(pipeline, calls[1])...)
 		c.wait(500 * ms)

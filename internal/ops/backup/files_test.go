@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -28,7 +29,7 @@ func backupOf(t *testing.T, m Manifest, commands ...command.Command) (dir string
 	var sums []string
 	for i, c := range commands {
 		state := kv.New()
-		state.Apply(c.Append(nil), nil)
+		commandtest.Run(state, c.Append(nil), 0, new(command.Reply))
 		sum, err := writeFile(dir, fileOf(placement.GroupID(i+1)), func(w io.Writer) error {
 			if m.Format > 1 {
 				return writeGroup(w, m.Cluster, state.Freeze())

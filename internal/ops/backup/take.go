@@ -50,7 +50,7 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 		state, err := (&archive{Manifest: *m, dir: dir, sums: map[string]string{name: *sum}}).load(group)
 		if err == nil {
 			keys.Add(int64(state.Keys()))
-			origins[group-1] = state.Origin()
+			origins[group-1] = state.Restoration().Backup
 		}
 		return err
 	})

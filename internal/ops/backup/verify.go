@@ -31,7 +31,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		if err != nil {
 			return err
 		}
-		if state.Restoring() {
+		if state.Restoration().Closed {
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}
 		ran[group-1] = state.Tokens()

@@ -1,7 +1,6 @@
-package kv
+package command
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
 // model is the state machine written as plainly as possible, with times in whole milliseconds.
@@ -44,7 +45,7 @@ func (m *model) run(c Command) (r Reply) {
 		}
 	}
 	millis := min(max(c.N, -1<<62), 1<<62) // so that the sums below cannot overflow
-	proposed := map[Expiry]int64{Never: never, Keep: never, After: m.now + millis, At: millis + m.lead}[c.Expiry]
+	proposed := map[Expiry]int64{Never: kv.Never, Keep: kv.Never, After: m.now + millis, At: millis + m.lead}[c.Expiry]
 	if c.Expiry == At && millis <= m.wall {
 		proposed = 0
 	}
@@ -55,7 +56,7 @@ func (m *model) run(c Command) (r Reply) {
 			Always: true, IfAbsent: !present, IfPresent: present,
 			IfEqual: present && value == string(c.Expect), IfDiffers: !present || value != string(c.Expect),
 			IfLasting: present && !expiring, IfExpiring: expiring, IfExtends: expiring && proposed > at,
-			IfShortens: present && proposed < cmp.Or(at, never), IfShortensXX: expiring && proposed < at,
+			IfShortens: present && proposed < cmp.Or(at, kv.Never), IfShortensXX: expiring && proposed < at,
 		}[c.If] {
 			return r
 		}
@@ -135,14 +136,21 @@ func drawCommand(t *rapid.T, wall int64) Command {
 	return c
 }
 
-// Two replicas, of which one is often rebuilt from its snapshot, answer as the model does.
+// Three leaders answer as the model does: one commits at once, one is also often rebuilt from its snapshot, and one commits late.
 func TestAgreesWithModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := model{values: map[string]string{}, expiries: map[string]int64{}}
-		steady, restored := New(), New()
+		m := model{now: 1, lead: 1, values: map[string]string{}, expiries: map[string]int64{}}
+		steady, restored := newLeader(), newLeader()
+		late, start := newLateLeader(), stamp{Log: time.Millisecond}
+		steady.Advance(start)
+		restored.Advance(start)
+		late.advance(start)
 		both := func(c Command) {
 			want := m.run(c)
-			for _, s := range []*State{steady, restored} {
+			if got := late.do(c, (*kv.Draft).Admit); c.Verb != Count && got != show(&want) {
+				t.Fatalf("over an overlay it got %.200s, want %.200s", got, show(&want))
+			}
+			for _, s := range []*leader{steady, restored} {
 				if got := do(s, c); got != show(&want) {
 					t.Fatalf("got %.200s, want %.200s", got, show(&want))
 				}
@@ -160,10 +168,13 @@ func TestAgreesWithModel(t *testing.T) {
 			},
 			"advance": func(t *rapid.T) {
 				m.advance(m.now+rapid.Int64Range(0, 20).Draw(t, "ms"), rapid.Int64Range(0, 1000).Draw(t, "wall"))
-				stamp := Stamp{Log: time.Duration(m.now) * time.Millisecond, Wall: m.wall}
-				steady.Advance(stamp)
-				restored.Advance(stamp)
+				now := stamp{Log: time.Duration(m.now) * time.Millisecond, Wall: m.wall}
+				steady.Advance(now)
+				restored.Advance(now)
+				late.advance(now)
 			},
+			"commit":  func(t *rapid.T) { late.commit(rapid.IntRange(0, len(late.entries)).Draw(t, "entries")) },
+			"discard": func(t *rapid.T) { late.do(drawCommand(t, m.wall), (*kv.Draft).Discard) },
 			"restore": func(t *rapid.T) { restored = reload(t, restored) },
 			"scan": func(t *rapid.T) {
 				count := rapid.Int64Range(0, 300).Draw(t, "count")
@@ -181,58 +192,47 @@ func TestAgreesWithModel(t *testing.T) {
 				}
 			},
 		})
+		late.advance(stamp{Log: late.Log + 1})
+		late.commit(len(late.entries))
+		if late.Digest() != steady.Digest() || late.overlay.Bytes() != 0 {
+			t.Fatalf("committing late made another state, or left %d bytes in the overlay", late.overlay.Bytes())
+		}
 	})
 }
 
-// do runs a command and shows its reply.
-func do(s *State, c Command) string {
+// A lateLeader keeps its entries until it is told to commit them.
+type lateLeader struct {
+	*leader
+	overlay *kv.Overlay
+	entries [][]byte
+}
+
+func newLateLeader() *lateLeader {
+	l := newLeader()
+	return &lateLeader{leader: l, overlay: kv.NewOverlay(l.State)}
+}
+
+func (l *lateLeader) do(c Command, end func(*kv.Draft)) string {
 	var r Reply
-	if op := c.Append(nil); op.Writes() {
-		s.Apply(op, &r)
-	} else {
-		s.Read(op, s.Now(), &r)
-	}
+	draft := l.overlay.Draft(l.Log)
+	l.runner.Run(draft, c.Append(nil), Clocks{Wall: l.Wall}, &r)
+	end(draft)
 	return show(&r)
 }
 
-func show(r *Reply) string {
-	if r.Err != OK {
-		return r.Err.String()
+func (l *lateLeader) advance(to stamp) {
+	if to.Log > l.Log {
+		l.overlay.Stamp(l.Log)
+		l.entries = append(l.entries, slices.Clone(l.overlay.Seal()))
 	}
-	text := fmt.Sprint(r.Int)
-	for i := range r.Len() {
-		if value, present := r.Value(i); present {
-			text += " '" + string(value) + "'"
-		} else {
-			text += " nil"
-		}
-	}
-	return text
+	l.stamp = to
+	l.runner.followWall(to.Log, to.Wall)
 }
 
-func snapshot(f *Frozen) []byte {
-	var b bytes.Buffer
-	_, _ = f.WriteTo(&b)
-	return b.Bytes()
-}
-
-func reload(t rapid.TB, s *State) *State {
-	loaded, err := Load(bytes.NewReader(snapshot(s.Freeze())))
-	if err != nil {
-		t.Fatal(err)
+func (l *lateLeader) commit(entries int) {
+	for _, entry := range l.entries[:entries] {
+		l.State.Apply(entry)
+		l.overlay.Trim()
 	}
-	return loaded
-}
-
-func scanAll(s *State, count int64, between func()) (keys []string) {
-	for r := (Reply{}); ; between() {
-		s.Read((&Command{Verb: Scan, Cursor: uint64(r.Int), N: count}).Append(nil), 0, &r)
-		for i := range r.Len() {
-			key, _ := r.Value(i)
-			keys = append(keys, string(key))
-		}
-		if r.Int == 0 {
-			return keys
-		}
-	}
+	l.entries = l.entries[entries:]
 }

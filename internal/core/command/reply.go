@@ -1,13 +1,17 @@
-package kv
+package command
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
 
 // A Reply is a command's result, in no protocol's terms; each Verb says which parts it fills.
 // Nothing else changes its bytes. Reusing one avoids allocation, and overwrites the values that it held.
 type Reply struct {
 	Err    Error // if not OK, the rest is empty
 	Int    int64
-	Frozen *Frozen
+	Frozen *kv.Frozen
 
 	// Budget, if set, must agree before a large reply takes in a value. When it does not, the
 	// values are Withheld. That changes nothing else: a write takes effect just the same.
@@ -25,14 +29,10 @@ type Budget interface{ Spend(bytes int) bool }
 // FreeReplyBytes is the size up to which a reply does not ask its Budget.
 const FreeReplyBytes = 1 << 10
 
-type noBudget struct{}
-
-func (noBudget) Spend(int) bool { return false }
-
 // A span is a small value's place in Reply.data, or a large value. An absent value starts at -1.
 type span struct {
 	start, end int32
-	large      *large
+	large      *kv.Large
 }
 
 const spanBytes = 16
@@ -50,7 +50,7 @@ func (r *Reply) Value(i int) (value []byte, present bool) {
 	case s.start < 0:
 		return nil, false
 	case s.large != nil:
-		return s.large.bytes, true
+		return kv.Value{Large: s.large}.Bytes(), true
 	}
 	return r.data[s.start:s.end:s.end], true
 }
@@ -64,11 +64,16 @@ func (r *Reply) Reset() {
 	*r = Reply{Budget: r.Budget, data: data, spans: spans}
 }
 
-// Add appends a copy of b, or an absent value.
-func (r *Reply) Add(b []byte, present bool) { r.add(value{small: b}, present) }
+func (r *Reply) fail(why Error) {
+	r.Reset()
+	r.Err = why
+}
 
-func (r *Reply) add(v value, present bool) {
-	cost := spanBytes + len(v.bytes())
+// Add appends a copy of b, or an absent value.
+func (r *Reply) Add(b []byte, present bool) { r.add(kv.Value{Small: b}, present) }
+
+func (r *Reply) add(v kv.Value, present bool) {
+	cost := spanBytes + len(v.Bytes())
 	asks := r.Budget != nil && r.size+cost > FreeReplyBytes
 	if r.Withheld || asks && !r.Budget.Spend(cost) {
 		r.Withheld = true
@@ -76,11 +81,11 @@ func (r *Reply) add(v value, present bool) {
 	}
 	s := span{start: -1}
 	if present {
-		s = span{int32(len(r.data)), int32(len(r.data) + len(v.small)), v.large}
-		if len(v.small) > cap(r.data)-len(r.data) {
-			r.data = slices.Grow(r.data, len(r.data)+len(v.small)) // append would grow it by too little
+		s = span{int32(len(r.data)), int32(len(r.data) + len(v.Small)), v.Large}
+		if len(v.Small) > cap(r.data)-len(r.data) {
+			r.data = slices.Grow(r.data, len(r.data)+len(v.Small)) // append would grow it by too little
 		}
-		r.data = append(r.data, v.small...)
+		r.data = append(r.data, v.Small...)
 	}
 	r.spans = append(r.spans, s)
 	r.size += cost

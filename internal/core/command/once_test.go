@@ -1,4 +1,4 @@
-package kv
+package command
 
 import (
 	"encoding/binary"
@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 	yearMillis = 365 * 24 * 3600 * 1000
 )
 
-func tokenAt(unixMilli int64, serial uint64) (t Token) {
+func tokenAt(unixMilli int64, serial uint64) (t kv.Token) {
 	binary.BigEndian.PutUint64(t[:], uint64(unixMilli)<<16|0x7000|serial*2654435761&0xfff)
 	binary.BigEndian.PutUint64(t[8:], serial)
 	return t
@@ -26,7 +28,7 @@ func keys(names ...string) (all [][]byte) {
 	return all
 }
 
-func expect(t *testing.T, s *State, c Command, want any) {
+func expect(t *testing.T, s *leader, c Command, want any) {
 	t.Helper()
 	if e, ok := want.(Error); ok {
 		want = e.String()
@@ -36,15 +38,17 @@ func expect(t *testing.T, s *State, c Command, want any) {
 	}
 }
 
-func increment(token Token) Command { return Command{Verb: Incr, Keys: keys("n"), N: 1, Token: token} }
+func increment(token kv.Token) Command {
+	return Command{Verb: Incr, Keys: keys("n"), N: 1, Token: token}
+}
 
 func TestRepeatGetsFirstReply(t *testing.T) {
-	s := New()
-	s.Advance(Stamp{Agreed: today})
+	s := newLeader()
+	s.Advance(stamp{Agreed: today})
 	hold := func(who string, serial uint64) Command {
 		return Command{Verb: Set, Keys: keys("seat"), Values: keys(who), If: IfAbsent, Previous: true, Token: tokenAt(today, serial)}
 	}
-	s.Apply(new(hold("ann", 1)).Append(nil), nil) // as a follower applies it
+	do(s, hold("ann", 1))
 	expect(t, s, hold("bob", 2), "0 'ann'")
 	expect(t, s, Command{Verb: Delete, Keys: keys("seat")}, "1")
 
@@ -56,9 +60,9 @@ func TestRepeatGetsFirstReply(t *testing.T) {
 }
 
 func TestUnseenTokenMustBeNearTheClocks(t *testing.T) {
-	s := New()
-	s.Advance(Stamp{Agreed: today})
-	s.Advance(Stamp{Wall: today + yearMillis}) // one leader's clock counts for nothing
+	s := newLeader()
+	s.Advance(stamp{Agreed: today})
+	s.Advance(stamp{Wall: today + yearMillis}) // one leader's clock counts for nothing
 	expect(t, s, increment(tokenAt(today-30_001, 1)), TokenTooOld)
 	expect(t, s, increment(tokenAt(today+30_001, 2)), TokenTooNew)
 	expect(t, s, increment(tokenAt(today-30_000, 3)), "1")
@@ -66,16 +70,16 @@ func TestUnseenTokenMustBeNearTheClocks(t *testing.T) {
 }
 
 func TestClocksLeapAndComeBack(t *testing.T) {
-	s, first := New(), increment(tokenAt(today, 1))
-	s.Advance(Stamp{Agreed: today})
+	s, first := newLeader(), increment(tokenAt(today, 1))
+	s.Advance(stamp{Agreed: today})
 	expect(t, s, first, "1")
 
-	s.Advance(Stamp{Log: 30*time.Second - 1, Agreed: today + yearMillis})
+	s.Advance(stamp{Log: 30*time.Second - 1, Agreed: today + yearMillis})
 	expect(t, s, first, "1")
-	s.Advance(Stamp{Log: 30 * time.Second, Agreed: today + yearMillis})
+	s.Advance(stamp{Log: 30 * time.Second, Agreed: today + yearMillis})
 	expect(t, s, first, TokenTooOld)
 
-	s.Advance(Stamp{Log: 31 * time.Second, Agreed: today + 1000})
+	s.Advance(stamp{Log: 31 * time.Second, Agreed: today + 1000})
 	expect(t, reload(t, s), first, TokenTooOld)
 	expect(t, s, increment(tokenAt(today+1000, 2)), "2")
 }
@@ -83,25 +87,25 @@ func TestClocksLeapAndComeBack(t *testing.T) {
 func TestTokenNeverRunsTwiceWhateverClocksDo(t *testing.T) {
 	offsets := rapid.SampledFrom([]int64{0, 1, -1, 20_000, -20_000, 30_000, -30_000, 31_000, -31_000, yearMillis, -yearMillis})
 	rapid.Check(t, func(t *rapid.T) {
-		steady, restored, stamp := New(), New(), Stamp{Agreed: today}
-		tokens := []Token{tokenAt(today, 0)}
-		replies, ranAt := map[Token]string{}, map[Token]time.Duration{}
-		send := func(t *rapid.T, token Token) {
+		steady, restored, now := newLeader(), newLeader(), stamp{Agreed: today}
+		tokens := []kv.Token{tokenAt(today, 0)}
+		replies, ranAt := map[kv.Token]string{}, map[kv.Token]time.Duration{}
+		send := func(t *rapid.T, token kv.Token) {
 			got := do(steady, increment(token))
 			if other := do(restored, increment(token)); got != other {
 				t.Fatalf("replicas answer %q and %q", got, other)
 			}
 			first, ran := replies[token]
 			switch {
-			case ran && got != first && (got != TokenTooOld.String() || stamp.Log-ranAt[token] < 30*time.Second):
+			case ran && got != first && (got != TokenTooOld.String() || now.Log-ranAt[token] < 30*time.Second):
 				t.Fatalf("first %q, then %q", first, got)
 			case !ran && got != TokenTooOld.String() && got != TokenTooNew.String():
-				replies[token], ranAt[token] = got, stamp.Log
+				replies[token], ranAt[token] = got, now.Log
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(t *rapid.T) {
-				made := stamp.Agreed + offsets.Draw(t, "skew")
+				made := now.Agreed + offsets.Draw(t, "skew")
 				for range rapid.SampledFrom([]int{1, 700}).Draw(t, "count") {
 					tokens = append(tokens, tokenAt(made, uint64(len(tokens))))
 					send(t, tokens[len(tokens)-1])
@@ -113,16 +117,16 @@ func TestTokenNeverRunsTwiceWhateverClocksDo(t *testing.T) {
 				}
 			},
 			"advance": func(t *rapid.T) {
-				stamp.Log += time.Duration(rapid.IntRange(0, 31).Draw(t, "seconds")) * time.Second
-				stamp.Agreed = today + offsets.Draw(t, "step")
-				steady.Advance(stamp)
-				restored.Advance(stamp)
+				now.Log += time.Duration(rapid.IntRange(0, 31).Draw(t, "seconds")) * time.Second
+				now.Agreed = today + offsets.Draw(t, "step")
+				steady.Advance(now)
+				restored.Advance(now)
 			},
 			"back up": func(t *rapid.T) {
-				spans := Union(steady.Tokens(), New().Tokens())
+				spans := kv.Union(steady.Tokens(), newLeader().Tokens())
 				for token := range replies {
-					if !spans.cover(token.unixMilli()) {
-						t.Fatalf("%v would let a token of %d run again", spans, token.unixMilli())
+					if !covers(spans, token.UnixMilli()) {
+						t.Fatalf("%v would let a token of %d run again", spans, token.UnixMilli())
 					}
 				}
 			},

@@ -1,4 +1,4 @@
-package kv
+package command
 
 import (
 	"bytes"
@@ -11,9 +11,9 @@ import (
 
 var megabyte = strings.Repeat("v", 1<<20)
 
-func withLargeValue() *State {
-	s := New()
-	s.Advance(Stamp{Agreed: today})
+func withLargeValue() *leader {
+	s := newLeader()
+	s.Advance(stamp{Agreed: today})
 	do(s, Command{Verb: Set, Keys: keys("big"), Values: keys(megabyte)})
 	return s
 }
@@ -29,10 +29,14 @@ func TestNoShortRequestCopiesALargeValue(t *testing.T) {
 		"a new expiry":     func(i int) Command { return Command{Verb: Expire, Keys: keys("big"), Expiry: After, N: int64(1 + i)} },
 		"a retry record":   glance,
 		"a repeated token": func(int) Command { return glance(0) },
-		"a key beside it":  func(i int) Command { return Command{Verb: Set, Keys: keys(fmt.Sprint(i)), Values: keys("x")} },
+		"a GETDEL with a token": func(i int) Command {
+			return Command{Verb: Delete, Keys: keys("big"), Previous: true, Token: tokenAt(today, uint64(i))}
+		},
+		"a key beside it": func(i int) Command { return Command{Verb: Set, Keys: keys(fmt.Sprint(i)), Values: keys("x")} },
 	} {
 		const count = 100
 		s := withLargeValue()
+		logged := s.logged
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for i := range count {
@@ -44,8 +48,11 @@ func TestNoShortRequestCopiesALargeValue(t *testing.T) {
 			}
 		}
 		runtime.ReadMemStats(&after)
-		if each := (after.TotalAlloc - before.TotalAlloc) / count; each > pageBytesMax {
+		if each := (after.TotalAlloc - before.TotalAlloc) / count; each > 32<<10 {
 			t.Errorf("%s takes %d bytes", name, each)
+		}
+		if each := (s.logged - logged) / count; each > 100 {
+			t.Errorf("%s logs %d bytes", name, each)
 		}
 	}
 }
@@ -53,7 +60,7 @@ func TestNoShortRequestCopiesALargeValue(t *testing.T) {
 func TestRetryRecordsShareALargeValueUntilTheLastGoes(t *testing.T) {
 	s := withLargeValue()
 	for i := range 1000 {
-		s.Advance(Stamp{})
+		s.Advance(stamp{})
 		s.Apply(new(glance(i)).Append(nil), nil)
 	}
 	do(s, Command{Verb: Delete, Keys: keys("big")})
@@ -66,7 +73,7 @@ func TestRetryRecordsShareALargeValueUntilTheLastGoes(t *testing.T) {
 		t.Error("a repeat did not get its first reply")
 	}
 	for range 10 {
-		s.Advance(Stamp{Log: time.Minute, Agreed: today + 60_000})
+		s.Advance(stamp{Log: time.Minute, Agreed: today + 60_000})
 	}
 	if s.Size() != 0 {
 		t.Errorf("%d bytes are left", s.Size())
@@ -79,26 +86,5 @@ func TestAReplyOutlivesItsLargeValue(t *testing.T) {
 	do(s, Command{Verb: Set, Keys: keys("big"), Values: keys(strings.ToUpper(megabyte))})
 	if got, _ := r.Value(0); !bytes.Equal(got, []byte(megabyte)) {
 		t.Error("a later write changed it")
-	}
-}
-
-func TestAFullNodeKeepsOnlySoManyRetryRecords(t *testing.T) {
-	s := holdSeats(100)
-	remove := func(token Token) Op { return (&Command{Verb: Delete, Keys: keys("a"), Token: token}).Append(nil) }
-	if s.Adds(remove(tokenAt(today, 100)), 1<<20) || s.Adds(remove(Token{}), 0) || s.Adds(remove(tokenAt(today, 1)), 0) {
-		t.Error("a delete is refused that has room for its record, or needs none")
-	}
-	if !s.Adds(remove(tokenAt(today, 100)), 1000) {
-		t.Error("a delete adds a record for which there is no room")
-	}
-}
-
-func TestScanPassesOverOnlySoManyExpiredKeys(t *testing.T) {
-	s, r := holdSeats(2*scanExpiredMax), new(Reply)
-	s.Advance(Stamp{}) // uses up the sweeping that those writes paid for
-	s.Advance(Stamp{Log: time.Hour})
-	s.Read((&Command{Verb: Scan, N: 10}).Append(nil), 0, r)
-	if r.Len() > 0 || r.Int == 0 {
-		t.Errorf("it found %d keys, and its cursor is %d", r.Len(), r.Int)
 	}
 }

@@ -1,4 +1,4 @@
-package kv
+package command
 
 import (
 	"bytes"
@@ -11,9 +11,9 @@ func TestBudgetChangesOnlyTheReply(t *testing.T) {
 	large := bytes.Repeat([]byte{'v'}, 2*FreeReplyBytes)
 	set := Command{Verb: Set, Keys: keys("k"), Values: [][]byte{large}, Previous: true}
 	take := Command{Verb: Delete, Keys: keys("k"), Previous: true, Token: tokenAt(now, 1)}
-	generous, mean, follower := New(), New(), New()
-	for _, s := range []*State{generous, mean, follower} {
-		s.Advance(Stamp{Log: time.Second, Wall: now, Agreed: now})
+	generous, mean, follower := newLeader(), newLeader(), newLeader()
+	for _, s := range []*leader{generous, mean, follower} {
+		s.Advance(stamp{Log: time.Second, Wall: now, Agreed: now})
 	}
 	var whole Reply
 	cut := Reply{Budget: noBudget{}}

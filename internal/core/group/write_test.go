@@ -1,0 +1,98 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+func (r *rig) commit() {
+	r.Flush()
+	r.acknowledge()
+}
+
+func (r *rig) remove(token byte) *Request {
+	return r.submit(command.Command{Verb: command.Delete, Token: kv.Token{15: token}})
+}
+
+func TestARefusalWithNoTokenCostsARoundAndNoEntry(t *testing.T) {
+	r := newRig(t, false)
+	refused := r.remove(0)
+	r.Flush()
+	r.ended(0, refused)
+	r.confirm()
+	r.ended(Done, refused)
+	r.expect(len(r.log) == 1, "the log has %d entries", len(r.log))
+}
+
+func TestALeaseStandsForTheRoundButNotForTheEntriesBefore(t *testing.T) {
+	r := newRig(t, true)
+	r.get()
+	r.Flush()
+	r.confirm()
+	r.add(1)
+	r.Flush()
+	read := r.get()
+	r.Flush()
+	r.ended(0, read)
+	r.acknowledge()
+	r.found(read, "1")
+}
+
+// Were it sent elsewhere, its client would send it again, after a write that it came before.
+func TestARefusalIsAnsweredWithTheWriteThatFollowedIt(t *testing.T) {
+	r := newRig(t, false)
+	refused, write := r.remove(0), r.add(1)
+	r.commit()
+	r.ended(Done, refused, write)
+}
+
+func TestARefusalThatTimesOutIsCertain(t *testing.T) {
+	r := newRig(t, false)
+	write, refused := r.add(1), r.submit(command.Command{Verb: command.Delete, If: command.IfEqual})
+	r.now += Deadline
+	r.tick()
+	r.ended(Uncertain, write)
+	r.ended(Unavailable, refused)
+}
+
+func TestACommandAboutTheWholeGroupRunsAlone(t *testing.T) {
+	r := newRig(t, false)
+	closing := command.Command{Verb: command.Close, Backup: 1}
+	r.add(1)
+	count, early := r.submit(command.Command{Verb: command.Count}), r.submit(closing)
+	r.remove(0)
+	closed, late := r.submit(closing), r.add(1)
+	for range 3 {
+		r.commit()
+	}
+	r.confirm()
+	r.ended(Done, count, early, closed, late)
+	r.expect(count.Reply.Int == 1 && early.Reply.Err == command.NotEmpty, "they missed an uncommitted key")
+	r.expect(closed.Reply.Err == command.OK && late.Reply.Err == command.Restoring, "a write got past an uncommitted Close")
+}
+
+func TestAFullNodeDiscardsAWriteWhole(t *testing.T) {
+	r := newRig(t, false)
+	once := command.Command{Verb: command.Incr, N: 10, Token: kv.Token{15: 1}}
+	r.add(1)
+	r.expect(r.Bytes() > 0, "the overlay takes no memory")
+	r.full = true
+	r.ended(Full, r.submit(once))
+	r.full = false
+	next, again := r.add(100), r.submit(once)
+	r.commit()
+	r.expect(next.Reply.Int == 101 && again.Reply.Int == 111, "they were told %d and %d", next.Reply.Int, again.Reply.Int)
+}
+
+func TestAFullNodeKeepsOnlySoManyRetryRecords(t *testing.T) {
+	r := newRig(t, false)
+	r.full = true
+	r.ended(0, r.remove(1))
+	for token := range byte(20) {
+		r.remove(2 + token)
+	}
+	r.ended(Full, r.remove(100))
+	r.ended(0, r.remove(0), r.remove(1)) // these need no new record
+}
