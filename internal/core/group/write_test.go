@@ -40,6 +40,19 @@ func TestALeaseStandsForTheRoundButNotForTheEntriesBefore(t *testing.T) {
 	r.found(read, "1")
 }
 
+func TestAReadBehindACommittedWriteWaitsForItsRoundUntilItsDeadline(t *testing.T) {
+	r := newRig(t, false)
+	write := r.add(1)
+	r.Flush()
+	read := r.get()
+	r.commit()
+	r.ended(Done, write)
+	r.ended(0, read)
+	r.now += Deadline
+	r.tick()
+	r.ended(Unavailable, read)
+}
+
 // Were it sent elsewhere, its client would send it again, after a write that it came before.
 func TestARefusalIsAnsweredWithTheWriteThatFollowedIt(t *testing.T) {
 	r := newRig(t, false)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 // Ways in which a leader's uncommitted effects could leak into a reply.
@@ -36,17 +37,21 @@ func (c stage) replace() *machine {
 }
 
 func TestARefusalSeesAHoldThatIsThenLost(t *testing.T) {
-	scenario(t, three, func(c stage) {
-		c.hold(appends)
-		c.soon(c.n1, holding("ann", time.Minute, "a"))
-		c.soon(c.n1, holding("bob", time.Minute, "a"))
-		c.soon(c.n1, setting("an entry that follows"))
-		leader := c.replace()
-		c.set(leader, "another in its place")
-		c.reconnect()
-		c.wait(300 * ms)
-		c.do(leader, seats("a"))
-	})
+	for _, wait := range []time.Duration{0, group.Deadline - 400*ms} { // the second outlasts the hold's request
+		scenario(t, three, func(c stage) {
+			c.hold(appends)
+			c.soon(c.n1, holding("ann", time.Minute, "a"))
+			c.wait(500 * ms)
+			c.soon(c.n1, holding("bob", time.Minute, "a"))
+			c.soon(c.n1, setting("an entry that follows"))
+			c.wait(wait)
+			leader := c.replace()
+			c.set(leader, "another in its place")
+			c.reconnect()
+			c.wait(300 * ms)
+			c.do(leader, seats("a"))
+		})
+	}
 }
 
 func TestLateAcknowledgementsCommitAHoldThatIsGone(t *testing.T) {
@@ -67,7 +72,7 @@ func TestLateAcknowledgementsCommitAHoldThatIsGone(t *testing.T) {
 // expiring returns once a party's hold has ended by n1's clock, and by no entry.
 func (c stage) expiring(seats ...string) {
 	c.do(c.n1, holding("ann", 200*ms, seats...))
-	c.hold(appends)
+	c.hold(kind(consensus.AppendReply))
 	c.wait(150 * ms)
 	c.soon(c.n1, setting("while this is in flight, time alone makes no entry"))
 	c.wait(50 * ms)
@@ -76,9 +81,10 @@ func (c stage) expiring(seats ...string) {
 func TestARefusalMeetsAnExpiryThatIsNotCommitted(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.expiring("a")
-		early := c.take()
+		acknowledge := c.take()
+		c.hold(appends)
 		c.soon(c.n1, releasing("ann", "a"))
-		early()
+		acknowledge()
 		c.wait(5 * ms)
 		c.do(c.replace(), seats("a"))
 	})

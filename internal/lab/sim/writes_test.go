@@ -257,7 +257,7 @@ func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
 
 var bulk = strings.Repeat("x", 7<<20)
 
-// A read that waited behind a write joins a queue of requests with later deadlines.
+// A read that waited behind a write, or a refusal, joins a queue of requests with later deadlines.
 func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 	for _, depose := range []func(c stage){
 		func(c stage) { c.split(c.n1) },
@@ -273,10 +273,17 @@ func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 			depose(c)
 			c.refuses(c.n1, reading)
 		})
+		scenario(t, three, func(c stage) {
+			c.hold(kind(consensus.ConfirmReply))
+			c.begin(c.n1, releasing("nobody", "a"))
+			c.wait(200 * ms)
+			depose(c)
+			c.refuses(c.n1, reading)
+		})
 	}
 }
 
-// The same, where the write is committed and the read then waits to be confirmed, behind a later one.
+// No round is confirmed. A later entry stands in for that, for the read behind the write, and for no other.
 func TestReadBehindACommittedWriteIsAnsweredByItsDeadline(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.AppendReply, consensus.ConfirmReply))
@@ -290,7 +297,8 @@ func TestReadBehindACommittedWriteIsAnsweredByItsDeadline(t *testing.T) {
 			c.begin(c.n1, counting) // replies to heartbeats are held too, so these keep it leading
 			c.wait(30 * ms)
 		}
-		c.expect(calls[0].Answered() && calls[1].answer == group.Unavailable, "the read did not wait for its round: %v", calls)
+		c.expect(calls[0].Answered() && calls[1].Answered(), "a committed entry did not release them: %v", calls)
+		c.expect(later.answer == group.Unavailable, "the read did not wait for its round: %v", later)
 	})
 }
 
