@@ -295,7 +295,7 @@ func (h host) Full() (full bool, recordBytesMax int64) {
 // jobsMin is how many jobs are worth waking another thread for before the next tick.
 const jobsMin = 8
 
-func (h host) Aside(job func()) { job() }
+func (h host) Aside(job func()) { h.jobs = append(h.jobs, job) }
 
 func (h host) AwaitAside() {
 	h.flushJobs()
