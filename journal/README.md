@@ -29,6 +29,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [speed.md](speed.md) | what each change to it gained |
 | [overload.md](overload.md) | more load than a node can take |
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
+| [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |

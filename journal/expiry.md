@@ -13,15 +13,15 @@ new leader with a slower clock brings them back. We did not build that.
 
 Here every log entry carries the leader's *log time*, which runs on its monotonic clock from the last stamp in the log.
 A key is gone exactly when an applied entry's time has reached its expiry. A read never expires anything; it uses the
-leader's clock only to make `PTTL` exact. `EXAT` and `PXAT` become a duration once, by the wall clock in the same stamp.
+leader's clock only to make `PTTL` exact. `EXAT` and `PXAT` become a duration once, by the leader's wall clock.
 Time stands still while there is no leader, so failures lengthen holds and never shorten them.
 
 Expiries are whole milliseconds, rounded up. Nanoseconds would have been simpler, but overflow at 292 years, and Redis
 accepts longer.
 
 Turning `PXAT` into a length afresh each time made `PEXPIREAT k t GT` say 1 for an unchanged `t`: the two clocks' milliseconds begin
-at different moments, so the sum wavered by one. Ignoring a difference of 1 ms would have refused `t + 1` as often. Instead the state
-keeps the lead of log time over Unix time, and changes it only when a stamp disagrees by more than rounding could explain. After a change of
+at different moments, so the sum wavered by one. Ignoring a difference of 1 ms would have refused `t + 1` as often. Instead the leader
+keeps the lead of log time over Unix time, and changes it only when its clocks disagree by more than rounding could explain. After a change of
 leader or a step of its clock, the same `t` really is another length, and `GT` and `LT` say so.
 
 ## Gone at once, freed slowly

@@ -13,7 +13,7 @@ anyway, one round a turn for all of a group's reads, and all groups in one frame
 
 The usual order is to confirm first and then read. We read first, and hold the answer until a later round confirms the term.
 That is as safe, and it keeps a pipeline in order for free: a write that follows the read on its connection cannot show in it.
-A read that follows an unanswered write on its connection and slot is taken just after that write is applied.
+A read that follows an unanswered write on its connection and slot takes that write's view: see [effects.md](effects.md).
 
 Our first idea for that last case was to send such reads through the log. On paper it failed: another client's write could
 come between, and a later read on the same connection, answered at once, would then see an older value than the earlier one.

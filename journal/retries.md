@@ -54,13 +54,13 @@ Wall clocks only turn away unseen tokens that are over 30 s off, so that a clien
 We went by the time that a majority had reached. With one node of three down, that is the slower of two clocks, and one slow clock stopped every token.
 The faster fails likewise, and so does the median of those that are up, when two of the three left are wrong. No single choice can work, as the leader cannot know
 which is right. So it does not choose. It drops each clock that a majority of *all* voters are past, or short of. While the wrong ones are a minority, a right one is
-left. A token goes by whichever of those it is near, and the leader stamps the entry with that one, beginning a new entry if need be.
+left. A token goes by whichever of those it is near.
 Taking any token between the slowest and the fastest would be simpler, but then one node a year ahead lets in every client that is a minute ahead.
 
 Our first version counted a peer that had just started, and was yet to be heard, as a clock at 0. The simulator found that in 3 of 9,500 seeds, once it
 required that a fresh token *runs*. Until then it had stepped clocks, but taken a refusal for service.
 
-All of this suits a leader that decides alone and logs effects: the clocks are its own business, a record carries its expiry, and the spans follow from the records.
+The leader decides alone and logs [effects](effects.md): the clocks are its own business, a record carries its expiry, and the spans follow from the records.
 Slots can move too, since the union of two groups' spans is as safe as either.
 
 ## What cannot be had
@@ -82,7 +82,7 @@ that all nodes are wrong together. Its price is that one client with a wrong clo
 ## Storing 1.35M of them
 
 They share the keys' table, ranked by the token's own time instead of a hash. New records land on the last page, which
-is in the cache, and they expire as keys do, a second's worth at a time, with no queue beside them. A record is 51 bytes
-with its index: the token, a 64-bit hash of the command (to refuse the same token with other arguments), and the reply.
+is in the cache, and they expire as keys do, a second's worth at a time, with no queue beside them. A record is 53 bytes
+with its index: the token, its slot, a 64-bit hash of the command (to refuse the same token with other arguments), and the reply.
 
 Records are for each group. The same token on keys of two groups is two writes, and nobody notices the reuse.

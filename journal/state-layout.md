@@ -24,7 +24,7 @@ simply a hash.
 
 ## Numbers
 
-`go test ./internal/core/kv -run '^$' -bench . -cpu 4 -benchtime 2s`, twice, on a shared 32-core virtual machine. Keys are
+`go test ./internal/core/kv -run '^$' -bench . -cpu 4 -benchtime 2s`, while that had Go maps as a rival, twice, on a shared 32-core virtual machine. Keys are
 drawn evenly from 2M, so nearly every access misses the caches; the times include making and encoding the command.
 
 | | Pages | Go maps |
@@ -56,4 +56,4 @@ what the missing pointers save, and a cold read is 0.3 µs *slower*, which is un
 ## Limits
 
 Adding a page moves the list of pages, 16 bytes each: nothing for 333,000 keys a group, but megabytes if one group had
-20M. A SCAN returns all keys of one 48-bit hash together, so a writer who crafts collisions can make one SCAN reply large.
+20M. A SCAN returns all keys of one slot and 34-bit hash together, so a writer who crafts collisions can make one SCAN reply large.

@@ -29,7 +29,7 @@ func TestANodeSaysOnceWhyItRefusesAnotherBuild(t *testing.T) {
 	}
 }
 
-// A write that a node does not know stops it, so none may get from a tool into the log.
+// A tool's write that a node does not know must be refused, and do no harm.
 func TestARestoreOfALaterVersionStopsNoNode(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	intact, addr := plantKeys(t, c), c.Nodes[0].Addr

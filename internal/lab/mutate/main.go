@@ -51,6 +51,8 @@ var scope = []struct{ files, functions string }{
 	{"core/group/group.go", ""},
 	{"core/group/read.go", ""},
 	{"core/group/write.go", ""},
+	{"core/kv/draft.go", ""},
+	{"core/kv/overlay.go", ""},
 	{"disk/*.go", ""},
 	{"disk/wal/*.go", ""},
 	{"core/engine/storage.go", "^(Write|Synced|DiscardSnapshots|flushRecords|keepsLog|oldest|Saved)$"},
@@ -58,7 +60,7 @@ var scope = []struct{ files, functions string }{
 
 // judges are the packages whose tests may kill a mutant.
 var judges = []string{
-	"internal/core/recovery", "internal/core/membership", "internal/core/consensus", "internal/core/group",
+	"internal/core/recovery", "internal/core/membership", "internal/core/consensus", "internal/core/group", "internal/core/kv", "internal/core/command",
 	"internal/disk", "internal/disk/wal", "internal/core/engine", simulator,
 }
 

@@ -183,7 +183,7 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 	if view := a.View(); view == nil || view.Map.Cluster != b.Cluster {
 		return nil, fmt.Errorf("this node does not belong to cluster %q", b.Cluster)
 	}
-	// A write of a later version must not reach the log, where it would stop every replica.
+	// None of a later version's batch runs, if part of it cannot.
 	var c command.Command
 	for _, op := range b.Ops {
 		if !c.Decode(op) {

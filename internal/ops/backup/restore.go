@@ -16,7 +16,7 @@ import (
 // close, fill, open. So no group serves from before the first key until after the last.
 //
 // Each step may be repeated, by this run or by another at the same time, since each group's own log
-// decides what a command does (see kv's restoration). To resume is therefore just to run again.
+// decides what a command does (see package command). To resume is therefore just to run again.
 //
 // The coordinator is closed first and opened last. So it chooses between two backups, and is
 // closed for as long as any group is. It also records how many of the backup's files are in.
@@ -163,8 +163,8 @@ func setsOf(items []kv.Item) (commands []command.Command) {
 	return commands
 }
 
-// open lets clients in. Retry records do not say which key they are for, so they cannot be dealt out
-// to new groups. Instead, no token that may have run in the old cluster will run in this one.
+// open lets clients in. Retry records are not restored. Instead,
+// no token that may have run in the old cluster will run in this one.
 func (t *target) open(ctx context.Context, tokens kv.Spans) error {
 	open := func(ctx context.Context, group placement.GroupID) error {
 		var spend []command.Command
