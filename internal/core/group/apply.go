@@ -86,13 +86,11 @@ func (g *Group) applyAside(entries consensus.Entries) {
 	state, replayed := g.state, g.replayed
 	g.aside = true
 	g.host.Aside(func() {
-		run := make([][]byte, 0, 32) // on the stack, for most runs
 		for at, entry := range entries.All() {
 			if at.Index > replayed {
-				run = append(run, entry)
+				state.Apply(entry)
 			}
 		}
-		state.ApplyAll(run)
 	})
 }
 

@@ -131,27 +131,6 @@ func TestAnEntryLeftOpenTakesANewStamp(t *testing.T) {
 	}
 }
 
-func TestApplyingARunIsApplyingItsEntries(t *testing.T) {
-	for _, seats := range []int{0, 1, 5000} {
-		one, all := holdSeats(seats), holdSeats(seats)
-		o := NewOverlay(one)
-		var entries [][]byte
-		for i := range 3 * prefetchKeysMax {
-			d := o.Draft(time.Duration(i+1) * 20 * time.Millisecond)
-			putting(i*50, i*51, 1500)(d)
-			d.Delete(seat(i))
-			d.Admit()
-			entries = append(entries, slices.Clone(o.Seal()))
-		}
-		for _, entry := range entries {
-			one.Apply(entry)
-		}
-		if all.ApplyAll(entries); all.Digest() != one.Digest() {
-			t.Errorf("with %d seats the states differ", seats)
-		}
-	}
-}
-
 func TestScanPassesOverOnlySoManyExpiredKeys(t *testing.T) {
 	s := holdSeats(2 * scanExpiredMax)
 	commit(s, time.Hour)

@@ -25,8 +25,6 @@ type table struct {
 	bytes    int64 // of the records and their entries, without large values
 	splits   int   // since the last call of allowance
 	scratch  []byte
-
-	prefetched int // means nothing
 }
 
 // A record is a view into a table, valid until the table changes.
@@ -52,19 +50,15 @@ func (t *table) pageOf(rank uint64, key []byte) int {
 // seek returns the page and the entry at which (rank, key) is or belongs. The table is not empty.
 func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
 	at = t.pageOf(rank, key)
-	i, found = t.pages[at].search(rank, key, t.guess(at, rank))
-	return at, i, found
-}
-
-// guess returns where in a page a rank would be, were its ranks evenly spread.
-func (t *table) guess(at int, rank uint64) int {
-	entries := len(t.pages[at].entries)
-	if at+1 == len(t.lows) || rank >= t.lows[at+1] {
-		return entries
+	p := t.pages[at]
+	guess := len(p.entries)
+	if at+1 < len(t.lows) && rank < t.lows[at+1] {
+		hi, lo := bits.Mul64(rank-p.low, uint64(guess))
+		share, _ := bits.Div64(hi, lo, t.lows[at+1]-p.low)
+		guess = int(share)
 	}
-	hi, lo := bits.Mul64(rank-t.lows[at], uint64(entries))
-	share, _ := bits.Div64(hi, lo, t.lows[at+1]-t.lows[at])
-	return int(share)
+	i, found = p.search(rank, key, guess)
+	return at, i, found
 }
 
 func (t *table) record(p *page, e entry) record {
