@@ -73,6 +73,26 @@ func BenchmarkBooking(b *testing.B) {
 	}
 }
 
+// BenchmarkOverlay times what a leader does for a write besides applying it, with 16 in flight.
+func BenchmarkOverlay(b *testing.B) {
+	l := &booking{perTag: 64}
+	o := NewOverlay(New())
+	b.ReportAllocs()
+	for i := 1; b.Loop(); i++ {
+		key, _ := l.seat(i)
+		d, token := o.Draft(time.Duration(i)), tokenAt(today, uint64(i))
+		d.Recall(token)
+		d.Get(key)
+		d.Put(key, holder, Never)
+		d.Remember(Record{Token: token, Expiry: Never, Reply: Value{Small: holder[:10]}})
+		d.Admit()
+		if o.Seal(); i%8 == 0 {
+			o.state.now = time.Duration(i - 8)
+			o.Trim()
+		}
+	}
+}
+
 // BenchmarkGroup times what handles a whole group: 300,000 holds, each with its retry record.
 func BenchmarkGroup(b *testing.B) {
 	s := holdSeats(300_000)

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -19,13 +18,13 @@ type Draft struct {
 	needsStamp bool   // it has met an expiry that is not committed
 	adds       bool
 
-	firstKey, firstRetry int // its first changes in the overlay
+	keysBefore, retriesBefore int // the numbers of the last changes that are not its own
 }
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.
 func (o *Overlay) Draft(now time.Duration) *Draft {
 	d := &o.draft
-	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0], firstKey: o.keys.end(), firstRetry: o.retries.end()}
+	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0], keysBefore: o.keys.last(), retriesBefore: o.retries.last()}
 	return d
 }
 
@@ -40,8 +39,8 @@ func (d *Draft) Admit() {
 
 // Discard leaves the overlay as if the draft had never been.
 func (d *Draft) Discard() {
-	d.over.keys.undo(d.firstKey)
-	d.over.retries.undo(d.firstRetry)
+	d.over.keys.undo(d.keysBefore)
+	d.over.retries.undo(d.retriesBefore)
 }
 
 // Changes reports whether the draft changes anything but the time.
@@ -95,8 +94,8 @@ func (d *Draft) Expire(key []byte, expiry int64) {
 }
 
 func (d *Draft) change(e Effect, v Value, expiry int64) {
-	d.effects, v.Small = e.append(d.effects), bytes.Clone(v.Small)
-	d.over.keys.add(change{key: string(e.Key), value: v, expiry: expiry, stamp: d.now}, max(len(e.Value), len(v.Small)))
+	d.effects = e.append(d.effects)
+	d.over.keys.add(change{key: e.Key, value: v, expiry: expiry, stamp: d.now}, max(0, len(e.Value)-len(v.Small)))
 }
 
 // Recall returns the reply in a token's record. Records and spans both go by committed time:
@@ -120,12 +119,14 @@ func (d *Draft) Spent(made int64) bool { return d.over.state.Spent(made) }
 
 // Remember makes a retry record. The log gets no copy of a large value.
 func (d *Draft) Remember(r Record) {
-	stored := append(binary.BigEndian.AppendUint16(make([]byte, 0, slotBytes+len(r.Reply.Small)), r.Slot), r.Reply.Small...)
-	d.record = Effect{Remember, r.Token[:], stored, d.lifeUntil(r.Expiry)}.append(d.record)
+	o := d.over
+	o.buffer = append(binary.BigEndian.AppendUint16(append(o.buffer[:0], r.Token[:]...), r.Slot), r.Reply.Small...)
+	token, stored := o.buffer[:len(r.Token)], o.buffer[len(r.Token):]
+	d.record = Effect{Remember, token, stored, d.lifeUntil(r.Expiry)}.append(d.record)
 	if r.Reply.Large != nil {
-		d.record = Effect{Kind: Attach, Key: r.Key, Value: r.Token[:]}.append(d.record)
+		d.record = Effect{Kind: Attach, Key: r.Key, Value: token}.append(d.record)
 	}
-	d.over.retries.add(change{key: string(r.Token[:]), value: Value{stored, r.Reply.Large}, expiry: r.Expiry, stamp: d.now}, len(stored))
+	o.retries.add(change{key: token, value: Value{stored, r.Reply.Large}, expiry: r.Expiry, stamp: d.now}, 0)
 }
 
 // The rest is about the group as a whole, which the overlay does not follow. What these read is

@@ -52,6 +52,7 @@ var scope = []struct{ files, functions string }{
 	{"core/group/read.go", ""},
 	{"core/group/write.go", ""},
 	{"core/kv/draft.go", ""},
+	{"core/kv/layer.go", ""},
 	{"core/kv/overlay.go", ""},
 	{"disk/*.go", ""},
 	{"disk/wal/*.go", ""},

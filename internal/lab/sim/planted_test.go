@@ -131,7 +131,7 @@ var plantedBugs = []plantedBug{
 		"core/group/apply.go", "\tfor g.decided.head != nil && g.decided.head.term < term {", "if BUG && g.decided.head != nil { term = g.decided.head.term }\nfor g.decided.head != nil && g.decided.head.term < term {",
 		"ARefusalSeesAHoldThatIsThenLost", invalid},
 	{"a key that leaves the overlay with its first write",
-		"core/kv/overlay.go", "== l.first+n {", "== l.first+n || BUG {",
+		"core/kv/layer.go", "\t\tl.bytes, l.changes[n] =", "if BUG { *l.chain(l.changes[n].hash) = 0 }\nl.bytes, l.changes[n] =",
 		"AWriteIsCommittedWhileAnotherToItsKeyIsNot", wrongEffect},
 	{"a resend that misses its uncommitted record",
 		"core/kv/draft.go", "\tif !found {\n", "if !found || BUG {\n",
