@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -54,7 +54,7 @@ func (*cellMember) Release(uint64)                    {}
 func (*cellMember) Discard(placement.GroupID, uint64) {}
 
 func (c *cell) Answered(r *group.Request) {
-	if c.requests = append(c.requests, r); r.Outcome == group.Done && r.Reply.Err == kv.OK {
+	if c.requests = append(c.requests, r); r.Outcome == group.Done && r.Reply.Err == command.OK {
 		c.done++
 	}
 }
@@ -81,7 +81,7 @@ func newCell(groups int) *cell {
 
 func (m *cellMember) Save(s *Snapshot) {} // it never ends, so there is no other
 
-func (c *cell) turn(requests int, next func() *kv.Command) {
+func (c *cell) turn(requests int, next func() *command.Command) {
 	c.now += cellTurn
 	for _, m := range c.members {
 		m.outbox, m.sent = m.sent, m.outbox
@@ -122,8 +122,8 @@ func BenchmarkCell(b *testing.B) {
 		b.Run(fmt.Sprint(readsOfTen, "0% reads"), func(b *testing.B) {
 			c := newCell(60)
 			key, value := make([]byte, 2), make([]byte, 64)
-			read, write := &kv.Command{Verb: kv.Get, Keys: [][]byte{key}}, &kv.Command{Verb: kv.Set, Keys: [][]byte{key}, Values: [][]byte{value}}
-			next := func() *kv.Command {
+			read, write := &command.Command{Verb: command.Get, Keys: [][]byte{key}}, &command.Command{Verb: command.Set, Keys: [][]byte{key}, Values: [][]byte{value}}
+			next := func() *command.Command {
 				if binary.BigEndian.PutUint16(key, uint16(c.dice.IntN(1000))); c.dice.IntN(10) < readsOfTen {
 					return read
 				}
