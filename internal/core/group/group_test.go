@@ -54,6 +54,7 @@ func TestAWriteThatTimedOutLendsItsReplyToNobody(t *testing.T) {
 	r.tick()
 	r.ended(Uncertain, late)
 	r.ended(Unavailable, behind)
+	r.confirm()
 	r.ended(0, later) // it has seen that write
 
 	next := r.add(10)
