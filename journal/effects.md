@@ -29,6 +29,8 @@ Every token is recorded, refused or not. A mark for "first attempt" would spare 
   only when a stamp is applied. A copy of the token would then run again.
 - **A record goes before its write's effects.** It may refer to the value that the key had, so that `GETDEL` of 1 MiB logs no copy.
 
+Towards the limit on data, the overlay counts for what it will add to the state. We first counted its own memory, and a restore that just fitted was refused.
+
 The overlay does not follow a restore's state or a count of keys. Commands about the whole group wait until it is empty, and the next waits for them.
 
 ## Numbers

@@ -23,7 +23,7 @@ const (
 func (g *Group) decide(req *Request) {
 	reign := g.reign
 	// More could only pile up, in the memory of every replica that is well.
-	if g.replica.Stalled() || req.Op.Writes() && reign.overlay.Bytes() > overlayBytesMax {
+	if g.replica.Stalled() || req.Op.Writes() && reign.overlay.Memory() > overlayBytesMax {
 		g.answer(req, Busy)
 		return
 	}

@@ -99,11 +99,20 @@ func TestAFullNodeDiscardsAWriteWhole(t *testing.T) {
 	r.expect(next.Reply.Int == 101 && again.Reply.Int == 111, "they were told %d and %d", next.Reply.Int, again.Reply.Int)
 }
 
+// Were they to count for more, a restore would need more memory than its data.
+func TestUncommittedEffectsCountForWhatTheyWillTake(t *testing.T) {
+	r := newRig(t, false)
+	r.submit(command.Command{Verb: command.Incr, Token: kv.Token{15: 1}})
+	before := r.Bytes()
+	r.commit()
+	r.expect(before == r.Bytes(), "they counted for %d bytes, and take %d", before, r.Bytes())
+}
+
 func TestAFullNodeKeepsOnlySoManyRetryRecords(t *testing.T) {
 	r := newRig(t, false)
 	r.full = true
 	r.ended(0, r.remove(1))
-	for token := range byte(20) {
+	for token := range byte(30) {
 		r.remove(2 + token)
 	}
 	r.ended(Full, r.remove(100))

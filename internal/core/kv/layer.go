@@ -14,7 +14,7 @@ type layer struct {
 	dropped int      // the number of the change before changes[0]
 	chains  []int    // the number of each one's latest change; there are at least as many as changes
 	chunk   []byte   // keys and small values share allocations
-	bytes   int64
+	bytes   int64    // as a table counts them
 }
 
 type change struct {
@@ -29,7 +29,7 @@ type change struct {
 }
 
 const (
-	changeOverheadBytes = 128
+	changeOverheadBytes = 104 // beyond an entry's
 	chunkBytes          = 4 << 10
 	idleChainsMax       = 1024 // an empty layer keeps no more
 )
@@ -59,7 +59,7 @@ func (l *layer) get(key []byte) (v Value, expiry int64, found bool) {
 // add copies the change's key and small value. So many bytes of its large value are new.
 func (l *layer) add(c change, largeBytes int) {
 	c.key, c.value.Small, c.hash = l.keep(c.key), l.keep(c.value.Small), maphash.Bytes(seed, c.key)
-	c.bytes = int64(changeOverheadBytes + len(c.key) + len(c.value.Small) + largeBytes)
+	c.bytes = int64(entryBytes + recordSize(c.key, c.value.Small) + largeBytes)
 	l.changes, l.bytes = append(l.changes, c), l.bytes+c.bytes
 	unlinked := len(l.changes) - 1
 	if len(l.changes) > len(l.chains) {

@@ -34,8 +34,13 @@ func (o *Overlay) Open() int { return len(o.entry) }
 // Empty reports whether all that was admitted has been applied.
 func (o *Overlay) Empty() bool { return o.stamped <= o.state.now }
 
-// Bytes is about the memory that the overlay takes, and no less than what it will add to the state.
+// Bytes is what the overlay would add to the state's Size, if it replaced nothing.
 func (o *Overlay) Bytes() int64 { return o.keys.bytes + o.retries.bytes }
+
+// Memory is about what the overlay itself takes.
+func (o *Overlay) Memory() int64 {
+	return o.Bytes() + changeOverheadBytes*int64(len(o.keys.changes)+len(o.retries.changes))
+}
 
 // RecordBytes returns the part of that, and of the state's Size, that retry records take.
 func (o *Overlay) RecordBytes() int64 { return o.retries.bytes + o.state.retries.bytes }
