@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
@@ -102,7 +102,7 @@ func (l *lone) Descriptor() int { return l.bell[0] }
 func (l *lone) Close()          { syscall.Close(l.bell[0]); syscall.Close(l.bell[1]) }
 
 func (l *lone) write() group.Outcome {
-	w, command := make(group.Signal, 1), kv.Command{Verb: kv.Incr, Keys: key(0)}
+	w, command := make(group.Signal, 1), command.Command{Verb: command.Incr, Keys: key(0)}
 	req := &group.Request{Group: 1, Op: command.Append(nil), Caller: w}
 	l.node.Submit(req)
 	select {

@@ -141,7 +141,7 @@ func TestPaddingCountsAsLog(t *testing.T) {
 	s := newShelf(t)
 	s.engine.BlockBytes = 4096
 	before := s.engine.logDebt
-	incr := kv.Command{Verb: kv.Incr, Keys: [][]byte{{1}}}
+	incr := command.Command{Verb: command.Incr, Keys: [][]byte{{1}}}
 	s.engine.Submit(&group.Request{Group: 1, Op: incr.Append(nil), Caller: make(group.Signal, 1)})
 	s.engine.Flush()
 	s.engine.Synced(s.appended, time.Millisecond)
