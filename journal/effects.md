@@ -54,6 +54,15 @@ the leader now visits a key twice, and it is the leader's loop that limits a nod
 - **The overlay was two Go maps** in those runs. A chained table over the queue of changes needs no deletes, and its bytes share allocations. That took a write from
   1,060 to 1,180 ns and four allocations to 500 to 520 ns and none (`go test ./internal/core/kv -run '^$' -bench Overlay`, on a busy machine).
 
+With that, and with direct writes of the log on both sides, three runs of 10 s each, alternately, with steal time of 1.3% at most:
+
+| | The peak: µs an operation | Write p99, ms | At 1M: µs | Write p99, ms | A node's disk at 1M, MB |
+|---|---|---|---|---|---|
+| Commands in the log | 29.9, 30.4, 32.3 | 6.6, 7.1, 9.9 | 8.8, 9.0, 9.7 | 75, 221, 1,712 | 652 to 699 |
+| Effects | 29.6, 30.0, 30.8 | 6.2, 6.7, 7.3 | 8.2, 8.3, 8.3 | 46, 85, 166 | 495 to 502 |
+
+So the peak is no faster, 1M costs 8% less, and the log is shorter. The state is still a fifth of the CPU.
+
 ## Keys in order of slot
 
 A rank is now the slot and 34 bits of hash, so a slot's keys lie together and are still spread evenly among themselves. We expected pages that straddle slots to spoil
