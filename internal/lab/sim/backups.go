@@ -193,12 +193,18 @@ func (s *simulation) emigrate(m *machine) {
 		m.restore(home)
 		m.mark("went back to its first machine")
 		m.fs.root.put(witnessRoot[1:], witnesses)
-		m.boots, m.returnedAt = boots, nil
-		for _, l := range s.ledgers {
-			m.returnedAt = append(m.returnedAt, l.top)
-		}
+		m.boots = boots
+		m.noteReturn()
 		m.start()
 	})
+}
+
+// noteReturn is for a directory that seems sound, though the node has drawn a later generation since.
+func (m *machine) noteReturn() {
+	m.returnedAt = nil
+	for _, l := range m.sim.ledgers {
+		m.returnedAt = append(m.returnedAt, l.top)
+	}
 }
 
 // ageWitness puts an earlier witness back beside a disk that has lost nothing. If the node has run
@@ -266,6 +272,7 @@ func (s *simulation) hidePart(m *machine) {
 	}
 	s.later(func() {
 		if dir.entries[name] == part && stop("got that part back") {
+			m.noteReturn()
 			dir.put(name, whole)
 		}
 	})

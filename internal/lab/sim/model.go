@@ -35,7 +35,7 @@ type health struct {
 	syncedBatch uint64
 
 	forked     bool     // it has moved, and the log has yet to disown the directory that it left
-	returnedAt []uint64 // what each group had committed when it last went back to that
+	returnedAt []uint64 // what each group had committed when it last went back to that, or got a part back
 }
 
 // tamper stops the process so that something can be done to its disk, which may then forget in the groups.
