@@ -198,7 +198,7 @@ func TestTheLogIsKeptWhileAFileIsMissing(t *testing.T) {
 		c.start(n.ID, false)
 	}
 	for range 10 {
-		c.do(2, kv.Command{Verb: kv.Set, Keys: key(-1), Values: [][]byte{make([]byte, 64<<10)}})
+		c.do(2, command.Command{Verb: command.Set, Keys: key(-1), Values: [][]byte{make([]byte, 64<<10)}})
 		time.Sleep(100 * time.Millisecond)
 	}
 	if now := files(1, "*.log"); !slices.Contains(now, kept[len(kept)-1]) {

@@ -87,7 +87,7 @@ func download(ctx context.Context, a admin.Admin, leader, cluster string, group 
 			return refusal(c.Refusal)
 		}
 		if req.Transfer == "" && !bytes.HasPrefix(c.Data, []byte(cluster+"\n")) {
-			return refusal(kv.Malformed) // an earlier version, which sends format 1
+			return refusal(command.Malformed) // an earlier version, which sends format 1
 		}
 		if _, err := w.Write(c.Data); err != nil || c.Transfer == "" {
 			return err
