@@ -50,7 +50,8 @@ func Files(ctx context.Context, paths []string, options Options) (Result, error)
 	if f := options.Format; f != Detect && f != JSONL && f != Jepsen {
 		return Result{}, fmt.Errorf("the format must be %s or %s, not %q", JSONL, Jepsen, f)
 	}
-	in := &filesInput{paths: paths, format: options.Format, copies: make([]*os.File, len(paths))}
+	timed := options.ClockError != 0 || options.ClockRateError != 0 || options.UnknownWithin != 0
+	in := &filesInput{paths: paths, format: options.Format, timed: timed, copies: make([]*os.File, len(paths))}
 	defer in.close()
 	return run(ctx, in, options)
 }

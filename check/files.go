@@ -20,12 +20,13 @@ type filesInput struct {
 	paths  []string
 	copies []*os.File // of those that can be read only once
 	format Format
+	timed  bool            // some option is about time
 	jepsen *jepsen.History // if that is what the file is
 }
 
 func (in *filesInput) parts() int           { return len(in.paths) }
 func (in *filesInput) name(part int) string { return in.paths[part] }
-func (in *filesInput) untimed() bool        { return in.jepsen != nil }
+func (in *filesInput) untimed() bool        { return in.jepsen != nil && !in.timed }
 
 func (in *filesInput) initial() Initial {
 	if in.jepsen == nil {
@@ -141,7 +142,7 @@ func chunkOf(block history.Block, part, index int) chunk {
 
 func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, block history.Block, part int, emit func(chunk)) error {
 	if len(in.paths) > 1 {
-		return fmt.Errorf("%s: a Jepsen history has no times to merge by; check one file at a time", in.paths[part])
+		return fmt.Errorf("%s: a Jepsen history is one file; check one at a time", in.paths[part])
 	}
 	var text strings.Builder
 	var err error
@@ -151,7 +152,7 @@ func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, bl
 	if err != io.EOF {
 		return err
 	}
-	h, err := jepsen.Parse(in.paths[part], text.String())
+	h, err := jepsen.Parse(in.paths[part], text.String(), in.timed)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package check_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
@@ -199,4 +201,32 @@ func TestJepsensOtherWorkloads(t *testing.T) {
 		{"JSON cut off", "[" + json(",\n", "[1]"), "cut off"},
 		{"JSON with two values", json("\n", `[]]],"value":[["append",7,1],["r",7,[1]`), "h:3: \"value\" is given twice"},
 	})
+}
+
+func TestAFlagAboutTimeUsesJepsensTimesOrIsRefused(t *testing.T) {
+	op := func(kind, f, value string, call int) string {
+		asked := map[string]string{"read": "nil", "write": value}[f]
+		return edn("0", "invoke", f, fmt.Sprintf("%s, :time %d000000000", asked, call)) + edn("0", kind, f, fmt.Sprintf("%s, :time %d000000000", value, call+1))
+	}
+	rest := op("ok", "write", "2", 60) + op("ok", "read", "1", 64)
+	stale, excused := op("ok", "write", "1", 1)+rest, op("info", "write", "1", 1)+rest
+	untimed := ednOp("write", "1", "1") + ednOp("read", "nil", "nil")
+	for _, c := range []struct {
+		text    string
+		options check.Options
+		want    string
+	}{
+		{stale, check.Options{ClockError: time.Microsecond}, "was answered 3s before"},
+		{stale, check.Options{ClockError: 2 * time.Second}, "valid: one order"},
+		{excused, check.Options{}, "valid: one order"},
+		{excused, check.Options{UnknownWithin: 10 * time.Second}, "invalid"},
+		{excused, check.Options{UnknownWithin: time.Minute}, "valid: one order"},
+		{untimed, check.Options{ClockError: time.Microsecond}, "needs a :time"},
+		{untimed, check.Options{UnknownWithin: time.Second}, "needs a :time"},
+	} {
+		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", c.text)}, c.options)
+		if !strings.Contains(fmt.Sprint(err, result), c.want) {
+			t.Errorf("with %+v, want %q: %v\n%s", c.options, c.want, err, result)
+		}
+	}
 }

@@ -19,8 +19,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// A History is what a file holds. Time is the order in the file, and an operation's Line is that
-// of its :invoke.
+// A History is what a file holds. An operation's Line is that of its :invoke.
 type History struct {
 	Ops []history.Op
 	// Initial is what the workload's keys start with: 0 for a counter, "" for :get and :put.
@@ -28,9 +27,10 @@ type History struct {
 	Faults  []history.Fault // from each event of the nemesis to its next
 }
 
-// Parse reads a whole file. Errors call it name.
-func Parse(name, text string) (History, error) {
-	p := parser{pending: map[int64]int{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
+// Parse reads a whole file. Errors call it name. If timed, times are each event's :time. Otherwise
+// they are only places in the file, which is Jepsen's own measure.
+func Parse(name, text string, timed bool) (History, error) {
+	p := parser{timed: timed, pending: map[int64]int{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
 	if err := p.parse(text); err != nil {
 		return History{}, &history.Error{File: name, Line: p.line, Err: err}
 	}
@@ -48,6 +48,7 @@ type parser struct {
 	workload
 	pending map[int64]int // by process
 	line    int
+	timed   bool
 	time    int64
 
 	index  int64    // the latest :index
@@ -58,7 +59,12 @@ type parser struct {
 type event map[string]any
 
 func (p *parser) add(e event) error {
-	p.time++
+	time, hasTime := e["time"].(int64)
+	if !p.timed {
+		p.time++
+	} else if hasTime {
+		p.time = time
+	}
 	process, numbered := e["process"].(int64)
 	switch {
 	case e["process"] == edn.Keyword("nemesis"):
@@ -66,6 +72,8 @@ func (p *parser) add(e event) error {
 		return nil
 	case !numbered:
 		return fmt.Errorf(":process is %v, but must be a number or :nemesis", e["process"])
+	case p.timed && !hasTime:
+		return errors.New("a flag about time needs a :time, in nanoseconds, on every event; leave the flag out")
 	}
 	if err := p.checkOrder(e); err != nil {
 		return err
