@@ -28,7 +28,8 @@ import (
 // But each is a guess, and to be stuck after one proves nothing. Invalid still needs a core.
 
 // Follow checks a stream of JSON Lines as it comes, and returns at its end or at the first fault.
-// It gets as far as the latest watermark. Errors call the stream name, and mean that it is unusable.
+// It gets as far as the latest watermark, and the last should be history.End. If in is a file that
+// grows, it waits for that. Errors call the stream name, and mean that it is unusable.
 // If Follow returns before the end, one read of in may still be under way.
 func Follow(ctx context.Context, name string, in io.Reader, options Options) (Result, error) {
 	return follow(ctx, name, in, options, pace{every: 200 * time.Millisecond, hindsight: time.Second, shortOps: 100_000})
@@ -57,6 +58,7 @@ type follower struct {
 	// No operation that can take effect before unread is still to come. Those that must take effect
 	// before checked have an order, unless they were given up.
 	unread, checked int64
+	cut             *int64 // what unread was, if the stream has stopped short of history.End
 	memoBytes       atomic.Int64
 	crowded         bool // so many operations are pending that doubts must give way
 
@@ -82,10 +84,10 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	case c.refutation != nil:
 		f.result.Verdict, f.result.Unfinished = Invalid, nil
 		c.report(ctx, f.stream, c.refutation, f.stream.recentFaults(), &f.result)
-	case errors.As(err, &unusable):
-		return Result{}, err
 	case ctx.Err() != nil:
 		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: whyEnded(ctx)})
+	case errors.As(err, &unusable) && !errors.Is(err, errStalled):
+		return Result{}, err
 	case err != nil:
 		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: err.Error()})
 	case len(f.result.Unfinished) == 0:
@@ -141,7 +143,9 @@ func (f *follower) absorb(b batch) {
 		f.live = append(f.live, f.newKey())
 	}
 	f.pending = append(f.pending, b.pending...)
-	f.unread = earlier(b.watermark, f.ClockError)
+	if f.unread = b.watermark; f.unread != history.End {
+		f.unread = earlier(f.unread, f.ClockError)
+	}
 }
 
 // digest gives up long values for their digests. Nothing has been committed yet.
@@ -169,8 +173,11 @@ func (f *follower) finish(ctx context.Context, err error) error {
 	case f.result.Ops == 0:
 		return &history.Error{File: f.stream.name(0), Line: 1, Err: errors.New("the history is empty")}
 	}
-	f.unread = math.MaxInt64
-	f.advance(ctx)
+	// What is left may have an order, but if not, the explanation may have been in flight.
+	if f.advance(ctx); f.unread != history.End && f.refutation == nil {
+		f.cut, f.unread = new(f.unread), history.End
+		f.advance(ctx)
+	}
 	return ctx.Err()
 }
 
@@ -214,7 +221,7 @@ func (f *follower) advance(ctx context.Context) {
 	}
 	f.tidy()
 	f.checked = f.unread
-	if len(f.result.Unfinished) == 0 && f.checked != math.MinInt64 {
+	if len(f.result.Unfinished) == 0 && f.checked != math.MinInt64 && f.checked != history.End {
 		f.result.ValidUpTo = new(earlier(f.checked, f.ClockError))
 		f.mu.Lock()
 		f.progress.ValidUpTo = f.result.ValidUpTo

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harrowgate/tappet/check"
@@ -18,10 +20,12 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
+const endMark = `{"watermark":9223372036854775807}` + "\n"
+
 // streamOf writes ops in their order, with a watermark after every so many. It sets their lines.
 func streamOf(ops []history.Op, every int) string {
 	marks := make([]int64, len(ops))
-	mark := int64(math.MaxInt64)
+	mark := int64(history.End)
 	for i := len(ops) - 1; i >= 0; i-- {
 		marks[i], mark = mark, min(mark, ops[i].Call)
 	}
@@ -30,7 +34,7 @@ func streamOf(ops []history.Op, every int) string {
 		line, _ := ops[i].MarshalJSON()
 		ops[i].Line = i + 1 + i/every
 		fmt.Fprintf(&stream, "%s\n", line)
-		if (i+1)%every == 0 {
+		if (i+1)%every == 0 || i == len(ops)-1 {
 			fmt.Fprintf(&stream, `{"watermark":%d}`+"\n", marks[i])
 		}
 	}
@@ -178,7 +182,7 @@ func TestAStreamThatOutrunsTheCheckIsInconclusive(t *testing.T) {
 	// Every line is of the same instant, and the first window takes seconds.
 	hard := pigeonholes("hard")
 	const read = `{"op":"get","keys":["k"],"saw":[null],"call":1000,"return":1000,"outcome":"ok"}` + "\n"
-	in := strings.NewReader(streamOf(hard, len(hard)+1) + `{"watermark":1000}` + "\n" + strings.Repeat(read, 1_000_000))
+	in := strings.NewReader(strings.Replace(streamOf(hard, len(hard)), endMark, "", 1) + `{"watermark":1000}` + "\n" + strings.Repeat(read, 1_000_000))
 	result, err := check.Follow(t.Context(), "stream", in, check.Options{LagMax: time.Nanosecond})
 	if result.Verdict != check.Inconclusive || !strings.Contains(result.String(), "behind the stream") {
 		t.Errorf("%v\n%s", err, result)
@@ -224,5 +228,65 @@ func TestAPartyExpiresAfterOneOfItsSeatsHasLeftIt(t *testing.T) {
 	inMilliseconds(ops)
 	if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1), check.Options{}, 0); result.Verdict != check.Valid {
 		t.Errorf("%v\n%s", err, result)
+	}
+}
+
+func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
+	lines := slices.Collect(strings.Lines(streamOf(synth.Workload{Ops: 2000, Clients: 20}.History(), 20)))
+	var unexplained int
+	for cut := 20; cut < len(lines); cut += 10 {
+		result, err := check.Follow(t.Context(), "stream", strings.NewReader(strings.Join(lines[:cut], "")), check.Options{})
+		if strings.Contains(result.String(), "no word that it is complete") {
+			unexplained++
+		} else if result.Verdict != check.Valid {
+			t.Fatalf("cut after line %d: %v\n%s", cut, err, result)
+		}
+	}
+	if unexplained == 0 {
+		t.Error("no cut left a read without its write")
+	}
+
+	const unwritten = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n"
+	for last, want := range map[string]check.Verdict{
+		"": check.Inconclusive, `{"watermark":12}`: check.Inconclusive, `{"watermark":13}`: check.Invalid, endMark: check.Invalid,
+	} {
+		if result, err := check.Follow(t.Context(), "stream", strings.NewReader(unwritten+last), check.Options{}); result.Verdict != want || err != nil {
+			t.Errorf("ending in %q: %v\n%s", last, err, result)
+		}
+	}
+}
+
+func TestAFileIsFollowedAsItGrows(t *testing.T) {
+	const (
+		set  = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n" + `{"watermark":3}` + "\n"
+		read = `{"op":"get","keys":["k"],"saw":["a"],"call":3,"return":4,"outcome":"ok"}` + "\n"
+	)
+	for _, c := range []struct {
+		age        time.Duration
+		more, want string
+	}{
+		{0, read + endMark, "all 2 operations"},
+		{0, strings.Replace(read, `"a"`, "null", 1) + `{"watermark":5}` + "\n", "invalid"},
+		{0, read, "stopped growing"},
+		{time.Hour, "", "all 1 operation"}, // it is of a recorder that writes no end
+	} {
+		path := writeFile(t, t.TempDir(), "h", set)
+		synctest.Test(t, func(t *testing.T) {
+			if err := os.Chtimes(path, time.Time{}, time.Now().Add(-c.age)); err != nil {
+				t.Fatal(err)
+			}
+			in, _ := os.Open(path)
+			defer in.Close()
+			out, _ := os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0)
+			defer out.Close()
+			for i, half := range []string{c.more[:len(c.more)/2], c.more[len(c.more)/2:]} {
+				defer time.AfterFunc(time.Duration(5+30*i)*time.Second, func() { out.WriteString(half) }).Stop()
+			}
+			result, err := check.Follow(t.Context(), filepath.Base(path), in, check.Options{LagMax: time.Minute})
+			if !strings.Contains(result.String(), c.want) {
+				t.Errorf("want %q: %v\n%s", c.want, err, result)
+			}
+			time.Sleep(time.Second) // for the reader to end
+		})
 	}
 }

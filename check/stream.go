@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,7 @@ type stream struct {
 	started time.Time
 	keys    keyTable
 
+	ended             atomic.Bool // the last watermark of all has been read
 	ops, pendingBytes atomic.Int64
 	// offset is the least difference yet between our clock and a time on a line just read. The
 	// difference on the latest line, less this, is how long that line had to wait.
@@ -114,7 +116,7 @@ type streamParser struct {
 }
 
 func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
-	reader, err := history.NewReader(p.path, in)
+	reader, err := history.NewReader(p.path, p.tail(ctx, in))
 	if err != nil {
 		return err
 	}
@@ -137,8 +139,8 @@ func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 			case entry.Fault != nil:
 				p.noteFault(*entry.Fault)
 			case entry.Watermark > p.batch.watermark:
-				// The last time of all is kept for the end of the stream.
-				p.batch.watermark = min(entry.Watermark, math.MaxInt64-1)
+				p.batch.watermark = entry.Watermark
+				p.ended.Store(entry.Watermark == history.End)
 				p.send(ctx)
 			}
 		}
@@ -147,10 +149,46 @@ func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 	return ctx.Err()
 }
 
+// settleTime is how long after its last change a file that has not been seen to grow counts as finished.
+const settleTime = 10 * time.Second
+
+// tail makes a read at the end of a file wait for more, until the history says that it is complete.
+func (p *streamParser) tail(ctx context.Context, in io.Reader) io.Reader {
+	file, isFile := in.(*os.File)
+	if !isFile {
+		return in
+	}
+	opened, err := file.Stat()
+	if err != nil || !opened.Mode().IsRegular() {
+		return in
+	}
+	finished := time.Now().Add(settleTime - max(time.Since(opened.ModTime()), 0))
+	var read int64
+	return readerFunc(func(b []byte) (int, error) {
+		for waiting := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			over := p.ended.Load() || read <= opened.Size() && time.Now().After(finished)
+			n, err := file.Read(b)
+			if read += int64(n); err != io.EOF || over {
+				return n, err
+			}
+			if read > opened.Size() && p.LagMax > 0 && time.Since(waiting) > p.LagMax {
+				return 0, errStalled
+			}
+		}
+		return 0, ctx.Err()
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
+
+var errStalled = errors.New("the file stopped growing, and does not say that it is complete")
+
 var errLateAppend = errors.New("the first append came late, when only digests of values were being kept; check a file, or begin the stream with an append")
 
 func (p *streamParser) add(ctx context.Context, op *history.Op) error {
-	if op.Call < p.batch.watermark {
+	if op.Call < p.batch.watermark || p.ended.Load() {
 		return &history.Error{File: p.path, Line: op.Line, Err: fmt.Errorf(`"call" %d is before the watermark %d above it`, op.Call, p.batch.watermark)}
 	}
 	p.appends = p.appends || appends(op)

@@ -49,6 +49,7 @@ type orderStep struct {
 
 var (
 	errNoOrder = errors.New("no order goes on from what was committed, and no core is among what was kept; check a file")
+	errCut     = fmt.Errorf(`the stream stopped with no word that it is complete, and what was in flight may explain its last answers; end it with {"watermark":%d}, or check it as a file`, history.End)
 	errTooHard = errors.New("the search found neither an order nor a contradiction in the time that a stream allows; check a file")
 )
 
@@ -75,7 +76,9 @@ func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, err
 		if r := s.refute(ctx, answer.Clue, limits); r != nil {
 			return r, nil
 		}
-		if answer.Outcome == search.Impossible {
+		if answer.Outcome == search.Impossible && s.cut != nil {
+			return nil, errCut
+		} else if answer.Outcome == search.Impossible {
 			return nil, errNoOrder
 		}
 		if limits.Effort >= effortMax || ctx.Err() != nil {
@@ -214,7 +217,7 @@ func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits sear
 	}
 	r := s.newRefutation(all)
 	r.missing = map[string]int64{}
-	if s.unread != math.MaxInt64 {
+	if r.unread = s.cut; s.unread != history.End {
 		r.unread = new(s.unread)
 	}
 	for name, k := range s.local {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -76,8 +77,11 @@ func (w *Writer) Write(op *Op) {
 	w.writeLine(op.appendJSON(scratch[:0]), false)
 }
 
+// End is the watermark that says that a history is complete.
+const End = math.MaxInt64
+
 // Watermark says that every operation called before t has been written, and sends on all that
-// has. A check that follows the history gets only as far as the latest watermark.
+// has. A check that follows the history blames the store only for what is before the latest.
 func (w *Writer) Watermark(t int64) { w.writeLine(fmt.Appendf(nil, `{"watermark":%d}`, t), true) }
 
 // Fault records what was done to the store. To record its end, write it again with the same Start.

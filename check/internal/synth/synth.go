@@ -126,6 +126,7 @@ func (w Workload) Record(to *history.Writer) {
 		}
 		return true
 	})
+	to.Watermark(history.End)
 }
 
 // History returns all the operations, with their lines.

@@ -114,4 +114,5 @@ func (s *Stream) End() {
 	}
 	s.writeEnded(run.table[s.next:], swept, func(*request) { s.writeNext() })
 	s.writeEnded(run.swept, run.now(), func(coach *request) { run.describeSweep(coach, &s.op, s.w.Write) })
+	s.w.Watermark(history.End)
 }
