@@ -10,7 +10,7 @@
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none
 //	find.go    where to look for such a window
-//	refute.go  what a window assumes of the rest of the history; blur.go loosens that further
+//	refute.go  what a window assumes of the rest of the history
 //	core.go    shrink the window to a core; quote.go picks what to show with it
 //	stuck.go   what to say when there is neither
 //	follow.go  the same for a stream, a window at a time

@@ -36,6 +36,8 @@ func TestTranscripts(t *testing.T) {
 					}
 				case "clock-error":
 					options.ClockError, _ = time.ParseDuration(arg.Vals[0])
+				case "unknown-within":
+					options.UnknownWithin, _ = time.ParseDuration(arg.Vals[0])
 				case "clock-rate-error":
 					options.ClockRateError, _ = strconv.ParseFloat(arg.Vals[0], 64)
 				}

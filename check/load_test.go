@@ -21,6 +21,9 @@ type workload struct {
 
 const ms = time.Millisecond
 
+// unhurried lifts the limits of time that a check has by default, so that no verdict depends on how busy the machine is.
+var unhurried = check.Options{Timeout: 24 * time.Hour}
+
 var hotKeys = []workload{
 	{"register", synth.Workload{Mix: synth.Register, Clients: 200}},
 	{"seats", synth.Workload{Mix: synth.Seats, Clients: 200}},

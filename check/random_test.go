@@ -36,7 +36,7 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 		{history.Get, history.Incr},
 		{history.Get, history.Set, history.Del, history.Incr, history.Expire},
 		{history.Get, history.Append, history.Append},
-		{history.Get, history.Set, history.Del, history.Append, history.Incr, history.Expire},
+		{history.Get, history.Set, history.Del, history.Append, history.Expire},
 	}[r.IntN(7)]
 	transactions := pick(0, 0, 0.5, 1)
 	keys := []string{"a", "b", "c"}[:int(pick(1, 1, 2, 2, 3))]

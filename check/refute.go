@@ -22,7 +22,6 @@ type refutation struct {
 	records  *records
 	spans    []span
 	writes   []int           // all that may matter to the core and its subsets
-	sharp    bool            // some write is of a kind that cannot be blurred
 	expiring map[string]bool // keys that are ever given an expiry
 
 	// Of a stream, only a part is known. See confirm.Claim.
@@ -45,7 +44,7 @@ func (c *checker) newRefutation(records *records) *refutation {
 		op := records.Op(i)
 		r.spans[i] = span{op.Call, c.deadline(op), op.Answered(), op.Writes()}
 		if r.spans[i].writes {
-			r.writes, r.sharp = append(r.writes, i), r.sharp || !blurs(op)
+			r.writes = append(r.writes, i)
 			for _, key := range op.Keys {
 				if op.TTL > 0 {
 					r.expiring[key] = true
@@ -119,30 +118,16 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 	} else {
 		config.Start = func(key string) search.Start { return search.Start{Any: true, Expiring: r.expiring[key]} }
 	}
-	each := func(add func(int, *history.Op, search.Role)) {
-		for _, i := range core {
-			add(i, r.records.Op(i), search.Required)
-		}
-		for _, i := range r.writes {
-			if s := r.spans[i]; s.from <= to && s.to >= from {
-				if _, inCore := slices.BinarySearch(core, i); !inCore {
-					add(i, r.records.Op(i), search.Optional)
-				}
+	problem := search.New(config, len(core), len(core))
+	for _, i := range core {
+		problem.Add(i, r.records.Op(i), search.Required)
+	}
+	for _, i := range r.writes {
+		if s := r.spans[i]; s.from <= to && s.to >= from {
+			if _, inCore := slices.BinarySearch(core, i); !inCore {
+				problem.Add(i, r.records.Op(i), search.Optional)
 			}
 		}
 	}
-
-	if !r.sharp && r.prices == nil {
-		b := newBlur(search.New(config, len(core), len(core)))
-		b.tested[r.config.Start("").Value.Text] = true
-		for _, i := range core {
-			b.note(r.records.Op(i))
-		}
-		if each(b.add); b.finish().Solve(ctx, limits).Outcome == search.Impossible {
-			return search.Impossible
-		}
-	}
-	problem := search.New(config, len(core), len(core))
-	each(problem.Add)
 	return problem.Solve(ctx, limits).Outcome
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/harrowgate/tappet/check/internal/search"
 )
 
+const whyMixed = "a key is both incremented and appended to; give each kind of write its own keys"
+
 // settle marks a group as valid, or returns the proof that it is not, or neither.
 func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *refutation {
 	defer func() {
@@ -36,6 +38,10 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 		} else {
 			g.valid = true
 		}
+		return nil
+	}
+	if answer.Outcome == search.Mixed {
+		g.gaveUp = whyMixed
 		return nil
 	}
 

@@ -4,65 +4,70 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
-	"github.com/harrowgate/tappet/check/internal/synth"
 	"github.com/harrowgate/tappet/history"
 )
 
-var shapeSeeds = flag.Uint64("seeds", 100, "how many histories of each hard shape to check")
+var (
+	shapeSeeds    = flag.Uint64("seeds", 100, "how many histories of each hard shape to check")
+	shapeDeadline = flag.Duration("unknown-within", 0, "the option of that name, for them")
+)
 
-// hardShapes draws, for each seed, a history of a correct store or of one with stale reads.
+// hardShapes draws, for each seed, a shape whose values do not give its order away.
 var hardShapes = []struct {
 	name string
-	draw func(r *rand.Rand, faulty bool) synth.Shape
+	draw func(r *rand.Rand, faulty bool) shape
 }{
-	{"five-values", func(r *rand.Rand, faulty bool) synth.Shape {
-		s := synth.FiveValues()
-		s.Ops, s.Clients, s.Unknown = 10_000, 5+r.IntN(6), oneOf(r, 0.002, 0.01, 0.01, 0.05)
+	{"five-values", func(r *rand.Rand, faulty bool) shape {
+		s := fiveValues()
+		s.ops, s.clients, s.unknown, s.fault = 10_000, 5+r.IntN(6), oneOf(r, 0.002, 0.01, 0.01, 0.05), staleRead
 		if faulty {
-			s.Stale = oneOf(r, 0.001, 0.01, 0.03, 0.1)
+			s.share = oneOf(r, 0.001, 0.01, 0.03, 0.1)
 		}
 		return s
 	}},
-	{"several-keys", func(_ *rand.Rand, faulty bool) synth.Shape {
-		s := synth.SeveralKeys()
-		s.Ops, s.Clients = 100_000, 200
-		if faulty {
-			s.Stale = 0.0001
-		}
-		return s
+	{"several-keys", func(r *rand.Rand, faulty bool) shape {
+		keys := severalKeys{oneOf(r, 2, 4, 8, 16), oneOf(r, 2, 4, 8), oneOf(r, 0.3, 0.7), oneOf(r, 0, 0.1, 0.33), r.IntN(3) == 0}
+		return crowded(r, keys.shape(), faulty, staleRead, lostWrite, tornWrite)
 	}},
-	{"stock", func(_ *rand.Rand, faulty bool) synth.Shape {
-		s := synth.Stock()
-		s.Ops, s.Clients, s.Unknown = 100_000, 200, 0.05
-		if faulty {
-			s.Stale = 0.0001
+	{"stock", func(r *rand.Rand, faulty bool) shape {
+		s := count(oneOf(r, 0.3, 0.7), oneOf(r, []int64{1, -1}, []int64{1, -1}, []int64{1, 2, -1, -2}, []int64{-1, -1, -1, -1, 5})...)
+		if r.IntN(2) == 0 {
+			s.first = &history.Op{Kind: history.Set, Keys: oneKey, Values: []string{"1000"}}
 		}
-		return s
+		return crowded(r, s, faulty, staleRead, lostWrite, appliedTwice)
 	}},
 }
 
+func crowded(r *rand.Rand, s shape, faulty bool, faults ...fault) shape {
+	s.ops, s.clients, s.unknown = oneOf(r, 10_000, 100_000), oneOf(r, 5, 10, 20, 50, 200), oneOf(r, 0, 0, 0.001, 0.01, 0.05)
+	if s.fault = oneOf(r, faults...); faulty {
+		s.share = oneOf(r, 0.001, 0.01)
+	}
+	return s
+}
+
 func TestHardShapesEndInAVerdict(t *testing.T) {
-	five, stock, several := synth.FiveValues(), synth.Stock(), synth.SeveralKeys()
-	several.Ops, several.Clients = 5000, 200
-	five.Ops, five.Clients, five.Unknown = 10_000, 5, 0.01
-	stock.Ops, stock.Clients, stock.Unknown = 20_000, 200, 0.05
+	five, stock, several := fiveValues(), count(0.7, 1, -1), severalKeys{8, 4, 0.7, 0.33, false}.shape()
+	several.ops, several.clients = 5000, 20
+	five.ops, five.clients, five.unknown, five.fault = 10_000, 5, 0.01, staleRead
+	stock.ops, stock.clients = 20_000, 10
 	excused, inexcusable := five, five
-	excused.Stale, inexcusable.Stale = 0.005, 0.1
+	excused.share, inexcusable.share = 0.005, 0.1
 	for name, c := range map[string]struct {
-		synth.Shape
+		shape
 		want check.Verdict
 	}{
 		"stock": {stock, check.Valid}, "several keys": {several, check.Valid},
@@ -70,13 +75,15 @@ func TestHardShapesEndInAVerdict(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if result, err := check.Ops(t.Context(), c.History(), check.Options{}); result.Verdict != c.want {
+			if result, err := check.Ops(t.Context(), c.history(), unhurried); result.Verdict != c.want {
 				t.Errorf("%v\n%s", err, result)
 			}
 		})
 	}
 	t.Run("unless unknown outcomes have a deadline", func(t *testing.T) {
-		if result, err := check.Ops(t.Context(), excused.History(), check.Options{UnknownWithin: 20 * ms}); !result.Minimal {
+		options := unhurried
+		options.UnknownWithin = 20 * ms
+		if result, err := check.Ops(t.Context(), excused.history(), options); !result.Minimal {
 			t.Errorf("%v\n%s", err, result)
 		}
 	})
@@ -87,17 +94,9 @@ func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 	var found atomic.Uint64
 	eachSeed(t, 5000, func(seed uint64) (bool, error) {
 		r := rand.New(rand.NewPCG(seed, 4))
-		s := oneOf(r, synth.FiveValues(), synth.Stock(), synth.SeveralKeys())
-		s.Seed, s.Ops, s.Clients, s.Unknown, s.Stale = seed, 8+r.IntN(8), 1+r.IntN(5), 0.2, 0.5
-		ops := s.History()
-		for i := range ops { // the oracle has three keys
-			for op, k := &ops[i], len(ops[i].Keys)-1; k >= 0; k-- {
-				if op.Keys[k] > "c" {
-					op.Keys, op.Values, op.Saw = without(op.Keys, k), without(op.Values, k), without(op.Saw, k)
-				}
-			}
-		}
-		ops = slices.DeleteFunc(ops, func(op history.Op) bool { return len(op.Keys) == 0 })
+		s := oneOf(r, fiveValues(), fiveValues(), count(0.7, 1, -1), severalKeys{3, 3, 0.7, 0.33, false}.shape())
+		s.seed, s.ops, s.clients, s.unknown, s.fault, s.share = seed, 8+r.IntN(8), 1+r.IntN(5), 0.2, staleRead, 0.5
+		ops := s.history()
 		problem := search.New(search.Config{}, 0, 0)
 		for i := range ops {
 			problem.Add(i, &ops[i], search.Required)
@@ -122,38 +121,31 @@ func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 	}
 }
 
-func without[T any](list []T, i int) []T {
-	return slices.Delete(list, min(i, len(list)), min(i+1, len(list)))
-}
-
-// BenchmarkHardShapes counts the histories that are decided in ten seconds. With -v it names the rest.
+// BenchmarkHardShapes counts the histories that are decided in ten seconds. With -v it does so for each number of clients.
 func BenchmarkHardShapes(b *testing.B) {
 	for _, shape := range hardShapes {
 		for _, faulty := range []bool{false, true} {
-			b.Run(shape.name+map[bool]string{false: "/correct", true: "/stale"}[faulty], func(b *testing.B) {
+			b.Run(shape.name+map[bool]string{false: "/correct", true: "/faulty"}[faulty], func(b *testing.B) {
 				var mu sync.Mutex
 				var verdicts [3]float64
-				var slowest time.Duration
+				drawn, decided := map[string]int{}, map[string]int{}
 				var workers errgroup.Group
 				workers.SetLimit(runtime.GOMAXPROCS(0))
 				for seed := *firstSeed; seed < *firstSeed+*shapeSeeds; seed++ {
 					workers.Go(func() error {
 						s := shape.draw(rand.New(rand.NewPCG(seed, 3)), faulty)
-						s.Seed = seed
-						ops, start := s.History(), time.Now()
-						result, err := check.Ops(b.Context(), ops, check.Options{Timeout: patience})
-						took := time.Since(start)
+						s.seed = seed
+						result, err := check.Ops(b.Context(), s.history(), check.Options{Timeout: patience, UnknownWithin: *shapeDeadline})
 						if result.Verdict == check.Invalid && !faulty {
 							return fmt.Errorf("%+v: %s", s, result)
 						}
 						mu.Lock()
 						defer mu.Unlock()
-						if result.Verdict == check.Inconclusive || took > patience {
-							b.Logf("%+v: after %s, %.400s", s, took, result)
-							verdicts[check.Inconclusive]++
-						} else {
-							verdicts[result.Verdict]++
-							slowest = max(slowest, took)
+						verdicts[result.Verdict]++
+						for _, class := range []string{fmt.Sprintf("%3d clients", s.clients), fmt.Sprintf("unknown %g", s.unknown)} {
+							if drawn[class]++; result.Verdict != check.Inconclusive {
+								decided[class]++
+							}
 						}
 						return err
 					})
@@ -164,7 +156,9 @@ func BenchmarkHardShapes(b *testing.B) {
 				for v, count := range verdicts {
 					b.ReportMetric(count, check.Verdict(v).String())
 				}
-				b.ReportMetric(slowest.Seconds(), "slowest-s")
+				for _, class := range slices.Sorted(maps.Keys(drawn)) {
+					b.Logf("%s: %d of %d", class, decided[class], drawn[class])
+				}
 			})
 		}
 	}

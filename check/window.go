@@ -70,6 +70,9 @@ func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, err
 		if answer.Outcome == search.Ordered {
 			return nil, s.replay(answer)
 		}
+		if answer.Outcome == search.Mixed {
+			return nil, errors.New(whyMixed)
+		}
 		if !s.lastAttempt {
 			return nil, errNoOrder
 		}

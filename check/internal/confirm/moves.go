@@ -90,8 +90,8 @@ func (p *problem) nameValues(ops []*op, numbered map[string]int, initial *histor
 			}
 		}
 	}
-	eachStep(func(_ *op, k *key, s history.Step) {
-		k.counted = k.counted || s.Kind == history.Incr
+	eachStep(func(o *op, k *key, s history.Step) {
+		k.counted = k.counted || s.Kind == history.Incr && o.Writes()
 		if s.Kind == history.Append {
 			k.suffixes = append(k.suffixes, s.Value)
 		}

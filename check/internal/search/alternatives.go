@@ -25,7 +25,7 @@ func (s *searcher) alternatives(tried move) []move {
 		for _, k := range s.touched(make([]int32, 0, 8), m) {
 			openKey(k)
 		}
-		if m != tried && !s.wastesLastMove(m) && s.obstacle(m) == nil {
+		if m != tried && s.obstacle(m) == nil {
 			moves = append(moves, m)
 		}
 	}
@@ -72,17 +72,6 @@ func (s *searcher) alternatives(tried move) []move {
 		}
 	}
 	return s.withoutTwins(moves, tried)
-}
-
-// wastesLastMove reports whether m would wipe out an optional write that nobody has seen.
-func (s *searcher) wastesLastMove(m move) bool {
-	if m.kind != apply || len(s.moveLog) == 0 || s.moveLog[len(s.moveLog)-1].kind != apply {
-		return false
-	}
-	last, next := &s.ops[s.moveLog[len(s.moveLog)-1].id], &s.ops[m.id]
-	c := &s.cells[next.first]
-	return !last.required && last.end-last.first == 1 && s.cells[last.first].key == c.key &&
-		c.test == anything && c.effect == put && c.lease != keepLease
 }
 
 // withoutTwins keeps, of writes that nothing can tell apart any more, the one that is least use

@@ -2,7 +2,6 @@ package search
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -28,7 +27,6 @@ func (p *Problem) resolveAppends() {
 	}
 	written := make([]bool, len(p.values))
 	for _, c := range p.cells {
-		p.keys[c.key].added = p.keys[c.key].added || c.effect == add
 		if c.effect == put {
 			written[c.put] = true
 		}
@@ -38,7 +36,7 @@ func (p *Problem) resolveAppends() {
 		for c := &p.cells[i]; p.ops[c.op].required && findsWritten(c) && len(makers[c.want]) == 1; {
 			m := makers[c.want][0]
 			w := &p.cells[m.cell]
-			if written[c.want] || p.keys[c.key].added || !p.swap(w, m.from, c.want, written, makers) {
+			if written[c.want] || !p.swap(w, m.from, c.want, written, makers) {
 				break
 			}
 			written[c.want], c = true, w
@@ -57,29 +55,10 @@ func (p *Problem) resolveAppends() {
 		}
 	}
 	for i := range p.cells {
-		if c := &p.cells[i]; c.effect == extend && !matters[i] && !p.keys[c.key].added {
+		if c := &p.cells[i]; c.effect == extend && !matters[i] {
 			c.effect, c.put = put, p.keys[c.key].junk()
 		}
 	}
-}
-
-// extended returns what an append makes of v.
-func (p *Problem) extended(c *cell, v int32) int32 {
-	k := &p.keys[c.key]
-	if next, matters := p.extensions[extension{v, c.put}]; matters {
-		return next
-	} else if !k.added || v == k.junk() {
-		return k.junk()
-	}
-	// Any result may matter if it is a number, or can become one.
-	text := p.spelled[v]
-	if p.values[v].numeric {
-		text = strconv.FormatInt(p.values[v].number, 10)
-	}
-	text += p.operands[c.put].suffix
-	next := p.valueID(c.key, history.Some(text))
-	p.spelled[next] = text
-	return next
 }
 
 // swap turns an append into a required swap, if it tests for nothing else.
@@ -124,7 +103,7 @@ func (p *Problem) listMakers() map[int32][]maker {
 		return nil
 	}
 	texts, makers := p.spellings(), map[int32][]maker{}
-	p.extensions, p.spelled = map[extension]int32{}, texts
+	p.extensions = map[extension]int32{}
 	for ; len(work) > 0; work = work[1:] {
 		v := work[0]
 		text, present := texts[v]

@@ -11,9 +11,8 @@ import (
 type Role uint8
 
 const (
-	Required   Role = iota // once if it was answered, and otherwise at most once
-	Optional               // at most once
-	Repeatable             // any number of times
+	Required Role = iota // once if it was answered, and otherwise at most once
+	Optional             // at most once
 )
 
 // Add adds an operation under the given id. The Problem keeps h's strings, but not its slices.
@@ -23,7 +22,7 @@ func (p *Problem) Add(id int, h *history.Op, role Role) {
 		return
 	}
 	o := op{
-		id: int32(id), first: int32(len(p.cells)), required: required, repeats: role == Repeatable,
+		id: int32(id), first: int32(len(p.cells)), required: required,
 		lo: shift(h.Call, -p.config.ClockError), hi: forever,
 	}
 	if h.Answered() {
@@ -109,8 +108,10 @@ func meets(s history.Step, v history.Value) bool {
 
 func (p *Problem) compile(k int32, a action, refused bool) cell {
 	c := cell{op: int32(len(p.ops)), key: k, want: none, put: none}
-	if a.Kind == history.Incr && a.Shown && !refused {
-		return p.compileCount(a.Step, c)
+	if a.Kind == history.Incr && !refused {
+		if p.keys[k].counted = true; a.Shown {
+			return p.compileCount(a.Step, c)
+		}
 	}
 	switch {
 	case a.impossible || a.Shown && !refused && !meets(a.Step, a.Saw):

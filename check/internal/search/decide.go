@@ -2,13 +2,10 @@ package search
 
 import "context"
 
-const (
-	// effortPerRound is what a walk, or a round of haggling, is counted as.
-	effortPerRound = 10_000
-	movesPerEffort = 30 // of a repair
-)
+// effortPerRound is what a round of haggling is counted as.
+const effortPerRound = 10_000
 
-// decide goes depth first, and if that gets nowhere tries whichever other way suits the problem.
+// decide goes depth first, and if that gets nowhere tries a sweep.
 func (s *searcher) decide(ctx context.Context) Outcome {
 	start := s.position
 	if s.config.Prices != nil {
@@ -23,42 +20,7 @@ func (s *searcher) decide(ctx context.Context) Outcome {
 		return outcome
 	}
 	s.rewind(start)
-	if len(s.keys) > 1 {
-		return s.mendLine(ctx)
-	}
-	rounds := 1 + s.limits.Effort/effortPerRound
-	for seed := 0; seed < rounds && ctx.Err() == nil; seed++ {
-		w := newStock(s.state, uint64(seed))
-		if w == nil {
-			break
-		}
-		if order := w.walk(ctx); order != nil && s.follow(order) == Ordered {
-			return Ordered
-		}
-		s.rewind(start)
-	}
-	return s.haggle(ctx, rounds)
-}
-
-func (s *searcher) mendLine(ctx context.Context) Outcome {
-	if !s.fitsLine() {
-		return OutOfEffort
-	}
-	if s.narrowByPrecedence(ctx); s.contradiction != nil {
-		s.clue = *s.contradiction
-		return Impossible
-	}
-	order, stuck := repaired(ctx, newLine(s.Problem), s.limits.Effort*movesPerEffort)
-	if order == nil {
-		s.clue.Times = append([]int64{stuck}, s.clue.Times...)
-		return OutOfEffort
-	}
-	// The state has its operations in order of times that have changed.
-	for i := range s.values {
-		s.values[i].needs = 0
-	}
-	s.state = newState(s.Problem)
-	return s.follow(order)
+	return s.haggle(ctx, 1+s.limits.Effort/effortPerRound)
 }
 
 // follow plays the writes of an order that was found in another way.
@@ -73,7 +35,7 @@ func (s *searcher) follow(order []move) Outcome {
 		default:
 			return OutOfEffort
 		}
-		if !s.finishes(m) || !s.done[m.id] {
+		if !m.finishes() || !s.done[m.id] {
 			s.play(m)
 		}
 	}

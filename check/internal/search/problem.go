@@ -12,11 +12,8 @@
 //	suggest.go       the first move to try: only speed depends on it
 //	alternatives.go  every other move that could matter: completeness depends on it
 //	search.go        backtracking
-//	decide.go        what else to try when that gets nowhere:
+//	decide.go        that first, and if it gets nowhere:
 //	sweep.go         for a few values that repeat, every state at once; prices.go steers it
-//	precede.go       for several keys, shorter intervals yet
-//	repair.go        and then mending a line.go of operations that is nearly an order
-//	stock.go         for a count that goes up and down, a walk that takes detours in the past
 package search
 
 import (
@@ -76,7 +73,6 @@ type Problem struct {
 	operands   []operand
 	operandIDs map[operand]int32
 	extensions map[extension]int32 // the values that appends can make and that matter
-	spelled    map[int32]string    // the texts of values, if anything is appended
 
 	narrowed      bool // the latest round of narrowing learned something
 	contradiction *Clue
@@ -88,7 +84,6 @@ type op struct {
 	id         int32 // the caller's
 	first, end int32 // its cells
 	required   bool  // it must take effect
-	repeats    bool  // it is not done by taking effect
 	writes     bool
 	either     bool // one passed test is enough: a refusal does not say which key was at fault
 }
@@ -146,7 +141,8 @@ type key struct {
 	exit     int64   // no write that accepts several values can change it before this
 	counts   []int32 // if it only rises: the numbers that required operations find, in order
 	leased   bool    // it can expire
-	added    bool    // some cell adds to it
+	counted  bool    // some operation increments it
+	added    bool    // and nobody saw the result
 	extended bool    // some operation appends to it
 	mayFall  bool    // something other than a positive increment changes it
 }
@@ -226,9 +222,6 @@ func (p *Problem) survey() {
 		}
 		if c.effect == put && c.changes() {
 			p.values[c.put].writers++
-			if o.repeats {
-				p.values[c.put].writers++ // never the only one
-			}
 			p.values[c.put].writer = int32(i)
 		}
 	}

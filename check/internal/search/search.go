@@ -22,6 +22,7 @@ type Outcome uint8
 const (
 	OutOfEffort Outcome = iota // or the context ended
 	OutOfMemory
+	Mixed // a key is both incremented and appended to
 	Ordered
 	Impossible
 )
@@ -49,6 +50,9 @@ type Clue struct {
 
 // Solve looks for an order. A Problem can be solved only once.
 func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
+	if slices.ContainsFunc(p.keys, func(k key) bool { return k.counted && k.extended }) {
+		return Answer{Outcome: Mixed}
+	}
 	p.writeStarts()
 	p.resolveAppends()
 	p.survey()
@@ -196,7 +200,7 @@ func (s *searcher) enter() bool {
 }
 
 func (s *searcher) take(m move) {
-	if m.kind == apply && !s.ops[m.id].required && s.finishes(m) {
+	if m.kind == apply && !s.ops[m.id].required {
 		s.uses = append(s.uses, use{op: m.id, previous: s.used, onPath: true})
 		s.used = int32(len(s.uses) - 1)
 	}

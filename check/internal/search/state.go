@@ -218,9 +218,10 @@ func (s *state) result(c *cell) int32 {
 	case c.effect == put:
 		return k.junk()
 	case c.effect == extend:
-		next := s.extended(c, v)
-		s.waiting.grow(len(s.values))
-		return next
+		if next, matters := s.extensions[extension{v, c.put}]; matters {
+			return next
+		}
+		return k.junk()
 	}
 	sum := s.numberID(c.key, s.values[v].number+s.operands[c.put].by)
 	s.waiting.grow(len(s.values))
@@ -324,7 +325,7 @@ func (s *state) advance() {
 func (s *state) log(m move) {
 	s.moveLog = append(s.moveLog, m)
 	s.moves++
-	if s.finishes(m) {
+	if m.finishes() {
 		s.mark(m.id, true)
 		if s.ops[m.id].required {
 			s.hash = s.hash.toggle(none, m.id)
@@ -332,9 +333,8 @@ func (s *state) log(m move) {
 	}
 }
 
-func (s *state) finishes(m move) bool {
-	return m.kind == skip || m.kind == apply && !s.ops[m.id].repeats
-}
+// finishes reports whether an operation is done by m.
+func (m move) finishes() bool { return m.kind == skip || m.kind == apply }
 
 // mark keeps the lists and counts in step with whether an operation is done.
 func (s *state) mark(id int32, done bool) {
@@ -363,7 +363,7 @@ func (s *state) mark(id int32, done bool) {
 
 func (s *state) rewind(to position) {
 	for _, m := range slices.Backward(s.moveLog[to.moves:]) {
-		if s.finishes(m) {
+		if m.finishes() {
 			s.mark(m.id, false)
 		}
 	}

@@ -80,8 +80,6 @@ func newSweep(s *state) *sweep {
 	for i := range s.ops {
 		o, id := &s.ops[i], int32(i)
 		switch {
-		case o.repeats:
-			return nil
 		case !o.required && !o.writes:
 		case o.hi == forever:
 			w.events = append(w.events, sweepEvent{at: o.lo, op: id, slot: none, kind: w.kindOf(&s.cells[o.first])})
