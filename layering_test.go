@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"cluster", "node"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view"},
-	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history/jepsen"},
+	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
 	{"core/group", "core/health", "core/command/commandtest"},
 	{"core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
@@ -49,7 +49,7 @@ var (
 		"core/engine", "core/group", "core/health", "core/consensus", "core/recovery", "core/membership", "core/command", "core/kv", "core/placement", "wire",
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
-	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "history/jepsen"}
+	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	audit   = []string{"audit"} // it knows the store only from its documents
 	// The client brings neither Raft nor the server into its users' programs.
 	client = []string{"client", "client/booking", "history", "pause", "core/placement", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}

@@ -38,7 +38,7 @@ func BenchmarkRecorded(b *testing.B) {
 		b.Skip("-recorded names no history")
 	}
 	checkValidAndStale(b, filepath.Base(*recorded), func() []history.Op {
-		ops, err := history.ReadFile(*recorded)
+		ops, err := check.ReadFile(*recorded)
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -5,7 +5,7 @@
 // separate replayer has verified a full order. Invalid comes with a few operations that contradict
 // each other, and is said only once a separate search agrees. Everything else is Inconclusive.
 //
-//	input.go   files or operations, in chunks that are parsed in parallel
+//	input.go   files.go or operations, in blocks.go of lines that are parsed in parallel
 //	spool.go   keys that share an operation form a group; groups are kept on disk until needed
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none
@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,7 +37,10 @@ import (
 // Ops checks a history that is in memory. An operation's Line, if zero, is its index plus one.
 // An error means that the history is unusable: malformed or empty.
 func Ops(ctx context.Context, ops []history.Op, options Options) (Result, error) {
-	return run(ctx, opsInput(ops), options)
+	const name = "history"
+	return run(ctx, &input{names: []string{name}, read: func(ctx context.Context, _ int, _ *atomic.Int64, emit func(chunk)) error {
+		return emitOps(ctx, name, ops, emit)
+	}}, options)
 }
 
 // Files checks one history that is spread over one or more files; "-" is standard input.
@@ -50,10 +52,9 @@ func Files(ctx context.Context, paths []string, options Options) (Result, error)
 	if f := options.Format; f != Detect && f != JSONL && f != Jepsen {
 		return Result{}, fmt.Errorf("the format must be %s or %s, not %q", JSONL, Jepsen, f)
 	}
-	timed := options.ClockError != 0 || options.ClockRateError != 0 || options.UnknownWithin != 0
-	in := &filesInput{paths: paths, format: options.Format, timed: timed, copies: make([]*os.File, len(paths))}
+	in := newFiles(paths, options)
 	defer in.close()
-	return run(ctx, in, options)
+	return run(ctx, &in.input, options)
 }
 
 // A checker is one check under way.
@@ -69,7 +70,7 @@ type checker struct {
 	refutation *refutation
 }
 
-func run(ctx context.Context, in input, options Options) (Result, error) {
+func run(ctx context.Context, in *input, options Options) (Result, error) {
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}
@@ -77,7 +78,7 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	c.MemoryBytesMax = cmp.Or(c.MemoryBytesMax, DefaultMemoryBytesMax)
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	c.begin("reading", in.size())
+	c.begin("reading", in.size)
 	defer c.reportProgress(func() Progress { return Progress{Stage: *c.stage.Load(), Done: c.done.Load(), Total: c.total.Load()} })()
 
 	err := c.read(ctx, in)
@@ -90,7 +91,7 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 		return Result{}, err
 	}
 	if c.spool.ops == 0 {
-		return Result{}, &history.Error{File: in.name(0), Line: 1, Err: errors.New("the history is empty")}
+		return Result{}, &lineError{in.names[0], 1, errEmpty}
 	}
 
 	result := Result{Ops: c.spool.ops, Keys: len(c.spool.keys.names), Answered: c.spool.answered}
@@ -98,7 +99,8 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	unsettled := c.settleAll(ctx, c.spool.groups())
 	if r := c.refutation; r != nil {
 		result.Verdict = Invalid
-		c.report(ctx, in, r, c.spool.faults, &result)
+		in.faults = append(in.faults, c.spool.faults...)
+		c.report(ctx, in, r, &result)
 		return result, nil
 	}
 	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 {
@@ -107,17 +109,17 @@ func run(ctx context.Context, in input, options Options) (Result, error) {
 	return result, nil
 }
 
-func (c *checker) read(ctx context.Context, in input) error {
+func (c *checker) read(ctx context.Context, in *input) error {
 	for {
 		c.spool = newSpool(c.MemoryBytesMax/8, c.encoder)
 		err := forEachChunk(ctx, in, &c.done, c.spool.add)
 		if !errors.Is(err, errAppends) {
-			c.Initial = cmp.Or(c.Initial, in.initial())
+			c.Initial = cmp.Or(c.Initial, in.initial)
 			return err
 		}
 		c.spool.close()
 		c.verbatim = true
-		c.begin("reading", in.size())
+		c.begin("reading", in.size)
 	}
 }
 

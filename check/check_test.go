@@ -72,7 +72,7 @@ func TestAHistoryMayBeSpreadOverFiles(t *testing.T) {
 	for saw, want := range map[string]check.Verdict{long("a"): check.Valid, long("b"): check.Invalid} {
 		reads := writeFile(t, dir, "reads", fmt.Sprintf(
 			"\n"+`{"client":5,"op":"get","keys":["<k>"],"call":3,"return":4,"outcome":"ok","saw":[%q]}`, saw))
-		result, err := check.Files(t.Context(), []string{reads, writes}, check.Options{})
+		result, err := check.Files(t.Context(), []string{reads, writes}, unhurried)
 		if result.Verdict != want {
 			t.Fatalf("%v\n%s", err, result)
 		}
@@ -90,15 +90,37 @@ func TestAHistoryMayBeSpreadOverFiles(t *testing.T) {
 
 func TestTheFirstBadLineOfALargeFileIsNamed(t *testing.T) {
 	const good = `{"op":"del","keys":["k"],"call":1,"return":2,"outcome":"ok"}` + "\n"
-	path := writeFile(t, t.TempDir(), "h", strings.Repeat(good, 50_000)+strings.Repeat("?\n"+strings.Repeat(good, 9), 9_000))
-	if _, err := check.Files(t.Context(), []string{path}, check.Options{}); err == nil || !strings.HasPrefix(err.Error(), path+":50001: ") {
+	path := writeFile(t, t.TempDir(), "h", "\r\n"+strings.Repeat(good, 49_999)+strings.Repeat("?\n"+strings.Repeat(good, 9), 9_000))
+	if _, err := check.Files(t.Context(), []string{path}, unhurried); err == nil || !strings.HasPrefix(err.Error(), path+":50001: ") {
 		t.Fatal(err)
+	}
+}
+
+func TestAFileThatIsCutOffIsUnusable(t *testing.T) {
+	for _, name := range []string{"h.jsonl", "h.jsonl.zst"} {
+		path := filepath.Join(t.TempDir(), name)
+		w, err := history.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		synth.Workload{Ops: 20_000, Clients: 3}.Record(w)
+		if err := w.Close(); err != nil {
+			t.Fatal(err)
+		}
+		if result, err := check.Files(t.Context(), []string{path}, unhurried); result.Verdict != check.Valid || result.Ops != 20_000 {
+			t.Errorf("%s: %v\n%s", name, err, result)
+		}
+		whole, _ := os.ReadFile(path)
+		writeFile(t, "", path, string(whole[:len(whole)-3]))
+		if _, err := check.Files(t.Context(), []string{path}, unhurried); err == nil || !strings.Contains(err.Error(), "cut off") {
+			t.Errorf("%s cut short: got %v", name, err)
+		}
 	}
 }
 
 func TestAnEmptyOrMalformedHistoryInMemoryIsUnusable(t *testing.T) {
 	for _, ops := range [][]history.Op{nil, {{Kind: history.Get}}} {
-		if result, err := check.Ops(t.Context(), ops, check.Options{}); err == nil || result.Verdict != check.Inconclusive {
+		if result, err := check.Ops(t.Context(), ops, unhurried); err == nil || result.Verdict != check.Inconclusive {
 			t.Errorf("%v: %s", ops, result)
 		}
 	}
@@ -145,17 +167,15 @@ func TestALimitGivesInconclusive(t *testing.T) {
 	if result, err := check.Ops(t.Context(), easy, check.Options{MemoryBytesMax: 1000}); !strings.Contains(result.String(), "over the memory limit") {
 		t.Errorf("%v\n%s", err, result)
 	}
-	if result, err := check.Ops(interrupted, easy, check.Options{}); err != nil || result.Verdict != check.Inconclusive {
+	if result, err := check.Ops(interrupted, easy, unhurried); err != nil || result.Verdict != check.Inconclusive {
 		t.Errorf("interrupted before the start: %v\n%s", err, result)
 	}
 }
 
-func TestGivingUpSaysWhereAndWhatWouldHelp(t *testing.T) {
+func TestGivingUpSaysWhere(t *testing.T) {
 	result, err := check.Ops(t.Context(), pigeonholes("hard"), check.Options{MemoryBytesMax: 1 << 20})
-	for _, want := range []string{"line 121, with 1 operation in flight and 40 unanswered writes", "each value only once", "--unknown-within"} {
-		if !strings.Contains(result.String(), want) {
-			t.Errorf("want %q: %v\n%s", want, err, result)
-		}
+	if !strings.Contains(result.String(), "with 1 operation in flight and 40 unanswered writes behind it, at 161ns (line 121)") {
+		t.Errorf("%v\n%s", err, result)
 	}
 }
 
@@ -164,7 +184,7 @@ func TestHardKeysDoNotHideAnInvalidOne(t *testing.T) {
 	for i := range 40 {
 		ops = append(ops, pigeonholes(fmt.Sprint("hard", i))...)
 	}
-	result, err := check.Ops(t.Context(), ops, check.Options{})
+	result, err := check.Ops(t.Context(), ops, unhurried)
 	if result.Verdict != check.Invalid || !slices.Equal(result.CoreKeys, []string{"wrong"}) {
 		t.Errorf("%v\n%s", err, result)
 	}

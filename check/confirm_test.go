@@ -61,7 +61,7 @@ func TestAnInvalidThatIsNotConfirmedIsInconclusive(t *testing.T) {
 			history.Op{Kind: history.Set, Keys: []string{key}, Values: []string{"x"}, Return: 1, Outcome: history.OK},
 			history.Op{Kind: history.Get, Keys: []string{key, next}, Saw: []history.Value{history.Some("x"), {}}, Return: 1, Outcome: history.OK})
 	}
-	if result, err := check.Ops(t.Context(), ops, check.Options{}); result.Verdict != check.Invalid {
+	if result, err := check.Ops(t.Context(), ops, unhurried); result.Verdict != check.Invalid {
 		t.Errorf("%v\n%s", err, result)
 	}
 	result, err := check.Ops(t.Context(), ops, check.Options{MemoryBytesMax: 1 << 20})
@@ -76,7 +76,7 @@ func TestHistoriesThatOnceGotNoVerdictOrAWrongOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result, err := check.Files(t.Context(), []string{"testdata/" + name + ".jsonl.zst"}, check.Options{})
+			result, err := check.Files(t.Context(), []string{"testdata/" + name + ".jsonl.zst"}, unhurried)
 			if result.Verdict != want {
 				t.Errorf("%v\n%s", err, result)
 			}

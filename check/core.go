@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,19 +11,23 @@ import (
 	"github.com/harrowgate/tappet/check/internal/search"
 )
 
-// shrinkTime leaves half of the time that is left for confirming.
-func shrinkTime(ctx context.Context) time.Duration {
-	if deadline, timed := ctx.Deadline(); timed {
-		return time.Until(deadline) / 2
-	}
-	return time.Minute
-}
+var errNoCore = errors.New("no core was found")
 
 // countedShrinkTime is short, since a count cannot show that an operation is needed.
 const countedShrinkTime = time.Second
 
-// prove shrinks a refutation for up to budget, and returns nil if a search that shares nothing with the first agrees.
-func (c *checker) prove(ctx context.Context, r *refutation, budget, confirmTime time.Duration) error {
+// refute looks for a core where a search got stuck, and shrinks it. It returns nil if a search that
+// shares nothing with the first agrees.
+func (c *checker) refute(ctx context.Context, r *refutation, answer search.Answer, limits search.Limits) error {
+	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
+	if !r.find(ctx, answer, limits) {
+		return errNoCore
+	}
+	deadline, timed := ctx.Deadline()
+	if !timed {
+		deadline = time.Now().Add(patience)
+	}
+	budget := time.Until(deadline) / 2
 	if r.prices != nil {
 		budget = min(budget, countedShrinkTime)
 	}
@@ -31,19 +36,16 @@ func (c *checker) prove(ctx context.Context, r *refutation, budget, confirmTime 
 	r.minimal = c.shrink(shrinking, r)
 
 	// What was found just before the end is worth one more second.
-	confirming, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmTime)
+	confirming, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(time.Second))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
 	claim := confirm.Claim{
-		Core: r.operations(), Keys: r.keys, FromStart: slices.Contains(r.core, initialState),
+		Core: r.operations(), Keys: r.keys, Initial: c.start(), FromStart: slices.Contains(r.core, initialState),
 		ClockError: c.ClockError, ClockRateError: c.ClockRateError, UnknownWithin: c.UnknownWithin,
 		Prices: r.prices, Missing: r.missing, Unread: r.unread,
 	}
 	if r.missing != nil {
 		claim.Expiring = r.expiring
-	}
-	if !c.Initial.Any {
-		claim.Initial = new(c.recorded(c.Initial.Value))
 	}
 	return confirm.Verify(confirming, r.records, claim, min(c.MemoryBytesMax/4, 256<<20))
 }

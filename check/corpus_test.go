@@ -26,7 +26,7 @@ func TestRecordedJepsenHistories(t *testing.T) {
 		}
 		for _, row := range strings.Split(strings.TrimSpace(string(text)), "\n")[1:] {
 			fields := strings.Split(row, "\t")
-			result, err := check.Files(t.Context(), []string{filepath.Join(filepath.Dir(table), fields[0])}, check.Options{})
+			result, err := check.Files(t.Context(), []string{filepath.Join(filepath.Dir(table), fields[0])}, unhurried)
 			if err != nil || result.Verdict.String() != fields[2] || result.Verdict == check.Invalid && !result.Minimal {
 				t.Errorf("%s should be %s: %v\n%s", fields[0], fields[2], err, result)
 			}
@@ -47,7 +47,7 @@ func TestPorcupinesHistoriesOfAppends(t *testing.T) {
 	}
 	for _, path := range paths {
 		want := map[bool]check.Verdict{true: check.Valid, false: check.Invalid}[strings.HasSuffix(path, "-ok.txt")]
-		if result, err := check.Files(t.Context(), []string{path}, check.Options{}); result.Verdict != want {
+		if result, err := check.Files(t.Context(), []string{path}, unhurried); result.Verdict != want {
 			t.Errorf("%s should be %s: %v\n%s", path, want, err, result)
 		}
 	}

@@ -22,6 +22,10 @@ func Example() {
 		})
 	}
 	clients.Wait()
-	fmt.Println(check.Ops(context.Background(), rec.Ops(), check.Options{}))
+	ops, err := rec.Ops()
+	if err != nil {
+		panic(err)
+	}
+	fmt.Println(check.Ops(context.Background(), ops, check.Options{}))
 	// Output: valid: one order explains all 200 operations on 1 key. <nil>
 }

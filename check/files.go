@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,52 +11,43 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/history/jepsen"
+	"github.com/harrowgate/tappet/check/internal/jepsen"
 )
 
 const standardInput = "-"
 
-type filesInput struct {
-	paths  []string
+// files are an input.
+type files struct {
+	input
 	copies []*os.File // of those that can be read only once
 	format Format
 	timed  bool            // some option is about time
 	jepsen *jepsen.History // if that is what the file is
 }
 
-func (in *filesInput) parts() int           { return len(in.paths) }
-func (in *filesInput) name(part int) string { return in.paths[part] }
-func (in *filesInput) untimed() bool        { return in.jepsen != nil && !in.timed }
-
-func (in *filesInput) initial() Initial {
-	if in.jepsen == nil {
-		return Initial{}
-	}
-	return Initial{Value: in.jepsen.Initial}
-}
-
-func (in *filesInput) size() (bytes int64) {
-	for _, path := range in.paths {
+func newFiles(paths []string, o Options) *files {
+	in := &files{format: o.Format, copies: make([]*os.File, len(paths))}
+	in.names, in.read, in.timed = paths, in.readPart, o.ClockError != 0 || o.ClockRateError != 0 || o.UnknownWithin != 0
+	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {
-			bytes += info.Size()
+			in.size += info.Size()
 		}
 	}
-	return bytes
+	return in
 }
 
-func (in *filesInput) close() {
+func (in *files) close() {
 	for _, file := range in.copies {
 		file.Close()
 	}
 }
 
 // open returns a part from its start. A pipe is first copied to a temporary file.
-func (in *filesInput) open(ctx context.Context, part int, bytes *atomic.Int64) (_ io.ReadCloser, err error) {
+func (in *files) open(ctx context.Context, part int, bytes *atomic.Int64) (_ io.ReadCloser, err error) {
 	if in.copies[part] == nil {
 		file := os.Stdin
-		if in.paths[part] != standardInput {
-			if file, err = os.Open(in.paths[part]); err != nil {
+		if in.names[part] != standardInput {
+			if file, err = os.Open(in.names[part]); err != nil {
 				return nil, err
 			}
 			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
@@ -101,76 +93,43 @@ func temporaryFile() (*os.File, error) {
 	return file, os.Remove(file.Name())
 }
 
-func (in *filesInput) read(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error {
+func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error {
+	path := in.names[part]
 	if in.jepsen != nil {
-		return in.emitJepsen(ctx, emit)
+		return emitOps(ctx, path, in.jepsen.Ops, emit)
 	}
-	path := in.paths[part]
 	file, err := in.open(ctx, part, bytes)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	reader, err := history.NewReader(path, countingReader{file, bytes})
-	if err != nil {
-		return err
+	var text strings.Builder // of a Jepsen history
+	empty := true
+	for b, err := range blocks(path, countingReader{file, bytes}, 1<<20) {
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return err
+		}
+		if text.Len() > 0 || empty && (in.format == Jepsen || in.format == Detect && jepsen.Detect(b.text)) {
+			text.WriteString(b.text)
+		} else {
+			emit(b.chunk(part))
+		}
+		empty = false
 	}
-	defer reader.Close()
-
-	block, err := reader.Next()
 	switch {
-	case err == io.EOF:
-		return &history.Error{File: path, Line: 1, Err: errors.New("the file is empty")}
-	case err == nil && (in.format == Jepsen || in.format == Detect && jepsen.Detect(block.Text)):
-		return in.readJepsen(ctx, reader, block, part, emit)
+	case empty:
+		return &lineError{path, 1, errors.New("the file is empty")}
+	case text.Len() == 0:
+		return nil
+	case len(in.names) > 1:
+		return fmt.Errorf("%s: a Jepsen history is one file; check one at a time", path)
 	}
-	for index := 0; err == nil && ctx.Err() == nil; index++ {
-		emit(chunkOf(block, part, index))
-		block, err = reader.Next()
-	}
-	if err == io.EOF || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return err
-}
-
-func chunkOf(block history.Block, part, index int) chunk {
-	return chunk{part, index, block.Entries(), func(line int) bool {
-		return line >= block.FirstLine && line <= block.FirstLine+strings.Count(block.Text, "\n")
-	}}
-}
-
-func (in *filesInput) readJepsen(ctx context.Context, reader *history.Reader, block history.Block, part int, emit func(chunk)) error {
-	if len(in.paths) > 1 {
-		return fmt.Errorf("%s: a Jepsen history is one file; check one at a time", in.paths[part])
-	}
-	var text strings.Builder
-	var err error
-	for ; err == nil; block, err = reader.Next() {
-		text.WriteString(block.Text)
-	}
-	if err != io.EOF {
-		return err
-	}
-	h, err := jepsen.Parse(in.paths[part], text.String(), in.timed)
+	h, line, err := jepsen.Parse(text.String(), in.timed)
 	if err != nil {
-		return err
+		return &lineError{path, line, err}
 	}
-	for i := range h.Ops {
-		if err := h.Ops[i].Validate(); err != nil {
-			return &history.Error{File: in.paths[part], Line: h.Ops[i].Line, Err: err}
-		}
-	}
-	in.jepsen = &h
-	return in.emitJepsen(ctx, emit)
-}
-
-func (in *filesInput) emitJepsen(ctx context.Context, emit func(chunk)) error {
-	emit(chunk{index: -1, mayHold: func(int) bool { return false }, entries: func(yield func(history.Entry, error) bool) {
-		for i := 0; i < len(in.jepsen.Faults) && yield(history.Entry{Fault: &in.jepsen.Faults[i]}, nil); i++ {
-		}
-	}})
-	return opsInput(in.jepsen.Ops).read(ctx, 0, nil, emit)
+	in.jepsen, in.initial.Value, in.untimed, in.faults = &h, h.Initial, !in.timed, h.Faults
+	return emitOps(ctx, path, h.Ops, emit)
 }
 
 type countingReader struct {

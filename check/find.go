@@ -9,6 +9,24 @@ import (
 	"github.com/harrowgate/tappet/check/internal/search"
 )
 
+// find takes for a core whatever has no order, and reports whether there is any such.
+func (r *refutation) find(ctx context.Context, answer search.Answer, limits search.Limits) bool {
+	switch {
+	case r.findWindow(ctx, answer.Clue, limits):
+		return true
+	case answer.Clue.Prices != nil:
+		r.takeSpending(ctx, answer.Clue, limits)
+		return true
+	case r.missing == nil: // it is the whole history that the answer is about
+		r.takeAll(nil)
+		return answer.Outcome == search.Impossible
+	}
+	return slices.ContainsFunc(keySets(answer.Clue.Keys), func(keys map[string]bool) bool {
+		r.takeAll(keys)
+		return r.solve(ctx, r.core, keys, limits) == search.Impossible
+	})
+}
+
 // findWindow looks for a refutation among ever more operations around a clue. Proving that no
 // order exists takes trying them all, which is in reach only for a short time and a few keys.
 func (r *refutation) findWindow(ctx context.Context, clue search.Clue, limits search.Limits) bool {

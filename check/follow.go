@@ -30,7 +30,7 @@ import (
 // Follow checks a stream of JSON Lines as it comes, and returns at its end or at the first fault.
 // It gets as far as the latest watermark, and the last should be history.End. If in is a file that
 // grows, it waits for that. Errors call the stream name, and mean that it is unusable.
-// If Follow returns before the end, one read of in may still be under way.
+// If Follow returns before the end, it discards the rest, so that no writer has to wait.
 func Follow(ctx context.Context, name string, in io.Reader, options Options) (Result, error) {
 	return follow(ctx, name, in, options, pace{every: 200 * time.Millisecond, hindsight: time.Second, shortOps: 100_000})
 }
@@ -64,6 +64,7 @@ type follower struct {
 
 	mu       sync.Mutex
 	progress Progress
+	waiting  time.Time // since when there has been something to check, if there is
 }
 
 func follow(ctx context.Context, name string, in io.Reader, options Options, pace pace) (Result, error) {
@@ -79,11 +80,11 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	defer c.reportProgress(f.progressNow)()
 
 	err := f.run(ctx)
-	var unusable *history.Error
+	var unusable *lineError
 	switch {
 	case c.refutation != nil:
 		f.result.Verdict, f.result.Unfinished = Invalid, nil
-		c.report(ctx, f.stream, c.refutation, f.stream.recentFaults(), &f.result)
+		c.report(ctx, &f.stream.input, c.refutation, &f.result)
 	case ctx.Err() != nil:
 		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: whyEnded(ctx)})
 	case errors.As(err, &unusable) && !errors.Is(err, errStalled):
@@ -96,8 +97,12 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	return f.result, nil
 }
 
-// batchOpsMax bounds what one check takes on when a stream comes faster than it was recorded.
-const batchOpsMax = 100_000
+const (
+	// batchOpsMax bounds what one check takes on when a stream comes faster than it was recorded.
+	batchOpsMax = 100_000
+	// keyBytes estimates what a key takes besides its memo.
+	keyBytes = 170
+)
 
 func (f *follower) run(ctx context.Context) error {
 	var due <-chan time.Time // while there is something to check
@@ -111,8 +116,9 @@ func (f *follower) run(ctx context.Context) error {
 			if b.err != nil {
 				return f.finish(ctx, b.err)
 			}
-			if err := f.keepUp(); err != nil {
-				return err
+			if held := int64(len(f.live))*keyBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load(); held > f.MemoryBytesMax/8*7 {
+				return fmt.Errorf("%s and %s would pass the memory limit; raise it, or write watermarks more often",
+					explain.Plural(len(f.live), "key"), explain.Plural(len(f.pending), "undecided operation"))
 			}
 			if f.unread == f.checked {
 				continue
@@ -127,13 +133,15 @@ func (f *follower) run(ctx context.Context) error {
 		case <-due:
 		}
 		due, last, checkedOps = nil, time.Now(), f.result.Ops
-		f.advance(ctx)
+		if err := f.advance(ctx); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 func (f *follower) absorb(b batch) {
-	f.stream.release(b)
+	f.stream.room.Release(b.bytes)
 	f.result.Ops, f.result.Answered = f.result.Ops+b.ops, f.result.Answered+b.answered
 	if f.verbatim && !b.verbatim {
 		f.digest()
@@ -145,6 +153,11 @@ func (f *follower) absorb(b batch) {
 	f.pending = append(f.pending, b.pending...)
 	if f.unread = b.watermark; f.unread != history.End {
 		f.unread = earlier(f.unread, f.ClockError)
+	}
+	if f.waiting.IsZero() && (f.unread != f.checked || b.err != nil) {
+		f.mu.Lock()
+		f.waiting = b.ready
+		f.mu.Unlock()
 	}
 }
 
@@ -166,70 +179,58 @@ func (f *follower) digest() {
 
 // finish checks what is left. Lines that prove a fault count even if a later one is unusable.
 func (f *follower) finish(ctx context.Context, err error) error {
-	switch {
-	case err != io.EOF:
-		f.advance(ctx)
+	if late := f.advance(ctx); err != io.EOF {
 		return err
-	case f.result.Ops == 0:
-		return &history.Error{File: f.stream.name(0), Line: 1, Err: errors.New("the history is empty")}
+	} else if f.result.Ops == 0 {
+		return &lineError{f.stream.names[0], 1, errEmpty}
+	} else if late != nil || f.unread == history.End || f.refutation != nil {
+		return late
 	}
 	// What is left may have an order, but if not, the explanation may have been in flight.
-	if f.advance(ctx); f.unread != history.End && f.refutation == nil {
-		f.cut, f.unread = new(f.unread), history.End
-		f.advance(ctx)
-	}
-	return ctx.Err()
-}
-
-// keyBytes estimates what a key takes besides its memo.
-const keyBytes = 170
-
-// keepUp returns an error if following has to end.
-func (f *follower) keepUp() error {
-	held := int64(len(f.live))*keyBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load()
-	if held > f.MemoryBytesMax/8*7 {
-		return fmt.Errorf("%s and %s would pass the memory limit; raise it, or write watermarks more often",
-			explain.Plural(len(f.live), "key"), explain.Plural(len(f.pending), "undecided operation"))
-	}
-	if lag := f.stream.backlog(); f.LagMax > 0 && lag > f.LagMax {
-		return fmt.Errorf("the check fell %s behind the stream; give it more cores, or check a file", lag.Round(time.Second))
-	}
-	return nil
+	f.cut, f.unread = new(f.unread), history.End
+	return f.advance(ctx)
 }
 
 func (f *follower) progressNow() Progress {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p := f.progress
-	if p.Done = f.stream.ops.Load(); p.ValidUpTo != nil {
-		p.Lag = f.stream.age(*p.ValidUpTo)
+	if p.Done, f.progress.GaveUp = f.stream.ops.Load(), nil; !f.waiting.IsZero() {
+		p.Lag = time.Since(f.waiting)
 	}
 	return p
 }
 
-// advance checks all that has come since it was last called.
-func (f *follower) advance(ctx context.Context) {
+// advance checks all that has come since it was last called, unless that leaves it too far behind.
+func (f *follower) advance(ctx context.Context) error {
+	if f.LagMax > 0 {
+		var cancel func()
+		ctx, cancel = context.WithDeadlineCause(ctx, cmp.Or(f.waiting, time.Now()).Add(f.LagMax),
+			fmt.Errorf("the check fell %s behind the stream; give it more cores, or check a file", f.LagMax))
+		defer cancel()
+	}
 	fresh := func(o *pendingOp) bool { return f.isDue(o) && o.standing == unchecked }
 	overdue := func(o *pendingOp) bool { return f.crowded && o.to < f.checked }
 	stuck := f.settleWindows(ctx, f.windows(active, func(o *pendingOp) bool { return fresh(o) || overdue(o) }), false)
 	if len(stuck) > 0 {
 		// An old unanswered write may be the explanation, and a core has to reckon with all of them.
-		f.giveUp(f.settleWindows(ctx, f.windows(spent, func(o *pendingOp) bool { return stuck[o.key] != "" }), true))
+		f.giveUp(f.settleWindows(ctx, f.windows(spent, func(o *pendingOp) bool { return stuck[o.key] != nil }), true))
 	}
 	if ctx.Err() != nil || f.refutation != nil {
-		return
+		return context.Cause(ctx)
 	}
 	f.tidy()
-	f.checked = f.unread
-	if len(f.result.Unfinished) == 0 && f.checked != math.MinInt64 && f.checked != history.End {
-		f.result.ValidUpTo = new(earlier(f.checked, f.ClockError))
-		f.mu.Lock()
-		f.progress.ValidUpTo = f.result.ValidUpTo
-		f.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.checked, f.waiting = f.unread, (time.Time{}); f.checked != math.MinInt64 && f.checked != history.End {
+		if f.progress.UpTo = new(earlier(f.checked, f.ClockError)); len(f.result.Unfinished) == 0 {
+			f.result.ValidUpTo = f.progress.UpTo
+		}
 	}
+	return nil
 }
 
 // isDue reports whether o was answered, and all that could explain the answer has been read.
 func (f *follower) isDue(o *pendingOp) bool {
-	return o.answered && (o.to < f.unread || f.unread == math.MaxInt64)
+	return o.answered && (o.to < f.unread || f.unread == history.End)
 }

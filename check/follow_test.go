@@ -3,11 +3,13 @@ package check_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -118,11 +120,11 @@ func TestLargeStreamsEndInAVerdict(t *testing.T) {
 			t.Parallel()
 			ops := w.history()
 			hindsight := max(20*ms, w.Outage/2)
-			if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1000), check.Options{}, hindsight); result.Verdict != check.Valid {
+			if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1000), unhurried, hindsight); result.Verdict != check.Valid {
 				t.Errorf("%v\n%s", err, result)
 			}
 			stale := &ops[synth.MakeStale(ops, len(ops)*9/10)]
-			result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1000), check.Options{}, hindsight)
+			result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1000), unhurried, hindsight)
 			if !slices.ContainsFunc(result.Core, func(q check.Quote) bool { return q.Line == stale.Line && q.Saw[0] == stale.Saw[0] }) {
 				t.Errorf("the fault is on line %d: %v\n%s", stale.Line, err, result)
 			}
@@ -140,7 +142,7 @@ func TestAFaultIsReportedWhileTheStreamIsOpen(t *testing.T) {
 	w.Watermark(3)
 	wrong := false
 	result, err := check.Follow(t.Context(), "stream", in, check.Options{Progress: func(p check.Progress) {
-		if p.ValidUpTo != nil && *p.ValidUpTo == 3 && !wrong {
+		if p.UpTo != nil && *p.UpTo == 3 && !wrong {
 			wrong = true
 			w.Write(&history.Op{Kind: history.Get, Keys: k, Saw: []history.Value{{}}, Call: 3, Return: 4, Outcome: history.OK})
 			w.Watermark(5)
@@ -214,7 +216,7 @@ func TestAForgottenWriteIsNotTakenForAFault(t *testing.T) {
 
 func TestLongValuesAreStillKnownOnceAStreamIsNoLongerShort(t *testing.T) {
 	ops := synth.Workload{Mix: synth.Seats, Ops: 150_000, Clients: 100, Keys: 1000, Party: 3, Hold: 20 * ms, Unknown: 0.01}.History()
-	if result, err := check.Follow(t.Context(), "stream", strings.NewReader(streamOf(ops, 1000)), check.Options{}); result.Verdict != check.Valid {
+	if result, err := check.Follow(t.Context(), "stream", strings.NewReader(streamOf(ops, 1000)), unhurried); result.Verdict != check.Valid {
 		t.Errorf("%v\n%s", err, result)
 	}
 }
@@ -226,7 +228,7 @@ func TestAPartyExpiresAfterOneOfItsSeatsHasLeftIt(t *testing.T) {
 		{Kind: history.Get, Keys: []string{"a"}, Saw: []history.Value{{}}, Call: 4, Return: 4, Outcome: history.OK},
 	}
 	inMilliseconds(ops)
-	if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1), check.Options{}, 0); result.Verdict != check.Valid {
+	if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1), unhurried, 0); result.Verdict != check.Valid {
 		t.Errorf("%v\n%s", err, result)
 	}
 }
@@ -235,7 +237,7 @@ func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
 	lines := slices.Collect(strings.Lines(streamOf(synth.Workload{Ops: 2000, Clients: 20}.History(), 20)))
 	var unexplained int
 	for cut := 20; cut < len(lines); cut += 10 {
-		result, err := check.Follow(t.Context(), "stream", strings.NewReader(strings.Join(lines[:cut], "")), check.Options{})
+		result, err := check.Follow(t.Context(), "stream", strings.NewReader(strings.Join(lines[:cut], "")), unhurried)
 		if strings.Contains(result.String(), "no word that it is complete") {
 			unexplained++
 		} else if result.Verdict != check.Valid {
@@ -250,7 +252,7 @@ func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
 	for last, want := range map[string]check.Verdict{
 		"": check.Inconclusive, `{"watermark":12}`: check.Inconclusive, `{"watermark":13}`: check.Invalid, endMark: check.Invalid,
 	} {
-		if result, err := check.Follow(t.Context(), "stream", strings.NewReader(unwritten+last), check.Options{}); result.Verdict != want || err != nil {
+		if result, err := check.Follow(t.Context(), "stream", strings.NewReader(unwritten+last), unhurried); result.Verdict != want || err != nil {
 			t.Errorf("ending in %q: %v\n%s", last, err, result)
 		}
 	}
@@ -288,5 +290,55 @@ func TestAFileIsFollowedAsItGrows(t *testing.T) {
 			}
 			time.Sleep(time.Second) // for the reader to end
 		})
+	}
+}
+
+// The window has no order and no short proof of that, and the stream stays open and busy.
+func TestAHardWindowIsGivenUpAloudAndHoldsUpNobody(t *testing.T) {
+	hard := pigeonholes("hard")
+	first := strings.Replace(streamOf(hard, len(hard)), endMark, `{"watermark":1000}`+"\n", 1)
+	const read = `{"op":"get","keys":["k"],"saw":[null],"call":1000,"return":1000,"outcome":"ok"}` + "\n"
+	for _, lagMax := range []time.Duration{0, time.Nanosecond} {
+		in, out := io.Pipe()
+		written := make(chan error, 1)
+		go func() {
+			_, err := io.WriteString(out, first+strings.Repeat(read, 500_000))
+			written <- err
+		}()
+		ctx, stop := context.WithCancel(t.Context())
+		var said string
+		result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: lagMax, Progress: func(p check.Progress) {
+			if len(p.GaveUp) > 0 {
+				said = fmt.Sprint(p, p.GaveUp)
+				stop()
+			}
+		}})
+		if stop(); lagMax == 0 && !regexp.MustCompile(`1 window given up.*"hard".*\(line \d+\)`).MatchString(said) {
+			t.Errorf("it said %q", said)
+		} else if lagMax > 0 && !strings.Contains(result.String(), "behind the stream") {
+			t.Errorf("%v\n%s", err, result)
+		}
+		if err := errors.Join(<-written, out.Close()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Nothing comes after the window, so only the clock can end it.
+func TestTheLagIsKeptWithinAWindow(t *testing.T) {
+	s := severalKeys{16, 8, 0.7, 0.33, true}.shape()
+	s.ops, s.clients = 50_000, 200
+	in, out := io.Pipe()
+	defer out.Close()
+	go io.WriteString(out, strings.Replace(streamOf(s.history(), s.ops), endMark, `{"watermark":1000000000000}`+"\n", 1))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: 10 * ms, Progress: func(p check.Progress) {
+		if p.GivenUp > 0 {
+			stop()
+		}
+	}})
+	if text := result.String(); !strings.Contains(text, "10ms behind the stream") && !strings.Contains(text, "in the time that a stream allows") {
+		t.Errorf("%v\n%s", err, result)
 	}
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"runtime"
 	"sync/atomic"
@@ -21,26 +22,38 @@ const (
 	Jepsen Format = "jepsen"
 )
 
+// A lineError says where a history is unusable, and why.
+type lineError struct {
+	file string
+	line int
+	error
+}
+
+func (e *lineError) Error() string { return fmt.Sprintf("%s:%d: %v", e.file, e.line, e.error) }
+func (e *lineError) Unwrap() error { return e.error }
+
+var errEmpty = errors.New("the history is empty")
+
 // An input is a history in one or more parts. It is read again to quote a counterexample.
-type input interface {
-	parts() int
-	name(part int) string
-	size() int64
+type input struct {
+	names []string // of the parts
+	size  int64
 	// read emits the chunks of a part in order, and counts its bytes.
-	read(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
-	initial() Initial // what its keys start with, unless the caller says
-	untimed() bool    // its times are only places in an order
+	read    func(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
+	initial Initial         // what its keys start with, unless the caller says
+	faults  []history.Fault // besides those among its entries
+	untimed bool            // its times are only places in an order
 }
 
 // A chunk is some thousands of operations, yet to be parsed.
 type chunk struct {
 	part, index int
 	entries     iter.Seq2[history.Entry, error]
-	mayHold     func(line int) bool
+	first, last int // its lines, if last is not 0
 }
 
 // forEachChunk calls use from all cores. Of several errors in a file it returns the first.
-func forEachChunk(ctx context.Context, in input, bytes *atomic.Int64, use func(chunk) error) error {
+func forEachChunk(ctx context.Context, in *input, bytes *atomic.Int64, use func(chunk) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var readers, users errgroup.Group
@@ -57,7 +70,7 @@ func forEachChunk(ctx context.Context, in input, bytes *atomic.Int64, use func(c
 		}
 		return err
 	}
-	for part := range in.parts() {
+	for part := range in.names {
 		readers.Go(func() error {
 			return fail(in.read(ctx, part, bytes, func(c chunk) {
 				users.Go(func() error { return fail(use(c)) })
@@ -72,36 +85,29 @@ func forEachChunk(ctx context.Context, in input, bytes *atomic.Int64, use func(c
 }
 
 func precedes(a, b error) bool {
-	var x, y *history.Error
-	return errors.As(a, &x) && errors.As(b, &y) && x.File == y.File && x.Line < y.Line
+	var x, y *lineError
+	return errors.As(a, &x) && errors.As(b, &y) && x.file == y.file && x.line < y.line
 }
 
-type opsInput []history.Op
-
-func (opsInput) parts() int       { return 1 }
-func (opsInput) name(int) string  { return "history" }
-func (opsInput) size() int64      { return 0 }
-func (opsInput) initial() Initial { return Initial{} }
-func (opsInput) untimed() bool    { return false }
-
-func (in opsInput) read(ctx context.Context, part int, _ *atomic.Int64, emit func(chunk)) error {
+// emitOps emits a history that is in memory.
+func emitOps(ctx context.Context, name string, ops []history.Op, emit func(chunk)) error {
 	const chunkOps = 8192
-	for first := 0; first < len(in) && ctx.Err() == nil; first += chunkOps {
-		emit(chunk{part, first, func(yield func(history.Entry, error) bool) {
+	for first := 0; first < len(ops) && ctx.Err() == nil; first += chunkOps {
+		emit(chunk{index: first, entries: func(yield func(history.Entry, error) bool) {
 			var op history.Op
-			for i := first; i < min(first+chunkOps, len(in)); i++ {
-				if op = in[i]; op.Line == 0 {
+			for i := first; i < min(first+chunkOps, len(ops)); i++ {
+				if op = ops[i]; op.Line == 0 {
 					op.Line = i + 1
 				}
 				if err := op.Validate(); err != nil {
-					yield(history.Entry{}, &history.Error{File: in.name(part), Line: op.Line, Err: err})
+					yield(history.Entry{}, &lineError{name, op.Line, err})
 					return
 				}
 				if !yield(history.Entry{Op: &op}, nil) {
 					return
 				}
 			}
-		}, func(int) bool { return true }})
+		}})
 	}
 	return ctx.Err()
 }

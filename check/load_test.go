@@ -51,7 +51,7 @@ func (w workload) history() []history.Op {
 // wantCore fails unless the history has a small, minimal core that includes one of the culprits.
 func wantCore(t *testing.T, ops []history.Op, culprits ...int) {
 	t.Helper()
-	result, err := check.Ops(t.Context(), ops, check.Options{})
+	result, err := check.Ops(t.Context(), ops, unhurried)
 	if !result.Minimal || len(result.Core) > 5 || !slices.ContainsFunc(result.Core, func(q check.Quote) bool { return slices.Contains(culprits, q.Line-1) }) {
 		t.Errorf("the fault is at index %v: %v\n%s", culprits, err, result)
 	}
@@ -62,7 +62,7 @@ func TestLargeHistoriesEndInAVerdict(t *testing.T) {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
 			ops := w.history()
-			if result, err := check.Ops(t.Context(), ops, check.Options{}); result.Verdict != check.Valid {
+			if result, err := check.Ops(t.Context(), ops, unhurried); result.Verdict != check.Valid {
 				t.Errorf("%v\n%s", err, result)
 			}
 			wantCore(t, ops, synth.MakeStale(ops, len(ops)*9/10))

@@ -60,13 +60,8 @@ func appendToMemo(memo []byte, op *history.Op, name string, number uint32) []byt
 		if key != name {
 			continue
 		}
-		step := op.Step(i)
-		if op.Outcome == history.Refused { // perhaps for another key's sake
-			part.Kind, part.Outcome, part.TTL, part.KeepTTL = history.Get, history.OK, 0, false
-			step = history.Step{Kind: history.Get, Saw: step.Saw, Shown: true}
-		}
 		part.Keys, numbers = append(part.Keys, key), append(numbers, number)
-		addStep(&part, step)
+		addStep(&part, op.Step(i))
 	}
 	var scratch [128]byte
 	record := encoder{verbatim: true}.appendRecord(scratch[:0], &part, 0, numbers) // its values are digests already

@@ -33,7 +33,7 @@ type Options struct {
 	// UnknownWithin, if not zero, is how long after its call a write of unknown outcome can still take
 	// effect. Without it, one from long ago can excuse a stale read of a value that repeats.
 	UnknownWithin time.Duration
-	// LagMax, if not zero, makes Follow give up when it is this far behind its stream.
+	// LagMax, if not zero, makes Follow give up when a line has waited this long to be checked.
 	LagMax time.Duration
 	// Format applies to Files.
 	Format Format
@@ -67,17 +67,25 @@ type Progress struct {
 	Stage       string // "reading" counts bytes; "checking" and "following" count operations
 	Done, Total int64
 
-	// While following, all that was answered before ValidUpTo has an order, and that time is Lag ago.
-	ValidUpTo *int64
-	Lag       time.Duration
+	// While following, all that was answered before UpTo has an order, but for the windows given up.
+	UpTo    *int64
+	Lag     time.Duration // for which the oldest line that is still to be checked has waited
+	GivenUp int           // windows
+	GaveUp  []Unfinished  // some of those, since the last Progress
 }
 
 func (p Progress) String() string {
 	switch {
-	case p.Stage == "following" && p.ValidUpTo == nil:
-		return "following: " + explain.Plural(int(p.Done), "operation") + ", waiting for a watermark"
 	case p.Stage == "following":
-		return fmt.Sprintf("following: %s, valid up to %s, %s behind", explain.Plural(int(p.Done), "operation"), explain.Elapsed(*p.ValidUpTo), p.Lag.Round(10*time.Millisecond))
+		state := "waiting for a watermark"
+		if p.UpTo != nil && p.GivenUp > 0 {
+			state = "checked up to " + explain.Elapsed(*p.UpTo) + " but for " + explain.Plural(p.GivenUp, "window") + " given up"
+		} else if p.UpTo != nil {
+			state = "valid up to " + explain.Elapsed(*p.UpTo)
+		} else if p.Lag > 0 {
+			state = "nothing checked yet"
+		}
+		return fmt.Sprintf("following: %s, %s, %s behind", explain.Plural(int(p.Done), "operation"), state, p.Lag.Round(10*time.Millisecond))
 	case p.Stage != "reading":
 		return p.Stage + ": " + humanize.Comma(p.Done) + " of " + explain.Plural(int(p.Total), "operation")
 	case p.Total == 0:

@@ -12,29 +12,32 @@ import (
 )
 
 // report fills in the counterexample.
-func (c *checker) report(ctx context.Context, in input, r *refutation, faults []history.Fault, result *Result) {
-	result.Minimal, result.initial, result.untimed = r.minimal, c.Initial, in.untimed()
-	result.counted = r.prices != nil
+func (c *checker) report(ctx context.Context, in *input, r *refutation, result *Result) {
+	result.Minimal, result.initial, result.untimed = r.minimal, c.Initial, in.untimed
 	result.CoreKeys = slices.Sorted(maps.Keys(r.keys))
 	result.NeedsInitial = slices.Contains(r.core, initialState)
 	core := r.operations()
+	d := explain.Diagnose(explain.Evidence{
+		History: r.records, Core: core, Keys: result.CoreKeys, Initial: c.start(), Missing: r.missing, Expiring: r.expiring, Untimed: in.untimed,
+		Span: c.span,
+		Ripe: func(op *history.Op) int64 {
+			return later(earlier(op.Call, c.ClockError), op.TTL-time.Duration(float64(op.TTL)*c.ClockRateError))
+		},
+	})
 
-	quote := func(ops []int) (quotes []Quote) {
+	marks := map[int]string{}
+	quote := func(role explain.Role, ops []int) (quotes []Quote) {
 		slices.SortFunc(ops, func(a, b int) int { return cmp.Or(cmp.Compare(r.spans[a].from, r.spans[b].from), a-b) })
-		for _, i := range ops {
+		for at, i := range ops {
 			op := r.records.Op(i).Clone()
-			quotes = append(quotes, Quote{Op: op, File: in.name(r.records.part), part: r.records.part})
+			marks[i] = explain.Mark(role, at)
+			quotes = append(quotes, Quote{Op: op, Guilty: i == d.Guilty, File: in.names[r.records.part], part: r.records.part})
 		}
 		return quotes
 	}
-	result.Core = quote(core)
-	shown := core[max(len(core)-explain.CoreOpsMax, 0):]
-	if len(shown) == len(core) {
-		sources := r.sources(core)
-		result.Sources, result.Around = quote(sources), quote(r.around(core, sources))
-	}
-	from, to := r.window(shown)
-	result.Faults = faultsAbout(faults, from, to)
+	result.Core, result.Sources = quote(explain.Core, core), quote(explain.Source, d.Cited)
+	from, to := r.window(core[max(len(core)-shownOpsMax, 0):])
+	result.Around = quote(explain.Around, r.around(from, to, marks))
 
 	if ctx.Err() != nil {
 		var cancel func()
@@ -42,68 +45,22 @@ func (c *checker) report(ctx context.Context, in input, r *refutation, faults []
 		defer cancel()
 	}
 	restore(ctx, in, result.Core, result.Sources, result.Around)
-	c.spellDigests(result.Core, result.Sources, result.Around)
-
-	story := result.story()
-	result.Anomaly, result.Argument = story.Anomaly, story.Argument
-	for i := range result.Core {
-		result.Core[i].Guilty = &story.Lines[i] == story.Guilty
+	full := c.spellDigests(result.Core, result.Sources, result.Around)
+	result.Anomaly, result.Argument, result.Faults = d.Anomaly, d.Argument(marks, full), faultsAbout(in.faults, from, to)
+	for _, a := range d.Arrows {
+		result.Before = append(result.Before, [2]string{marks[a[0]], marks[a[1]]})
 	}
 }
+
+// shownOpsMax is how much of the end of a long core counts as its time.
+const shownOpsMax = 40
 
 func (r *refutation) matters(key string) bool { return r.keys == nil || r.keys[key] }
 
-// sources returns, for each value that the core found and did not write itself, the latest write
-// that could have put it there. For a list, those are the appends of the core's time, and the last before.
-func (r *refutation) sources(core []int) []int {
-	type fact struct {
-		value  history.Value
-		by     int64 // when it was found
-		latest int   // write
-	}
-	facts := map[string][]*fact{}
-	for _, i := range core {
-		op := r.records.Op(i)
-		for k, key := range op.Keys {
-			if v, _ := explain.Found(op, k); v.Present && r.matters(key) {
-				facts[key] = append(facts[key], &fact{v, op.Return, -1})
-			}
-		}
-	}
-	from, to := r.window(r.operations())
-	var sources []int
-	for i, s := range r.spans {
-		if !s.writes {
-			continue
-		}
-		op := r.records.Op(i)
-		for k, key := range op.Keys {
-			for _, f := range facts[key] {
-				if !explain.Made(op, k, f.value) {
-					continue
-				}
-				if op.Step(k).Kind == history.Append && s.from <= to && s.to >= from && len(sources) < explain.CoreOpsMax/4 {
-					sources = append(sources, i)
-				}
-				// A write that came too late is still worth showing if there is no other.
-				if f.latest < 0 || s.from <= f.by && (s.from > r.spans[f.latest].from || r.spans[f.latest].from > f.by) {
-					f.latest = i
-				}
-			}
-		}
-	}
-	for _, f := range slices.Concat(slices.Collect(maps.Values(facts))...) {
-		sources = append(sources, f.latest)
-	}
-	slices.Sort(sources)
-	return slices.DeleteFunc(slices.Compact(sources), func(i int) bool { return i < 0 || slices.Contains(core, i) })
-}
-
 // around returns a few more operations on the core's keys: the last before it, the writes during
 // it, and the first after it that show what the keys went on to hold.
-func (r *refutation) around(core, sources []int) []int {
+func (r *refutation) around(from, to int64, quoted map[int]string) []int {
 	const beforeMax, duringMax, afterMax = 1, 3, 2
-	from, to := r.window(core)
 	var before, during, after []int
 	for i, s := range r.spans {
 		op, shows, touches := r.records.Op(i), false, false
@@ -112,7 +69,7 @@ func (r *refutation) around(core, sources []int) []int {
 			touches, shows = touches || r.matters(key), shows || shown && r.matters(key)
 		}
 		switch {
-		case !touches || slices.Contains(core, i) || slices.Contains(sources, i):
+		case !touches || quoted[i] != "":
 		case s.to < from:
 			before = append(before, i)
 		case s.from <= to && s.writes:

@@ -66,6 +66,11 @@ func (o *Options) deadline(op *history.Op) int64 {
 	return math.MaxInt64
 }
 
+// span returns when op can take effect, with room for the clock's error.
+func (o *Options) span(op *history.Op) (from, to int64) {
+	return earlier(op.Call, o.ClockError), later(o.deadline(op), o.ClockError)
+}
+
 // later and earlier stop at the ends of the range.
 func later(t int64, d time.Duration) int64   { return min(t, math.MaxInt64-int64(d)) + int64(d) }
 func earlier(t int64, d time.Duration) int64 { return max(t, math.MinInt64+int64(d)) - int64(d) }

@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/history"
 )
 
 // restore replaces operations decoded from records, which lack their long values,
 // with the originals.
-func restore(ctx context.Context, in input, lists ...[]Quote) {
+func restore(ctx context.Context, in *input, lists ...[]Quote) {
 	type place struct {
 		part, line int
 		call       int64
@@ -27,15 +27,10 @@ func restore(ctx context.Context, in input, lists ...[]Quote) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var mu sync.Mutex
-	left := len(quotes)
+	all, left := slices.Concat(lists...), len(quotes)
 	_ = forEachChunk(ctx, in, new(atomic.Int64), func(c chunk) error {
-		needed := len(quotes) > 2*explain.CoreOpsMax
-		for at := range quotes {
-			if needed = needed || at.part == c.part && c.mayHold(at.line); needed {
-				break
-			}
-		}
-		if !needed {
+		holds := func(q Quote) bool { return q.part == c.part && q.Line >= c.first && q.Line <= c.last }
+		if c.last != 0 && !slices.ContainsFunc(all, holds) {
 			return nil
 		}
 		for entry, err := range c.entries {
@@ -59,24 +54,27 @@ func restore(ctx context.Context, in input, lists ...[]Quote) {
 }
 
 // spellDigests deals with operations of a stream whose lines are gone. A digest becomes its value if
-// another operation has that, and otherwise something that can be printed.
-func (c *checker) spellDigests(lists ...[]Quote) {
-	eachText := func(restored bool, visit func(*string)) {
+// another operation has that, and otherwise something that can be printed. It returns that mapping.
+func (c *checker) spellDigests(lists ...[]Quote) (full func(string) string) {
+	values := map[string]string{}
+	full = func(text string) string {
+		if len(text) != verbatimBytesMax+1 || c.verbatim {
+			return text
+		}
+		return cmp.Or(values[text], fmt.Sprintf("%s…#%x", text[:5], text[5:9]))
+	}
+	for _, restored := range []bool{true, false} {
 		for _, list := range lists {
 			for i := range list {
-				if list[i].restored == restored {
-					eachText(&list[i].Op, visit)
+				if q := &list[i]; q.restored && restored {
+					eachText(&q.Op, func(text *string) { values[c.recorded(history.Some(*text)).Text] = *text })
+				} else if q.restored == restored {
+					eachText(&q.Op, func(text *string) { *text = full(*text) })
 				}
 			}
 		}
 	}
-	values := map[string]string{}
-	eachText(true, func(text *string) { values[encoder{}.recorded(history.Some(*text)).Text] = *text })
-	eachText(false, func(text *string) {
-		if len(*text) == verbatimBytesMax+1 && !c.verbatim {
-			*text = cmp.Or(values[*text], fmt.Sprintf("%s…#%x", (*text)[:5], (*text)[5:9]))
-		}
-	})
+	return full
 }
 
 func eachText(op *history.Op, visit func(*string)) {

@@ -62,9 +62,10 @@ type Result struct {
 	// Anomaly is "stale read", "lost write", "applied twice", "torn write", "early expiry", "cycle",
 	// "phantom value" or, if it is none of those, "contradiction".
 	Anomaly string `json:"anomaly,omitempty"`
-	// Argument says why, step by step. In it "(1)" is Core[0], and a letter is as String shows.
+	// Argument says why, step by step. In it "(1)" is Core[0], and "(a)" is Sources[0].
 	Argument []string        `json:"argument,omitempty"`
-	Sources  []Quote         `json:"sources,omitempty"` // the writes of the values that the core found
+	Before   [][2]string     `json:"before,omitempty"`  // pairs of those marks, which it shows to be in that order
+	Sources  []Quote         `json:"sources,omitempty"` // operations outside the core that bear on it
 	Around   []Quote         `json:"around,omitempty"`  // a few more operations of its keys and time
 	Faults   []history.Fault `json:"faults,omitempty"`  // those in force during it, or else the last before
 
@@ -75,7 +76,6 @@ type Result struct {
 	Unfinished []Unfinished `json:"unfinished,omitempty"`
 
 	untimed bool
-	counted bool
 	initial Initial
 }
 
@@ -89,7 +89,7 @@ type Unfinished struct {
 // A Quote is an operation and where it stands in the input.
 type Quote struct {
 	history.Op
-	Guilty   bool // its answer is the likeliest of the core to be the wrong one
+	Guilty   bool // its answer cannot be right if the others of the core are
 	File     string
 	part     int
 	restored bool // from the input; a record has digests for long values

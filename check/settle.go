@@ -3,11 +3,11 @@ package check
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/check/internal/search"
+	"github.com/harrowgate/tappet/history"
 )
 
 const whyMixed = "a key is both incremented and appended to; give each kind of write its own keys"
@@ -46,29 +46,29 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}
 
 	r := c.newRefutation(g.records)
-	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
-	switch {
-	case r.findWindow(ctx, answer.Clue, limits):
-	case answer.Clue.Prices != nil:
-		r.takeSpending(ctx, answer.Clue, limits)
-	case answer.Outcome == search.Impossible:
-		r.takeAll(nil)
-	case answer.Outcome == search.OutOfMemory:
-		g.gaveUp, g.stuck = "the search reached the memory limit", r.diagnose(answer.Clue)
-		return nil
-	default:
-		g.stuck = r.diagnose(answer.Clue)
-		return nil
-	}
-	if err := c.prove(ctx, r, shrinkTime(ctx), time.Minute); err != nil {
+	switch err := c.refute(ctx, r, answer, limits); {
+	case err == nil:
+		return r
+	case err != errNoCore:
 		g.gaveUp = fmt.Sprintf("the search found no order for %s, but that is not confirmed: %v", r.lines(), err)
 		return nil
+	case answer.Outcome == search.OutOfMemory:
+		g.gaveUp = "the search reached the memory limit"
 	}
-	return r
+	g.stuck = r.diagnose(answer.Clue)
+	return nil
 }
 
 func (r *refutation) lines() string {
 	return "the operations on line " + explain.List(explain.Each(r.operations(), func(i int) string { return fmt.Sprint(r.records.Op(i).Line) }))
+}
+
+// start returns what keys start with as a record holds it, or nil for anything.
+func (c *checker) start() *history.Value {
+	if c.Initial.Any {
+		return nil
+	}
+	return new(c.recorded(c.Initial.Value))
 }
 
 func (c *checker) searchConfig() search.Config {

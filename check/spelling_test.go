@@ -16,7 +16,7 @@ type spelling struct{ name, text, want string }
 
 func checkSpellings(t *testing.T, spellings []spelling) {
 	for _, s := range spellings {
-		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", s.text)}, check.Options{})
+		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", s.text)}, unhurried)
 		isVerdict := new(check.Verdict).UnmarshalText([]byte(s.want)) == nil
 		if isVerdict && (err != nil || result.Verdict.String() != s.want) || !isVerdict && (err == nil || !strings.Contains(err.Error(), s.want)) {
 			t.Errorf("%s: want %s, got %v\n%s", s.name, s.want, err, result)
@@ -111,7 +111,7 @@ func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
 func TestAnOpInMemoryIsHeldToTheSameRules(t *testing.T) {
 	k := []string{"k"}
 	counted := []history.Op{{Kind: history.Incr, Keys: k, Outcome: history.OK, Saw: []history.Value{history.Some("1")}}}
-	if result, err := check.Ops(t.Context(), counted, check.Options{}); result.Verdict != check.Valid {
+	if result, err := check.Ops(t.Context(), counted, unhurried); result.Verdict != check.Valid {
 		t.Errorf("an Incr with no By must add 1: %v\n%s", err, result)
 	}
 	for _, op := range []history.Op{
@@ -119,8 +119,8 @@ func TestAnOpInMemoryIsHeldToTheSameRules(t *testing.T) {
 		{Kind: history.Incr, Keys: k, Values: []string{"1"}, Outcome: history.OK},
 	} {
 		line, _ := op.MarshalJSON()
-		_, inMemory := check.Ops(t.Context(), []history.Op{op}, check.Options{})
-		_, inFile := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", string(line))}, check.Options{})
+		_, inMemory := check.Ops(t.Context(), []history.Op{op}, unhurried)
+		_, inFile := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", string(line))}, unhurried)
 		if inMemory == nil || inFile == nil {
 			t.Errorf("%s: %v, and from a file %v", line, inMemory, inFile)
 		}
@@ -137,7 +137,7 @@ func TestADashIsStandardInput(t *testing.T) {
 	long := strings.Repeat("x", 64)
 	writer.WriteString(`{"client":5,"op":"get","keys":["k"],"call":3,"return":4,"outcome":"ok","saw":["` + long + `"]}`)
 	writer.Close()
-	result, err := check.Files(t.Context(), []string{"-"}, check.Options{})
+	result, err := check.Files(t.Context(), []string{"-"}, unhurried)
 	if result.Verdict != check.Invalid || result.Core[0].Client != 5 || result.Core[0].Saw[0].Text != long {
 		t.Errorf("%v\n%s", err, result)
 	}

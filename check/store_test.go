@@ -17,6 +17,7 @@ type shape struct {
 	seed         uint64
 	ops, clients int
 	unknown      float64
+	blind        bool        // an increment returns nothing
 	first        *history.Op // is done before all else
 	draw         func(r *rand.Rand, serial int) history.Op
 
@@ -150,6 +151,9 @@ func (s shape) history() []history.Op {
 		}
 		if next := now.answer(a.op, a.at, struck); next != nil && struck != lostWrite {
 			copies = append(copies, next)
+		}
+		if s.blind && a.op.Kind == history.Incr {
+			a.op.Saw = nil
 		}
 	}
 	return ops

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,7 @@ type batch struct {
 	names         []string // of all keys so far
 	verbatim      bool
 	bytes         int64
+	ready         time.Time // when it could have been read, had the check never been busy
 	err           error
 }
 
@@ -64,45 +66,33 @@ const (
 
 // A stream parses its lines in the background. As an input, it is the most recent of them.
 type stream struct {
-	path    string
+	input
 	batches chan batch
 	room    *semaphore.Weighted
-	started time.Time
 	keys    keyTable
 
 	ended             atomic.Bool // the last watermark of all has been read
 	ops, pendingBytes atomic.Int64
-	// offset is the least difference yet between our clock and a time on a line just read. The
-	// difference on the latest line, less this, is how long that line had to wait.
-	offset, waited atomic.Int64
 
-	mu          sync.Mutex
-	recent      []history.Block
-	recentBytes int
-	faults      []history.Fault
+	mu           sync.Mutex
+	recent       []block
+	recentBytes  int
+	recentFaults []history.Fault
 }
 
-func startStream(ctx context.Context, path string, in io.Reader, options *Options, pace pace) *stream {
-	s := &stream{path: path, batches: make(chan batch, 1024), room: semaphore.NewWeighted(queuedBytesMax), started: time.Now()}
-	s.keys.seed = maphash.MakeSeed()
-	s.offset.Store(math.MaxInt64)
-	p := &streamParser{stream: s, Options: options, pace: pace, encoder: encoder{verbatim: true}, batch: batch{watermark: math.MinInt64}}
+func startStream(ctx context.Context, name string, in io.Reader, options *Options, pace pace) *stream {
+	s := &stream{batches: make(chan batch, 1024), room: semaphore.NewWeighted(queuedBytesMax)}
+	s.names, s.read, s.keys.seed = []string{name}, s.readRecent, maphash.MakeSeed()
+	p := &streamParser{stream: s, Options: options, pace: pace, encoder: encoder{verbatim: true}, batch: batch{watermark: math.MinInt64}, latest: math.MinInt64}
 	go func() {
-		p.batch.err = p.parse(ctx, in)
-		p.send(ctx)
+		growing := p.tail(ctx, in)
+		p.batch.err = p.parse(ctx, cmp.Or(growing, in))
+		if p.send(ctx); growing == nil {
+			_, _ = io.Copy(io.Discard, in) // or its writer would wait for ever
+		}
 	}()
 	return s
 }
-
-func (s *stream) release(b batch) { s.room.Release(b.bytes) }
-
-// age returns how long ago the recorder's clock showed t.
-func (s *stream) age(t int64) time.Duration {
-	return max(time.Since(s.started)-time.Duration(t)-time.Duration(s.offset.Load()), 0)
-}
-
-// backlog returns how long lines are waiting to be read because the check is busy.
-func (s *stream) backlog() time.Duration { return time.Duration(s.waited.Load()) }
 
 type streamParser struct {
 	*stream
@@ -110,25 +100,29 @@ type streamParser struct {
 	pace
 	encoder
 	batch   batch
-	latest  int64 // time on a line
 	numbers []uint32
 	scratch []byte
+
+	latest int64                     // time on a line
+	epoch  time.Time                 // when the recorder's clock showed 0, at the latest
+	idle   atomic.Pointer[time.Time] // when there was last nothing to read
 }
 
 func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
-	reader, err := history.NewReader(p.path, p.tail(ctx, in))
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	p.latest = math.MinInt64
-	for ctx.Err() == nil {
-		block, err := reader.NextReady()
-		if err != nil {
+	timed := readerFunc(func(b []byte) (int, error) {
+		defer func(start time.Time) {
+			if p.idle.Load() == nil || time.Since(start) > time.Millisecond {
+				p.idle.Store(new(time.Now()))
+			}
+		}(time.Now())
+		return in.Read(b)
+	})
+	for b, err := range blocks(p.names[0], timed, 1) {
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
-		p.remember(block)
-		for entry, err := range block.Entries() {
+		p.remember(b)
+		for entry, err := range b.entries {
 			switch {
 			case err != nil:
 				return err
@@ -146,21 +140,22 @@ func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 		}
 		p.send(ctx)
 	}
-	return ctx.Err()
+	return io.EOF
 }
 
 // settleTime is how long after its last change a file that has not been seen to grow counts as finished.
 const settleTime = 10 * time.Second
 
-// tail makes a read at the end of a file wait for more, until the history says that it is complete.
+// tail makes a read at the end of a file wait for more, until the history says that it is
+// complete. It returns nil for what is not a file.
 func (p *streamParser) tail(ctx context.Context, in io.Reader) io.Reader {
 	file, isFile := in.(*os.File)
 	if !isFile {
-		return in
+		return nil
 	}
 	opened, err := file.Stat()
 	if err != nil || !opened.Mode().IsRegular() {
-		return in
+		return nil
 	}
 	finished := time.Now().Add(settleTime - max(time.Since(opened.ModTime()), 0))
 	var read int64
@@ -189,7 +184,7 @@ var errLateAppend = errors.New("the first append came late, when only digests of
 
 func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 	if op.Call < p.batch.watermark || p.ended.Load() {
-		return &history.Error{File: p.path, Line: op.Line, Err: fmt.Errorf(`"call" %d is before the watermark %d above it`, op.Call, p.batch.watermark)}
+		return &lineError{p.names[0], op.Line, fmt.Errorf(`"call" %d is before the watermark %d above it`, op.Call, p.batch.watermark)}
 	}
 	p.appends = p.appends || appends(op)
 	if p.appends && !p.verbatim {
@@ -212,10 +207,8 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 		p.numbers = append(p.numbers, p.keys.number(name))
 	}
 	p.scratch = p.appendRecord(p.scratch[:0], op, 0, p.numbers)
-	o := pendingOp{
-		record: slices.Clone(p.scratch), from: earlier(op.Call, p.ClockError), to: later(p.deadline(op), p.ClockError),
-		key: p.numbers[0], several: len(p.numbers) > 1, answered: op.Answered(),
-	}
+	o := pendingOp{record: slices.Clone(p.scratch), key: p.numbers[0], several: len(p.numbers) > 1, answered: op.Answered()}
+	o.from, o.to = p.span(op)
 	p.batch.pending, p.batch.bytes = append(p.batch.pending, o), p.batch.bytes+o.bytes()
 	return nil
 }
@@ -226,18 +219,15 @@ func (p *streamParser) send(ctx context.Context) {
 	p.pendingBytes.Add(b.bytes)
 	b.names, b.verbatim, b.bytes = p.keys.names, p.verbatim, min(b.bytes, queuedBytesMax)
 
-	var waited int64
-	busy := !p.room.TryAcquire(b.bytes)
-	if p.latest != math.MinInt64 {
-		offset := int64(time.Since(p.started)) - p.latest
-		p.offset.Store(min(p.offset.Load(), offset))
-		waited = offset - p.offset.Load()
+	// It has waited no longer than there has been something to read, nor than since it was recorded.
+	b.ready = time.Now()
+	if idle := p.idle.Load(); idle != nil && p.latest != math.MinInt64 {
+		if epoch := b.ready.Add(-time.Duration(p.latest)); p.epoch.IsZero() || epoch.Before(p.epoch) {
+			p.epoch = epoch
+		}
+		b.ready = slices.MaxFunc([]time.Time{*idle, p.epoch.Add(time.Duration(p.latest))}, time.Time.Compare)
 	}
-	if !busy && len(p.batches) < cap(p.batches) {
-		waited = 0 // it is the recorder that is slow
-	}
-	p.waited.Store(waited)
-	if busy && p.room.Acquire(ctx, b.bytes) != nil {
+	if p.room.Acquire(ctx, b.bytes) != nil {
 		return
 	}
 	select {
@@ -246,13 +236,13 @@ func (p *streamParser) send(ctx context.Context) {
 	}
 }
 
-func (s *stream) remember(block history.Block) {
+func (s *stream) remember(b block) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent, s.recentBytes = append(s.recent, block), s.recentBytes+len(block.Text)
+	s.recent, s.recentBytes = append(s.recent, b), s.recentBytes+len(b.text)
 	for s.recentBytes > recentBytesMax {
-		s.recentBytes -= len(s.recent[0].Text)
-		s.recent[0], s.recent = history.Block{}, s.recent[1:]
+		s.recentBytes -= len(s.recent[0].text)
+		s.recent[0], s.recent = block{}, s.recent[1:]
 	}
 }
 
@@ -260,27 +250,16 @@ func (s *stream) noteFault(fault history.Fault) {
 	const faultsMax = 1000
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.faults = append(s.faults[max(len(s.faults)-faultsMax, 0):], fault)
+	s.recentFaults = append(s.recentFaults[max(len(s.recentFaults)-faultsMax, 0):], fault)
 }
 
-func (s *stream) recentFaults() []history.Fault {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.faults)
-}
-
-func (s *stream) parts() int       { return 1 }
-func (s *stream) name(int) string  { return s.path }
-func (s *stream) size() int64      { return 0 }
-func (s *stream) initial() Initial { return Initial{} }
-func (s *stream) untimed() bool    { return false }
-
-func (s *stream) read(ctx context.Context, part int, _ *atomic.Int64, emit func(chunk)) error {
+func (s *stream) readRecent(_ context.Context, part int, _ *atomic.Int64, emit func(chunk)) error {
 	s.mu.Lock()
 	recent := slices.Clone(s.recent)
+	s.faults = slices.Clone(s.recentFaults)
 	s.mu.Unlock()
-	for index, block := range recent {
-		emit(chunkOf(block, part, index))
+	for _, b := range recent {
+		emit(b.chunk(part))
 	}
-	return ctx.Err()
+	return nil
 }

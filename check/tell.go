@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,9 @@ func (r Result) extent() string {
 	return explain.Plural(r.Ops, "operation") + " on " + explain.Plural(r.Keys, "key")
 }
 
+// crowd is how many operations at once are worth advising against.
+const crowd = 16
+
 func (r Result) summary() string {
 	switch {
 	case r.Verdict == Valid && r.Answered == 0:
@@ -43,15 +47,10 @@ func (r Result) summary() string {
 	var b strings.Builder
 	b.WriteString("no fault was proved, but the check did not finish.")
 	for _, u := range r.Unfinished {
-		if b.WriteString("\n  "); len(u.Keys) > 0 {
-			fmt.Fprintf(&b, "%s (%s): ", explain.Plural(len(u.Keys), "key"), explain.List(explain.Each(u.Keys, strconv.Quote)))
-		}
-		b.WriteString(u.Reason)
-		if s := u.Stuck; s != nil {
-			fmt.Fprintf(&b, "\n  It got no further than line %d, with %s in flight and %s behind it.",
-				s.Line, explain.Plural(s.InFlight, "operation"), explain.Plural(s.Unanswered, "unanswered write"))
-			fmt.Fprintf(&b, "\n  What would help: %s.", strings.Join(s.Advice, "; "))
-		}
+		b.WriteString("\n  " + u.String())
+	}
+	if slices.ContainsFunc(r.Unfinished, func(u Unfinished) bool { return u.Stuck != nil && u.Stuck.InFlight > crowd }) {
+		b.WriteString("\n  Fewer clients on those keys would make the search easier.")
 	}
 	if r.ValidUpTo != nil {
 		fmt.Fprintf(&b, "\n  It is valid up to %s.", explain.Elapsed(*r.ValidUpTo))
@@ -59,19 +58,30 @@ func (r Result) summary() string {
 	return b.String()
 }
 
-// story has the core as its first lines.
+func (u Unfinished) String() (text string) {
+	if len(u.Keys) > 0 {
+		text = fmt.Sprintf("%s (%s): ", explain.Plural(len(u.Keys), "key"), explain.List(explain.Each(u.Keys, strconv.Quote)))
+	}
+	if text += u.Reason; u.Stuck != nil {
+		text += fmt.Sprintf(". It stuck with %s in flight and %s behind it, at %s", explain.Plural(u.Stuck.InFlight, "operation"),
+			explain.Plural(u.Stuck.Unanswered, "unanswered write"), explain.Elapsed(u.Stuck.At))
+	}
+	if u.Stuck != nil && u.Stuck.Line > 0 {
+		text += fmt.Sprintf(" (line %d)", u.Stuck.Line)
+	}
+	return text
+}
+
 func (r Result) story() *explain.Story {
-	c := explain.Case{Keys: r.CoreKeys, Faults: r.Faults, Minimal: r.Minimal, Counted: r.counted, Untimed: r.untimed}
+	s := &explain.Story{Anomaly: r.Anomaly, Argument: r.Argument, Arrows: r.Before, Keys: r.CoreKeys, Faults: r.Faults, Minimal: r.Minimal, Untimed: r.untimed}
+	var lines []explain.Line
 	for role, quotes := range [][]Quote{explain.Core: r.Core, explain.Source: r.Sources, explain.Around: r.Around} {
-		for _, q := range quotes {
-			c.Lines = append(c.Lines, explain.Line{Op: q.Op, File: q.File, Role: explain.Role(role)})
+		for i, q := range quotes {
+			lines = append(lines, explain.Line{Op: q.Op, File: q.File, Role: explain.Role(role), Mark: explain.Mark(explain.Role(role), i), Guilty: q.Guilty})
 		}
 	}
-	if r.NeedsInitial {
-		c.Initial = r.initial.describe()
+	if s.Tell(lines); r.NeedsInitial {
+		s.Initial = r.initial.describe()
 	}
-	if r.initial == (Initial{}) {
-		c.Hint = "If the store held data before the history began, say so with --initial."
-	}
-	return explain.Tell(c)
+	return s
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,46 +47,57 @@ type orderStep struct {
 	key string
 }
 
-var (
-	errNoOrder = errors.New("no order goes on from what was committed, and no core is among what was kept; check a file")
-	errCut     = fmt.Errorf(`the stream stopped with no word that it is complete, and what was in flight may explain its last answers; end it with {"watermark":%d}, or check it as a file`, history.End)
-	errTooHard = errors.New("the search found neither an order nor a contradiction in the time that a stream allows; check a file")
+// Why a window is given up.
+const (
+	whyNoOrder = "no order goes on from what was committed, and no core is among what was kept; check a file"
+	whyTooHard = "the search found neither an order nor a contradiction in the time that a stream allows; check a file"
+	whyCut     = `the stream stopped with no word that it is complete, and what was in flight may explain its last answers; end it with {"watermark":9223372036854775807}, or check it as a file`
 )
 
-// settle commits a part of the window, or returns the proof that it has no order, or an error.
-func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, err error) {
+// settle commits a part of the window, or returns the proof that it has no order, or why it could do neither.
+func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, why *Unfinished) {
 	defer func() {
 		if bug := recover(); bug != nil {
-			err = fmt.Errorf("internal error: %v", bug)
+			why = &Unfinished{Reason: fmt.Sprint("internal error: ", bug)}
 		}
 	}()
 	s.load(w)
 	if s.isPlain() && s.replay(search.Answer{Order: s.asRead}) == nil {
 		return nil, nil
 	}
+	if deadline, timed := ctx.Deadline(); timed && s.lastAttempt {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2) // leave time for the other keys
+		defer cancel()
+	}
 	limits := search.Limits{Effort: firstEffort, MemoryBytes: s.MemoryBytesMax / 16}
-	for ; ; limits.Effort *= effortGrowth {
+	for why = new(Unfinished); ; limits.Effort *= effortGrowth {
 		answer := s.problem().Solve(ctx, limits)
 		if answer.Outcome == search.Ordered {
-			return nil, s.replay(answer)
+			if err := s.replay(answer); err != nil {
+				panic(err)
+			}
+			return nil, nil
+		} else if !s.lastAttempt {
+			return nil, why
 		}
-		if answer.Outcome == search.Mixed {
-			return nil, errors.New(whyMixed)
-		}
-		if !s.lastAttempt {
-			return nil, errNoOrder
-		}
-		if r := s.refute(ctx, answer.Clue, limits); r != nil {
+		r := s.newRefutation()
+		switch {
+		case answer.Outcome == search.Mixed:
+			why.Reason = whyMixed
+		case s.refute(ctx, r, answer, limits) == nil:
 			return r, nil
+		case answer.Outcome == search.Impossible && s.cut != nil:
+			why.Reason = whyCut
+		case answer.Outcome == search.Impossible:
+			why.Reason = whyNoOrder
+		case limits.Effort >= effortMax || ctx.Err() != nil:
+			why.Reason = whyTooHard
+		default:
+			continue
 		}
-		if answer.Outcome == search.Impossible && s.cut != nil {
-			return nil, errCut
-		} else if answer.Outcome == search.Impossible {
-			return nil, errNoOrder
-		}
-		if limits.Effort >= effortMax || ctx.Err() != nil {
-			return nil, errTooHard
-		}
+		why.Stuck = r.diagnose(answer.Clue)
+		return nil, why
 	}
 }
 
@@ -151,7 +162,7 @@ func (s *windowSolver) replay(answer search.Answer) error {
 	s.order = s.order[:0]
 	for i, key := range answer.Order {
 		if i >= 0 && s.ops[i].standing == spent {
-			return errors.New("internal error: the search took a write twice")
+			return errors.New("the search took a write twice")
 		}
 		s.order = append(s.order, orderStep{i, key})
 	}
@@ -181,7 +192,7 @@ func (s *windowSolver) replay(answer search.Answer) error {
 		held[i] = r.Key(s.names[k.number])
 	}
 	if err = errors.Join(err, take(s.order[sure:]), r.Finish(s.dueBy())); err != nil {
-		return fmt.Errorf("internal error: the replayer rejected the order that the search found: %w", err)
+		return fmt.Errorf("the replayer rejected the order that the search found: %w", err)
 	}
 
 	for _, o := range s.ops {
@@ -202,23 +213,33 @@ func (s *windowSolver) replay(answer search.Answer) error {
 
 // dueBy returns the latest recorded return of an operation that is due.
 func (f *follower) dueBy() int64 {
-	if f.unread == math.MaxInt64 {
+	if f.unread == history.End {
 		return f.unread
 	}
 	return earlier(f.unread, f.ClockError+1)
 }
 
-// refute looks for a core among the window and all that its keys remember.
-func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits search.Limits) *refutation {
-	// A fault is to be reported within two seconds, and the stream does not wait.
-	const shrinkTime, shrinkTimeMax, confirmTime = 500 * time.Millisecond, 32 * time.Second, 3 * time.Second
+// newRefutation is of the window and all that its keys remember.
+func (s *windowSolver) newRefutation() *refutation {
 	all := &records{data: slices.Clone(s.records.data), starts: slices.Clone(s.records.starts), names: s.names}
+	// Each key remembers its own part of an operation, and those are still one operation.
+	whole, numbers := map[int]*history.Op{}, map[int][]uint32{}
 	for _, k := range s.scratch {
 		for record := range k.records() {
-			all.add(record)
+			part := s.reader.decode(record).Clone()
+			if op := whole[part.Line]; op == nil {
+				whole[part.Line] = &part
+			} else {
+				op.Keys, op.Values = append(op.Keys, part.Keys...), append(op.Values, part.Values...)
+				op.Saw, op.Steps = append(op.Saw, part.Saw...), append(op.Steps, part.Steps...)
+			}
+			numbers[part.Line] = append(numbers[part.Line], s.reader.keys...)
 		}
 	}
-	r := s.newRefutation(all)
+	for _, line := range slices.Sorted(maps.Keys(whole)) {
+		all.add(encoder{verbatim: true}.appendRecord(nil, whole[line], 0, numbers[line]))
+	}
+	r := s.checker.newRefutation(all)
 	r.missing = map[string]int64{}
 	if r.unread = s.cut; s.unread != history.End {
 		r.unread = new(s.unread)
@@ -229,27 +250,7 @@ func (s *windowSolver) refute(ctx context.Context, clue search.Clue, limits sear
 		}
 		r.expiring[name] = r.expiring[name] || k.missedExpiry
 	}
-	limits.Effort = max(limits.Effort/8, firstEffort)
-	found := r.findWindow(ctx, clue, limits)
-	if !found && clue.Prices != nil {
-		r.takeSpending(ctx, clue, limits)
-		found = true
-	}
-	for _, keys := range keySets(clue.Keys) {
-		if !found {
-			r.takeAll(keys)
-			found = r.solve(ctx, r.core, keys, limits) == search.Impossible
-		}
-	}
-	// On a busy machine the core may still be too large to confirm. A late proof is better than none.
-	for budget := shrinkTime; found && budget <= shrinkTimeMax; budget *= 4 {
-		if s.prove(ctx, r, budget, confirmTime) == nil {
-			return r
-		} else if r.minimal || ctx.Err() != nil {
-			break
-		}
-	}
-	return nil
+	return r
 }
 
 // pins reports whether an operation shows what its i-th key held, or makes that irrelevant.

@@ -2,11 +2,13 @@ package check
 
 import (
 	"context"
-	"math"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/harrowgate/tappet/history"
 )
 
 // A forest is a union-find over key numbers that is cheap to clear.
@@ -71,7 +73,7 @@ func (f *follower) windows(upTo standing, wanted func(*pendingOp) bool) []window
 	var taken []*pendingOp
 	for i := range f.pending {
 		o := &f.pending[i]
-		if o.standing > upTo || o.from >= f.unread && f.unread != math.MaxInt64 {
+		if o.standing > upTo || o.from >= f.unread && f.unread != history.End {
 			continue
 		}
 		taken = append(taken, o)
@@ -111,27 +113,27 @@ func (o *pendingOp) keys(reader *records) []uint32 {
 
 // settleWindows returns the keys for which there was no order, each with a reason. The last attempt
 // tries harder, and looks for a core.
-func (f *follower) settleWindows(ctx context.Context, windows []window, lastAttempt bool) (stuck map[uint32]string) {
+func (f *follower) settleWindows(ctx context.Context, windows []window, lastAttempt bool) (stuck map[uint32]*Unfinished) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	stuck = map[uint32]string{}
+	stuck = map[uint32]*Unfinished{}
 	var next atomic.Int64
 	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), 1+len(windows)/64) {
+	for range min(runtime.GOMAXPROCS(0), len(windows)) {
 		workers.Go(func() {
 			s := &windowSolver{follower: f, lastAttempt: lastAttempt, local: map[string]*windowKey{}}
 			for i := next.Add(1) - 1; i < int64(len(windows)) && ctx.Err() == nil; i = next.Add(1) - 1 {
-				refuted, err := s.settle(ctx, windows[i])
-				if refuted == nil && err == nil {
+				refuted, why := s.settle(ctx, windows[i])
+				if refuted == nil && why == nil {
 					continue
 				}
 				f.checker.mu.Lock()
 				if refuted != nil && f.refutation == nil {
 					f.refutation = refuted
 					stop()
-				} else if err != nil {
+				} else if why != nil {
 					for _, key := range windows[i].keys {
-						stuck[key] = err.Error()
+						stuck[key], why.Keys = why, append(why.Keys, f.names[key])
 					}
 				}
 				f.checker.mu.Unlock()
@@ -144,26 +146,24 @@ func (f *follower) settleWindows(ctx context.Context, windows []window, lastAtte
 
 // giveUp lets some keys hold anything from now on. The stream can no longer be valid, but a later
 // fault can still be found.
-func (f *follower) giveUp(stuck map[uint32]string) {
-	const namedKeysMax = 1000
+func (f *follower) giveUp(stuck map[uint32]*Unfinished) {
+	const namedMax = 20 // windows
 	if len(stuck) == 0 || f.refutation != nil {
 		return
 	}
-	for key, reason := range stuck {
-		k := &f.live[key]
-		k.unknown, k.lease = true, nil
-		at := slices.IndexFunc(f.result.Unfinished, func(u Unfinished) bool { return u.Reason == reason })
-		if at < 0 {
-			at, f.result.Unfinished = len(f.result.Unfinished), append(f.result.Unfinished, Unfinished{Reason: reason})
-		}
-		u := &f.result.Unfinished[at]
-		if i, named := slices.BinarySearch(u.Keys, f.names[key]); !named && len(u.Keys) < namedKeysMax {
-			u.Keys = slices.Insert(u.Keys, i, f.names[key])
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(stuck)) {
+		f.live[key].unknown, f.live[key].lease = true, nil
+		if why := stuck[key]; why.Keys[0] == f.names[key] {
+			f.progress.GivenUp++
+			f.progress.GaveUp = append(f.progress.GaveUp, *why)[:min(len(f.progress.GaveUp)+1, namedMax)]
+			f.result.Unfinished = append(f.result.Unfinished, *why)[:min(len(f.result.Unfinished)+1, namedMax)]
 		}
 	}
 	reader := records{names: f.names}
 	for i := range f.pending {
-		if o := &f.pending[i]; stuck[o.key] != "" && f.isDue(o) && o.standing <= active {
+		if o := &f.pending[i]; stuck[o.key] != nil && f.isDue(o) && o.standing <= active {
 			f.forget(o, &reader)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/history"
 )
 
 // A Call is a command in progress. It belongs to the client from Go until
@@ -37,11 +39,12 @@ type Call struct {
 	tokenMade time.Time // when the request's token was made
 	slot      uint16
 	deadline  time.Time
-	setbacks  int       // attempts that ended without an answer to the command
-	restTill  time.Time // while resting
-	maybe     bool      // some attempt may have been applied
-	cause     error     // of the last setback
-	turn      *turn     // only under Session.Go
+	setbacks  int              // attempts that ended without an answer to the command
+	restTill  time.Time        // while resting
+	maybe     bool             // some attempt may have been applied
+	cause     error            // of the last setback
+	turn      *turn            // only under Session.Go
+	recorded  func(history.Op) // takes its end, if it is being recorded
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -102,9 +105,12 @@ const unusedTokenAgeMax = 5 * time.Second
 // appendAttempt is called as an attempt leaves. A write gets its token only then, and another if that
 // grows old while every attempt is turned away. Once one may have been applied, the token is kept
 // for good, which is what makes a retry apply once.
-func (call *Call) appendAttempt(batch []byte, now time.Time) []byte {
+func (call *Call) appendAttempt(batch []byte, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
+		if recorder != nil && call.raw == nil && call.Kind != TimeToLive { // the format has no place for that
+			call.recorded = recorder.Begin(call.question())
+		}
 	}
 	if call.writes() && !call.maybe && now.After(call.tokenMade.Add(unusedTokenAgeMax)) {
 		call.request.setToken(uuid.Must(uuid.NewV7()))
@@ -202,8 +208,9 @@ func (c *Client) fail(call *Call, cause error) {
 }
 
 func (c *Client) end(call *Call) {
-	if c.options.Record != nil {
-		c.record(call)
+	if call.recorded != nil {
+		call.recorded(call.answer())
+		call.recorded = nil
 	}
 	var freed []*Call
 	if call.turn != nil {

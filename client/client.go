@@ -59,12 +59,8 @@ type Options struct {
 	// PendingMax bounds the calls in progress; more are not done. The default is 1,048,576.
 	PendingMax int
 
-	// Record, if set, is given every call that has ended, from several goroutines
-	// at once. The operation is only valid until Record returns. Its times count
-	// from Epoch, which clients that share a history must share, and which defaults
-	// to when Dial was called.
-	Record func(*history.Op)
-	Epoch  time.Time
+	// Recorder, if set, is given every call that is sent. Several clients may share one.
+	Recorder *history.Recorder
 }
 
 func (o *Options) setDefaults() {
@@ -72,9 +68,6 @@ func (o *Options) setDefaults() {
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 3*time.Second)
 	o.PendingMax = cmp.Or(o.PendingMax, 1<<20)
-	if o.Epoch.IsZero() {
-		o.Epoch = time.Now()
-	}
 	if o.Dial == nil {
 		o.Dial = tcp.Dial
 	}

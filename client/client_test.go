@@ -45,17 +45,17 @@ func TestOutcomes(t *testing.T) {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
 			f := startFake(t, 1, inTurn(tc.answers...))
-			var recorded []history.Outcome
+			var recorder history.Recorder
 			c := f.dial(t, Options{
 				Timeout: 2 * time.Second, AttemptTimeout: 500 * time.Millisecond,
-				Record: func(op *history.Op) { recorded = append(recorded, op.Outcome) },
+				Recorder: &recorder,
 			})
 			r := c.Do(t.Context(), tc.command)
 			if r.Outcome != tc.want || (r.Err == nil) != (tc.want == Done) ||
 				errors.Is(r.Err, ErrNotDone) != (tc.want == NotDone) || errors.Is(r.Err, ErrUnknown) != (tc.want == Unknown) {
 				t.Errorf("got %v (%v), want %v", r.Outcome, r.Err, tc.want)
 			}
-			if !slices.Equal(recorded, []history.Outcome{recordedOutcomes[tc.want]}) {
+			if recorded, _ := recorder.Ops(); len(recorded) != 1 || recorded[0].Outcome != recordedOutcomes[tc.want] {
 				t.Errorf("recorded %v", recorded)
 			}
 			if distinct := slices.Compact(f.commands()); len(distinct) != 1 {
@@ -99,7 +99,7 @@ func TestATokenIsRenewedOnlyWhileNoAttemptCanHaveBeenApplied(t *testing.T) {
 	call.encode(&call.request)
 	after := func(d time.Duration) string {
 		now = now.Add(d)
-		return string(call.appendAttempt(nil, now))
+		return string(call.appendAttempt(nil, now, nil))
 	}
 	first, soon, renewed := after(0), after(time.Second), after(time.Minute)
 	call.maybe = true

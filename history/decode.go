@@ -88,15 +88,22 @@ func (s *scanner) object(read func(fields) bool) (given fields) {
 // UnmarshalJSON reads one line of a history.
 func (op *Op) UnmarshalJSON(line []byte) error {
 	*op = Op{}
-	entry, err := parse(string(line), op)
+	entry, err := Parse(string(line), op)
 	if err == nil && entry.Op == nil {
 		return errors.New("the line is not an operation")
 	}
 	return err
 }
 
-// parse reuses op's slices and points its strings into line, so that it allocates nothing.
-func parse(line string, op *Op) (entry Entry, err error) {
+// An Entry is one line of a history: an operation, a fault, or else a watermark.
+type Entry struct {
+	Op        *Op
+	Fault     *Fault
+	Watermark int64
+}
+
+// Parse reads one line. It reuses op's slices and points its strings into line, so that it allocates nothing.
+func Parse(line string, op *Op) (entry Entry, err error) {
 	*op = Op{Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], Steps: op.Steps[:0]}
 	var fault string
 	s := scanner{text: line}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 var samples = []Op{
@@ -24,6 +26,19 @@ var samples = []Op{
 	{Kind: Txn, Keys: []string{"a", "a", "n", "b"}, Call: 1, Return: 2, Outcome: OK, Steps: []Step{
 		{Kind: Get, If: IfDiffers, Shown: true}, {Kind: Append, Value: "x"}, {Kind: Incr, By: -2, Saw: Some("1"), Shown: true}, {Kind: Set},
 	}},
+}
+
+func readFile(path string) (ops []Op, err error) {
+	text, err := os.ReadFile(path)
+	if strings.HasSuffix(path, ".zst") && err == nil {
+		text, err = zstd.DecodeTo(nil, text)
+	}
+	for line := range strings.Lines(string(text)) {
+		var op Op
+		err = errors.Join(err, op.UnmarshalJSON([]byte(line)))
+		ops = append(ops, op)
+	}
+	return ops, err
 }
 
 func TestConcurrentWritesAreAllReadBack(t *testing.T) {
@@ -47,24 +62,16 @@ func TestConcurrentWritesAreAllReadBack(t *testing.T) {
 		if err := w.Close(); err != nil {
 			t.Fatal(err)
 		}
-		ops, err := ReadFile(path)
+		ops, err := readFile(path)
 		if err != nil || len(ops) != rounds*len(samples) {
 			t.Fatalf("%s: %d operations, %v", name, len(ops), err)
 		}
-		for i, op := range ops {
+		for _, op := range ops {
 			want := samples[op.Client]
-			want.Client, want.Line = op.Client, i+1
+			want.Client = op.Client
 			if !reflect.DeepEqual(op, want) {
 				t.Fatalf("%s: got %+v, want %+v", name, op, want)
 			}
-		}
-
-		whole, _ := os.ReadFile(path)
-		if err := os.WriteFile(path, whole[:len(whole)-3], 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := ReadFile(path); err == nil || !strings.Contains(err.Error(), "cut off") {
-			t.Errorf("%s cut short: got %v", name, err)
 		}
 	}
 }
@@ -79,8 +86,11 @@ func TestCloseReportsAFailedWrite(t *testing.T) {
 	}
 }
 
-func TestBadLinesAreNamed(t *testing.T) {
-	const good = `{ "x_":{"y":[1,"}"]}, "client":"c1", "op":"incr","keys":["a"],"if":"none","ttl_ms":null,"return":null,"call":1,"outcome":"unknown"}` + "\r\n\n"
+func TestBadLinesAreExplained(t *testing.T) {
+	const good = `{ "x_":{"y":[1,"}"]}, "client":"c1", "op":"incr","keys":["a"],"if":"none","ttl_ms":null,"return":null,"call":1,"outcome":"unknown"}`
+	if _, err := Parse(good, new(Op)); err != nil {
+		t.Error(err)
+	}
 	for line, want := range map[string]string{
 		`[]`:                     `expected '{' at column 1`,
 		`{"op":"put"}`:           `"op" is "put"`,
@@ -95,8 +105,7 @@ func TestBadLinesAreNamed(t *testing.T) {
 		`{"op":"del","keys":["a"],"call":1,"return":1,"outcome":"refused"}`:               `can be refused`,
 		`{"op":"del","keys":["a"],"if":"equals","call":1,"return":1,"outcome":"refused"}`: `"expect" goes with`,
 	} {
-		r, _ := NewReader("h", strings.NewReader(good+line))
-		if _, err := r.ReadAll(); err == nil || !strings.HasPrefix(err.Error(), "h:3: ") || !strings.Contains(err.Error(), want) {
+		if _, err := Parse(line, new(Op)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", line, err, want)
 		}
 	}
@@ -107,7 +116,7 @@ func FuzzAnyBytesSurvive(f *testing.F) {
 	f.Add(`{"op":"del","keys":["\ud83d\ude00\n"],"call":1,"outcome":"unknown"}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var back Op
-		_, _ = parse(text, &back) // must not panic
+		_, _ = Parse(text, &back) // must not panic
 		line, err := json.Marshal(Op{Kind: Del, Keys: []string{text}, Outcome: Unknown})
 		if err == nil {
 			err = json.Unmarshal(line, &back)
@@ -134,7 +143,7 @@ func BenchmarkParse(b *testing.B) {
 	b.ReportAllocs()
 	var op Op
 	for b.Loop() {
-		if _, err := parse(line, &op); err != nil {
+		if _, err := Parse(line, &op); err != nil {
 			b.Fatal(err)
 		}
 	}

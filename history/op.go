@@ -42,7 +42,7 @@ type Op struct {
 	// or, optionally, what any other operation found.
 	Saw []Value
 
-	// Line is where a Reader found the operation, counted from 1. It is never written.
+	// Line is where a check found the operation, counted from 1. It is never written.
 	Line int
 }
 
@@ -104,6 +104,16 @@ func name(names []string, i uint8) string {
 		return ""
 	}
 	return names[i]
+}
+
+// Clone returns a copy of op that shares no slice with it.
+func (op *Op) Clone() Op {
+	clone := *op
+	clone.Keys = append([]string(nil), op.Keys...)
+	clone.Values = append([]string(nil), op.Values...)
+	clone.Steps = append([]Step(nil), op.Steps...)
+	clone.Saw = append([]Value(nil), op.Saw...)
+	return clone
 }
 
 // Answered reports whether the store said what the operation did.

@@ -1,45 +1,104 @@
 package history
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
 
-// A Recorder makes a history in memory, of calls from any number of goroutines. Its zero value is
-// ready to use. An error from a call is an unknown outcome, which is always safe to say.
+// ErrNoAnswer, wrapped in the error of a recorded call, says that its outcome is unknown.
+var ErrNoAnswer = errors.New("no answer")
+
+// A Recorder makes a history of calls from any number of goroutines. Its zero value keeps it in memory.
 type Recorder struct {
 	mu    sync.Mutex
 	epoch time.Time
+	open  map[*Op]bool
 	ops   []Op
+	out   *Writer // instead of ops
+	err   error
 }
 
-// Do records op, whose answer call fills in. Its Outcome is OK unless call says otherwise.
-func (r *Recorder) Do(op Op, call func(*Op) error) {
-	r.mu.Lock()
-	if r.epoch.IsZero() {
-		r.epoch = time.Now()
-	}
-	op.Call, op.Outcome = int64(time.Since(r.epoch)), Unknown
-	i := len(r.ops)
-	r.ops = append(r.ops, op.Clone())
-	r.mu.Unlock()
+// NewRecorder writes to out, with the watermarks that let a check follow it, until it is closed.
+func NewRecorder(out *Writer) *Recorder {
+	r := &Recorder{out: out}
+	go func() {
+		for r.watermark() {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	return r
+}
 
-	op.Outcome = OK
-	if call(&op) != nil {
-		return
-	}
+func (r *Recorder) watermark() (more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	op.Return = int64(time.Since(r.epoch))
-	r.ops[i] = op.Clone()
+	if r.out == nil {
+		return false
+	}
+	oldest := r.now()
+	for op := range r.open {
+		oldest = min(oldest, op.Call)
+	}
+	r.out.Watermark(oldest)
+	return true
+}
+
+func (r *Recorder) now() int64 {
+	if r.open == nil {
+		r.epoch, r.open = time.Now(), map[*Op]bool{}
+	}
+	return int64(time.Since(r.epoch))
+}
+
+// Begin records that op is about to be sent. Call end once, with op's Outcome and what it saw filled in.
+func (r *Recorder) Begin(op Op) (end func(Op)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	op = op.Clone()
+	op.Call, op.Outcome = r.now(), Unknown
+	r.open[&op] = true
+	return func(ended Op) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		ended.Call, ended.Return = op.Call, r.now()
+		if delete(r.open, &op); r.out != nil {
+			r.out.Write(&ended)
+		} else {
+			r.ops = append(r.ops, ended.Clone())
+		}
+	}
+}
+
+// Do records an operation of any kind, whose answer call fills in. Its Outcome is OK unless call says otherwise.
+//
+// An error must be a timeout, or wrap ErrNoAnswer. Any other might be an answer, such as "not found",
+// and to take that for none would hide a lost write. So Ops and Close report it.
+func (r *Recorder) Do(op Op, call func(*Op) error) {
+	end, answered := r.Begin(op), op.Clone()
+	answered.Outcome = OK
+	err := call(&answered)
+	if err == nil {
+		end(answered)
+		return
+	}
+	var timeout interface{ Timeout() bool }
+	if !errors.Is(err, ErrNoAnswer) && !(errors.As(err, &timeout) && timeout.Timeout()) {
+		r.mu.Lock()
+		r.err = fmt.Errorf("%s of %q: %w; if that is an answer, record it as one, and if not wrap history.ErrNoAnswer", op.Kind, op.Keys, err)
+		r.mu.Unlock()
+	}
+	op.Outcome = Unknown
+	end(op)
 }
 
 // Get records a read of one key.
 func (r *Recorder) Get(key string, get func() (value string, found bool, err error)) {
 	r.Do(Op{Kind: Get, Keys: []string{key}}, func(op *Op) error {
 		value, found, err := get()
-		op.Saw = []Value{{}}
-		if found {
+		if op.Saw = []Value{{}}; found {
 			op.Saw[0] = Some(value)
 		}
 		return err
@@ -51,20 +110,29 @@ func (r *Recorder) Set(key, value string, set func() error) {
 	r.Do(Op{Kind: Set, Keys: []string{key}, Values: []string{value}}, func(*Op) error { return set() })
 }
 
-// CompareAndSet records a write of one key if it held old.
-func (r *Recorder) CompareAndSet(key, old, value string, swap func() (swapped bool, err error)) {
-	r.Do(Op{Kind: Set, Keys: []string{key}, Values: []string{value}, If: IfEquals, Expect: old}, func(op *Op) error {
-		swapped, err := swap()
-		if !swapped {
-			op.Outcome = Refused
-		}
-		return err
-	})
-}
-
-// Ops returns the history so far. A call that has not returned has an unknown outcome.
-func (r *Recorder) Ops() []Op {
+// Ops returns the history that is in memory. A call that has not returned has an unknown outcome.
+func (r *Recorder) Ops() ([]Op, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return append([]Op(nil), r.ops...)
+	ops := slices.Clone(r.ops)
+	for op := range r.open {
+		ops = append(ops, *op)
+	}
+	return ops, r.err
+}
+
+// Close completes the history that is being written, and closes its Writer. A call that has not
+// returned has an unknown outcome.
+func (r *Recorder) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	out := r.out
+	if r.out = nil; out == nil {
+		return r.err
+	}
+	for op := range r.open {
+		out.Write(op)
+	}
+	out.Watermark(End)
+	return errors.Join(r.err, out.Close())
 }

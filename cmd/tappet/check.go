@@ -65,8 +65,8 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 	flags.SortFlags = false
 	flags.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	flags.StringVar(&page, "html", "", "also write it to this file as a page, with a counterexample drawn as a timeline")
-	flags.BoolVar(&follow, "follow", false, "check a stream as it comes, as far as its latest watermark, and stop at the first fault")
-	flags.DurationVar(&options.LagMax, "max-lag", time.Minute, "with --follow, give up when this far behind; 0 makes the writer wait instead")
+	flags.BoolVar(&follow, "follow", false, "check a stream as it comes, as far as its latest watermark, or a file as it grows; stop at the first fault")
+	flags.DurationVar(&options.LagMax, "max-lag", time.Minute, "with --follow, give up when a line has waited this long to be checked; 0 makes the writer wait instead")
 	flags.StringVar((*string)(&options.Format), "format", "", "jsonl or jepsen (default: detected)")
 	flags.TextVar(&options.Initial, "initial", check.Initial{}, "what each key holds at first: absent, any, an integer, or value:TEXT")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: 2 minutes for keys that prove hard)")
@@ -83,6 +83,9 @@ func showProgress() func(check.Progress) {
 	start := time.Now()
 	shown := start
 	return func(p check.Progress) {
+		for _, u := range p.GaveUp {
+			fmt.Fprintf(os.Stderr, "%4s  following: gave up on %s\n", time.Since(start).Round(time.Second), u)
+		}
 		if time.Since(shown) < 2*time.Second {
 			return
 		}

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -66,8 +67,8 @@ func (s *Story) axis() axis {
 		if times = append(times, l.Call); l.Answered() {
 			times = append(times, l.Return)
 		}
-		if slices.Contains(s.leases, l) {
-			times = append(times, l.deadline())
+		if s.showsExpiry(l) {
+			times = append(times, l.Call+int64(l.TTL))
 		}
 	}
 	first, end := slices.Min(times), slices.Max(times)
@@ -110,22 +111,22 @@ func (s *Story) chart() *chart {
 		c.Faults = append(c.Faults, bar{X: x, Y: y, Width: max(times.x(f.End)-x, 4), Height: c.Bottom - y, Label: fit(x+8, y+15, f.What)})
 	}
 
-	bars := map[*Line]bar{}
+	bars := map[string]bar{}
 	for i, l := range s.rows() {
-		b := bar{X: times.x(l.Call), Y: top + float64(rowHeight*i) + 26, Height: barHeight, Class: s.class(l), Title: s.place(l)}
+		b := bar{X: times.x(l.Call), Y: top + float64(rowHeight*i) + 26, Height: barHeight, Class: l.class(), Title: s.place(l)}
 		if b.Width = max(times.x(l.Return)-b.X, 4); !l.Answered() {
 			b.Width, b.Class = chartWidth-b.X, b.Class+" open"
 		}
-		b.Mark = label{b.X + min(b.Width/2, 20), b.Y + 13, strings.Trim(l.mark, "()")}
-		b.Label = fit(b.X, b.Y-6, sentence(&l.Op, s.Keys))
-		c.Bars, bars[l] = append(c.Bars, b), b
-		if slices.Contains(s.leases, l) {
-			x := times.x(l.deadline())
+		b.Mark = label{b.X + min(b.Width/2, 20), b.Y + 13, strings.Trim(l.Mark, "()")}
+		b.Label = fit(b.X, b.Y-6, describe(&l.Op, s.Keys))
+		c.Bars, bars[l.Mark] = append(c.Bars, b), b
+		if s.showsExpiry(l) {
+			x := times.x(l.Call + int64(l.TTL))
 			c.Deadlines = append(c.Deadlines, deadline{b.X + b.Width, x, b.Y + barHeight/2, label{x - 6, b.Y + barHeight + 6, "may expire from here"}})
 		}
 	}
-	for _, a := range s.arrows {
-		from, to := bars[a.from], bars[a.to]
+	for _, a := range s.Arrows {
+		from, to := bars[a[0]], bars[a[1]]
 		if s.Anomaly != Cycle {
 			c.Arrows = append(c.Arrows, curve(from, to))
 			continue
@@ -136,14 +137,17 @@ func (s *Story) chart() *chart {
 	return c
 }
 
+// showsExpiry reports whether the argument is about when l could expire.
+func (s *Story) showsExpiry(l Line) bool {
+	return slices.ContainsFunc(s.Argument, func(step string) bool { return strings.HasPrefix(step, l.Mark+" gave it") })
+}
+
 // rows are in order of call, but a cycle comes first and in its own order, so that no arrows cross.
-func (s *Story) rows() (rows []*Line) {
-	for _, a := range s.arrows {
-		if s.Anomaly == Cycle {
-			rows = append(rows, a.from)
-		}
+func (s *Story) rows() []Line {
+	rank := func(l Line) uint {
+		return uint(slices.IndexFunc(s.Arrows, func(a [2]string) bool { return s.Anomaly == Cycle && a[0] == l.Mark }))
 	}
-	return append(rows, slices.DeleteFunc(slices.Clone(s.lines), func(l *Line) bool { return slices.Contains(rows, l) })...)
+	return slices.SortedStableFunc(slices.Values(s.lines), func(a, b Line) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 // curve joins a reply to a later call.

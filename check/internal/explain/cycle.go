@@ -1,103 +1,70 @@
 package explain
 
-import (
-	"slices"
-	"strings"
-
-	"github.com/harrowgate/tappet/history"
-)
-
-// An edge is an arrow and the step of the argument that goes with it.
-type edge struct {
-	arrow
-	tell func()
-}
+import "slices"
 
 // cyclic is for operations of which each must come before the next, and the last before the first.
-func (s *Story) cyclic(guilty *Line, _ string) string {
-	// Breadth first, for the shortest.
-	reached := map[*Line][]edge{guilty: nil}
-	for queue := []*Line{guilty}; len(queue) > 0; queue = queue[1:] {
-		for _, next := range s.lines {
-			e, linked := s.edge(queue[0], next)
-			if !linked {
+func (d *Diagnosis) cyclic(guilty *touch) string {
+	nodes := slices.Clone(d.core)
+	for _, t := range d.core {
+		if p := t.origin(); p.sole != nil {
+			nodes = append(nodes, p.sole)
+		} else if len(p.list) > 0 {
+			nodes = append(nodes, p.list[len(p.list)-1])
+		}
+	}
+	// Breadth first, for the shortest. A path is the sentences that tell it.
+	reached := map[ref][]func(){guilty.op: nil}
+	for queue := []*touch{guilty}; len(queue) > 0 && len(nodes) <= 4*suspectsMax; queue = queue[1:] {
+		for _, next := range nodes {
+			tell := d.edge(queue[0], next)
+			if tell == nil {
 				continue
 			}
-			path := append(slices.Clone(reached[queue[0]]), e)
-			if next == guilty {
-				for _, e := range path {
-					e.tell()
-					s.arrows = append(s.arrows, e.arrow)
+			path := append(slices.Clone(reached[queue[0].op]), tell)
+			if next.op == guilty.op {
+				for _, tell := range path {
+					tell()
 				}
-				s.say("So %s comes before itself.", guilty)
+				d.say("So %s comes before itself.", guilty)
 				return Cycle
 			}
-			if _, seen := reached[next]; !seen {
-				reached[next], queue = path, append(queue, next)
+			if _, seen := reached[next.op]; !seen {
+				reached[next.op], queue = path, append(queue, next)
 			}
 		}
 	}
 	return ""
 }
 
-// edge returns a reason why a took effect before b, if there is one.
-func (s *Story) edge(a, b *Line) (edge, bool) {
-	with := func(format string, args ...any) (edge, bool) {
-		return edge{arrow{a, b}, func() { s.say("%s comes before %s: "+format, append([]any{a, b}, args...)...) }}, true
-	}
-	if a == b || a.Role == Around || b.Role == Around {
-		return edge{}, false
-	}
-	for _, key := range s.keysOf(a) {
-		if found, _ := b.found(key); a.made(key, found) && s.soleMaker(a, key) {
-			return with("%s found in %q what %s wrote.", b, key, a)
-		}
-		if found, shown := a.found(key); shown && s.replaces(b, a, key, found) {
-			return with("it found %q as %s, without what %s wrote.", key, found, b)
-		}
-		if reader := s.listedBefore(a, b, key); reader != nil {
-			return with("%s found their appends to %q in that order.", reader, key)
+// edge returns a way to tell why a's operation took effect before b's, or nil. Each reason also
+// shows that a's did take effect.
+func (d *Diagnosis) edge(a, b *touch) (tell func()) {
+	with := func(format string, args ...any) func() {
+		return func() {
+			d.Arrows = append(d.Arrows, [2]int{int(a.op), int(b.op)})
+			d.say("%s comes before %s: "+format, append([]any{a, b}, args...)...)
 		}
 	}
-	if precedes(a, b) {
-		return with("it was answered %s that was called.", s.before(b.Call-a.Return))
-	}
-	return edge{}, false
-}
-
-func (s *Story) soleMaker(writer *Line, key string) bool {
-	step, _ := writer.write(key)
-	return last(s.lines, func(l *Line) bool { return l != writer && l.made(key, history.Some(step.Value)) }) == nil
-}
-
-// replaces reports whether, after writer, the key can never again hold what reader found.
-func (s *Story) replaces(writer, reader *Line, key string, found history.Value) bool {
-	step, writes := writer.write(key)
-	if !writes || writer.made(key, found) || step.Kind == history.Del && !found.Present {
-		return false
-	}
-	empties := func(l *Line) bool {
-		step, _ := l.write(key)
-		return step.Kind == history.Del || l.grants() && slices.Contains(l.Keys, key) && l.deadline() <= reader.Return
-	}
-	if !found.Present {
-		return last(s.lines, empties) == nil
-	}
-	source := s.source(reader, key, found)
-	before, shown := writer.found(key)
-	return step.Kind == history.Append || shown && before == found || source != nil && precedes(source, writer)
-}
-
-// listedBefore returns an operation that found a's append before b's, or nil.
-func (s *Story) listedBefore(a, b *Line, key string) *Line {
-	first, _ := a.write(key)
-	second, _ := b.write(key)
-	if first.Kind != history.Append || second.Kind != history.Append {
+	if a.op == b.op {
 		return nil
 	}
-	return last(s.core, func(l *Line) bool {
-		found, _ := l.found(key)
-		i := strings.Index(found.Text, first.Value)
-		return i >= 0 && i < strings.Index(found.Text, second.Value)
-	})
+	for _, x := range append([]*touch{a}, d.byOp[a.op]...) {
+		y := d.beside(b, x.key)
+		if y == nil {
+			continue
+		}
+		if y.origin().sole == x || y.origin().place(x) >= 0 {
+			return with("%s found in %q what only %s can have written.", b, x.key.name, a)
+		}
+		if x.lacks(y) {
+			return with("it found %q as %s, without what %s writes.", x.key.name, x.found, b)
+		}
+		if reader := last(d.core, func(r *touch) bool { return r.origin().place(x) >= 0 && r.origin().place(x) < r.origin().place(y) }); reader != nil {
+			return with("%s found their appends to %q in that order.", reader, x.key.name)
+		}
+	}
+	if precedes(a, b) && slices.Contains(d.Core, int(a.op)) {
+		return func() { d.say("%s comes before %s: it was answered %s that was called.", a, b, d.before(a, b)) }
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,13 +10,14 @@ import (
 )
 
 // Found returns what op's i-th key must have held just before its step, if the answer shows that.
+// To an increment, absent is "0".
 func Found(op *history.Op, i int) (v history.Value, shown bool) {
 	step, ok := op.Step(i), op.Outcome == history.OK
 	holds := ok || op.Outcome == history.Refused && len(op.Keys) == 1
 	switch {
 	case step.Shown && step.Kind == history.Incr && ok:
-		n, _ := strconv.ParseInt(step.Saw.Text, 10, 64)
-		return history.Some(strconv.FormatInt(n-step.By, 10)), true
+		n, numeric := number(step.Saw)
+		return history.Some(strconv.FormatInt(n-step.By, 10)), numeric && small(step.By)
 	case step.Shown:
 		return step.Saw, true
 	case !holds:
@@ -27,100 +29,185 @@ func Found(op *history.Op, i int) (v history.Value, shown bool) {
 	return history.Value{}, false
 }
 
-// Made reports whether op's i-th step, if it happened, could be why its key held v.
-func Made(op *history.Op, i int, v history.Value) bool {
-	switch step := op.Step(i); {
-	case !op.Writes() || !v.Present:
+// number takes absent for 0. It leaves out what could overflow in a sum.
+func number(v history.Value) (int64, bool) {
+	n, _ := strconv.ParseInt(v.Text, 10, 62)
+	return n, !v.Present || strconv.FormatInt(n, 10) == v.Text
+}
+
+func small(by int64) bool { return by == int64(int32(by)) }
+
+// A touch is all that one operation does to one key.
+type touch struct {
+	op          ref
+	key         *key
+	from, to    int64 // when it can take effect
+	by          int64
+	found, left history.Value // but for an append, left is what it adds
+	kind        history.Kind  // Get, if it certainly changed nothing
+	shows       bool          // found is known
+	leaves      bool          // left is
+	ok          bool
+	past        *past
+}
+
+// A key has every write of it that is known, and the reads from the core's time on.
+type key struct {
+	name     string
+	touches  []*touch // by call
+	kinds    [history.Txn]bool
+	whole    bool  // no write of it has been forgotten
+	missing  int64 // or else when the last of those can have been
+	expiring bool
+	initial  *history.Value
+}
+
+// touchOf joins the steps that op takes on k.
+func touchOf(op *history.Op, k *key) *touch {
+	first := slices.Index(op.Keys, k.name)
+	t := &touch{key: k, kind: history.Get, ok: op.Outcome == history.OK}
+	t.found, t.shows = Found(op, first)
+	t.left, t.leaves = t.found, t.shows
+	for i := first; i < len(op.Keys) && op.Writes(); i++ {
+		switch step := op.Step(i); {
+		case op.Keys[i] != k.name || step.Kind == history.Get:
+		case step.Kind == history.Expire:
+			t.kind = step.Kind
+		case step.Kind == history.Incr:
+			t.kind, t.by, t.left, t.leaves = step.Kind, step.By, step.Saw, step.Shown
+		case step.Kind != history.Append:
+			t.kind, t.left, t.leaves = step.Kind, history.Value{Text: step.Value, Present: step.Kind == history.Set}, true
+		case t.kind == history.Get:
+			t.kind, t.left, t.leaves = step.Kind, history.Some(step.Value), false
+		default:
+			if t.left = history.Some(t.left.Text + step.Value); t.kind == history.Del {
+				t.kind = history.Set
+			}
+		}
+	}
+	return t
+}
+
+func precedes(a, b *touch) bool { return a.to < b.from }
+
+// plain reports whether each write of the key says what it leaves.
+func (k *key) plain() bool { return !k.kinds[history.Incr] && !k.kinds[history.Append] }
+
+// only reports whether the key has always been changed by one kind of write alone.
+func (k *key) only(kind history.Kind) bool {
+	others := k.kinds
+	others[history.Get], others[kind] = false, false
+	return k.kinds[kind] && !slices.Contains(others[:], true) && k.whole && k.initial != nil
+}
+
+func (k *key) startsAs(v history.Value) bool { return k.initial != nil && *k.initial == v }
+
+// A past is how a key can have come to hold what a touch found.
+type past struct {
+	sources          []*touch // the writes that may have left it there
+	earliest, latest int64    // when one can have done so
+	sole             *touch   // the source, if nothing else can account for it
+	list             []*touch // if it is these appends, and can be no others; each stands for all that add the same
+	listed           bool
+	appends          map[string]int // how many add each text
+}
+
+func (t *touch) origin() *past {
+	if t.past != nil {
+		return t.past
+	}
+	k, p := t.key, &past{earliest: math.MaxInt64, latest: t.key.missing}
+	if t.past = p; !t.shows {
+		return p
+	}
+	for _, w := range k.touches {
+		if w != t && !precedes(t, w) && w.mayLeave(t.found) {
+			p.sources, p.earliest, p.latest = append(p.sources, w), min(p.earliest, w.from), max(p.latest, w.to)
+		}
+	}
+	if len(p.sources) == 1 && k.plain() && k.whole && k.initial != nil && !k.startsAs(t.found) && (t.found.Present || !k.expiring) {
+		p.sole = p.sources[0]
+		for _, sight := range k.touches {
+			if sight.shows && sight.found == t.found {
+				p.latest = min(p.latest, sight.to)
+			}
+		}
+	}
+	if k.only(history.Append) {
+		p.split(k, t.found.Text)
+	}
+	return p
+}
+
+func (t *touch) mayLeave(v history.Value) bool {
+	_, numeric := number(v)
+	switch t.kind {
+	case history.Set, history.Del:
+		return t.left == v
+	case history.Append:
+		return v.Present && strings.HasSuffix(v.Text, t.left.Text)
+	}
+	return t.kind == history.Incr && v.Present && numeric
+}
+
+// split finds the appends that make up a text, if that can be done in just one way.
+func (p *past) split(k *key, text string) {
+	text, begins := strings.CutPrefix(text, k.initial.Text)
+	byText, lengths := map[string]*touch{}, map[int]bool{}
+	p.appends = map[string]int{}
+	for _, w := range k.touches {
+		if w.kind == history.Append && w.left.Text != "" {
+			byText[w.left.Text], lengths[len(w.left.Text)] = w, true
+			p.appends[w.left.Text]++
+		}
+	}
+	ways, first := make([]int, len(text)+1), make([]*touch, len(text)) // of the text from each place on
+	ways[len(text)] = 1
+	for at := len(text) - 1; at >= 0; at-- {
+		for length := range lengths {
+			if end := at + length; end <= len(text) && ways[end] > 0 && byText[text[at:end]] != nil {
+				ways[at], first[at] = min(ways[at]+ways[end], 2), byText[text[at:end]]
+			}
+		}
+	}
+	p.listed = begins && ways[0] == 1
+	for at := 0; p.listed && at < len(text); at += len(first[at].left.Text) {
+		p.list = append(p.list, first[at])
+	}
+}
+
+// place returns where in the list w certainly is, or -1.
+func (p *past) place(w *touch) int {
+	if p.appends[w.left.Text] != 1 {
+		return -1
+	}
+	return slices.Index(p.list, w)
+}
+
+// predates reports whether what t found is a state that its key could have had before w, which left another.
+func (t *touch) predates(w *touch) bool {
+	if !t.shows || w.op == t.op || w.kind == history.Get || !w.leaves || w.left == t.found || !t.key.plain() {
 		return false
-	case step.Kind == history.Set:
-		return step.Value == v.Text
-	case step.Kind == history.Append:
-		return step.Value != "" && strings.Contains(v.Text, step.Value)
-	default:
-		return step.Kind == history.Incr && step.Saw == v
 	}
+	return w.shows && w.found == t.found || t.key.startsAs(t.found) || t.origin().earliest <= w.to
 }
 
-// found is Found for the first step on a key.
-func (l *Line) found(key string) (history.Value, bool) {
-	if i := slices.Index(l.Keys, key); i >= 0 {
-		return Found(&l.Op, i)
+// lacks reports whether t cannot have come after w: what it found is older, and nothing can have put that back.
+func (t *touch) lacks(w *touch) bool {
+	p := t.origin()
+	if p.listed {
+		return w != t && w.kind == history.Append && w.left.Text != "" && !slices.ContainsFunc(p.list, func(x *touch) bool { return x.left == w.left })
 	}
-	return history.Value{}, false
+	gone := p.latest < w.from || p.sole != nil && w.shows && w.found == t.found
+	return gone && w.kind != history.Expire && (t.found.Present || !t.key.expiring) && t.predates(w)
 }
 
-// write returns the last step that changes the key's value.
-func (l *Line) write(key string) (history.Step, bool) {
-	for i := len(l.Keys) - 1; i >= 0 && l.Writes(); i-- {
-		if step := l.Step(i); l.Keys[i] == key && step.Kind != history.Get && step.Kind != history.Expire {
-			return step, true
-		}
-	}
-	return history.Step{}, false
-}
-
-// left returns what the key held just after the operation, if that is known.
-func (l *Line) left(key string) (history.Value, bool) {
-	switch step, writes := l.write(key); {
-	case !writes:
-		return l.found(key)
-	case step.Kind == history.Set:
-		return history.Some(step.Value), true
-	case step.Kind == history.Del:
-		return history.Value{}, true
-	default:
-		return step.Saw, step.Kind == history.Incr && step.Shown
-	}
-}
-
-func (l *Line) made(key string, v history.Value) bool {
-	for i := range l.Keys {
-		if l.Keys[i] == key && Made(&l.Op, i, v) {
-			return true
-		}
-	}
-	return false
-}
-
-// agrees reports whether the operation could have got its answer from a key that held v.
-func (l *Line) agrees(key string, v history.Value) bool {
-	if found, shown := l.found(key); shown {
-		return found == v || l.Step(slices.Index(l.Keys, key)).Kind == history.Incr && found.Text == "0" && !v.Present
-	}
-	step := l.Step(slices.Index(l.Keys, key))
-	holds := map[history.Condition]bool{
-		history.Always: true, history.IfAbsent: !v.Present, history.IfPresent: v.Present,
-		history.IfEquals: v == history.Some(step.Expect), history.IfDiffers: v != history.Some(step.Expect),
-	}[step.If]
-	return holds == (l.Outcome == history.OK)
-}
-
-func (l *Line) deadline() int64 { return l.Call + int64(l.TTL) }
-
-func (l *Line) grants() bool { return l.TTL > 0 && l.Writes() && l.deadline() > l.Call }
-
-func precedes(a, b *Line) bool { return a.Answered() && a.Return < b.Call }
-
-// last returns the latest of some lines to be called that passes a test, or nil.
-func last(lines []*Line, test func(*Line) bool) *Line {
-	for _, l := range slices.Backward(lines) {
-		if test(l) {
-			return l
+// last returns the latest of some touches to be called that passes a test, or nil.
+func last(touches []*touch, test func(*touch) bool) *touch {
+	for _, t := range slices.Backward(touches) {
+		if test(t) {
+			return t
 		}
 	}
 	return nil
-}
-
-// keysOf returns those of a line's keys that matter.
-func (s *Story) keysOf(l *Line) []string {
-	return slices.DeleteFunc(slices.Clone(l.Keys), func(key string) bool { return len(s.Keys) > 0 && !slices.Contains(s.Keys, key) })
-}
-
-// source returns the write that is likeliest to be why an operation found v.
-func (s *Story) source(reader *Line, key string, v history.Value) *Line {
-	made := func(l *Line) bool { return l != reader && l.made(key, v) }
-	if l := last(s.lines, func(l *Line) bool { return made(l) && !precedes(reader, l) }); l != nil {
-		return l
-	}
-	return last(s.lines, made)
 }

@@ -29,16 +29,20 @@ func (p Page) Write(w io.Writer) error {
 		Page
 		Title, Headline string
 		Chart           *chart
-		Lines           []pageLine
+		Lines, Folded   []pageLine
 		Notes           []string
 	}{Page: p, Title: capital(headline), Notes: strings.FieldsFunc(details, func(r rune) bool { return r == '\n' })}
 	if s := p.Story; s != nil {
 		data.Title, data.Headline, data.Chart, data.Notes = capital(s.Anomaly), capital(s.headline()), s.chart(), s.notes()
-		for _, l := range s.lines {
-			if l.mark != "" {
-				data.Lines = append(data.Lines, pageLine{l.mark, s.class(l), sentence(&l.Op, s.Keys), s.place(l)})
+		list := func(lines []Line) (list []pageLine) {
+			for _, l := range lines {
+				if l.Mark != "" {
+					list = append(list, pageLine{l.Mark, l.class(), describe(&l.Op, s.Keys), s.place(l)})
+				}
 			}
+			return list
 		}
+		data.Lines, data.Folded = list(s.lines), list(s.folded)
 	}
 	return pageTemplate.Execute(w, data)
 }
@@ -48,14 +52,9 @@ func capital(text string) string {
 	return strings.ToUpper(text[:n]) + text[n:]
 }
 
-func (s *Story) class(l *Line) string {
-	switch {
-	case l == s.Guilty:
+func (l Line) class() string {
+	if l.Guilty {
 		return "guilty"
-	case l.Role == Core:
-		return "core"
-	case l.mark != "":
-		return "cited"
 	}
-	return "around"
+	return [...]string{Core: "core", Source: "cited", Around: "around"}[l.Role]
 }

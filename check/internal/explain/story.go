@@ -1,14 +1,12 @@
 // Package explain tells a counterexample to a person.
 //
-// No verdict depends on it. That the core has no order has been proved; this package only looks
-// for the simplest account of why, and for a name.
+// No verdict depends on it. That the core has no order has been proved; this package only looks for
+// the simplest account of why, and for a name. It says nothing that the history or the proof does not show.
 //
-//	story.go    the operations, the argument and the notes, as text
-//	facts.go    what an operation shows of a key
-//	anomaly.go  what went wrong on one key, or in one write
-//	cycle.go    operations that must each come before the next
-//	words.go    one operation as a sentence
-//	page.go     the same story as a page, with a timeline from chart.go
+//	facts.go     what an operation shows of a key, and how the key can have come to hold that
+//	diagnose.go  try each account: anomaly.go has those of one key or one write, and cycle.go the rest
+//	story.go     the operations, the argument and the notes, as text; words.go spells an operation
+//	page.go      the same story as a page, with a timeline from chart.go
 package explain
 
 import (
@@ -22,117 +20,71 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// CoreOpsMax bounds what is put before a person when a core could not be shrunk.
-const CoreOpsMax = 40
+// shortCoreMax is how many operations are worth reading. A longer core is folded.
+const shortCoreMax = 12
 
 // A Role is why an operation is shown.
 type Role uint8
 
 const (
 	Core   Role = iota // the proof needs it
-	Source             // it wrote a value that the core found
+	Source             // the argument refers to it
 	Around             // it is of the same keys and time
 )
 
 // A Line is an operation, and where it stands in the input.
 type Line struct {
 	history.Op
-	File string
-	Role Role
-
-	mark string // once it has been referred to
+	File   string
+	Role   Role
+	Mark   string
+	Guilty bool
 }
 
-// A Case is a counterexample and its surroundings.
-type Case struct {
-	Lines  []Line
-	Keys   []string // that matter; none means all
-	Faults []history.Fault
-
-	Initial string // a sentence on what keys start with, if the proof needs that
-	Hint    string // for when one operation finds what nobody wrote
-	Minimal bool
-	Counted bool // the proof counts unanswered writes
-	Untimed bool // times are only places in an order
+// Mark returns how the argument refers to the i-th operation of a role.
+func Mark(role Role, i int) string {
+	switch role {
+	case Core:
+		return fmt.Sprintf("(%d)", i+1)
+	case Source:
+		return "(" + strings.Repeat(string(rune('a'+i%26)), 1+i/26) + ")"
+	}
+	return ""
 }
 
-// A Story is a Case told.
+// A Story is a counterexample with its diagnosis and its surroundings.
 type Story struct {
 	Anomaly  string
-	Guilty   *Line
 	Argument []string
+	Arrows   [][2]string // marks
+	Keys     []string    // that matter; none means all
+	Faults   []history.Fault
 
-	Case
-	lines   []*Line // by call
-	core    []*Line
-	hidden  int // operations of the core that are not shown
-	arrows  []arrow
-	leases  []*Line // whose deadlines matter
-	letters int
+	Initial string // a sentence on what keys start with, if the proof needs that
+	Minimal bool
+	Untimed bool // times are only places in an order
+
+	lines, folded []Line // by call
+	coreOps       int
 }
 
-// An arrow says that one operation took effect before another.
-type arrow struct{ from, to *Line }
-
-// Tell finds the story of a case.
-func Tell(c Case) *Story {
-	s := &Story{Case: c}
-	s.Lines = slices.Clone(c.Lines)
-	for i := range s.Lines {
-		s.lines = append(s.lines, &s.Lines[i])
-	}
-	slices.SortStableFunc(s.lines, func(a, b *Line) int { return cmp.Compare(a.Call, b.Call) })
-	s.core = slices.DeleteFunc(slices.Clone(s.lines), func(l *Line) bool { return l.Role != Core })
-	// A long core is shown by its end, where it runs out of explanations.
-	s.hidden = max(len(s.core)-CoreOpsMax, 0)
-	s.lines = slices.DeleteFunc(s.lines, func(l *Line) bool { return slices.Contains(s.core[:s.hidden], l) })
-	s.core = s.core[s.hidden:]
-	for i, l := range s.core {
-		l.mark = fmt.Sprintf("(%d)", i+1)
-	}
-	for _, l := range s.lines {
-		if l.Role == Source {
-			s.cite(l)
+// Tell gives the story its operations. Of a long core, it folds those that the argument does not mention.
+func (s *Story) Tell(lines []Line) {
+	slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Compare(a.Call, b.Call) })
+	s.coreOps = len(slices.DeleteFunc(slices.Clone(lines), func(l Line) bool { return l.Role != Core }))
+	argument := strings.Join(s.Argument, " ")
+	for _, l := range lines {
+		if s.coreOps <= shortCoreMax || l.Guilty || l.Role != Around && strings.Contains(argument, l.Mark) {
+			s.lines = append(s.lines, l)
+		} else if l.Role == Core {
+			s.folded = append(s.folded, l)
 		}
 	}
-	s.diagnose()
-	return s
-}
-
-// cite returns a line's mark: a number for the core, and a letter for the rest.
-func (s *Story) cite(l *Line) string {
-	if l.mark == "" {
-		l.mark = "(" + strings.Repeat(string(rune('a'+s.letters%26)), 1+s.letters/26) + ")"
-		s.letters++
-	}
-	return l.mark
-}
-
-// say adds a step to the argument. A *Line becomes its mark, and a Value is spelled.
-func (s *Story) say(format string, args ...any) {
-	spelled := slices.Clone(args)
-	for i, arg := range args {
-		switch arg := arg.(type) {
-		case *Line:
-			spelled[i] = s.cite(arg)
-		case history.Value:
-			spelled[i] = Spell(arg)
-		}
-	}
-	s.Argument = append(s.Argument, fmt.Sprintf(format, spelled...))
-}
-
-// before returns "2ms before", or just "before".
-func (s *Story) before(gap int64) string {
-	if s.Untimed {
-		return "before"
-	}
-	return Elapsed(gap) + " before"
 }
 
 func (s *Story) headline() string {
-	text := "no order explains these " + Plural(len(s.core)+s.hidden, "operation")
-	if len(s.core) == 1 {
+	text := "no order explains these " + Plural(s.coreOps, "operation")
+	if s.coreOps == 1 {
 		text = "nothing explains this operation"
 	}
 	if len(s.Keys) > 0 {
@@ -142,18 +94,23 @@ func (s *Story) headline() string {
 }
 
 func (s *Story) origin() int64 {
-	return s.lines[slices.IndexFunc(s.lines, func(l *Line) bool { return l.mark != "" })].Call
+	return s.lines[slices.IndexFunc(s.lines, func(l Line) bool { return l.Mark != "" })].Call
 }
 
-func (s *Story) place(l *Line) string {
-	place := fmt.Sprintf("%s:%d", l.File, l.Line)
-	switch {
-	case s.Untimed:
-		return place
-	case l.Answered():
-		return fmt.Sprintf("%s, from %s to %s", place, Elapsed(l.Call-s.origin()), Elapsed(l.Return-s.origin()))
+// place leaves out a line of 0, which is of a history that nobody has.
+func (s *Story) place(l Line) string {
+	var parts []string
+	if l.Line > 0 {
+		parts = append(parts, fmt.Sprintf("%s:%d", l.File, l.Line))
 	}
-	return fmt.Sprintf("%s, called at %s and never answered", place, Elapsed(l.Call-s.origin()))
+	switch call := Elapsed(l.Call - s.origin()); {
+	case s.Untimed:
+	case l.Answered():
+		parts = append(parts, fmt.Sprintf("from %s to %s", call, Elapsed(l.Return-s.origin())))
+	default:
+		parts = append(parts, fmt.Sprintf("called at %s and never answered", call))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // notes say what was proved, and what else was going on.
@@ -173,12 +130,9 @@ func (s *Story) notes() (notes []string) {
 	} else {
 		notes = append(notes, "No earlier contents and no other write, answered or not, make this possible.")
 	}
-	if s.hidden > 0 {
-		notes = append(notes, fmt.Sprintf("Only the last %d operations are shown.", len(s.core)))
-	}
 	if !s.Minimal {
 		notes = append(notes, "Shrinking was cut short, so some of these operations may have no part in it.")
-	} else if len(s.core) > 1 {
+	} else if s.coreOps > 1 {
 		notes = append(notes, "Without any one of the numbered operations, there is an order.")
 	}
 	return notes
@@ -188,14 +142,17 @@ func (s *Story) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n", s.Anomaly, s.headline())
 	for _, l := range s.lines {
-		if l.mark == "" {
+		if l.Mark == "" {
 			continue
 		}
 		flag := ""
-		if l == s.Guilty {
-			flag = "  <- this answer cannot be right"
+		if l.Guilty {
+			flag = "  <- cannot be right if the others are"
 		}
-		fmt.Fprintf(&b, "\n  %s %s%s\n      %s\n", l.mark, s.place(l), flag, sentence(&l.Op, s.Keys))
+		fmt.Fprintf(&b, "\n  %s %s%s\n      %s\n", l.Mark, s.place(l), flag, describe(&l.Op, s.Keys))
+	}
+	if len(s.folded) > 0 {
+		fmt.Fprintf(&b, "\n  and %s, which --html and --json list\n", Plural(len(s.folded), "more operation"))
 	}
 	b.WriteString("\n")
 	for i, step := range s.Argument {

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/harrowgate/tappet/history"
 )
 
-// sentence tells what an operation did to the keys that matter; no keys means all.
-func sentence(op *history.Op, matter []string) string {
+// describe tells what an operation did to the keys that matter; no keys means all.
+func describe(op *history.Op, matter []string) string {
 	if op.Kind != history.Txn {
 		return fmt.Sprintf("Client %d %s.", op.Client, clause(op, matter))
 	}
@@ -155,12 +157,8 @@ func List(items []string) string {
 
 // Plural returns a count and its noun.
 func Plural(n int, noun string) string {
-	digits := strconv.Itoa(n)
-	for i := len(digits) - 3; i > 0; i -= 3 {
-		digits = digits[:i] + "," + digits[i:]
-	}
 	if n != 1 {
 		noun += "s"
 	}
-	return digits + " " + noun
+	return humanize.Comma(int64(n)) + " " + noun
 }

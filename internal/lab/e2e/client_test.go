@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,13 +20,8 @@ import (
 )
 
 func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
-	var mu sync.Mutex
-	var ops []history.Op
-	store := dialStore(t, startCluster(t, lab.Config{Groups: 6}), client.Options{Record: func(op *history.Op) {
-		mu.Lock()
-		defer mu.Unlock()
-		ops = append(ops, op.Clone())
-	}})
+	var recorder history.Recorder
+	store := dialStore(t, startCluster(t, lab.Config{Groups: 6}), client.Options{Recorder: &recorder})
 	ctx := t.Context()
 	gives := func(want string) func(...any) {
 		return func(got ...any) {
@@ -73,6 +67,8 @@ func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
 	no(expire("{c}:none", time.Hour))
 	gives("2 <nil>")(store.Del(ctx, "{c}:big", "{c}:n", "{c}:none"))
 
+	ops, err := recorder.Ops()
+	noError(t, err)
 	if result, err := check.Ops(ctx, ops, check.Options{}); result.Verdict != check.Valid || result.Ops != 26 {
 		t.Fatalf("%d operations: %v, %v", result.Ops, result, err)
 	}

@@ -27,12 +27,12 @@ type History struct {
 	Faults  []history.Fault // from each event of the nemesis to its next
 }
 
-// Parse reads a whole file. Errors call it name. If timed, times are each event's :time. Otherwise
+// Parse reads a whole file. An error comes with its line. If timed, times are each event's :time. Otherwise
 // they are only places in the file, which is Jepsen's own measure.
-func Parse(name, text string, timed bool) (History, error) {
+func Parse(text string, timed bool) (_ History, line int, _ error) {
 	p := parser{timed: timed, pending: map[int64]int{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
 	if err := p.parse(text); err != nil {
-		return History{}, &history.Error{File: name, Line: p.line, Err: err}
+		return History{}, p.line, err
 	}
 	p.Initial = initials[p.family]
 	for _, op := range p.Ops {
@@ -40,7 +40,7 @@ func Parse(name, text string, timed bool) (History, error) {
 			op.Saw[0] = p.Initial // many stores have no counter until the first :add
 		}
 	}
-	return p.History, nil
+	return p.History, 0, nil
 }
 
 type parser struct {
