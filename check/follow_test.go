@@ -307,7 +307,7 @@ func TestAHardWindowIsGivenUpAloudAndHoldsUpNobody(t *testing.T) {
 		}()
 		ctx, stop := context.WithCancel(t.Context())
 		var said string
-		result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: lagMax, Progress: func(p check.Progress) {
+		result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: lagMax, MemoryBytesMax: 80 << 20, Progress: func(p check.Progress) {
 			if len(p.GaveUp) > 0 {
 				said = fmt.Sprint(p, p.GaveUp)
 				stop()

@@ -91,7 +91,7 @@ func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, why
 			why.Reason = whyCut
 		case answer.Outcome == search.Impossible:
 			why.Reason = whyNoOrder
-		case limits.Effort >= effortMax || ctx.Err() != nil:
+		case limits.Effort >= effortMax || answer.Outcome == search.OutOfMemory || ctx.Err() != nil:
 			why.Reason = whyTooHard
 		default:
 			continue

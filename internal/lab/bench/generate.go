@@ -38,11 +38,28 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	if err != nil {
 		return nil, err
 	}
-	referee, err := judge.Start(run, job.Plan, judge.Options{Live: job.Check && !job.CheckAfterwards, Say: hooks.say})
-	if err != nil {
-		return nil, err
+	var referee *judge.Judge
+	result := &Result{Job: job}
+	if job.Check || job.History != "" {
+		options := judge.Options{Live: job.Check && !job.CheckAfterwards, History: job.History, Evidence: job.History == "", Say: hooks.say}
+		if options.Evidence {
+			scratch, err := os.MkdirTemp("", "tappet-bench-")
+			if err != nil {
+				return nil, err
+			}
+			defer func() {
+				if !result.needsEvidence(ctx) {
+					_ = os.Remove(options.History) // it may have been dropped
+				}
+				_ = os.Remove(scratch) // unless it has the evidence
+			}()
+			options.History = filepath.Join(scratch, "history.jsonl.zst")
+		}
+		if referee, err = judge.Start(run, job.Plan, options); err != nil {
+			return nil, err
+		}
+		defer referee.Close()
 	}
-	defer referee.Close()
 	runtime.GC() // or the preload's garbage would be collected in mid-run
 	start, err := hooks.ready()
 	if err != nil {
@@ -50,7 +67,6 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	}
 
 	start = monotonic(start)
-	result := &Result{Job: job}
 	if job.Event != "" {
 		run.NoteFault(job.Event.describe(), start.Add(job.Plan.Third(1)), start.Add(job.Event.end(&job.Plan)))
 	}
@@ -65,15 +81,19 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 			}
 		})
 	}
-	referee.Drive(driving, start, stop)
+	if referee != nil {
+		referee.Drive(driving, start, stop)
+	} else {
+		run.Drive(driving, start)
+	}
 	watchers.Wait()
 
 	result.Report = *run.Report()
-	if at, disturbed := job.disturbance(); disturbed && !referee.Wrong() {
+	if at, disturbed := job.disturbance(); disturbed && (referee == nil || !referee.Wrong()) {
 		recovery := run.Recovery(at)
 		result.Recovery = &recovery
 	}
-	if job.Check || job.History != "" {
+	if referee != nil {
 		return result, result.verify(ctx, run, referee, hooks)
 	}
 	return result, nil
@@ -102,37 +122,25 @@ func (r *Result) verify(ctx context.Context, run *load.Run, referee *judge.Judge
 	if err := run.Audit(); err != nil {
 		r.SoldTwice = err.Error()
 	}
-
-	var scratch string
-	file := sync.OnceValues(func() (path string, err error) {
-		if path = r.Job.History; path == "" {
-			if scratch, err = os.MkdirTemp("", "tappet-bench-"); err != nil {
-				return "", err
-			}
-			path = filepath.Join(scratch, "history.jsonl.zst")
-		}
-		hooks.say("writing the history")
-		return path, judge.Keep(run, path)
-	})
-	if r.Job.Check {
-		if err := r.check(ctx, referee, file); err != nil {
-			return errors.Join(err, os.RemoveAll(scratch))
-		}
+	kept, err := referee.End()
+	if err == nil && r.Job.Check {
+		err = r.check(ctx, referee)
 	}
-	// Evidence is never thrown away.
-	evidence := r.SoldTwice != "" || r.Job.Check && r.Verdict != check.Valid && ctx.Err() == nil
-	if !evidence && r.Job.History == "" {
-		return os.RemoveAll(scratch)
-	}
-	path, err := file()
-	if scratch != "" {
-		r.Findings += fmt.Sprintf("The history is kept in %s.\n", path)
+	if kept && referee.Evidence && r.needsEvidence(ctx) {
+		r.Findings += fmt.Sprintf("The history is kept in %s.\n", referee.History)
+	} else if err == nil && !kept && r.needsEvidence(ctx) {
+		r.Findings += "The history was too long to keep unasked; --history keeps one of any length.\n"
 	}
 	return err
 }
 
-func (r *Result) check(ctx context.Context, referee *judge.Judge, file func() (string, error)) error {
-	v, err := referee.Verdict(ctx, 0, file)
+// needsEvidence reports whether the run found something wrong, or could not rule that out.
+func (r *Result) needsEvidence(ctx context.Context) bool {
+	return r.SoldTwice != "" || r.Verdict == check.Invalid || r.Checked > 0 && r.Verdict != check.Valid && ctx.Err() == nil
+}
+
+func (r *Result) check(ctx context.Context, referee *judge.Judge) error {
+	v, err := referee.Verdict(ctx, 0)
 	if err != nil {
 		return err
 	}

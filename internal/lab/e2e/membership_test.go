@@ -38,6 +38,10 @@ func whileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	plan.Impatient = true
 	run, err := load.Prepare(t.Context(), plan, store)
 	noError(t, err)
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	w, err := history.Create(path)
+	noError(t, err)
+	run.Record(w)
 	ctx, stop := context.WithCancel(t.Context())
 	driven := make(chan struct{})
 	go func() {
@@ -51,10 +55,6 @@ func whileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	_, err = run.Sweep(t.Context())
 	noError(t, err)
 	noError(t, run.Audit())
-	path := filepath.Join(t.TempDir(), "history.jsonl")
-	w, err := history.Create(path)
-	noError(t, err)
-	run.Record(w.Write)
 	noError(t, w.Close())
 	if result, err := check.Files(t.Context(), []string{path}, check.Options{}); err != nil || result.Verdict != check.Valid {
 		t.Fatal(result, err)

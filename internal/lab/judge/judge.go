@@ -23,35 +23,37 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (
 	coresMax     = 4
 	bytesPerSeat = 450
-	catchUpEvery = 50 * time.Millisecond
 	sayEvery     = 10 * time.Second
 )
 
 // Options say how a run is judged.
 type Options struct {
-	Live   bool
-	Binary string // the tappet command; default: this process's own
-	Say    func(format string, args ...any)
+	Live bool
+	// History is the file to which the run is written as it goes, with the same lines as the live checker
+	// reads. If it is only for evidence, it is dropped once it has grown to EvidenceBytesMax.
+	History  string
+	Evidence bool
+	Binary   string // the tappet command; default: this process's own
+	Say      func(format string, args ...any)
 }
 
 // A Judge is the check of one run. Its methods are called in the order in which they stand here.
 type Judge struct {
 	Options
-	run  *load.Run
-	plan load.Plan
+	run    *load.Run
+	plan   load.Plan
+	file   *file
+	writer *history.Writer
 
 	// If Live:
 	cmd      *exec.Cmd
-	in       io.Closer
+	in       io.WriteCloser
 	out      bytes.Buffer
-	writer   *history.Writer
-	stream   *load.Stream
 	ended    chan struct{} // the process has
 	lastLine string        // of its standard error
 	cost     Cost
@@ -67,17 +69,36 @@ type Cost struct {
 // Start begins to judge a run that has been prepared.
 func Start(run *load.Run, plan load.Plan, options Options) (_ *Judge, err error) {
 	j := &Judge{Options: options, run: run, plan: plan, ended: make(chan struct{})}
-	if !j.Live {
-		return j, nil
+	if j.file, err = create(j.History, j.Evidence && j.Live); err != nil {
+		return nil, err
 	}
+	if j.Live {
+		if err := j.follow(); err != nil {
+			return nil, errors.Join(err, j.file.close())
+		}
+	}
+	j.writer = history.NewWriter(j)
+	run.Record(j.writer)
+	return j, nil
+}
+
+// Write passes on a part of the history.
+func (j *Judge) Write(lines []byte) (int, error) {
+	if j.Live {
+		_, _ = j.in.Write(lines) // a checker that has seen enough stops reading
+	}
+	return len(lines), j.file.write(lines)
+}
+
+func (j *Judge) follow() (err error) {
+	plan := &j.plan
 	if j.Binary == "" {
 		if j.Binary, err = os.Executable(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	memory := max(check.DefaultFollowMemoryBytesMax, bytesPerSeat*plan.Seats*plan.OnSales/plan.Parts)
-	// The run's table keeps whatever the checker is not ready for, so it may lag as far as it likes.
-	j.cmd = exec.Command(j.Binary, "check", "--follow", "--json", "--max-lag=0",
+	j.cmd = exec.Command(j.Binary, "check", "--follow", "--json",
 		fmt.Sprint("--memory=", memory), fmt.Sprint("--clock-rate-error=", plan.ClockRateError), "-")
 	j.cmd.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "TAPPET_") })
 	j.cmd.Env = append(j.cmd.Env, fmt.Sprint("GOMAXPROCS=", min(coresMax, runtime.GOMAXPROCS(0))))
@@ -85,12 +106,11 @@ func Start(run *load.Run, plan load.Plan, options Options) (_ *Judge, err error)
 	in, inErr := j.cmd.StdinPipe()
 	progress, progressErr := j.cmd.StderrPipe()
 	if err := errors.Join(inErr, progressErr, j.cmd.Start()); err != nil {
-		return nil, fmt.Errorf("starting the checker: %w", err)
+		return fmt.Errorf("starting the checker: %w", err)
 	}
 	go j.attend(progress)
-	j.in, j.writer = in, history.NewWriter(in)
-	j.stream = run.Stream(j.writer)
-	return j, nil
+	j.in = in
+	return nil
 }
 
 func (j *Judge) attend(progress io.Reader) {
@@ -100,7 +120,11 @@ func (j *Judge) attend(progress io.Reader) {
 		j.lastLine = lines.Text()
 		memory := lab.UsageOf(j.cmd.Process.Pid).MemoryBytes
 		j.cost.MemoryBytes = max(j.cost.MemoryBytes, memory)
-		if _, news, is := strings.Cut(j.lastLine, "following: "); is && time.Since(said) >= sayEvery {
+		switch _, news, is := strings.Cut(j.lastLine, "following: "); {
+		case strings.HasPrefix(news, "gave up"):
+			news, _, _ = strings.Cut(news, " (line ") // of a history that may not be kept
+			j.Say("checker: %s", news)
+		case is && time.Since(said) >= sayEvery:
 			said = time.Now()
 			j.Say("checker: %s, in %d MB", news, memory/1e6)
 		}
@@ -120,8 +144,9 @@ func (j *Judge) Drive(ctx context.Context, start time.Time, wrong func()) {
 		defer driven()
 		j.run.Drive(ctx, start)
 	}()
-	for pause.For(driving, catchUpEvery) && !j.hasEnded() {
-		j.stream.CatchUp(start)
+	select {
+	case <-driving.Done():
+	case <-j.ended:
 	}
 	if j.early = j.Wrong(); j.early {
 		j.Say("checker: a wrong answer, %s into the run", time.Since(start).Round(100*time.Millisecond))
@@ -151,15 +176,21 @@ type Verdict struct {
 	Early bool // it came while the load went on
 }
 
+// End completes the history, once the load and any sweep are over. It reports whether that was kept.
+func (j *Judge) End() (kept bool, _ error) {
+	j.writer.Watermark(history.End)
+	if err := errors.Join(j.writer.Close(), j.file.close()); err != nil {
+		return false, fmt.Errorf("writing the history: %w", err)
+	}
+	return !j.file.dropped, nil
+}
+
 // Verdict finishes the check. A run that was not followed, or that following could not decide, is
-// written to the file that path returns, and checked from there.
-func (j *Judge) Verdict(ctx context.Context, timeout time.Duration, path func() (string, error)) (v Verdict, err error) {
+// checked from its file.
+func (j *Judge) Verdict(ctx context.Context, timeout time.Duration) (v Verdict, err error) {
 	if j.Live {
-		defer context.AfterFunc(ctx, j.Close)()
-		if !j.hasEnded() {
-			j.stream.End()
-		}
-		_ = errors.Join(j.writer.Close(), j.in.Close()) // a checker that has seen enough stops reading
+		defer context.AfterFunc(ctx, j.kill)()
+		_ = j.in.Close() // as with a write
 		<-j.ended
 		v.Cost, v.Early = &j.cost, j.early
 		switch err := json.Unmarshal(j.out.Bytes(), &v.Result); {
@@ -167,17 +198,14 @@ func (j *Judge) Verdict(ctx context.Context, timeout time.Duration, path func() 
 			return Verdict{}, nil
 		case err != nil:
 			return v, fmt.Errorf("the checker gave no verdict (%v): %s", j.cmd.ProcessState, j.lastLine)
-		case v.Verdict != check.Inconclusive:
+		case v.Verdict != check.Inconclusive || j.file.dropped:
+			j.file.place(&v.Result)
 			return v, nil
 		}
 		j.Say("checker: following was %v", v.Result)
 	}
-	file, err := path()
-	if err != nil {
-		return v, err
-	}
 	said := time.Now()
-	v.Result, err = check.Files(ctx, []string{file}, check.Options{ClockRateError: j.plan.ClockRateError, Timeout: timeout, Progress: func(p check.Progress) {
+	v.Result, err = check.Files(ctx, []string{j.History}, check.Options{ClockRateError: j.plan.ClockRateError, Timeout: timeout, Progress: func(p check.Progress) {
 		if time.Since(said) >= sayEvery {
 			said = time.Now()
 			j.Say("checker: %v", p)
@@ -186,23 +214,15 @@ func (j *Judge) Verdict(ctx context.Context, timeout time.Duration, path func() 
 	return v, err
 }
 
-// Close ends the checker, unless it has ended.
+// Close ends the checker, unless it has ended, and leaves the history as far as it got.
 func (j *Judge) Close() {
-	if j.Live {
-		_ = j.cmd.Process.Kill() // it may have
-		<-j.ended
-	}
+	j.kill()
+	_ = errors.Join(j.writer.Close(), j.file.close()) // End reports these
 }
 
-// Keep writes a run's history to a file.
-func Keep(run *load.Run, path string) error {
-	w, err := history.Create(path)
-	if err != nil {
-		return err
+func (j *Judge) kill() {
+	if j.Live {
+		_ = j.cmd.Process.Kill() // it may have ended
+		<-j.ended
 	}
-	for _, fault := range run.Faults() {
-		w.Fault(fault)
-	}
-	run.Record(w.Write)
-	return w.Close()
 }

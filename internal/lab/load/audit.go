@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/harrowgate/tappet/history"
@@ -14,144 +13,198 @@ import (
 const ClockRateError = 0.001
 
 // Audit returns an error if a seat had two buyers, or a booking lost its seats: a sale before its
-// refund, or a hold before its time or its release.
+// refund, or a hold before its time or its release. The run must have been recorded, and be over.
 //
 // It goes by what customers were told, and knows neither the desk's commands nor the checker. The
 // checker cannot do this job: a store that faithfully carries out the wrong commands passes it.
 func (run *Run) Audit() error {
-	fates, err := run.fates()
-	if err != nil {
-		return err
-	}
-	tenures, err := run.tenures(fates)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(run.findOverlap(tenures), run.findVanished(tenures))
+	run.auditor.advance(forever)
+	return run.auditor.err
 }
 
-// A fate sums up the calls that one booking's owner made.
-type fate struct {
-	sold bool // so the owner was told
+// An auditor goes through the requests in order of time, and keeps only the latest bookings.
+type auditor struct {
+	run     *Run
+	waiting []request // for all earlier ones to be known
+	current []*tenure // by seat: the last to begin
+	doubted []*tenure // whose end has been seen, and not yet weighed
+	err     error
 
-	stood, extended    time.Duration // the latest call that certainly took effect, and the latest such extension
-	released, refunded time.Duration // the earliest such call that may have
-	ended              time.Duration // when the owner was first told so
+	// An owner's last call may leave just after another got its seats, so those are kept for a while.
+	former [2]map[bookingID]*tenure
+	turned time.Duration // when the older half of them was dropped
 }
 
-var untouched = fate{released: forever, refunded: forever, ended: forever}
+const formerTime = 30 * time.Second
 
-func (run *Run) fates() (map[row]fate, error) {
-	fates, replaced := map[row]fate{}, map[value]bool{}
-	for i := range run.table {
-		r := &run.table[i]
-		if r.action < extend {
-			continue
-		}
-		f := cmp.Or(fates[r.other.booking()], untouched)
-		did := r.outcome == history.OK
-		mayHave := did || r.outcome == history.Unknown
-		switch {
-		case r.action == extend && did:
-			f.extended = max(f.extended, r.call)
-		case r.action == release && mayHave:
-			f.released = min(f.released, r.call)
-		case r.action == refund && mayHave:
-			f.refunded = min(f.refunded, r.call)
-		}
-		switch r.told {
-		case toldSold:
-			f.sold = true
-		case toldEnded:
-			f.ended = min(f.ended, r.returned)
-		}
-		if did {
-			f.stood = max(f.stood, r.call)
-		}
-		fates[r.other.booking()] = f
-
-		if did && r.action != extend {
-			if replaced[r.other] {
-				return nil, fmt.Errorf("seat %s: two calls each took the place of %v", run.seats.key(r.seat), r.other)
-			}
-			replaced[r.other] = true
-		}
-	}
-	return fates, nil
+type bookingID struct {
+	seat uint32 // its first
+	held value
 }
 
-// A tenure is a time for which a booking certainly had a seat.
+// A tenure is the time for which a booking certainly had its seats. It runs from when the booking was
+// acknowledged until its refund was asked for or, if it is not known to be sold, until it could have
+// expired or its release was asked for.
 type tenure struct {
-	from, until time.Duration
-	seat        uint32
-	as          value // sold, if it ever was
+	bookingID
+	expires            time.Duration
+	stood              time.Duration // the latest call that certainly took effect
+	released, refunded time.Duration // the earliest such call that may have
+
+	lost     time.Duration // the earliest time by which it is known to have lost a seat,
+	lostSeat uint32        // which one,
+	lostTo   value         // and to what; to itself, if its owner was told so
+
+	sold     bool    // so the owner was told
+	replaced [2]bool // as a hold, and as a sale
 }
 
-// tenures returns them in order of seat and time. One runs from when a booking was acknowledged
-// until its refund was asked for or, if it is not known to be sold, until it could have expired or
-// its release was asked for.
-func (run *Run) tenures(fates map[row]fate) (all []tenure, err error) {
-	for i := range run.table {
-		r, booking := &run.table[i], row(i+1)
-		if r.outcome != history.OK || r.action != hold && r.action != preload {
-			continue
-		}
-		f := cmp.Or(fates[booking], untouched)
-		t := tenure{from: r.returned, until: f.refunded, as: sold(booking)}
-		if ttl := run.ttl(r); ttl > 0 && !f.sold {
-			expires := max(r.call, f.extended) + time.Duration(float64(ttl)*(1-run.plan.ClockRateError))
-			t.until, t.as = min(expires, f.released), held(booking)
-		}
-		t.until = max(t.until, f.stood)
-		if f.ended < t.until {
-			return nil, fmt.Errorf("seat %s was %v, yet at %v its owner was told that the booking had ended", run.seats.key(r.seat), t.as, f.ended)
-		}
-		for t.seat = r.seat; t.seat < r.end() && t.from < t.until; t.seat++ {
-			all = append(all, t)
-		}
+func (t *tenure) until() time.Duration {
+	if t.sold {
+		return max(t.stood, t.refunded)
 	}
-	slices.SortFunc(all, func(a, b tenure) int { return cmp.Or(cmp.Compare(a.seat, b.seat), cmp.Compare(a.from, b.from)) })
-	return all, nil
+	return max(t.stood, min(t.expires, t.released))
 }
 
-func (run *Run) findOverlap(tenures []tenure) error {
-	for i := 1; i < len(tenures); i++ {
-		if first, second := tenures[i-1], tenures[i]; first.seat == second.seat && second.from < first.until {
-			return fmt.Errorf("seat %s was %v, yet at %v it was %v too", run.seats.key(first.seat), first.as, second.from, second.as)
-		}
-	}
-	return nil
+func newAuditor(run *Run) *auditor {
+	return &auditor{run: run, current: make([]*tenure, run.seats.hot()+1), former: [2]map[bookingID]*tenure{{}, {}}}
 }
 
-// findVanished looks for a read that lay within a tenure, and did not see that booking.
-func (run *Run) findVanished(tenures []tenure) error {
-	bySeat := make([][]tenure, run.seats.hot()+1)
-	for i, t := range tenures {
-		bySeat[t.seat] = tenures[i-len(bySeat[t.seat]) : i+1]
+// add takes a write, or a read of one seat.
+func (a *auditor) add(r request) {
+	if r.action >= extend || r.outcome == history.OK {
+		a.waiting = append(a.waiting, r)
 	}
-	for r, saw := range run.sightings {
-		own := bySeat[r.seat]
-		begun := sort.Search(len(own), func(i int) bool { return own[i].from >= r.call })
-		if begun == 0 {
-			continue
-		}
-		if t := own[begun-1]; r.returned < t.until && saw.booking() != t.as.booking() {
-			return fmt.Errorf("seat %s was %v, yet at %v it was seen %v", run.seats.key(r.seat), t.as, r.returned, saw)
-		}
-	}
-	return nil
 }
 
-// sightings yields every read that was answered, the sweep's too, as one read of each seat.
-func (run *Run) sightings(yield func(request, value) bool) {
-	for _, requests := range [][]request{run.table, run.swept} {
-		for i := range requests {
-			r := &requests[i]
-			for place := 0; !r.action.writes() && r.answered() && place < int(r.seats); place++ {
-				if !yield(r.narrowed(place), *run.saw(r, place)) {
-					return
-				}
+// advance may be called once every request that was called before a time has been added.
+func (a *auditor) advance(to time.Duration) {
+	at := func(r *request) time.Duration {
+		if r.action == hold {
+			return r.returned
+		}
+		return r.call
+	}
+	slices.SortFunc(a.waiting, func(x, y request) int { return cmp.Compare(at(&x), at(&y)) })
+	done := 0
+	for ; done < len(a.waiting) && at(&a.waiting[done]) < to; done++ {
+		switch r := &a.waiting[done]; r.action {
+		case readSeat:
+			if t := a.tenureOf(r.seat); t != nil && r.other.booking() != t.held {
+				a.lose(t, r.seat, r.returned, r.other)
 			}
+		case hold:
+			a.begin(r)
+		default:
+			a.hear(r)
 		}
+	}
+	a.waiting = slices.Delete(a.waiting, 0, done)
+
+	// A call that is yet to come can end a tenure no earlier than it is made.
+	a.doubted = slices.DeleteFunc(a.doubted, func(t *tenure) bool {
+		if t.lost < to && t.lost < t.until() && a.err == nil {
+			a.err = a.describe(t)
+		}
+		return t.lost < to
+	})
+	if to-a.turned > formerTime {
+		a.former, a.turned = [2]map[bookingID]*tenure{{}, a.former[0]}, to
+	}
+}
+
+func (a *auditor) describe(t *tenure) error {
+	key, was := a.run.seats.key(t.lostSeat), t.held
+	if t.sold {
+		was = was.sold()
+	}
+	if t.lostTo == t.held {
+		return fmt.Errorf("seat %s was %v, yet at %v its owner was told that the booking had ended", key, was, t.lost)
+	}
+	return fmt.Errorf("seat %s was %v, yet at %v it was %v", key, was, t.lost, t.lostTo)
+}
+
+func (a *auditor) newTenure(r *request) *tenure {
+	ttl := a.run.ttl(r)
+	return &tenure{
+		bookingID: bookingID{r.seat, r.other.booking()}, expires: a.expiry(r), sold: ttl == 0, released: forever, refunded: forever, lost: forever,
+	}
+}
+
+func (a *auditor) expiry(r *request) time.Duration {
+	return r.call + time.Duration(float64(a.run.ttl(r))*(1-a.run.plan.ClockRateError))
+}
+
+// tenureOf returns the last to begin on a seat, or nil. That of the preload is made when it is first needed.
+func (a *auditor) tenureOf(seat uint32) *tenure {
+	if a.current[seat] == nil && int(seat) < len(a.run.preloadOf) {
+		r := a.run.preloadRequest(seat)
+		t := a.newTenure(r)
+		for seat := r.seat; seat < r.end(); seat++ {
+			a.current[seat] = t
+		}
+	}
+	return a.current[seat]
+}
+
+func (a *auditor) begin(r *request) {
+	t := a.newTenure(r)
+	if r.returned >= t.until() { // the news came so late that it shows nothing
+		a.former[0][t.bookingID] = t
+		return
+	}
+	for seat := r.seat; seat < r.end(); seat++ {
+		if before := a.tenureOf(seat); before != nil {
+			a.lose(before, seat, r.returned, t.held)
+			a.former[0][before.bookingID] = before
+		}
+		a.current[seat] = t
+	}
+}
+
+// hear takes in a call that an owner made.
+func (a *auditor) hear(r *request) {
+	id := bookingID{r.seat, r.other.booking()}
+	t := cmp.Or(a.former[0][id], a.former[1][id])
+	for seat := r.seat; t == nil && seat < r.end(); seat++ {
+		if current := a.tenureOf(seat); current != nil && current.bookingID == id {
+			t = current
+		}
+	}
+	did := r.outcome == history.OK
+	if t == nil {
+		if did {
+			a.err = cmp.Or(a.err, fmt.Errorf("seat %s: a call took effect on %v, long after others had the seats", a.run.seats.key(r.seat), r.other))
+		}
+		return
+	}
+	switch mayHave := did || r.outcome == history.Unknown; {
+	case r.action == extend && did:
+		t.expires = max(t.expires, a.expiry(r))
+	case r.action == release && mayHave:
+		t.released = min(t.released, r.call)
+	case r.action == refund && mayHave:
+		t.refunded = min(t.refunded, r.call)
+	}
+	if did {
+		t.stood = max(t.stood, r.call)
+	}
+	if t.sold = t.sold || r.told == toldSold; t.lost != forever {
+		a.doubted = append(a.doubted, t)
+	}
+	if r.told == toldEnded {
+		a.lose(t, r.seat, r.returned, t.held)
+	}
+	if replaced := &t.replaced[r.other/soldBit]; did && r.action != extend {
+		if *replaced {
+			a.err = cmp.Or(a.err, fmt.Errorf("seat %s: two calls each took the place of %v", a.run.seats.key(r.seat), r.other))
+		}
+		*replaced = true
+	}
+}
+
+func (a *auditor) lose(t *tenure, seat uint32, by time.Duration, to value) {
+	if by < t.lost {
+		t.lost, t.lostSeat, t.lostTo, a.doubted = by, seat, to, append(a.doubted, t)
 	}
 }

@@ -17,14 +17,14 @@ const (
 	coachTimeout  = 20 * time.Second
 )
 
-// preload carries out the first rows of the table.
+// preload books every seat.
 func (run *Run) preload(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(coachesAtOnce)
-	for first := 0; first < run.preloads && ctx.Err() == nil; {
-		_, coachEnd := run.seats.coach(run.table[first].seat)
+	for first := 0; first < len(run.preloaded.requests) && ctx.Err() == nil; {
+		_, coachEnd := run.seats.coach(run.preloaded.requests[first].seat)
 		from, end := first, first
-		for end < run.preloads && run.table[end].seat < coachEnd {
+		for end < len(run.preloaded.requests) && run.preloaded.requests[end].seat < coachEnd {
 			end++
 		}
 		group.Go(func() error { return run.preloadCoach(from, end) })
@@ -40,8 +40,8 @@ func (run *Run) preload(ctx context.Context) error {
 func (run *Run) preloadCoach(first, end int) error {
 	command, now := client.Command{Kind: client.Set}, run.now()
 	for i := first; i < end; i++ {
-		r, text := &run.table[i], string(run.plan.appendPreloaded(nil, row(i+1)))
-		r.client, r.call, r.other = 1, now, checksumOf(text)
+		r, text := &run.preloaded.requests[i], string(run.plan.appendPreloaded(nil, row(i)))
+		r.client, r.call, r.other = 1, now, valueOf(text)
 		command.Keys, command.TTL = run.seats.appendKeys(command.Keys, r), run.ttl(r)
 		for range r.seats {
 			command.Values = append(command.Values, text)
@@ -52,7 +52,7 @@ func (run *Run) preloadCoach(first, end int) error {
 	}
 	now = run.now()
 	for i := first; i < end; i++ {
-		run.table[i].returned, run.table[i].outcome = now, history.OK
+		run.preloaded.requests[i].returned, run.preloaded.requests[i].outcome = now, history.OK
 	}
 	return nil
 }
@@ -60,21 +60,27 @@ func (run *Run) preloadCoach(first, end int) error {
 // Sweep reads every seat into the history, so that a lost write shows even if the load never came
 // back to its seat. It returns the number of seats that are taken.
 func (run *Run) Sweep(ctx context.Context) (taken int, err error) {
-	run.swept = make([]request, run.seats.hot()/coachSeats+1)
-	before := len(run.seen)
-	run.seen = append(run.seen, make([]value, len(run.swept)*coachSeats)...)
+	p := &page{requests: make([]request, run.seats.hot()/coachSeats+1), seen: make([]value, run.seats.hot()+coachSeats)}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(coachesAtOnce)
-	for i := 0; i < len(run.swept) && ctx.Err() == nil; i++ {
+	for i := 0; i < len(p.requests) && ctx.Err() == nil; i++ {
 		first, end := run.seats.coach(uint32(i * coachSeats))
-		run.swept[i] = request{action: readCoach, seat: first, seats: uint8(end - first), other: value(before + i*coachSeats), client: 1}
-		group.Go(func() error { return run.sweepCoach(&run.swept[i]) })
+		p.requests[i] = request{action: readCoach, seat: first, seats: uint8(end - first), other: value(i * coachSeats), client: 1}
+		group.Go(func() error { return run.sweepCoach(p, &p.requests[i]) })
 	}
 	interrupted := context.Cause(ctx)
-	if err := group.Wait(); err != nil {
+	if err = group.Wait(); run.history != nil {
+		run.recordAll(p, func(coach *request) {
+			for place := range int(coach.seats) {
+				run.history.Write(run.describe(p, new(p.narrowed(coach, place))))
+			}
+			run.audit(p, coach)
+		})
+	}
+	if err != nil {
 		return 0, fmt.Errorf("reading the seats back: %w", err)
 	}
-	for _, saw := range run.seen[before:] {
+	for _, saw := range p.seen {
 		if saw != free {
 			taken++
 		}
@@ -82,7 +88,7 @@ func (run *Run) Sweep(ctx context.Context) (taken int, err error) {
 	return taken, interrupted
 }
 
-func (run *Run) sweepCoach(r *request) error {
+func (run *Run) sweepCoach(p *page, r *request) error {
 	r.call = run.now()
 	result := run.sendAndWait(client.Command{Kind: client.Get, Keys: run.seats.appendKeys(nil, r)})
 	if result.Err != nil {
@@ -90,7 +96,7 @@ func (run *Run) sweepCoach(r *request) error {
 	}
 	r.returned, r.outcome = run.now(), history.OK
 	for i, saw := range result.Saw {
-		*run.saw(r, i) = run.recognise(saw)
+		*p.saw(r, i) = recognise(saw)
 	}
 	return nil
 }

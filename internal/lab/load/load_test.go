@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,23 +70,41 @@ func smallPlan() Plan {
 }
 
 func drive(t *testing.T, plan Plan, flaw func(*client.Call)) *Run {
+	run, _ := driveAndKeep(t, plan, flaw)
+	return run
+}
+
+// all returns the preload and every request from a page on.
+func (run *Run) all(from *page) []request {
+	all := slices.Clone(run.preloaded.requests)
+	for p := from; p != nil; p = p.next.Load() {
+		all = append(all, p.requests...)
+	}
+	return all
+}
+
+func driveAndKeep(t *testing.T, plan Plan, flaw func(*client.Call)) (*Run, []request) {
 	t.Helper()
 	store := &memory{values: map[string]string{}, expires: map[string]time.Time{}}
 	run, err := Prepare(t.Context(), plan, store)
 	if err != nil {
 		t.Fatal(err)
 	}
+	w := history.NewWriter(io.Discard)
+	defer w.Close()
+	run.Record(w)
 	store.flaw = flaw
+	first := run.reached[0]
 	run.Drive(t.Context(), time.Now())
 	store.flaw = nil
 	if _, err := run.Sweep(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	return run
+	return run, run.all(first)
 }
 
 func TestTheLoadHasItsPlannedShape(t *testing.T) {
-	run := drive(t, smallPlan(), func(call *client.Call) {
+	run, requests := driveAndKeep(t, smallPlan(), func(call *client.Call) {
 		for _, value := range call.Values {
 			if len(value) != smallPlan().ValueBytes {
 				t.Errorf("wrote %q, of %d bytes", value, len(value))
@@ -102,7 +122,7 @@ func TestTheLoadHasItsPlannedShape(t *testing.T) {
 		t.Errorf("%d of %d writes changed something, want at least a third but not all", report.Changed, writes)
 	}
 	done, parties := map[action]bool{}, 0
-	for _, r := range run.table {
+	for _, r := range requests {
 		done[r.action] = done[r.action] || r.outcome == history.OK
 		if r.action == hold && r.outcome == history.OK && r.seats > 1 {
 			parties++
@@ -142,15 +162,15 @@ func TestTheAuditFindsAStoreThatIgnoresACondition(t *testing.T) {
 	}
 }
 
-func TestAValueThatDiffersInAnyByteIsGarbled(t *testing.T) {
-	run := drive(t, smallPlan(), nil)
-	text := run.plan.appendPreloaded(nil, 7)
-	if got := run.recognise(client.Value{Data: string(text), Found: true}); got != sold(7) {
-		t.Fatalf("%s was taken for %v", text, got)
+func TestAValueThatDiffersInAnyByteIsAnother(t *testing.T) {
+	text := new(smallPlan()).appendPreloaded(nil, 7)
+	written := valueOf(string(text))
+	if written != written.sold() {
+		t.Fatalf("%s was taken for %v", text, written)
 	}
 	for i := range text {
 		text[i] ^= 1
-		if got := run.recognise(client.Value{Data: string(text), Found: true}); got != garbled {
+		if got := valueOf(string(text)); got.booking() == written.booking() || got == free {
 			t.Errorf("%s was taken for %v", text, got)
 		}
 		text[i] ^= 1
@@ -161,13 +181,17 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 	const ok, refused, unknown, failed = history.OK, history.Refused, history.Unknown, history.Failed
 	// Each request takes 1 ms, and a hold lasts for 50. Owners' calls are for the hold at 0, which is booking 1.
 	at := func(millis time.Duration, a action, outcome history.Outcome, told news) request {
-		call, expects := millis*time.Millisecond, held(1)
+		call, expects := millis*time.Millisecond, value(1)
 		if a == refund {
-			expects = sold(1)
+			expects = expects.sold()
 		}
 		return request{call: call, returned: call + time.Millisecond, seats: 1, action: a, other: expects, outcome: outcome, told: told}
 	}
-	rival := func(millis time.Duration) request { return at(millis, hold, ok, toldHeld) }
+	rival := func(millis time.Duration) request {
+		r := at(millis, hold, ok, toldHeld)
+		r.other += value(millis)
+		return r
+	}
 	read := func(millis time.Duration, saw value) request {
 		r := at(millis, readSeat, ok, toldNothing)
 		r.other = saw
@@ -195,14 +219,24 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 		{"a sale that a late release freed", false, []request{at(5, release, unknown, toldNothing), bought, read(900, free)}},
 		{"a sale that a late extension made expire", false, []request{at(5, extend, unknown, toldNothing), bought, rival(900)}},
 		{"a sale that was gone before its refund", false, []request{bought, at(900, refund, refused, toldEnded)}},
-		{"a sale that a refund may have freed", true, []request{bought, read(15, sold(1)), at(20, refund, unknown, toldNothing), rival(30)}},
+		{"a sale that a refund may have freed", true, []request{bought, read(15, value(1).sold()), at(20, refund, unknown, toldNothing), rival(30)}},
 		{"a sale that was only heard of", false, []request{at(10, confirm, unknown, toldNothing), at(20, release, refused, toldSold), read(900, free)}},
+		{"sold long after a rival had come and gone", false, []request{rival(60), read(40_000, free), read(80_000, free), at(120_000, confirm, ok, toldSold)}},
 		{"told that it had ended, and then that it was sold", false, []request{at(60, confirm, refused, toldEnded), at(70, confirm, refused, toldSold)}},
 	} {
-		run := &Run{plan: smallPlan(), table: append([]request{rival(0)}, test.then...)}
-		run.seats = newSeats(&run.plan)
-		if err := run.Audit(); (err == nil) != test.sound {
-			t.Errorf("%s: the audit said %v", test.name, err)
+		for _, eager := range []bool{false, true} {
+			run := &Run{plan: smallPlan()}
+			run.seats = newSeats(&run.plan)
+			run.auditor = newAuditor(run)
+			for _, r := range append([]request{rival(0)}, test.then...) {
+				if eager {
+					run.auditor.advance(r.call)
+				}
+				run.auditor.add(r)
+			}
+			if err := run.Audit(); (err == nil) != test.sound {
+				t.Errorf("%s: the audit said %v", test.name, err)
+			}
 		}
 	}
 }
@@ -248,9 +282,9 @@ func TestPartsShareOutAPlanByKey(t *testing.T) {
 		plan.Party, plan.OnSales, plan.Part, plan.Parts = 1, 2, part, parts
 		run := &Run{plan: plan}
 		run.seats = newSeats(&run.plan)
-		run.schedule()
+		run.schedulePreload()
 		byKey := map[string]int{}
-		for _, r := range run.table {
+		for _, r := range run.all(run.beginSchedule()) {
 			_, key, _ := strings.Cut(run.seats.key(r.seat), ":")
 			byKey[key]++
 		}
@@ -307,33 +341,63 @@ func TestARunCutShortReportsOnlyWhatWasDue(t *testing.T) {
 func TestTheStreamIsTheWholeHistoryEvenOfARunCutShort(t *testing.T) {
 	plan := smallPlan()
 	plan.Duration, plan.LostReplies = time.Minute, 0.05
-	run, err := Prepare(t.Context(), plan, &memory{values: map[string]string{}, expires: map[string]time.Time{}})
+	store := &memory{values: map[string]string{}, expires: map[string]time.Time{}}
+	run, err := Prepare(t.Context(), plan, store)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var lines bytes.Buffer
 	w := history.NewWriter(&lines)
-	stream, start := run.Stream(w), time.Now()
+	run.Record(w)
+	first := run.reached[0]
 	ctx, stop := context.WithCancel(t.Context())
-	var driver sync.WaitGroup
-	driver.Go(func() { run.Drive(ctx, start) })
-	for stream.next < run.preloads+5000 {
-		stream.CatchUp(start)
-		time.Sleep(time.Millisecond)
+	calls := 0
+	store.flaw = func(*client.Call) {
+		if calls++; calls == 5000 {
+			stop()
+		}
 	}
-	stop()
-	driver.Wait()
-	stream.CatchUp(start)
+	run.Drive(ctx, time.Now())
 	if _, err := run.Sweep(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	stream.End()
+	w.Watermark(history.End)
 	w.Close()
 
-	var recorded atomic.Int64
-	run.Record(func(*history.Op) { recorded.Add(1) })
+	sent := slices.DeleteFunc(run.all(first), func(r request) bool { return r.client == 0 })
 	result, err := check.Follow(t.Context(), "stream", &lines, check.Options{ClockRateError: plan.ClockRateError})
-	if result.Verdict != check.Valid || result.Ops != int(recorded.Load()) {
-		t.Errorf("%d operations were recorded: %v\n%s", recorded.Load(), err, result)
+	if want := len(sent) + plan.Seats + 1; result.Verdict != check.Valid || result.Ops != want {
+		t.Errorf("%d operations were made: %v\n%s", want, err, result)
+	}
+}
+
+func TestARunLetsGoOfWhatItHasCollected(t *testing.T) {
+	plan := smallPlan()
+	plan.Duration = 24 * time.Hour
+	store := &memory{values: map[string]string{}, expires: map[string]time.Time{}}
+	run, err := Prepare(t.Context(), plan, store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := history.NewWriter(io.Discard)
+	defer w.Close()
+	run.Record(w)
+	ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer stop()
+	freed := make(chan struct{})
+	runtime.AddCleanup(run.reached[0].next.Load(), func(freed chan struct{}) { close(freed) }, freed)
+	var driver sync.WaitGroup
+	driver.Go(func() { run.Drive(ctx, time.Now()) })
+	defer driver.Wait()
+	for {
+		select {
+		case <-freed:
+			stop()
+			return
+		case <-ctx.Done():
+			t.Fatal("the first page is still there")
+		case <-time.After(100 * time.Millisecond):
+			runtime.GC()
+		}
 	}
 }

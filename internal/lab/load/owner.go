@@ -13,8 +13,10 @@ const forever = time.Duration(math.MaxInt64)
 // An owner keeps what the desk gave for one booking, and goes by what it has been told since.
 // Being wrong only wastes a request.
 type owner struct {
-	booking row
-	hold    booking.Hold
+	held  value
+	seat  uint32
+	seats uint8
+	hold  booking.Hold
 
 	mu    sync.Mutex
 	sale  *booking.Sale
@@ -34,8 +36,7 @@ func (run *Run) choose(r *request) *owner {
 		run.seatParty(r, o == nil)
 		return nil
 	}
-	began := run.request(o.booking)
-	r.seat, r.seats = began.seat, began.seats
+	r.seat, r.seats = o.seat, o.seats
 	return o
 }
 
@@ -47,13 +48,13 @@ func (o *owner) act(r *request, impatient bool) bool {
 	case dice < 35 || o.calls > 0 && !impatient:
 		return false
 	case o.sale != nil:
-		r.action, r.other = refund, sold(o.booking)
+		r.action, r.other = refund, o.held.sold()
 	case dice >= 70 || o.unanswered: // which is when a late request can do most harm
-		r.action, r.other, o.ends = confirm, held(o.booking), forever
+		r.action, r.other, o.ends = confirm, o.held, forever
 	case dice >= 55:
-		r.action, r.other = extend, held(o.booking)
+		r.action, r.other = extend, o.held
 	default:
-		r.action, r.other = release, held(o.booking)
+		r.action, r.other = release, o.held
 	}
 	o.calls++
 	return true
@@ -115,9 +116,9 @@ func (run *Run) wakePreloadedOwner(seat uint32) {
 	if seat == run.seats.hot() || run.plan.preloadsHolds() {
 		return
 	}
-	o := &owner{booking: run.preloadOf[seat], sale: new(booking.Sale), ends: forever}
-	r := run.request(o.booking)
-	text := run.plan.appendPreloaded(append(make([]byte, 0, 128), '"'), o.booking)
+	r := run.preloadRequest(seat)
+	o := &owner{held: r.other.booking(), seat: r.seat, seats: r.seats, sale: new(booking.Sale), ends: forever}
+	text := run.plan.appendPreloaded(append(make([]byte, 0, 128), '"'), run.preloadOf[seat])
 	for seat := r.seat; seat < r.end(); seat++ {
 		text = append(append(text, `" "`...), run.seats.key(seat)...)
 	}
@@ -131,9 +132,8 @@ func (run *Run) wakePreloadedOwner(seat uint32) {
 
 // admit makes a holder the owner of its seats, unless the news came so late that the hold may be
 // over. It could then push out a later owner, who alone can free them.
-func (run *Run) admit(at row, hold booking.Hold) {
-	r := run.request(at)
-	o := &owner{booking: at, hold: hold, ends: r.call + run.ttl(r)}
+func (run *Run) admit(r *request, hold booking.Hold) {
+	o := &owner{held: r.other, seat: r.seat, seats: r.seats, hold: hold, ends: r.call + run.ttl(r)}
 	if r.returned >= o.ends {
 		return
 	}

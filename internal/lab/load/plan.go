@@ -1,18 +1,17 @@
 // Package load is the booking load: customers who read, hold, extend, buy and give back seats.
 // Every write is a call of package booking, whichever store and client carry it.
 //
-// It is open loop. Every request is given the time at which it is due before the run starts, and
-// its wait counts from then, so a store that stalls cannot slow the clock by which it is judged.
+// It is open loop. Every request is given the time at which it is due well beforehand, and its wait
+// counts from then, so a store that stalls cannot slow the clock by which it is judged.
 //
-// A run fills in a table of requests that is allocated beforehand and holds no pointers.
-// Percentiles, the audit and the history are all worked out from that table, which
-// keeps the generator's own garbage, page faults and disk writes out of the waits.
+// A run fills in pages of requests that hold no pointers. Percentiles, the audit and the history are
+// all worked out from those by one goroutine that follows the load, and then a page is dropped. That
+// keeps their cost out of the waits, and a run's memory from growing with its length.
 package load
 
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
@@ -88,8 +87,6 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("there is no part %d of %d: parts count from 0", p.Part, p.Parts)
 	case float64(p.OnSales)*float64(p.Seats) > coachesMax*coachSeats/2:
 		return fmt.Errorf("there may be at most %d seats in all", coachesMax*coachSeats/2)
-	case p.requests()*(1+p.CoachReads*coachSeats)+float64(p.OnSales*p.Seats/p.Parts) > 0.99*math.MaxInt32:
-		return errors.New("that is too many requests for one process to keep: shorten the run, or use more processes")
 	}
 	return nil
 }
@@ -99,9 +96,3 @@ func (p *Plan) Validate() error {
 func (p *Plan) Third(n int) time.Duration { return p.Duration * time.Duration(n) / 3 }
 
 func (p *Plan) preloadsHolds() bool { return !p.PreloadEnds.IsZero() }
-
-// requests estimates the length of this part's schedule.
-func (p *Plan) requests() float64 {
-	perSale := p.Rate*(p.Warmup+p.Duration).Seconds() + max(0, p.SurgeRate-p.Rate)*p.Third(1).Seconds()
-	return perSale*float64(p.OnSales)/float64(p.Parts) + p.HotRate*(p.Warmup+p.Duration).Seconds()
-}

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,18 +35,24 @@ type Run struct {
 	seats *seats
 	epoch time.Time
 
-	table     []request // the preload, and then the load in the order due
-	preloads  int
-	preloadOf []row                   // by seat
+	preloaded *page
+	preloadOf []row                   // by seat: where it is in that
 	owners    []atomic.Pointer[owner] // by seat: the last to get it
-	seen      []value                 // by reads of coaches, and by the sweep
-	pacers    []chan uint32           // each holds its idle clients
+	schedule  *schedule
+	pacers    []chan uint32 // each holds its idle clients
+	reached   []*page       // by each pacer, and then by the collector
 	customers sync.Pool
-	swept     []request
-	ended     rowSet
 
 	faultsMu sync.Mutex
-	faults   []history.Fault
+	faults   []history.Fault // for the collector to write, since that may have to wait
+
+	// These are the collector's.
+	report  Report
+	packed  int // of its seconds
+	steps   []step
+	history *history.Writer // if it is recorded
+	auditor *auditor        // likewise
+	op      history.Op
 
 	start   time.Duration // of the measured time, from the epoch
 	elapsed time.Duration // of the measured time: the plan's duration, unless it was cut short
@@ -64,9 +71,9 @@ func Prepare(ctx context.Context, plan Plan, store Store) (*Run, error) {
 	run.seats = newSeats(&run.plan)
 	run.owners = make([]atomic.Pointer[owner], run.seats.hot()+1)
 	clear(run.owners) // take the page faults now
-	run.schedule()
-	run.ended = newRowSet(len(run.table))
+	run.schedulePreload()
 	run.shareOutClients()
+	run.reached = slices.Repeat([]*page{run.beginSchedule()}, len(run.pacers)+1)
 	run.customers.New = run.newCustomer
 	if err := run.preload(ctx); err != nil {
 		return nil, err
@@ -104,48 +111,51 @@ func (run *Run) now() time.Duration { return time.Since(run.epoch) }
 func (run *Run) Drive(ctx context.Context, start time.Time) {
 	run.start = start.Sub(run.epoch)
 	var pacers sync.WaitGroup
-	stoppedAt := make([]time.Duration, len(run.pacers))
 	for i := range run.pacers {
-		pacers.Go(func() { stoppedAt[i] = run.pace(ctx, i) })
+		pacers.Go(func() { run.pace(ctx, i) })
 	}
-	pacers.Wait()
-	run.elapsed = run.plan.Duration
-	for _, at := range stoppedAt {
-		run.elapsed = max(0, min(run.elapsed, at))
-	}
+	paced := make(chan struct{})
+	go func() {
+		pacers.Wait()
+		close(paced)
+	}()
+	run.collect(&run.reached[len(run.pacers)], paced)
+	<-paced
 }
 
-// pace sends every nth request when it is due, and returns how far into the run it got.
-func (run *Run) pace(ctx context.Context, pacer int) time.Duration {
+// pace sends every nth request when it is due, and returns when those have ended.
+func (run *Run) pace(ctx context.Context, pacer int) {
 	idle := run.pacers[pacer]
-	defer func() {
-		for range cap(idle) {
-			<-idle
+	for at := &run.reached[pacer]; *at != nil && ctx.Err() == nil; *at = run.after(*at, true) {
+		if pacer == 0 {
+			go run.drawPage()
 		}
-	}()
-	for i := run.preloads + pacer; i < len(run.table); i += len(run.pacers) {
-		r := &run.table[i]
-		due := run.start + r.due
-		for wait := due - run.now(); wait > 0 && ctx.Err() == nil; wait = due - run.now() {
-			// A late timer would count as the store's wait, and hand it ready-made batches.
-			poll.Nap(min(max(wait, napMin), napMax))
-		}
-		if ctx.Err() != nil {
-			return r.due
-		}
-		caller := <-idle
-		if now := run.now(); now-due <= run.plan.Timeout {
-			c := run.customers.Get().(*customer)
-			c.Caller, c.idle = int(caller), idle
-			c.send(row(i+1), now)
-		} else {
-			r.call, r.returned, r.outcome = now, now, history.Failed
-			run.count(r, errNeverSent)
-			run.ended.add(row(i + 1))
-			idle <- caller
+		for p, i := *at, pacer; i < len(p.requests); i += len(run.pacers) {
+			r := &p.requests[i]
+			due := run.start + r.due
+			for wait := due - run.now(); wait > 0 && ctx.Err() == nil; wait = due - run.now() {
+				// A late timer would count as the store's wait, and hand it ready-made batches.
+				poll.Nap(min(max(wait, napMin), napMax))
+			}
+			if ctx.Err() != nil {
+				break
+			}
+			caller := <-idle
+			if now := run.now(); now-due <= run.plan.Timeout {
+				c := run.customers.Get().(*customer)
+				c.Caller, c.idle = int(caller), idle
+				c.send(p, i, now)
+			} else {
+				r.call, r.returned, r.outcome = now, now, history.Failed
+				run.count(r, errNeverSent)
+				p.ended[i].Store(true)
+				idle <- caller
+			}
 		}
 	}
-	return run.plan.Duration
+	for range cap(idle) {
+		<-idle
+	}
 }
 
 func (run *Run) count(r *request, err error) {

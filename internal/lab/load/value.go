@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/maphash"
-	"math"
 	"strconv"
 
 	"github.com/harrowgate/tappet/client"
@@ -12,36 +11,29 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// A row is a place in a run's table, from 1. A booking is known by the row that began it.
-type row uint32
-
-func (run *Run) request(at row) *request { return &run.table[at-1] }
-
-// A value stands for what a seat holds: a booking's row, and whether it is sold. That keeps
-// the table and the history small, and loses nothing, since recognise checks the rest.
-type value uint32
+// A value stands for what a seat holds: a checksum of its booking, and whether that is sold. That keeps
+// the history small, and a value that differs in any byte is still another.
+type value uint64
 
 const (
+	soldBit value = 1 << 50
 	free    value = 0
-	garbled value = math.MaxUint32 // no request wrote it
-	soldBit value = 1 << 31
+	foreign value = soldBit - 1 // no desk writes such a text
 )
 
-func held(booking row) value { return value(booking) }
-func sold(booking row) value { return value(booking) | soldBit }
-
-func (v value) booking() row { return row(v &^ soldBit) }
+func (v value) sold() value    { return v | soldBit }
+func (v value) booking() value { return v &^ soldBit }
 
 func (v value) String() string {
 	switch {
 	case v == free:
 		return "free"
-	case v == garbled:
+	case v == foreign:
 		return "garbled"
 	case v&soldBit != 0:
-		return "sold:" + strconv.Itoa(int(v.booking()))
+		return "sold:" + strconv.FormatUint(uint64(v.booking()), 32)
 	}
-	return "held:" + strconv.Itoa(int(v))
+	return "held:" + strconv.FormatUint(uint64(v), 32)
 }
 
 func (v value) seen() history.Value {
@@ -50,6 +42,9 @@ func (v value) seen() history.Value {
 	}
 	return history.Some(v.String())
 }
+
+// A row numbers a request, and may wrap round.
+type row uint32
 
 // A buyer's name begins with the booking's row, and is as long as gives values the plan's size.
 const (
@@ -82,29 +77,19 @@ func (p *Plan) appendPreloaded(to []byte, booking row) []byte {
 
 var checksumSeed = maphash.MakeSeed()
 
-// checksum covers all of a value but its state.
-func checksum(seat booking.Seat) value {
-	return value(maphash.Comparable(checksumSeed, [...]string{seat.ID, seat.Buyer}))
-}
-
-func checksumOf(written string) value {
-	return checksum(booking.SeatOf(client.Value{Data: written, Found: true}))
-}
-
-// recognise returns the value that was read.
-func (run *Run) recognise(saw client.Value) value {
+// recognise returns the value that a seat's text stands for.
+func recognise(saw client.Value) value {
 	seat := booking.SeatOf(saw)
-	if seat.State == booking.Free {
+	v := value(maphash.Comparable(checksumSeed, [...]string{seat.ID, seat.Buyer})) % soldBit
+	switch seat.State {
+	case booking.Free:
 		return free
+	case booking.Held:
+		return v
+	case booking.Sold:
+		return v.sold()
 	}
-	number, _ := strconv.ParseUint(seat.Buyer[:min(rowDigits, len(seat.Buyer))], 16, 32) // 0 is no row
-	switch {
-	case number == 0 || number > uint64(len(run.table)):
-		return garbled
-	case run.request(row(number)).other != checksum(seat):
-		return garbled
-	case seat.State == booking.Sold:
-		return sold(row(number))
-	}
-	return held(row(number))
+	return foreign
 }
+
+func valueOf(written string) value { return recognise(client.Value{Data: written, Found: true}) }

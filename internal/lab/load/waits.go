@@ -49,15 +49,26 @@ func (m *Millis) UnmarshalJSON(data []byte) error {
 type Waits struct {
 	Failed   int64                   // requests that never got an answer
 	answered *hdrhistogram.Histogram // microseconds
+	packed   []byte                  // instead, in a hundredth of the room
 }
 
 const waitMax = time.Hour
 
 func (w *Waits) histogram() *hdrhistogram.Histogram {
-	if w.answered == nil {
+	if w.packed != nil {
+		w.answered, _ = hdrhistogram.Decode(w.packed) // it was encoded, or has been decoded before
+		w.packed = nil
+	} else if w.answered == nil {
 		w.answered = hdrhistogram.New(1, waitMax.Microseconds(), 2)
 	}
 	return w.answered
+}
+
+func (w *Waits) pack() {
+	if w.answered != nil {
+		w.packed, _ = w.answered.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // to memory
+		w.answered = nil
+	}
 }
 
 func (w *Waits) add(wait time.Duration, answered bool) {
@@ -71,24 +82,20 @@ func (w *Waits) add(wait time.Duration, answered bool) {
 // Merge adds other's requests to w.
 func (w *Waits) Merge(other Waits) {
 	w.Failed += other.Failed
-	if other.answered != nil {
-		w.histogram().Merge(other.answered)
+	if other.answered != nil || other.packed != nil {
+		w.histogram().Merge(other.histogram())
 	}
 }
 
 // Answered is the number of requests that got an answer.
-func (w Waits) Answered() int64 {
-	if w.answered == nil {
-		return 0
-	}
-	return w.answered.TotalCount()
-}
+func (w Waits) Answered() int64 { return w.histogram().TotalCount() }
 
 // Count is the number of requests.
 func (w Waits) Count() int64 { return w.Answered() + w.Failed }
 
 // P returns a percentile, such as 99.9, counting each failure as infinitely slow.
 func (w Waits) P(percent float64) Millis {
+	answered := w.histogram()
 	rank := math.Ceil(percent/100*float64(w.Count()) - 1e-6)
 	switch {
 	case w.Count() == 0:
@@ -96,7 +103,7 @@ func (w Waits) P(percent float64) Millis {
 	case rank > float64(w.Answered()):
 		return Never
 	}
-	return Millis(w.answered.ValueAtPercentile(100*rank/float64(w.Answered()))) / 1000
+	return Millis(answered.ValueAtPercentile(100*rank/float64(w.Answered()))) / 1000
 }
 
 // waitsJSON has the usual figures for a reader, and the histogram so that reports can be merged.
@@ -111,13 +118,11 @@ type waitsJSON struct {
 }
 
 func (w Waits) MarshalJSON() ([]byte, error) {
+	w.histogram()
 	out := waitsJSON{Count: w.Count(), Failed: w.Failed, P50: w.P(50), P99: w.P(99), P999: w.P(99.9), Max: w.P(100)}
-	if w.answered != nil {
-		encoded, err := w.answered.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
-		if err != nil {
-			return nil, err
-		}
-		out.Histogram = string(encoded)
+	if w.Answered() > 0 {
+		w.pack()
+		out.Histogram = string(w.packed)
 	}
 	return json.Marshal(out)
 }
@@ -128,7 +133,8 @@ func (w *Waits) UnmarshalJSON(data []byte) (err error) {
 		return err
 	}
 	if *w = (Waits{Failed: in.Failed}); in.Histogram != "" {
-		w.answered, err = hdrhistogram.Decode([]byte(in.Histogram))
+		w.packed = []byte(in.Histogram)
+		_, err = hdrhistogram.Decode(w.packed)
 	}
 	return err
 }

@@ -24,7 +24,7 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&b, "\n%s The history is %s.\n", r.Headline(), r.Verdict)
 	if r.Dir != "" {
-		fmt.Fprintf(&b, "%s in %s\n", map[bool]string{true: "The nodes' logs are", false: "The history and the nodes' logs are"}[r.Passed], r.Dir)
+		fmt.Fprintf(&b, "%s in %s\n", map[bool]string{true: "The nodes' logs are", false: "The history and the nodes' logs are"}[!r.historyKept], r.Dir)
 	}
 	return b.String()
 }

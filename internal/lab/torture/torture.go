@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/check"
@@ -80,11 +79,12 @@ type Report struct {
 	CaughtLive bool         `json:"caught_live,omitempty"` // it was found invalid while the load went on
 	Following  *judge.Cost  `json:"following,omitempty"`
 	Load       *load.Report `json:"load"`
-	// Dir has the nodes' logs and disks, if they were kept, and the history of a run that failed.
+	// Dir has the nodes' logs and disks, if they were kept, and the history of a run that failed, unless that was long.
 	Dir string `json:"dir,omitempty"`
 
-	plan    Plan
-	checked check.Result
+	plan        Plan
+	checked     check.Result
+	historyKept bool
 }
 
 // Run carries out the plan. An error means that there is no verdict; a broken promise is not one.
@@ -174,7 +174,9 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 	if s.run, err = load.Prepare(ctx, plan.Load, &s.router); err != nil {
 		return err
 	}
-	if s.referee, err = judge.Start(s.run, plan.Load, judge.Options{Live: !plan.CheckAfterwards, Binary: plan.Cluster.Binary, Say: plan.Progress}); err != nil {
+	if s.referee, err = judge.Start(s.run, plan.Load, judge.Options{
+		Live: !plan.CheckAfterwards, History: filepath.Join(report.Dir, "history.jsonl.zst"), Evidence: true, Binary: plan.Cluster.Binary, Say: plan.Progress,
+	}); err != nil {
 		return err
 	}
 
@@ -217,11 +219,11 @@ func (s *scene) weigh(ctx context.Context, report *Report) error {
 	err := s.run.Audit()
 	p.soldOnce.check(err == nil, "%v", err)
 
-	file := sync.OnceValues(func() (string, error) {
-		path := filepath.Join(report.Dir, "history.jsonl.zst")
-		return path, judge.Keep(s.run, path)
-	})
-	v, err := s.referee.Verdict(ctx, max(checkAllowance, 2*report.Load.Elapsed), file)
+	kept, err := s.referee.End()
+	if err != nil {
+		return err
+	}
+	v, err := s.referee.Verdict(ctx, max(checkAllowance, 2*report.Load.Elapsed))
 	if err != nil {
 		return err
 	}
@@ -231,8 +233,8 @@ func (s *scene) weigh(ctx context.Context, report *Report) error {
 
 	report.Promises = p.list(report)
 	report.Passed = !slices.ContainsFunc(report.Promises, func(p Promise) bool { return p.Broken > 0 })
-	if !report.Passed && ctx.Err() == nil {
-		_, err = file()
+	if report.historyKept = kept && !report.Passed; kept && report.Passed {
+		err = os.Remove(s.referee.History)
 	}
 	return err
 }

@@ -1,0 +1,69 @@
+package judge
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harrowgate/tappet/check"
+)
+
+// EvidenceBytesMax is the disk that a history may take when nobody asked for it: about three minutes of the peak.
+var EvidenceBytesMax int64 = 1 << 30
+
+// A file is a history that is being written, compressed if its name says so.
+type file struct {
+	*os.File
+	out              io.WriteCloser // nil once it is closed
+	bounded, dropped bool
+}
+
+func create(path string, bounded bool) (*file, error) {
+	out, err := os.Create(path)
+	f := &file{File: out, out: out, bounded: bounded}
+	if err == nil && strings.HasSuffix(path, ".zst") {
+		f.out, err = zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	}
+	return f, err
+}
+
+func (f *file) write(lines []byte) error {
+	if f.dropped {
+		return nil
+	}
+	_, err := f.out.Write(lines)
+	if size, _ := f.Seek(0, io.SeekCurrent); f.bounded && (size > EvidenceBytesMax || err != nil) {
+		f.dropped, _ = true, f.close()
+		return os.Remove(f.Name())
+	}
+	return err
+}
+
+func (f *file) close() (err error) {
+	if f.out != nil && f.out != f.File {
+		err = f.out.Close()
+	}
+	if f.out != nil {
+		f.out, err = nil, errors.Join(err, f.Close())
+	}
+	return err
+}
+
+// place makes a result of following refer to the file, or to no line if that was dropped.
+func (f *file) place(r *check.Result) {
+	for _, quotes := range [][]check.Quote{r.Core, r.Sources, r.Around} {
+		for i := range quotes {
+			if quotes[i].File = f.Name(); f.dropped {
+				quotes[i].File, quotes[i].Line = "", 0
+			}
+		}
+	}
+	for _, u := range r.Unfinished {
+		if u.Stuck != nil {
+			u.Stuck.Line = 0
+		}
+	}
+}
