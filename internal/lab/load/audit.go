@@ -27,6 +27,7 @@ type auditor struct {
 	run     *Run
 	waiting []request // for all earlier ones to be known
 	current []*tenure // by seat: the last to begin
+	late    []*tenure // by seat: the last whose news came too late to show that it had begun
 	doubted []*tenure // whose end has been seen, and not yet weighed
 	err     error
 
@@ -47,7 +48,7 @@ type bookingID struct {
 // expired or its release was asked for.
 type tenure struct {
 	bookingID
-	expires            time.Duration
+	from, expires      time.Duration
 	stood              time.Duration // the latest call that certainly took effect
 	released, refunded time.Duration // the earliest such call that may have
 
@@ -55,6 +56,8 @@ type tenure struct {
 	lostSeat uint32        // which one,
 	lostTo   value         // and to what; to itself, if its owner was told so
 
+	seats    uint8
+	isLate   bool
 	sold     bool    // so the owner was told
 	replaced [2]bool // as a hold, and as a sale
 }
@@ -67,7 +70,8 @@ func (t *tenure) until() time.Duration {
 }
 
 func newAuditor(run *Run) *auditor {
-	return &auditor{run: run, current: make([]*tenure, run.seats.hot()+1), former: [2]map[bookingID]*tenure{{}, {}}}
+	seats := run.seats.hot() + 1
+	return &auditor{run: run, current: make([]*tenure, seats), late: make([]*tenure, seats), former: [2]map[bookingID]*tenure{{}, {}}}
 }
 
 // add takes a write, or a read of one seat.
@@ -90,11 +94,9 @@ func (a *auditor) advance(to time.Duration) {
 	for ; done < len(a.waiting) && at(&a.waiting[done]) < to; done++ {
 		switch r := &a.waiting[done]; r.action {
 		case readSeat:
-			if t := a.tenureOf(r.seat); t != nil && r.other.booking() != t.held {
-				a.lose(t, r.seat, r.returned, r.other)
-			}
+			a.sight(r.seat, r.returned, r.other)
 		case hold:
-			a.begin(r)
+			a.begin(a.newTenure(r))
 		default:
 			a.hear(r)
 		}
@@ -125,9 +127,9 @@ func (a *auditor) describe(t *tenure) error {
 }
 
 func (a *auditor) newTenure(r *request) *tenure {
-	ttl := a.run.ttl(r)
 	return &tenure{
-		bookingID: bookingID{r.seat, r.other.booking()}, expires: a.expiry(r), sold: ttl == 0, released: forever, refunded: forever, lost: forever,
+		bookingID: bookingID{r.seat, r.other.booking()}, seats: r.seats, from: r.returned, expires: a.expiry(r), sold: a.run.ttl(r) == 0,
+		released: forever, refunded: forever, lost: forever,
 	}
 }
 
@@ -147,18 +149,27 @@ func (a *auditor) tenureOf(seat uint32) *tenure {
 	return a.current[seat]
 }
 
-func (a *auditor) begin(r *request) {
-	t := a.newTenure(r)
-	if r.returned >= t.until() { // the news came so late that it shows nothing
-		a.former[0][t.bookingID] = t
-		return
+// sight notes that a seat held something by some time.
+func (a *auditor) sight(seat uint32, by time.Duration, saw value) {
+	for _, t := range [...]*tenure{a.tenureOf(seat), a.late[seat]} {
+		if t != nil && saw.booking() != t.held {
+			a.lose(t, seat, by, saw)
+		}
 	}
-	for seat := r.seat; seat < r.end(); seat++ {
-		if before := a.tenureOf(seat); before != nil {
-			a.lose(before, seat, r.returned, t.held)
+}
+
+func (a *auditor) begin(t *tenure) {
+	t.isLate = t.from >= t.until()
+	for seat := t.seat; seat < t.seat+uint32(t.seats); seat++ {
+		latest := &a.late[seat]
+		if !t.isLate {
+			a.sight(seat, t.from, t.held)
+			latest = &a.current[seat]
+		}
+		if before := *latest; before != nil {
 			a.former[0][before.bookingID] = before
 		}
-		a.current[seat] = t
+		*latest = t
 	}
 }
 
@@ -167,8 +178,10 @@ func (a *auditor) hear(r *request) {
 	id := bookingID{r.seat, r.other.booking()}
 	t := cmp.Or(a.former[0][id], a.former[1][id])
 	for seat := r.seat; t == nil && seat < r.end(); seat++ {
-		if current := a.tenureOf(seat); current != nil && current.bookingID == id {
-			t = current
+		for _, known := range [...]*tenure{a.tenureOf(seat), a.late[seat]} {
+			if known != nil && known.bookingID == id {
+				t = known
+			}
 		}
 	}
 	did := r.outcome == history.OK
@@ -191,6 +204,9 @@ func (a *auditor) hear(r *request) {
 	}
 	if t.sold = t.sold || r.told == toldSold; t.lost != forever {
 		a.doubted = append(a.doubted, t)
+	}
+	if t.isLate && t.from < t.until() {
+		a.begin(t)
 	}
 	if r.told == toldEnded {
 		a.lose(t, r.seat, r.returned, t.held)

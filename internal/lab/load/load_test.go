@@ -198,6 +198,8 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 		return r
 	}
 	bought := at(10, confirm, ok, toldSold)
+	slow, slowSale, slowRefund := rival(100), at(155, confirm, ok, toldSold), at(200_000, refund, ok, toldEnded)
+	slow.returned, slowSale.other, slowRefund.other = 150*time.Millisecond, slow.other, slow.other.sold()
 	for _, test := range []struct {
 		name  string
 		sound bool
@@ -222,6 +224,10 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 		{"a sale that a refund may have freed", true, []request{bought, read(15, value(1).sold()), at(20, refund, unknown, toldNothing), rival(30)}},
 		{"a sale that was only heard of", false, []request{at(10, confirm, unknown, toldNothing), at(20, release, refused, toldSold), read(900, free)}},
 		{"sold long after a rival had come and gone", false, []request{rival(60), read(40_000, free), read(80_000, free), at(120_000, confirm, ok, toldSold)}},
+		{"held after one whose news came late", true, []request{slow, rival(160), read(170, 161)}},
+		{"a sale whose hold's news came late", true, []request{slow, slowSale, read(900, slow.other.sold()), slowRefund}},
+		{"held before the sale of such a hold", false, []request{slow, rival(152), slowSale}},
+		{"held after it", false, []request{slow, slowSale, rival(900)}},
 		{"told that it had ended, and then that it was sold", false, []request{at(60, confirm, refused, toldEnded), at(70, confirm, refused, toldSold)}},
 	} {
 		for _, eager := range []bool{false, true} {
