@@ -111,7 +111,7 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 
 func (c *checker) read(ctx context.Context, in *input) error {
 	for {
-		c.spool = newSpool(c.MemoryBytesMax/8, c.encoder)
+		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8}
 		err := forEachChunk(ctx, in, &c.done, c.spool.add)
 		if !errors.Is(err, errAppends) {
 			c.Initial = cmp.Or(c.Initial, in.initial)

@@ -101,7 +101,9 @@ func (s *windowSolver) commit(steps []orderStep, held []replay.Key, now int64) {
 		}
 		for i, name := range op.Keys {
 			k := s.local[name]
-			k.touched = true
+			if k.touched = true; pins(op, i) {
+				k.seen = max(k.seen, o.from)
+			}
 			// A refusal of several keys may have been for another key's sake, so no part of it stands alone.
 			if o.answered && (op.Writes() || op.Step(i).Shown && (op.Outcome == history.OK || len(op.Keys) == 1)) {
 				k.committed = append(k.committed, o.record)

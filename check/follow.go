@@ -54,7 +54,8 @@ type follower struct {
 	live    []liveKey // by key
 	names   []string
 	pending []pendingOp
-	links   forest
+	links   links
+	groups  forest // of the keys that any operation has ever linked
 	// No operation that can take effect before unread is still to come. Those that must take effect
 	// before checked have an order, unless they were given up.
 	unread, checked int64
@@ -151,6 +152,10 @@ func (f *follower) absorb(b batch) {
 		f.live = append(f.live, f.newKey())
 	}
 	f.pending = append(f.pending, b.pending...)
+	f.groups.grow(len(f.live))
+	for _, o := range b.pending {
+		f.groups.join(o.key, o.others...)
+	}
 	if f.unread = b.watermark; f.unread != history.End {
 		f.unread = earlier(f.unread, f.ClockError)
 	}
@@ -211,10 +216,14 @@ func (f *follower) advance(ctx context.Context) error {
 	}
 	fresh := func(o *pendingOp) bool { return f.isDue(o) && o.standing == unchecked }
 	overdue := func(o *pendingOp) bool { return f.crowded && o.to < f.checked }
-	stuck := f.settleWindows(ctx, f.windows(active, func(o *pendingOp) bool { return fresh(o) || overdue(o) }), false)
-	if len(stuck) > 0 {
+	windows := f.windows(func(o *pendingOp) bool { return o.standing <= active }, func(o *pendingOp) bool { return fresh(o) || overdue(o) }, nil)
+	if stuck := f.settleWindows(ctx, windows, false); len(stuck) > 0 {
 		// An old unanswered write may be the explanation, and a core has to reckon with all of them.
-		f.giveUp(f.settleWindows(ctx, f.windows(spent, func(o *pendingOp) bool { return stuck[o.key] != nil }), true))
+		near := make([]bool, len(f.live))
+		for key := range stuck {
+			near[f.groups.root(key)] = true
+		}
+		f.giveUp(f.settleWindows(ctx, f.windows(func(o *pendingOp) bool { return near[f.groups.root(o.key)] }, func(o *pendingOp) bool { return stuck[o.key] != nil }, windows), true))
 	}
 	if ctx.Err() != nil || f.refutation != nil {
 		return context.Cause(ctx)

@@ -342,3 +342,32 @@ func TestTheLagIsKeptWithinAWindow(t *testing.T) {
 		t.Errorf("%v\n%s", err, result)
 	}
 }
+
+// The refusal is in a window of its own, since only the old delete links its keys with the read's.
+func TestAnOldWriteMayComeBeforeWhatItsOtherKeyHasJustCommitted(t *testing.T) {
+	sold := []string{"x", "x"}
+	ops := []history.Op{
+		{Kind: history.Set, Keys: []string{"a"}, Values: []string{"y"}, Call: 0, Return: 1, Outcome: history.OK},
+		{Kind: history.Set, Keys: []string{"b", "c"}, Values: sold, Call: 0, Return: 1, Outcome: history.OK},
+		{Kind: history.Del, Keys: []string{"b", "c"}, If: history.IfEquals, Expect: "x", Call: 2, Outcome: history.Unknown},
+		{Kind: history.Get, Keys: []string{"c"}, Saw: []history.Value{{}}, Call: 100, Return: 101, Outcome: history.OK},
+		{Kind: history.Set, Keys: []string{"a", "b"}, Values: sold, If: history.IfAbsent, Call: 102, Return: 103, Outcome: history.Refused},
+	}
+	if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 3), unhurried, 10); result.Verdict != check.Valid {
+		t.Errorf("%v\n%s", err, result)
+	}
+}
+
+// Far more writes go unanswered than there is room for. The oldest is the one that is needed.
+func TestAWriteIsForgottenLastIfItsKeyHasNotBeenSeenSince(t *testing.T) {
+	ops := []history.Op{{Kind: history.Set, Keys: []string{"cold"}, Values: []string{"x"}, Outcome: history.Unknown}}
+	for i := range int64(5000) {
+		ops = append(ops,
+			history.Op{Kind: history.Set, Keys: []string{"k"}, Values: []string{fmt.Sprint("lost", i)}, Call: 4 * i, Outcome: history.Unknown},
+			history.Op{Kind: history.Set, Keys: []string{"k"}, Values: []string{fmt.Sprint(i)}, Call: 4 * i, Return: 4*i + 1, Outcome: history.OK})
+	}
+	ops = append(ops, history.Op{Kind: history.Get, Keys: []string{"cold"}, Saw: []history.Value{history.Some("x")}, Call: 1e6, Return: 1e6, Outcome: history.OK})
+	if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 100), check.Options{MemoryBytesMax: 2 << 20}, 10); result.Verdict != check.Valid {
+		t.Errorf("%v\n%s", err, result)
+	}
+}

@@ -16,6 +16,7 @@ type liveKey struct {
 	memo  string
 	lease *replay.Lease
 	since int64 // when its last committed step can have been
+	seen  int64 // the latest call of one that showed its value, or replaced it
 
 	missingUntil int64
 	missing      bool // a write has been forgotten that could take effect up to missingUntil
@@ -24,7 +25,7 @@ type liveKey struct {
 }
 
 func (f *follower) newKey() liveKey {
-	k := liveKey{memo: "\x00", since: math.MinInt64, missingUntil: math.MinInt64, unknown: f.Initial.Any}
+	k := liveKey{memo: "\x00", since: math.MinInt64, seen: math.MinInt64, missingUntil: math.MinInt64, unknown: f.Initial.Any}
 	if f.Initial.Value.Present {
 		k.memo = string(f.appendValue(nil, f.Initial.Value))
 	}

@@ -37,8 +37,8 @@ type spool struct {
 	fileBytes     int64
 	ops, answered int
 	faults        []history.Fault
-	tallies       []tally  // by key, of the operations that name it first
-	leaders       []uint32 // by key: a union-find forest of the keys that share operations
+	tallies       []tally // by key, of the operations that name it first
+	leaders       forest  // of the keys that share operations
 }
 
 // A page is the records of one chunk, each after its first key and its length.
@@ -65,10 +65,6 @@ type group struct {
 
 // memoryBytes estimates what settling the group takes.
 func (g *group) memoryBytes() int64 { return int64(g.bytes + 200*g.ops + 50*g.cells) }
-
-func newSpool(bytesMax int64, e encoder) *spool {
-	return &spool{encoder: e, bytesMax: bytesMax, keys: keyTable{seed: maphash.MakeSeed()}}
-}
 
 func (s *spool) close() {
 	if s.file != nil {
@@ -127,15 +123,12 @@ func (s *spool) add(c chunk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ops, s.answered, s.faults = s.ops+ops, s.answered+answered, append(s.faults, faults...)
-	for count := s.keys.count(); len(s.leaders) < count; {
-		s.leaders, s.tallies = append(s.leaders, uint32(len(s.leaders))), append(s.tallies, tally{})
-	}
+	s.leaders.grow(s.keys.count())
+	s.tallies = append(s.tallies, make([]tally, len(s.leaders)-len(s.tallies))...)
 	keys := w.keys
 	for _, t := range w.tallies {
 		s.tallies[keys[0]].add(t)
-		for _, other := range keys[1:t.cells] {
-			s.leaders[s.leader(other)] = s.leader(keys[0])
-		}
+		s.leaders.join(keys[0], keys[1:t.cells]...)
 		keys = keys[t.cells:]
 	}
 	if err := s.keep(page{part: c.part, index: c.index, size: len(w.data)}, w.data); err != nil {
@@ -146,14 +139,6 @@ func (s *spool) add(c chunk) error {
 
 func (t *tally) add(more tally) {
 	*t = tally{t.ops + more.ops, t.cells + more.cells, t.bytes + more.bytes}
-}
-
-func (s *spool) leader(key uint32) uint32 {
-	for s.leaders[key] != key {
-		s.leaders[key] = s.leaders[s.leaders[key]]
-		key = s.leaders[key]
-	}
-	return key
 }
 
 func (s *spool) keep(p page, data []byte) (err error) {
@@ -179,7 +164,7 @@ func (s *spool) keep(p page, data []byte) (err error) {
 func (s *spool) groups() []*group {
 	slices.SortFunc(s.pages, func(a, b page) int { return cmp.Or(a.part-b.part, a.index-b.index) })
 	for key, t := range s.tallies {
-		if s.leaders[key] = s.leader(uint32(key)); s.leaders[key] != uint32(key) {
+		if s.leaders[key] = s.leaders.root(uint32(key)); s.leaders[key] != uint32(key) {
 			s.tallies[s.leaders[key]].add(t)
 		}
 	}
@@ -271,31 +256,39 @@ func (s *spool) keysOf(groups []*group) iter.Seq2[string, *group] {
 	}
 }
 
-// A keyTable numbers keys for many goroutines at once.
+// A keyTable numbers keys for many goroutines at once. It has few pointers, and those to few objects,
+// since the collector would otherwise spend most of a stream's time on it.
 type keyTable struct {
-	seed   maphash.Seed
 	shards [256]struct {
 		sync.Mutex
-		numbers map[string]uint32
+		numbers map[[2]uint64]uint32 // by two hashes that nobody can predict
 	}
 	mu    sync.Mutex
 	names []string
+	texts strings.Builder // of the latest names
 }
 
+var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
 func (t *keyTable) number(name string) uint32 {
-	shard := &t.shards[uint8(maphash.String(t.seed, name))]
+	hash := [2]uint64{maphash.String(keySeeds[0], name), maphash.String(keySeeds[1], name)}
+	shard := &t.shards[uint8(hash[0])]
 	shard.Lock()
 	defer shard.Unlock()
-	number, known := shard.numbers[name]
+	number, known := shard.numbers[hash]
 	if !known {
 		if shard.numbers == nil {
-			shard.numbers = map[string]uint32{}
+			shard.numbers = map[[2]uint64]uint32{}
 		}
-		name = strings.Clone(name) // it points into a block of a megabyte
 		t.mu.Lock()
-		number, t.names = uint32(len(t.names)), append(t.names, name)
+		if t.texts.Cap()-t.texts.Len() < len(name) {
+			t.texts.Reset()
+			t.texts.Grow(max(len(name), min(64*len(t.names), 1<<20)))
+		}
+		t.texts.WriteString(name)
+		number, t.names = uint32(len(t.names)), append(t.names, t.texts.String()[t.texts.Len()-len(name):])
 		t.mu.Unlock()
-		shard.numbers[name] = number
+		shard.numbers[hash] = number
 	}
 	return number
 }

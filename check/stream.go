@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"math"
 	"os"
@@ -22,15 +21,15 @@ import (
 // A pendingOp is an operation of a stream that is not committed, or that is still needed.
 type pendingOp struct {
 	record   []byte
-	from, to int64  // when it can take effect, with room for the clock's error
-	key      uint32 // its first
-	several  bool   // it has more
+	others   []uint32 // its keys but the first
+	from, to int64    // when it can take effect, with room for the clock's error
+	key      uint32   // its first
 	answered bool
 	standing standing
 }
 
 // pendingOpBytes is what a pendingOp takes besides its record, with the slack of the slice it is in.
-const pendingOpBytes = 72
+const pendingOpBytes = 96
 
 func (o *pendingOp) bytes() int64 { return int64(len(o.record) + pendingOpBytes) }
 
@@ -82,7 +81,7 @@ type stream struct {
 
 func startStream(ctx context.Context, name string, in io.Reader, options *Options, pace pace) *stream {
 	s := &stream{batches: make(chan batch, 1024), room: semaphore.NewWeighted(queuedBytesMax)}
-	s.names, s.read, s.keys.seed = []string{name}, s.readRecent, maphash.MakeSeed()
+	s.names, s.read = []string{name}, s.readRecent
 	p := &streamParser{stream: s, Options: options, pace: pace, encoder: encoder{verbatim: true}, batch: batch{watermark: math.MinInt64}, latest: math.MinInt64}
 	go func() {
 		growing := p.tail(ctx, in)
@@ -207,7 +206,7 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 		p.numbers = append(p.numbers, p.keys.number(name))
 	}
 	p.scratch = p.appendRecord(p.scratch[:0], op, 0, p.numbers)
-	o := pendingOp{record: slices.Clone(p.scratch), key: p.numbers[0], several: len(p.numbers) > 1, answered: op.Answered()}
+	o := pendingOp{record: slices.Clone(p.scratch), key: p.numbers[0], others: append([]uint32(nil), p.numbers[1:]...), answered: op.Answered()}
 	o.from, o.to = p.span(op)
 	p.batch.pending, p.batch.bytes = append(p.batch.pending, o), p.batch.bytes+o.bytes()
 	return nil

@@ -55,7 +55,7 @@ const (
 )
 
 // settle commits a part of the window, or returns the proof that it has no order, or why it could do neither.
-func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, why *Unfinished) {
+func (s *windowSolver) settle(ctx context.Context, w *window) (_ *refutation, why *Unfinished) {
 	defer func() {
 		if bug := recover(); bug != nil {
 			why = &Unfinished{Reason: fmt.Sprint("internal error: ", bug)}
@@ -101,8 +101,9 @@ func (s *windowSolver) settle(ctx context.Context, w window) (_ *refutation, why
 	}
 }
 
-func (s *windowSolver) load(w window) {
-	s.window, s.reader.names = w, s.names
+func (s *windowSolver) load(w *window) {
+	w.was = make([]liveKey, len(w.keys))
+	s.window, s.reader.names = *w, s.names
 	if s.records == nil {
 		s.records = &records{}
 	}
@@ -117,6 +118,7 @@ func (s *windowSolver) load(w window) {
 	s.scratch = slices.Grow(s.scratch[:0], len(w.keys))[:len(w.keys)]
 	for i, key := range w.keys {
 		k := &s.scratch[i]
+		w.was[i] = s.live[key]
 		*k = windowKey{liveKey: &s.live[key], number: key, committed: k.committed[:0]}
 		s.local[s.names[key]] = k
 	}

@@ -7,61 +7,74 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harrowgate/tappet/history"
 )
 
-// A forest is a union-find over key numbers that is cheap to clear.
-type forest struct {
-	parents []uint32 // one more than the parent's number; 0 for a key that is not in use
-	windows []int32  // one more than the index of a root's window
-	used    []uint32
-}
+// A forest is a union-find over key numbers.
+type forest []uint32
 
-func (f *forest) clear(keys int) {
-	for _, key := range f.used {
-		f.parents[key], f.windows[key] = 0, 0
+func (f *forest) grow(keys int) {
+	for len(*f) < keys {
+		*f = append(*f, uint32(len(*f)))
 	}
-	f.used = f.used[:0]
-	f.parents = append(f.parents, make([]uint32, keys-len(f.parents))...)
-	f.windows = append(f.windows, make([]int32, keys-len(f.windows))...)
 }
 
-// add reports whether key is new.
-func (f *forest) add(key uint32) bool {
-	if f.parents[key] != 0 {
-		return false
-	}
-	f.parents[key], f.used = key+1, append(f.used, key)
-	return true
-}
-
-func (f *forest) root(key uint32) uint32 {
-	for f.parents[key]-1 != key {
-		f.parents[key] = f.parents[f.parents[key]-1]
-		key = f.parents[key] - 1
+func (f forest) root(key uint32) uint32 {
+	for f[key] != key {
+		f[key] = f[f[key]]
+		key = f[key]
 	}
 	return key
 }
 
-func (f *forest) join(a, b uint32) { f.parents[f.root(a)] = f.root(b) + 1 }
+func (f forest) join(key uint32, others ...uint32) {
+	for _, other := range others {
+		f[f.root(other)] = f.root(key)
+	}
+}
+
+// links is a forest of the keys that are in use, and is cheap to clear.
+type links struct {
+	forest
+	windows []int32 // by key: 0 if it is not in use, -1 if it is, and for a root perhaps one more than the index of its window
+	used    []uint32
+}
+
+func (l *links) clear(keys int) {
+	for _, key := range l.used {
+		l.forest[key], l.windows[key] = key, 0
+	}
+	l.grow(keys)
+	l.used, l.windows = l.used[:0], append(l.windows, make([]int32, keys-len(l.windows))...)
+}
+
+// window returns the index of a key's window, or less than 0.
+func (l *links) window(key uint32) int32 { return l.windows[l.root(key)] - 1 }
 
 // A window is some keys with all their pending operations. No such operation, and no lease, links
 // them to any other key.
 type window struct {
 	keys []uint32
 	ops  []*pendingOp
+	was  []liveKey // before it was settled
 }
 
-// windows returns those in which some operation is wanted. They take operations up to a standing.
-func (f *follower) windows(upTo standing, wanted func(*pendingOp) bool) []window {
+// windows returns those in which some operation is wanted. They take no notice of what is not taken.
+//
+// An old unanswered write may join one to windows that have just been settled without it. It may have
+// to come before what those committed, so that is undone.
+func (f *follower) windows(takes, wanted func(*pendingOp) bool, settled []window) []window {
 	links := &f.links
 	links.clear(len(f.live))
 	var link func(a, b uint32)
 	link = func(a, b uint32) {
-		isNew := links.add(b)
-		links.join(a, b)
-		if lease := f.live[b].lease; isNew && lease != nil && len(lease.Keys) > 1 {
+		if links.join(a, b); links.windows[b] != 0 {
+			return
+		}
+		links.windows[b], links.used = -1, append(links.used, b)
+		if lease := f.live[b].lease; lease != nil && len(lease.Keys) > 1 {
 			for _, name := range lease.Keys {
 				if mate := f.stream.keys.number(name); f.live[mate].lease == lease {
 					link(b, mate)
@@ -69,46 +82,54 @@ func (f *follower) windows(upTo standing, wanted func(*pendingOp) bool) []window
 			}
 		}
 	}
-	reader := records{names: f.names}
 	var taken []*pendingOp
 	for i := range f.pending {
-		o := &f.pending[i]
-		if o.standing > upTo || o.from >= f.unread && f.unread != history.End {
-			continue
+		if o := &f.pending[i]; (o.from < f.unread || f.unread == history.End) && takes(o) {
+			taken = append(taken, o)
+			link(o.key, o.key)
+			for _, key := range o.others {
+				link(o.key, key)
+			}
 		}
-		taken = append(taken, o)
-		for _, key := range o.keys(&reader) {
-			link(key, key)
-			links.join(o.key, key)
+	}
+	for _, w := range settled {
+		for _, key := range w.keys {
+			if links.windows[w.ops[0].key] != 0 {
+				link(w.ops[0].key, key)
+			}
 		}
 	}
 
 	var windows []window
 	for _, o := range taken {
-		if root := links.root(o.key); links.windows[root] == 0 && wanted(o) {
+		if root := links.root(o.key); links.windows[root] < 0 && wanted(o) {
 			windows = append(windows, window{})
 			links.windows[root] = int32(len(windows))
 		}
 	}
+	for _, w := range settled {
+		if links.window(w.keys[0]) < 0 {
+			continue
+		}
+		for i, was := range w.was {
+			f.memoBytes.Add(int64(len(was.memo) - len(f.live[w.keys[i]].memo)))
+			f.live[w.keys[i]] = was
+		}
+		for _, o := range w.ops {
+			o.standing = unchecked
+		}
+	}
 	for _, o := range taken {
-		if i := links.windows[links.root(o.key)] - 1; i >= 0 {
+		if i := links.window(o.key); i >= 0 {
 			windows[i].ops = append(windows[i].ops, o)
 		}
 	}
 	for _, key := range links.used {
-		if i := links.windows[links.root(key)] - 1; i >= 0 {
+		if i := links.window(key); i >= 0 {
 			windows[i].keys = append(windows[i].keys, key)
 		}
 	}
 	return windows
-}
-
-// keys returns the numbers of o's keys, until reader is next used.
-func (o *pendingOp) keys(reader *records) []uint32 {
-	if reader.keys = append(reader.keys[:0], o.key); o.several {
-		reader.decode(o.record)
-	}
-	return reader.keys
 }
 
 // settleWindows returns the keys for which there was no order, each with a reason. The last attempt
@@ -123,7 +144,7 @@ func (f *follower) settleWindows(ctx context.Context, windows []window, lastAtte
 		workers.Go(func() {
 			s := &windowSolver{follower: f, lastAttempt: lastAttempt, local: map[string]*windowKey{}}
 			for i := next.Add(1) - 1; i < int64(len(windows)) && ctx.Err() == nil; i = next.Add(1) - 1 {
-				refuted, why := s.settle(ctx, windows[i])
+				refuted, why := s.settle(ctx, &windows[i])
 				if refuted == nil && why == nil {
 					continue
 				}
@@ -179,7 +200,7 @@ func (f *follower) forget(o *pendingOp, reader *records) {
 	}
 }
 
-// tidy puts old unanswered writes to sleep, forgets the oldest if they take too much memory, and
+// tidy puts old unanswered writes to sleep, forgets some if they take too much memory, and
 // closes the gaps in the pending operations.
 func (f *follower) tidy() {
 	var sleeping, doubtful, freed int64
@@ -196,12 +217,18 @@ func (f *follower) tidy() {
 	}
 	f.crowded = doubtful > f.MemoryBytesMax/8
 	reader := records{names: f.names}
+	// A write whose key has been seen long after it is the least likely to be needed.
+	for _, after := range []time.Duration{30 * f.hindsight, f.hindsight, -1} {
+		for i := 0; i < len(f.pending) && sleeping > f.MemoryBytesMax/8; i++ {
+			o := &f.pending[i]
+			if o.standing == spent || o.standing == dormant && (after < 0 || f.live[o.key].seen > later(o.from, after)) {
+				sleeping -= o.bytes()
+				f.forget(o, &reader)
+			}
+		}
+	}
 	kept := f.pending[:0]
 	for _, o := range f.pending {
-		if sleeping > f.MemoryBytesMax/8 && (o.standing == dormant || o.standing == spent) {
-			sleeping -= o.bytes()
-			f.forget(&o, &reader)
-		}
 		if o.standing == gone {
 			freed += o.bytes()
 		} else {
