@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -89,7 +88,7 @@ func (s *windowSolver) weigh(op *history.Op, o *pendingOp, old bool) (doubted bo
 }
 
 // commit makes the window's keys hold what they do after some steps, the last of which was at now.
-func (s *windowSolver) commit(steps []orderStep, held []replay.Key, now int64) {
+func (s *windowSolver) commit(steps []orderStep, now int64) {
 	for _, step := range steps {
 		if step.op < 0 {
 			continue
@@ -106,7 +105,7 @@ func (s *windowSolver) commit(steps []orderStep, held []replay.Key, now int64) {
 			}
 			// A refusal of several keys may have been for another key's sake, so no part of it stands alone.
 			if o.answered && (op.Writes() || op.Step(i).Shown && (op.Outcome == history.OK || len(op.Keys) == 1)) {
-				k.committed = append(k.committed, o.record)
+				k.committed = append(k.committed, o.record(nil))
 			}
 		}
 	}
@@ -114,8 +113,8 @@ func (s *windowSolver) commit(steps []orderStep, held []replay.Key, now int64) {
 		k := &s.scratch[i]
 		k.since = max(k.since, now)
 		if k.touched || !k.unknown {
-			s.memoBytes.Add(s.rewriteMemo(k, held[i].Value))
-			k.lease, k.unknown = held[i].Lease, false
+			s.memoBytes.Add(s.rewriteMemo(k, k.held.Value))
+			k.lease, k.unknown = k.held.Lease, false
 		}
 	}
 }

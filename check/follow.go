@@ -58,10 +58,11 @@ type follower struct {
 	groups  forest // of the keys that any operation has ever linked
 	// No operation that can take effect before unread is still to come. Those that must take effect
 	// before checked have an order, unless they were given up.
-	unread, checked int64
-	cut             *int64 // what unread was, if the stream has stopped short of history.End
-	memoBytes       atomic.Int64
-	crowded         bool // so many operations are pending that doubts must give way
+	unread, checked       int64
+	cut                   *int64 // what unread was, if the stream has stopped short of history.End
+	memoBytes             atomic.Int64
+	packedKeys, packedOps int
+	crowded               bool // so many operations are pending that doubts must give way
 
 	mu       sync.Mutex
 	progress Progress
@@ -154,7 +155,7 @@ func (f *follower) absorb(b batch) {
 	f.pending = append(f.pending, b.pending...)
 	f.groups.grow(len(f.live))
 	for _, o := range b.pending {
-		f.groups.join(o.key, o.others...)
+		o.record(func(key uint32) { f.groups.join(o.key, key) })
 	}
 	if f.unread = b.watermark; f.unread != history.End {
 		f.unread = earlier(f.unread, f.ClockError)
@@ -176,8 +177,8 @@ func (f *follower) digest() {
 	reader := records{names: f.names}
 	for i := range f.pending {
 		o := &f.pending[i]
-		op, before := reader.decode(o.record), o.bytes()
-		o.record = f.appendRecord(nil, op, 0, reader.keys)
+		op, before := reader.decode(o.record(nil)), o.bytes()
+		o.text = string(f.appendPending(nil, op, reader.keys))
 		f.stream.pendingBytes.Add(o.bytes() - before)
 	}
 }
@@ -229,6 +230,8 @@ func (f *follower) advance(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	f.tidy()
+	f.packedKeys = pack(f.live, f.packedKeys, 1<<15, func(k *liveKey) *string { return &k.memo })
+	f.packedOps = pack(f.pending, f.packedOps, 1<<17, func(o *pendingOp) *string { return &o.text })
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.checked, f.waiting = f.unread, (time.Time{}); f.checked != math.MinInt64 && f.checked != history.End {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
-	"unsafe"
 
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/history"
@@ -36,17 +35,15 @@ func (k *liveKey) miss(until int64, expiry bool) {
 	k.missing, k.missingUntil, k.missedExpiry = true, max(k.missingUntil, until), k.missedExpiry || expiry
 }
 
-func (k *liveKey) decoder() decoder { return unsafe.Slice(unsafe.StringData(k.memo), len(k.memo)) }
-
 func (k *liveKey) value() history.Value {
-	d := k.decoder()
+	d := decoder{data: bytesOf(k.memo)}
 	return d.value()
 }
 
 func (k *liveKey) records() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		d := k.decoder()
-		for d.value(); len(d) > 0 && yield(d.take(int(d.number()))); {
+		d := decoder{data: bytesOf(k.memo)}
+		for d.value(); len(d.rest()) > 0 && yield(d.take(int(d.number()))); {
 		}
 	}
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -94,7 +95,7 @@ func (e encoder) appendValue(b []byte, v history.Value) []byte {
 
 // recorded returns v as a record holds it.
 func (e encoder) recorded(v history.Value) history.Value {
-	d := decoder(e.appendValue(nil, v))
+	d := decoder{data: e.appendValue(nil, v)}
 	return d.value()
 }
 
@@ -117,7 +118,8 @@ func (r *records) add(record []byte) {
 // Op decodes operation i over the one before.
 func (r *records) Op(i int) *history.Op { return r.decode(r.data[r.starts[i]:]) }
 
-func (r *records) decode(d decoder) *history.Op {
+func (r *records) decode(record []byte) *history.Op {
+	d := decoder{data: record}
 	op, head := &r.op, d.take(1)[0]
 	*op = history.Op{
 		Outcome: history.Outcome(head & 15), KeepTTL: head>>4&flagKeepTTL != 0,
@@ -162,7 +164,40 @@ func addStep(op *history.Op, step history.Step) {
 	}
 }
 
-type decoder []byte
+// An arena makes many strings of few objects. The collector would spend more time on millions of small
+// ones than a check does on all else.
+type arena struct{ strings.Builder }
+
+func (a *arena) add(text []byte) string {
+	if size := a.Cap(); size-a.Len() < len(text) {
+		a.Reset()
+		a.Grow(max(len(text), min(2*size, 256<<10)))
+	}
+	a.Write(text)
+	return a.String()[a.Len()-len(text):]
+}
+
+// pack moves the texts of up to count items to a new arena, so that the old ones can be freed. It
+// returns where to go on.
+func pack[T any](items []T, from, count int, text func(*T) *string) (next int) {
+	if from >= len(items) {
+		from = 0
+	}
+	var a arena
+	for i := from; i < min(from+count, len(items)); i++ {
+		*text(&items[i]) = a.add(bytesOf(*text(&items[i])))
+	}
+	return from + count
+}
+
+func bytesOf(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+
+type decoder struct {
+	data []byte
+	at   int
+}
+
+func (d *decoder) rest() []byte { return d.data[d.at:] }
 
 func (d *decoder) request() history.Step {
 	head := d.take(1)[0]
@@ -177,15 +212,14 @@ func (d *decoder) request() history.Step {
 }
 
 func (d *decoder) number() int64 {
-	n, size := binary.Uvarint(*d)
-	*d = (*d)[size:]
+	n, size := binary.Uvarint(d.rest())
+	d.at += size
 	return int64(n)
 }
 
 func (d *decoder) take(n int) []byte {
-	taken := (*d)[:n]
-	*d = (*d)[n:]
-	return taken
+	d.at += n
+	return d.data[d.at-n : d.at]
 }
 
 func (d *decoder) value() history.Value {

@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -216,15 +215,15 @@ func (s *spool) fill(ctx context.Context, groups []*group) error {
 		if ctx.Err() != nil {
 			break
 		}
-		d := decoder(p.data)
+		d := decoder{data: p.data}
 		if p.data == nil {
 			buffer = slices.Grow(buffer[:0], p.size)[:p.size]
 			if _, err := s.file.ReadAt(buffer, p.offset); err != nil {
 				return err
 			}
-			d = buffer
+			d.data = buffer
 		}
-		for len(d) > 0 {
+		for len(d.rest()) > 0 {
 			g := byKey[d.number()]
 			if record := d.take(int(d.number())); g != nil {
 				g.records.add(record)
@@ -256,37 +255,31 @@ func (s *spool) keysOf(groups []*group) iter.Seq2[string, *group] {
 	}
 }
 
-// A keyTable numbers keys for many goroutines at once. It has few pointers, and those to few objects,
-// since the collector would otherwise spend most of a stream's time on it.
+// A keyTable numbers keys for many goroutines at once. Its maps give the collector nothing to do.
 type keyTable struct {
 	shards [256]struct {
 		sync.Mutex
-		numbers map[[2]uint64]uint32 // by two hashes that nobody can predict
+		numbers map[[3]uint32]uint32 // by 96 bits of a hash that nobody can predict
 	}
 	mu    sync.Mutex
 	names []string
-	texts strings.Builder // of the latest names
+	texts arena
 }
 
 var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 func (t *keyTable) number(name string) uint32 {
-	hash := [2]uint64{maphash.String(keySeeds[0], name), maphash.String(keySeeds[1], name)}
-	shard := &t.shards[uint8(hash[0])]
+	a, b := maphash.String(keySeeds[0], name), maphash.String(keySeeds[1], name)
+	shard, hash := &t.shards[uint8(b>>32)], [3]uint32{uint32(a), uint32(a >> 32), uint32(b)}
 	shard.Lock()
 	defer shard.Unlock()
 	number, known := shard.numbers[hash]
 	if !known {
 		if shard.numbers == nil {
-			shard.numbers = map[[2]uint64]uint32{}
+			shard.numbers = map[[3]uint32]uint32{}
 		}
 		t.mu.Lock()
-		if t.texts.Cap()-t.texts.Len() < len(name) {
-			t.texts.Reset()
-			t.texts.Grow(max(len(name), min(64*len(t.names), 1<<20)))
-		}
-		t.texts.WriteString(name)
-		number, t.names = uint32(len(t.names)), append(t.names, t.texts.String()[t.texts.Len()-len(name):])
+		number, t.names = uint32(len(t.names)), append(t.names, t.texts.add(bytesOf(name)))
 		t.mu.Unlock()
 		shard.numbers[hash] = number
 	}

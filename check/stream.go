@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,18 +21,36 @@ import (
 
 // A pendingOp is an operation of a stream that is not committed, or that is still needed.
 type pendingOp struct {
-	record   []byte
-	others   []uint32 // its keys but the first
-	from, to int64    // when it can take effect, with room for the clock's error
-	key      uint32   // its first
+	text     string // the numbers of its other keys, after how many there are, and then its record
+	from, to int64  // when it can take effect, with room for the clock's error
+	key      uint32 // its first
 	answered bool
 	standing standing
 }
 
-// pendingOpBytes is what a pendingOp takes besides its record, with the slack of the slice it is in.
-const pendingOpBytes = 96
+// pendingOpBytes is what a pendingOp takes besides its text, with the slack of the slices it is in.
+const pendingOpBytes = 64
 
-func (o *pendingOp) bytes() int64 { return int64(len(o.record) + pendingOpBytes) }
+func (o *pendingOp) bytes() int64 { return int64(len(o.text) + pendingOpBytes) }
+
+// record passes each key but the first to visit, if that is not nil.
+func (o *pendingOp) record(visit func(key uint32)) []byte {
+	d := decoder{data: bytesOf(o.text)}
+	for range d.number() {
+		if key := uint32(d.number()); visit != nil {
+			visit(key)
+		}
+	}
+	return d.rest()
+}
+
+func (e encoder) appendPending(b []byte, op *history.Op, keys []uint32) []byte {
+	b = binary.AppendUvarint(b, uint64(len(keys)-1))
+	for _, key := range keys[1:] {
+		b = binary.AppendUvarint(b, uint64(key))
+	}
+	return e.appendRecord(b, op, 0, keys)
+}
 
 type standing uint8
 
@@ -58,9 +77,9 @@ type batch struct {
 }
 
 const (
-	queuedBytesMax = 32 << 20
+	queuedBytesMax = 16 << 20
 	// recentBytesMax keeps about a second of the peak's lines, to quote long values from.
-	recentBytesMax = 32 << 20
+	recentBytesMax = 24 << 20
 )
 
 // A stream parses its lines in the background. As an input, it is the most recent of them.
@@ -101,19 +120,18 @@ type streamParser struct {
 	batch   batch
 	numbers []uint32
 	scratch []byte
+	texts   arena
 
-	latest int64                     // time on a line
-	epoch  time.Time                 // when the recorder's clock showed 0, at the latest
-	idle   atomic.Pointer[time.Time] // when there was last nothing to read
+	latest  int64         // time on a line
+	epoch   time.Time     // when the recorder's clock showed 0, at the latest
+	sent    time.Time     // when the last batch was
+	waited  time.Duration // by that, because the check was busy
+	reading atomic.Int64  // time spent waiting for lines since then
 }
 
 func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 	timed := readerFunc(func(b []byte) (int, error) {
-		defer func(start time.Time) {
-			if p.idle.Load() == nil || time.Since(start) > time.Millisecond {
-				p.idle.Store(new(time.Now()))
-			}
-		}(time.Now())
+		defer func(start time.Time) { p.reading.Add(int64(time.Since(start))) }(time.Now())
 		return in.Read(b)
 	})
 	for b, err := range blocks(p.names[0], timed, 1) {
@@ -205,8 +223,8 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 	for _, name := range op.Keys {
 		p.numbers = append(p.numbers, p.keys.number(name))
 	}
-	p.scratch = p.appendRecord(p.scratch[:0], op, 0, p.numbers)
-	o := pendingOp{record: slices.Clone(p.scratch), key: p.numbers[0], others: append([]uint32(nil), p.numbers[1:]...), answered: op.Answered()}
+	p.scratch = p.appendPending(p.scratch[:0], op, p.numbers)
+	o := pendingOp{text: p.texts.add(p.scratch), key: p.numbers[0], answered: op.Answered()}
 	o.from, o.to = p.span(op)
 	p.batch.pending, p.batch.bytes = append(p.batch.pending, o), p.batch.bytes+o.bytes()
 	return nil
@@ -214,18 +232,21 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 
 func (p *streamParser) send(ctx context.Context) {
 	b := p.batch
-	p.batch = batch{watermark: b.watermark}
+	p.batch, b.pending = batch{watermark: b.watermark, pending: b.pending[:0]}, slices.Clone(b.pending)
 	p.pendingBytes.Add(b.bytes)
 	b.names, b.verbatim, b.bytes = p.keys.names, p.verbatim, min(b.bytes, queuedBytesMax)
 
-	// It has waited no longer than there has been something to read, nor than since it was recorded.
-	b.ready = time.Now()
-	if idle := p.idle.Load(); idle != nil && p.latest != math.MinInt64 {
-		if epoch := b.ready.Add(-time.Duration(p.latest)); p.epoch.IsZero() || epoch.Before(p.epoch) {
-			p.epoch = epoch
+	// Lines wait longer while the parser is busy or blocked, and less while it is idle. But none has
+	// waited longer than since it was recorded.
+	now, idle := time.Now(), time.Duration(p.reading.Swap(0))
+	if p.latest != math.MinInt64 {
+		epoch := now.Add(-time.Duration(p.latest))
+		if p.epoch.IsZero() || epoch.Before(p.epoch) {
+			p.epoch, p.sent = epoch, now
 		}
-		b.ready = slices.MaxFunc([]time.Time{*idle, p.epoch.Add(time.Duration(p.latest))}, time.Time.Compare)
+		p.waited = max(min(p.waited+now.Sub(p.sent)-2*idle, epoch.Sub(p.epoch)), 0)
 	}
+	p.sent, b.ready = now, now.Add(-p.waited)
 	if p.room.Acquire(ctx, b.bytes) != nil {
 		return
 	}

@@ -37,8 +37,9 @@ type windowKey struct {
 	pinCall   int64 // the latest call of one
 	writeCall int64 // the earliest call of a later answered write
 
-	committed [][]byte // records that show or change it, in order
-	touched   bool     // by a committed step
+	committed [][]byte   // records that show or change it, in order
+	held      replay.Key // after them
+	touched   bool       // by a committed step
 }
 
 // An orderStep is an index in window.ops, or -1 and a key that expires.
@@ -109,7 +110,7 @@ func (s *windowSolver) load(w *window) {
 	}
 	s.records.data, s.records.starts, s.records.names = s.records.data[:0], s.records.starts[:0], s.names
 	for _, o := range w.ops {
-		s.records.add(o.record)
+		s.records.add(o.record(nil))
 	}
 	if len(s.local) > 8 {
 		s.local = map[string]*windowKey{} // to clear a large one would be slow for ever after
@@ -189,9 +190,9 @@ func (s *windowSolver) replay(answer search.Answer) error {
 
 	sure := s.sureSteps()
 	err := take(s.order[:sure])
-	now, held := r.Now(), make([]replay.Key, len(s.scratch))
+	now := r.Now()
 	for i, k := range s.scratch {
-		held[i] = r.Key(s.names[k.number])
+		s.scratch[i].held = r.Key(s.names[k.number])
 	}
 	if err = errors.Join(err, take(s.order[sure:]), r.Finish(s.dueBy())); err != nil {
 		return fmt.Errorf("the replayer rejected the order that the search found: %w", err)
@@ -208,7 +209,7 @@ func (s *windowSolver) replay(answer search.Answer) error {
 		}
 	}
 	if sure > 0 {
-		s.commit(s.order[:sure], held, now)
+		s.commit(s.order[:sure], now)
 	}
 	return nil
 }

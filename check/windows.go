@@ -40,6 +40,7 @@ type links struct {
 	forest
 	windows []int32 // by key: 0 if it is not in use, -1 if it is, and for a root perhaps one more than the index of its window
 	used    []uint32
+	taken   []*pendingOp // scratch
 }
 
 func (l *links) clear(keys int) {
@@ -82,14 +83,12 @@ func (f *follower) windows(takes, wanted func(*pendingOp) bool, settled []window
 			}
 		}
 	}
-	var taken []*pendingOp
+	taken := links.taken[:0]
 	for i := range f.pending {
 		if o := &f.pending[i]; (o.from < f.unread || f.unread == history.End) && takes(o) {
 			taken = append(taken, o)
 			link(o.key, o.key)
-			for _, key := range o.others {
-				link(o.key, key)
-			}
+			o.record(func(key uint32) { link(o.key, key) })
 		}
 	}
 	for _, w := range settled {
@@ -100,13 +99,14 @@ func (f *follower) windows(takes, wanted func(*pendingOp) bool, settled []window
 		}
 	}
 
-	var windows []window
+	var count int32
 	for _, o := range taken {
 		if root := links.root(o.key); links.windows[root] < 0 && wanted(o) {
-			windows = append(windows, window{})
-			links.windows[root] = int32(len(windows))
+			count++
+			links.windows[root] = count
 		}
 	}
+	windows := make([]window, count)
 	for _, w := range settled {
 		if links.window(w.keys[0]) < 0 {
 			continue
@@ -129,6 +129,8 @@ func (f *follower) windows(takes, wanted func(*pendingOp) bool, settled []window
 			windows[i].keys = append(windows[i].keys, key)
 		}
 	}
+	clear(taken)
+	links.taken = taken
 	return windows
 }
 
@@ -193,7 +195,7 @@ func (f *follower) giveUp(stuck map[uint32]*Unfinished) {
 // forget drops an operation, so that no core can be of its time if it is a write.
 func (f *follower) forget(o *pendingOp, reader *records) {
 	o.standing = gone
-	if op := reader.decode(o.record); op.Writes() {
+	if op := reader.decode(o.record(nil)); op.Writes() {
 		for _, key := range reader.keys {
 			f.live[key].miss(o.to, op.TTL > 0)
 		}
@@ -219,7 +221,7 @@ func (f *follower) tidy() {
 	reader := records{names: f.names}
 	// A write whose key has been seen long after it is the least likely to be needed.
 	for _, after := range []time.Duration{30 * f.hindsight, f.hindsight, -1} {
-		for i := 0; i < len(f.pending) && sleeping > f.MemoryBytesMax/8; i++ {
+		for i := 0; i < len(f.pending) && sleeping > f.MemoryBytesMax/16; i++ {
 			o := &f.pending[i]
 			if o.standing == spent || o.standing == dormant && (after < 0 || f.live[o.key].seen > later(o.from, after)) {
 				sleeping -= o.bytes()
@@ -227,15 +229,11 @@ func (f *follower) tidy() {
 			}
 		}
 	}
-	kept := f.pending[:0]
-	for _, o := range f.pending {
+	f.pending = slices.DeleteFunc(f.pending, func(o pendingOp) bool {
 		if o.standing == gone {
 			freed += o.bytes()
-		} else {
-			kept = append(kept, o)
 		}
-	}
-	clear(f.pending[len(kept):])
-	f.pending = kept
+		return o.standing == gone
+	})
 	f.stream.pendingBytes.Add(-freed)
 }
