@@ -226,6 +226,7 @@ func malformed() {
 	for i, text := range files {
 		path := filepath.Join(scratch, fmt.Sprint("malformed-", i))
 		check(os.WriteFile(path, []byte(text), 0o644))
+		check(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour))) // or --follow would wait for it to grow
 		for _, mode := range []string{"--follow=false", "--follow", "--initial=any"} {
 			out, status := tappet("check", mode, path)
 			wary.expect(status != valid && !strings.Contains(out, "goroutine "), "%s %.300q: %s", mode, text, out)

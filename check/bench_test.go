@@ -3,7 +3,6 @@ package check_test
 import (
 	"flag"
 	"fmt"
-	"iter"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -49,12 +48,13 @@ func BenchmarkRecorded(b *testing.B) {
 func checkValidAndStale(b *testing.B, name string, makeOps func() []history.Op) {
 	for _, want := range []check.Verdict{check.Valid, check.Invalid} {
 		b.Run(fmt.Sprint(name, "/", want), func(b *testing.B) {
-			checkFile(b, fmt.Sprint(name, "-", want, ".jsonl"), want, func(yield func(*history.Op) bool) {
+			checkFile(b, fmt.Sprint(name, "-", want, ".jsonl"), want, func(w *history.Writer) {
 				ops := makeOps()
 				if want == check.Invalid {
 					synth.MakeStale(ops, len(ops)*95/100)
 				}
-				for i := 0; i < len(ops) && yield(&ops[i]); i++ {
+				for i := range ops {
+					w.Write(&ops[i])
 				}
 			})
 		})
@@ -64,9 +64,9 @@ func checkValidAndStale(b *testing.B, name string, makeOps func() []history.Op) 
 // BenchmarkPeak checks ten minutes of the peak. Making each file takes minutes, and gigabytes of disk.
 func BenchmarkPeak(b *testing.B) {
 	w := synth.Workload{Mix: synth.Seats, Ops: 90_000_000, Keys: 2_000_000, Clients: 40_000, Rate: 150_000, Hold: 5 * time.Second, Unknown: 0.001}
-	b.Run("seats", func(b *testing.B) { checkFile(b, "peak.jsonl.zst", check.Valid, w.Stream()) })
+	b.Run("seats", func(b *testing.B) { checkFile(b, "peak.jsonl.zst", check.Valid, w.Record) })
 	w.Party, w.CoachReads = 4, 0.02
-	b.Run("parties", func(b *testing.B) { checkFile(b, "peak-parties.jsonl.zst", check.Valid, w.Stream()) })
+	b.Run("parties", func(b *testing.B) { checkFile(b, "peak-parties.jsonl.zst", check.Valid, w.Record) })
 }
 
 func writeOnce(b *testing.B, name string, write func(*history.Writer)) string {
@@ -87,12 +87,8 @@ func writeOnce(b *testing.B, name string, write func(*history.Writer)) string {
 	return path
 }
 
-func checkFile(b *testing.B, name string, want check.Verdict, ops iter.Seq[*history.Op]) {
-	path := writeOnce(b, name, func(w *history.Writer) {
-		for op := range ops {
-			w.Write(op)
-		}
-	})
+func checkFile(b *testing.B, name string, want check.Verdict, write func(*history.Writer)) {
+	path := writeOnce(b, name, write)
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(check.DefaultMemoryBytesMax)) // as the command does
 	defer reportMemory(b)()
 	for b.Loop() {
@@ -137,23 +133,6 @@ func BenchmarkBesidePorcupine(b *testing.B) {
 					}
 				}
 				b.ReportMetric(finished/float64(b.N), "finished")
-			})
-		}
-	}
-}
-
-// BenchmarkHardCases shows where the search stops finishing: when values repeat, and when writes
-// without a condition meet reads of several keys.
-func BenchmarkHardCases(b *testing.B) {
-	for _, w := range []workload{
-		{"repeats", synth.Workload{Mix: synth.Repeats}},
-		{"repeats-unknown", synth.Workload{Mix: synth.Repeats, Unknown: 0.05}},
-		{"snapshots", synth.Workload{Mix: synth.Register, Keys: 8, CoachReads: 0.2}},
-	} {
-		for _, clients := range []int{5, 10, 20, 50, 100, 200} {
-			b.Run(fmt.Sprint(w.name, "/", clients), func(b *testing.B) {
-				w.Ops, w.Clients = 100_000, clients
-				checkPatiently(b, w.History())
 			})
 		}
 	}

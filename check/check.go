@@ -213,8 +213,10 @@ func (c *checker) describe(ctx context.Context, unsettled []*group) (list []Unfi
 		g.reason = at[reason]
 		list[g.reason].Stuck = cmp.Or(list[g.reason].Stuck, g.stuck)
 	}
-	for name, g := range c.spool.keysOf(unsettled) {
-		list[g.reason].Keys = append(list[g.reason].Keys, name)
+	for key, g := range c.spool.byKey(unsettled) {
+		if g != nil {
+			list[g.reason].Keys = append(list[g.reason].Keys, c.spool.keys.names[key])
+		}
 	}
 	for _, u := range list {
 		slices.Sort(u.Keys)

@@ -64,10 +64,14 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 	limits := search.Limits{Effort: firstEffort, MemoryBytes: c.MemoryBytesMax / 4}
 	shrinkOps := func(keys map[string]bool) (sure bool) {
 		sure = true
-		// Reads go first, since a write explains more to a person than a read of its value.
-		for _, worth := range []int{worthLeast, worthRead, worthWrite} {
-			others := slices.DeleteFunc(slices.Clone(r.core), func(i int) bool { return r.worth(i) == worth })
-			these := slices.DeleteFunc(slices.Clone(r.core), func(i int) bool { return r.worth(i) != worth })
+		// Writes go last, since one explains more to a person than a read of its value.
+		for _, goes := range []func(int) bool{
+			func(i int) bool { return i == initialState },
+			func(i int) bool { return i != initialState && !r.spans[i].writes },
+			func(i int) bool { return i != initialState && r.spans[i].writes },
+		} {
+			others := slices.DeleteFunc(slices.Clone(r.core), goes)
+			these := slices.DeleteFunc(slices.Clone(r.core), func(i int) bool { return !goes(i) })
 			_, needed := minimize(ctx, these, func(kept []int) search.Outcome {
 				core := slices.Concat(others, kept)
 				outcome := r.solve(ctx, core, keys, limits)
@@ -119,22 +123,6 @@ func (c *checker) shrink(ctx context.Context, r *refutation) (minimal bool) {
 		}
 	}
 	return false
-}
-
-const (
-	worthLeast = iota
-	worthRead
-	worthWrite
-)
-
-func (r *refutation) worth(i int) int {
-	switch {
-	case i == initialState:
-		return worthLeast
-	case r.spans[i].writes:
-		return worthWrite
-	}
-	return worthRead
 }
 
 func (r *refutation) dropDistantWrites() {

@@ -55,7 +55,7 @@ func (in *files) open(ctx context.Context, part int, bytes *atomic.Int64) (_ io.
 			}
 			defer file.Close()
 		}
-		if in.copies[part], err = copyOf(ctx, countingReader{file, bytes}); err != nil {
+		if in.copies[part], err = copyOf(ctx, counting(file, bytes)); err != nil {
 			return nil, err
 		}
 	}
@@ -105,7 +105,7 @@ func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, em
 	defer file.Close()
 	var text strings.Builder // of a Jepsen history
 	empty := true
-	for b, err := range blocks(path, countingReader{file, bytes}, 1<<20) {
+	for b, err := range blocks(path, counting(file, bytes), 1<<20) {
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
@@ -132,13 +132,14 @@ func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, em
 	return emitOps(ctx, path, h.Ops, emit)
 }
 
-type countingReader struct {
-	io.Reader
-	bytes *atomic.Int64
-}
+type readerFunc func([]byte) (int, error)
 
-func (r countingReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	r.bytes.Add(int64(n))
-	return n, err
+func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
+
+func counting(in io.Reader, bytes *atomic.Int64) readerFunc {
+	return func(b []byte) (int, error) {
+		n, err := in.Read(b)
+		bytes.Add(int64(n))
+		return n, err
+	}
 }

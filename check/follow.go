@@ -114,8 +114,7 @@ func (f *follower) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case b := <-f.stream.batches:
-			f.absorb(b)
-			if b.err != nil {
+			if f.absorb(b); b.err != nil {
 				return f.finish(ctx, b.err)
 			}
 			if held := int64(len(f.live))*keyBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load(); held > f.MemoryBytesMax/8*7 {
@@ -125,11 +124,8 @@ func (f *follower) run(ctx context.Context) error {
 			if f.unread == f.checked {
 				continue
 			}
-			if wait := f.every - time.Since(last); wait > 0 && f.result.Ops-checkedOps < batchOpsMax {
-				due = time.After(wait)
-				continue
-			}
-			if f.every > 0 && len(f.stream.batches) > 0 && f.result.Ops-checkedOps < batchOpsMax {
+			if wait := f.every - time.Since(last); f.every > 0 && (wait > 0 || len(f.stream.batches) > 0) && f.result.Ops-checkedOps < batchOpsMax {
+				due = time.After(max(wait, time.Millisecond))
 				continue
 			}
 		case <-due:

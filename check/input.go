@@ -1,11 +1,13 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -59,14 +61,14 @@ func forEachChunk(ctx context.Context, in *input, bytes *atomic.Int64, use func(
 	var readers, users errgroup.Group
 	readers.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
 	users.SetLimit(runtime.GOMAXPROCS(0))
-	var first atomic.Pointer[error]
+	var mu sync.Mutex
+	var first error
 	fail := func(err error) error {
-		for err != nil && !errors.Is(err, context.Canceled) {
-			old := first.Load()
-			if old != nil && !precedes(err, *old) || first.CompareAndSwap(old, &err) {
-				stop()
-				break
-			}
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil && !errors.Is(err, context.Canceled) && (first == nil || precedes(err, first)) {
+			first = err
+			stop()
 		}
 		return err
 	}
@@ -78,10 +80,7 @@ func forEachChunk(ctx context.Context, in *input, bytes *atomic.Int64, use func(
 		})
 	}
 	err := errors.Join(readers.Wait(), users.Wait())
-	if earliest := first.Load(); earliest != nil {
-		return *earliest
-	}
-	return err
+	return cmp.Or(first, err)
 }
 
 func precedes(a, b error) bool {

@@ -63,13 +63,13 @@ func TestEachAnomalyIsDrawn(t *testing.T) {
 Stale read: 1 guilty, 1 arrow, 0 deadline, 1 fault, 3 around, 0 unreadable
 Lost write: 1 guilty, 1 arrow, 1 deadline, 1 fault, 2 around, 0 unreadable
 Lost write: 1 guilty, 1 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable
-Applied twice: 1 guilty, 1 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable
+Applied twice: 1 guilty, 1 arrow, 0 deadline, 0 fault, 1 around, 0 unreadable
 Applied twice: 1 guilty, 0 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable
 Torn write: 1 guilty, 0 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable
-Early expiry: 1 guilty, 1 arrow, 1 deadline, 0 fault, 0 around, 0 unreadable
+Early expiry: 1 guilty, 1 arrow, 1 deadline, 0 fault, 1 around, 0 unreadable
 Cycle: 1 guilty, 8 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable
 Cycle: 1 guilty, 2 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable
-Phantom value: 1 guilty, 0 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable`
+Phantom value: 1 guilty, 1 arrow, 0 deadline, 0 fault, 0 around, 0 unreadable`
 	if got := "\n" + strings.Join(drawn, "\n"); got != want {
 		t.Errorf("got%s\nwant%s", got, want)
 	}

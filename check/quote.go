@@ -26,12 +26,15 @@ func (c *checker) report(ctx context.Context, in *input, r *refutation, result *
 	})
 
 	marks := map[int]string{}
-	quote := func(role explain.Role, ops []int) (quotes []Quote) {
+	var all []*Quote
+	quote := func(role explain.Role, ops []int) []Quote {
+		quotes := make([]Quote, len(ops))
 		slices.SortFunc(ops, func(a, b int) int { return cmp.Or(cmp.Compare(r.spans[a].from, r.spans[b].from), a-b) })
 		for at, i := range ops {
 			op := r.records.Op(i).Clone()
 			marks[i] = explain.Mark(role, at)
-			quotes = append(quotes, Quote{Op: op, Guilty: i == d.Guilty, File: in.names[r.records.part], part: r.records.part})
+			quotes[at] = Quote{Op: op, Guilty: i == d.Guilty, File: in.names[r.records.part], part: r.records.part}
+			all = append(all, &quotes[at])
 		}
 		return quotes
 	}
@@ -44,8 +47,8 @@ func (c *checker) report(ctx context.Context, in *input, r *refutation, result *
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second) // enough for most files
 		defer cancel()
 	}
-	restore(ctx, in, result.Core, result.Sources, result.Around)
-	full := c.spellDigests(result.Core, result.Sources, result.Around)
+	restore(ctx, in, all)
+	full := c.spellDigests(all)
 	result.Anomaly, result.Argument, result.Faults = d.Anomaly, d.Argument(marks, full), faultsAbout(in.faults, from, to)
 	for _, a := range d.Arrows {
 		result.Before = append(result.Before, [2]string{marks[a[0]], marks[a[1]]})

@@ -42,8 +42,8 @@ func (c *checker) newRefutation(records *records) *refutation {
 	r := &refutation{config: c.searchConfig(), records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}}
 	for i := range r.spans {
 		op := records.Op(i)
-		r.spans[i] = span{op.Call, c.deadline(op), op.Answered(), op.Writes()}
-		if r.spans[i].writes {
+		r.spans[i] = span{answered: op.Answered(), writes: op.Writes()}
+		if r.spans[i].from, r.spans[i].to = c.span(op); op.Writes() {
 			r.writes = append(r.writes, i)
 			for _, key := range op.Keys {
 				if op.TTL > 0 {
@@ -55,20 +55,14 @@ func (c *checker) newRefutation(records *records) *refutation {
 	return r
 }
 
-// deadline returns the latest recorded time at which op can take effect.
-func (o *Options) deadline(op *history.Op) int64 {
-	switch {
-	case op.Answered():
-		return op.Return
-	case o.UnknownWithin > 0:
-		return later(op.Call, o.UnknownWithin)
-	}
-	return math.MaxInt64
-}
-
 // span returns when op can take effect, with room for the clock's error.
 func (o *Options) span(op *history.Op) (from, to int64) {
-	return earlier(op.Call, o.ClockError), later(o.deadline(op), o.ClockError)
+	if to = op.Return; !op.Answered() && o.UnknownWithin > 0 {
+		to = later(op.Call, o.UnknownWithin)
+	} else if !op.Answered() {
+		to = math.MaxInt64
+	}
+	return earlier(op.Call, o.ClockError), later(to, o.ClockError)
 }
 
 // later and earlier stop at the ends of the range.
@@ -84,17 +78,16 @@ func (r *refutation) known(keys map[string]bool) func(i int) bool {
 			floor, whole = max(floor, until), false
 		}
 	}
-	slack := time.Duration(r.config.ClockError)
 	return func(i int) bool {
 		if i == initialState {
 			return whole
 		}
 		s := r.spans[i]
-		return (whole || earlier(s.from, slack) > floor) && (r.unread == nil || later(s.to, slack) < *r.unread)
+		return (whole || s.from > floor) && (r.unread == nil || s.to < *r.unread)
 	}
 }
 
-// window returns the time that a core covers, with room for the clock's error.
+// window returns the time that a core covers.
 func (r *refutation) window(core []int) (from, to int64) {
 	from, to = math.MaxInt64, math.MinInt64
 	for _, i := range core {
@@ -104,8 +97,7 @@ func (r *refutation) window(core []int) (from, to int64) {
 			from, to = min(from, r.spans[i].from), max(to, r.spans[i].to)
 		}
 	}
-	slack := 2 * time.Duration(r.config.ClockError)
-	return earlier(from, slack), later(to, slack)
+	return from, to
 }
 
 // solve searches for an order of a core in which any other write of its time may take part.
@@ -125,13 +117,11 @@ func (r *refutation) solve(ctx context.Context, core []int, keys map[string]bool
 	}
 	problem := search.New(config, len(core), len(core))
 	for _, i := range core {
-		problem.Add(i, r.records.Op(i), search.Required)
+		problem.Add(i, r.records.Op(i), true)
 	}
 	for _, i := range r.writes {
-		if s := r.spans[i]; s.from <= to && s.to >= from {
-			if _, inCore := slices.BinarySearch(core, i); !inCore {
-				problem.Add(i, r.records.Op(i), search.Optional)
-			}
+		if _, inCore := slices.BinarySearch(core, i); !inCore && r.spans[i].from <= to && r.spans[i].to >= from {
+			problem.Add(i, r.records.Op(i), false)
 		}
 	}
 	return problem.Solve(ctx, limits).Outcome

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,24 +14,22 @@ import (
 
 // restore replaces operations decoded from records, which lack their long values,
 // with the originals.
-func restore(ctx context.Context, in *input, lists ...[]Quote) {
+func restore(ctx context.Context, in *input, all []*Quote) {
 	type place struct {
 		part, line int
 		call       int64
 	}
 	quotes := map[place]*Quote{}
-	for _, list := range lists {
-		for i := range list {
-			quotes[place{list[i].part, list[i].Line, list[i].Call}] = &list[i]
-		}
+	for _, q := range all {
+		quotes[place{q.part, q.Line, q.Call}] = q
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var mu sync.Mutex
-	all, left := slices.Concat(lists...), len(quotes)
+	places, left := slices.Collect(maps.Keys(quotes)), len(quotes)
 	_ = forEachChunk(ctx, in, new(atomic.Int64), func(c chunk) error {
-		holds := func(q Quote) bool { return q.part == c.part && q.Line >= c.first && q.Line <= c.last }
-		if c.last != 0 && !slices.ContainsFunc(all, holds) {
+		holds := func(at place) bool { return at.part == c.part && at.line >= c.first && at.line <= c.last }
+		if c.last != 0 && !slices.ContainsFunc(places, holds) {
 			return nil
 		}
 		for entry, err := range c.entries {
@@ -55,7 +54,7 @@ func restore(ctx context.Context, in *input, lists ...[]Quote) {
 
 // spellDigests deals with operations of a stream whose lines are gone. A digest becomes its value if
 // another operation has that, and otherwise something that can be printed. It returns that mapping.
-func (c *checker) spellDigests(lists ...[]Quote) (full func(string) string) {
+func (c *checker) spellDigests(all []*Quote) (full func(string) string) {
 	values := map[string]string{}
 	full = func(text string) string {
 		if len(text) != verbatimBytesMax+1 || c.verbatim {
@@ -63,15 +62,14 @@ func (c *checker) spellDigests(lists ...[]Quote) (full func(string) string) {
 		}
 		return cmp.Or(values[text], fmt.Sprintf("%s…#%x", text[:5], text[5:9]))
 	}
-	for _, restored := range []bool{true, false} {
-		for _, list := range lists {
-			for i := range list {
-				if q := &list[i]; q.restored && restored {
-					eachText(&q.Op, func(text *string) { values[c.recorded(history.Some(*text)).Text] = *text })
-				} else if q.restored == restored {
-					eachText(&q.Op, func(text *string) { *text = full(*text) })
-				}
-			}
+	for _, q := range all {
+		if q.restored {
+			eachText(&q.Op, func(text *string) { values[c.recorded(history.Some(*text)).Text] = *text })
+		}
+	}
+	for _, q := range all {
+		if !q.restored {
+			eachText(&q.Op, func(text *string) { *text = full(*text) })
 		}
 	}
 	return full

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
+	"strings"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -97,35 +97,19 @@ type Quote struct {
 
 // MarshalJSON returns the operation's line with "file", "line" and perhaps "guilty" added.
 func (q Quote) MarshalJSON() ([]byte, error) {
-	file, err := json.Marshal(q.File)
-	if err != nil {
-		return nil, err
-	}
+	file, _ := json.Marshal(q.File) // a string cannot fail
 	op, err := q.Op.MarshalJSON()
-	if err != nil {
-		return nil, err
-	}
 	guilty := map[bool]string{true: `"guilty":true,`}[q.Guilty]
-	return fmt.Appendf(nil, `{"file":%s,"line":%d,%s%s`, file, q.Line, guilty, op[1:]), nil
+	return fmt.Appendf(nil, `{"file":%s,"line":%d,%s%s`, file, q.Line, guilty, op[1:]), err
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
 func (q *Quote) UnmarshalJSON(text []byte) error {
-	var added struct {
-		File   string
-		Line   int
-		Guilty bool
-	}
-	var fields map[string]json.RawMessage
-	if err := errors.Join(json.Unmarshal(text, &added), json.Unmarshal(text, &fields)); err != nil {
-		return err
-	}
-	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return name == "file" || name == "line" || name == "guilty" })
-	line, err := json.Marshal(fields)
-	if err != nil {
-		return err
-	}
-	err = q.Op.UnmarshalJSON(line)
-	q.File, q.Line, q.Guilty = added.File, added.Line, added.Guilty
-	return err
+	added := struct {
+		File   *string
+		Line   *int
+		Guilty *bool
+	}{&q.File, &q.Line, &q.Guilty}
+	_, op, _ := strings.Cut(string(text), `"client":`) // the first of an operation's own fields
+	return errors.Join(q.Op.UnmarshalJSON([]byte(`{"client":`+op)), json.Unmarshal(text, &added))
 }

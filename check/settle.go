@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -24,15 +25,12 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}
 	problem := search.New(c.searchConfig(), g.ops, g.cells)
 	for i := range g.records.Len() {
-		problem.Add(i, g.records.Op(i), search.Required)
+		problem.Add(i, g.records.Op(i), true)
 	}
 	answer := problem.Solve(ctx, limits)
 	if answer.Outcome == search.Ordered {
-		start := c.recorded(c.Initial.Value)
-		initial := func(string) replay.Key { return replay.Key{Value: start} }
-		if c.Initial.Any {
-			initial = func(key string) replay.Key { return replay.Key{Value: answer.Chosen[key]} }
-		}
+		start := c.recorded(c.Initial.Value) // which is absent if keys may start with anything
+		initial := func(key string) replay.Key { return replay.Key{Value: cmp.Or(start, answer.Chosen[key])} }
 		if err := replay.Verify(g.records, initial, answer.Order, c.clock()); err != nil {
 			g.gaveUp = "internal error: the replayer rejected the order that the search found: " + err.Error()
 		} else {

@@ -99,7 +99,7 @@ func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 		ops := s.history()
 		problem := search.New(search.Config{}, 0, 0)
 		for i := range ops {
-			problem.Add(i, &ops[i], search.Required)
+			problem.Add(i, &ops[i], true)
 		}
 		answer, valid := problem.Solve(t.Context(), search.Limits{MemoryBytes: 1 << 20}), hasOrder(ops, check.Initial{})
 		var err error

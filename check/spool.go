@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"os"
 	"runtime"
 	"slices"
@@ -122,7 +121,9 @@ func (s *spool) add(c chunk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ops, s.answered, s.faults = s.ops+ops, s.answered+answered, append(s.faults, faults...)
-	s.leaders.grow(s.keys.count())
+	if len(w.keys) > 0 {
+		s.leaders.grow(int(slices.Max(w.keys)) + 1)
+	}
 	s.tallies = append(s.tallies, make([]tally, len(s.leaders)-len(s.tallies))...)
 	keys := w.keys
 	for _, t := range w.tallies {
@@ -245,16 +246,6 @@ func (s *spool) byKey(groups []*group) []*group {
 	return byKey
 }
 
-func (s *spool) keysOf(groups []*group) iter.Seq2[string, *group] {
-	return func(yield func(string, *group) bool) {
-		for key, g := range s.byKey(groups) {
-			if g != nil && !yield(s.keys.names[key], g) {
-				return
-			}
-		}
-	}
-}
-
 // A keyTable numbers keys for many goroutines at once. Its maps give the collector nothing to do.
 type keyTable struct {
 	shards [256]struct {
@@ -284,10 +275,4 @@ func (t *keyTable) number(name string) uint32 {
 		shard.numbers[hash] = number
 	}
 	return number
-}
-
-func (t *keyTable) count() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.names)
 }

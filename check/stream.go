@@ -191,10 +191,6 @@ func (p *streamParser) tail(ctx context.Context, in io.Reader) io.Reader {
 	})
 }
 
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
-
 var errStalled = errors.New("the file stopped growing, and does not say that it is complete")
 
 var errLateAppend = errors.New("the first append came late, when only digests of values were being kept; check a file, or begin the stream with an append")

@@ -151,10 +151,8 @@ func (s *windowSolver) problem() *search.Problem {
 	}
 	problem := search.New(config, len(s.ops)+len(s.keys), len(s.ops)+len(s.keys))
 	for i, o := range s.ops {
-		if s.isDue(o) {
-			problem.Add(i, s.records.Op(i), search.Required)
-		} else if o.standing != spent {
-			problem.Add(i, s.records.Op(i), search.Optional)
+		if o.standing != spent {
+			problem.Add(i, s.records.Op(i), s.isDue(o))
 		}
 	}
 	return problem

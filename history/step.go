@@ -81,18 +81,6 @@ func (op *Op) appendSteps(b []byte) []byte {
 	return append(b, ']')
 }
 
-func (op *Op) validateSteps() error {
-	if op.Kind == Txn && len(op.Steps) != len(op.Keys) {
-		return fmt.Errorf("a txn must have one step for each of its %d keys, not %d", len(op.Keys), len(op.Steps))
-	}
-	for i := range op.Steps {
-		if err := op.validateStep(i); err != nil {
-			return fmt.Errorf("step %d: %w", i+1, err)
-		}
-	}
-	return nil
-}
-
 func (op *Op) validateStep(i int) error {
 	step, key := op.Steps[i], op.Keys[i]
 	allowed, isStep := stepFieldsOf[step.Kind]

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,14 +26,13 @@ func (op *Op) Validate() error {
 	case len(op.Keys) == 0:
 		return errors.New(`"keys" must name at least one key`)
 	}
-	if err := only(op.given(), fieldsOf[op.Kind], op.Kind.String()); err != nil {
+	if err := cmp.Or(only(op.given(), fieldsOf[op.Kind], op.Kind.String()), op.validateRequest()); err != nil {
 		return err
 	}
-	if err := op.validateRequest(); err != nil {
-		return err
-	}
-	if err := op.validateSteps(); err != nil {
-		return err
+	for i := range op.Steps {
+		if err := op.validateStep(i); err != nil {
+			return fmt.Errorf("step %d: %w", i+1, err)
+		}
 	}
 	return op.validateAnswer()
 }
@@ -58,6 +58,8 @@ func (op *Op) validateRequest() error {
 	switch {
 	case fieldsOf[op.Kind]&fieldValues != 0 && len(op.Values) != len(op.Keys):
 		return fmt.Errorf(`"values" must have one value for each of the %d keys, not %d`, len(op.Keys), len(op.Values))
+	case op.Kind == Txn && len(op.Steps) != len(op.Keys):
+		return fmt.Errorf("a txn must have one step for each of its %d keys, not %d", len(op.Keys), len(op.Steps))
 	case op.Expect != "" && !op.If.Compares():
 		return errExpect
 	case op.TTL < 0:

@@ -7,17 +7,10 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// A Role is how often an operation takes effect.
-type Role uint8
-
-const (
-	Required Role = iota // once if it was answered, and otherwise at most once
-	Optional             // at most once
-)
-
-// Add adds an operation under the given id. The Problem keeps h's strings, but not its slices.
-func (p *Problem) Add(id int, h *history.Op, role Role) {
-	required, refused := role == Required && h.Answered(), h.Outcome == history.Refused
+// Add adds an operation under the given id. It takes effect at most once, and if it is both required
+// and answered, exactly once. The Problem keeps h's strings, but not its slices.
+func (p *Problem) Add(id int, h *history.Op, required bool) {
+	required, refused := required && h.Answered(), h.Outcome == history.Refused
 	if h.Outcome == history.Failed || !h.Writes() && !required {
 		return
 	}

@@ -287,13 +287,4 @@ func (p *Problem) orderCounts() {
 		p.confine(c, dawn, hi)
 		return min(next, p.ops[c.op].hi)
 	})
-
-	for k := range p.keys {
-		p.keys[k].counts = p.keys[k].counts[:0]
-	}
-	for i, c := range finders {
-		if i == 0 || finders[i-1].want != c.want {
-			p.keys[c.key].counts = append(p.keys[c.key].counts, c.want)
-		}
-	}
 }

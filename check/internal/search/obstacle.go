@@ -1,7 +1,5 @@
 package search
 
-import "sort"
-
 // obstacle returns the cell of a required operation that a legal move would leave no way to do,
 // or nil. That operation has to come first.
 func (s *state) obstacle(m move) *cell {
@@ -36,20 +34,8 @@ func (s *state) obstacle(m move) *cell {
 // stranded returns a cell that needs a value which key k would never hold again, were operation by
 // to change it to next.
 func (s *state) stranded(k, next, by int32) *cell {
-	key, now := &s.keys[k], s.slots[k].value
-	if now == next {
-		return nil
-	}
-	if s.values[now].writers == 0 || key.rises() {
-		if c := s.lastNeeder(now, by); c != nil {
-			return c
-		}
-	}
-	if len(key.counts) > 0 && s.values[next].numeric {
-		below := sort.Search(len(key.counts), func(i int) bool { return s.values[key.counts[i]].number >= s.values[next].number })
-		if below > 0 {
-			return s.lastNeeder(key.counts[below-1], by)
-		}
+	if now := s.slots[k].value; now != next && (s.values[now].writers == 0 || s.keys[k].rises()) {
+		return s.lastNeeder(now, by)
 	}
 	return nil
 }

@@ -12,7 +12,10 @@ import (
 // order makes do with the writes that there are, or it costs more than all of them together. Then
 // there is none, and the prices are the proof.
 
-const startingPrice = 1000
+const (
+	startingPrice  = 1000
+	effortPerRound = 10_000
+)
 
 // haggle returns OutOfEffort if the rounds run out.
 func (s *searcher) haggle(ctx context.Context, rounds int) Outcome {
@@ -32,11 +35,12 @@ func (s *searcher) haggle(ctx context.Context, rounds int) Outcome {
 	for round := range rounds {
 		if s.config.Prices == nil {
 			if end, finished := w.run(ctx, true); finished {
-				var order []move
 				for _, step := range end.trail.steps() {
-					order = append(order, step.move)
+					if !s.finished() {
+						s.play(step.move)
+					}
 				}
-				return s.follow(order)
+				return Ordered
 			}
 		}
 		end, finished := w.run(ctx, false)

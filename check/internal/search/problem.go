@@ -11,8 +11,7 @@
 //	obstacle.go      moves that are legal now but doom an operation still to come
 //	suggest.go       the first move to try: only speed depends on it
 //	alternatives.go  every other move that could matter: completeness depends on it
-//	search.go        backtracking
-//	decide.go        that first, and if it gets nowhere:
+//	search.go        backtracking, and if that gets nowhere:
 //	sweep.go         for a few values that repeat, every state at once; prices.go steers it
 package search
 
@@ -139,7 +138,6 @@ type key struct {
 	start    int32   // the value that it must start with, or none
 	starts   []int32 // the values that it could start with
 	exit     int64   // no write that accepts several values can change it before this
-	counts   []int32 // if it only rises: the numbers that required operations find, in order
 	leased   bool    // it can expire
 	counted  bool    // some operation increments it
 	added    bool    // and nobody saw the result

@@ -72,15 +72,27 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 	return Answer{Outcome: outcome, Clue: s.clue}
 }
 
+// decide goes depth first, and if that gets nowhere tries a sweep.
+func (s *searcher) decide(ctx context.Context) Outcome {
+	start := s.position
+	if s.config.Prices != nil {
+		return s.haggle(ctx, 1)
+	}
+	if s.hasty = len(s.optional) > 0 && !s.config.Refuting; s.hasty && s.run(ctx) == Ordered {
+		return Ordered
+	}
+	s.hasty = false
+	s.rewind(start)
+	if outcome := s.run(ctx); outcome != OutOfEffort || s.config.Refuting || ctx.Err() != nil {
+		return outcome
+	}
+	s.rewind(start)
+	return s.haggle(ctx, 1+s.limits.Effort/effortPerRound)
+}
+
 func (s *searcher) order(yield func(int, string) bool) {
 	for _, m := range s.moveLog {
-		more := true
-		if m.kind == apply && s.ops[m.id].id != none {
-			more = yield(int(s.ops[m.id].id), "")
-		} else if m.kind == expire {
-			more = yield(-1, s.keys[m.id].name)
-		}
-		if !more {
+		if m.kind == apply && s.ops[m.id].id != none && !yield(int(s.ops[m.id].id), "") || m.kind == expire && !yield(-1, s.keys[m.id].name) {
 			return
 		}
 	}

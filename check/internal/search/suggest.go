@@ -185,8 +185,6 @@ func (s *searcher) likelyStart(c *cell) int32 {
 	switch {
 	case k.start != none:
 		return k.start
-	case len(k.counts) > 0:
-		return k.counts[0]
 	case c.test == is || c.test == isOrAbsent:
 		return c.want
 	}

@@ -4,7 +4,6 @@ package synth
 import (
 	"container/heap"
 	"fmt"
-	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -22,7 +21,6 @@ const (
 	Seats               // hold if absent; extend, sell or release if equal; unique values
 	Counter             // incr
 	Anything            // Seats, and also set and del without a condition
-	Repeats             // set and compare-and-set, on five values
 )
 
 // A Workload is clients that each wait for one reply before sending the next request.
@@ -76,14 +74,8 @@ type simulation struct {
 	serial  int
 }
 
-// Stream yields the operations as they end. Each is valid until the next.
-func (w Workload) Stream() iter.Seq[*history.Op] {
-	return func(yield func(*history.Op) bool) {
-		w.run(func(op *history.Op, _ queue, _ int) bool { return yield(op) })
-	}
-}
-
-func (w Workload) run(yield func(op *history.Op, clients queue, ended int) bool) {
+// run yields the operations as they end. Each is valid until the next.
+func (w Workload) run(yield func(op *history.Op, clients queue, ended int)) {
 	w.Keys = max(w.Keys, 1)
 	s := simulation{Workload: w, random: rand.New(rand.NewPCG(w.Seed, 1)), store: make([]*booking, w.Keys), beliefs: make([]*booking, w.Keys)}
 	var clients queue
@@ -102,9 +94,8 @@ func (w Workload) run(yield func(op *history.Op, clients queue, ended int) bool)
 			s.arrive(c)
 		default:
 			s.finish(c)
-			if ended++; !yield(&c.op, clients, ended) {
-				return
-			}
+			ended++
+			yield(&c.op, clients, ended)
 		}
 		heap.Fix(&clients, 0)
 	}
@@ -112,7 +103,7 @@ func (w Workload) run(yield func(op *history.Op, clients queue, ended int) bool)
 
 // Record writes the operations as they end, and now and then a watermark.
 func (w Workload) Record(to *history.Writer) {
-	w.run(func(op *history.Op, clients queue, ended int) bool {
+	w.run(func(op *history.Op, clients queue, ended int) {
 		to.Write(op)
 		if ended%10_000 == 0 {
 			oldest := clients[0].at
@@ -124,7 +115,6 @@ func (w Workload) Record(to *history.Writer) {
 			}
 			to.Watermark(oldest)
 		}
-		return true
 	})
 	to.Watermark(history.End)
 }
@@ -132,10 +122,10 @@ func (w Workload) Record(to *history.Writer) {
 // History returns all the operations, with their lines.
 func (w Workload) History() []history.Op {
 	ops := make([]history.Op, 0, w.Ops)
-	for op := range w.Stream() {
-		op.Line = len(ops) + 1
+	w.run(func(op *history.Op, _ queue, ended int) {
+		op.Line = ended
 		ops = append(ops, op.Clone())
-	}
+	})
 	return ops
 }
 
@@ -190,10 +180,6 @@ func (s *simulation) chooseWrite(c *client, seat int) {
 	case s.Mix == Register:
 	case s.Mix == Counter:
 		op.Kind, op.By = history.Incr, 1
-	case s.Mix == Repeats:
-		if c.seats.value = strconv.Itoa(s.random.IntN(5)); dice < 50 {
-			op.If, op.Expect = history.IfEquals, strconv.Itoa(s.random.IntN(5))
-		}
 	case s.Mix == Anything && s.random.IntN(5) < 2:
 		op.Kind = []history.Kind{history.Set, history.Del}[dice%2]
 	case taken == nil || dice < 35:

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -103,8 +105,17 @@ func TestBenchFailsWhenASeatChangesBehindItsBack(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if r, _, status := runBench(t, "--history "+history+" "+c.Addrs()[0]); status != 1 || r.Verdict != check.Invalid {
+		r, _, status := runBench(t, "--history "+history+" "+c.Addrs()[0])
+		quoted := regexp.MustCompile(regexp.QuoteMeta(history)+`:(\d+),.*\n *Client (\d+) [^"]*("[^"]*")`).FindAllStringSubmatch(r.Findings, -1)
+		if status != 1 || r.Verdict != check.Invalid || len(quoted) == 0 {
 			t.Errorf("exit status %d\n%v", status, &r)
+		}
+		text, _ := os.ReadFile(history)
+		for _, q := range quoted {
+			number, _ := strconv.Atoi(q[1])
+			if line := strings.Split(string(text), "\n")[number-1]; !strings.Contains(line, `"client":`+q[2]+",") || !strings.Contains(line, q[3]) {
+				t.Errorf("%s\nis said of %s", q[0], line)
+			}
 		}
 	}()
 	defer func() { <-done }()

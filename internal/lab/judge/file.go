@@ -11,19 +11,20 @@ import (
 	"github.com/harrowgate/tappet/check"
 )
 
-// EvidenceBytesMax is the disk that a history may take when nobody asked for it: about three minutes of the peak.
-var EvidenceBytesMax int64 = 1 << 30
+// evidenceBytesMax is the disk that a history may take when nobody asked for it: about three minutes of the peak.
+const evidenceBytesMax = 1 << 30
 
 // A file is a history that is being written, compressed if its name says so.
 type file struct {
 	*os.File
-	out              io.WriteCloser // nil once it is closed
-	bounded, dropped bool
+	out      io.WriteCloser // nil once it is closed
+	bytesMax int64          // if not 0, it is dropped beyond this
+	dropped  bool
 }
 
-func create(path string, bounded bool) (*file, error) {
+func create(path string, bytesMax int64) (*file, error) {
 	out, err := os.Create(path)
-	f := &file{File: out, out: out, bounded: bounded}
+	f := &file{File: out, out: out, bytesMax: bytesMax}
 	if err == nil && strings.HasSuffix(path, ".zst") {
 		f.out, err = zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	}
@@ -35,7 +36,7 @@ func (f *file) write(lines []byte) error {
 		return nil
 	}
 	_, err := f.out.Write(lines)
-	if size, _ := f.Seek(0, io.SeekCurrent); f.bounded && (size > EvidenceBytesMax || err != nil) {
+	if size, _ := f.Seek(0, io.SeekCurrent); f.bytesMax > 0 && (size > f.bytesMax || err != nil) {
 		f.dropped, _ = true, f.close()
 		return os.Remove(f.Name())
 	}

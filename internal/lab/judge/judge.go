@@ -35,7 +35,7 @@ const (
 type Options struct {
 	Live bool
 	// History is the file to which the run is written as it goes, with the same lines as the live checker
-	// reads. If it is only for evidence, it is dropped once it has grown to EvidenceBytesMax.
+	// reads. If it is only for evidence, it is dropped if it grows large while the run is followed.
 	History  string
 	Evidence bool
 	Binary   string // the tappet command; default: this process's own
@@ -69,7 +69,11 @@ type Cost struct {
 // Start begins to judge a run that has been prepared.
 func Start(run *load.Run, plan load.Plan, options Options) (_ *Judge, err error) {
 	j := &Judge{Options: options, run: run, plan: plan, ended: make(chan struct{})}
-	if j.file, err = create(j.History, j.Evidence && j.Live); err != nil {
+	var bytesMax int64
+	if j.Evidence && j.Live {
+		bytesMax = evidenceBytesMax
+	}
+	if j.file, err = create(j.History, bytesMax); err != nil {
 		return nil, err
 	}
 	if j.Live {

@@ -5,12 +5,15 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
+
+var checkerAlone = flag.Bool("checker-alone", false, "follow every run, and only say which bugs the checker catches by itself")
 
 // The bugs left out need a moment that only the simulator can arrange.
 func TestTortureCatchesPlantedBugs(t *testing.T) {
@@ -37,12 +40,14 @@ func TestTortureCatchesPlantedBugs(t *testing.T) {
 			plan.Cluster.Binary, plan.Cluster.Dir, plan.Cluster.Flags = binary, t.TempDir(), strings.Fields(tc.flags)
 			plan.Load.Party = 4
 			// Or the checker might end the run before the probe that is being measured has seen the bug.
-			plan.CheckAfterwards = tc.promise != "one instant"
+			plan.CheckAfterwards = tc.promise != "one instant" && !*checkerAlone
 			report, err := torture.Run(t.Context(), plan)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if !slices.ContainsFunc(report.Promises, func(p torture.Promise) bool { return p.Broken > 0 && strings.Contains(p.Name, tc.promise) }) {
+			if *checkerAlone {
+				t.Logf("the history is %s; caught live: %v", report.Verdict, report.CaughtLive)
+			} else if !slices.ContainsFunc(report.Promises, func(p torture.Promise) bool { return p.Broken > 0 && strings.Contains(p.Name, tc.promise) }) {
 				t.Errorf("not caught:\n%v", report)
 			} else if tc.promise == "one instant" && !report.CaughtLive {
 				t.Errorf("caught only once the load had ended:\n%v", report)
