@@ -333,12 +333,12 @@ func TestTheLagIsKeptWithinAWindow(t *testing.T) {
 	go io.WriteString(out, strings.Replace(streamOf(s.history(), s.ops), endMark, `{"watermark":1000000000000}`+"\n", 1))
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: 10 * ms, Progress: func(p check.Progress) {
-		if p.GivenUp > 0 {
+	result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: ms, Progress: func(p check.Progress) {
+		if p.UpTo != nil { // the window ran its course
 			stop()
 		}
 	}})
-	if text := result.String(); !strings.Contains(text, "10ms behind the stream") && !strings.Contains(text, "in the time that a stream allows") {
+	if !strings.Contains(result.String(), "1ms behind the stream") {
 		t.Errorf("%v\n%s", err, result)
 	}
 }

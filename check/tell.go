@@ -49,7 +49,8 @@ func (r Result) summary() string {
 	for _, u := range r.Unfinished {
 		b.WriteString("\n  " + u.String())
 	}
-	if slices.ContainsFunc(r.Unfinished, func(u Unfinished) bool { return u.Stuck != nil && u.Stuck.InFlight > crowd }) {
+	crowded := func(u Unfinished) bool { return u.Stuck != nil && u.Stuck.InFlight > crowd && u.Reason != whyCut }
+	if slices.ContainsFunc(r.Unfinished, crowded) {
 		b.WriteString("\n  Fewer clients on those keys would make the search easier.")
 	}
 	if r.ValidUpTo != nil {

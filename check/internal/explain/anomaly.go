@@ -30,7 +30,7 @@ func (d *Diagnosis) phantom(t *touch) string {
 	d.say("No write that could have taken effect by then leaves that.")
 	if w := last(k.touches, func(w *touch) bool { return precedes(t, w) && w.kind == history.Set && w.left == t.found }); w != nil {
 		d.say("%s does, but %s was answered %s that was called.", w, t, d.before(t, w))
-	} else if !k.initial.Present {
+	} else if !k.initial.Present && len(d.Core) == 1 {
 		d.say("If the store held data before the history began, say so with --initial.")
 	}
 	return PhantomValue
