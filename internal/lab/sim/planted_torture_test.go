@@ -46,7 +46,7 @@ func TestTortureCatchesPlantedBugs(t *testing.T) {
 				t.Fatal(err)
 			}
 			if *checkerAlone {
-				t.Logf("the history is %s; caught live: %v", report.Verdict, report.CaughtLive)
+				t.Logf("caught live: %v\n%v", report.CaughtLive, report)
 			} else if !slices.ContainsFunc(report.Promises, func(p torture.Promise) bool { return p.Broken > 0 && strings.Contains(p.Name, tc.promise) }) {
 				t.Errorf("not caught:\n%v", report)
 			} else if tc.promise == "one instant" && !report.CaughtLive {
