@@ -5,7 +5,7 @@
 // separate replayer has verified a full order. Invalid comes with a few operations that contradict
 // each other, and is said only once a separate search agrees. Everything else is Inconclusive.
 //
-//	input.go   files.go or operations, in blocks.go of lines that are parsed in parallel
+//	input.go   files or operations, in chunks that are parsed in parallel; blocks.go cuts a file into those
 //	spool.go   keys that share an operation form a group; groups are kept on disk until needed
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none

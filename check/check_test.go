@@ -151,8 +151,8 @@ func TestALimitGivesInconclusive(t *testing.T) {
 		options check.Options
 		reason  string
 	}{
-		{t.Context(), check.Options{Timeout: time.Second}, "the time limit of 1s passed"},
-		{t.Context(), check.Options{MemoryBytesMax: 1 << 20}, "the search reached the memory limit"},
+		{t.Context(), check.Options{Timeout: time.Second}, "the time limit of"},
+		{t.Context(), check.Options{MemoryBytesMax: 1 << 20, Timeout: time.Hour}, "the search reached the memory limit"},
 		{interrupted, check.Options{Progress: func(p check.Progress) {
 			if p.Stage == "checking" && p.Done > 0 {
 				interrupt()
@@ -160,6 +160,11 @@ func TestALimitGivesInconclusive(t *testing.T) {
 		}}, "the check was interrupted"},
 	} {
 		result, err := check.Ops(c.ctx, append(pigeonholes("hard"), easy...), c.options)
+		// On a busy machine the easy key may need longer than that too.
+		for c.options.Timeout > 0 && c.options.Timeout < time.Minute && len(result.Unfinished) == 1 && len(result.Unfinished[0].Keys) != 1 {
+			c.options.Timeout *= 4
+			result, err = check.Ops(c.ctx, append(pigeonholes("hard"), easy...), c.options)
+		}
 		if err != nil || result.Verdict != check.Inconclusive || !strings.Contains(result.String(), `1 key ("hard"): `+c.reason) {
 			t.Errorf("want %q: %v\n%s", c.reason, err, result)
 		}

@@ -53,6 +53,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 |---|---|
 | [checker-search.md](checker-search.md) | how the checker searches |
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
+| [checker-explanations.md](checker-explanations.md) | naming an anomaly only when the history shows it |
 | [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
 | [checker-shapes.md](checker-shapes.md) | repeated values, counts that go down, and deletes of several keys |
 | [checker-live.md](checker-live.md) | checking a stream in bounded memory |

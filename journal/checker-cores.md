@@ -33,19 +33,10 @@ of the other writes of their time, each optional and each with values of its own
 - Proving minimality only on the keys that matter, with one try on all keys, left 4 of 200.
 - Making one value of all that the core does not test for helped little. The writes became alike, but the search still
   told apart which of them it had used up.
-- Also letting those writes repeat freely, a handful on each key, leaves nothing to use up. This is `blur.go`. With
-  it 1 of 200 was unshrunk after 2 s, and without it 5. The last run had none among 389.
+- Also letting those writes repeat freely, a handful on each key, leaves nothing to use up. With
+  that 1 of 200 was unshrunk after 2 s, and without it 5. It has since been [deleted](checker-shapes.md#two-of-the-three-were-deleted).
 
 **The wrong two operations.** For a stale read, halving the list kept an innocent read of the new value and dropped the
 write. That is just as minimal, and harder to understand. Reads are now weakened first.
 
-## Saying why
-
-A minimal core still left people to work out what was wrong with it. The account is kept apart from the proof: `explain` tries a few
-stories on the operation that was answered last, and falls back on "contradiction". So it can afford to look at operations outside the core,
-which is the only way to tell a stale read from a lost write: the two have the same core, and differ in what is read afterwards.
-
-A hold that vanishes was at first always an early expiry. But a hold of ten minutes that a failover loses after two seconds has not
-expired, so the name now depends on which half of its time it vanished in.
-
-Arrows drawn between the bars of a cycle were a tangle, since its operations all overlap. Now its rows are in the order of the cycle.
+What is said of a core has [a page of its own](checker-explanations.md).

@@ -34,21 +34,50 @@ that one key, so that a coach read does not tie 64 keys together for ever.
 Values are digests, but an append needs them whole. We first switched at the first append, and a random history soon had a long read on the
 line before it. Now a stream keeps values whole while it is short, and decides then.
 
+## The end of a stream
+
+We took the end of the input for the end of the history. When a recorder dies, the write that explains its last reads is still in flight: a correct store was
+invalid at 75 of 100 cuts. The format already had a way to say "complete", the greatest watermark, so nothing was added. A stream without it gets one more pass,
+which may find an order but may not find a core past the last watermark. So older streams that were valid still are.
+
+A file can only be waited on. To wait for ever would hang on every finished file from before; to stop after a pause would pass a history whose recorder had only stalled.
+So a file that has been seen to grow is never valid without its last watermark, and one that has not is finished after 10 s.
+
+## Parties
+
+With parties the checker gave up after outages. At the peak, under torture, it lost 36 windows in 100 s, and those we looked at had one cause. An unanswered refund of seats 59 and 60
+had gone to sleep. A read of 60 needed it; but in the same pass a refused hold of 56 to 59, in a window of its own, was committed with a later time, and the refund could no longer
+come before that. Keeping sleeping writes in every window would cure it, but they are why hot keys are cheap. So when a stuck window wakes them, the windows that they tie it to are
+undone and settled with it. None was lost after that.
+
+Room for unanswered writes runs out after some minutes, and the oldest is often the one that matters: a refund of a cold seat that nobody has looked at since. Those whose
+key has been seen since now go first.
+
+## Keeping up
+
+It then managed 91,000 operations a second on four cores, with half its time in the collector. Recordings of that run, at a load average of 15 to 45:
+
+| | Operations a second |
+|---|---|
+| at first | 91,000 |
+| key names in a few large strings; waking only the sleepers of a stuck coach | 130,000, and 275,000 over the first third |
+| what is kept of keys and operations in large strings too, repacked a part at a time | 260,000, and 200,000 at worst |
+| checking 200,000 at a time, not 100,000 | the same, in more memory; undone |
+
+What cost was the number of objects, more than their bytes: each one marked is a miss in the cache.
+
+The lag was wrong twice. It was looked at only between windows, so one hard window could block the recorder for good; it is now the deadline of every search. Then we took a
+read that blocked for a millisecond to mean that the pipe was empty. On a busy machine it means nothing, and a checker that was a minute behind said 3 s. Now time spent busy counts
+against time spent reading, up to what the recorder's own clock allows.
+
 ## Beside the load
 
-The load already keeps a table of all its requests, in the order due, and none is sent early. So the watermark is the due time of the first
-that has not ended, and needs no list of what is in flight. The checker is a second process, whose collector cannot delay a request, and
-what it is not ready for waits in the table. The table still takes 40 bytes a request.
+None of the load's requests is sent early, so the watermark is the due time of the first that has not ended, and needs no list of what is in flight. The checker is a second
+process, whose collector cannot delay a request. What it is not ready for waits in [the load's pages](load-generator.md#a-run-of-any-length).
 
 Stopping at the first wrong answer broke two tests of other detectors: the checker saw the planted bug first, and the audit or the probe
 never got its chance. Those now check afterwards.
 
-## What it costs
+## Half an hour
 
-On four cores, 12M generated operations of the peak, with outages of 3 s, went by at 357,000 a second in 937 MB, on a machine with a load
-average of 16. With a load average of 100, 45M went by at 132,000 a second in 929 MB
-(`GOMAXPROCS=4 go test ./check -run - -bench Follow/seats -benchtime 1x -ops 12000000`). The process fills the memory that it is allowed; what
-was live in the longer run rose to 590 MB as the last seats were first touched and unanswered writes piled up, both of which are bounded.
-
-Beside a real cluster with 2M seats and a node killed, it stayed about 0.3 s behind the load, in at most 951 MB
-(`tappet bench --rate 40000 --duration 60s --event kill`). Half an hour at the full peak has not been run yet.
+LIVERUN

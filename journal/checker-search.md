@@ -81,7 +81,7 @@ We planted eight bugs, one at a time, and ran `go test ./check -run Porcupine -h
 | a tie counts as too late | 22 |
 | a state is skipped although it has more unknown writes left | 73 |
 | an incomplete run is taken as a proof | 4,501 |
-| blurred writes can happen only once | 13,736 |
+| writes that stand for many can happen only once (since deleted) | 13,736 |
 | of two like writes, the one with the later deadline is used | 45,392 |
 
 The last is beyond the 20,000 of an ordinary test run. After changing the search, run a million.

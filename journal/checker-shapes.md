@@ -1,4 +1,4 @@
-# Three shapes that going depth first cannot decide
+# Shapes that going depth first cannot decide
 
 ## The problem
 
@@ -6,8 +6,8 @@ The search lives on values that are written once. Three ordinary tests have none
 Jepsen's register of five values, a stock count, and `MSET`, `MGET` and `DEL` on a few keys.
 
 Since a replayer verifies every order and a second search every core, a method for one shape may be as rough as it likes. Each
-runs only after the depth-first search has run out of effort. All counts are from
-`go test ./check -run - -bench HardShapes -benchtime 1x -v`, with `-seeds`, on a machine with a load average of 30 to 130.
+ran only after the depth-first search had run out of effort. We built three, and [kept one](#two-of-the-three-were-deleted). The counts here are
+of a benchmark that fixed each shape's settings, on a machine with a load average of 30 to 130.
 
 | Decided in 10 s | Before | After |
 |---|---|---|
@@ -29,7 +29,7 @@ If the cheapest order ever costs more than all the writes together, there is non
 needs no trust, and the second search checks it with one more number in each state.
 
 The sweep at first had no bound on its states, and histories with 50 clients that used to take 2 s became inconclusive.
-`BenchmarkHardCases` showed it.
+A benchmark with more clients showed it.
 
 ## A stock count: detours in the past
 
@@ -67,3 +67,32 @@ all of the rest in about six moves an operation. All the difficulty was in a few
 
 We spent most of the time on the wrong question, how to search the stretch harder. The hint was that 100 clients were hardly easier than
 200, and that one spot had been annealed 21 times: what was wrong lay outside the stretch.
+
+## Two of the three were deleted
+
+An independent review changed one setting at a time. The stock count was decided 0 times in 12 with no unknown outcomes, with a first `set`, or with
+steps of 2; the walk lived on unanswered increments, so a healthier store was harder to check. Several keys fell to 0 of 12 with 1% unknown.
+We had tuned each method to its target, and the target was one point.
+
+So the benchmark now draws every setting at random (`go test ./check -run - -bench 'HardShapes/(several|stock)' -benchtime 1x -v -seeds 60`, load average 10 to 20).
+
+| Decided in 10 s, of 60 | With the special search | Without | Its lines |
+|---|---|---|---|
+| stock, a correct store | 40 | 36 | 212 |
+| stock, faulty | 24 | 23 | |
+| several keys, a correct store | 44 | 30 | 664 |
+| several keys, faulty | 48 | 43 | |
+
+The walk bought next to nothing. The repair did buy something: of correct stores with 50 or 200 clients, it decided 20 of 29 where the plain search decides 4. But a quarter of the
+correct ones stayed undecided with it, and it took eight tuned constants. The booking load never needs it.
+We took the loss. Prices stay, since they decide 99 of 100 of what Jepsen's users really run.
+
+We then switched off other parts, one at a time, against `-bench Sweep`, the hard shapes and the large histories.
+
+| Without | | |
+|---|---|---|
+| blurring a core's surroundings | 3 of 600 undecided in 3 s, not 2; 7 cores unshrunk, not 2 | deleted: it was also unsound, giving merged writes the deadline of the earliest |
+| skipping a move that wipes out an unseen write; a bound from a counter's next number | no verdict changed | deleted |
+| runs of values as one tenure | no verdict changed, but 14 cores unshrunk, not 7 | kept |
+| keeping operations out of tenures | 7 undecided, not 3 | kept |
+| starting a counted core from where unanswered writes were spent | no verdict changed, but cores of 600 to 2,800 operations, not 11 to 200 | deleted, and put back |

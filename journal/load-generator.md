@@ -17,12 +17,9 @@ requires the p90 to show it.
 An earlier generator, written to measure the peers, once put 700 ms on a p99 through its own garbage
 collection and first page faults. This one does almost nothing during a run:
 
-- The schedule is one table of 40-byte rows with no pointers, filled in before the start. A request
-  writes its times and outcome into its row. Percentiles, the audit and the history are worked out
-  from the table, so no history is written to the disk that the servers are syncing.
-  The price is memory: 3.7 GB for ten minutes of the peak.
-- All keys are slices of one string. A value is derived from its row's number, so a read is checked
-  to the last byte and then kept as four bytes.
+- The schedule is pages of 48-byte rows with no pointers, drawn half a minute of the peak ahead. A request
+  writes its times and outcome into its row, and one goroutine behind the load does all else.
+- All keys are slices of one string. A value is kept as a checksum of all its bytes.
 - A client is a number in a queue, not a goroutine with a stack for the collector to scan.
 
 Against five listeners that answer at once and keep nothing, through the real client and loopback:
@@ -50,6 +47,19 @@ beforehand, expecting no page faults in the run. Counting them in `/proc`, ten s
 took 10,469 with this and 13,598 without, and the p99 was 5.4 against 6.1 ms, which is within the
 noise. Probably the runtime gave the pages back before they were used. We deleted it. One collection
 just before the start remains.
+
+## A run of any length
+
+At first the schedule was one table, and percentiles, the audit and the history were worked out from it afterwards. That took 11 GB for half an hour of the peak.
+Three things had needed the whole table.
+
+- **Recognising a value** looked up the row that wrote it. Now the history names a value by its checksum, which needs no memory. One that nobody wrote is simply another.
+- **The audit** summed up each booking's whole life first. Now it goes in order of time, notes the earliest sign that a booking has lost a seat, and weighs that once no earlier call
+  can be to come. Our first version dropped a hold whose reply came too late to prove anything; such a hold was then sold, and its refund a minute later was a false alarm.
+- **The history** was written again at the end, with other line numbers than the live checker had seen. Now one stream goes to both. That does put a few MB a second on the disk that
+  local servers sync. Keeping only its last minutes would change the line numbers again, so past 1 GiB it is dropped, and no line is named.
+
+What still grows is the report itself, by about a kilobyte a second.
 
 ## A mix in which writes change things
 
