@@ -76,7 +76,8 @@ func newAuditor(run *Run) *auditor {
 
 // add takes a write, or a read of one seat.
 func (a *auditor) add(r request) {
-	if r.action >= extend || r.outcome == history.OK {
+	moot := r.action == hold && r.returned >= r.call+a.run.ttl(&r) // it shows nothing, and gets no owner
+	if r.action >= extend || r.outcome == history.OK && !moot {
 		a.waiting = append(a.waiting, r)
 	}
 }

@@ -199,7 +199,7 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 	}
 	bought := at(10, confirm, ok, toldSold)
 	slow, slowSale, slowRefund := rival(100), at(155, confirm, ok, toldSold), at(200_000, refund, ok, toldEnded)
-	slow.returned, slowSale.other, slowRefund.other = 150*time.Millisecond, slow.other, slow.other.sold()
+	slow.returned, slowSale.other, slowRefund.other = 149990*time.Microsecond, slow.other, slow.other.sold()
 	for _, test := range []struct {
 		name  string
 		sound bool
