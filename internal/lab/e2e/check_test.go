@@ -25,7 +25,8 @@ func TestCheckSaysItsVerdictInItsExitStatus(t *testing.T) {
 		{write, "--format=xml", "", 2},
 		{strings.Replace(stale, "null", `"old"`, 1), "--initial=any", "valid", 0},
 		{write + `{"watermark":3}` + "\n" + stale[:30], "--follow", "", 2},
-		{write + stale, "--follow", "invalid", 1},
+		{write + stale + `{"watermark":9223372036854775807}`, "--follow", "invalid", 1},
+		{write + stale, "--follow", "inconclusive", 3}, // a delete may have been in flight
 		{write, "--follow", "valid", 0},
 		{write, "--memory=10", "inconclusive", 3},
 	} {
