@@ -80,4 +80,21 @@ never got its chance. Those now check afterwards.
 
 ## Half an hour
 
-LIVERUN
+`tappet bench --party 4 --duration 30m ADDR`, against `tappet dev`. Every 30 s a script struck in turn: kill one node, pause one, kill two, pause three for 12 s, pause two, kill all.
+Other work kept the load average at 20 to 110, so the checker's process was given priority over the rest of the run, and the cluster answered 141,000 of the 150,000 requests a second.
+
+| | |
+|---|---|
+| Verdict | valid: 257,575,623 operations, 191,299 of them unknown, and no window given up |
+| The checker | 10.7 µs of CPU an operation; at most 2.9 s behind; about 900 MB throughout, and 941 at its highest |
+| The generator | 2.1 GB after three minutes, and 2.4 to 2.5 GB from the eighth on; 1 GiB of disk until the fifth, and then none |
+
+That was the fourth attempt. The other three were under `tappet torture --seats 2000000 --rate 150000 --party 4 --duration 30m`, with all its faults.
+
+1. The checker was too slow, as above.
+2. It got two cores of a machine at a load average of 70 to 90, fell a minute behind after 78M operations, and said so.
+3. The history was valid, 77M operations, but torture ended after nine minutes: two followers never caught up after a rollback beside a congested uplink. The store was from before
+   a leader's own snapshot stopped jamming it. The audit also raised a false alarm. An owner's call was timed before the owner was chosen, and so could seem to come before its booking; we take that for
+   the cause, though the history had been dropped by then.
+
+Half an hour of torture at this rate has not been completed.
