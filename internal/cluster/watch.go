@@ -23,7 +23,7 @@ func (m *Member) watch(ctx context.Context) error {
 	}
 	defer alarm.Close()
 	watcher := view.NewWatcher(m.View())
-	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery, nil) {
+	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
 		v, claims := watcher.Look(m.gossip.News(), m.store.Status().Groups, time.Since(m.opened))
 		if last := m.view.Swap(v); last.Map != v.Map {
 			offer(m.newMap, struct{}{})

@@ -18,16 +18,16 @@ type call struct {
 	next    *call
 	shape   shape
 	version resp.Version  // as it was when the command came
-	taken   time.Duration // by the loop's clock
+	arrived time.Duration // by the loop's clock
 	done    bool
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
 
 	shown int // values that have been written, of a reply that takes several turns
 
-	work       time.Duration // counted in conn.work, until it is done
-	bytes      int           // counted in conn.callBytes
-	replyBytes int64         // counted in conn.replyBytes and Server.replyBytes
+	weight     int // counted in the window, until it is done
+	bytes      int // counted in conn.callBytes
+	replyBytes int // counted in conn.replyBytes and loop.replyBytes
 }
 
 // A shape says how a command shows its command.Reply.
@@ -59,7 +59,7 @@ var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (c *conn) newCall(shape shape) *call {
 	k := callPool.Get().(*call)
-	k.conn, k.shape, k.version, k.taken = c, shape, c.version, c.loop.now
+	k.conn, k.shape, k.version, k.arrived = c, shape, c.version, c.inAt
 	return k
 }
 
@@ -68,16 +68,13 @@ func (c *conn) say(reply []byte) {
 	k := c.newCall(verbatim)
 	k.text, k.done = append(k.text, reply...), true
 	c.push(k)
-	c.loop.touch(c)
 }
 
 func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why)) }
 
-// Spend and Answered run on the store's goroutine.
-
-func (k *call) Spend(bytes int) bool {
-	c, n := k.conn, int64(bytes)
-	held, free := c.replyBytes.Load()+n, nodeReplyBytesMax-c.loop.server.replyBytes.Load()-n
+func (k *call) Spend(n int) bool {
+	c := k.conn
+	held, free := c.replyBytes+n, nodeReplyBytesMax-c.loop.replyBytes-n
 	if held > littleReplyBytes {
 		free -= reservedReplyBytes
 	}
@@ -89,18 +86,23 @@ func (k *call) Spend(bytes int) bool {
 }
 
 func (k *call) Answered(*group.Request) {
-	k.conn.loop.post(func(in *inbox) { in.answered = append(in.answered, k) })
+	c := k.conn
+	c.leaveWindow(k)
+	if k.done = true; c.phase == closed {
+		k.release()
+	} else if k == c.head || c.paused {
+		c.loop.enqueue(c)
+	}
 }
 
-func (k *call) countReply(bytes int64) {
+func (k *call) countReply(bytes int) {
 	k.replyBytes += bytes
-	k.conn.replyBytes.Add(bytes)
-	k.conn.loop.server.replyBytes.Add(bytes)
+	k.conn.replyBytes += bytes
+	k.conn.loop.replyBytes += bytes
 }
 
 // release recycles the call, and those of its buffers that are small.
 func (k *call) release() {
-	k.conn.end(k)
 	if k.replyBytes > 0 {
 		k.countReply(-k.replyBytes)
 	}
@@ -115,9 +117,6 @@ func emptied(b []byte) []byte {
 	}
 	return b[:0]
 }
-
-// largeBytes is about the size of the reply, if that is large.
-func (k *call) largeBytes() int { return int(k.replyBytes) + len(k.text) }
 
 // partlyShown reports whether appendReply has more to append.
 func (k *call) partlyShown() bool { return k.shown > 0 && k.shown < k.Reply.Len() }

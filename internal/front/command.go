@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -15,11 +14,11 @@ import (
 
 // A row is one command of the table below. It has exactly one of three ways to run.
 type row struct {
-	name  string
-	arity int // as in Redis: how many words, with its name; if negative, at least that many
-	role  security.Role
-	keys  keyRange
-	work  func(*Server) time.Duration // beyond what its size shows, if any
+	name   string
+	arity  int // as in Redis: how many words, with its name; if negative, at least that many
+	role   security.Role
+	keys   keyRange
+	weight int // in the window, if that is more than its size shows
 
 	translate translator // into an operation for one group
 	// local appends its reply to b, at once.
@@ -74,8 +73,8 @@ func init() {
 		data("persist", 2, writer, one, plain(command.Command{Verb: command.Expire, If: command.IfExpiring}, asInt)),
 		data("once", -5, writer, one, once),
 
-		{name: "scan", arity: -2, role: reader, slow: scan, work: takes(200 * time.Microsecond)},
-		{name: "dbsize", arity: 1, role: reader, slow: dbsize, work: takes(200 * time.Microsecond)},
+		{name: "scan", arity: -2, role: reader, slow: scan, weight: surveyWeight},
+		{name: "dbsize", arity: 1, role: reader, slow: dbsize, weight: surveyWeight},
 		{name: "tappet", arity: -2, role: admin, slow: administer},
 
 		{name: "hello", arity: -1, role: anyone, local: hello},
@@ -87,9 +86,9 @@ func init() {
 		{name: "readonly", arity: 1, role: reader, local: agree},
 		{name: "readwrite", arity: 1, role: reader, local: agree},
 		{name: "client", arity: -2, role: reader, local: client},
-		{name: "command", arity: -1, role: reader, local: describe, work: takes(ordinaryWork)},
-		{name: "info", arity: -1, role: reader, local: info, work: takes(50 * time.Microsecond)},
-		{name: "cluster", arity: -2, role: reader, local: cluster, work: mapWork},
+		{name: "command", arity: -1, role: reader, local: describe},
+		{name: "info", arity: -1, role: reader, local: info},
+		{name: "cluster", arity: -2, role: reader, local: cluster},
 	} {
 		commands[c.name] = &c
 	}
@@ -121,19 +120,19 @@ func (w *word) of(arg []byte) []byte {
 	return w[:len(arg)]
 }
 
-// run takes one command of so many bytes, and reports false if it must wait for earlier ones or for the pacer.
+// run takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) run(args [][]byte, bytes int) bool {
 	var w word
 	name := w.of(args[0])
 	cmd := commands[string(name)]
-	if cmd != nil && cmd.slow != nil && c.head != nil {
+	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
 		return false
 	}
-	work := c.workOf(cmd, args, bytes)
-	if !c.afford(work) {
+	weight := cmd.weigh(bytes)
+	if !c.fitsWindow(weight) {
 		return false
 	}
-	c.loop.commands++
+	c.server.commands.Add(1)
 	switch {
 	case cmd == nil || c.inMulti && cmd.name != "quit":
 		c.unsupported(string(name), args[0])
@@ -148,7 +147,9 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	default:
 		c.spawn(cmd, args)
 	}
-	c.begin(c.tail, work)
+	if !c.tail.done {
+		c.enterWindow(c.tail, weight)
+	}
 	return true
 }
 
@@ -204,7 +205,7 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
 	k.Op, k.Reply.Budget = op.Append(k.Op), k
 	c.push(k)
-	l.batch, l.round.submitted = append(l.batch, &k.Request), true
+	l.batch = append(l.batch, &k.Request)
 }
 
 // describe is COMMAND, from which redis-py learns where keys are.

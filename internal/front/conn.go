@@ -3,7 +3,6 @@ package front
 import (
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +24,7 @@ const (
 	connCallBytesMax   = 8 << 20
 	connUnsentBytesMax = 16 << 20
 
-	// Past this much in buffers and calls, the loops close their largest connections.
+	// Past this much in buffers and calls, the loop closes its largest connections.
 	nodeHeldBytesMax = 128 << 20
 )
 
@@ -40,30 +39,26 @@ const (
 
 // A conn is one client's connection.
 type conn struct {
-	server  *Server
-	loop    *loop // nil until it has logged in
-	socket  *poll.Socket
-	stream  io.ReadWriter // the socket, or TLS over it
-	phase   phase
-	touched bool
-	ended   bool // the client will send no more
-	paused  bool // in starts with a command for which there was no room
-	movedAt int  // the tick at which the client last made progress, or began to owe some
+	server             *Server
+	loop               *loop // nil until it has logged in
+	socket             *poll.Socket
+	stream             io.ReadWriter // the socket, or TLS over it
+	phase              phase
+	readable, writable bool // the socket is, or may be
+	ended              bool // the client will send no more
+	awaitsTail         bool // its next command runs alone
+	paused             bool // in starts with a command for which there was no time or no room
+	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
-	in         []byte // read and not yet taken
-	head, tail *call  // taken and not yet replied to, oldest first
-	calls      int
-	callBytes  int
-	replyBytes atomic.Int64
-	heldBytes  int
+	in               []byte        // read and not yet taken
+	inAt, readableAt time.Duration // when that was seen to have arrived, and the socket's
+	head, tail       *call         // taken and not yet replied to, oldest first
+	calls            int
+	callBytes        int
+	replyBytes       int
+	heldBytes        int
 
-	work      time.Duration // in the window
-	round     int           // the last in which it took a command
-	roundWork time.Duration // in that round
-	deferred  bool          // it waits for the next round
-	busy      bool          // counted in Server.busy
-	paid      time.Duration // by the pacer, and not yet used
-	claiming  bool          // it waits for the pacer
+	share
 
 	session uint64
 	version resp.Version
@@ -74,10 +69,13 @@ type conn struct {
 }
 
 func (c *conn) start() {
-	c.movedAt = c.loop.ticks
+	l := c.loop
+	l.readClock()
+	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
+	c.inAt, c.readableAt = l.now, l.now
+	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
-	c.take(nil) // what came with the login
-	c.receive() // and what TLS has read beyond that
+	l.enqueue(c)
 }
 
 // checkLogin holds an open connection to the users as they are now.
@@ -91,47 +89,71 @@ func (c *conn) checkLogin() {
 	}
 }
 
+// ready only queues the connection: it is read when it has its share.
 func (c *conn) ready(is poll.Readiness) {
-	if is&poll.Writable != 0 {
-		sent, err := c.socket.Drain()
-		if err != nil {
-			c.close()
-			return
-		}
-		if sent > 0 {
-			c.movedAt = c.loop.ticks
-		}
-		c.loop.touch(c)
-	}
 	switch {
-	case is&(poll.Readable|poll.Broken) != 0 && c.socket.Watched()&poll.Readable != 0:
-		c.receive()
-	case is&poll.Broken != 0:
+	case is&poll.Broken != 0 && (c.paused || c.ended):
 		c.close()
+		return
+	case is&poll.Writable != 0:
+		c.writable = true
 	}
+	if is != poll.Writable && !c.readable {
+		c.loop.readClock()
+		c.readable, c.readableAt = true, c.loop.now
+	}
+	if c.queue == &c.loop.ready {
+		c.watch() // it was told before, and need not be in every turn until it is served
+	}
+	c.loop.enqueue(c)
 }
 
-func (c *conn) receive() {
-	c.loop.touch(c)
+// serve gives the connection one go: it writes, and then takes commands, until about the given time.
+func (c *conn) serve(until time.Duration) {
+	if c.drain() != nil || c.reply() != nil {
+		c.close()
+		return
+	}
+	if c.paused {
+		c.take(nil, until)
+	} else if c.readable {
+		c.receive(until)
+	}
+	c.settle()
+}
+
+func (c *conn) drain() error {
+	if !c.writable {
+		return nil
+	}
+	c.writable = false
+	sent, err := c.socket.Drain()
+	if sent > 0 {
+		c.movedAt = c.loop.ticks
+	}
+	return err
+}
+
+func (c *conn) receive(until time.Duration) {
+	l := c.loop
+	c.inAt, c.readableAt = c.readableAt, l.now
 	c.socket.Allow(readBytesMax)
 	for {
-		n, err := c.stream.Read(c.loop.in)
+		n, err := c.stream.Read(l.in)
 		if n > 0 && c.phase == serving {
-			c.take(c.loop.in[:n])
+			c.take(l.in[:n], until)
 		}
 		if err != nil {
-			if !errors.Is(err, unix.EAGAIN) {
-				c.ended = true
-			}
+			c.ended = !errors.Is(err, unix.EAGAIN)
+			c.readable = !c.ended && !c.socket.Emptied()
 			return
 		}
 	}
 }
 
-// take runs as many commands as there is room for, and keeps the rest of the input.
-func (c *conn) take(arrived []byte) {
+// take runs as many commands as there is time and room for, and keeps the rest of the input.
+func (c *conn) take(arrived []byte, until time.Duration) {
 	l := c.loop
-	l.readClock()
 	in := arrived
 	if len(c.in) > 0 {
 		c.in = append(c.in, arrived...)
@@ -140,14 +162,15 @@ func (c *conn) take(arrived []byte) {
 		c.progress()
 	}
 	rest := in
-	for c.paused = false; len(rest) > 0 && c.phase == serving; {
+	for c.paused, c.shutOut = false, false; len(rest) > 0 && c.phase == serving; {
 		args, n, err := resp.ParseCommand(rest, l.args)
 		l.args = args
+		outOfTime := len(rest) < len(in) && l.spent() >= until
 		if err != nil {
 			c.fail("ERR " + err.Error())
 		} else if n == 0 {
 			break
-		} else if len(args) > 0 && !(c.hasRoom() && c.inRound() && c.run(args, n)) {
+		} else if outOfTime || len(args) > 0 && !(c.hasRoom() && c.run(args, n)) {
 			c.paused = true
 			break
 		}
@@ -162,7 +185,6 @@ func (c *conn) take(arrived []byte) {
 	case len(c.in) == 0:
 		c.in = append(c.in[:0], rest...)
 	}
-	c.checkBusy()
 }
 
 // progress notes progress in sending commands, which counts for nothing while
@@ -174,40 +196,27 @@ func (c *conn) progress() {
 }
 
 // hasRoom is false only while the connection has calls or a backlog, whose
-// progress will settle it again.
+// progress will queue it again.
 func (c *conn) hasRoom() bool {
-	if c.tail != nil && c.tail.alone {
+	if c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil {
 		return false
 	}
-	return c.withinShare() && c.inWindow() && c.calls < connCallsMax && c.callBytes < connCallBytesMax &&
-		c.replyBytes.Load() < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
+	return c.withinShare() && c.weight < connWindowBytes && c.calls < connCallsMax && c.callBytes < connCallBytesMax &&
+		c.replyBytes < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 // withinShare lets any connection use the loop's room for calls while there is some, and then only its own part.
 func (c *conn) withinShare() bool {
 	l := c.loop
-	calls, bytes := nodeCallsMax/l.sharers, l.heldBytesMax()/2
+	calls, bytes := nodeCallsMax, nodeHeldBytesMax/2
 	if c.calls < connCallsMin || l.calls < calls && l.heldBytes < bytes {
 		return true
 	}
 	return c.calls < calls/len(l.conns) && c.callBytes < bytes/len(l.conns)
 }
 
-// settle ends the connection's part in a turn.
+// settle ends the connection's go, and queues it for another if it has more to do.
 func (c *conn) settle() {
-	if c.phase == closed {
-		return
-	}
-	if c.reply() != nil {
-		c.close()
-		return
-	}
-	if c.paused && !c.claiming && !c.deferred && c.hasRoom() {
-		before := c.calls
-		if c.take(nil); c.calls > before {
-			c.loop.touch(c)
-		}
-	}
 	if c.ended && !c.paused {
 		c.finish()
 	}
@@ -219,52 +228,55 @@ func (c *conn) settle() {
 		c.linger()
 	}
 
+	switch {
+	case c.canReply(), !c.paused && c.readable:
+		c.loop.enqueue(c)
+	case c.paused && c.shutOut:
+		c.loop.awaitRoom(c)
+	case c.paused && c.hasRoom():
+		c.loop.enqueue(c)
+	}
+	c.hold(cap(c.in) + cap(c.socket.Unsent()) + c.callBytes)
+	if c.queue != &c.loop.ready || len(c.socket.Unsent()) > 0 {
+		c.watch()
+	}
+	c.loop.shed()
+}
+
+// watch asks the poller for what the connection does not know already.
+func (c *conn) watch() {
 	watched := poll.Broken
-	if !c.paused && !c.ended {
+	if !c.readable && !c.ended {
 		watched |= poll.Readable
 	}
-	if len(c.socket.Unsent()) > 0 {
+	if !c.writable && len(c.socket.Unsent()) > 0 {
 		watched |= poll.Writable
 	}
 	if c.loop.poller.Watch(c.socket, watched) != nil {
 		c.close()
-		return
 	}
-	c.checkBusy()
-	c.hold(cap(c.in) + cap(c.socket.Unsent()) + c.callBytes)
-	c.loop.shed()
 }
 
-// reply writes one turn's worth of the replies that are ready and have none before them that is not.
+// reply writes one go's worth of the replies that are ready and have none before them that is not.
 func (c *conn) reply() error {
 	if !c.canReply() {
 		return nil
 	}
 	l := c.loop
-	l.readClock()
 	out := l.out[:0]
-	for c.canReply() {
+	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
-		if !k.partlyShown() && !c.afford(time.Duration(k.largeBytes())*byteWork) {
-			break
-		}
 		out = k.appendReply(out)
 		if !k.partlyShown() {
 			l.observe(k)
 			c.pop().release()
 		}
-		if len(out) >= writeBytesMax {
-			l.touch(c)
-			break
-		}
-	}
-	if len(out) == 0 {
-		return nil
 	}
 	if cap(out) <= 2*valueBytesMax {
 		l.out = out
 	}
 	c.progress()
+	l.chargeBytes(len(out))
 	_, err := c.stream.Write(out)
 	return err
 }
@@ -312,7 +324,7 @@ func (c *conn) fail(why string) {
 func (c *conn) finish() {
 	if c.phase == serving {
 		c.phase, c.paused, c.in, c.movedAt = finishing, false, nil, c.loop.ticks
-		c.loop.touch(c)
+		c.loop.enqueue(c)
 	}
 }
 
@@ -330,16 +342,14 @@ func (c *conn) close() {
 	l := c.loop
 	c.phase, c.in = closed, nil
 	for c.head != nil {
-		// The store still has the calls that are not done: see answered.
+		// The store still has the calls that are not done: see Answered.
 		if k := c.pop(); k.done {
 			k.release()
 		}
 	}
 	c.hold(0)
-	c.checkBusy()
-	l.pacer.withdraw(c)
-	delete(l.conns, c.socket.FD())
-	l.population.Add(-1)
+	c.dequeue()
+	delete(l.conns, c)
 	l.server.connections.Add(-1)
 	l.poller.Watch(c.socket, poll.Unwatched)
 	c.socket.Release()
@@ -367,14 +377,4 @@ func (c *conn) pop() *call {
 	c.loop.calls--
 	c.callBytes -= k.bytes
 	return k
-}
-
-func (c *conn) answered(k *call) {
-	c.end(k)
-	if k.done = true; c.phase == closed {
-		k.release()
-		c.checkBusy()
-	} else if k == c.head || c.paused {
-		c.loop.touch(c)
-	}
 }

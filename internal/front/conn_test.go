@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
@@ -41,7 +42,6 @@ func TestOtherGroupsGoOnWhileOneHoldsAnElection(t *testing.T) {
 	u.expect("2", "PONG")
 }
 
-// An overloaded node has room for just this many: see the test of its inbox.
 func TestOneDeepPipelineIsSlowedDownAndNeverRefused(t *testing.T) {
 	r := newRig(t, Config{})
 	seen, release := r.stall("n")
@@ -56,16 +56,6 @@ func TestOneDeepPipelineIsSlowedDownAndNeverRefused(t *testing.T) {
 	release()
 	for i := range depth {
 		u.expect(fmt.Sprint(i + 1))
-	}
-}
-
-func TestOneReadIsOneSubmit(t *testing.T) {
-	r := newRig(t, Config{})
-	r.dial().send(strings.Repeat("INCR k\r\n", 100))
-	await(t, "they have run", func() bool { return r.Stats().Commands == 100 })
-	r.stop()
-	if r.submits != 1 {
-		t.Errorf("they took %d calls", r.submits)
 	}
 }
 
@@ -167,10 +157,16 @@ func TestLargeRepliesBehindAStallAreBounded(t *testing.T) {
 	u := r.dial()
 	u.send(encode("SET", "b", bigValue))
 	u.expect("OK")
-	seen, release := r.stall("foo")
+	var taken []*group.Request
+	r.setIntercept(func(req *group.Request) bool {
+		if taken = append(taken, req); len(taken) == 42 { // or the first replies would hold the rest back
+			for _, req := range append(taken[1:], taken[0]) {
+				r.execute(req)
+			}
+		}
+		return true
+	})
 	u.send("GET foo\r\n" + strings.Repeat("GET b\r\n", 40) + "GETDEL b\r\n")
-	await(t, "all have run", func() bool { return seen() == 42 })
-	release()
 	u.expect("nil")
 	for i := range 40 {
 		if i < connReplyBytesMax/valueBytesMax-1 {

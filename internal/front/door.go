@@ -25,7 +25,7 @@ func connectionsMax(wanted int) int {
 	return min(cmp.Or(wanted, connectionsDefault), files-forGuests-min(files/4, filesReserved))
 }
 
-// greet takes a new client as far as a loop, which it reaches only once it has logged in.
+// greet takes a new client as far as the loop, which it reaches only once it has logged in.
 func (s *Server) greet(guest *lobby.Guest) {
 	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, session: s.sessions.Add(1)}
 	var err error
@@ -54,7 +54,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
 		guest.Close()
-	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.pickLoop().adopt(c) {
+	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.loop.adopt(c) {
 		return
 	}
 	s.connections.Add(-1)

@@ -2,9 +2,7 @@ package front
 
 import (
 	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -14,36 +12,30 @@ import (
 )
 
 const (
-	turnPace      = 333 * time.Microsecond
-	readBytesMax  = 64 << 10  // from one connection in one turn
+	readBytesMax  = 64 << 10  // from one connection at a time
 	writeBytesMax = 256 << 10 // likewise, give or take the last value
+
 )
 
-// A loop is one goroutine and the connections that it alone touches. In each
-// turn it reads what has arrived, submits it all at once, and then writes each
-// connection's finished replies at once.
+// A loop is the part of a Server that only the goroutine which calls Take and Reply touches, but for the inbox.
 type loop struct {
-	server     *Server
-	poller     *poll.Poller
-	population atomic.Int64
+	server *Server
+	poller *poll.Poller
 
 	mu    sync.Mutex
 	inbox inbox
 
-	spare     inbox
-	conns     map[int]*conn // by descriptor
-	touched   []*conn       // those with something to settle in this turn
-	batch     []*group.Request
-	calls     int // taken and not yet replied to
-	heldBytes int
-	round     round
-	pacer     pacer
-	sharers   int    // loops that have connections, or at least this one
-	commands  uint64 // taken in this turn
-	ticks     int
-	warnedAt  int
-	stopping  bool
-	users     *security.Users
+	conns map[*conn]bool
+	shares
+	batch           []*group.Request
+	calls           int // taken and not yet replied to
+	heldBytes       int
+	replyBytes      int // in large replies that wait their turn
+	ticks           int
+	warnedAt        int
+	stopping, ended bool
+	stopped         chan struct{} // closed once it has no connections left
+	users           *security.Users
 
 	now           time.Duration // as of the last readClock
 	reads, writes Waits         // of this turn
@@ -56,14 +48,13 @@ type loop struct {
 
 // An inbox is what other goroutines leave for a loop.
 type inbox struct {
-	answered       []*call
+	finished       []*call // tasks
 	arrived        []*conn
 	tick, stopping bool
 }
 
-func newLoop(s *Server) (*loop, error) {
-	p, err := poll.New(turnPace)
-	return &loop{server: s, poller: p, conns: map[int]*conn{}, in: make([]byte, readBytesMax), sharers: 1, warnedAt: -1}, err
+func newLoop(s *Server) *loop {
+	return &loop{server: s, poller: s.config.Poller, conns: map[*conn]bool{}, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{})}
 }
 
 // post changes the inbox, from any goroutine.
@@ -80,68 +71,13 @@ func (l *loop) adopt(c *conn) (ok bool) {
 	l.post(func(in *inbox) {
 		if ok = !in.stopping; ok {
 			in.arrived = append(in.arrived, c)
-			l.population.Add(1)
 		}
 	})
 	return ok
 }
 
-func (l *loop) run(ctx context.Context) {
-	defer l.poller.Close()
-	done := make(chan struct{})
-	defer close(done)
-	go l.keepTime(ctx, done)
-
-	for report := l.report; !l.stopping || len(l.conns) > 0; {
-		l.poller.Wait(l.patience(), report)
-		l.submit()
-		l.openInbox()
-		l.nextRound()
-		l.share()
-		l.settle()
-		l.submit()
-		l.server.commands.Add(l.commands)
-		l.commands = 0
-		l.publishWaits()
-	}
-}
-
-// patience is how long the loop may wait for input.
-func (l *loop) patience() time.Duration {
-	switch {
-	case len(l.touched) > 0:
-		return 0
-	case len(l.round.deferred) > 0:
-		return turnPace
-	}
-	return l.pacer.due(heavyShare * l.sharers)
-}
-
-// share takes the loop's part of what the node's clients may use.
-func (l *loop) share() {
-	l.sharers = 1
-	for _, other := range l.server.loops {
-		if other != l && other.population.Load() > 0 {
-			l.sharers++
-		}
-	}
-	l.readClock()
-	l.pacer.pay(l.now, heavyShare*l.sharers)
-}
-
-func (l *loop) heldBytesMax() int { return nodeHeldBytesMax / l.sharers }
-
-// settle goes once through the connections. One that has more to do is touched again, for the next turn.
-func (l *loop) settle() {
-	due := len(l.touched)
-	for _, c := range l.touched {
-		c.touched = false
-		c.settle()
-	}
-	l.touched = slices.Delete(l.touched, 0, due)
-}
-
-func (l *loop) keepTime(ctx context.Context, done <-chan struct{}) {
+// keepTime returns once ctx has ended, and then every connection.
+func (l *loop) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(l.server.config.tick)
 	defer ticker.Stop()
 	for stop := ctx.Done(); ; {
@@ -152,50 +88,27 @@ func (l *loop) keepTime(ctx context.Context, done <-chan struct{}) {
 			stop = nil
 			ticker.Reset(tickStopping)
 			l.post(func(in *inbox) { in.stopping = true })
-		case <-done:
+		case <-l.stopped:
 			return
 		}
-	}
-}
-
-func (l *loop) report(fd int, is poll.Readiness) {
-	if c := l.conns[fd]; c != nil {
-		c.ready(is)
-	}
-}
-
-func (l *loop) touch(c *conn) {
-	if !c.touched {
-		c.touched = true
-		l.touched = append(l.touched, c)
-	}
-}
-
-func (l *loop) submit() {
-	if len(l.batch) > 0 {
-		l.server.member.Load().store.Submit(l.batch...)
-		clear(l.batch)
-		l.batch = l.batch[:0]
 	}
 }
 
 func (l *loop) openInbox() {
 	l.mu.Lock()
 	in := l.inbox
-	l.inbox = l.spare
-	l.inbox.stopping = in.stopping
+	l.inbox = inbox{stopping: in.stopping}
 	l.mu.Unlock()
 
-	for _, k := range in.answered {
-		k.conn.answered(k)
+	for _, k := range in.finished {
+		k.Answered(nil)
 	}
 	for _, c := range in.arrived {
-		l.conns[c.socket.FD()] = c
 		c.start()
 	}
 	if in.stopping && !l.stopping {
 		l.stopping, l.ticks = true, 0
-		for _, c := range l.conns {
+		for c := range l.conns {
 			c.finish()
 			c.movedAt = 0
 		}
@@ -203,9 +116,10 @@ func (l *loop) openInbox() {
 	if in.tick {
 		l.tick()
 	}
-	clear(in.answered)
-	clear(in.arrived)
-	l.spare = inbox{answered: in.answered[:0], arrived: in.arrived[:0]}
+	if l.stopping && len(l.conns) == 0 && !l.ended {
+		l.ended = true
+		close(l.stopped)
+	}
 }
 
 func (l *loop) tick() {
@@ -215,7 +129,7 @@ func (l *loop) tick() {
 	if users := l.server.config.Users; users != nil {
 		l.users = users()
 	}
-	for _, c := range l.conns {
+	for c := range l.conns {
 		if overdue {
 			c.close()
 			continue
@@ -229,9 +143,9 @@ func (l *loop) tick() {
 
 // shed closes the connections that hold the most memory, until the loop is within its budget.
 func (l *loop) shed() {
-	for l.heldBytes > l.heldBytesMax() {
+	for l.heldBytes > nodeHeldBytesMax {
 		var largest *conn
-		for _, c := range l.conns {
+		for c := range l.conns {
 			if largest == nil || c.heldBytes > largest.heldBytes {
 				largest = c
 			}

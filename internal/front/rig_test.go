@@ -8,7 +8,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 // A rig is a server on node 1 of 3, in front of real state machines with no Raft.
@@ -31,9 +31,8 @@ type rig struct {
 	wall      int64
 	states    map[placement.GroupID]*kv.State
 	intercept func(*group.Request) bool // true if it will answer the request itself
-	submits   int
-	turns     atomic.Uint64
-	stuck     atomic.Bool // in a turn
+	held      []*group.Request          // for the first turn after the intercept has gone
+	turnMax   int                       // the most requests in one turn
 }
 
 const groups = 6
@@ -59,7 +58,11 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	r.view = placement.NewView(m, 1)
 
 	config.Log = slog.New(slog.DiscardHandler)
+	var err error
+	config.Poller, err = poll.New(0)
+	must(t, err)
 	r.Server = New(config)
+	endLoop := r.runWith(r.turn)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r.addr = listener.Addr().String()
@@ -71,16 +74,17 @@ func newLoneRig(t testing.TB, config Config) *rig {
 		if err := <-served; err != nil {
 			t.Error(err)
 		}
+		endLoop()
+		config.Poller.Close()
 	})
 	t.Cleanup(func() {
 		r.stop()
-		for _, l := range r.loops {
-			if l.calls != 0 || l.heldBytes != 0 || len(l.pacer.claims) != 0 {
-				t.Errorf("a loop still counts %d calls, %d bytes and %d claims", l.calls, l.heldBytes, len(l.pacer.claims))
-			}
-		}
-		if r.replyBytes.Load() != 0 || r.busy.Load() != 0 {
-			t.Errorf("the server still counts %d bytes of replies, and %d busy connections", r.replyBytes.Load(), r.busy.Load())
+		r.intercept = nil
+		r.turn(nil)
+		if l := r.loop; l.calls != 0 || l.heldBytes != 0 || l.replyBytes != 0 {
+			t.Errorf("the loop still counts %d calls, %d bytes and %d bytes of replies", l.calls, l.heldBytes, l.replyBytes)
+		} else if l.weight != 0 || l.holders != 0 || len(l.ready)+len(l.blocked) != 0 {
+			t.Errorf("the loop still has these shares: %+v", l.shares)
 		}
 	})
 	return r
@@ -89,19 +93,26 @@ func newLoneRig(t testing.TB, config Config) *rig {
 func (r *rig) Submit(requests ...*group.Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.submits++
+	r.submit(requests)
+}
+
+func (r *rig) turn(requests []*group.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.intercept == nil {
+		r.submit(r.held)
+		r.held = nil
+	}
+	r.turnMax = max(r.turnMax, len(requests))
+	r.submit(requests)
+}
+
+func (r *rig) submit(requests []*group.Request) {
 	for _, req := range requests {
 		if r.intercept == nil || !r.intercept(req) {
 			r.execute(req)
 		}
 	}
-}
-
-func (r *rig) Turns() uint64 {
-	if r.stuck.Load() {
-		return r.turns.Load()
-	}
-	return r.turns.Add(1)
 }
 
 func (r *rig) execute(req *group.Request) {
@@ -117,14 +128,13 @@ func (r *rig) setIntercept(f func(*group.Request) bool) {
 
 // stall holds the key's group, as an election does. It counts the requests for all groups.
 func (r *rig) stall(key string) (seen func() int, release func()) {
-	var held []*group.Request
 	count := 0
 	r.setIntercept(func(req *group.Request) bool {
 		count++
 		if req.Group != r.view.Map.GroupOf(placement.Slot([]byte(key))) {
 			return false
 		}
-		held = append(held, req)
+		r.held = append(r.held, req)
 		return true
 	})
 	seen = func() int {
@@ -133,12 +143,8 @@ func (r *rig) stall(key string) (seen func() int, release func()) {
 		return count
 	}
 	return seen, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.intercept = nil
-		for _, req := range held {
-			r.execute(req)
-		}
+		r.setIntercept(nil)
+		r.config.Poller.Wake()
 	}
 }
 

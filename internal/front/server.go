@@ -1,13 +1,12 @@
 // Package front speaks to clients. It turns their commands into operations,
 // hands those to the node, and writes the replies in the order asked.
 //
-// A few event loops own all the connections, so that an idle one costs neither
-// a goroutine nor a buffer, and so that everything that has arrived, from every
-// client, reaches the node in one batch:
+// It has no thread of its own. The node's loop calls Take and Reply in each turn, so an idle
+// connection costs neither a goroutine nor a buffer, and a request crosses no lock or channel:
 //
-//	lobby -> door -> loop -> conn -> command -> call -> Store
-//	                  ^                                   |
-//	                  +------------- Answered ------------+
+//	lobby -> door -> conn -> command -> call -> Take
+//	                  ^                           |
+//	                Reply <------ Answered -------+
 package front
 
 import (
@@ -15,7 +14,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,11 +21,14 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
-// Config is what a Server needs from the process around it. Every field may be zero.
+// Config is what a Server needs from the process around it. Every field but Poller may be zero.
 type Config struct {
+	// Poller is that of the loop which calls Take and Reply.
+	Poller *poll.Poller
 	// Admin maps each lower-case verb of `TAPPET verb [argument]` to its work.
 	Admin map[string]AdminFunc
 	// Lobby holds clients until they have logged in. The process's ports share one.
@@ -38,8 +39,6 @@ type Config struct {
 	Users func() *security.Users
 	// ConnectionsMax is 65,536 by default. The limit on open files may lower it.
 	ConnectionsMax int
-	// Loops is how many event loops to run; by default, as many as suit the cores.
-	Loops int
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
 	Log  *slog.Logger
@@ -50,27 +49,23 @@ type Config struct {
 // An AdminFunc runs on a goroutine of its own. Its result is sent as JSON.
 type AdminFunc func(ctx context.Context, argument []byte) (any, error)
 
-// A Store runs requests, and answers each exactly once. Submit never blocks,
+// A Store runs requests for any goroutine, and answers each exactly once. Submit never blocks,
 // and does not keep the slice.
 type Store interface {
 	Submit(...*group.Request)
-	// Turns rises whenever the store has taken in all that was submitted.
-	Turns() uint64
 }
 
 // A Server serves one client port.
 type Server struct {
 	config  Config
 	started time.Time
-	loops   []*loop
+	loop    *loop
 	member  atomic.Pointer[member] // nil until the node belongs to a cluster
-	tasks   context.Context        // of the commands that run off the loops
+	tasks   context.Context        // of the commands that run off the loop
 
 	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
 	connections atomic.Int64 // that have logged in
-	busy        atomic.Int64 // of those
-	replyBytes  atomic.Int64 // in large replies that wait for their turn
 	matching    sync.Mutex   // a pattern can take long, so all of them together get one core
 
 	waitsMu       sync.Mutex
@@ -83,11 +78,6 @@ type member struct {
 }
 
 const (
-	loopsMax = 4
-	// A loop takes this many connections before the next takes any: clients
-	// that share a loop share its wake-ups.
-	loopConnectionsMin = 128
-
 	// Time is counted in ticks, so that a pause of the server is not held
 	// against its clients. Stopping shortens the tick, and so every wait.
 	tickStopping  = 25 * time.Millisecond
@@ -95,19 +85,17 @@ const (
 	stopWaitMax   = 5 * time.Second
 )
 
-// LoopsFor is how many event loops suit this many cores.
-func LoopsFor(cores int) int { return min(1+cores/4, loopsMax) }
-
 // New returns a server that answers everything but data commands, until Attach.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	config.Loops = cmp.Or(config.Loops, LoopsFor(runtime.GOMAXPROCS(0)))
 	config.tick = cmp.Or(config.tick, time.Second)
 	config.ConnectionsMax = connectionsMax(config.ConnectionsMax)
 	if config.Lobby == nil {
 		config.Lobby = lobby.New(config.Log)
 	}
-	return &Server{config: config, started: time.Now()}
+	s := &Server{config: config, started: time.Now()}
+	s.loop = newLoop(s)
+	return s
 }
 
 // Attach starts the serving of data. view must be quick, and never return nil.
@@ -116,7 +104,7 @@ func (s *Server) Attach(store Store, view func() *placement.View) {
 }
 
 // Serve serves a TCP listener until ctx ends. It then takes no more commands,
-// answers those that it has taken, closes every connection and returns.
+// answers those that it has taken, closes every connection and returns. A loop must run until then.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -125,33 +113,59 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.tasks = ctx
 	defer listener.Close()
 
-	for range s.config.Loops {
-		l, err := newLoop(s)
-		if err != nil {
-			for _, l := range s.loops {
-				l.poller.Close()
-			}
-			return err
-		}
-		s.loops = append(s.loops, l)
-	}
-	for _, l := range s.loops {
-		running.Go(func() { l.run(ctx) })
-	}
-
+	running.Go(func() { s.loop.keepTime(ctx) })
 	return s.config.Lobby.Serve(ctx, lobby.Port{
 		Listener: listener, Greet: s.greet, Patience: patienceTicks * s.config.tick, Open: s.config.Users == nil && s.config.TLS == nil,
 	})
 }
 
-func (s *Server) pickLoop() *loop {
-	best := s.loops[0]
-	for _, l := range s.loops[1:] {
-		if n := best.population.Load(); n >= loopConnectionsMin && l.population.Load() < n {
-			best = l
+// Take reads from the connections that have had least, for about the given time. The caller must
+// answer the requests, on the loop. The slice is valid until the next Take or Reply.
+func (s *Server) Take(part time.Duration) (requests []*group.Request) {
+	l := s.loop
+	l.openInbox()
+	l.serve(part)
+	requests, l.batch = l.batch, l.batch[:0]
+	return requests
+}
+
+// Reply writes what has been answered, likewise.
+func (s *Server) Reply(part time.Duration) {
+	s.loop.serve(part)
+	s.loop.publishWaits()
+}
+
+// Pending reports whether there is work for the next turn, even if nothing more arrives.
+func (s *Server) Pending() bool { return len(s.loop.batch) > 0 || s.loop.next() != nil }
+
+// RunAlone is the loop of a process that has no store yet, or no longer. It lasts until end is called.
+func (s *Server) RunAlone() (end func()) {
+	return s.runWith(func(requests []*group.Request) {
+		for _, req := range requests {
+			req.Answer(group.Busy, 0)
 		}
+	})
+}
+
+func (s *Server) runWith(store func([]*group.Request)) (end func()) {
+	var ended atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for !ended.Load() {
+			timeout := time.Hour
+			if s.Pending() {
+				timeout = 0
+			}
+			s.config.Poller.Wait(timeout)
+			store(s.Take(goTime))
+			s.Reply(goTime)
+		}
+	})
+	return func() {
+		ended.Store(true)
+		s.config.Poller.Wake()
+		running.Wait()
 	}
-	return best
 }
 
 // Stats are totals since the start, except for Connections.
@@ -160,7 +174,7 @@ type Stats struct {
 	Commands      uint64
 	Moved         uint64 // operations that were sent on to another node
 	Failed        uint64 // operations answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN
-	Slowed        uint64 // heavy commands and replies that had to wait for their share of time
+	Slowed        uint64 // times that the clients' part of a turn ended with a connection still waiting
 	Dropped       uint64 // connections that were refused, or closed for their conduct
 	LoginsFailed  uint64
 	Reads, Writes Waits // whatever their outcome

@@ -33,7 +33,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 	c.push(k)
 	go func() {
 		k.text = cmd.slow(task{c.loop.server, c.session}, args)
-		k.Answered(nil)
+		c.loop.post(func(in *inbox) { in.finished = append(in.finished, k) })
 	}()
 }
 

@@ -9,8 +9,7 @@ var WaitBounds = [...]time.Duration{
 	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond,
 }
 
-// Waits is a histogram of the time from taking an operation off its connection to writing its reply.
-// Each loop fills its own, and reads the clock once for a connection's batch, not for each operation.
+// Waits is a histogram of the time from when an operation is seen to have arrived to the writing of its reply.
 type Waits struct {
 	Buckets [len(WaitBounds) + 1]uint64
 	Count   uint64
@@ -41,9 +40,9 @@ func (l *loop) readClock() { l.now = time.Since(l.server.started) }
 func (l *loop) observe(k *call) {
 	switch {
 	case k.Op.Writes():
-		l.writes.observe(l.now - k.taken)
+		l.writes.observe(l.now - k.arrived)
 	case len(k.Op) > 0:
-		l.reads.observe(l.now - k.taken)
+		l.reads.observe(l.now - k.arrived)
 	}
 }
 

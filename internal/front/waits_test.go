@@ -13,7 +13,7 @@ func BenchmarkWaits(b *testing.B) {
 	k.Op = (&command.Command{Verb: command.Count}).Append(nil)
 	for b.Loop() {
 		l.readClock()
-		k.taken = l.now - 2*time.Millisecond
+		k.arrived = l.now - 2*time.Millisecond
 		l.readClock()
 		l.observe(k)
 		l.publishWaits()

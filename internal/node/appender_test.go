@@ -17,6 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/node"
 )
 
@@ -40,11 +41,16 @@ func startLone(t *testing.T, noQueue error) *lone {
 	l := &lone{T: t, ended: make(chan error, 1), noQueue: noQueue, result: make(chan error, 1)}
 	l.onSubmit(func() error { return nil })
 	m, _ := placement.Found("test", []placement.Node{{Name: "n"}}, 1)
+	poller, err := poll.New(node.TurnPace)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(poller.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err == nil {
 		l.node, err = node.Open(node.Config{
 			Dir: t.TempDir(), WitnessDir: t.TempDir(), Self: 1, Map: m, Found: true, Listener: listener, FS: l,
-			Log: slog.New(slog.NewTextHandler(l, nil)),
+			Poller: poller, Clients: nobody{}, Log: slog.New(slog.NewTextHandler(l, nil)),
 		})
 	}
 	if err != nil {

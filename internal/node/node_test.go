@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/node"
 )
 
@@ -24,23 +25,32 @@ const groups = 4
 // A cluster is five nodes in this process, on real sockets and files.
 type cluster struct {
 	*testing.T
-	dir   string
-	m     *placement.Map
-	addrs sync.Map
-	nodes [6]*node.Node
-	stops [6]func()
+	dir    string
+	m      *placement.Map
+	adjust func(*node.Config)
+	addrs  sync.Map
+	nodes  [6]*node.Node
+	stops  [6]func()
 }
 
-func newCluster(t *testing.T) *cluster {
+type nobody struct{}
+
+func (nobody) Take(time.Duration) []*group.Request { return nil }
+func (nobody) Reply(time.Duration)                 {}
+func (nobody) Pending() bool                       { return false }
+
+func newCluster(t *testing.T) *cluster { return newClusterOf(t, 5, func(*node.Config) {}) }
+
+func newClusterOf(t *testing.T, size int, adjust func(*node.Config)) *cluster {
 	var nodes []placement.Node
-	for i := range 5 {
+	for i := range size {
 		nodes = append(nodes, placement.Node{Name: fmt.Sprint("n", i)})
 	}
 	m, err := placement.Found("test", nodes, groups)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &cluster{T: t, dir: t.TempDir(), m: m}
+	c := &cluster{T: t, dir: t.TempDir(), m: m, adjust: adjust}
 	for _, n := range m.Nodes {
 		c.start(n.ID, true)
 	}
@@ -57,14 +67,22 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 		c.Fatal(err)
 	}
 	c.addrs.Store(id, l.Addr().String())
-	n, err := node.Open(node.Config{
+	poller, err := poll.New(node.TurnPace)
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(poller.Close)
+	config := node.Config{
+		Poller: poller, Clients: nobody{},
 		Dir: c.path("data", id), WitnessDir: c.path("witness", id), Self: id, Map: c.m, Found: found, Listener: l,
 		Dial: func(ctx context.Context, to placement.NodeID) (net.Conn, error) {
 			addr, _ := c.addrs.Load(to)
 			return new(net.Dialer).DialContext(ctx, "tcp", fmt.Sprint(addr))
 		},
 		LogBytesMin: 64 << 10, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id),
-	})
+	}
+	c.adjust(&config)
+	n, err := node.Open(config)
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -85,7 +103,7 @@ func (c *cluster) do(g int, cmd command.Command) *command.Reply {
 	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
 		w := make(group.Signal, 1)
 		req := &group.Request{Group: placement.GroupID(g), Op: cmd.Append(nil), Caller: w}
-		c.nodes[1+i%5].Submit(req)
+		c.nodes[1+i%len(c.m.Nodes)].Submit(req)
 		if <-w; req.Outcome == group.Done {
 			return &req.Reply
 		}

@@ -18,7 +18,7 @@ const (
 )
 
 // PipelineDepthMax is how many of one connection's commands a node works on at
-// once; the rest wait unread. An overloaded node, or its client, refuses only
+// once; the rest wait unread. A client of an overloaded node refuses only
 // what goes beyond this, so one deep pipeline is slowed down and never refused.
 // It must be deep enough to keep a slow network full.
 const PipelineDepthMax = 8 << 10

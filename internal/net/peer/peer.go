@@ -3,7 +3,7 @@
 // so that bulk never delays a vote or a write.
 //
 // Goroutines open the connections. From then on the streams belong to the one
-// loop that calls Wait and Send, and never block it. Frames may be lost
+// loop that waits on the poller and calls Arrived and Send, and never block it. Frames may be lost
 // whenever a connection breaks; Raft expects that.
 package peer
 
@@ -45,16 +45,15 @@ type Config struct {
 	Self placement.NodeID
 	Dial func(context.Context, placement.NodeID) (net.Conn, error)
 	// Bulk takes what SendBulk sent, on a goroutine of its own, and must read body to its end.
-	Bulk func(from placement.NodeID, head []byte, body io.Reader) error
-	Pace time.Duration // of a busy loop; see package poll
-	Log  *slog.Logger
+	Bulk   func(from placement.NodeID, head []byte, body io.Reader) error
+	Poller *poll.Poller
+	Log    *slog.Logger
 }
 
 // A Transport is one node's end of all its connections.
 type Transport struct {
 	Config
 	ctx     context.Context
-	poller  *poll.Poller
 	dialers sync.WaitGroup
 	bulks   chan struct{} // holds one for each that is being received
 
@@ -67,9 +66,8 @@ type Transport struct {
 }
 
 // New returns a Transport that stops opening connections when ctx ends.
-func New(ctx context.Context, c Config) (*Transport, error) {
-	poller, err := poll.New(c.Pace)
-	return &Transport{Config: c, ctx: ctx, poller: poller, bulks: make(chan struct{}, bulksMax), streams: newStreams()}, err
+func New(ctx context.Context, c Config) *Transport {
+	return &Transport{Config: c, ctx: ctx, bulks: make(chan struct{}, bulksMax), streams: newStreams()}
 }
 
 // Serve accepts connections until the context ends, and then closes the listener.
@@ -155,23 +153,16 @@ func (t *Transport) handOver(s *stream) {
 	t.mu.Lock()
 	t.opened = append(t.opened, s)
 	t.mu.Unlock()
-	t.Wake()
+	t.Poller.Wake()
 }
-
-// Wake ends the loop's present or next Wait, from any goroutine.
-func (t *Transport) Wake() { t.poller.Wake() }
-
-// WakeOn ends a Wait whenever the descriptor is readable.
-func (t *Transport) WakeOn(fd int) error { return t.poller.WakeOn(fd) }
 
 // Close ends every stream. The context must have ended, and Serve returned.
 func (t *Transport) Close() {
 	t.dialers.Wait()
 	t.adoptOpened()
-	for _, s := range t.byFD {
+	for s := range t.open {
 		t.drop(s)
 	}
-	t.poller.Close()
 }
 
 // A patient connection waits for as long as it makes progress.

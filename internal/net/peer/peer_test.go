@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 // A pair is node 1, which can reach node 2.
@@ -42,9 +43,11 @@ func newPair(t *testing.T) *pair {
 		},
 	}
 	for _, end := range []**Transport{&p.sender, &p.receiver} {
-		if *end, err = New(t.Context(), config); err != nil {
+		if config.Poller, err = poll.New(0); err != nil {
 			t.Fatal(err)
 		}
+		t.Cleanup(config.Poller.Close)
+		*end = New(t.Context(), config)
 		t.Cleanup((*end).Close)
 		config.Self++
 	}
@@ -52,12 +55,17 @@ func newPair(t *testing.T) *pair {
 	return p
 }
 
+func (t *Transport) turn(timeout time.Duration) []Arrival {
+	t.Poller.Wait(timeout)
+	return t.Arrived()
+}
+
 // expect runs both loops until the receiver has seen as much.
 func (p *pair) expect(want ...string) {
 	p.Helper()
 	for end := time.Now().Add(time.Minute); len(p.received) < len(want) && time.Now().Before(end); {
-		p.sender.Wait(0)
-		for _, a := range p.receiver.Wait(time.Millisecond) {
+		p.sender.turn(0)
+		for _, a := range p.receiver.turn(time.Millisecond) {
 			if a.Lost {
 				a.Frame = []byte("lost")
 			}
@@ -101,7 +109,7 @@ func TestASlowPathIsNotGivenUpOn(t *testing.T) {
 		t.Fatal("the stream was dropped before there was another")
 	}
 	p.expect("1: meanwhile")
-	for end := time.Now().Add(time.Minute); p.sender.route(2).stream == old; p.sender.Wait(time.Millisecond) {
+	for end := time.Now().Add(time.Minute); p.sender.route(2).stream == old; p.sender.turn(time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the stream was never replaced")
 		}

@@ -48,7 +48,7 @@ type route struct {
 
 // streams is the part of a Transport that belongs to the loop.
 type streams struct {
-	byFD     map[int]*stream
+	open     map[*stream]bool
 	outbound map[placement.NodeID]*route
 	inbound  map[placement.NodeID]int
 	arrived  []Arrival
@@ -57,7 +57,7 @@ type streams struct {
 }
 
 func newStreams() streams {
-	return streams{byFD: map[int]*stream{}, outbound: map[placement.NodeID]*route{}, inbound: map[placement.NodeID]int{}, sweptAt: time.Now()}
+	return streams{open: map[*stream]bool{}, outbound: map[placement.NodeID]*route{}, inbound: map[placement.NodeID]int{}, sweptAt: time.Now()}
 }
 
 func (s *stream) detach(conn net.Conn) error {
@@ -69,21 +69,22 @@ func (s *stream) detach(conn net.Conn) error {
 	return err
 }
 
-// Wait returns what has arrived, which is valid until the next call. It waits
-// for something, for Wake or for the timeout.
-func (t *Transport) Wait(timeout time.Duration) []Arrival {
-	t.arrived = t.arrived[:0]
-	t.poller.Wait(timeout, t.ready)
+// Arrived returns what the poller's last Wait brought, which is valid until the next.
+func (t *Transport) Arrived() (arrived []Arrival) {
 	t.adoptOpened()
 	if time.Since(t.sweptAt) >= idleTimeout {
 		t.sweep()
 	}
-	return t.arrived
+	arrived, t.arrived = t.arrived, t.arrived[:0]
+	return arrived
 }
 
-func (t *Transport) ready(fd int, is poll.Readiness) {
-	switch s := t.byFD[fd]; {
-	case s == nil: // see WakeOn
+func (t *Transport) adopt(s *stream) {
+	t.open[s], s.socket.Ready = true, func(is poll.Readiness) { t.ready(s, is) }
+}
+
+func (t *Transport) ready(s *stream, is poll.Readiness) {
+	switch {
 	case s.inbound:
 		t.receive(s)
 	case is != poll.Writable: // nothing is ever sent back, so it has closed
@@ -148,7 +149,7 @@ func (t *Transport) settle(s *stream, err error) {
 	if len(s.socket.Unsent()) > 0 {
 		awaited |= poll.Writable
 	}
-	if err != nil || t.poller.Watch(s.socket, awaited) != nil {
+	if err != nil || t.Poller.Watch(s.socket, awaited) != nil {
 		t.drop(s)
 	}
 }
@@ -179,7 +180,8 @@ func (t *Transport) adoptDialled(s *stream) {
 		t.Hangup(s.node)
 		s.socket.Abandon() // should the process die, its old heartbeats must not go on arriving
 		queued := r.queued
-		r.stream, r.queued, t.byFD[s.socket.FD()] = s, nil, s
+		r.stream, r.queued = s, nil
+		t.adopt(s)
 		t.write(s, queued)
 	}
 }
@@ -194,9 +196,9 @@ func (t *Transport) adoptOpened() {
 			t.adoptDialled(s)
 			continue
 		}
-		t.byFD[s.socket.FD()] = s
+		t.adopt(s)
 		t.inbound[s.node]++
-		if t.poller.Watch(s.socket, poll.Readable) == nil {
+		if t.Poller.Watch(s.socket, poll.Readable) == nil {
 			t.receive(s) // TLS may have read past the hello
 		} else {
 			t.drop(s)
@@ -207,7 +209,7 @@ func (t *Transport) adoptOpened() {
 // sweep closes inbound streams that have gone quiet: their other end may be gone without a word.
 func (t *Transport) sweep() {
 	t.sweptAt = time.Now()
-	for _, s := range t.byFD {
+	for s := range t.open {
 		if s.inbound && !s.heard {
 			t.drop(s)
 		}
@@ -216,8 +218,8 @@ func (t *Transport) sweep() {
 }
 
 func (t *Transport) drop(s *stream) {
-	delete(t.byFD, s.socket.FD())
-	_ = t.poller.Watch(s.socket, poll.Unwatched)
+	delete(t.open, s)
+	_ = t.Poller.Watch(s.socket, poll.Unwatched)
 	s.socket.Release()
 	if !s.inbound {
 		t.route(s.node).stream = nil

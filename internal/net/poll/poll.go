@@ -30,17 +30,22 @@ const (
 	timerSlack = 50 * time.Microsecond // by which the kernel lengthens a sleep
 )
 
-// The thread that wakes a loop runs it too, and may be the only one awake. No
-// other loop can wake until Go's monitor notices, which any nap makes it do.
+// A loop that is seldom idle for longer than this sleeps in the kernel, where it keeps its thread and
+// its processor. That is the cheapest way to wake, but keeps Go's monitor awake too; so an idle one parks.
+const dozeMax = time.Millisecond
+
+// The thread that wakes a parked loop runs it too, and may be the only one awake. No
+// other goroutine can wake until Go's monitor notices, which Nap makes it do.
 const unnoticedMax = time.Millisecond
 
 // A Poller is for one goroutine, but for Wake.
 type Poller struct {
-	set   *set
-	state atomic.Int32
+	set     *set
+	sockets []*Socket // by descriptor
+	state   atomic.Int32
 
 	pace     time.Duration
-	wokeAt   time.Time
+	wokeAt   time.Time // from parking; zero once the monitor has noticed
 	turnAt   time.Time
 	turnTime time.Duration // a moving average
 	idleTime time.Duration // likewise, of how long it found nothing to do
@@ -59,37 +64,64 @@ func New(pace time.Duration) (*Poller, error) {
 }
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
-func (p *Poller) Watch(s *Socket, what Readiness) (err error) {
-	if what != s.watched {
-		if err = p.set.watch(s.fd, s.watched, what); err == nil {
-			s.watched = what
-		}
+func (p *Poller) Watch(s *Socket, what Readiness) error {
+	if what == s.watched {
+		return nil
 	}
-	return err
+	if err := p.set.watch(s.fd, s.watched, what); err != nil {
+		return err
+	}
+	for s.fd >= len(p.sockets) {
+		p.sockets = append(p.sockets, nil)
+	}
+	if s.watched, p.sockets[s.fd] = what, s; what == Unwatched {
+		p.sockets[s.fd] = nil
+	}
+	return nil
 }
 
-// WakeOn has Wait report a descriptor that is no socket, whenever it is readable.
+// WakeOn ends a Wait whenever a descriptor that is no socket is readable.
 func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readable) }
 
-// Wait begins the next turn. It returns once it has reported some descriptors,
-// after a Wake, or at the latest after about the timeout.
-func (p *Poller) Wait(timeout time.Duration, report func(fd int, is Readiness)) {
-	took := time.Since(p.turnAt)
-	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
-	if rest := min(p.pace, spacing*p.turnTime) - took - timerSlack; rest > 0 && p.idleTime < p.pace {
-		Nap(rest)
-	} else if time.Since(p.wokeAt) > unnoticedMax {
+// Wait begins the next turn. It returns once it has told some sockets that they
+// are ready, after a Wake, or at the latest after about the timeout.
+func (p *Poller) Wait(timeout time.Duration) {
+	now := time.Now()
+	due, took := now.Add(timeout), now.Sub(p.turnAt)
+	if !p.wokeAt.IsZero() && now.Sub(p.wokeAt) > unnoticedMax {
+		p.wokeAt = time.Time{}
 		Nap(0)
 	}
-	readyAt := time.Now()
-	if !p.set.collect() && timeout > 0 && p.state.CompareAndSwap(awake, asleep) {
-		p.set.sleep(timeout, func() bool { return p.state.Load() == asleep })
-		p.wokeAt = time.Now()
+	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
+	if rest := min(min(p.pace, spacing*p.turnTime)-took, timeout) - timerSlack; rest > 0 && p.idleTime < p.pace {
+		doze(rest)
+		now = time.Now()
 	}
+	p.await(due)
 	p.state.Store(awake)
 	p.turnAt = time.Now()
-	p.idleTime += (min(p.turnAt.Sub(readyAt), spacing*p.pace) - p.idleTime) / 8
-	p.set.report(report)
+	p.idleTime += (min(p.turnAt.Sub(now), 8*dozeMax) - p.idleTime) / 8
+	p.set.report(p.report)
+}
+
+// await collects the sockets that are ready.
+func (p *Poller) await(due time.Time) {
+	var first time.Duration
+	left := time.Until(due)
+	sleeps := left > 0 && p.state.CompareAndSwap(awake, asleep)
+	if sleeps && left > dozeMax && p.idleTime < dozeMax {
+		first = dozeMax
+	}
+	if !p.set.collect(first) && sleeps {
+		p.set.park(max(time.Until(due), 1)) // 0 would turn the alarm off
+		p.wokeAt = time.Now()
+	}
+}
+
+func (p *Poller) report(fd int, is Readiness) {
+	if fd >= 0 && fd < len(p.sockets) && p.sockets[fd] != nil {
+		p.sockets[fd].Ready(is)
+	}
 }
 
 // Nap sleeps in the kernel, because Go's timers round up to a millisecond. It
@@ -107,4 +139,6 @@ func (p *Poller) Wake() {
 }
 
 // Close leaves the sockets open.
-func (p *Poller) Close() { p.set.close() }
+func (p *Poller) Close() {
+	p.set.close()
+}

@@ -2,6 +2,9 @@ package poll
 
 import (
 	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -17,17 +20,72 @@ func TestEveryWaitEnds(t *testing.T) {
 	defer time.AfterFunc(time.Minute, func() { panic("a wait outlasted its timeout") }).Stop()
 	for range 500 {
 		time.AfterFunc(rand.N(100*time.Microsecond), p.Wake)
-		p.Wait(time.Hour, nil)
+		p.Wait(time.Hour)
 		for range 3 {
-			p.Wait(1+rand.N(100*time.Microsecond), nil)
+			p.Wait(1 + rand.N(100*time.Microsecond))
 		}
 	}
 
 	waits := 0
 	for end := time.Now().Add(50 * time.Millisecond); time.Now().Before(end); waits++ {
-		p.Wait(time.Until(end), nil)
+		p.Wait(time.Until(end))
 	}
 	if waits > 10 {
 		t.Errorf("one timeout took %d waits", waits)
 	}
+}
+
+// Each byte comes as the loop is about to park, and nothing follows that could end the wait in its stead.
+func TestNothingThatComesAsTheLoopParksIsMissed(t *testing.T) {
+	p, s, far := connect(t)
+	defer s.Release()
+	defer time.AfterFunc(time.Minute, func() { panic("the loop slept through its input") }).Stop()
+	var read atomic.Int32
+	s.Ready = func(Readiness) {
+		s.Allow(1)
+		n, _ := s.Read(make([]byte, 1))
+		read.Add(int32(n))
+	}
+	if err := p.Watch(s, Readable); err != nil {
+		t.Fatal(err)
+	}
+	const rounds = 5000
+	go func() {
+		for i := range int32(rounds) {
+			for read.Load() < i {
+				runtime.Gosched()
+			}
+			far.Write([]byte{0})
+		}
+	}()
+	for read.Load() < rounds {
+		p.idleTime = time.Hour // so that it does not doze
+		for start, spin := time.Now(), rand.N(10*time.Microsecond); time.Since(start) < spin; {
+		}
+		p.Wait(time.Hour)
+	}
+}
+
+// connect returns a poller, a detached socket, and its other end.
+func connect(t *testing.T) (*Poller, *Socket, net.Conn) {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	defer l.Close()
+	far, err := net.Dial("tcp", l.Addr().String())
+	must(err)
+	t.Cleanup(func() { far.Close() })
+	far.SetDeadline(time.Now().Add(time.Minute))
+	near, err := l.Accept()
+	must(err)
+	s := Wrap(near)
+	must(s.Detach())
+	p, err := New(0)
+	must(err)
+	t.Cleanup(p.Close)
+	return p, s, far
 }

@@ -3,8 +3,10 @@
 package poll
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -12,19 +14,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A set is an epoll set. A loop waits for it through Go's own poller, as a
-// parked goroutine and not a thread that sits on a processor. But Go's poller
-// wakes a thread for every event that it sees, so it sees the set only through
-// a gate, a second set, which is open only while the loop sleeps.
+// A set is an epoll set. A loop that parks waits for it through Go's own poller.
+// But that wakes a thread for every event that it sees, so it sees the set only
+// through a gate, a second set, which is open only while the loop is parked.
 //
 // Timeouts come through the gate too, from an alarm in the kernel. That wakes
 // one thread once, where one of Go's timers wakes three, and two of them twice.
 type set struct {
-	fd, gateFD, alarmFD int
-	gate                *os.File
-	alarmAt             time.Time
-	events              [1024]unix.EpollEvent
-	count               int
+	fd, gateFD, alarmFD, bellFD int
+	gate                        *os.File
+	alarmAt                     time.Time
+	size                        int
+	events                      []unix.EpollEvent // with room for all, so that no crowd can hide a peer
 }
 
 func newSet() (*set, error) {
@@ -32,13 +33,16 @@ func newSet() (*set, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	s := &set{fd: fd}
+	s := &set{fd: fd, size: 1}
 	if s.gateFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		unix.Close(fd)
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	s.alarmFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	err = errors.Join(err, unix.SetNonblock(s.gateFD, true),
+	bell, bellErr := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	s.bellFD = bell // each ring is an edge, so it need never be read
+	err = errors.Join(err, bellErr, unix.SetNonblock(s.gateFD, true),
+		unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, bell, &unix.EpollEvent{Fd: -1, Events: unix.EPOLLIN | unix.EPOLLET}),
 		s.setGate(unix.EPOLL_CTL_ADD, s.fd, Unwatched), s.setGate(unix.EPOLL_CTL_ADD, s.alarmFD, Readable))
 	s.gate = os.NewFile(uintptr(s.gateFD), "epoll")
 	return s, err
@@ -62,47 +66,60 @@ func (s *set) watch(fd int, from, to Readiness) error {
 	event := unix.EpollEvent{Fd: int32(fd), Events: uint32(to)}
 	switch {
 	case from == Unwatched:
+		s.size++
 		return unix.EpollCtl(s.fd, unix.EPOLL_CTL_ADD, fd, &event)
 	case to == Unwatched:
+		s.size--
 		return unix.EpollCtl(s.fd, unix.EPOLL_CTL_DEL, fd, &event)
 	}
 	return unix.EpollCtl(s.fd, unix.EPOLL_CTL_MOD, fd, &event)
 }
 
-// collect reports whether any descriptor is ready now.
-func (s *set) collect() bool {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.fd), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0)
-	if s.count = int(n); errno != 0 {
-		s.count = 0
+// collect reports whether any descriptor is ready within the timeout. The scheduler is not told of the
+// wait, so it must be short; the signal by which the collector stops a goroutine ends it.
+func (s *set) collect(timeout time.Duration) bool {
+	s.events = slices.Grow(s.events[:0], s.size)
+	events := unsafe.SliceData(s.events)
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.fd), uintptr(unsafe.Pointer(events)), uintptr(s.size), uintptr(timeout.Milliseconds()), 0, 0)
+	if errno == 0 {
+		s.events = s.events[:n]
 	}
-	return s.count > 0
+	return len(s.events) > 0
 }
 
 func (s *set) report(report func(fd int, is Readiness)) {
-	for _, event := range s.events[:s.count] {
+	for _, event := range s.events {
 		report(int(event.Fd), Readiness(event.Events))
 	}
 }
 
-// sleep collects once there is something to collect. It asks whether to sleep
-// only after the point from which neither interrupt nor the alarm can be missed.
-func (s *set) sleep(timeout time.Duration, wanted func() bool) {
-	_ = s.gate.SetReadDeadline(time.Time{})
+// park collects once there is something to collect. It opens the gate
+// only after the point from which Go's poller cannot miss what comes through.
+func (s *set) park(timeout time.Duration) {
 	if raw, err := s.gate.SyscallConn(); err == nil {
 		opened := false
 		_ = raw.Read(func(uintptr) (done bool) { // called again once the gate is ready
-			opened = !opened && wanted() && s.setAlarm(timeout) == nil && s.setGate(unix.EPOLL_CTL_MOD, s.fd, Readable) == nil
-			return !opened
+			opened = !opened && s.setAlarm(timeout) == nil && s.setGate(unix.EPOLL_CTL_MOD, s.fd, Readable) == nil
+			return !opened || s.collect(0) // what came just before it opened may make no edge
 		})
 	}
 	_ = s.setGate(unix.EPOLL_CTL_MOD, s.fd, Unwatched)
-	s.collect()
+	s.collect(0)
 }
 
-func (s *set) interrupt() { _ = s.gate.SetReadDeadline(time.Unix(1, 0)) }
+// doze is a Nap of which, as with collect, the scheduler is not told.
+func doze(d time.Duration) {
+	timeout := unix.NsecToTimespec(int64(d))
+	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+}
+
+var ring = binary.NativeEndian.AppendUint64(nil, 1)
+
+func (s *set) interrupt() { _, _ = write(s.bellFD, ring) }
 
 func (s *set) close() {
 	s.gate.Close()
+	unix.Close(s.bellFD)
 	unix.Close(s.alarmFD)
 	unix.Close(s.fd)
 }

@@ -49,9 +49,11 @@ func (s *set) report(report func(fd int, is Readiness)) {
 	}
 }
 
-func (s *set) collect() bool                              { return s.poll(0) }
-func (s *set) sleep(timeout time.Duration, _ func() bool) { s.poll(1 + int(timeout.Milliseconds())) }
-func (s *set) interrupt()                                 { s.button.Write([]byte{0}) }
+func (s *set) collect(timeout time.Duration) bool { return s.poll(int(timeout.Milliseconds())) }
+func (s *set) park(timeout time.Duration)         { s.poll(1 + int(timeout.Milliseconds())) }
+func (s *set) interrupt()                         { s.button.Write([]byte{0}) }
+
+func doze(d time.Duration) { Nap(d) }
 
 func (s *set) close() {
 	s.button.Close()

@@ -14,8 +14,12 @@ import (
 // crypto/tls takes as temporary, and Write keeps what the kernel will not take.
 type Socket struct {
 	net.Conn
-	fd        int    // -1 until detached
-	allowance int    // how many bytes may yet be read in this turn
+	// Ready is called from Wait, while a Poller watches the socket.
+	Ready func(Readiness)
+
+	fd        int // -1 until detached
+	allowance int // how many bytes may yet be read in this turn
+	emptied   bool
 	unsent    []byte // written, but not yet taken by the kernel
 	watched   Readiness
 }
@@ -38,14 +42,11 @@ func Under(conn net.Conn) (*Socket, io.ReadWriter) {
 	}
 }
 
-// FD is the descriptor by which a Poller reports the socket.
-func (s *Socket) FD() int { return s.fd }
-
-// Watched is what a Poller awaits of the socket.
-func (s *Socket) Watched() Readiness { return s.watched }
-
 // Allow lets this many more bytes be read, so that no one socket can fill a turn.
-func (s *Socket) Allow(bytes int) { s.allowance = bytes }
+func (s *Socket) Allow(bytes int) { s.allowance, s.emptied = bytes, false }
+
+// Emptied reports whether the last Read took all that the kernel had.
+func (s *Socket) Emptied() bool { return s.emptied }
 
 // Unsent is what the kernel has not yet taken.
 func (s *Socket) Unsent() []byte { return s.unsent }
@@ -70,13 +71,11 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if s.fd < 0 {
 		return s.Conn.Read(p)
 	}
-	if s.allowance <= 0 {
+	if s.allowance <= 0 || s.emptied { // do not spend a call to be told so
 		return 0, unix.EAGAIN
 	}
 	n, err := read(s.fd, p)
-	if s.allowance -= n; n < len(p) {
-		s.allowance = 0 // the kernel has no more: do not spend a call to be told so
-	}
+	s.allowance, s.emptied = s.allowance-n, n < len(p)
 	switch {
 	case err != nil:
 		return 0, err
@@ -103,11 +102,17 @@ func (s *Socket) Write(p []byte) (int, error) {
 
 // Drain sends what it can of the backlog.
 func (s *Socket) Drain() (sent int, err error) {
-	sent, err = s.send(s.unsent)
+	if len(s.unsent) > 0 {
+		sent, err = s.send(s.unsent)
+		s.advance(sent)
+	}
+	return sent, err
+}
+
+func (s *Socket) advance(sent int) {
 	if s.unsent = s.unsent[sent:]; len(s.unsent) == 0 {
 		s.unsent = nil
 	}
-	return sent, err
 }
 
 func (s *Socket) send(p []byte) (int, error) {

@@ -48,7 +48,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("requests_failed_total", "Requests answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN.", float64(s.Clients.Failed))
 	out.counter("requests_moved_total", "Requests answered MOVED.", float64(s.Clients.Moved))
 	out.gauge("connections", "Open client connections.", float64(s.Clients.Connections))
-	out.counter("requests_slowed_total", "Heavy commands and replies that waited for their share of the node's time.", float64(s.Clients.Slowed))
+	out.counter("requests_slowed_total", "Times that the node's loop had to leave some connection's work for later.", float64(s.Clients.Slowed))
 	out.counter("connections_dropped_total", "Client connections refused, or closed for their conduct.", float64(s.Clients.Dropped))
 	out.counter("logins_failed_total", "Wrong user names and passwords.", float64(s.Clients.LoginsFailed))
 	if s.Self == 0 {

@@ -1,0 +1,160 @@
+package front
+
+import (
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
+	c := &conn{loop: &loop{server: new(Server)}}
+	calls, value := make([]*call, 64), []byte(bigValue)
+	before := heapBytes(t)
+	for i := range calls {
+		k := c.newCall(asValue)
+		k.Reply.Budget = k
+		k.Reply.Add(value, true)
+		k.release()
+		calls[i] = c.newCall(asValue) // likely the same one
+	}
+	if kept := heapBytes(t) - before; kept > 1<<20 {
+		t.Errorf("they keep %d MiB, which nothing counts", kept>>20)
+	}
+	runtime.KeepAlive(calls)
+}
+
+func TestATurnIsBoundedAndShared(t *testing.T) {
+	const hogs, each = 20, 5000
+	r := newRig(t, Config{})
+	users := make([]user, hogs)
+	for i := range users {
+		users[i] = r.dial()
+		users[i].play("PING -> PONG")
+	}
+	had, begun := map[uint64]int{}, 0
+	r.setIntercept(func(req *group.Request) bool {
+		if had[req.Session]++; had[req.Session] == each && begun == 0 {
+			begun = len(had)
+		}
+		return false
+	})
+	r.mu.Lock() // so that it all waits for one turn
+	for _, u := range users {
+		u.send(strings.Repeat("GET k\r\n", each))
+	}
+	r.mu.Unlock()
+	await(t, "all have run", func() bool { return r.Stats().Commands == hogs*(each+1) })
+	r.stop()
+	if part := int(goTime/(callWeightMin*byteTime)) + 2; r.turnMax > 2*part {
+		t.Errorf("one turn was given %d commands", r.turnMax)
+	}
+	if begun != hogs {
+		t.Errorf("one had finished when only %d had begun", begun)
+	}
+}
+
+func TestALightUserDoesNotQueueBehindHeavyOnes(t *testing.T) {
+	const hogs, each = 50, 20
+	r := newRig(t, Config{})
+	light := r.dial()
+	light.play("PING -> PONG")
+	heavy, passedBy := 0, make(chan int, 1)
+	r.setIntercept(func(req *group.Request) bool {
+		if !req.Op.Writes() {
+			passedBy <- heavy - hogs*each/2
+		} else if heavy++; heavy == hogs*each/2 {
+			light.send("GET k\r\n")
+		}
+		return false
+	})
+	writes := strings.Repeat(encode("SET", "k", bigValue[:60<<10]), each)
+	for range hogs {
+		go io.WriteString(r.dial(), writes)
+	}
+	if passed := <-passedBy; passed > hogs/5 {
+		t.Errorf("a read waited for %d large writes", passed)
+	}
+}
+
+func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
+	for name, command := range map[string]string{"small": "INCR foo\r\n", "large": encode("SET", "foo", bigValue[:100<<10])} {
+		t.Run(name, func(t *testing.T) {
+			const hogs = 20
+			weight := max(len(command), callWeightMin)
+			r := newRig(t, Config{})
+			seen, release := r.stall("foo")
+			users := make([]user, hogs)
+			for i := range users {
+				users[i] = r.dial()
+				users[i].send(command)
+			}
+			await(t, "all hold a part", func() bool { return seen() == hogs })
+			each := connWindowBytes / weight
+			for _, u := range users {
+				go io.WriteString(u, strings.Repeat(command, each))
+			}
+			await(t, "the window is full", func() bool { return seen()*weight >= windowBytes })
+			r.dial().play("INCR b -> 1")
+			time.Sleep(5 * shortTick)
+			if inFlight := seen() * weight; inFlight > windowBytes+connWindowBytes+weight {
+				t.Errorf("%d bytes are in flight", inFlight)
+			}
+			release()
+			await(t, "the rest follow", func() bool { return r.Stats().Commands == uint64(hogs*(each+1)+1) })
+		})
+	}
+}
+
+func TestAWaitCountsFromArrival(t *testing.T) {
+	r := newRig(t, Config{})
+	seen, release := r.stall("foo")
+	u := r.dial()
+	u.send("GET foo\r\nDBSIZE\r\nINCR b\r\n") // the last is not taken until the others have ended
+	await(t, "the first is held", func() bool { return seen() == 1 })
+	time.Sleep(5 * shortTick)
+	release()
+	u.expect("nil", "0", "1")
+	r.stop()
+	if waited := r.Stats().Writes.Seconds; waited < (5 * shortTick).Seconds() {
+		t.Errorf("the write is said to have waited %v s", waited)
+	}
+}
+
+func TestRepliesThatNobodyReadsLeaveRoomForOthers(t *testing.T) {
+	r := newRig(t, Config{tick: time.Hour})
+	innocent := r.dial()
+	innocent.send(encode("SET", "b", bigValue) + encode("SET", "coach", bigValue[:100<<10]))
+	innocent.expect("OK", "OK")
+	seen, release := r.stall("foo")
+	defer release()
+	const hogs, each = 10, 40
+	for range hogs {
+		r.dial().send("GET foo\r\n" + strings.Repeat("GET b\r\n", each))
+	}
+	await(t, "they hold all that they may", func() bool { return seen() >= 3*each })
+	innocent.send(strings.Repeat("GET coach\r\n", 2))
+	innocent.expect(`"vvv…`, `"vvv…`)
+}
+
+func TestHeavyCommandsKeepTheirOrder(t *testing.T) {
+	r := newRig(t, Config{})
+	u := r.dial()
+	go io.WriteString(u, strings.Repeat(encode("SET", "k", bigValue)+encode("MGET", "k", "k", "k")+"DEL k\r\n", 3))
+	value := `"` + bigValue + `"`
+	for range 3 {
+		u.expect("OK", "["+value+" "+value+" "+value+"]", "1")
+	}
+}
+
+func TestOneValueIsNotComparedThousandsOfTimes(t *testing.T) {
+	u := newRig(t, Config{}).dial()
+	keys := slices.Repeat([]string{"k"}, 4000)
+	u.send(encode(slices.Concat([]string{"MDELIFEQ", "4000"}, keys, []string{bigValue[:kv.KeyBytesMax]})...))
+	u.expect(string(errCompared))
+}

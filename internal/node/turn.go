@@ -1,0 +1,89 @@
+package node
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/net/peer"
+)
+
+const (
+	// TurnPace is how often a busy loop takes a turn; see package poll.
+	TurnPace = 250 * time.Microsecond
+
+	// Clients have two parts of a turn, and what they ask for takes the engine several more.
+	// The parts shrink as a tick nears, so that their work does not make it late.
+	partTimeMax  = 1500 * time.Microsecond
+	partsPerTurn = 8
+
+	// postedTimeMax bounds the part that goes to requests from the inbox, which may each read many keys.
+	postedTimeMax = 250 * time.Microsecond
+)
+
+// Clients are the connections that the loop serves. Each call takes about the time that it is given, at most.
+type Clients interface {
+	// Take reads requests. The slice is valid until the next call of either method.
+	Take(part time.Duration) []*group.Request
+	// Reply writes the replies to those that have been answered.
+	Reply(part time.Duration)
+	// Pending reports whether they have work left for the next turn.
+	Pending() bool
+}
+
+func (n *Node) loop() {
+	var statusDue time.Duration
+	e, clients := n.engine, n.config.Clients
+	for n.ctx.Err() == nil {
+		timeout := e.NextTick() - n.config.Clock().Monotonic
+		part := min(partTimeMax, timeout/partsPerTurn)
+		if clients.Pending() || len(n.posted.requests) > 0 {
+			timeout = 0
+		}
+		n.config.Poller.Wait(timeout)
+		arrived, requests := n.transport.Arrived(), clients.Take(part)
+		n.inbox.moveTo(&n.posted)
+
+		// The clock is read after all input. Were the process paused between the
+		// two the other way round, a hold would end early, or a dead lease answer.
+		now := n.config.Clock()
+		e.Begin(now)
+		n.reapLog()
+		n.hear(arrived)
+		n.runPosted()
+		for _, req := range requests {
+			e.Submit(req)
+		}
+		e.Flush()
+		clients.Reply(part)
+
+		if now.Monotonic >= statusDue {
+			n.describe()
+			statusDue = now.Monotonic + statusInterval
+		}
+		n.submitLog()
+	}
+}
+
+func (n *Node) hear(arrived []peer.Arrival) {
+	for _, a := range arrived {
+		if a.Lost {
+			n.engine.Lost(a.From)
+		} else if err := n.engine.Receive(a.From, a.Frame); err != nil {
+			n.config.Log.Warn("dropped a peer's frame", "from", a.From, "reason", err)
+		}
+	}
+}
+
+// runPosted leaves the requests for which this turn has no time.
+func (n *Node) runPosted() {
+	posted := &n.posted
+	for _, event := range posted.events {
+		event(n.engine)
+	}
+	clear(posted.events)
+	posted.events = posted.events[:0]
+	for start := time.Now(); len(posted.requests) > 0 && time.Since(start) < postedTimeMax; {
+		n.engine.Submit(posted.requests[0])
+		posted.requests[0], posted.requests = nil, posted.requests[1:]
+	}
+}

@@ -1,0 +1,46 @@
+package node_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/node"
+)
+
+// latecomer is a client whose one request is read only after the process has been paused.
+type latecomer struct {
+	nobody
+	request atomic.Pointer[group.Request]
+	paused  atomic.Int64
+}
+
+func (c *latecomer) Take(time.Duration) []*group.Request {
+	if req := c.request.Swap(nil); req != nil {
+		c.paused.Add(int64(time.Minute))
+		return []*group.Request{req}
+	}
+	return nil
+}
+
+func (c *latecomer) clock() engine.Time {
+	now := node.RealClock()
+	now.Monotonic += time.Duration(c.paused.Load())
+	return now
+}
+
+func TestAPauseBeforeAHoldIsReadDoesNotShortenIt(t *testing.T) {
+	clients := new(latecomer)
+	c := newClusterOf(t, 1, func(config *node.Config) { config.Clients, config.Clock = clients, clients.clock })
+	c.await(1, "serves", func(s group.Status) bool { return s.Serving })
+	hold := command.Command{Verb: command.Set, Keys: key(1), Values: key(1), Expiry: command.After, N: 50_000}
+	answered := make(group.Signal, 1)
+	clients.request.Store(&group.Request{Group: 1, Op: hold.Append(nil), Caller: answered})
+	<-answered
+	if _, held := c.do(1, command.Command{Verb: command.Get, Keys: key(1)}).Value(0); !held {
+		t.Error("the hold has ended")
+	}
+}
