@@ -277,6 +277,9 @@ func (c *conn) reply() error {
 	}
 	c.progress()
 	l.chargeBytes(len(out))
+	if l.written++; l.written > ownWritesMax && len(out) <= deferredBytesMax {
+		l.poller.Defer(c.socket)
+	}
 	_, err := c.stream.Write(out)
 	return err
 }

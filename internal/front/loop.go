@@ -15,6 +15,9 @@ const (
 	readBytesMax  = 64 << 10  // from one connection at a time
 	writeBytesMax = 256 << 10 // likewise, give or take the last value
 
+	// The loop writes to so many connections in each part of a turn, and leaves further small writes to a courier.
+	ownWritesMax     = 2
+	deferredBytesMax = 16 << 10
 )
 
 // A loop is the part of a Server that only the goroutine which calls Take and Reply touches, but for the inbox.
@@ -31,6 +34,7 @@ type loop struct {
 	calls           int // taken and not yet replied to
 	heldBytes       int
 	replyBytes      int // in large replies that wait their turn
+	written         int // connections, in this part of a turn
 	ticks           int
 	warnedAt        int
 	stopping, ended bool

@@ -47,6 +47,8 @@ type shares struct {
 
 // serve is the clients' part of a turn.
 func (l *loop) serve(part time.Duration) {
+	defer l.poller.Dispatch()
+	l.written = 0
 	for end := l.spent() + max(part, goTime); l.now+l.owed < end; {
 		c := l.next()
 		if c == nil {

@@ -43,6 +43,7 @@ type Poller struct {
 	set     *set
 	sockets []*Socket // by descriptor
 	state   atomic.Int32
+	couriers
 
 	pace     time.Duration
 	wokeAt   time.Time // from parking; zero once the monitor has noticed
@@ -65,6 +66,9 @@ func New(pace time.Duration) (*Poller, error) {
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
+	if s.deferred {
+		what &^= Writable
+	}
 	if what == s.watched {
 		return nil
 	}
@@ -102,6 +106,7 @@ func (p *Poller) Wait(timeout time.Duration) {
 	p.turnAt = time.Now()
 	p.idleTime += (min(p.turnAt.Sub(now), 8*dozeMax) - p.idleTime) / 8
 	p.set.report(p.report)
+	p.returned(func(s *Socket) { s.Ready(Writable) })
 }
 
 // await collects the sockets that are ready.
@@ -140,5 +145,7 @@ func (p *Poller) Wake() {
 
 // Close leaves the sockets open.
 func (p *Poller) Close() {
+	p.away.Wait()
+	p.returned(func(*Socket) {})
 	p.set.close()
 }

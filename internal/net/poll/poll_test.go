@@ -2,7 +2,6 @@ package poll
 
 import (
 	"math/rand/v2"
-	"net"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -64,28 +63,4 @@ func TestNothingThatComesAsTheLoopParksIsMissed(t *testing.T) {
 		}
 		p.Wait(time.Hour)
 	}
-}
-
-// connect returns a poller, a detached socket, and its other end.
-func connect(t *testing.T) (*Poller, *Socket, net.Conn) {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(err)
-	defer l.Close()
-	far, err := net.Dial("tcp", l.Addr().String())
-	must(err)
-	t.Cleanup(func() { far.Close() })
-	far.SetDeadline(time.Now().Add(time.Minute))
-	near, err := l.Accept()
-	must(err)
-	s := Wrap(near)
-	must(s.Detach())
-	p, err := New(0)
-	must(err)
-	t.Cleanup(p.Close)
-	return p, s, far
 }

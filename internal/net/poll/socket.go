@@ -22,6 +22,8 @@ type Socket struct {
 	emptied   bool
 	unsent    []byte // written, but not yet taken by the kernel
 	watched   Readiness
+	deferred  bool // to a courier, which may be using the descriptor
+	released  bool
 }
 
 // Wrap returns conn as a Socket, to put TLS on top of.
@@ -91,7 +93,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 	}
 	var sent int
 	var err error
-	if len(s.unsent) == 0 {
+	if len(s.unsent) == 0 && !s.deferred {
 		if sent, err = s.send(p); err != nil {
 			return 0, err
 		}
@@ -102,7 +104,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 
 // Drain sends what it can of the backlog.
 func (s *Socket) Drain() (sent int, err error) {
-	if len(s.unsent) > 0 {
+	if len(s.unsent) > 0 && !s.deferred {
 		sent, err = s.send(s.unsent)
 		s.advance(sent)
 	}
@@ -134,8 +136,11 @@ func (s *Socket) Abandon() {
 	_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
 
-// Release closes a detached socket, which no Poller may be watching.
+// Release closes a detached socket, which no Poller may be watching. If it was deferred, that happens once its courier is back.
 func (s *Socket) Release() {
+	if s.released = true; s.deferred {
+		return
+	}
 	if s.fd >= 0 {
 		unix.Close(s.fd)
 	}
