@@ -27,6 +27,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 |---|---|
 | [baseline.md](baseline.md) | the first measurement |
 | [speed.md](speed.md) | what each change to it gained |
+| [loop.md](loop.md) | one loop for clients, peers and the engine |
+| [sharing.md](sharing.md) | sharing that loop without throttling anyone |
 | [overload.md](overload.md) | more load than a node can take |
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
 | [effects.md](effects.md) | the leader decides, and the log carries effects |

@@ -12,7 +12,7 @@ second, but the slowest answers took 3.4 s, and leaders changed 24 times. A node
   where it wants to be slowed down, and so would the backlog after every election.
 - **Refuse when a write has waited too long.** That cannot tell overload from distance or a slow disk.
 - **Refuse when the loop's turns stay full.** A long turn is exactly what overload is. We built this one
-  (`internal/node/inbox.go`). A burst is taken in whole. If no turn has been light for 200 ms, the node takes 2,048
+  (since removed: see [sharing.md](sharing.md)). A burst is taken in whole. If no turn has been light for 200 ms, the node takes 2,048
   requests a turn and refuses the rest before they reach the loop.
 
 So that a single client never meets this, a connection with 2,048 unanswered commands is simply not read.
