@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/daemon"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/node"
 )
 
 func init() {
@@ -43,7 +43,7 @@ and command line. Kill any node and start it again by hand: dev says that it end
 				config.Groups = 0
 			}
 			if os.Getenv("TAPPET_MEMORY_BYTES") == "" { // the nodes read that themselves
-				config.MemoryBytes = daemon.DefaultMemoryBytes
+				config.MemoryBytes = node.DefaultMemoryBytes
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Starting the cluster in %s ...\n", config.Dir)
 			return lab.Dev(cmd.Context(), config, func(c *lab.Cluster) {

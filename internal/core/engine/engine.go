@@ -4,7 +4,7 @@
 // a turn leaves as one frame for each peer and one batch for the disk, so the
 // busier a node is, the less each operation costs.
 //
-// The engine has no I/O, no clock and no goroutines. Package node gives it the
+// The engine has no I/O, no clock and no goroutines. Package loop gives it the
 // real ones, and the simulator gives it seeded ones.
 package engine
 

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/engine"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // Clock returns a clock that steps and drifts. What drift has gained, it keeps.
-func (in *Injector) Clock(real node.Clock) node.Clock {
+func (in *Injector) Clock(real loop.Clock) loop.Clock {
 	var mu sync.Mutex
 	var gained time.Duration
 	last := real().Monotonic

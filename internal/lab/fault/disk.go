@@ -11,7 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // Disk returns a file system on which the files under dir are slow, hang, fill
@@ -22,7 +22,7 @@ func (in *Injector) Disk(real wal.FS, dir string) wal.FS {
 }
 
 // Gauge returns a gauge that finds no room while the disk is full.
-func (in *Injector) Gauge(real node.Gauge) node.Gauge {
+func (in *Injector) Gauge(real loop.Gauge) loop.Gauge {
 	return func(dir string) engine.Space {
 		space := real(dir)
 		if in.current.Load().DiskFull {

@@ -1,4 +1,4 @@
-package daemon
+package node
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // Config is what `tappet serve` is told.
@@ -48,12 +48,12 @@ type world struct {
 	accept func(net.Conn) (net.Conn, error) // nil without TLS
 	dial   func(ctx context.Context, addr string) (net.Conn, error)
 	fs     wal.FS
-	clock  node.Clock
-	gauge  node.Gauge
+	clock  loop.Clock
+	gauge  loop.Gauge
 }
 
 func realWorld() world {
-	return world{nil, tcp.Dial, wal.OS{}, node.RealClock, node.RealGauge}
+	return world{nil, tcp.Dial, wal.OS{}, loop.RealClock, loop.RealGauge}
 }
 
 // misbehave is for tests of the store under faults, and for nothing else.

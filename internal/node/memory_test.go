@@ -1,4 +1,4 @@
-package daemon
+package node
 
 import (
 	"log/slog"
@@ -19,10 +19,10 @@ func TestTheDefaultLimitFitsTheMachine(t *testing.T) {
 }
 
 func TestMemoryThatNobodyCountsIsNoticedAndSoIsItsEnd(t *testing.T) {
-	d := &daemon{config: Config{Log: slog.New(slog.DiscardHandler)}, heapBytesMax: 64 << 20}
+	n := &node{config: Config{Log: slog.New(slog.DiscardHandler)}, heapBytesMax: 64 << 20}
 	told := make(chan bool)
-	go d.watchMemory(t.Context(), func(short bool) { told <- short })
-	held := make([]byte, d.heapBytesMax)
+	go n.watchMemory(t.Context(), func(short bool) { told <- short })
+	held := make([]byte, n.heapBytesMax)
 	runtime.GC()
 	if !<-told {
 		t.Error("it was not noticed")

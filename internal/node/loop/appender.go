@@ -1,4 +1,4 @@
-package node
+package loop
 
 import (
 	"errors"
@@ -59,40 +59,40 @@ func (w world) Append(batch uint64, records []byte) {
 func (w world) Release(batch uint64) { w.appender.released = batch }
 
 // host runs the loop until it returns. It may be abandoned in submitLog, and called again on another goroutine.
-func (n *Node) host(loop func()) {
+func (l *Loop) host(loop func()) {
 	ended := make(chan struct{})
-	n.appender.startLoop = func() { n.workers.Go(func() { loop(); close(ended) }) }
-	n.appender.startLoop()
+	l.appender.startLoop = func() { l.workers.Go(func() { loop(); close(ended) }) }
+	l.appender.startLoop()
 	<-ended
 }
 
 // reapLog begins a turn, by telling the engine what has been synced.
-func (n *Node) reapLog() {
-	a := &n.appender
+func (l *Loop) reapLog() {
+	a := &l.appender
 	if a.state != submitted {
 		return
 	}
-	switch done, err := n.disk.Reap(); {
+	switch done, err := l.disk.Reap(); {
 	case !done:
 		a.missed = time.Now()
 	case err == nil:
-		n.synced(time.Since(a.began) - a.unwatched)
+		l.synced(time.Since(a.began) - a.unwatched)
 	case errors.Is(err, disk.ErrFatal):
 		a.state = withWorker // for good
-		n.stop(err)
+		l.stop(err)
 	default:
-		n.leaveToWorker()
+		l.leaveToWorker()
 	}
 }
 
-func (n *Node) synced(took time.Duration) {
-	n.appender.state = idle
-	n.engine.Synced(n.appender.frame.last, took)
+func (l *Loop) synced(took time.Duration) {
+	l.appender.state = idle
+	l.engine.Synced(l.appender.frame.last, took)
 }
 
 // submitLog must be the last thing in a turn, for it may not return.
-func (n *Node) submitLog() {
-	a := &n.appender
+func (l *Loop) submitLog() {
+	a := &l.appender
 	if a.state == submitted {
 		a.unwatched = time.Since(a.missed)
 	}
@@ -101,9 +101,9 @@ func (n *Node) submitLog() {
 	}
 	a.frame, a.next = a.next, batches{records: wire.Reusable(a.frame.records)}
 	a.began, a.unwatched = time.Now(), 0
-	n.disk.Release(a.released)
-	if a.began.Before(a.restUntil) || !n.disk.CanSubmit(a.frame.records) {
-		n.leaveToWorker()
+	l.disk.Release(a.released)
+	if a.began.Before(a.restUntil) || !l.disk.CanSubmit(a.frame.records) {
+		l.leaveToWorker()
 		return
 	}
 
@@ -112,11 +112,11 @@ func (n *Node) submitLog() {
 	number := a.submissions
 	a.submitting.Store(number)
 	a.watch(number)
-	n.disk.Submit(a.frame.last, a.frame.records)
+	l.disk.Submit(a.frame.last, a.frame.records)
 	if !a.submitting.CompareAndSwap(number, 0) {
-		n.inbox.addEvent(func(*engine.Engine) {
+		l.inbox.addEvent(func(*engine.Engine) {
 			a.state, a.restUntil = submitted, time.Now().Add(stuckRest)
-			n.reapLog()
+			l.reapLog()
 		})
 		runtime.Goexit()
 	}
@@ -138,23 +138,23 @@ func (a *appender) watch(number uint64) {
 }
 
 // leaveToWorker has the frame written by calls that wait, and waits out a full disk.
-func (n *Node) leaveToWorker() {
-	n.appender.state = withWorker
-	frame := n.appender.frame
-	n.workers.Go(func() {
+func (l *Loop) leaveToWorker() {
+	l.appender.state = withWorker
+	frame := l.appender.frame
+	l.workers.Go(func() {
 		for attempt := 0; ; attempt++ {
 			began := time.Now()
-			switch err := n.disk.Append(frame.last, frame.records); {
+			switch err := l.disk.Append(frame.last, frame.records); {
 			case err == nil:
 				took := time.Since(began)
-				n.inbox.addEvent(func(*engine.Engine) { n.synced(took) })
+				l.inbox.addEvent(func(*engine.Engine) { l.synced(took) })
 				return
 			case errors.Is(err, disk.ErrFatal):
-				n.stop(err)
+				l.stop(err)
 			case attempt%int(waitLogInterval/appendRetryPause) == 0:
-				n.config.Log.Error("cannot write the log, so this node acknowledges nothing; it will go on by itself once there is room", "error", err)
+				l.config.Log.Error("cannot write the log, so this node acknowledges nothing; it will go on by itself once there is room", "error", err)
 			}
-			if !pause.For(n.ctx, appendRetryPause) {
+			if !pause.For(l.ctx, appendRetryPause) {
 				return
 			}
 		}

@@ -1,4 +1,4 @@
-package node
+package loop
 
 import (
 	"io"
@@ -12,7 +12,7 @@ import (
 )
 
 // world does for the engine, off the loop, whatever would block.
-type world struct{ *Node }
+type world struct{ *Loop }
 
 func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(to, frame) }
 func (w world) Reconnect(to placement.NodeID)          { w.transport.Reconnect(to) }
@@ -39,9 +39,9 @@ func (w world) Discard(group placement.GroupID, index uint64) {
 	w.workers.Go(func() { w.warnIf(w.disk.DiscardSnapshots(group, index), "cannot delete an old snapshot", group) })
 }
 
-func (n *Node) warnIf(err error, message string, group placement.GroupID) {
-	if err != nil && n.ctx.Err() == nil {
-		n.config.Log.Warn(message, "group", group, "error", err)
+func (l *Loop) warnIf(err error, message string, group placement.GroupID) {
+	if err != nil && l.ctx.Err() == nil {
+		l.config.Log.Warn(message, "group", group, "error", err)
 	}
 }
 
@@ -72,19 +72,19 @@ func (w world) Aside(jobs []func()) {
 func (w world) AwaitAside() { w.aside.pending.Wait() }
 
 // receiveSnapshot loads a leader's snapshot and saves it before the engine hears of it.
-func (n *Node) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
+func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
 	install, d := &consensus.Message{}, wire.NewDecoder(head)
 	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
 		return wire.ErrMalformed
 	}
-	defer func() { n.warnIf(err, "cannot take in a snapshot", install.Group) }()
+	defer func() { l.warnIf(err, "cannot take in a snapshot", install.Group) }()
 	state, err := kv.Load(body)
 	if err != nil {
 		return err
 	}
-	if err = n.disk.SaveSnapshot(install.Group, install.Index, state.Freeze()); err != nil {
+	if err = l.disk.SaveSnapshot(install.Group, install.Index, state.Freeze()); err != nil {
 		return err
 	}
-	n.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state) })
+	l.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state) })
 	return nil
 }

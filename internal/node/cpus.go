@@ -1,4 +1,4 @@
-package daemon
+package node
 
 // cpus says how many cores the machine has, and how many of them the process is allowed.
 // The second is Go's own count at the start, which heeds a container's limit and $GOMAXPROCS.
@@ -8,8 +8,8 @@ type cpus struct{ machine, allowed int }
 // dozes, as does the log's writer while it syncs; and with one for each of many cores, a collection
 // would crowd the loop out.
 func (c cpus) processors() int {
-	const loop, logWriter, spareMin, spareMax = 1, 1, 2, 4
-	kept, spare := loop+logWriter, spareMax
+	const theLoop, logWriter, spareMin, spareMax = 1, 1, 2, 4
+	kept, spare := theLoop+logWriter, spareMax
 	if c.allowed < c.machine {
 		// Threads beyond a limit do not queue for a core. They spend the quota early, and then all stop.
 		spare = min(max(c.allowed-kept, spareMin), spareMax)

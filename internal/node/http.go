@@ -1,4 +1,4 @@
-package daemon
+package node
 
 import (
 	"bufio"
@@ -21,12 +21,12 @@ const httpPatience, httpIdleMax = 10 * time.Second, 2 * time.Minute
 
 // serveHTTP answers the monitoring port, which changes nothing, until ctx ends.
 // Given credentials, a port beyond loopback takes TLS, and a password for all but the health checks.
-func (d *daemon) serveHTTP(ctx context.Context, listener net.Listener) error {
-	watcher := monitor.New(d.sample, d.ready, d.member.OKToStop)
-	go watcher.Run(ctx, d.server.Stats, d.member.Load)
+func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
+	watcher := monitor.New(n.sample, n.ready, n.member.OKToStop)
+	go watcher.Run(ctx, n.server.Stats, n.member.Load)
 
-	site := site{handler: watcher, log: d.config.Log}
-	if c := d.config.Credentials; c != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	site := site{handler: watcher, log: n.config.Log}
+	if c := n.config.Credentials; c != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		mux := http.NewServeMux()
 		mux.Handle("/healthz", watcher)
 		mux.Handle("/readyz", watcher)
@@ -34,13 +34,13 @@ func (d *daemon) serveHTTP(ctx context.Context, listener net.Listener) error {
 		mux.Handle("/", c.RequireUser(watcher))
 		site.handler, site.tls, site.credentials = mux, c.HTTPPort(), c
 	}
-	return d.lobby.Serve(ctx, lobby.Port{Listener: listener, Greet: site.greet, Patience: httpPatience})
+	return n.lobby.Serve(ctx, lobby.Port{Listener: listener, Greet: site.greet, Patience: httpPatience})
 }
 
-func (d *daemon) sample() monitor.Sample {
-	s := monitor.Sample{Unready: d.ready(), Clients: d.server.Stats(), MemoryBytesMax: d.config.MemoryBytesMax}
-	if n := d.node.Load(); n != nil {
-		s.Self, s.Cluster, s.Node = d.member.View().Self, *d.member.Overview(), *n.Status()
+func (n *node) sample() monitor.Sample {
+	s := monitor.Sample{Unready: n.ready(), Clients: n.server.Stats(), MemoryBytesMax: n.config.MemoryBytesMax}
+	if l := n.loop.Load(); l != nil {
+		s.Self, s.Cluster, s.Node = n.member.View().Self, *n.member.Overview(), *l.Status()
 	}
 	return s
 }

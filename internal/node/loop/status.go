@@ -1,4 +1,4 @@
-package node
+package loop
 
 import (
 	"slices"
@@ -15,12 +15,12 @@ type datedStatus struct {
 	at time.Time
 }
 
-func (n *Node) describe() { n.status.Store(&datedStatus{n.engine.Status(), time.Now()}) }
+func (l *Loop) describe() { l.status.Store(&datedStatus{l.engine.Status(), time.Now()}) }
 
 // Status returns a recent description, which must not be changed. The loop can stick while
 // the rest of the process runs, as on a log that nobody reads. Its groups then commit nothing.
-func (n *Node) Status() *engine.Status {
-	last := n.status.Load()
+func (l *Loop) Status() *engine.Status {
+	last := l.status.Load()
 	if time.Since(last.at) < statusAgeMax {
 		return last.Status
 	}

@@ -1,4 +1,4 @@
-package daemon
+package node
 
 import (
 	"context"
@@ -58,25 +58,25 @@ func limitHeap(c *Config) int64 {
 
 // watchMemory measures what is really held, whatever holds it. While that leaves the
 // collector too little room, the node takes on no more: it is as if its data were at the limit.
-func (d *daemon) watchMemory(ctx context.Context, tell func(short bool)) {
+func (n *node) watchMemory(ctx context.Context, tell func(short bool)) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	tooMuch := func() bool {
 		metrics.Read(live)
-		return int64(live[0].Value.Uint64()) > d.heapBytesMax/8*7
+		return int64(live[0].Value.Uint64()) > n.heapBytesMax/8*7
 	}
 	for pause.Until(ctx, pause.Beat(memoryInterval)) {
 		if tooMuch() {
 			runtime.GC() // the figure is that of the last collection, and a node that refuses work causes no more
 		}
 		short := tooMuch()
-		if d.short.Swap(short) == short {
+		if n.short.Swap(short) == short {
 			continue
 		}
 		tell(short)
 		if short {
-			d.config.Log.Warn("the process is near the bound on its memory, and refuses writes that add data", "held", live[0].Value.Uint64())
+			n.config.Log.Warn("the process is near the bound on its memory, and refuses writes that add data", "held", live[0].Value.Uint64())
 		} else {
-			d.config.Log.Info("the process has memory to spare again")
+			n.config.Log.Info("the process has memory to spare again")
 		}
 	}
 }

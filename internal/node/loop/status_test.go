@@ -1,11 +1,11 @@
-package node_test
+package loop_test
 
 import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // blocking holds up the loop that answers it.
@@ -23,7 +23,7 @@ func TestAStuckLoopDoesNotSayThatItCommits(t *testing.T) {
 }
 
 func TestTheGaugeMeasuresARealDisk(t *testing.T) {
-	if space := node.RealGauge(t.TempDir()); space.Full() || space.FreeBytes <= 0 || space.FreeBytes > space.SizeBytes {
+	if space := loop.RealGauge(t.TempDir()); space.Full() || space.FreeBytes <= 0 || space.FreeBytes > space.SizeBytes {
 		t.Errorf("got %+v", space)
 	}
 }

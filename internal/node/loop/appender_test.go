@@ -1,4 +1,4 @@
-package node_test
+package loop_test
 
 import (
 	"context"
@@ -18,14 +18,14 @@ import (
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/poll"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // A lone node has one group, and a queue that does as the test says, on any system.
 type lone struct {
 	*testing.T
 	wal.OS
-	node  *node.Node
+	loop  *loop.Loop
 	ended chan error
 
 	noQueue   error
@@ -41,14 +41,14 @@ func startLone(t *testing.T, noQueue error) *lone {
 	l := &lone{T: t, ended: make(chan error, 1), noQueue: noQueue, result: make(chan error, 1)}
 	l.onSubmit(func() error { return nil })
 	m, _ := placement.Found("test", []placement.Node{{Name: "n"}}, 1)
-	poller, err := poll.New(node.TurnPace)
+	poller, err := poll.New(loop.TurnPace)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(poller.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err == nil {
-		l.node, err = node.Open(node.Config{
+		l.loop, err = loop.Open(loop.Config{
 			Dir: t.TempDir(), WitnessDir: t.TempDir(), Self: 1, Map: m, Found: true, Listener: listener, FS: l,
 			Poller: poller, Clients: nobody{}, Log: slog.New(slog.NewTextHandler(l, nil)),
 		})
@@ -58,7 +58,7 @@ func startLone(t *testing.T, noQueue error) *lone {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { l.ended <- l.node.Run(ctx) })
+	running.Go(func() { l.ended <- l.loop.Run(ctx) })
 	t.Cleanup(func() { cancel(); running.Wait() })
 	l.mustWrite()
 	return l
@@ -110,7 +110,7 @@ func (l *lone) Close()          { syscall.Close(l.bell[0]); syscall.Close(l.bell
 func (l *lone) write() group.Outcome {
 	w, command := make(group.Signal, 1), command.Command{Verb: command.Incr, Keys: key(0)}
 	req := &group.Request{Group: 1, Op: command.Append(nil), Caller: w}
-	l.node.Submit(req)
+	l.loop.Submit(req)
 	select {
 	case <-w:
 	case <-time.After(time.Minute):

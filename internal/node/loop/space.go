@@ -1,4 +1,4 @@
-package node
+package loop
 
 import (
 	"syscall"
@@ -23,9 +23,9 @@ func RealGauge(dir string) engine.Space {
 }
 
 // watchSpace lets a node that has nothing to write know that its disk is full.
-func (n *Node) watchSpace() {
-	for pause.Until(n.ctx, pause.Beat(spaceInterval)) {
-		space := n.config.Gauge(n.config.Dir)
-		n.inbox.addEvent(func(e *engine.Engine) { e.SetSpace(space) })
+func (l *Loop) watchSpace() {
+	for pause.Until(l.ctx, pause.Beat(spaceInterval)) {
+		space := l.config.Gauge(l.config.Dir)
+		l.inbox.addEvent(func(e *engine.Engine) { e.SetSpace(space) })
 	}
 }

@@ -1,4 +1,4 @@
-package node_test
+package loop_test
 
 import (
 	"sync/atomic"
@@ -8,7 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // latecomer is a client whose one request is read only after the process has been paused.
@@ -27,14 +27,14 @@ func (c *latecomer) Take(time.Duration) []*group.Request {
 }
 
 func (c *latecomer) clock() engine.Time {
-	now := node.RealClock()
+	now := loop.RealClock()
 	now.Monotonic += time.Duration(c.paused.Load())
 	return now
 }
 
 func TestAPauseBeforeAHoldIsReadDoesNotShortenIt(t *testing.T) {
 	clients := new(latecomer)
-	c := newClusterOf(t, 1, func(config *node.Config) { config.Clients, config.Clock = clients, clients.clock })
+	c := newClusterOf(t, 1, func(config *loop.Config) { config.Clients, config.Clock = clients, clients.clock })
 	c.await(1, "serves", func(s group.Status) bool { return s.Serving })
 	hold := command.Command{Verb: command.Set, Keys: key(1), Values: key(1), Expiry: command.After, N: 50_000}
 	answered := make(group.Signal, 1)

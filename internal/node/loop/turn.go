@@ -1,4 +1,4 @@
-package node
+package loop
 
 import (
 	"time"
@@ -30,26 +30,26 @@ type Clients interface {
 	Pending() bool
 }
 
-func (n *Node) loop() {
+func (l *Loop) takeTurns() {
 	var statusDue time.Duration
-	e, clients := n.engine, n.config.Clients
-	for n.ctx.Err() == nil {
-		timeout := e.NextTick() - n.config.Clock().Monotonic
+	e, clients := l.engine, l.config.Clients
+	for l.ctx.Err() == nil {
+		timeout := e.NextTick() - l.config.Clock().Monotonic
 		part := min(partTimeMax, timeout/partsPerTurn)
-		if clients.Pending() || len(n.posted.requests) > 0 {
+		if clients.Pending() || len(l.posted.requests) > 0 {
 			timeout = 0
 		}
-		n.config.Poller.Wait(timeout)
-		arrived, requests := n.transport.Arrived(), clients.Take(part)
-		n.inbox.moveTo(&n.posted)
+		l.config.Poller.Wait(timeout)
+		arrived, requests := l.transport.Arrived(), clients.Take(part)
+		l.inbox.moveTo(&l.posted)
 
 		// The clock is read after all input. Were the process paused between the
 		// two the other way round, a hold would end early, or a dead lease answer.
-		now := n.config.Clock()
+		now := l.config.Clock()
 		e.Begin(now)
-		n.reapLog()
-		n.hear(arrived)
-		n.runPosted()
+		l.reapLog()
+		l.hear(arrived)
+		l.runPosted()
 		for _, req := range requests {
 			e.Submit(req)
 		}
@@ -57,33 +57,33 @@ func (n *Node) loop() {
 		clients.Reply(part)
 
 		if now.Monotonic >= statusDue {
-			n.describe()
+			l.describe()
 			statusDue = now.Monotonic + statusInterval
 		}
-		n.submitLog()
+		l.submitLog()
 	}
 }
 
-func (n *Node) hear(arrived []peer.Arrival) {
+func (l *Loop) hear(arrived []peer.Arrival) {
 	for _, a := range arrived {
 		if a.Lost {
-			n.engine.Lost(a.From)
-		} else if err := n.engine.Receive(a.From, a.Frame); err != nil {
-			n.config.Log.Warn("dropped a peer's frame", "from", a.From, "reason", err)
+			l.engine.Lost(a.From)
+		} else if err := l.engine.Receive(a.From, a.Frame); err != nil {
+			l.config.Log.Warn("dropped a peer's frame", "from", a.From, "reason", err)
 		}
 	}
 }
 
 // runPosted leaves the requests for which this turn has no time.
-func (n *Node) runPosted() {
-	posted := &n.posted
+func (l *Loop) runPosted() {
+	posted := &l.posted
 	for _, event := range posted.events {
-		event(n.engine)
+		event(l.engine)
 	}
 	clear(posted.events)
 	posted.events = posted.events[:0]
 	for start := time.Now(); len(posted.requests) > 0 && time.Since(start) < postedTimeMax; {
-		n.engine.Submit(posted.requests[0])
+		l.engine.Submit(posted.requests[0])
 		posted.requests[0], posted.requests = nil, posted.requests[1:]
 	}
 }

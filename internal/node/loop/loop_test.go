@@ -1,4 +1,4 @@
-package node_test
+package loop_test
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
-	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 const groups = 4
@@ -27,9 +27,9 @@ type cluster struct {
 	*testing.T
 	dir    string
 	m      *placement.Map
-	adjust func(*node.Config)
+	adjust func(*loop.Config)
 	addrs  sync.Map
-	nodes  [6]*node.Node
+	nodes  [6]*loop.Loop
 	stops  [6]func()
 }
 
@@ -39,9 +39,9 @@ func (nobody) Take(time.Duration) []*group.Request { return nil }
 func (nobody) Reply(time.Duration)                 {}
 func (nobody) Pending() bool                       { return false }
 
-func newCluster(t *testing.T) *cluster { return newClusterOf(t, 5, func(*node.Config) {}) }
+func newCluster(t *testing.T) *cluster { return newClusterOf(t, 5, func(*loop.Config) {}) }
 
-func newClusterOf(t *testing.T, size int, adjust func(*node.Config)) *cluster {
+func newClusterOf(t *testing.T, size int, adjust func(*loop.Config)) *cluster {
 	var nodes []placement.Node
 	for i := range size {
 		nodes = append(nodes, placement.Node{Name: fmt.Sprint("n", i)})
@@ -67,12 +67,12 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 		c.Fatal(err)
 	}
 	c.addrs.Store(id, l.Addr().String())
-	poller, err := poll.New(node.TurnPace)
+	poller, err := poll.New(loop.TurnPace)
 	if err != nil {
 		c.Fatal(err)
 	}
 	c.Cleanup(poller.Close)
-	config := node.Config{
+	config := loop.Config{
 		Poller: poller, Clients: nobody{},
 		Dir: c.path("data", id), WitnessDir: c.path("witness", id), Self: id, Map: c.m, Found: found, Listener: l,
 		Dial: func(ctx context.Context, to placement.NodeID) (net.Conn, error) {
@@ -82,7 +82,7 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 		LogBytesMin: 64 << 10, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id),
 	}
 	c.adjust(&config)
-	n, err := node.Open(config)
+	n, err := loop.Open(config)
 	if err != nil {
 		c.Fatal(err)
 	}

@@ -1,0 +1,241 @@
+// Package loop runs an engine against the real disk, network and clock.
+//
+// One goroutine, the loop, owns the engine and the sockets of peers and clients, and
+// takes a request from its first byte to its reply. What runs beside it (workers
+// that wait for the disk, admin commands) leaves its input in the inbox.
+package loop
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/peer"
+	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	defaultLogBytes = 64 << 20
+	statusInterval  = 50 * time.Millisecond
+	waitLogInterval = 5 * time.Second
+)
+
+// A Clock reads a node's monotonic and wall clocks.
+type Clock func() engine.Time
+
+var started = time.Now()
+
+// RealClock is the machine's.
+func RealClock() engine.Time {
+	now := time.Now()
+	return engine.Time{Monotonic: now.Sub(started), Wall: now.UnixMilli()}
+}
+
+// Config describes a node that knows its cluster.
+type Config struct {
+	Dir        string // the caller has locked it
+	WitnessDir string // "" for a folder on the memory file system
+	Self       placement.NodeID
+	Map        *placement.Map
+	// Found is true only in the process that was asked to found the cluster.
+	Found bool
+
+	Poller   *poll.Poller // the loop's, during Run
+	Clients  Clients      // whose sockets it watches too
+	Listener net.Listener
+	Dial     func(context.Context, placement.NodeID) (net.Conn, error)
+	FS       wal.FS // nil for the real one
+	Clock    Clock  // nil for the real one
+	Gauge    Gauge  // nil for the real one
+
+	Leases         bool  // see engine.Config
+	LogBytesMin    int64 // see engine.Config; 0 for the default
+	MemoryBytesMax int64
+	Log            *slog.Logger
+}
+
+// A Loop's methods may be called from any goroutine.
+type Loop struct {
+	config    Config
+	engine    *engine.Engine
+	disk      *disk.Disk
+	transport *peer.Transport
+	inbox     inbox
+	posted    inputs // taken from it
+	appender  appender
+	aside     aside
+	status    atomic.Pointer[datedStatus]
+
+	ctx     context.Context // ends with Run
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// Open reads the node's disk. Nothing is sent or answered before Run.
+func Open(c Config) (*Loop, error) {
+	if c.FS == nil {
+		c.FS = wal.OS{}
+	}
+	if c.Clock == nil {
+		c.Clock = RealClock
+	}
+	if c.Gauge == nil {
+		c.Gauge = RealGauge
+	}
+	if c.WitnessDir == "" {
+		c.WitnessDir = defaultWitnessDir()
+	}
+	if c.LogBytesMin == 0 {
+		c.LogBytesMin = defaultLogBytes
+	}
+	d, stored, err := disk.Open(disk.Config{
+		FS: c.FS, Dir: filepath.Join(c.Dir, "store"), WitnessDir: c.WitnessDir, Boot: bootID(),
+		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(),
+		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	l := &Loop{config: c, disk: d}
+	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	l.transport = peer.New(l.ctx, peer.Config{Self: c.Self, Dial: c.Dial, Bulk: l.receiveSnapshot, Poller: c.Poller, Log: c.Log})
+	l.inbox.wake = c.Poller.Wake
+	l.aside.start()
+	l.engine = engine.New(engine.Config{
+		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(),
+		Found: c.Found, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
+	}, c.Clock())
+	l.engine.SetSpace(c.Gauge(c.Dir))
+	l.describe()
+	return l, nil
+}
+
+func defaultWitnessDir() string {
+	dir := "/dev/shm"
+	if _, err := os.Stat(dir); err != nil {
+		dir = os.TempDir()
+	}
+	return filepath.Join(dir, "tappet-"+strconv.Itoa(os.Getuid()))
+}
+
+// bootID is empty where the system has none; the witness must then be on a memory file system.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}
+
+// Run serves until ctx ends, or until the disk fails in a way that leaves its contents unknown.
+func (l *Loop) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { l.stop(nil) })()
+	if fd, ok := l.disk.Descriptor(); ok {
+		if err := l.config.Poller.WakeOn(fd); err != nil {
+			l.stop(err)
+		}
+	}
+	l.workers.Go(func() { l.transport.Serve(l.config.Listener) })
+	l.workers.Go(l.logWaits)
+	l.workers.Go(l.tidy)
+	l.workers.Go(l.watchSpace)
+	l.host(l.takeTurns)
+	refuse(append(l.posted.requests, l.inbox.close()...))
+	l.engine.Close()
+	close(l.aside.jobs)
+	l.workers.Wait()
+	l.transport.Close()
+	l.disk.Close()
+	if err := context.Cause(l.ctx); err != context.Canceled {
+		return err
+	}
+	return nil
+}
+
+// logWaits tells the operator what the node is waiting for, for as long as it does.
+func (l *Loop) logWaits() {
+	for pause.Until(l.ctx, pause.Beat(waitLogInterval)) {
+		waiting := map[string]int{}
+		for _, g := range l.Status().Groups {
+			waiting[g.Waiting]++
+		}
+		delete(waiting, "")
+		for reason, groups := range waiting {
+			l.config.Log.Warn("waiting "+reason, "groups", groups)
+		}
+	}
+}
+
+// tidy deletes the damaged files that were set aside, once each group's log has had the node vote again.
+func (l *Loop) tidy() {
+	leaving := func(g placement.Group) bool { return slices.Contains(g.Former, l.config.Self) && !g.Has(l.config.Self) }
+	if slices.ContainsFunc(l.config.Map.Groups, leaving) {
+		return // such a group may have needed those files, and will not say so
+	}
+	behind := func(g group.Status) bool { return !g.Voting || !g.Settled || g.Leader == 0 }
+	for pause.Until(l.ctx, pause.Beat(waitLogInterval)) {
+		if groups := l.Status().Groups; len(groups) == 0 || slices.ContainsFunc(groups, behind) {
+			continue
+		}
+		if deleted, err := l.disk.DeleteSetAside(); len(deleted) > 0 {
+			l.config.Log.Info("has caught up, and deletes the damaged files that it had set aside", "files", deleted, "error", err)
+		}
+		return
+	}
+}
+
+// Submit hands requests to their groups, in order, from outside the loop.
+// Once the node has stopped, they are answered on the caller's goroutine.
+func (l *Loop) Submit(requests ...*group.Request) {
+	if !l.inbox.addRequests(requests) {
+		refuse(requests)
+	}
+}
+
+func refuse(requests []*group.Request) {
+	for _, req := range requests {
+		req.Answer(group.Busy, 0)
+	}
+}
+
+// SetMap tells the node where groups should now be.
+func (l *Loop) SetMap(m *placement.Map) { l.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
+
+// Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
+func (l *Loop) Vouch(force bool) {
+	if force {
+		l.inbox.addEvent((*engine.Engine).ForceVouch)
+	} else {
+		l.inbox.addEvent((*engine.Engine).Vouch)
+	}
+}
+
+// SetShortOfMemory has the node act as if its data were at the limit, or no longer.
+func (l *Loop) SetShortOfMemory(short bool) {
+	l.inbox.addEvent(func(e *engine.Engine) { e.ShortOfMemory = short })
+}
+
+// Drain hands over the groups that the node leads. It returns when that is
+// done, when nobody is there to take them, or when ctx ends.
+func (l *Loop) Drain(ctx context.Context) {
+	l.inbox.addEvent((*engine.Engine).Drain)
+	couldHandOver := func(g group.Status) bool {
+		return g.Leader == l.config.Self && slices.ContainsFunc(g.Followers, func(f consensus.Follower) bool { return f.Live })
+	}
+	for l.ctx.Err() == nil && slices.ContainsFunc(l.Status().Groups, couldHandOver) && pause.For(ctx, statusInterval) {
+	}
+}
