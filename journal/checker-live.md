@@ -94,7 +94,7 @@ That was the fourth attempt. The other three were under `tappet torture --seats 
 1. The checker was too slow, as above.
 2. It got two cores of a machine at a load average of 70 to 90, fell a minute behind after 78M operations, and said so.
 3. The history was valid, 77M operations, but torture ended after nine minutes: two followers never caught up after a rollback beside a congested uplink. The store was from before
-   a leader's own snapshot stopped jamming it. The audit also raised a false alarm. An owner's call was timed before the owner was chosen, and so could seem to come before its booking; we take that for
-   the cause, though the history had been dropped by then.
+   a leader's own snapshot stopped jamming it. The audit also raised a false alarm. An owner's call was timed before the owner was chosen, and so could seem to come before its booking. The history had been
+   dropped by then, but `load.TestAnOwnersCallIsNotTimedBeforeItsBooking` raises the same alarm without the mend.
 
 Half an hour of torture at this rate has not been completed.

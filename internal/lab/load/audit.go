@@ -90,7 +90,8 @@ func (a *auditor) advance(to time.Duration) {
 		}
 		return r.call
 	}
-	slices.SortFunc(a.waiting, func(x, y request) int { return cmp.Compare(at(&x), at(&y)) })
+	// Within one tick of the clock, a read may come before a hold, and its owner's call can only come after.
+	slices.SortFunc(a.waiting, func(x, y request) int { return cmp.Or(cmp.Compare(at(&x), at(&y)), cmp.Compare(x.action, y.action)) })
 	done := 0
 	for ; done < len(a.waiting) && at(&a.waiting[done]) < to; done++ {
 		switch r := &a.waiting[done]; r.action {
@@ -187,8 +188,8 @@ func (a *auditor) hear(r *request) {
 	}
 	did := r.outcome == history.OK
 	if t == nil {
-		if did {
-			a.err = cmp.Or(a.err, fmt.Errorf("seat %s: a call took effect on %v, long after others had the seats", a.run.seats.key(r.seat), r.other))
+		if did || r.told == toldSold {
+			a.err = cmp.Or(a.err, fmt.Errorf("seat %s: a call found %v standing, long after others had the seats", a.run.seats.key(r.seat), r.other))
 		}
 		return
 	}

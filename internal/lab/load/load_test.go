@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -198,6 +199,8 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 		return r
 	}
 	bought := at(10, confirm, ok, toldSold)
+	promptSale := at(101, confirm, ok, toldSold)
+	promptSale.other = rival(100).other
 	slow, slowSale, slowRefund := rival(100), at(155, confirm, ok, toldSold), at(200_000, refund, ok, toldEnded)
 	slow.returned, slowSale.other, slowRefund.other = 149990*time.Microsecond, slow.other, slow.other.sold()
 	for _, test := range []struct {
@@ -224,6 +227,8 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 		{"a sale that a refund may have freed", true, []request{bought, read(15, value(1).sold()), at(20, refund, unknown, toldNothing), rival(30)}},
 		{"a sale that was only heard of", false, []request{at(10, confirm, unknown, toldNothing), at(20, release, refused, toldSold), read(900, free)}},
 		{"sold long after a rival had come and gone", false, []request{rival(60), read(40_000, free), read(80_000, free), at(120_000, confirm, ok, toldSold)}},
+		{"told that it was sold long after that", false, []request{rival(60), read(40_000, free), read(80_000, free), at(120_000, confirm, refused, toldSold)}},
+		{"sold in the tick in which the hold was answered", true, []request{promptSale, rival(100)}},
 		{"held after one whose news came late", true, []request{slow, rival(160), read(170, 161)}},
 		{"a sale whose hold's news came late", true, []request{slow, slowSale, read(900, slow.other.sold()), slowRefund}},
 		{"held before the sale of such a hold", false, []request{slow, rival(152), slowSale}},
@@ -244,6 +249,32 @@ func TestTheAuditAcceptsJustWhatCouldHaveHappened(t *testing.T) {
 				t.Errorf("%s: the audit said %v", test.name, err)
 			}
 		}
+	}
+}
+
+// A pacer may lose its core between reading the clock and choosing an owner, whose hold is answered meanwhile.
+func TestAnOwnersCallIsNotTimedBeforeItsBooking(t *testing.T) {
+	plan := smallPlan()
+	plan.Party, plan.Hold = 1, time.Hour
+	run, err := Prepare(t.Context(), plan, &memory{values: map[string]string{}, expires: map[string]time.Time{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	run.auditor = newAuditor(run)
+	const ownersDice = 99
+	early, idle := run.now(), make(chan uint32, 3)
+	for _, want := range []action{refund, hold, confirm} {
+		p := &page{requests: []request{{due: ownersDice, action: hold, seats: 1}}, ended: make([]atomic.Bool, 1)}
+		c := run.newCustomer().(*customer)
+		c.idle = idle
+		c.send(p, 0, early)
+		if r := p.requests[0]; r.action != want || r.outcome != history.OK {
+			t.Fatalf("want action %d: %+v", want, r)
+		}
+		run.audit(p, &p.requests[0])
+	}
+	if err := run.Audit(); err != nil {
+		t.Error(err)
 	}
 }
 
