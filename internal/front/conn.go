@@ -148,6 +148,10 @@ func (c *conn) receive(until time.Duration) {
 			c.readable = !c.ended && !c.socket.Emptied()
 			return
 		}
+		// TLS yields one record at a time, and may hold thousands. They keep until the next go.
+		if c.paused || l.spent() >= until {
+			return
+		}
 	}
 }
 

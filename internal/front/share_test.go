@@ -158,3 +158,22 @@ func TestOneValueIsNotComparedThousandsOfTimes(t *testing.T) {
 	u.send(encode(slices.Concat([]string{"MDELIFEQ", "4000"}, keys, []string{bigValue[:kv.KeyBytesMax]})...))
 	u.expect(string(errCompared))
 }
+
+// Each record of TLS is a read of its own, and the kernel hands over thousands at once.
+func TestSmallRecordsDoNotLengthenATurn(t *testing.T) {
+	const records = 2000
+	node, login := newCredentials(t)
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users})
+	u := r.dialWith(login)
+	u.play("PING -> PONG")
+	r.mu.Lock() // so that it all waits for one turn
+	for range records {
+		u.send("GET k\r\n")
+	}
+	r.mu.Unlock()
+	u.expect(slices.Repeat([]string{"nil"}, records)...)
+	r.stop()
+	if part := int(goTime/(callWeightMin*byteTime)) + 2; r.turnMax > 2*part {
+		t.Errorf("one turn was given %d commands", r.turnMax)
+	}
+}
