@@ -8,7 +8,7 @@ the clock even on an idle node: against `fde404a`, `SET` of 4 KiB ran at 0.24 of
 ## Three rules
 
 1. **Whoever has had least goes next** (start-time fair queueing). A connection is charged the time that it really takes, and 2 ns for each byte that it gives the store or gets back.
-   Our two old objections to measuring have short answers. A new connection starts level with whoever is being served, so reconnecting does not put it ahead of a light user.
+   Our two old objections to measuring have short answers. A new connection starts one go behind whoever is being served, so reconnecting does not put it ahead of a light user.
    And a go is charged at most 400 µs of time, so being preempted costs little.
 2. **Clients get a bounded part of each turn**, and the next turn follows at once if they have more. A fixed part starves them when turns are long: at 1M a second, parts of 250, 500 and
    1,500 µs served 764,000, 904,000 and 925,000. So it is 1.5 ms, and shrinks as a tick nears.

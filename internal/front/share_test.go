@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
@@ -176,4 +177,22 @@ func TestSmallRecordsDoNotLengthenATurn(t *testing.T) {
 	if part := int(goTime/(callWeightMin*byteTime)) + 2; r.turnMax > 2*part {
 		t.Errorf("one turn was given %d commands", r.turnMax)
 	}
+}
+
+func TestReconnectingDoesNotStarveOthers(t *testing.T) {
+	const newcomers = 1000
+	l := newLoop(New(Config{}))
+	regular := &conn{loop: l}
+	regular.charge(goTime)
+	l.enqueue(regular)
+	for range newcomers {
+		(&conn{server: l.server, loop: l, socket: poll.Wrap(nil)}).start()
+		c := l.next()
+		if c == regular {
+			return
+		}
+		c.dequeue()
+		l.floor = max(l.floor, c.charged)
+	}
+	t.Errorf("%d new connections went ahead of one that had had a single go", newcomers)
 }
