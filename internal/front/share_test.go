@@ -196,3 +196,23 @@ func TestReconnectingDoesNotStarveOthers(t *testing.T) {
 	}
 	t.Errorf("%d new connections went ahead of one that had had a single go", newcomers)
 }
+
+func TestNobodySavesUpByBeingIdle(t *testing.T) {
+	l := newLoop(New(Config{}))
+	busy, idle := &conn{loop: l}, &conn{loop: l}
+	l.floor, busy.charged = time.Hour, time.Hour+goTime
+	l.enqueue(busy)
+	l.enqueue(idle)
+	idle.charge(2 * goTime)
+	if l.next() != busy {
+		t.Error("one that was idle for an hour may keep the loop for as long")
+	}
+}
+
+func TestWhatIsTakenWhileReplyingIsPending(t *testing.T) {
+	s := New(Config{})
+	s.loop.batch = []*group.Request{{}}
+	if !s.Pending() {
+		t.Error("the loop would sleep with a request in hand")
+	}
+}

@@ -76,3 +76,22 @@ func TestASocketStaysOpenUntilItsCourierIsBack(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+// A connection that closes after its last reply has nothing else to wake it.
+func TestACouriersReturnWakesTheLoopAndIsReported(t *testing.T) {
+	p, s, _ := connect(t)
+	defer s.Release()
+	var told Readiness
+	s.Ready = func(is Readiness) { told = is }
+	p.Defer(s)
+	s.Write([]byte("reply"))
+	p.Dispatch()
+	const patience = 20 * time.Second
+	start := time.Now()
+	for s.deferred {
+		p.Wait(patience)
+	}
+	if waited := time.Since(start); told != Writable || waited >= patience {
+		t.Errorf("the socket was told %d, after %v", told, waited)
+	}
+}
