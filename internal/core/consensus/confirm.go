@@ -58,6 +58,7 @@ func (r *Replica) onConfirmReply(m *Message) {
 		return
 	}
 	f.round = m.Index
+	r.hearGeneration(f, m.Mark)
 	if r.lead.leases && r.host.Health(f.id.Node()).Leases {
 		f.promised = m.Index
 		r.renewLease()

@@ -211,3 +211,15 @@ func TestASuspectThatAnswersIsNoSpare(t *testing.T) {
 	r.hear(as(recovery.Suspect, r.ackOf(5)))
 	r.expect(r.Status().Margin.Spare == 1, "its margin is %+v", r.Status().Margin)
 }
+
+func TestAProvisionalReplicasBaseHasTheConfigurationThatItInstalled(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{})
+	r.restartAs(recovery.Amnesiac)
+	config := r.config
+	config.Term, config.Index, config.Generations = 2, 8, config.Generations.With(r.id, r.generation)
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 9, Config: &config})
+	r.hear()
+	s := r.replay()[7]
+	r.expect(s.snapshot.Index == 9 && s.config.Index == 8, "the snapshot is at %d, and its configuration of %d", s.snapshot.Index, s.config.Index)
+}

@@ -2,6 +2,7 @@ package group
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -117,4 +118,35 @@ func TestAFullNodeKeepsOnlySoManyRetryRecords(t *testing.T) {
 	}
 	r.ended(Full, r.remove(100))
 	r.ended(0, r.remove(0), r.remove(1)) // these need no new record
+}
+
+func TestALateWriteOfARestoreDoesNotPassAnUncommittedOpen(t *testing.T) {
+	r := newRig(t, false)
+	r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.commit()
+	r.submit(command.Command{Verb: command.Open, Backup: 1})
+	req := &Request{Op: (&command.Command{Verb: command.Set, Backup: 1, Keys: [][]byte{{1}}, Values: [][]byte{{1}}}).Append(nil), Caller: make(Signal, 1)}
+	r.Submit(req)
+	r.commit()
+	r.confirm()
+	r.expect(req.Outcome == Done && req.Reply.Err == command.Restored, "it got %d, %v", req.Outcome, req.Reply.Err)
+}
+
+func TestALateMarkDoesNotCloseAGroupAgain(t *testing.T) {
+	r := newRig(t, false)
+	r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.commit()
+	for _, n := range []int64{5, 3} {
+		r.Submit(&Request{Op: (&command.Command{Verb: command.Mark, Backup: 1, N: n}).Append(nil), Caller: make(Signal, 1)})
+	}
+	r.commit()
+	r.commit()
+	r.expect(r.State().Restoration().Progress == 5, "its progress went back")
+	for _, verb := range []command.Verb{command.Open, command.Mark} {
+		r.Submit(&Request{Op: (&command.Command{Verb: verb, Backup: 1}).Append(nil), Caller: make(Signal, 1)})
+	}
+	r.now += time.Millisecond
+	r.commit()
+	r.commit()
+	r.expect(!r.State().Restoration().Closed, "it is closed again")
 }

@@ -72,7 +72,7 @@ func TestADirectoryThatWasLeftBehindConfirmsNothing(t *testing.T) {
 		c.n3.kill()
 		c.n3.fs.root.put(witnessRoot[1:], witness)
 		c.n3.swapDirectory(directory)
-		c.n3.returnedAt = []uint64{c.ledgers[0].top}
+		c.n3.noteReturn()
 		c.hold(kind(consensus.Heartbeat, consensus.Append, consensus.Report))
 		c.keepReading(c.n1, 300*ms)
 		c.n1.resume()

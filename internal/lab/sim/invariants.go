@@ -251,7 +251,10 @@ func (s *simulation) auditRecovery(m *machine, lastBatch uint64) {
 
 func (s *simulation) auditComplaint(m *machine, text string) {
 	// A directory that was gone back to may catch up first, and only then hear of the copy that ran.
-	m.lost = m.lost || m.returnedAt != nil && strings.Contains(text, "a copy of this disk")
+	if !m.lost && m.disownings > 0 && strings.Contains(text, "a copy of this disk") {
+		m.lost = true
+		m.disownings--
+	}
 	if starting := m.process == nil; !m.lost && !(starting && m.scarred) {
 		// Not at once: snapshots are loaded on another goroutine.
 		s.after(0, func() { s.violated("%v distrusts a disk that nobody has touched:%s", m, text) })

@@ -383,3 +383,50 @@ func TestADeposedLeadersHeartbeatWritesOverNothing(t *testing.T) {
 		})
 	}
 }
+
+// A leader that outlives the damage hears from replicas that have written nothing. It must not hold that against their disks.
+func TestABitThatIsPutBackHelpsThoughTheLeaderStayedUp(t *testing.T) {
+	for _, lagged := range []bool{false, true} {
+		t.Run(fmt.Sprint("lagged=", lagged), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+				harmed := []*machine{c.n2, c.n3, c.n4}
+				log := func(m *machine) []byte { return m.fs.find(storeDir).entries[m.segments()[0]].cached }
+				c.set(c.n1, "old")
+				c.wait(300 * ms)
+				before := map[*machine][]byte{}
+				for _, m := range harmed {
+					before[m] = slices.Clone(log(m))
+				}
+				for i := range 3 {
+					c.set(c.n1, fmt.Sprint("acknowledged", i))
+					c.wait(20 * ms)
+				}
+				c.wait(300 * ms)
+				if lagged {
+					each((*machine).kill, c.n2, c.n3)
+					c.set(c.n1, "on n1, n4 and n5")
+					c.wait(300 * ms)
+				}
+				at := map[*machine]int{}
+				for _, m := range harmed {
+					m.tamper("has a bad sector", everyGroup)
+					for log(m)[at[m]] == before[m][at[m]] {
+						at[m]++
+					}
+					log(m)[at[m]] ^= 1
+				}
+				top := c.ledgers[0].top
+				each((*machine).start, harmed...)
+				c.wait(5 * sec)
+				c.expect(c.ledgers[0].top == top, "the script is stuck: something was committed")
+				for _, m := range harmed {
+					m.kill()
+					log(m)[at[m]] ^= 1
+					m.start()
+					c.wait(sec)
+				}
+				c.allServe()
+			})
+		})
+	}
+}
