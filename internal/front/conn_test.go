@@ -202,6 +202,11 @@ func lobbyWithin(t *testing.T, files uint64) *lobby.Lobby {
 }
 
 func TestFloodOfIdleConnectionsLocksNobodyOut(t *testing.T) {
+	t.Run("from afar", func(t *testing.T) { floodWithIdleConnections(t, net.IPv4(127, 0, 0, 66)) })
+	t.Run("from the user's own address", func(t *testing.T) { floodWithIdleConnections(t, net.IPv4(127, 0, 0, 1)) })
+}
+
+func floodWithIdleConnections(t *testing.T, from net.IP) {
 	var users security.Users
 	ann := resp.Dialer{Username: "ann", Password: users.Add("ann", security.ReadOnly)}
 	const files, idle = 400, 500
@@ -209,7 +214,7 @@ func TestFloodOfIdleConnectionsLocksNobodyOut(t *testing.T) {
 	regular := r.dialWith(ann)
 	var closed atomic.Int64
 	for range idle {
-		stranger, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", r.addr)
+		stranger, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).Dial("tcp", r.addr)
 		must(t, err)
 		defer stranger.Close()
 		go func() {

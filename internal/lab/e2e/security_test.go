@@ -59,7 +59,8 @@ func TestAttackers(t *testing.T) {
 		{"on the client port", f.attackClientPort},
 		{"on the peer port", f.attackPeerPort},
 		{"with a node of their own", f.joinWithForeignCertificate},
-		{"with floods", f.flood},
+		{"with floods from the same address as honest callers", func(t *testing.T) { f.flood(t, net.IPv4(127, 0, 0, 1)) }},
+		{"with floods from afar", func(t *testing.T) { f.flood(t, net.IPv4(127, 0, 0, 66)) }},
 		{"after a leak", f.replaceSecrets},
 		{"looking for secrets", f.lookForSecrets},
 	} {
@@ -192,11 +193,11 @@ func (f fortress) joinWithForeignCertificate(t *testing.T) {
 }
 
 // flood opens more connections than the node has files, some silent and some stuck mid-handshake.
-func (f fortress) flood(t *testing.T) {
-	n, afar := f.Nodes[0], net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}
+func (f fortress) flood(t *testing.T, from net.IP) {
+	n, dialer := f.Nodes[0], net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
 	for addr, count := range map[string]int{n.Addr: 500, n.Peer: 1500, n.HTTP: 500} {
 		for i := range count {
-			conn, err := afar.Dial("tcp", addr)
+			conn, err := dialer.Dial("tcp", addr)
 			noError(t, err)
 			defer conn.Close()
 			conn.Write([]byte{22, 3, 1, 1, 0}[:i%2*5])

@@ -78,9 +78,9 @@ func (g *Guest) count(bytes int) {
 	}
 }
 
-// victim is from the port that holds the most, and from its heaviest address if any is heavy. It is one that has been slow,
-// or else the last in line, so that in a rush of honest clients no work that has been done is thrown away.
-func (r *room) victim() (worst *Guest) {
+// victim is from the port that holds the most, and from its heaviest address if any is heavy. It is the one that has kept us
+// waiting longest. But if most are waiting for us, and none is slow, it is the last in line, so that a rush throws no work away.
+func (r *room) victim() *Guest {
 	port := slices.MaxFunc(r.ports, func(a, b *port) int { return cmp.Compare(a.held, b.held) })
 	crowd, most := port.guests, 0
 	for host := range port.heavy {
@@ -88,20 +88,23 @@ func (r *room) victim() (worst *Guest) {
 			crowd, most = host.guests, host.held
 		}
 	}
-	now, seen := time.Now(), 0
+	sample, inLine := make([]*Guest, 0, sampleSize), 0
+	for g := range crowd { // from a random place
+		if g.waiting {
+			inLine++
+		}
+		if sample = append(sample, g); len(sample) == sampleSize {
+			break
+		}
+	}
+	now, rush := time.Now(), 2*inLine >= len(sample)
 	slowness := func(g *Guest) time.Duration {
-		if took := now.Sub(g.since); took > promptWithin && !g.waiting {
+		if took := now.Sub(g.since); !g.waiting && (took > promptWithin || !rush) {
 			return took
 		}
 		return 0
 	}
-	for g := range crowd { // from a random place
-		if worst == nil || 0 < cmp.Or(cmp.Compare(slowness(g), slowness(worst)), cmp.Compare(g.self.ticket, worst.self.ticket)) {
-			worst = g
-		}
-		if seen++; seen == sampleSize {
-			break
-		}
-	}
-	return worst
+	return slices.MaxFunc(sample, func(a, b *Guest) int {
+		return cmp.Or(cmp.Compare(slowness(a), slowness(b)), cmp.Compare(a.self.ticket, b.self.ticket))
+	})
 }
