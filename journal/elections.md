@@ -20,6 +20,9 @@ was a false alarm, the others still hear the leader and ignore the pre-vote.
 
 Timeouts count ticks, and missed ticks are not made up. So when a whole host stalls, nobody wakes up accusing the rest.
 
+Later the timeout came down to 400 ms plus two round trips, and at most the old 600; and the first in turn stands at the next tick, where it had waited two (5328dbb).
+That is by arithmetic against a target of 0.5 s for a silent leader: no other value was run. The others still ignore a pre-vote while they hear the leader, so one impatient follower costs nothing.
+
 ## What went wrong
 
 - **The library lets a candidate ask for votes before its term is on disk.** It can then crash and win the same term

@@ -69,7 +69,17 @@ At 500,000 a second the loop was 80% busy, half of it in lookups that miss the c
   second thread (dd33996; the commit before it is the design without). The p99 at 500,000 fell to 27 to 37 ms, on a noisier
   host. It costs about 3 µs an operation at the peak, and does little for the p99 there. We kept it for the capacity.
 
-## What is left
+## 5. A new data path (41 to 28 µs)
+
+[Effects](effects.md), direct writes of the log and [one loop](loop.md) have their own pages. Beside them, consensus now asks the library for work only
+after giving it some, decodes entries without allocating, and shows the library a follower's appends 64 at a time (44feaf0). In
+`go test ./internal/core/engine -run '^$' -bench Cell` that took an operation from about 7.1 to 6.0 µs, on a noisy machine, and from 40 allocations to 33.
+The leader's side of the library is some 40% of what remains there. Deciding commits ourselves would save much of it, and was rejected: that is the part that we keep the library for.
+
+We expected the p99 to fall with the median, which the loop took from 3.8 to 2.6 ms. It fell only from about 10 ms to 7. Not yet tried: several engines a node,
+and the Go client's pause to gather a batch. The generator's own lateness, 0.8 to 1.25 ms at the p99, is in every figure.
+
+## What was left before that
 
 A third of the remaining CPU is system calls and wake-ups, a fifth is the state, and the leader's side of the Raft library is
 most of the rest. The median write takes four turns and a sync. The next real gain would be a design with fewer turns on that
