@@ -124,10 +124,10 @@ func (cmd *row) weigh(bytes int) int {
 }
 
 // fitsWindow lets anyone in while there is room, and then only those within an even part of half
-// of it. So a light user never waits behind heavy ones, nor can light ones keep it full.
+// of it, or one small call. So a light user never waits behind heavy ones, nor can light ones keep it full.
 func (c *conn) fitsWindow(weight int) bool {
 	l := c.loop
-	c.shutOut = weight > 0 && l.weight >= windowBytes && c.weight+weight > connWindowBytes/(l.holders+1)
+	c.shutOut = weight > 0 && l.weight >= windowBytes && c.weight+weight > max(connWindowBytes/(l.holders+1), callWeightMin)
 	return !c.shutOut
 }
 

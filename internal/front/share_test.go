@@ -216,3 +216,17 @@ func TestWhatIsTakenWhileReplyingIsPending(t *testing.T) {
 		t.Error("the loop would sleep with a request in hand")
 	}
 }
+
+func TestAFullWindowTakesOneSmallCallFromAnyoneHoweverManyHoldIt(t *testing.T) {
+	l := newLoop(New(Config{}))
+	for range 40_000 {
+		(&conn{loop: l}).addWeight(callWeightMin)
+	}
+	c := &conn{loop: l}
+	if !c.fitsWindow(callWeightMin) {
+		t.Error("a crowd that waits for one group shuts out every other")
+	}
+	if c.addWeight(callWeightMin); c.fitsWindow(callWeightMin) {
+		t.Error("it takes a second too")
+	}
+}

@@ -44,3 +44,36 @@ func TestAPauseBeforeAHoldIsReadDoesNotShortenIt(t *testing.T) {
 		t.Error("the hold has ended")
 	}
 }
+
+// straggler has something done, and the process paused, just after a turn has read the clock.
+type straggler struct {
+	latecomer
+	wanted, due atomic.Pointer[func()]
+}
+
+func (s *straggler) Take(time.Duration) []*group.Request {
+	s.due.Store(s.wanted.Swap(nil))
+	return nil
+}
+
+func (s *straggler) clock() engine.Time {
+	now := s.latecomer.clock()
+	if do := s.due.Swap(nil); do != nil {
+		s.paused.Add(int64(time.Minute))
+		(*do)()
+	}
+	return now
+}
+
+func TestAPauseBeforeAHoldIsPostedDoesNotShortenIt(t *testing.T) {
+	clients := new(straggler)
+	c := newClusterOf(t, 1, func(config *loop.Config) { config.Clients, config.Clock = clients, clients.clock })
+	c.await(1, "serves", func(s group.Status) bool { return s.Serving })
+	hold := command.Command{Verb: command.Set, Keys: key(1), Values: key(1), Expiry: command.After, N: 50_000}
+	answered := make(group.Signal, 1)
+	clients.wanted.Store(new(func() { c.nodes[1].Submit(&group.Request{Group: 1, Op: hold.Append(nil), Caller: answered}) }))
+	<-answered
+	if _, held := c.do(1, command.Command{Verb: command.Get, Keys: key(1)}).Value(0); !held {
+		t.Error("the hold has ended")
+	}
+}
