@@ -266,8 +266,15 @@ func (n *inode) copy() *inode {
 	return dir
 }
 
-// put links a name for good.
-func (dir *inode) put(name string, n *inode) { dir.entries[name], dir.storedEntries[name] = n, n }
+// put links a name for good: no link that has yet to be synced can bring back what was there.
+func (dir *inode) put(name string, n *inode) {
+	dir.entries[name], dir.storedEntries[name] = n, n
+	for i := range dir.changes {
+		if dir.changes[i].to == name {
+			dir.changes[i].inode = n
+		}
+	}
+}
 
 // take unlinks one.
 func (dir *inode) take(name string) *inode {
