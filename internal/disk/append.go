@@ -81,14 +81,12 @@ func (d *Disk) begin(records []byte) (frame []byte) {
 
 // finish is given the outcome of writing the frame.
 func (d *Disk) finish(err error) error {
-	if err == nil {
-		d.head.advance(d.follows, d.records)
-		// A witness left behind the log would later vouch for a rollback.
-		err = d.witness.write(d.log.Last())
-	} else if !errors.Is(err, wal.ErrSync) {
+	if err != nil {
 		return err
 	}
-	if err != nil {
+	d.head.advance(d.follows, d.records)
+	// A witness left behind the log would later vouch for a rollback.
+	if err := d.witness.write(d.log.Last()); err != nil {
 		return fmt.Errorf("%w: %w", ErrFatal, err)
 	}
 	return nil

@@ -21,7 +21,9 @@ func (r *rig) live() error {
 		d, _, err := Open(r.Config)
 		if err == nil {
 			defer d.Close()
+			before := len(r.calls)
 			err = work(d)
+			r.serving = r.serving || before < r.failing && r.failing <= len(r.calls)
 		}
 		return err
 	}
@@ -65,6 +67,9 @@ func TestEveryFailedCallIsReported(t *testing.T) {
 		needless := ancestor || absent || hint || strings.Contains(call, startsFile) || renamedStarts
 		if !needless && !errors.Is(err, errInjected) || errors.Is(err, wire.ErrDamaged) {
 			t.Errorf("call %d, %s, failed, and the error was: %v", r.failing, call, err)
+		}
+		if strings.HasPrefix(call, "Sync") && r.serving && !errors.Is(err, ErrFatal) {
+			t.Errorf("call %d, %s, failed, and the node would have gone on: %v", r.failing, call, err)
 		}
 		if r.open != 0 || strings.Contains(strings.NewReplacer("left.tmp", "", spareName, "").Replace(r.files()), ".tmp") {
 			t.Errorf("call %d, %s, failed, and left %d files open among: %s", r.failing, call, r.open, r.files())

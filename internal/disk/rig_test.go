@@ -30,8 +30,9 @@ type rig struct {
 	logs bytes.Buffer
 
 	calls   []string
-	failing int // the number of a call, from 1
-	open    int // files
+	failing int  // the number of a call, from 1
+	serving bool // that call came after a start
+	open    int  // files
 }
 
 func newRig(t *testing.T) *rig {

@@ -37,7 +37,7 @@ func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.Writ
 	reused := err == nil
 	return wal.WriteOver(d.FS, temporary, filepath.Join(d.Dir, name), func(w io.Writer) error {
 		if reused { // if a crash brought its old name back, it would be discarded a second time
-			if err := d.FS.SyncDir(d.Dir); err != nil {
+			if err := wal.SyncDir(d.FS, d.Dir); err != nil {
 				return err
 			}
 		}

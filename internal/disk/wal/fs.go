@@ -96,7 +96,9 @@ func WriteOver(fs FS, temporary, name string, write func(io.Writer) error) error
 		return err
 	}
 	if err = writeInPieces(f, write); err == nil {
-		err = f.Sync()
+		if err = f.Sync(); !errors.Is(err, syscall.ENOSPC) { // some file systems allocate only now
+			err = syncError(err)
+		}
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = fs.Rename(temporary, name)
@@ -105,7 +107,17 @@ func WriteOver(fs FS, temporary, name string, write func(io.Writer) error) error
 		_ = fs.Remove(temporary)
 		return err
 	}
-	return fs.SyncDir(filepath.Dir(name))
+	return SyncDir(fs, filepath.Dir(name))
+}
+
+// SyncDir fails with ErrSync.
+func SyncDir(fs FS, dir string) error { return syncError(fs.SyncDir(dir)) }
+
+func syncError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrSync, err)
 }
 
 // ReadFile passes a file's contents to read. What the drive cannot read is a wire.ErrDamaged.

@@ -14,9 +14,12 @@ import (
 	"path/filepath"
 )
 
-// ErrSync means that the system may have dropped data which it had accepted.
-// Trying again would prove nothing: the process must end.
-var ErrSync = errors.New("the disk failed to sync")
+var (
+	// ErrFatal marks an error after which the process must end.
+	ErrFatal = errors.New("cannot go on")
+	// ErrSync means that the system may have dropped data which it had accepted. Trying again would prove nothing.
+	ErrSync = fmt.Errorf("%w: the disk failed to sync", ErrFatal)
+)
 
 const (
 	segmentName      = "%016x.log"
@@ -87,7 +90,7 @@ func (l *Log) Append(batch uint64, data []byte) error {
 		return err
 	}
 	if err := l.file.Sync(); err != nil {
-		return fmt.Errorf("%w: %w", ErrSync, err)
+		return syncError(err)
 	}
 	l.fileBytes = max(l.fileBytes, l.pending.end+int64(zeros))
 	l.advance()
@@ -198,12 +201,7 @@ func (l *Log) spare(i int) bool {
 	return i < len(l.segments) && l.segments[i].number < l.oldest
 }
 
-func (l *Log) syncDir() error {
-	if err := l.FS.SyncDir(l.Dir); err != nil {
-		return fmt.Errorf("%w: %w", ErrSync, err)
-	}
-	return nil
-}
+func (l *Log) syncDir() error { return SyncDir(l.FS, l.Dir) }
 
 func (l *Log) path(number uint64) string {
 	return filepath.Join(l.Dir, fmt.Sprintf(segmentName, number))

@@ -132,6 +132,9 @@ func (p *process) onDisk(delay time.Duration, what string, work func() error, do
 				p.mark("died while " + what)
 			} else if err != nil && !diskFault(err) {
 				p.sim.violated("%v failed while %s: %v", p, what, err)
+			} else if errors.Is(err, disk.ErrFatal) {
+				p.mark("ended by a failed fsync")
+				p.kill()
 			} else {
 				done(err)
 			}
@@ -158,18 +161,14 @@ func (p *process) appendGathered() {
 
 func (p *process) append(batch uint64, records []byte, took time.Duration) {
 	p.onDisk(took, "appending", func() error { return p.write(batch, records) }, func(err error) {
-		switch {
-		case err == nil:
-			p.syncedBatch, p.appending = batch, false
-			p.input(func() { p.engine.Synced(batch, took) })
-			p.appendGathered()
-		case errors.Is(err, disk.ErrFatal):
-			p.mark("ended by a failed fsync")
-			p.kill()
-		default:
+		if err != nil {
 			p.mark("found its disk full")
 			p.sim.after(diskPoll, func() { p.append(batch, records, took) })
+			return
 		}
+		p.syncedBatch, p.appending = batch, false
+		p.input(func() { p.engine.Synced(batch, took) })
+		p.appendGathered()
 	})
 }
 

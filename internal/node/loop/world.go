@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"io"
 	"sync"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -22,7 +24,7 @@ func (w world) Hangup(to placement.NodeID) { w.transport.Hangup(to) }
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
 		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
-		w.warnIf(err, "cannot send a snapshot", install.Group)
+		w.failedIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
 }
@@ -30,17 +32,20 @@ func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 func (w world) Save(s *engine.Snapshot) {
 	w.workers.Go(func() {
 		err := w.disk.SaveSnapshot(s.Group, s.Index, s.State)
-		w.warnIf(err, "cannot save a snapshot", s.Group)
+		w.failedIf(err, "cannot save a snapshot", s.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Saved(s, err == nil) })
 	})
 }
 
 func (w world) Discard(group placement.GroupID, index uint64) {
-	w.workers.Go(func() { w.warnIf(w.disk.DiscardSnapshots(group, index), "cannot delete an old snapshot", group) })
+	w.workers.Go(func() { w.failedIf(w.disk.DiscardSnapshots(group, index), "cannot delete an old snapshot", group) })
 }
 
-func (l *Loop) warnIf(err error, message string, group placement.GroupID) {
-	if err != nil && l.ctx.Err() == nil {
+// failedIf carries on without what could not be done, unless the disk can no longer be trusted.
+func (l *Loop) failedIf(err error, message string, group placement.GroupID) {
+	if errors.Is(err, disk.ErrFatal) {
+		l.stop(err)
+	} else if err != nil && l.ctx.Err() == nil {
 		l.config.Log.Warn(message, "group", group, "error", err)
 	}
 }
@@ -77,7 +82,7 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
 		return wire.ErrMalformed
 	}
-	defer func() { l.warnIf(err, "cannot take in a snapshot", install.Group) }()
+	defer func() { l.failedIf(err, "cannot take in a snapshot", install.Group) }()
 	state, err := kv.Load(body)
 	if err != nil {
 		return err
