@@ -40,24 +40,24 @@ func (r *Replica) changeMembers() {
 
 // awaitsRound reports whether a follower is an amnesiac, and no quorum has been heard since. Its generation
 // and its acknowledgements are ignored meanwhile, for either would disown a file that is put back.
-func (r *Replica) awaitsRound(f *follower) bool {
+func (r *Replica) awaitsRound(f follower) bool {
 	return f.recordAfter != 0 && f.recordAfter > r.Confirmed()
 }
 
 func (r *Replica) hearGeneration(f *follower, mark recovery.Mark) {
-	if mark.Generation == f.generation {
-		return
-	}
-	if f.generation, f.recordAfter = mark.Generation, 0; mark.Standing == recovery.Amnesiac {
+	if mark.Standing != recovery.Amnesiac {
+		f.recordAfter = 0
+	} else if mark.Generation != f.generation {
 		f.recordAfter = r.NextRound()
 	}
+	f.generation = mark.Generation
 }
 
 // generations returns what the leader's next change is to record (R5).
 func (r *Replica) generations() membership.Generations {
 	generations := r.recorded.With(r.id, r.mark().Generation)
 	for _, f := range r.lead.followers {
-		if !r.awaitsRound(&f) {
+		if !r.awaitsRound(f) {
 			generations = generations.With(f.id, f.generation)
 		}
 	}

@@ -223,3 +223,31 @@ func TestAProvisionalReplicasBaseHasTheConfigurationThatItInstalled(t *testing.T
 	s := r.replay()[7]
 	r.expect(s.snapshot.Index == 9 && s.config.Index == 8, "the snapshot is at %d, and its configuration of %d", s.snapshot.Index, s.config.Index)
 }
+
+// Two suspects from before the term and a replica that has become sound are a quorum with the leader, but can confirm no round.
+func TestAFormerAmnesiacCountsWithoutARound(t *testing.T) {
+	r := newRig(t, 5)
+	r.follow(2)
+	suspects := []membership.ID{2, 3}
+	for _, id := range suspects {
+		r.hear(as(recovery.Suspect, Message{Kind: PreVoteReply, From: id, Term: r.term, Reject: true}))
+	}
+	r.hear(Message{Kind: TimeoutNow, From: 2, Term: r.term, Mark: as(recovery.Suspect, Message{}).Mark})
+	r.hear(as(recovery.Suspect, r.voteOf(2)), as(recovery.Suspect, r.voteOf(3)), r.voteOf(5)) // and 5 dies
+	r.expect(r.Leads(), "it did not win")
+	r.hear(as(recovery.Amnesiac, r.ackOf(4)))
+	vouched := as(recovery.Amnesiac, Message{}).Mark
+	vouched.Standing = recovery.Sound
+	for range 1000 {
+		if !r.Leads() || r.Serving() {
+			return
+		}
+		r.hear(as(recovery.Suspect, r.ackOf(2)), as(recovery.Suspect, r.ackOf(3)))
+		ack := r.ackOf(4)
+		ack.Mark = vouched
+		r.hear(ack, Message{Kind: HeartbeatReply, From: 4, Term: r.term, Mark: vouched},
+			Message{Kind: ConfirmReply, From: 4, Term: r.term, Index: r.lead.round, Mark: vouched})
+		r.tick(1)
+	}
+	t.Fatal("with four of five up, it neither commits nor resigns")
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -216,5 +217,101 @@ func TestVouchingForALeaderThatIsHandingOver(t *testing.T) {
 		c.expect(c.status(c.n5).Doubted, "the script is stuck: n5 is sound")
 		c.n5.process.vouch(c.n5.process.engine.Vouch)
 		c.wait(sec)
+	})
+}
+
+// n4 is an amnesiac whose record has been committed, though it has not heard so. The others reboot and
+// elect a leader, and n5 dies. n4 then becomes sound in the generation in which it was first heard.
+func TestFourOfFiveServeThoughOneWasAnAmnesiacAMomentAgo(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n4.backUp()
+		c.set(c.n1, "new")
+		c.wait(200 * ms)
+		c.n4.rollBack()
+		c.n4.start()
+		before := c.ledgers[0].top
+		c.hold(kind(consensus.AppendReply).from(c.n2, c.n3, c.n5))
+		c.wait(500 * ms) // n4 gets the record
+		acknowledge := c.take()
+		c.hold(pattern(func(m *consensus.Message) bool { return m.Commit > before }).to(c.n4), kind(consensus.Report).to(c.n4))
+		acknowledge()
+		c.await("its record to be committed", func() bool { return c.ledgers[0].top > before })
+		c.wait(300 * ms)
+		c.expect(c.status(c.n4).Amnesiac, "the script is stuck: n4 is sound")
+		others := c.allBut(c.n4)
+		each((*machine).reboot, others...)
+		each((*machine).start, others...)
+		c.take()
+		c.hold(kind(consensus.Report).to(c.n4), kind(consensus.Append).to(c.n5))
+		c.await("a leader", func() bool { return c.n1.replica(0).Replica().Leads() })
+		c.n5.kill()
+		c.take()
+		c.release()
+		c.awaitVoting(c.n4)
+		c.wait(30 * sec)
+		c.set(c.elected(c.allBut(c.n5)...), "with four of five")
+	})
+}
+
+// The same, by the documented remedy.
+func TestFourOfFiveServeOnceAnAmnesiacIsVouchedFor(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n4.backUp()
+		c.set(c.n1, "new")
+		c.wait(200 * ms)
+		others := c.allBut(c.n4)
+		each((*machine).reboot, others...)
+		c.n4.rollBack()
+		c.hold(kind(consensus.Append).to(c.n5))
+		each((*machine).start, c.machines...)
+		c.await("a leader", func() bool { return c.n1.replica(0).Replica().Leads() })
+		c.n5.kill()
+		c.take()
+		c.release()
+		c.wait(500 * ms)
+		p := c.n4.process
+		p.vouch(p.engine.ForceVouch)
+		c.wait(30 * sec)
+		c.set(c.elected(c.allBut(c.n5)...), "with four of five")
+	})
+}
+
+// Only replicas that have no leader tell the operator what they need.
+func TestAnIdleLeaderOfThreeAmnesiacsGivesWay(t *testing.T) {
+	for _, reads := range []bool{false, true} {
+		t.Run(map[bool]string{false: "idle", true: "reads"}[reads], func(t *testing.T) {
+			scenario(t, five, func(c stage) {
+				harmed := []*machine{c.n2, c.n3, c.n4}
+				each((*machine).backUp, harmed...)
+				c.set(c.n1, "new")
+				c.wait(300 * ms)
+				each((*machine).rollBack, harmed...)
+				each((*machine).start, harmed...)
+				if reads {
+					c.keepReading(c.n1, 30*sec)
+				}
+				c.wait(30 * sec)
+				waiting := c.status(c.n2).Waiting
+				c.expect(strings.Contains(waiting, "A lost majority"), "after 30 s n2 waits %q; margin %+v", waiting, c.status(c.n1).Margin)
+				c.n2.process.vouch(c.n2.process.engine.ForceVouch)
+			})
+		})
+	}
+}
+
+func TestAComplaintAboutACopyUsesUpItsExcuse(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.n3.kill()
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+		c.n3.restartWith(newDirectory())
+		c.awaitVoting(c.n3)
+		c.n3.kill()
+		c.n3.fs.root.put(witnessRoot[1:], witness)
+		c.n3.swapDirectory(directory)
+		c.n3.noteReturn()
+		c.awaitSettled()
+		c.wait(30 * sec)
+		c.expect(c.marks["saw that its disk was bad"] > 0, "the script is stuck: no complaint")
+		c.expect(c.n3.disownings == 0, "it has complained and recovered, and %d false complaints would still be excused", c.n3.disownings)
 	})
 }

@@ -251,8 +251,9 @@ func (s *simulation) auditRecovery(m *machine, lastBatch uint64) {
 
 func (s *simulation) auditComplaint(m *machine, text string) {
 	// A directory that was gone back to may catch up first, and only then hear of the copy that ran.
-	if !m.lost && m.disownings > 0 && strings.Contains(text, "a copy of this disk") {
-		m.lost = true
+	// Whatever exposes it in a group uses up that group's excuse.
+	if m.disownings > 0 && strings.Contains(text, "it will not count until") {
+		m.lost = m.lost || strings.Contains(text, "a copy of this disk")
 		m.disownings--
 	}
 	if starting := m.process == nil; !m.lost && !(starting && m.scarred) {
