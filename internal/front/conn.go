@@ -73,9 +73,8 @@ func (c *conn) start() {
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
 	c.inAt, c.readableAt = l.now, l.now
-	// At the floor itself, a stream of newcomers would keep it from rising, and all above it would starve.
-	c.charged = l.floor + goTime
-	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
+	l.floor += goTime / time.Duration(len(l.ready)+1) // or a stream of newcomers would hold it down, and starve all above it
+	c.paused, c.readable = len(c.in) > 0, true        // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
 	l.enqueue(c)
 }

@@ -170,3 +170,20 @@ func TestTLS(t *testing.T) {
 	}
 	u.expect("OK", "EOF")
 }
+
+// What TLS holds when a go ends is read later, though the kernel has nothing more to announce.
+func TestNoRecordIsStrandedWhenAGoEnds(t *testing.T) {
+	node, login := newCredentials(t)
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users})
+	u := r.dialWith(login)
+	u.play("PING -> PONG")
+	for size := 1; size < 40; size += 3 {
+		input := strings.Repeat(encode("GET", strings.Repeat("k", 100)), 20)
+		r.mu.Lock()
+		for record := range slices.Chunk([]byte(input), size) {
+			u.send(string(record))
+		}
+		r.mu.Unlock()
+		u.expect(slices.Repeat([]string{"nil"}, 20)...)
+	}
+}

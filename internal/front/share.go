@@ -142,8 +142,8 @@ func (c *conn) leaveWindow(k *call) { c.addWeight(-k.weight) }
 func (c *conn) addWeight(weight int) {
 	l := c.loop
 	l.holders += min(1, c.weight+weight) - min(1, c.weight)
+	l.weight += max(c.weight+weight, callWeightMin) - max(c.weight, callWeightMin) // what always passes must shut nobody out
 	c.weight += weight
-	l.weight += weight
 }
 
 // A queue is a heap of connections, by their charges.

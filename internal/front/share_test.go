@@ -220,7 +220,7 @@ func TestWhatIsTakenWhileReplyingIsPending(t *testing.T) {
 func TestAFullWindowTakesOneSmallCallFromAnyoneHoweverManyHoldIt(t *testing.T) {
 	l := newLoop(New(Config{}))
 	for range 40_000 {
-		(&conn{loop: l}).addWeight(callWeightMin)
+		(&conn{loop: l}).addWeight(2 * callWeightMin)
 	}
 	c := &conn{loop: l}
 	if !c.fitsWindow(callWeightMin) {
@@ -228,5 +228,70 @@ func TestAFullWindowTakesOneSmallCallFromAnyoneHoweverManyHoldIt(t *testing.T) {
 	}
 	if c.addWeight(callWeightMin); c.fitsWindow(callWeightMin) {
 		t.Error("it takes a second too")
+	}
+}
+
+// Each client has one small call at a time, and the store answers the oldest 500 in a turn.
+func TestACrowdOfSmallCallsDoesNotStarveALargerOne(t *testing.T) {
+	const crowd, turns = 40_000, 2000
+	l := newLoop(New(Config{}))
+	party := &conn{loop: l}
+	for range crowd {
+		l.enqueue(&conn{loop: l})
+	}
+	var inStore []*conn
+	served := 0
+	for turn := range turns {
+		if turn == 10 {
+			l.enqueue(party)
+		}
+		for c := l.next(); c != nil; c = l.next() {
+			c.dequeue()
+			l.floor = max(l.floor, c.charged)
+			weight := callWeightMin
+			if c == party {
+				weight++
+			}
+			switch {
+			case !c.fitsWindow(weight):
+				l.awaitRoom(c)
+			case c == party:
+				t.Logf("it was taken after %d others", served)
+				return
+			default:
+				c.addWeight(weight)
+				c.charge(5 * time.Microsecond)
+				inStore = append(inStore, c)
+			}
+		}
+		for _, c := range inStore[:500] {
+			c.addWeight(-callWeightMin)
+			l.enqueue(c)
+			served++
+		}
+		inStore = inStore[500:]
+	}
+	t.Errorf("a command of 257 bytes still waits, after %d smaller ones", served)
+}
+
+// The loop is saturated by light users, whose goes cost 5 µs.
+func TestANewcomerWaitsAboutOneRound(t *testing.T) {
+	const crowd, cost = 40_000, 5 * time.Microsecond
+	l := newLoop(New(Config{}))
+	for range crowd {
+		l.enqueue(&conn{loop: l})
+	}
+	newcomer := &conn{server: l.server, loop: l, socket: poll.Wrap(nil)}
+	newcomer.start()
+	goes := 0
+	for c := l.next(); c != newcomer && goes <= 2*crowd; c = l.next() {
+		c.dequeue()
+		l.floor = max(l.floor, c.charged)
+		c.charge(cost)
+		l.enqueue(c)
+		goes++
+	}
+	if goes > 2*crowd {
+		t.Errorf("its first command still waits after %d goes: %v", goes, time.Duration(goes)*cost)
 	}
 }
