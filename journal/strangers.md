@@ -62,7 +62,10 @@ after 3 s and tried again. The load was 28 to 40, with the clients on the same m
 - **A sample finds who is many, not who is heavy.** Beside 7,300 silent connections it missed 90 large ones, and 31 of 101 scrapes failed. Now the heaviest port and
   address are found exactly, which is cheap, as only a few hundred addresses can be heavier than an honest guest. The sample only picks among their guests.
 - **Evicting the last in line, unless someone had been slow for 500 ms.** A flood that was younger than that lost nobody, and an honest newcomer from its address was closed in 7 of 18 runs.
-  We had hidden this by moving the test's flood to another address, which an independent review noticed. Now the last in line goes only if most guests are in line.
+  We had hidden this by moving the test's flood to another address, which an independent review noticed.
+- **Evicting the oldest, unless most were in line.** Honest guests from afar wait for the network and not in line, so a rush of them closed each other just before the end.
+- **Evicting the silent first, and then the last in line.** A young flood that is stuck in its handshakes looks just like that rush, and the newcomer was closed in 5 of 24 runs.
+  Each end of the line fails one of the two, so the victim is now two thirds down it, unless someone is slow. The very middle let only half as many in as the room had time for.
 - **Pacing `Accept` hands the kernel's queue to whoever is fastest.** One address that connected and reset, about 100,000 times a second on three ports, failed 3 of 7 logins.
 
 | Against that flood | Logins that failed at 3 s, with 4 cores | A node held to one core |

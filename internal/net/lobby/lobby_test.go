@@ -3,6 +3,7 @@ package lobby
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -398,4 +399,88 @@ func await(t *testing.T, l *Lobby, what string, happened func() bool) {
 		}
 	}
 	t.Fatal("waited in vain until " + what)
+}
+
+// Honest guests come faster than the room holds them, and spend their time waiting for the network.
+func TestARushFromAfarGetsSomeIn(t *testing.T) {
+	for _, c := range []struct{ files, perSecond, millis int }{{1024, 1500, 100}, {1024, 1500, 200}, {4096, 4000, 200}, {131072, 5000, 200}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				roundTrip := time.Duration(c.millis) * time.Millisecond
+				l := newLobby()
+				l.free, l.share, l.leastBytes = 2, 0.5, max(silentBytes, lobbyBytesMax/(c.files/4)) // four cores
+				port := l.newPort(&l.strangers)
+				var in atomic.Int64
+				var all sync.WaitGroup
+				guests := 10 * c.perSecond
+				for i := range guests {
+					g := l.arrive(port, 1000+i)
+					all.Go(func() {
+						if g.shake(roundTrip) {
+							in.Add(1)
+							g.Admit()
+						}
+					})
+					time.Sleep(time.Second / time.Duration(c.perSecond))
+				}
+				all.Wait()
+				fit := int64(strangersBytesMax / max(l.leastBytes, silentBytes+3*greetedBytes) * int(10*time.Second/(2*roundTrip)))
+				if t.Logf("round trip %v: %d of %d got in; the room had time for %d", roundTrip, in.Load(), guests, fit); in.Load() < fit/2 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+func TestANewcomerOutlastsAYoungFloodThatIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLobby()
+		l.strangers.free = 1000 * silentBytes
+		port := l.newPort(&l.strangers)
+		flood := func(guests int) {
+			for range guests {
+				g := l.arrive(port, 1)
+				g.takeTurn()
+				g.endTurn()
+			}
+			time.Sleep(time.Millisecond)
+		}
+		flood(1000)
+		for range 100 {
+			honest := l.arrive(port, 1)
+			if flood(20); !honest.present() {
+				t.Fatal("it was evicted at once")
+			}
+			honest.Close()
+		}
+	})
+}
+
+func TestTheFirstInLineIsEvictedOnlyIfItIsSlow(t *testing.T) {
+	begun := func(g *Guest) { g.takeTurn(); g.endTurn() }
+	inLine := func(g *Guest) { g.lobby.free = 0; go g.takeTurn() }
+	for name, c := range map[string]struct {
+		first   func(*Guest)
+		age     time.Duration
+		evicted bool
+	}{
+		"far away":          {begun, promptWithin / 2, false},
+		"slow":              {begun, 2 * promptWithin, true},
+		"long kept in line": {inLine, 2 * promptWithin, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLobby()
+			l.strangers.free = 2 * silentBytes
+			port := l.newPort(&l.strangers)
+			first := l.arrive(port, 1)
+			defer first.Close()
+			c.first(first)
+			time.Sleep(c.age)
+			l.arrive(port, 1)
+			if l.arrive(port, 1); first.present() == c.evicted {
+				t.Errorf("%s: it is still there: %v", name, first.present())
+			}
+		})
+	}
 }

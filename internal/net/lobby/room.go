@@ -79,7 +79,8 @@ func (g *Guest) count(bytes int) {
 }
 
 // victim is from the port that holds the most, and from its heaviest address if any is heavy. It is the one that has kept us
-// waiting longest. But if most are waiting for us, and none is slow, it is the last in line, so that a rush throws no work away.
+// waiting longest, if that is too long. A young flood looks like a rush from afar, so otherwise it is two thirds down the line:
+// those in front finish however many come, and a newcomer has a while to prove itself.
 func (r *room) victim() *Guest {
 	port := slices.MaxFunc(r.ports, func(a, b *port) int { return cmp.Compare(a.held, b.held) })
 	crowd, most := port.guests, 0
@@ -88,23 +89,18 @@ func (r *room) victim() *Guest {
 			crowd, most = host.guests, host.held
 		}
 	}
-	sample, inLine := make([]*Guest, 0, sampleSize), 0
+	sample := make([]*Guest, 0, sampleSize)
 	for g := range crowd { // from a random place
-		if g.waiting {
-			inLine++
-		}
 		if sample = append(sample, g); len(sample) == sampleSize {
 			break
 		}
 	}
-	now, rush := time.Now(), 2*inLine >= len(sample)
-	slowness := func(g *Guest) time.Duration {
-		if took := now.Sub(g.since); !g.waiting && (took > promptWithin || !rush) {
-			return took
+	slices.SortFunc(sample, func(a, b *Guest) int { return cmp.Compare(a.self.ticket, b.self.ticket) })
+	victim, longest := sample[len(sample)*2/3], promptWithin
+	for _, g := range sample {
+		if took := time.Since(g.since); !g.waiting && took > longest {
+			victim, longest = g, took
 		}
-		return 0
 	}
-	return slices.MaxFunc(sample, func(a, b *Guest) int {
-		return cmp.Or(cmp.Compare(slowness(a), slowness(b)), cmp.Compare(a.self.ticket, b.self.ticket))
-	})
+	return victim
 }
