@@ -438,3 +438,44 @@ func TestARunLetsGoOfWhatItHasCollected(t *testing.T) {
 		}
 	}
 }
+
+// Two buyers of one seat are told that it is theirs, and neither asks for a refund. The clock is coarse, so there are many ties.
+func TestTheAuditMissesNoSeatThatIsSoldTwice(t *testing.T) {
+	for seed := range uint64(15_000) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		step := func() time.Duration {
+			return []time.Duration{0, 0, 0, 1, 25, 49, 50, 40_000, 70_000}[dice.IntN(9)] * time.Millisecond
+		}
+		var all []request
+		for buyer := range 2 + dice.IntN(3) {
+			h := request{call: step(), seats: 1, action: hold, other: value(1 + buyer), outcome: history.OK, told: toldHeld}
+			h.returned = h.call + []time.Duration{0, time.Millisecond, 49990 * time.Microsecond}[dice.IntN(3)]
+			all = append(all, h, request{call: step(), seats: 1, action: readSeat, other: h.other, outcome: history.OK})
+			all[len(all)-1].returned = all[len(all)-1].call + 200*time.Second
+			at := h.returned
+			call := func(a action, o history.Outcome, told news) {
+				at += step()
+				all = append(all, request{call: at, returned: at + step(), seats: 1, action: a, other: h.other, outcome: o, told: told})
+			}
+			for range dice.IntN(3) {
+				call(extend+action(dice.IntN(3)), history.Unknown, toldNothing)
+			}
+			if buyer < 2 {
+				call(confirm, []history.Outcome{history.OK, history.Refused}[dice.IntN(2)], toldSold)
+			}
+		}
+		dice.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		run := &Run{plan: smallPlan()}
+		run.seats = newSeats(&run.plan)
+		run.auditor = newAuditor(run)
+		for _, r := range all {
+			run.auditor.add(r)
+		}
+		for to := time.Duration(0); seed%2 == 0 && to < 400*time.Second; to += step() {
+			run.auditor.advance(to)
+		}
+		if run.Audit() == nil {
+			t.Fatalf("seed %d: %+v", seed, all)
+		}
+	}
+}
