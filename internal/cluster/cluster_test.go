@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
@@ -42,11 +43,7 @@ func foundWith(t *testing.T, nonce string) *placement.Map {
 
 func TestOnlyTheProcessThatWasSeenEmptyFounds(t *testing.T) {
 	founds := func(m *Member, offered *placement.Map) bool {
-		t.Helper()
-		if err := m.admit(offered.Encode()); err != nil {
-			t.Fatal(err)
-		}
-		return m.admission.Found
+		return m.admit(offered) == nil && m.admission.Found
 	}
 	dir := t.TempDir()
 	founder := open(t, dir)
@@ -70,8 +67,22 @@ func TestOnlyTheProcessThatWasSeenEmptyFounds(t *testing.T) {
 
 	other := first.Next()
 	other.Cluster = "other"
-	if founder.admit(other.Encode()) == nil {
+	if founder.admit(other) == nil {
 		t.Error("a member let itself into another cluster")
+	}
+}
+
+// The first n1 has lost its record, and a second has joined since.
+func TestADirectoryGetsBackOnlyItsOwnPlace(t *testing.T) {
+	offered := foundWith(t, "").Next()
+	_ = offered.Add(placement.Node{Name: "n1"})
+	offered.Replace(offered.Node(1), offered.Node(6))
+	for owner, want := range map[disk.Owner]placement.NodeID{{Cluster: "c", Node: 1}: 1, {Cluster: "c", Node: 6}: 6, {Cluster: "d", Node: 1}: 0, {}: 0} {
+		m := open(t, t.TempDir())
+		m.config.Owner = owner
+		if err := m.admit(offered); m.admission.Self != want {
+			t.Errorf("the directory of %+v became node %d: %v", owner, m.admission.Self, err)
+		}
 	}
 }
 
@@ -85,8 +96,9 @@ func (r *reporting) Status() *engine.Status { return &r.status }
 
 // A rejoined node votes at once, but until the change is over its dead former self counts as a failure.
 func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
-	m, first, store := open(t, t.TempDir()), foundWith(t, ""), &reporting{}
-	if err := m.admit(first.Encode()); err != nil {
+	m, store := open(t, t.TempDir()), &reporting{}
+	first := foundWith(t, m.nonce)
+	if err := m.admit(first); err != nil {
 		t.Fatal(err)
 	}
 	var leads []news.Claim

@@ -85,7 +85,7 @@ type change struct {
 // request carries out a change through any member, and returns a map that has it.
 func (m *Member) request(ctx context.Context, c change) (*placement.Map, error) {
 	v := m.View()
-	if c.Rejoins(v) {
+	if c == (change{}) { // only the map is wanted
 		return v.Map, nil
 	}
 	if !closed(m.running) {
@@ -93,11 +93,7 @@ func (m *Member) request(ctx context.Context, c change) (*placement.Map, error) 
 	}
 	if leader := v.Leaders[placement.Meta]; leader != v.Self && !c.Forwarded {
 		c.Forwarded = true
-		a, err := m.ask(ctx, v.Peer(leader).Peer, hello{Purpose: forChange, To: leader, Change: c})
-		if err != nil {
-			return nil, err
-		}
-		changed, err := placement.Decode(a.Map)
+		changed, err := m.ask(ctx, v.Peer(leader).Peer, leader, c)
 		if err == nil {
 			m.gossip.Offer(changed)
 		}

@@ -27,6 +27,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/pause"
@@ -39,7 +40,7 @@ const joinEvery = 500 * time.Millisecond
 type Config struct {
 	FS  wal.FS
 	Dir string
-	// Name is how the cluster knows the node again when its disk is gone.
+	// Name is the node's label. An empty directory replaces the node that bears it, if that is down.
 	// Default: the one in Dir, or else the peer address.
 	Name  string
 	Zone  string
@@ -48,6 +49,7 @@ type Config struct {
 	// HasData says that Dir holds replicas. Such a node neither founds nor
 	// joins anew, even if it has lost the record of who it is.
 	HasData bool
+	Owner   disk.Owner // of those replicas, if they say
 
 	Listener net.Listener // the peer port
 	Lobby    *lobby.Lobby
@@ -78,10 +80,9 @@ type Admission struct {
 type Member struct {
 	config Config
 	opened time.Time
-	// nonce exists only in this process's memory, and only if it started empty.
-	// No later process can have it, so none can found the same replicas again.
-	nonce   string
-	process string // tells this one from any other of the same node
+	// nonce is drawn by this process. No other can have it, so no other can
+	// take the place that this one is given, or found the same replicas again.
+	nonce string
 
 	admitting sync.Mutex
 	admitted  chan struct{} // closed once the next two are set
@@ -98,14 +99,14 @@ type Member struct {
 	newMap  chan struct{} // the view has a map that the store lacks
 	streams *streams
 
-	strangers, otherBuilds rate.Sometimes // they try twice a second
+	strangers, otherBuilds, copies rate.Sometimes // they try twice a second
 }
 
 // Open reads from the directory which cluster the node belongs to, if any.
 func Open(config Config) (*Member, error) {
 	m := &Member{
-		config: config, process: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
-		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
+		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
+		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute}, copies: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
@@ -117,9 +118,6 @@ func Open(config Config) (*Member, error) {
 	}
 	if saved == nil {
 		m.config.Name = cmp.Or(config.Name, config.Addrs.Peer)
-		if !m.config.HasData {
-			m.nonce = rand.Text()
-		}
 		return m, nil
 	}
 	me := saved.Node(self)
@@ -137,7 +135,7 @@ func Open(config Config) (*Member, error) {
 }
 
 func (m *Member) errRemoved() error {
-	return fmt.Errorf("%s was removed from its cluster; to use this machine again, delete %s", m.config.Name, m.config.Dir)
+	return fmt.Errorf("%s was removed from its cluster, or has been replaced under its name; to use this machine again, delete %s", m.config.Name, m.config.Dir)
 }
 
 func (m *Member) errNotAdmitted() error {
@@ -180,21 +178,35 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 	return m.admission, nil
 }
 
+// join asks for the map, and then for a place in it, unless the directory has had one.
 func (m *Member) join(ctx context.Context, addr string) error {
-	me := &placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}
-	answer, err := m.ask(ctx, addr, hello{Purpose: forChange, Change: change{Change: controller.Change{Join: me, Returning: m.config.HasData}}})
+	offered, err := m.ask(ctx, addr, 0, change{})
+	if err == nil && m.config.Owner.Node == 0 && m.place(offered) == nil {
+		me := placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs, Nonce: m.nonce}
+		c := controller.Change{Join: &me, Returning: m.config.HasData}
+		if old := offered.Named(me.Name); old != nil {
+			c.Replaces = old.ID
+		}
+		offered, err = m.ask(ctx, addr, 0, change{Change: c})
+	}
 	if err != nil {
 		return err
 	}
-	return m.admit(answer.Map)
+	return m.admit(offered)
 }
 
-// admit takes the place that the map has under this node's name.
-func (m *Member) admit(encoded []byte) error {
-	offered, err := placement.Decode(encoded)
-	if err != nil {
-		return err
+// place returns the node that this process asked for, or whose replicas it has; or nil.
+func (m *Member) place(in *placement.Map) *placement.Node {
+	for _, n := range in.Nodes {
+		owns := m.config.Owner == disk.Owner{Cluster: in.Cluster, Node: n.ID}
+		if n.Nonce == m.nonce || owns && n.Name == m.config.Name && n.State != placement.Removed {
+			return &n
+		}
 	}
+	return nil
+}
+
+func (m *Member) admit(offered *placement.Map) error {
 	m.admitting.Lock()
 	defer m.admitting.Unlock()
 	if closed(m.admitted) {
@@ -203,14 +215,14 @@ func (m *Member) admit(encoded []byte) error {
 		}
 		return nil
 	}
-	me := offered.Named(m.config.Name)
+	me := m.place(offered)
 	if me == nil {
-		return fmt.Errorf("cluster %s has no node named %q", offered.Cluster, m.config.Name)
+		return fmt.Errorf("cluster %s has no node named %q with this directory", offered.Cluster, m.config.Name)
 	}
 	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
-	m.enter(Admission{me.ID, offered, offered.Version == 1 && m.nonce != "" && me.Nonce == m.nonce})
+	m.enter(Admission{me.ID, offered, offered.Version == 1 && me.Nonce == m.nonce})
 	return nil
 }
 
@@ -225,7 +237,7 @@ func (m *Member) enter(a Admission) {
 }
 
 // Run keeps the store and the view in step with the cluster, until ctx ends or
-// the node is removed or replaced.
+// the node is removed.
 func (m *Member) Run(ctx context.Context, store Store) error {
 	m.store, m.controller = store, controller.New(host{m})
 	close(m.running)
@@ -234,7 +246,6 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })
-	tasks.Go(func() error { return m.keepName(ctx) })
 	return tasks.Wait()
 }
 

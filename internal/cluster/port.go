@@ -17,7 +17,7 @@ import (
 // port, and one TLS configuration, serve all that nodes say to each other, and
 // nothing gets past it from another cluster or meant for another node.
 const (
-	protocol       = 3
+	protocol       = 4
 	helloTimeout   = 5 * time.Second
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
@@ -26,10 +26,9 @@ const (
 type purpose string
 
 const (
-	forRaft     purpose = "raft"
-	forGossip   purpose = "gossip"
-	forIdentity purpose = "identity"
-	forChange   purpose = "change" // one request and its answer
+	forRaft   purpose = "raft"
+	forGossip purpose = "gossip"
+	forChange purpose = "change" // one request and its answer
 )
 
 type hello struct {
@@ -47,7 +46,6 @@ type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
 	Node    placement.NodeID `json:"node,omitempty"`
-	Process string           `json:"process,omitempty"`
 	Map     []byte           `json:"map,omitempty"` // after a change
 }
 
@@ -115,7 +113,7 @@ func (m *Member) screen(h *hello) error {
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
-	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Join != nil
+	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == ""
 	if h.Cluster != ours && !newcomer {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
@@ -126,9 +124,7 @@ func (m *Member) screen(h *hello) error {
 }
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
-	switch self := m.admission.Self; {
-	case h.Purpose == forIdentity:
-		return answer{Node: self, Process: m.process}, nil
+	switch self, from := m.admission.Self, m.View().Peer(h.From); {
 	case h.To != 0 && h.To != self || h.From == self:
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Purpose == forChange:
@@ -139,6 +135,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 		return answer{Node: self, Map: changed.Encode()}, nil
 	case !closed(m.running):
 		return answer{}, errStarting
+	case !from.Down && from.Peer != h.FromAddr: // a directory and its copy must not both be heard
+		return answer{}, controller.Refuse("this node is still heard at " + from.Peer + "; if a copy of its directory runs there, stop one of the two")
 	default:
 		return answer{Node: self}, nil
 	}
@@ -191,16 +189,21 @@ func within(ctx context.Context, conn net.Conn, open func(context.Context) error
 	return err
 }
 
-func (m *Member) ask(ctx context.Context, addr string, h hello) (answer, error) {
-	conn, a, err := m.dial(ctx, addr, h)
-	if err == nil {
-		conn.Close()
+// ask has another node carry out a change, and returns a map that has it.
+func (m *Member) ask(ctx context.Context, addr string, to placement.NodeID, c change) (*placement.Map, error) {
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forChange, To: to, Change: c})
+	if err != nil {
+		return nil, err
 	}
-	return a, err
+	conn.Close()
+	return placement.Decode(a.Map)
 }
 
 func (m *Member) dialGossip(ctx context.Context, addr string, want placement.NodeID) (net.Conn, placement.NodeID, error) {
 	conn, a, err := m.dial(ctx, addr, hello{Purpose: forGossip, To: want})
+	if a.Refused {
+		m.copies.Do(func() { m.config.Log.Warn("turned away by a peer", "reason", err) })
+	}
 	return conn, a.Node, err
 }
 

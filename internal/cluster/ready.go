@@ -42,12 +42,12 @@ func (m *Member) Ready() error {
 		return err
 	}
 	l := m.lookout()
-	if recorded := l.Map.Node(l.Self).Peer; recorded != m.config.Addrs.Peer { // see keepName
-		return fmt.Errorf("the map still has this node's name at %s", recorded)
+	if slices.ContainsFunc(l.Map.Nodes[:l.Self-1], func(n placement.Node) bool { return n.Name == m.config.Name && n.State != placement.Removed }) {
+		return errors.New("groups are still moving here from the node that this one replaces")
 	}
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
-		staying := !g.Moving()
+		staying := !g.Moving() || slices.Contains(g.Former, l.Self)
 		switch {
 		case !g.Has(l.Self):
 		case staying && r.Waiting != "":
@@ -61,7 +61,7 @@ func (m *Member) Ready() error {
 		case !staying:
 		case !r.Voting || slices.Contains(c.Lacks, l.Self):
 			return fmt.Errorf("group %d cannot count on this node, which is behind, out of touch, or has a full or stalled disk", id)
-		case r.Changing:
+		case r.Changing && !g.Moving():
 			return fmt.Errorf("group %d is changing its voters", id)
 		}
 	}

@@ -65,12 +65,20 @@ func (m *Member) Verbs() map[string]verb {
 	}
 	return map[string]verb{
 		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
-		"found":    withArg(func(_ context.Context, encoded []byte) (any, error) { return nil, m.admit(encoded) }),
+		"found":    withArg(m.found),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
 		"remove":   running(withArg(m.remove)),
 		"vouch":    running(m.vouch),
 	}
+}
+
+func (m *Member) found(_ context.Context, encoded []byte) (any, error) {
+	first, err := placement.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return nil, m.admit(first)
 }
 
 // Vouched is the answer to "vouch", in groups.
@@ -109,7 +117,7 @@ func (m *Member) identity() Identity {
 	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
-	} else {
+	} else if !m.config.HasData {
 		id.Nonce = m.nonce
 	}
 	return id

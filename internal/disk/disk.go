@@ -70,13 +70,26 @@ type Disk struct {
 	incomplete bool
 }
 
-type identity struct {
-	Format  int              `json:"format"`
+// An Owner is the node whose replicas a directory holds.
+type Owner struct {
 	Cluster string           `json:"cluster"`
 	Node    placement.NodeID `json:"node"`
-	ID      string           `json:"id"`
-	Logged  bool             `json:"logged"` // the log has had a frame
-	Newest  uint64           `json:"newest"` // of its segments
+}
+
+// OwnerOf returns the zero Owner if the directory does not say.
+func OwnerOf(files wal.FS, dir string) (owner Owner) {
+	if (&Disk{Config: Config{FS: files, Dir: dir}}).readJSON(identityFile, &owner) != nil {
+		return Owner{}
+	}
+	return owner
+}
+
+type identity struct {
+	Format int `json:"format"`
+	Owner
+	ID     string `json:"id"`
+	Logged bool   `json:"logged"` // the log has had a frame
+	Newest uint64 `json:"newest"` // of its segments
 }
 
 const identityFile = "identity"
@@ -204,7 +217,7 @@ func (d *Disk) identify() (who identity, err error) {
 
 	name := filepath.Join(d.Dir, identityFile)
 	if empty {
-		who = identity{Format: formatVersion, Cluster: d.Cluster, Node: d.Node, ID: fmt.Sprintf("%016x", d.Random())}
+		who = identity{Format: formatVersion, Owner: Owner{d.Cluster, d.Node}, ID: fmt.Sprintf("%016x", d.Random())}
 		return who, d.writeJSON(identityFile, who)
 	}
 	err = d.readJSON(identityFile, &who)

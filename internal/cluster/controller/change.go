@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -9,40 +11,43 @@ import (
 // A Change is what a node or an operator asks of the controller.
 type Change struct {
 	Join *placement.Node `json:"join,omitempty"`
-	// Returning says that the node has data, and so must be in the map already.
+	// Replaces is the node that bore the joiner's name when it asked, so a request that comes late replaces nobody.
+	Replaces placement.NodeID `json:"replaces,omitempty"`
+	// Returning says that the joiner has data, of a node that it cannot name, and so must replace one.
 	Returning bool   `json:"returning,omitempty"`
 	Remove    string `json:"remove,omitempty"` // a name
 }
 
-// Rejoins reports whether the change is a node coming back to a place that the
-// view shows, which needs no controller. Only the controller refuses: the view may be old.
-func (c Change) Rejoins(v *placement.View) bool {
-	return c.Join != nil && v.Map.Named(c.Join.Name) != nil && c.clash(v, v.Map) == nil
-}
-
 // Request returns the update that carries out the change.
 func (c *Controller) Request(change Change) *Update {
-	return c.Edit(func(next *placement.Map) error { return change.apply(c.host.View(), next) })
+	return c.Edit(func(next *placement.Map) error {
+		if change.Join == nil {
+			return next.Retire(change.Remove, c.host.View())
+		}
+		return c.join(change, next)
+	})
 }
 
-func (c Change) apply(v *placement.View, next *placement.Map) error {
-	switch {
-	case c.Join == nil:
-		return next.Retire(c.Remove, v)
-	case next.Named(c.Join.Name) != nil:
-		return c.clash(v, next)
-	case c.Returning:
+// join makes a new node of the joiner. Gossip catches two slips here, and if it is wrong nothing
+// is lost: a node that is replaced votes on until each group's log has let it go.
+func (c *Controller) join(change Change, next *placement.Map) error {
+	v, leads, name := c.host.View(), c.host.News().Leads(), change.Join.Name
+	led := func(g placement.GroupID) bool { return !v.Peer(leads[g].Node).Down }
+	old := cmp.Or(next.Named(name), &placement.Node{})
+	switch groups := next.GroupsOn(old.ID); {
+	case old.ID == 0 && change.Returning:
 		return fmt.Errorf("the directory holds data, but cluster %s has no node named %q; "+
-			"give the --name that it had, or keep this directory and give the node another", next.Cluster, c.Join.Name)
+			"give the --name that it had, or keep this directory and give the node another", next.Cluster, name)
+	case old.ID != change.Replaces:
+		return fmt.Errorf("the name %q has just changed hands", name)
+	case !v.Peer(old.ID).Down:
+		return fmt.Errorf("a node named %q is running at %s; give this one its own --name", name, v.Peer(old.ID).Peer)
+	case len(groups) > 0 && !slices.ContainsFunc(groups, led):
+		return fmt.Errorf("no group of %s has a leader to copy from; bring their nodes back, with their directories", name)
 	}
-	return next.Add(placement.Node{Name: c.Join.Name, Zone: c.Join.Zone, Addrs: c.Join.Addrs})
-}
-
-// clash catches an operator's slip, if gossip shows it. If it does not, nothing is lost: an
-// empty directory takes a voter's place only through each group's log, once it has caught up.
-func (c Change) clash(v *placement.View, m *placement.Map) error {
-	if p := v.Peer(m.Named(c.Join.Name).ID); !p.Down && p.Peer != c.Join.Peer {
-		return fmt.Errorf("a node named %q is running at %s; give this one its own --name", c.Join.Name, p.Peer)
+	err := next.Add(*change.Join)
+	if err == nil && old.ID != 0 {
+		next.Replace(next.Node(old.ID), next.Named(name))
 	}
-	return nil
+	return err
 }

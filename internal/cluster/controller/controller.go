@@ -96,11 +96,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		seen[g] = l.Sighting
 	}
 	for i, n := range next.Nodes {
-		r := known.news.Reports[n.ID]
-		if r == nil || v.Peer(n.ID).Down || n.State == placement.Removed {
-			continue
-		}
-		if r.Addrs.Peer == n.Peer || r.Succeeds == n.Peer { // or it is from a machine that has been replaced
+		if r := known.news.Reports[n.ID]; r != nil && !v.Peer(n.ID).Down && n.State != placement.Removed {
 			next.Nodes[i].Addrs = r.Addrs
 		}
 	}

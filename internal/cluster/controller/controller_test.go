@@ -3,6 +3,8 @@ package controller
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,11 +16,12 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// A node believes that it leads the meta group, and that all nodes are up.
+// A node believes that it leads the meta group, and that all nodes but one are up.
 type node struct {
 	*Controller
 	meta  *kv.State
 	heard *news.News
+	down  placement.NodeID
 	now   time.Duration
 }
 
@@ -32,7 +35,11 @@ func (n *node) News() *news.News   { return n.heard }
 func (n *node) Now() time.Duration { return n.now }
 
 func (n *node) View() *placement.View {
-	return placement.NewView(n.heard.Map, n.heard.Map.Groups[placement.Meta].Leader)
+	v := placement.NewView(n.heard.Map, n.heard.Map.Groups[placement.Meta].Leader)
+	if n.heard.Map.Node(n.down) != nil {
+		v.Peers[n.down-1].Down = true
+	}
+	return v
 }
 
 func (n *node) Offer(m *placement.Map) {
@@ -118,10 +125,7 @@ func TestOnlyTheStoredMapTurnsAwayANodeWithData(t *testing.T) {
 	current.run(current.Request(joining("n6")))
 
 	back := joining("n6")
-	back.Returning = true
-	if back.Rejoins(behind.View()) {
-		t.Error("a map without the node let it in")
-	}
+	back.Returning, back.Replaces, behind.down = true, 6, 6
 	if u := behind.run(behind.Request(back)); u.Err != nil || u.Map.Named("n6") == nil {
 		t.Errorf("an old map turned a member away: %v", u.Err)
 	}
@@ -129,6 +133,37 @@ func TestOnlyTheStoredMapTurnsAwayANodeWithData(t *testing.T) {
 	if err := behind.run(behind.Request(back)).Err; !errors.As(err, new(Refusal)) {
 		t.Errorf("a stranger with data got %v", err)
 	}
+}
+
+func TestAJoinerReplacesOnlyTheNodeThatItFoundDown(t *testing.T) {
+	before := fiveNodes(t)
+	n, join := newNode(before, kv.New()), joining("n3")
+	refused := func(why string) {
+		t.Helper()
+		if err := n.run(n.Request(join)).Err; err == nil || !strings.Contains(err.Error(), why) {
+			t.Fatalf("want a refusal with %q, got %v", why, err)
+		}
+	}
+	join.Replaces = 3
+	refused("is running at")
+	n.down = 3
+	n.hear(3, news.Claim{Group: 1, Term: 2})
+	refused("has a leader")
+
+	n.hear(1, news.Claim{Group: 1, Term: 3})
+	after := n.run(n.Request(join)).Map
+	for g, now := range after.Groups {
+		was := before.Groups[g]
+		if !slices.Equal(now.Members, []placement.NodeID{1, 2, 4, 5, 6}) || !slices.Equal(now.Former, was.Members) ||
+			now.Epoch != after.Version || (now.Leader == 6) != (was.Leader == 3) {
+			t.Errorf("group %d went from %+v to %+v", g, was, now)
+		}
+	}
+	if after.Node(3).State != placement.Leaving || after.Named("n3").ID != 6 || after.Newcomers() > 0 {
+		t.Errorf("the nodes are %+v", after.Nodes)
+	}
+	n.down = 6 // and a copy of the request comes late
+	refused("changed hands")
 }
 
 func TestOnlyLastingLoadMovesALeader(t *testing.T) {

@@ -119,13 +119,6 @@ func (g *Gossip) Report(claims []news.Claim) {
 	g.changed()
 }
 
-// Succeed has the node's reports ask for its name, which the map has at the address; "" for none.
-func (g *Gossip) Succeed(addr string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.board.Succeed(addr)
-}
-
 func (g *Gossip) changed() {
 	g.news, g.changes = nil, g.changes+1
 	for l := range g.links {

@@ -35,7 +35,7 @@ type Map struct {
 	Groups  []Group `json:"groups"`  // indexed by GroupID
 }
 
-// A Node is one server process and its directory.
+// A Node is one directory, and the process that runs on it. Its name is only a label, which a later node may bear too.
 type Node struct {
 	ID    NodeID `json:"id"`
 	Name  string `json:"name"`
@@ -44,8 +44,7 @@ type Node struct {
 	State State  `json:"state,omitempty"`
 	// Addrs are the addresses last recorded. A View has the current ones.
 	Addrs
-	// Nonce names the one process that may create this node's first replicas.
-	// Only version 1 has it.
+	// Nonce names the process that made the directory a node. No other can take this place.
 	Nonce string `json:"nonce,omitempty"`
 }
 
@@ -92,10 +91,9 @@ func (m *Map) Node(id NodeID) *Node {
 	return &m.Nodes[id-1]
 }
 
-// Named returns the node that goes by the name, or nil. A removed node gives
-// up its name.
+// Named returns the newest node that bears the name and has not been removed, or nil.
 func (m *Map) Named(name string) *Node {
-	for i := range m.Nodes {
+	for i := range slices.Backward(m.Nodes) {
 		if n := &m.Nodes[i]; n.Name == name && n.State != Removed {
 			return n
 		}
@@ -136,11 +134,7 @@ func (m *Map) SlotsOf(g GroupID) (first, last uint16) {
 // Next returns a copy with the next version, for the caller to change. Lists
 // of members are shared with m: replace them, never write to them.
 func (m *Map) Next() *Map {
-	next := &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups)}
-	for i := range next.Nodes {
-		next.Nodes[i].Nonce = ""
-	}
-	return next
+	return &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups)}
 }
 
 // active returns the nodes that should hold replicas.

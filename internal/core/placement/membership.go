@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -18,6 +19,9 @@ func Found(cluster string, nodes []Node, groups int) (*Map, error) {
 	}
 	m := &Map{Cluster: cluster, Version: 1, Groups: make([]Group, groups+1)}
 	for _, n := range nodes {
+		if m.Named(n.Name) != nil {
+			return nil, fmt.Errorf("two nodes are named %q; give each its own --name", n.Name)
+		}
 		if err := m.Add(n); err != nil {
 			return nil, err
 		}
@@ -30,15 +34,26 @@ func Found(cluster string, nodes []Node, groups int) (*Map, error) {
 
 // Add gives the node the next ID. It gets no replicas until it has a cell.
 func (m *Map) Add(n Node) error {
-	if m.Named(n.Name) != nil {
-		return fmt.Errorf("two nodes are named %q; give each its own --name", n.Name)
-	}
 	if len(m.Nodes) == math.MaxUint16-1 {
 		return errors.New("the cluster has used up its node numbers")
 	}
 	n.ID, n.Cell, n.State = NodeID(len(m.Nodes)+1), 0, Active
 	m.Nodes = append(m.Nodes, n)
 	return nil
+}
+
+// Replace moves every replica of a node to one that has none, and has the first leave. Nothing
+// else moves, and no group shrinks. As in any move, each group keeps its old voter until the new one has caught up.
+func (m *Map) Replace(old, by *Node) {
+	by.Zone, by.Cell, by.State, old.State = cmp.Or(by.Zone, old.Zone), old.Cell, old.State, Leaving
+	for _, id := range m.GroupsOn(old.ID) {
+		g := &m.Groups[id]
+		g.Former, g.Members, g.Epoch = g.Holders(), append(without(g.Members, old.ID), by.ID), m.Version
+		slices.Sort(g.Members)
+		if g.Leader == old.ID {
+			g.Leader = by.ID
+		}
+	}
 }
 
 // Retire marks the named node as leaving, unless one of its groups would be

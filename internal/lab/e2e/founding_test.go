@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -70,9 +69,9 @@ func TestClusterIsFoundedOnce(t *testing.T) {
 		noError(t, n.Start())
 	}
 	refuses(t, c, "already belongs", initAll...)
-	awaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
-		return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return !n.Up })
-	})
+	for _, n := range c.Nodes[:3] {
+		awaitLog(t, &n.Process, "cannot join yet")
+	}
 	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs(), Timeout: 3 * time.Second})
 	noError(t, err)
 	defer store.Close()

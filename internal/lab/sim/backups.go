@@ -53,6 +53,7 @@ func (m *machine) restore(b backup) {
 	}
 }
 
+// wipe loses every replica, but not the node's id, as when its store is set aside. For a loss of that too, see takeOver.
 func (m *machine) wipe() {
 	m.tamper("wiped", 0)
 	m.fs.root.put(dataRoot[1:], newDirectory())

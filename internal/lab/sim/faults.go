@@ -61,6 +61,7 @@ var clusterFaults = []fault{
 	func(s *simulation, m *machine) { s.removeNode(m) },
 	func(s *simulation, m *machine) { s.addNode(); s.removeNode(m) },
 	(*simulation).replaceNode,
+	(*simulation).takeOver,
 	(*simulation).moveSome,
 	(*simulation).preferLeader,
 	(*simulation).vouchFor,
@@ -87,6 +88,7 @@ var moveFaults = []fault{
 	(*simulation).preferLeader,
 	(*simulation).shun,
 	func(s *simulation, m *machine) { s.removeNode(m) },
+	(*simulation).takeOver,
 }
 
 func (s *simulation) moveSome(m *machine) {

@@ -191,14 +191,13 @@ type answered func()
 
 func (a answered) Answered(*group.Request) { a() }
 
-// knock has a machine with no record of who it is ask the others, until one knows its name.
+// knock has a machine with no map ask the others, until one has a place for it.
 func (m *machine) knock() {
 	s := m.sim
 	m.knocking = true
 	s.carry(m, oneOf(s.dice, s.allBut()...), func(seed *process) {
-		change, v := controller.Change{Join: &placement.Node{Name: m.name}}, seed.view
-		if m.knocking && change.Rejoins(v) && v.Map.Named(m.name).ID == m.id {
-			m.plan, m.knocking = v.Map, false
+		if offered := seed.view.Map; m.knocking && offered.Node(m.id) != nil && offered.Node(m.id).State != placement.Removed {
+			m.plan, m.knocking = offered, false
 			m.start()
 		}
 	})

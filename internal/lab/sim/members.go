@@ -96,6 +96,10 @@ func (s *simulation) auditMap(m *placement.Map) {
 	for len(s.machines) < len(m.Nodes) {
 		joined := s.addMachine()
 		joined.mark("joined")
+		if slices.ContainsFunc(m.Nodes[:joined.id-1], func(n placement.Node) bool { return n.Name == joined.name && n.State != placement.Removed }) {
+			joined.mark("took over a name")
+			s.nodesWanted++
+		}
 		joined.plan = nil
 		joined.start()
 	}

@@ -30,6 +30,7 @@ type health struct {
 	forgetful   groupSet // where a replica may have forgotten what it promised
 	deceives    groupSet // those of them in which it has not been found out
 	unwanted    bool     // the operator is to remove it
+	replacing   bool     // an empty machine asks to join under its name
 	dead        bool     // it will never start again
 	gone        bool     // removed from the cluster
 	syncedBatch uint64

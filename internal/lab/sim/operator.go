@@ -54,6 +54,8 @@ func (s *simulation) pursue() {
 	}
 	for _, m := range s.allBut() {
 		switch state := s.plan.Node(m.id).State; {
+		case state == placement.Active && m.replacing:
+			s.request(controller.Change{Join: &placement.Node{Name: m.name}, Replaces: m.id}, func() { m.replacing = m.dead })
 		case state == placement.Active && m.unwanted:
 			s.request(controller.Change{Remove: m.name}, func() { m.unwanted = m.dead })
 		case state == placement.Removed && (m.dead || m.plan == nil):
@@ -127,8 +129,31 @@ func (s *simulation) replaceNode(m *machine) {
 	}
 }
 
+// takeOver has the operator start an empty machine under the name of one that seems gone. The old
+// one may be back at any moment, and then the new one may be refused, or they run side by side.
+func (s *simulation) takeOver(m *machine) {
+	asked := slices.ContainsFunc(s.allBut(), func(m *machine) bool { return m.replacing })
+	if asked || s.nodesWanted >= machinesMax-3 || !slices.Contains(s.staying(), m) || !m.mayLoseDisk() {
+		return
+	}
+	m.replacing = true
+	switch s.rand.IntN(4) {
+	case 0:
+		m.tamper("died for good", 0)
+		m.dead = true
+	case 1:
+		s.crash(m)
+	case 2:
+		m.pause()
+		s.inSpell(linkSilenceMax+s.upTo(2*sec), m.resume)
+	case 3:
+		s.split(m)
+		s.inSpell(linkSilenceMax+s.upTo(2*sec), func() { s.mendLinks(m) })
+	}
+}
+
 func (s *simulation) staying() []*machine {
-	return slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.unwanted || s.plan.Node(m.id).State != placement.Active })
+	return slices.DeleteFunc(s.allBut(), func(m *machine) bool { return m.unwanted || m.replacing || s.plan.Node(m.id).State != placement.Active })
 }
 
 // moveOff sends a group from the machine, or from any member if that is none, to another.

@@ -2,7 +2,6 @@ package torture
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -108,10 +107,7 @@ func (a *attack) wakeReplaced() string {
 		return ""
 	}
 	a.await(a.ctx, "a new machine to take over "+n.Name, func() error {
-		if log, _ := os.ReadFile(n.Log); !strings.Contains(string(log), "has this node's name at this address") {
-			return errors.New("its log does not say so")
-		}
-		return nil
+		return n.Ready(a.ctx)
 	})
 	a.admit(n)
 	a.victim.Resume()

@@ -64,8 +64,10 @@ func (s *scene) readSignals(ctx context.Context, m *member) {
 		}
 		_, unready := m.Fetch(ctx, "/readyz")
 		var self placement.NodeID
-		if i := slices.IndexFunc(o.Nodes, func(n cluster.NodeOverview) bool { return n.Name == m.Name }); i >= 0 {
-			self = o.Nodes[i].ID
+		for _, n := range o.Nodes {
+			if n.Name == m.Name && n.Client == m.Addr { // the newest, if its directory was replaced
+				self = n.ID
+			}
 		}
 		for i, g := range o.Groups[placement.Meta+1:] {
 			vouched := unready == nil && slices.Contains(g.Members, self)

@@ -22,8 +22,6 @@ type Report struct {
 	Addrs placement.Addrs    `json:"addrs"`
 	Hears []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
 	Leads []Claim            `json:"leads,omitempty"`
-	// Succeeds is the peer address that the map has for the node, if that is another, and nobody answers there.
-	Succeeds string `json:"succeeds,omitempty"`
 }
 
 // A Claim says that the reporting node leads a group. The highest term wins.
@@ -74,12 +72,11 @@ func (n *News) Leads() []Lead {
 
 // A Board keeps the newest map, and each node's newest report.
 type Board struct {
-	self     placement.NodeID
-	addrs    placement.Addrs
-	succeeds string
-	m        *placement.Map
-	reports  map[placement.NodeID]*Report
-	seq      uint64 // the highest of this node's own, from any of its lives
+	self    placement.NodeID
+	addrs   placement.Addrs
+	m       *placement.Map
+	reports map[placement.NodeID]*Report
+	seq     uint64 // the highest of this node's own, from any of its lives
 }
 
 // NewBoard returns a node's board. The seq is a guess at being ahead of its last life.
@@ -112,22 +109,19 @@ func (b *Board) Offered(node placement.NodeID, seq uint64) (wanted bool) {
 // Pin keeps a report that Offered wanted.
 func (b *Board) Pin(r *Report) { b.reports[r.Node] = r }
 
-// Succeed sets Report.Succeeds for this node.
-func (b *Board) Succeed(addr string) { b.succeeds = addr }
-
 // Said reports whether the newest report of this node, anywhere, says just this.
 func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 	last := b.reports[b.self]
 	if last == nil || last.Seq != b.seq {
 		return false
 	}
-	return last.Succeeds == b.succeeds && slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
+	return slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
 }
 
 // Say makes this node's next report.
 func (b *Board) Say(linked []placement.NodeID, claims []Claim) *Report {
 	b.seq++
-	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.succeeds}
+	r := &Report{b.self, b.seq, b.addrs, linked, claims}
 	b.Pin(r)
 	return r
 }
