@@ -187,7 +187,9 @@ func (m *Member) join(ctx context.Context, addr string) error {
 		if old := offered.Named(me.Name); old != nil {
 			c.Replaces = old.ID
 		}
-		offered, err = m.ask(ctx, addr, 0, change{Change: c})
+		if offered, err = m.ask(ctx, addr, 0, change{Change: c}); err != nil {
+			return fmt.Errorf("group 0 has not let this node in: %w", err)
+		}
 	}
 	if err != nil {
 		return err

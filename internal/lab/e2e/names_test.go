@@ -128,6 +128,7 @@ func TestAReplacedNodeVotesForAsLongAsItIsNeeded(t *testing.T) {
 func TestACellThatStartsOnEmptyDirectoriesGetsItsOwnBack(t *testing.T) {
 	c := startCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	intact, unmounted := plantKeys(t, c), c.Nodes[5:8]
+	noError(t, errors.Join(c.Nodes[0].Wipe(), c.Nodes[0].Start(), c.WaitServing(t.Context()))) // a map that has never changed waits for every group
 	c.Each((*lab.Node).Kill)
 	for _, n := range unmounted {
 		setFlag(n, "--dir", t.TempDir())

@@ -88,7 +88,9 @@ func TestARollbackAfterAMoveAndAWipeLosesNothing(t *testing.T) {
 	awaitStatus(t, n1, func(s *admin.Status) bool { return len(s.Nodes) == 6 && s.Unsettled == 0 && s.Nodes[5].Replicas > 0 })
 	setEverywhere(t, c, time.Minute, "sold")
 
-	noError(t, errors.Join(n3.Wipe(), fault.Impose(n3.Dir+".faults", fault.Conditions{Serial: 1, SyncDelay: 700 * time.Millisecond}), n3.Start()))
+	n3.Kill() // it keeps its id, so its new replicas and its lost ones are on one node
+	noError(t, os.RemoveAll(filepath.Join(n3.Dir, "store")))
+	noError(t, errors.Join(fault.Impose(n3.Dir+".faults", fault.Conditions{Serial: 1, SyncDelay: 700 * time.Millisecond}), n3.Start()))
 	awaitStatus(t, n1, func(s *admin.Status) bool { return catchingUp(s.Nodes[2]) > 0 })
 	time.Sleep(500 * time.Millisecond) // for leaders to address it, but not for its disk to take a snapshot
 	n1.Kill()
