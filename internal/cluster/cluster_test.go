@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
@@ -76,12 +78,34 @@ func TestOnlyTheProcessThatWasSeenEmptyFounds(t *testing.T) {
 func TestADirectoryGetsBackOnlyItsOwnPlace(t *testing.T) {
 	offered := foundWith(t, "").Next()
 	_ = offered.Add(placement.Node{Name: "n1"})
-	offered.Replace(offered.Node(1), offered.Node(6))
+	offered.Replace(1, 6)
 	for owner, want := range map[disk.Owner]placement.NodeID{{Cluster: "c", Node: 1}: 1, {Cluster: "c", Node: 6}: 6, {Cluster: "d", Node: 1}: 0, {}: 0} {
 		m := open(t, t.TempDir())
 		m.config.Owner = owner
 		if err := m.admit(offered); m.admission.Self != want {
 			t.Errorf("the directory of %+v became node %d: %v", owner, m.admission.Self, err)
+		}
+	}
+}
+
+// A map that is old, or another cluster's, must not make a new node of a directory with data.
+func TestADirectoryWithDataNeverJoinsAsNew(t *testing.T) {
+	for name, owner := range map[string]disk.Owner{"n1": {Cluster: "d", Node: 1}, "n6": {}} {
+		m := open(t, t.TempDir())
+		m.config.Name, m.config.HasData, m.config.Owner = name, true, owner
+		m.config.Dial = func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				var h hello
+				if gossip.ReadFrame(far, &h, helloBytesMax) != nil || h.Change.Join != nil {
+					t.Errorf("%s asked to join", name)
+				}
+				_ = gossip.WriteFrame(far, answer{Map: foundWith(t, "").Encode()})
+			}()
+			return near, nil
+		}
+		if err := m.join(t.Context(), "seed"); err == nil || closed(m.admitted) {
+			t.Errorf("%s was let in", name)
 		}
 	}
 }

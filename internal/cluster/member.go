@@ -34,7 +34,11 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const joinEvery = 500 * time.Millisecond
+const (
+	joinEvery = 500 * time.Millisecond
+	// lingerFor is how long a removed node stays, as it may be the only one to have the news.
+	lingerFor = 2 * time.Second
+)
 
 // Config describes the process.
 type Config struct {
@@ -88,7 +92,7 @@ type Member struct {
 	admitted  chan struct{} // closed once the next two are set
 	admission Admission
 	gossip    *gossip.Gossip
-	caller    chan string // the address of a member that has asked for this node by name
+	caller    chan string // the address of a member that has called here for whoever bears the name
 
 	running    chan struct{} // closed once the next two are set
 	store      Store
@@ -123,7 +127,7 @@ func Open(config Config) (*Member, error) {
 	me := saved.Node(self)
 	m.config.Name = me.Name
 	switch {
-	case me.State == placement.Removed:
+	case saved.Named(me.Name) == nil:
 		return nil, m.errRemoved()
 	case config.Name != "" && config.Name != me.Name:
 		return nil, fmt.Errorf("%s belongs to the node %q, not to %q; correct --dir or --name", config.Dir, me.Name, config.Name)
@@ -181,27 +185,33 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 // join asks for the map, and then for a place in it, unless the directory has had one.
 func (m *Member) join(ctx context.Context, addr string) error {
 	offered, err := m.ask(ctx, addr, 0, change{})
-	if err == nil && m.config.Owner.Node == 0 && m.place(offered) == nil {
-		me := placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs, Nonce: m.nonce}
-		c := controller.Change{Join: &me, Returning: m.config.HasData}
-		if old := offered.Named(me.Name); old != nil {
-			c.Replaces = old.ID
-		}
-		if offered, err = m.ask(ctx, addr, 0, change{Change: c}); err != nil {
-			return fmt.Errorf("group 0 has not let this node in: %w", err)
-		}
-	}
 	if err != nil {
 		return err
 	}
+	c := m.joining(offered, 0)
+	mayAsk := m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData)
+	if mayAsk && m.place(offered) == nil {
+		if offered, err = m.ask(ctx, addr, 0, c); err != nil {
+			return fmt.Errorf("group 0 has not let this node in: %w", err)
+		}
+	}
 	return m.admit(offered)
+}
+
+// joining asks for the place of whoever bears this node's name, or else for a new one.
+func (m *Member) joining(in *placement.Map, self placement.NodeID) (c change) {
+	c.Join = &placement.Node{ID: self, Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs, Nonce: m.nonce}
+	if bearer := in.Named(m.config.Name); bearer != nil {
+		c.Replaces = bearer.ID
+	}
+	return c
 }
 
 // place returns the node that this process asked for, or whose replicas it has; or nil.
 func (m *Member) place(in *placement.Map) *placement.Node {
 	for _, n := range in.Nodes {
 		owns := m.config.Owner == disk.Owner{Cluster: in.Cluster, Node: n.ID}
-		if n.Nonce == m.nonce || owns && n.Name == m.config.Name && n.State != placement.Removed {
+		if n.Nonce == m.nonce || owns && n.Name == m.config.Name {
 			return &n
 		}
 	}
@@ -219,7 +229,7 @@ func (m *Member) admit(offered *placement.Map) error {
 	}
 	me := m.place(offered)
 	if me == nil {
-		return fmt.Errorf("cluster %s has no node named %q with this directory", offered.Cluster, m.config.Name)
+		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
 	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
@@ -247,7 +257,8 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
-	tasks.Go(func() error { return m.followMap(ctx) })
+	tasks.Go(func() error { m.followMap(ctx); return nil })
+	tasks.Go(func() error { return m.stay(ctx) })
 	return tasks.Wait()
 }
 
@@ -264,27 +275,46 @@ func (m *Member) started() error {
 
 // followMap hands each new map to the store, but only once it is saved: after
 // a restart the store must not be given an older one than it has acted on.
-func (m *Member) followMap(ctx context.Context) error {
-	for self := m.admission.Self; ; {
+func (m *Member) followMap(ctx context.Context) {
+	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-m.newMap:
 		}
 		latest := m.View().Map
-		switch err := writeRecord(m.config.FS, m.config.Dir, self, latest); {
-		case err != nil:
+		if err := writeRecord(m.config.FS, m.config.Dir, m.admission.Self, latest); err != nil {
 			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)
 			pause.For(ctx, time.Second)
 			offer(m.newMap, struct{}{})
-		case latest.Node(self).State == placement.Removed:
-			// Stay a moment, for this node may be the only one to have the news.
-			pause.For(ctx, 2*time.Second)
-			return m.errRemoved()
-		default:
+		} else {
 			m.store.SetMap(latest)
 		}
 	}
+}
+
+// stay returns an error once the node has been removed, and its successor, if any, is up. But a node that
+// takes its successor's calls is a directory that has been put back, and asks for its place again.
+func (m *Member) stay(ctx context.Context) error {
+	for wanted := time.Now(); time.Since(wanted) < lingerFor; {
+		if !pause.Until(ctx, pause.Beat(joinEvery)) {
+			return nil
+		}
+		v := m.View()
+		c := m.joining(v.Map, v.Self)
+		replaced := c.Replaces != 0 && c.Replaces != v.Self
+		select {
+		case <-m.caller:
+			if wanted = time.Now(); replaced {
+				_, _ = m.request(ctx, c) // if that fails, the calls go on
+			}
+		default:
+		}
+		if v.Map.Node(v.Self).State != placement.Removed || replaced && v.Peer(c.Replaces).Down {
+			wanted = time.Now()
+		}
+	}
+	return m.errRemoved()
 }
 
 // offer sends v unless that would block.

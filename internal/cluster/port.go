@@ -126,6 +126,9 @@ func (m *Member) screen(h *hello) error {
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	switch self, from := m.admission.Self, m.View().Peer(h.From); {
 	case h.To != 0 && h.To != self || h.From == self:
+		if bearer := m.View().Map.Named(m.config.Name); bearer != nil && bearer.ID == h.To && h.From != self {
+			offer(m.caller, h.FromAddr)
+		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Purpose == forChange:
 		changed, err := m.request(ctx, h.Change)

@@ -42,8 +42,11 @@ func (m *Member) Ready() error {
 		return err
 	}
 	l := m.lookout()
-	if slices.ContainsFunc(l.Map.Nodes[:l.Self-1], func(n placement.Node) bool { return n.Name == m.config.Name && n.State != placement.Removed }) {
-		return errors.New("groups are still moving here from the node that this one replaces")
+	namesake := func(n placement.Node) bool {
+		return n.Name == m.config.Name && n.ID != l.Self && n.State != placement.Removed
+	}
+	if l.Map.Node(l.Self).State != placement.Leaving && slices.ContainsFunc(l.Map.Nodes, namesake) {
+		return errors.New("another node of this name still has its groups")
 	}
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition

@@ -3,51 +3,38 @@ package controller
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A Change is what a node or an operator asks of the controller.
 type Change struct {
-	Join *placement.Node `json:"join,omitempty"`
+	Join *placement.Node `json:"join,omitempty"` // with an ID if it has been a node before
 	// Replaces is the node that bore the joiner's name when it asked, so a request that comes late replaces nobody.
 	Replaces placement.NodeID `json:"replaces,omitempty"`
-	// Returning says that the joiner has data, of a node that it cannot name, and so must replace one.
-	Returning bool   `json:"returning,omitempty"`
-	Remove    string `json:"remove,omitempty"` // a name
+	Remove   string           `json:"remove,omitempty"` // a name
 }
 
 // Request returns the update that carries out the change.
 func (c *Controller) Request(change Change) *Update {
-	return c.Edit(func(next *placement.Map) error {
-		if change.Join == nil {
-			return next.Retire(change.Remove, c.host.View())
-		}
-		return c.join(change, next)
-	})
+	return c.Edit(func(next *placement.Map) error { return change.apply(c.host.View(), next) })
 }
 
-// join makes a new node of the joiner. Gossip catches two slips here, and if it is wrong nothing
-// is lost: a node that is replaced votes on until each group's log has let it go.
-func (c *Controller) join(change Change, next *placement.Map) error {
-	v, leads, name := c.host.View(), c.host.News().Leads(), change.Join.Name
-	led := func(g placement.GroupID) bool { return !v.Peer(leads[g].Node).Down }
-	old := cmp.Or(next.Named(name), &placement.Node{})
-	switch groups := next.GroupsOn(old.ID); {
-	case old.ID == 0 && change.Returning:
-		return fmt.Errorf("the directory holds data, but cluster %s has no node named %q; "+
-			"give the --name that it had, or keep this directory and give the node another", next.Cluster, name)
-	case old.ID != change.Replaces:
-		return fmt.Errorf("the name %q has just changed hands", name)
-	case !v.Peer(old.ID).Down:
-		return fmt.Errorf("a node named %q is running at %s; give this one its own --name", name, v.Peer(old.ID).Peer)
-	case len(groups) > 0 && !slices.ContainsFunc(groups, led):
-		return fmt.Errorf("no group of %s has a leader to copy from; bring their nodes back, with their directories", name)
+func (c Change) apply(v *placement.View, next *placement.Map) error {
+	if c.Join == nil {
+		return next.Retire(c.Remove, v)
 	}
-	err := next.Add(*change.Join)
-	if err == nil && old.ID != 0 {
-		next.Replace(next.Node(old.ID), next.Named(name))
+	switch bearer := cmp.Or(next.Named(c.Join.Name), &placement.Node{}); {
+	case bearer.ID != c.Replaces:
+		return fmt.Errorf("the name %q has just changed hands", c.Join.Name)
+	case !v.Peer(bearer.ID).Down: // if gossip misses it nothing is lost: it votes until each group's log lets it go
+		return fmt.Errorf("a node named %q is running at %s; give this one its own --name", bearer.Name, v.Peer(bearer.ID).Peer)
 	}
-	return err
+	if next.Node(c.Join.ID) == nil {
+		if err := next.Add(*c.Join); err != nil || c.Replaces == 0 {
+			return err
+		}
+	}
+	next.Replace(c.Replaces, cmp.Or(c.Join.ID, placement.NodeID(len(next.Nodes))))
+	return nil
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -119,22 +118,6 @@ func TestOfTwoControllersAtOnceOneWrites(t *testing.T) {
 	}
 }
 
-func TestOnlyTheStoredMapTurnsAwayANodeWithData(t *testing.T) {
-	m, meta := fiveNodes(t), kv.New()
-	current, behind := newNode(m, meta), newNode(m, meta)
-	current.run(current.Request(joining("n6")))
-
-	back := joining("n6")
-	back.Returning, back.Replaces, behind.down = true, 6, 6
-	if u := behind.run(behind.Request(back)); u.Err != nil || u.Map.Named("n6") == nil {
-		t.Errorf("an old map turned a member away: %v", u.Err)
-	}
-	back.Join.Name = "stranger"
-	if err := behind.run(behind.Request(back)).Err; !errors.As(err, new(Refusal)) {
-		t.Errorf("a stranger with data got %v", err)
-	}
-}
-
 func TestAJoinerReplacesOnlyTheNodeThatItFoundDown(t *testing.T) {
 	before := fiveNodes(t)
 	n, join := newNode(before, kv.New()), joining("n3")
@@ -147,10 +130,6 @@ func TestAJoinerReplacesOnlyTheNodeThatItFoundDown(t *testing.T) {
 	join.Replaces = 3
 	refused("is running at")
 	n.down = 3
-	n.hear(3, news.Claim{Group: 1, Term: 2})
-	refused("has a leader")
-
-	n.hear(1, news.Claim{Group: 1, Term: 3})
 	after := n.run(n.Request(join)).Map
 	for g, now := range after.Groups {
 		was := before.Groups[g]
@@ -164,6 +143,12 @@ func TestAJoinerReplacesOnlyTheNodeThatItFoundDown(t *testing.T) {
 	}
 	n.down = 6 // and a copy of the request comes late
 	refused("changed hands")
+
+	join.Join.ID, join.Replaces = 3, 6 // its directory is put back
+	back := n.run(n.Request(join)).Map
+	if len(back.Nodes) != 6 || back.Named("n3").ID != 3 || back.Node(6).State != placement.Leaving || len(back.GroupsOn(3)) != len(back.Groups) {
+		t.Errorf("the nodes are %+v, and node 3 has groups %v", back.Nodes, back.GroupsOn(3))
+	}
 }
 
 func TestOnlyLastingLoadMovesALeader(t *testing.T) {

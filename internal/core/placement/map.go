@@ -91,14 +91,14 @@ func (m *Map) Node(id NodeID) *Node {
 	return &m.Nodes[id-1]
 }
 
-// Named returns the newest node that bears the name and has not been removed, or nil.
-func (m *Map) Named(name string) *Node {
-	for i := range slices.Backward(m.Nodes) {
-		if n := &m.Nodes[i]; n.Name == name && n.State != Removed {
-			return n
+// Named returns the node that bears the name: the active one, or else the newest that is leaving; or nil.
+func (m *Map) Named(name string) (bearer *Node) {
+	for i, n := range m.Nodes {
+		if n.Name == name && n.State != Removed && (bearer == nil || bearer.State != Active) {
+			bearer = &m.Nodes[i]
 		}
 	}
-	return nil
+	return bearer
 }
 
 // Sole reports whether the cluster has only one node, and so only one copy of its data.

@@ -42,16 +42,17 @@ func (m *Map) Add(n Node) error {
 	return nil
 }
 
-// Replace moves every replica of a node to one that has none, and has the first leave. Nothing
+// Replace moves every replica of a node to one that the map gives none, and has the first leave. Nothing
 // else moves, and no group shrinks. As in any move, each group keeps its old voter until the new one has caught up.
-func (m *Map) Replace(old, by *Node) {
-	by.Zone, by.Cell, by.State, old.State = cmp.Or(by.Zone, old.Zone), old.Cell, old.State, Leaving
-	for _, id := range m.GroupsOn(old.ID) {
+func (m *Map) Replace(old, by NodeID) {
+	from, to := m.Node(old), m.Node(by)
+	to.Zone, to.Cell, to.State, from.State = cmp.Or(to.Zone, from.Zone), from.Cell, from.State, Leaving
+	for _, id := range m.GroupsOn(old) {
 		g := &m.Groups[id]
-		g.Former, g.Members, g.Epoch = g.Holders(), append(without(g.Members, old.ID), by.ID), m.Version
+		g.Former, g.Members, g.Epoch = g.Holders(), append(without(g.Members, old), by), m.Version
 		slices.Sort(g.Members)
-		if g.Leader == old.ID {
-			g.Leader = by.ID
+		if g.Leader == old {
+			g.Leader = by
 		}
 	}
 }

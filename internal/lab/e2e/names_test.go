@@ -82,6 +82,13 @@ func TestTheOldMachineExitsThoughItsAddressIsTaken(t *testing.T) {
 	noError(t, old.Start())
 	setEverywhere(t, c, 5*time.Second, "still served")
 	exitsAsReplaced(t, old)
+
+	// Nor does it take the place of a successor that is away.
+	n.Kill()
+	noError(t, errors.Join(c.Nodes[0].Start(), c.Nodes[1].Start(), old.Start()))
+	time.Sleep(4 * time.Second)
+	noError(t, errors.Join(n.Start(), c.WaitServing(t.Context())))
+	exitsAsReplaced(t, old)
 	intact()
 }
 
@@ -124,31 +131,34 @@ func TestAReplacedNodeVotesForAsLongAsItIsNeeded(t *testing.T) {
 	intact()
 }
 
-// Three nodes of a cell start once without their volumes. The map could be changed, but must not be.
-func TestACellThatStartsOnEmptyDirectoriesGetsItsOwnBack(t *testing.T) {
-	c := startCluster(t, lab.Config{Nodes: 10, Groups: 6})
-	intact, unmounted := plantKeys(t, c), c.Nodes[5:8]
-	noError(t, errors.Join(c.Nodes[0].Wipe(), c.Nodes[0].Start(), c.WaitServing(t.Context()))) // a map that has never changed waits for every group
-	c.Each((*lab.Node).Kill)
-	for _, n := range unmounted {
-		setFlag(n, "--dir", t.TempDir())
+// Nodes start without their volumes, and are taken for new ones. Then the volumes are mounted.
+func TestDirectoriesThatArePutBackGetTheirPlacesAgain(t *testing.T) {
+	for name, tc := range map[string]struct{ unmounted, nodesMeanwhile int }{"one is replaced": {1, 10}, "three cannot be": {3, 13}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, lab.Config{Nodes: 10, Groups: 6})
+			intact, unmounted := plantKeys(t, c), c.Nodes[5:][:tc.unmounted]
+			noError(t, errors.Join(c.Nodes[0].Wipe(), c.Nodes[0].Start(), c.WaitServing(t.Context()))) // the first map changes only while every group has a leader
+			restart := func(dir func(*lab.Node) string) {
+				for _, n := range unmounted {
+					n.Kill()
+				}
+				for _, n := range unmounted {
+					setFlag(n, "--dir", dir(n))
+					noError(t, n.Start())
+				}
+			}
+			restart(func(*lab.Node) string { return t.TempDir() })
+			awaitStatus(t, c.Nodes[1], func(s *admin.Status) bool {
+				return len(s.Nodes) == tc.nodesMeanwhile && int(s.Nodes[len(s.Nodes)-1].ID) == 11+tc.unmounted
+			})
+			restart(func(n *lab.Node) string { return n.Dir })
+			awaitStatus(t, c.Nodes[1], func(s *admin.Status) bool { return settledOn(10)(s) && s.Nodes[9].ID == 11 })
+			noError(t, c.WaitServing(t.Context()))
+			c.Nodes[8].Kill()
+			c.Nodes[9].Kill()
+			intact()
+		})
 	}
-	for _, n := range c.Nodes {
-		noError(t, n.Start())
-	}
-	for _, n := range unmounted {
-		awaitLog(t, &n.Process, "has a leader to copy from")
-	}
-	for _, n := range unmounted {
-		n.Kill()
-		setFlag(n, "--dir", n.Dir)
-	}
-	for _, n := range unmounted {
-		noError(t, n.Start())
-	}
-	noError(t, c.WaitServing(t.Context()))
-	awaitStatus(t, c.Nodes[0], settledOn(10))
-	intact()
 }
 
 // Nothing is promised of a directory that runs twice at once, but the usual slip is caught.

@@ -6,7 +6,7 @@ import "testing"
 func (c stage) takeOver(old *machine) *machine {
 	next := c.plan.Next()
 	_ = next.Add(node(int(old.id)))
-	next.Replace(next.Node(old.id), next.Named(old.name))
+	next.Replace(old.id, next.Nodes[len(next.Nodes)-1].ID)
 	c.publish(next)
 	each(func(m *machine) { m.tell(next) }, c.allBut(old)...)
 	return c.addMachine()
@@ -26,6 +26,25 @@ func TestTheOldMachineWakesFirst(t *testing.T) {
 		c.leaderless(c.n3, c.n4, c.n5)
 		successor.start()
 		c.do(c.elected(c.n4, c.n5, successor), reading)
+	})
+}
+
+// The empty directory has voted, and is then hidden by the old one, whose replica still thinks that it votes.
+func TestAReplacedDirectoryTakesItsPlaceBack(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "free")
+		c.n3.kill()
+		successor := c.takeOver(c.n3)
+		successor.start()
+		c.await("the move to end", func() bool { return c.ledgers[0].config.Arrived() && c.ledgers[0].config.Target.Has(successor.id) })
+		each((*machine).kill, c.n4, c.n5)
+		c.set(c.elected(c.n1, c.n2, successor), "sold")
+		each((*machine).kill, c.n1, c.n2, successor)
+		next := c.plan.Next()
+		next.Replace(successor.id, c.n3.id)
+		c.publish(next)
+		each(func(m *machine) { m.start(); m.tell(next) }, c.n3, c.n4, c.n5)
+		c.leaderless(c.n3, c.n4, c.n5)
 	})
 }
 
