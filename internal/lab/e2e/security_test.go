@@ -130,14 +130,14 @@ func (f fortress) sayHello(t *testing.T, wrap func(net.Conn) net.Conn) (net.Conn
 	o, err := admin.Admin{Dialer: resp.Dialer(f.Login)}.Overview(t.Context(), f.Nodes[0].Addr)
 	noError(t, err)
 	conn := wrap(connect(t, f.Nodes[0].Peer))
-	from := o.Nodes[0].ID
+	from := o.Nodes[0]
 	for _, n := range o.Nodes {
 		if n.Name == f.Nodes[1].Name {
-			from = n.ID
+			from = n
 		}
 	}
 	var answer struct{ Error string }
-	err = errors.Join(gossip.WriteFrame(conn, map[string]any{"protocol": 3, "purpose": "raft", "cluster": o.Cluster, "from": from}),
+	err = errors.Join(gossip.WriteFrame(conn, map[string]any{"protocol": 4, "purpose": "raft", "cluster": o.Cluster, "from": from.ID, "from_addr": from.Peer}),
 		gossip.ReadFrame(conn, &answer, 1<<10))
 	if answer.Error != "" {
 		t.Fatalf("the hello was read, and answered: %s", answer.Error)
