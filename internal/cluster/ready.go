@@ -50,9 +50,10 @@ func (m *Member) Ready() error {
 	}
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
-		staying := !g.Moving() || slices.Contains(g.Former, l.Self)
+		had := slices.Contains(g.Former, l.Self)
+		staying := g.Has(l.Self) && (had || !g.Moving())
 		switch {
-		case !g.Has(l.Self):
+		case !g.Has(l.Self) && !had:
 		case staying && r.Waiting != "":
 			return fmt.Errorf("group %d waits %s", id, r.Waiting)
 		case !c.Commits:
