@@ -22,6 +22,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [booking.md](booking.md) | selling a seat once, though requests come late |
 | [expiry.md](expiry.md) | when a hold ends |
 | [founding.md](founding.md) | founding a cluster exactly once |
+| [identity.md](identity.md) | two machines under one name are two nodes |
 
 | Being fast | |
 |---|---|

@@ -26,6 +26,10 @@ shows that exactly one is missing. (At first that held even after an earlier ski
 A busy frame holds a good part of the groups, so three damaged nodes can still have one in common. The records that an interrupted
 replica wrote after the damage are [kept until it has been replaced](witness.md), but no tool reads past the gap.
 
+Since no two frames [share a block](direct-writes.md), a lost block of 4 KiB costs what a bit does. After 10 s at 20,000 requests a second, one random
+block of the written log on each of three nodes of five cost a node 1 to 22 groups of 61, and stopped none in eight trials; it used to stop up to 47.
+One bit in the founding frame still costs a node every group until the next checkpoints, as all wrote in it.
+
 ## Where the log ends
 
 To notice a missing newest file, we first wrote a seal at the end of the one before. It was not synced, and could not be written at all after a fork, so an independent

@@ -17,7 +17,7 @@ These were reasoned about, not measured.
 
 ## How it works
 
-A process that starts on an empty directory draws a nonce, and keeps it in memory only. `init` asks every node for its nonce, gives up
+Each process draws a nonce, which it shows only if its directory is empty, and no later process can have. `init` asks every node for its nonce, gives up
 unless all have one, and puts them into version 1 of the map. A process creates voters only if it is handed version 1 with its own
 nonce. That proves that the map was made during this process's life, so no earlier life of the node can have promised anything to this
 cluster. Every other process joins empty, as a learner. The map may therefore travel by any route, any number of times.
@@ -30,8 +30,8 @@ Nothing has been stored yet: wipe the nodes and begin again.
 
 ## Getting a name back
 
-A wiped node knows only its flags. With `--join` it asks for its name. Without, it need only wait: its neighbours keep dialling, their hello
-names the node that they want, and it asks them in return. A name that is up at another address is refused. A directory that has data but
-has lost its record may take its name back, but may never found or join as new.
+A wiped node knows only its flags. With `--join` it asks to replace the node of its name ([identity.md](identity.md)). Without, it need only wait: its neighbours
+keep dialling, their hello names the node that they want, and it asks them in return. A directory that has data but has lost its record
+gets back the id that its store names, and may never found or join under a new name.
 
 `TestOnlyTheProcessThatWasSeenEmptyFounds` and `TestClusterIsFoundedOnce` hold this; the second wipes three nodes of five and runs `init` again.

@@ -94,4 +94,4 @@ Three other faults from the same review were each one sick part taking what a he
   then a wiped node could not rejoin while group 0 was down, and a directory that came back after a failed mount would be shut
   out. The map already had an address for each name. That is now the record: it changes only for a process that found nobody
   answering there, and a process that finds its twin there exits. Two twins that cannot reach each other, but can both
-  reach the rest, still take turns.
+  reach the rest, still took turns. [identity.md](identity.md) has what replaced it.

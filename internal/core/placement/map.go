@@ -9,7 +9,7 @@ package placement
 
 import "slices"
 
-// NodeID numbers a node within its cluster, from 1. It is never reused. 0 is none.
+// NodeID numbers a node within its cluster, from 1. It never passes to another directory. 0 is none.
 type NodeID uint16
 
 // GroupID numbers a Raft group. Data groups are 1..N.
@@ -61,7 +61,7 @@ type State string
 const (
 	Active  State = ""        // holds replicas, or is about to
 	Leaving State = "leaving" // its replicas are moving away
-	Removed State = "removed" // kept only so that its ID is not reused
+	Removed State = "removed" // kept so that its ID stays its own
 )
 
 // A Group is where one Raft group should be.
