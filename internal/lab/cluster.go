@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -109,7 +110,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 	}
 	for _, n := range c.Nodes {
-		if err := c.launch(n); err != nil {
+		if err := c.launch(n, c.Nodes); err != nil {
 			return err
 		}
 	}
@@ -207,9 +208,9 @@ func (c *Cluster) plan() (n *Node, err error) {
 	return n, nil
 }
 
-func (c *Cluster) launch(n *Node) error {
+func (c *Cluster) launch(n *Node, others []*Node) error {
 	var seeds []string
-	for _, seed := range c.Nodes[:min(len(c.Nodes), seedsMax)] {
+	for _, seed := range others[:min(len(others), seedsMax)] {
 		seeds = append(seeds, seed.Peer)
 	}
 	n.Argv = []string{c.config.Binary, "serve", "--name", n.Name, "--dir", n.Dir,
@@ -240,7 +241,8 @@ func (c *Cluster) AddAs(ctx context.Context, name string) (*Node, error) {
 		return nil, err
 	}
 	n.Name = cmp.Or(name, n.Name)
-	if err := c.launch(n); err != nil {
+	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.Running() }) // the founders may all be gone
+	if err := c.launch(n, running); err != nil {
 		return nil, err
 	}
 	return n, c.waitListening(ctx, []*Node{n})

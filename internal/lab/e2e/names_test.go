@@ -55,7 +55,7 @@ func TestTheOldMachineWakesFirst(t *testing.T) {
 			cell[1].Kill()
 			tc.away(successor)
 			noError(t, old.Start())
-			time.Sleep(4 * time.Second) // for gossip to give the successor up
+			time.Sleep(7 * time.Second) // for gossip, and any call, to give the successor up
 			tc.back(successor)
 			setEverywhere(t, c, 5*time.Second, "still served")
 			exitsAsReplaced(t, old)
