@@ -61,6 +61,14 @@ func (x *Runner) Run(d *kv.Draft, op Op, clocks Clocks, r *Reply) {
 	}
 }
 
+// Keys returns those that op names, which are valid until the next call of any method.
+func (x *Runner) Keys(op Op) [][]byte {
+	if !x.command.Decode(op) {
+		return nil
+	}
+	return x.command.Keys
+}
+
 // begin decodes op, and reports whether it may run.
 func (x *Runner) begin(v view, op Op, r *Reply) bool {
 	if r.Reset(); x.command.Decode(op) {

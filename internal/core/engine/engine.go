@@ -93,6 +93,8 @@ type Engine struct {
 	message  consensus.Message
 	jobs     []func() // for World.Aside
 
+	prefetcher kv.Prefetcher
+
 	peers
 	storage
 	health     health.Monitor
@@ -150,8 +152,24 @@ func (e *Engine) Begin(now Time) { e.now = now }
 // NextTick is the monotonic time by which another turn is due, even with no input.
 func (e *Engine) NextTick() time.Duration { return e.nextTick }
 
-// Submit takes in a client's request.
-func (e *Engine) Submit(req *group.Request) {
+// Submit takes in clients' requests, in order.
+func (e *Engine) Submit(requests ...*group.Request) {
+	for len(requests) > 0 {
+		n := 0
+		for ; n < len(requests) && !e.prefetcher.Full(); n++ {
+			if g := e.Group(requests[n].Group); g != nil {
+				g.Prefetch(requests[n], &e.prefetcher)
+			}
+		}
+		e.prefetcher.Run()
+		for _, req := range requests[:n] {
+			e.submit(req)
+		}
+		requests = requests[n:]
+	}
+}
+
+func (e *Engine) submit(req *group.Request) {
 	switch h := e.touch(req.Group); {
 	case h == nil:
 		req.Answer(group.Moved, 0)

@@ -86,11 +86,13 @@ func (g *Group) applyAside(entries consensus.Entries) {
 	state, replayed := g.state, g.replayed
 	g.aside = true
 	g.host.Aside(func() {
+		var fresh [][]byte
 		for at, entry := range entries.All() {
 			if at.Index > replayed {
-				state.Apply(entry)
+				fresh = append(fresh, entry)
 			}
 		}
+		state.Apply(fresh...)
 	})
 }
 

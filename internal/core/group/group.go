@@ -93,6 +93,15 @@ func (g *Group) Submit(req *Request) {
 	}
 }
 
+// Prefetch names the keys of a request that is about to be submitted.
+func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
+	if g.reign != nil {
+		for _, key := range g.reign.runner.Keys(req.Op) {
+			p.Add(g.state, key)
+		}
+	}
+}
+
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
 	return req.Op.Writes() || g.reign.latest[streamOf(req)] != nil
@@ -209,9 +218,10 @@ type Stored struct {
 // is most of the work of a start, and groups may do it side by side.
 func Load(replica *consensus.Stored, snapshot *kv.State) *Stored {
 	s := &Stored{Stored: replica, State: snapshot}
+	var entries [][]byte
 	for index, entry := range replica.Committed() {
-		s.State.Apply(entry)
-		s.replayed = index
+		entries, s.replayed = append(entries, entry), index
 	}
+	s.State.Apply(entries...)
 	return s
 }

@@ -63,6 +63,21 @@ func BenchmarkBooking(b *testing.B) {
 					group.Get(key)
 				}
 			})
+			b.Run("get in batches", func(b *testing.B) {
+				var p Prefetcher
+				var keys [prefetchMax][]byte
+				var groups [prefetchMax]*State
+				for i := 0; b.Loop(); i = (i + 1) % prefetchMax {
+					key, group := l.seat(random.IntN(bookingSeats))
+					keys[i], groups[i] = append(keys[i][:0], key...), group
+					if p.Add(group, key); p.Full() {
+						p.Run()
+						for i, key := range keys {
+							groups[i].Get(key)
+						}
+					}
+				}
+			})
 			b.Run("apply", func(b *testing.B) {
 				var entry []byte
 				for group := (*State)(nil); b.Loop(); group.Apply(entry) {

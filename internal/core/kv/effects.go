@@ -57,11 +57,30 @@ func Effects(entry []byte) iter.Seq[Effect] {
 	}
 }
 
-// Apply applies a committed entry. It never refuses, but panics if only a later version could have made the entry.
-func (s *State) Apply(entry []byte) {
-	for e := range Effects(entry) {
+// Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
+func (s *State) Apply(entries ...[]byte) {
+	for _, entry := range entries {
+		for e := range Effects(entry) {
+			if e.Kind == Put || e.Kind == Remove || e.Kind == Renew {
+				s.prefetcher.Add(s, e.Key)
+			}
+			if s.window = append(s.window, e); s.prefetcher.Full() || len(s.window) == windowMax {
+				s.applyWindow()
+			}
+		}
+	}
+	s.applyWindow()
+}
+
+const windowMax = 4 * prefetchMax
+
+func (s *State) applyWindow() {
+	s.prefetcher.Run()
+	for _, e := range s.window {
 		s.apply(e)
 	}
+	clear(s.window)
+	s.window = s.window[:0]
 }
 
 func (s *State) apply(e Effect) {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -48,25 +47,31 @@ func recordSize(key, value []byte) int {
 	return varintBytes + len(key) + len(value)
 }
 
-// search returns where (rank, key) is or belongs. It walks from a guess, because a good guess
-// touches one or two cache lines where bisection touches six, and a bad one is bounded by the page.
-func (c *contents) search(rank uint64, key []byte, guess int) (i int, found bool) {
-	compare := func(e entry) int {
-		if e.rank != rank {
-			return cmp.Compare(e.rank, rank)
-		}
-		other, _ := c.record(e)
-		return bytes.Compare(other, key)
+// search returns where (rank, key) is or belongs.
+func (c *contents) search(rank uint64, key []byte) (i int, found bool) {
+	for n := len(c.entries); n > 1; {
+		i, n = c.bisect(rank, i, n)
 	}
-	for i = guess; i > 0 && compare(c.entries[i-1]) >= 0; {
-		i--
-	}
-	for ; i < len(c.entries); i++ {
-		if order := compare(c.entries[i]); order >= 0 {
-			return i, order == 0
+	for ; i < len(c.entries) && c.entries[i].rank <= rank; i++ {
+		if e := c.entries[i]; e.rank == rank {
+			other, _ := c.record(e)
+			if order := bytes.Compare(other, key); order >= 0 {
+				return i, order == 0
+			}
 		}
 	}
 	return i, false
+}
+
+// bisect halves the n entries from i on, towards the last of a lower rank. It has no branch to mispredict.
+func (c *contents) bisect(rank uint64, i, n int) (_, _ int) {
+	return i + n/2*below(c.entries[i+n/2].rank, rank), n - n/2
+}
+
+// below is 1 if a < b, and otherwise 0.
+func below(a, b uint64) int {
+	_, borrow := bits.Sub64(a, b, 0)
+	return int(borrow)
 }
 
 // packInto copies the records to the end of data, without the gaps, and points the entries there.

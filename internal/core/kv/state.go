@@ -29,7 +29,9 @@ type State struct {
 
 	restoration Restoration
 
-	buffer []byte
+	buffer     []byte
+	window     []Effect // about to be applied
+	prefetcher Prefetcher
 }
 
 // A clock is a log time. That comes from leaders' monotonic clocks, and is the only time by which anything expires.

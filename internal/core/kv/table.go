@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"container/heap"
 	"iter"
-	"math/bits"
 	"slices"
 )
 
 // A table is a sorted run of small pages: a B+tree of height two. Its user gives each key a rank,
-// and records are in order of rank, then key. Evenly spread ranks make a lookup about as quick as
-// a hash table's. Unlike a hash table's, its worst case is logarithmic whatever keys an attacker
-// picks, it never rehashes, and its order is the same on every replica.
+// and records are in order of rank, then key. Unlike a hash table's, its worst case is logarithmic
+// whatever keys an attacker picks, it never rehashes, and its order is the same on every replica.
 //
 // A table stores expiries but does not act on them unless told to.
 type table struct {
@@ -40,7 +38,9 @@ func (t *table) pageOf(rank uint64, key []byte) int {
 	at := 0
 	for n := len(t.lows); n > 1; n -= n / 2 {
 		mid := at + n/2
-		if low := t.lows[mid]; low < rank || low == rank && bytes.Compare(t.pages[mid].lowKey, key) <= 0 {
+		if low := t.lows[mid]; low != rank {
+			at += n / 2 * below(low, rank)
+		} else if bytes.Compare(t.pages[mid].lowKey, key) <= 0 {
 			at = mid
 		}
 	}
@@ -50,14 +50,7 @@ func (t *table) pageOf(rank uint64, key []byte) int {
 // seek returns the page and the entry at which (rank, key) is or belongs. The table is not empty.
 func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
 	at = t.pageOf(rank, key)
-	p := t.pages[at]
-	guess := len(p.entries)
-	if at+1 < len(t.lows) && rank < t.lows[at+1] {
-		hi, lo := bits.Mul64(rank-p.low, uint64(guess))
-		share, _ := bits.Div64(hi, lo, t.lows[at+1]-p.low)
-		guess = int(share)
-	}
-	i, found = p.search(rank, key, guess)
+	i, found = t.pages[at].search(rank, key)
 	return at, i, found
 }
 

@@ -50,9 +50,7 @@ func (l *Loop) takeTurns() {
 		l.reapLog()
 		l.hear(arrived)
 		l.runPosted()
-		for _, req := range requests {
-			e.Submit(req)
-		}
+		e.Submit(requests...)
 		e.Flush()
 		clients.Reply(part)
 

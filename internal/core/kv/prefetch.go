@@ -1,0 +1,60 @@
+package kv
+
+// A lookup is a chain of about six cache misses, each of which waits for the last. A Prefetcher follows many chains
+// a link at a time, so that their misses overlap, and the lookups that come next find all in the cache.
+// It changes nothing. The zero value is ready.
+type Prefetcher struct {
+	probes []probe
+	sum    byte // of what was loaded, or the compiler would drop the loads
+}
+
+// prefetchMax is about as many misses as a processor can have under way, twice over.
+const prefetchMax = 32
+
+type probe struct {
+	table *table
+	rank  uint64
+	at, n int // the pages that are left, and then the entries
+	contents
+}
+
+// Add names a key that is about to be looked up. The state must not change before Run.
+func (p *Prefetcher) Add(s *State, key []byte) {
+	if t := &s.keys; t.records > 0 && !p.Full() {
+		p.probes = append(p.probes, probe{table: t, rank: rankOf(key), n: len(t.lows)})
+	}
+}
+
+// Full reports whether Add would do nothing more.
+func (p *Prefetcher) Full() bool { return len(p.probes) == prefetchMax }
+
+// Run loads what the lookups will read, and forgets them.
+func (p *Prefetcher) Run() {
+	probes := p.probes
+	for widest := 2; widest > 1; {
+		widest = 1
+		for i := range probes {
+			k := &probes[i]
+			k.at, k.n = k.at+k.n/2*below(k.table.lows[k.at+k.n/2], k.rank+1), k.n-k.n/2
+			widest = max(widest, k.n)
+		}
+	}
+	for i := range probes {
+		k := &probes[i]
+		k.contents = k.table.pages[k.at].contents
+		k.at, k.n = 0, len(k.entries)
+	}
+	for n := pageEntriesMax; n > 1; n /= 2 {
+		for i := range probes {
+			k := &probes[i]
+			k.at, k.n = k.bisect(k.rank, k.at, k.n)
+		}
+	}
+	for i := range probes {
+		k := &probes[i]
+		e := k.entries[min(k.at+1, len(k.entries)-1)]
+		p.sum += k.data[e.offset] + k.data[e.offset+e.size-1]
+	}
+	clear(probes)
+	p.probes = probes[:0]
+}
