@@ -6,6 +6,7 @@
 package poll
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,7 @@ func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readab
 // Wait begins the next turn. It returns once it has told some sockets that they
 // are ready, after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration) {
+	keepThread(p.idleTime < p.pace)
 	now := time.Now()
 	due, took := now.Add(timeout), now.Sub(p.turnAt)
 	if !p.wokeAt.IsZero() && now.Sub(p.wokeAt) > unnoticedMax {
@@ -109,6 +111,14 @@ func (p *Poller) Wait(timeout time.Duration) {
 	p.returned(func(s *Socket) { s.Ready(Writable) })
 }
 
+// keepThread ties a busy loop to its thread. The kernel places threads by their recent load, so it would
+// take each new one for nearly idle, and crowd others onto its core. A loop that parks is cheaper to wake untied.
+func keepThread(busy bool) {
+	if runtime.UnlockOSThread(); busy {
+		runtime.LockOSThread()
+	}
+}
+
 // await collects the sockets that are ready.
 func (p *Poller) await(due time.Time) {
 	var first time.Duration
@@ -118,6 +128,7 @@ func (p *Poller) await(due time.Time) {
 		first = dozeMax
 	}
 	if !p.set.collect(first) && sleeps {
+		keepThread(false)
 		p.set.park(max(time.Until(due), 1)) // 0 would turn the alarm off
 		p.wokeAt = time.Now()
 	}
