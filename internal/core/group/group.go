@@ -61,10 +61,10 @@ type reign struct {
 	refusals    refusals
 }
 
-// A stream is the requests whose order must be kept.
-type stream struct{ session, slot uint64 }
+// A stream is the requests whose order must be kept. To take two for one would only keep more.
+type stream uint64
 
-func streamOf(req *Request) stream { return stream{req.Session, uint64(req.Slot)} }
+func streamOf(req *Request) stream { return stream(req.Session<<16 | uint64(req.Slot)) }
 
 // New starts a group from what the disk holds.
 func New(host Host, s *Stored, wanted placement.Group) *Group {

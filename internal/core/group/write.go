@@ -39,7 +39,7 @@ func (g *Group) decide(req *Request) {
 	switch {
 	case reign.overlay.Open() > 0:
 		req.round = noRound
-	case g.replica.Leased():
+	case g.replica.Leased() && !req.Op.Writes(): // a minority answers no write, not even with a refusal
 		req.round = 0
 	default:
 		req.round = g.replica.NextRound()

@@ -41,6 +41,18 @@ func TestALeaseStandsForTheRoundButNotForTheEntriesBefore(t *testing.T) {
 	r.found(read, "1")
 }
 
+func TestALeaseAnswersNoRefusal(t *testing.T) {
+	r := newRig(t, true)
+	r.get()
+	r.Flush()
+	r.confirm()
+	refusal := r.submit(command.Command{Verb: command.Delete, Keys: [][]byte{[]byte("absent")}})
+	r.Flush()
+	r.ended(0, refusal)
+	r.confirm()
+	r.ended(Done, refusal)
+}
+
 func TestAReadBehindACommittedWriteWaitsForItsRoundUntilItsDeadline(t *testing.T) {
 	r := newRig(t, false)
 	write := r.add(1)
