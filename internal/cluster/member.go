@@ -29,6 +29,7 @@ import (
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -97,6 +98,9 @@ type Member struct {
 	streams *streams
 
 	strangers, otherBuilds, copies rate.Sometimes // they try twice a second
+
+	alarmMu sync.Mutex
+	alarm   *poll.Poller // of watch, while that runs
 }
 
 // Open reads from the directory which cluster the node belongs to, if any.

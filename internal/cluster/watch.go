@@ -21,7 +21,9 @@ func (m *Member) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.setAlarm(alarm)
 	defer alarm.Close()
+	defer m.setAlarm(nil)
 	watcher := view.NewWatcher(m.View())
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
 		v, claims := watcher.Look(m.gossip.News(), m.store.Status().Groups, time.Since(m.opened))
@@ -52,4 +54,19 @@ func (m *Member) Load() (load int) {
 		}
 	}
 	return load
+}
+
+func (m *Member) setAlarm(alarm *poll.Poller) {
+	m.alarmMu.Lock()
+	defer m.alarmMu.Unlock()
+	m.alarm = alarm
+}
+
+// LookNow has the view brought up to date with the store's status, and does not wait for that.
+func (m *Member) LookNow() {
+	m.alarmMu.Lock()
+	defer m.alarmMu.Unlock()
+	if m.alarm != nil {
+		m.alarm.Wake()
+	}
 }

@@ -94,6 +94,7 @@ type Engine struct {
 	jobs     []func() // for World.Aside
 
 	prefetcher kv.Prefetcher
+	newLeaders int
 
 	peers
 	storage
@@ -107,7 +108,8 @@ type hosted struct {
 	*group.Group
 	id      placement.GroupID
 	touched bool
-	led     bool // at the last tick
+	leader  placement.NodeID // as of the last Flush
+	led     bool             // at the last tick
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
@@ -222,6 +224,9 @@ func (e *Engine) Flush() {
 	for _, h := range e.touched {
 		h.Flush()
 		h.touched = false
+		if leader := h.Replica().Leader(); leader != h.leader {
+			h.leader, e.newLeaders = leader, e.newLeaders+1
+		}
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
@@ -257,6 +262,9 @@ func (e *Engine) tick() {
 	e.tickStorage()
 	e.flushJobs()
 }
+
+// NewLeaders counts the times that a group's leader has changed, as far as this node knows.
+func (e *Engine) NewLeaders() int { return e.newLeaders }
 
 // Close answers every request that is still held.
 func (e *Engine) Close() {

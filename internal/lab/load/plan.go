@@ -36,12 +36,13 @@ type Plan struct {
 	Hold       time.Duration // how long a hold lasts
 	Timeout    time.Duration // for a free client, and again for the answer
 
-	Impatient   bool    // an owner may make a call before its last is answered, as a second click does
-	OneGroup    bool    // all keys share a slot
-	HotRate     float64 // further requests a second, all for one seat, and reported apart
-	HotReads    float64 // share of those
-	SurgeRate   float64 // replaces Rate for the middle third of the run; 0 is no surge
-	LostReplies float64 // share of replies that are thrown away unread
+	Impatient    bool    // an owner may make a call before its last is answered, as a second click does
+	OneGroup     bool    // all keys share a slot
+	HotRate      float64 // further requests a second, all for one seat, and reported apart
+	HotReads     float64 // share of those
+	SurgeRate    float64 // replaces Rate for the middle third of the run; 0 is no surge
+	SurgeCoaches int     // if not 0, what the surge adds is all for so many coaches
+	LostReplies  float64 // share of replies that are thrown away unread
 
 	// ClockRateError is by how much a server's clock may run fast, and so a hold end early.
 	ClockRateError float64
@@ -79,6 +80,8 @@ func (p *Plan) Validate() error {
 		return errors.New("a share must be from 0 to 1, such as 0.7")
 	case !(p.Skew >= 0 && p.Skew <= 5):
 		return errors.New("the skew must be from 0 (uniform) to 5")
+	case p.SurgeCoaches < 0 || p.SurgeCoaches*coachSeats > p.Seats:
+		return fmt.Errorf("a surge can be for at most the %d coaches that there are", p.Seats/coachSeats)
 	case p.Party < 1 || p.Party > coachSeats:
 		return fmt.Errorf("a party must be from 1 to %d seats, which is a coach", coachSeats)
 	case p.ValueBytes < valueBytesMin:

@@ -50,7 +50,7 @@ func startLone(t *testing.T, noQueue error) *lone {
 	if err == nil {
 		l.loop, err = loop.Open(loop.Config{
 			Dir: t.TempDir(), WitnessDir: t.TempDir(), Self: 1, Map: m, Found: true, Listener: listener, FS: l,
-			Poller: poller, Clients: nobody{}, Log: slog.New(slog.NewTextHandler(l, nil)),
+			Poller: poller, LeadersChanged: func() {}, Clients: nobody{}, Log: slog.New(slog.NewTextHandler(l, nil)),
 		})
 	}
 	if err != nil {

@@ -31,9 +31,10 @@ import (
 )
 
 const (
-	defaultLogBytes = 64 << 20
-	statusInterval  = 50 * time.Millisecond
-	waitLogInterval = 5 * time.Second
+	defaultLogBytes   = 64 << 20
+	statusInterval    = 50 * time.Millisecond
+	statusIntervalMin = 5 * time.Millisecond
+	waitLogInterval   = 5 * time.Second
 )
 
 // A Clock reads a node's monotonic and wall clocks.
@@ -63,6 +64,8 @@ type Config struct {
 	FS       wal.FS // nil for the real one
 	Clock    Clock  // nil for the real one
 	Gauge    Gauge  // nil for the real one
+
+	LeadersChanged func() // Status has news of them; it must not block
 
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default

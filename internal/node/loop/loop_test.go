@@ -73,7 +73,8 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 	}
 	c.Cleanup(poller.Close)
 	config := loop.Config{
-		Poller: poller, Clients: nobody{},
+		LeadersChanged: func() {},
+		Poller:         poller, Clients: nobody{},
 		Dir: c.path("data", id), WitnessDir: c.path("witness", id), Self: id, Map: c.m, Found: found, Listener: l,
 		Dial: func(ctx context.Context, to placement.NodeID) (net.Conn, error) {
 			addr, _ := c.addrs.Load(to)

@@ -12,10 +12,25 @@ const statusAgeMax = time.Second
 
 type datedStatus struct {
 	*engine.Status
-	at time.Time
+	at         time.Time
+	newLeaders int
 }
 
-func (l *Loop) describe() { l.status.Store(&datedStatus{l.engine.Status(), time.Now()}) }
+func (l *Loop) describe() {
+	l.status.Store(&datedStatus{l.engine.Status(), time.Now(), l.engine.NewLeaders()})
+}
+
+// describeIfDue does not sit on a change of leader: clients that have lost the old one are asking.
+func (l *Loop) describeIfDue() {
+	last := l.status.Load()
+	switch age := time.Since(last.at); {
+	case age >= statusIntervalMin && last.newLeaders != l.engine.NewLeaders():
+		l.describe()
+		l.config.LeadersChanged()
+	case age >= statusInterval:
+		l.describe()
+	}
+}
 
 // Status returns a recent description, which must not be changed. The loop can stick while
 // the rest of the process runs, as on a log that nobody reads. Its groups then commit nothing.

@@ -31,7 +31,6 @@ type Clients interface {
 }
 
 func (l *Loop) takeTurns() {
-	var statusDue time.Duration
 	e, clients := l.engine, l.config.Clients
 	for l.ctx.Err() == nil {
 		timeout := e.NextTick() - l.config.Clock().Monotonic
@@ -54,10 +53,7 @@ func (l *Loop) takeTurns() {
 		e.Flush()
 		clients.Reply(part)
 
-		if now.Monotonic >= statusDue {
-			l.describe()
-			statusDue = now.Monotonic + statusInterval
-		}
+		l.describeIfDue()
 		l.submitLog()
 	}
 }
