@@ -29,6 +29,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [baseline.md](baseline.md) | the first measurement |
 | [speed.md](speed.md) | what each change to it gained |
 | [loop.md](loop.md) | one loop for clients, peers and the engine |
+| [tail.md](tail.md) | where the last milliseconds are: threads, cache misses, and wrong guesses |
 | [sharing.md](sharing.md) | sharing that loop without throttling anyone |
 | [overload.md](overload.md) | more load than a node can take |
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |

@@ -9,7 +9,7 @@ import (
 
 const (
 	// TurnPace is how often a busy loop takes a turn; see package poll.
-	TurnPace = 250 * time.Microsecond
+	TurnPace = 350 * time.Microsecond
 
 	// Clients have two parts of a turn, and what they ask for takes the engine several more.
 	// The parts shrink as a tick nears, so that their work does not make it late.
