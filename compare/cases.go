@@ -21,26 +21,29 @@ type testCase struct {
 var cases = []testCase{
 	{"peak", peak},
 	{"cost", cost},
-	{"stock", withFlags("--driver rueidis", writeP99(10))},
-	{"connections", withFlags("--connections 8000 --processes 4", writeP99(20))},
+	{"stock", stock},
+	{"light", light},
+	{"million", withFlags("--rate 1000000 --clients 400000 --connections 4", writeP99(10))},
+	{"rush", withFlags("--surge-rate 750000 --surge-coaches 8 --clients 200000", rush)},
+	{"connections", withFlags("--connections 8000 --processes 4", writeP99(6))},
 	{"reconnect", withFlags("--connections 8000 --processes 4 --event reconnect", recovers(5000))},
 	{"capacity", capacity},
 	{"one-group", withFlags("--one-group --reads 1 --rate 100000", oneGroup)},
 	{"hot-key", withFlags("--hot-rate 60000", hotKey)},
-	{"kill", withFlags("--event kill", recovers(500))},
-	{"kill-two", withFlags("--event kill-two", recovers(500))},
-	{"pause", withFlags("--event pause", recovers(1500))},
-	{"pause-two", withFlags("--event pause-two", recovers(1500))},
-	{"cut", withFlags("--event cut", recovers(1500))},
+	{"kill", withFlags("--event kill", recovers(150))},
+	{"kill-two", withFlags("--event kill-two", recovers(150))},
+	{"pause", withFlags("--event pause", recovers(500))},
+	{"pause-two", withFlags("--event pause-two", recovers(500))},
+	{"cut", withFlags("--event cut", recovers(500))},
 	{"stop", withFlags("--event stop", unnoticed)},
 	{"slow-disk", withFlags("--event slow-disk", unnoticed)},
 	{"overload", overload},
 	{"restart", withFlags("--event restart --timeout 10s", recovers(5000))},
 	{"moving", withFlags("--move-every 2s", peakWaits)},
 	{"reads-95", withFlags("--reads 0.95", peakWaits)},
-	{"reads-30", withFlags("--reads 0.3", peakWaits)},
+	{"reads-30", withFlags("--reads 0.3", writeP99(5))},
 	{"kilobytes", withFlags("--value-bytes 2048 --seats 250000", peakWaits)},
-	{"parties", withFlags("--party 6 --coach-reads 0.02", peakWaits)},
+	{"parties", withFlags("--party 6 --coach-reads 0.02", writeP99(5))},
 	{"expiry", withFlags("--event expiry", peakWaits)},
 }
 
@@ -81,6 +84,11 @@ func unnoticed(t *trial, r *bench.Result) {
 	t.atMost("worst s", worstSecond(r), 50)
 }
 
+func rush(t *trial, r *bench.Result) {
+	t.atMost("worst s", worstSecond(r), 25)
+	t.note("failed", float64(r.Summary().Failed))
+}
+
 func oneGroup(t *trial, r *bench.Result) {
 	t.atMost("read p99", float64(r.Summary().ReadP99), 5)
 	if raft := r.Servers.Raft; raft != nil {
@@ -90,8 +98,8 @@ func oneGroup(t *trial, r *bench.Result) {
 
 // hotKey holds the other seats to the peak's target, those in the hot seat's own group included.
 func hotKey(t *trial, r *bench.Result) {
-	t.atMost("p99", float64(r.Report.HotSeat.Writes.P(99)), 10)
-	t.atMost("others", float64(r.Summary().WriteP99), 10)
+	t.atMost("p99", float64(r.Report.HotSeat.Writes.P(99)), 5)
+	t.atMost("others", float64(r.Summary().WriteP99), 5)
 }
 
 // peaks returns the peak on Tappet and on Redis Cluster, measured once for both cases that use them.
@@ -113,8 +121,8 @@ func peak(ctx context.Context, t *trial) error {
 		return err
 	}
 	peakWaits(t, ours)
-	t.note("p99.9", float64(ours.Summary().WriteP999))
-	t.atMost("x Redis", float64(ours.Summary().WriteP99/theirs.Summary().WriteP99), 1)
+	t.atMost("p99.9", float64(ours.Summary().WriteP999), 10)
+	t.atMost("x Redis", float64(ours.Summary().WriteP99/theirs.Summary().WriteP99), 1.0/3)
 	if raft := ours.Servers.Raft; raft != nil {
 		t.note("new terms", float64(raft.Terms))
 	}
@@ -128,7 +136,7 @@ func cost(ctx context.Context, t *trial) error {
 	}
 	s := ours.Summary()
 	t.note("µs/op", s.CPUMicros)
-	t.atMost("x Redis", s.CPUMicros/theirs.Summary().CPUMicros, 1.5)
+	t.atMost("x Redis", s.CPUMicros/theirs.Summary().CPUMicros, 0.9)
 	t.atMost("MB", float64(s.MemoryBytes)/1e6, 1500)
 	// Level means that the run's last third went hardly higher than the third before it.
 	seconds := ours.Servers.Seconds
@@ -141,6 +149,38 @@ func cost(ctx context.Context, t *trial) error {
 	}
 	t.atMost("growth", max(growth(func(s bench.Sample) int64 { return s.MemoryBytes }), growth(func(s bench.Sample) int64 { return s.DiskBytes })), 1.1)
 	return nil
+}
+
+func stock(ctx context.Context, t *trial) error {
+	ours, theirs, err := t.besideRedis(ctx, "--driver", "rueidis")
+	if err == nil {
+		t.note("p99", float64(ours.WriteP99))
+		t.atMost("x Redis", float64(ours.WriteP99/theirs.WriteP99), 0.4)
+		t.atMost("CPU x Redis", ours.CPUMicros/theirs.CPUMicros, 1)
+	}
+	return err
+}
+
+func light(ctx context.Context, t *trial) error {
+	ours, theirs, err := t.besideRedis(ctx, "--rate", "10000")
+	if err == nil {
+		t.atMost("p99", float64(ours.WriteP99), 2)
+		t.note("µs/op", ours.CPUMicros)
+		t.atMost("x Redis", ours.CPUMicros/theirs.CPUMicros, 1)
+	}
+	return err
+}
+
+func (t *trial) besideRedis(ctx context.Context, flags ...string) (ours, theirs bench.Summary, err error) {
+	r, err := t.bench(ctx, flags...)
+	if err != nil {
+		return ours, theirs, err
+	}
+	peer, err := t.measure(ctx, redis, r.Job.Plan.Rate)
+	if err != nil {
+		return ours, theirs, err
+	}
+	return r.Summary(), peer.Summary(), nil
 }
 
 // findCapacity returns the highest rate, to within 100,000 a second, at which the p99 of both
@@ -206,7 +246,7 @@ func overload(ctx context.Context, t *trial) error {
 		served += float64(second.Answers) / float64(len(surge))
 	}
 	t.atLeast("% served", 100*served/capacity, 80)
-	t.note("refusal p99", float64(r.Report.Failures.P(99)))
+	t.atMost("refusal p99", float64(r.Report.Failures.P(99)), 50)
 	t.note("sent late p99", float64(r.Report.Lateness.P(99))) // if large, the store was not offered the whole surge
 	t.note("MB", float64(r.Summary().MemoryBytes)/1e6)
 	t.atMost("recovery", float64(*r.Recovery), 5000)
