@@ -26,6 +26,7 @@ type call struct {
 	shown int // values that have been written, of a reply that takes several turns
 
 	weight     int // counted in the window, until it is done
+	largeBytes int // the same, if it is large
 	bytes      int // counted in conn.callBytes
 	replyBytes int // counted in conn.replyBytes and loop.replyBytes
 }

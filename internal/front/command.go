@@ -129,7 +129,7 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		return false
 	}
 	weight := cmd.weigh(bytes)
-	if !c.fitsWindow(weight) {
+	if c.shutOut = c.loop.largeBytes >= windowBytes && c.loop.isLarge(weight); c.shutOut {
 		return false
 	}
 	c.server.commands.Add(1)

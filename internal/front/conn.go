@@ -17,11 +17,10 @@ import (
 const (
 	// One group's election holds up a connection's replies for up to 2 s, and
 	// its commands for other groups should go on meanwhile.
-	connCallsMax = 32 << 10
-	nodeCallsMax = 128 << 10
-	connCallsMin = 16 // allowed even when the node is at its limit
+	connCallBytesMax = 8 << 20
+	nodeCallBytesMax = 32 << 20
+	callBytesMin     = 256
 
-	connCallBytesMax   = 8 << 20
 	connUnsentBytesMax = 16 << 20
 
 	// Past this much in buffers and calls, the loop closes its largest connections.
@@ -48,12 +47,13 @@ type conn struct {
 	ended              bool // the client will send no more
 	awaitsTail         bool // its next command runs alone
 	paused             bool // in starts with a command for which there was no time or no room
+	shutOut            bool // that command is large, and waits for other large ones
 	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
 	in               []byte        // read and not yet taken
 	inAt, readableAt time.Duration // when that was seen to have arrived, and the socket's
 	head, tail       *call         // taken and not yet replied to, oldest first
-	calls            int
+	weight           int           // of those that are unanswered
 	callBytes        int
 	replyBytes       int
 	heldBytes        int
@@ -206,18 +206,9 @@ func (c *conn) hasRoom() bool {
 	if c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil {
 		return false
 	}
-	return c.withinShare() && c.weight < connWindowBytes && c.calls < connCallsMax && c.callBytes < connCallBytesMax &&
-		c.replyBytes < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
-}
-
-// withinShare lets any connection use the loop's room for calls while there is some, and then only its own part.
-func (c *conn) withinShare() bool {
 	l := c.loop
-	calls, bytes := nodeCallsMax, nodeHeldBytesMax/2
-	if c.calls < connCallsMin || l.calls < calls && l.heldBytes < bytes {
-		return true
-	}
-	return c.calls < calls/len(l.conns) && c.callBytes < bytes/len(l.conns)
+	return l.window.admits(c.weight, windowBytes) && l.calls.admits(c.callBytes, nodeCallBytesMax) && c.callBytes < connCallBytesMax &&
+		c.replyBytes < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 // settle ends the connection's go, and queues it for another if it has more to do.
@@ -370,10 +361,8 @@ func (c *conn) push(k *call) {
 		c.tail.next = k
 	}
 	c.tail = k
-	k.bytes += len(k.Op) + len(k.text)
-	c.calls++
-	c.loop.calls++
-	c.callBytes += k.bytes
+	k.bytes = max(k.bytes+len(k.Op)+len(k.text), callBytesMin)
+	c.loop.calls.add(&c.callBytes, k.bytes)
 }
 
 func (c *conn) pop() *call {
@@ -381,8 +370,6 @@ func (c *conn) pop() *call {
 	if c.head, k.next = k.next, nil; c.head == nil {
 		c.tail = nil
 	}
-	c.calls--
-	c.loop.calls--
-	c.callBytes -= k.bytes
+	c.loop.calls.add(&c.callBytes, -k.bytes)
 	return k
 }

@@ -27,6 +27,7 @@ func TestOtherGroupsGoOnWhileOneHoldsAnElection(t *testing.T) {
 	r := newRig(t, Config{tick: shortTick})
 	seen, release := r.stall("foo")
 	u := r.dial()
+	const connCallsMax = connCallBytesMax / callBytesMin
 	const depth = 3 * connCallsMax / 2
 	go io.WriteString(u, "INCR foo\r\n"+strings.Repeat("INCR b\r\n", depth)+"DBSIZE\r\nPING\r\n")
 	await(t, "the pipeline is full", func() bool { return seen() >= connCallsMax })

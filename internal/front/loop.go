@@ -31,7 +31,9 @@ type loop struct {
 	conns map[*conn]bool
 	shares
 	batch           []*group.Request
-	calls           int // taken and not yet replied to
+	calls           pool // taken and not yet replied to
+	window          pool // not yet answered
+	largeBytes      int  // of the large ones among those
 	heldBytes       int
 	replyBytes      int // in large replies that wait their turn
 	written         int // connections, in this part of a turn

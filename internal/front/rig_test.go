@@ -81,10 +81,10 @@ func newLoneRig(t testing.TB, config Config) *rig {
 		r.stop()
 		r.intercept = nil
 		r.turn(nil)
-		if l := r.loop; l.calls != 0 || l.heldBytes != 0 || l.replyBytes != 0 {
-			t.Errorf("the loop still counts %d calls, %d bytes and %d bytes of replies", l.calls, l.heldBytes, l.replyBytes)
-		} else if l.weight != 0 || l.holders != 0 || len(l.ready)+len(l.blocked) != 0 {
-			t.Errorf("the loop still has these shares: %+v", l.shares)
+		if l := r.loop; l.calls != (pool{}) || l.heldBytes != 0 || l.replyBytes != 0 {
+			t.Errorf("the loop still counts %+v of calls, %d bytes and %d bytes of replies", l.calls, l.heldBytes, l.replyBytes)
+		} else if l.window != (pool{}) || l.largeBytes != 0 || len(l.ready)+len(l.blocked) != 0 {
+			t.Errorf("the loop still has %+v in its window, %d bytes large, and these shares: %+v", l.window, l.largeBytes, l.shares)
 		}
 	})
 	return r

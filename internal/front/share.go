@@ -3,8 +3,6 @@ package front
 import (
 	"container/heap"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // Connections share the loop by start-time fair queueing. Each is charged the time that its goes really
@@ -19,30 +17,17 @@ const (
 	byteTime = 2 * time.Nanosecond
 )
 
-// Past the loop lie the links and the logs, which serve in order of arrival. The window bounds
-// the weight of unanswered calls, and so that queue. It must be wide enough to fill a slow network.
-const (
-	callWeightMin   = 256
-	connWindowBytes = resp.PipelineDepthMax * callWeightMin
-	windowBytes     = 2 * connWindowBytes
-	surveyWeight    = 64 << 10 // of a command that reads from every group
-)
-
 // A share is one connection's account.
 type share struct {
 	charged time.Duration
-	weight  int    // of its unanswered calls
-	shutOut bool   // the window had no room for its next command
 	queue   *queue // that it waits in, if any
 	place   int    // there
 }
 
 type shares struct {
-	ready, blocked queue         // for the loop, and for room in the window
+	ready, blocked queue         // for the loop, and with a large command
 	floor          time.Duration // the charge of whoever is being served. Nobody saves up by being idle
 	owed           time.Duration // all that has been charged for bytes
-	weight         int           // in the window
-	holders        int           // connections with a part in that
 }
 
 // serve is the clients' part of a turn.
@@ -78,7 +63,7 @@ func (l *loop) next() (c *conn) {
 	if len(l.ready) > 0 {
 		c = l.ready[0]
 	}
-	if len(l.blocked) > 0 && l.weight < windowBytes && (c == nil || l.blocked[0].charged <= c.charged) {
+	if len(l.blocked) > 0 && l.largeBytes < windowBytes && (c == nil || l.blocked[0].charged <= c.charged) {
 		c = l.blocked[0]
 	}
 	return c
@@ -110,40 +95,6 @@ func (c *conn) charge(spent time.Duration) {
 	if c.charged += spent; c.queue != nil {
 		heap.Fix(c.queue, c.place)
 	}
-}
-
-// weigh is for a command of so many bytes, which is nil if it is unknown.
-func (cmd *row) weigh(bytes int) int {
-	switch {
-	case cmd == nil:
-		return 0
-	case cmd.translate == nil:
-		return cmd.weight
-	}
-	return max(bytes, callWeightMin)
-}
-
-// fitsWindow lets anyone in while there is room, and then only those within an even part of half
-// of it, or one small call. So a light user never waits behind heavy ones, nor can light ones keep it full.
-func (c *conn) fitsWindow(weight int) bool {
-	l := c.loop
-	c.shutOut = weight > 0 && l.weight >= windowBytes && c.weight+weight > max(connWindowBytes/(l.holders+1), callWeightMin)
-	return !c.shutOut
-}
-
-func (c *conn) enterWindow(k *call, weight int) {
-	k.weight = weight
-	c.addWeight(weight)
-	c.loop.chargeBytes(weight)
-}
-
-func (c *conn) leaveWindow(k *call) { c.addWeight(-k.weight) }
-
-func (c *conn) addWeight(weight int) {
-	l := c.loop
-	l.holders += min(1, c.weight+weight) - min(1, c.weight)
-	l.weight += max(c.weight+weight, callWeightMin) - max(c.weight, callWeightMin) // what always passes must shut nobody out
-	c.weight += weight
 }
 
 // A queue is a heap of connections, by their charges.

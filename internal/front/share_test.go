@@ -52,7 +52,7 @@ func TestATurnIsBoundedAndShared(t *testing.T) {
 	r.mu.Unlock()
 	await(t, "all have run", func() bool { return r.Stats().Commands == hogs*(each+1) })
 	r.stop()
-	if part := int(goTime/(callWeightMin*byteTime)) + 2; r.turnMax > 2*part {
+	if part := int(goTime/(callBytesMin*byteTime)) + 2; r.turnMax > 2*part {
 		t.Errorf("one turn was given %d commands", r.turnMax)
 	}
 	if begun != hogs {
@@ -80,35 +80,6 @@ func TestALightUserDoesNotQueueBehindHeavyOnes(t *testing.T) {
 	}
 	if passed := <-passedBy; passed > hogs/5 {
 		t.Errorf("a read waited for %d large writes", passed)
-	}
-}
-
-func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
-	for name, command := range map[string]string{"small": "INCR foo\r\n", "large": encode("SET", "foo", bigValue[:100<<10])} {
-		t.Run(name, func(t *testing.T) {
-			const hogs = 20
-			weight := max(len(command), callWeightMin)
-			r := newRig(t, Config{})
-			seen, release := r.stall("foo")
-			users := make([]user, hogs)
-			for i := range users {
-				users[i] = r.dial()
-				users[i].send(command)
-			}
-			await(t, "all hold a part", func() bool { return seen() == hogs })
-			each := connWindowBytes / weight
-			for _, u := range users {
-				go io.WriteString(u, strings.Repeat(command, each))
-			}
-			await(t, "the window is full", func() bool { return seen()*weight >= windowBytes })
-			r.dial().play("INCR b -> 1")
-			time.Sleep(5 * shortTick)
-			if inFlight := seen() * weight; inFlight > windowBytes+connWindowBytes+weight {
-				t.Errorf("%d bytes are in flight", inFlight)
-			}
-			release()
-			await(t, "the rest follow", func() bool { return r.Stats().Commands == uint64(hogs*(each+1)+1) })
-		})
 	}
 }
 
@@ -174,7 +145,7 @@ func TestSmallRecordsDoNotLengthenATurn(t *testing.T) {
 	r.mu.Unlock()
 	u.expect(slices.Repeat([]string{"nil"}, records)...)
 	r.stop()
-	if part := int(goTime/(callWeightMin*byteTime)) + 2; r.turnMax > 2*part {
+	if part := int(goTime/(callBytesMin*byteTime)) + 2; r.turnMax > 2*part {
 		t.Errorf("one turn was given %d commands", r.turnMax)
 	}
 }
@@ -215,63 +186,6 @@ func TestWhatIsTakenWhileReplyingIsPending(t *testing.T) {
 	if !s.Pending() {
 		t.Error("the loop would sleep with a request in hand")
 	}
-}
-
-func TestAFullWindowTakesOneSmallCallFromAnyoneHoweverManyHoldIt(t *testing.T) {
-	l := newLoop(New(Config{}))
-	for range 40_000 {
-		(&conn{loop: l}).addWeight(2 * callWeightMin)
-	}
-	c := &conn{loop: l}
-	if !c.fitsWindow(callWeightMin) {
-		t.Error("a crowd that waits for one group shuts out every other")
-	}
-	if c.addWeight(callWeightMin); c.fitsWindow(callWeightMin) {
-		t.Error("it takes a second too")
-	}
-}
-
-// Each client has one small call at a time, and the store answers the oldest 500 in a turn.
-func TestACrowdOfSmallCallsDoesNotStarveALargerOne(t *testing.T) {
-	const crowd, turns = 40_000, 2000
-	l := newLoop(New(Config{}))
-	party := &conn{loop: l}
-	for range crowd {
-		l.enqueue(&conn{loop: l})
-	}
-	var inStore []*conn
-	served := 0
-	for turn := range turns {
-		if turn == 10 {
-			l.enqueue(party)
-		}
-		for c := l.next(); c != nil; c = l.next() {
-			c.dequeue()
-			l.floor = max(l.floor, c.charged)
-			weight := callWeightMin
-			if c == party {
-				weight++
-			}
-			switch {
-			case !c.fitsWindow(weight):
-				l.awaitRoom(c)
-			case c == party:
-				t.Logf("it was taken after %d others", served)
-				return
-			default:
-				c.addWeight(weight)
-				c.charge(5 * time.Microsecond)
-				inStore = append(inStore, c)
-			}
-		}
-		for _, c := range inStore[:500] {
-			c.addWeight(-callWeightMin)
-			l.enqueue(c)
-			served++
-		}
-		inStore = inStore[500:]
-	}
-	t.Errorf("a command of 257 bytes still waits, after %d smaller ones", served)
 }
 
 // The loop is saturated by light users, whose goes cost 5 µs.

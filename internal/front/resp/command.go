@@ -18,10 +18,9 @@ const (
 )
 
 // PipelineDepthMax is how many of one connection's commands a node works on at
-// once; the rest wait unread. A client of an overloaded node refuses only
-// what goes beyond this, so one deep pipeline is slowed down and never refused.
+// once; the rest wait unread, so sending more gains nothing.
 // It must be deep enough to keep a slow network full.
-const PipelineDepthMax = 8 << 10
+const PipelineDepthMax = 16 << 10
 
 // A ProtocolError means that the stream is not RESP, and cannot be read further.
 type ProtocolError string
