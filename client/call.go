@@ -39,6 +39,7 @@ type Call struct {
 	tokenMade time.Time // when the request's token was made
 	slot      uint16
 	deadline  time.Time
+	queuedAt  time.Time        // for its latest attempt
 	setbacks  int              // attempts that ended without an answer to the command
 	restTill  time.Time        // while resting
 	maybe     bool             // some attempt may have been applied
@@ -96,6 +97,7 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 		c.fail(call, errors.New("no routes"))
 		return
 	}
+	call.queuedAt = now
 	c.routes.leader(call.slot).linkFor(call).queue(call)
 }
 

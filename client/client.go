@@ -85,6 +85,7 @@ type Client struct {
 	routes  routes
 	budget  retryBudget
 	pending atomic.Int64  // calls begun and not yet ended
+	refused atomic.Int64  // calls, ever, that an overloaded link did not take
 	busy    chan struct{} // wakes the patrol when pending leaves zero
 
 	busyLinks atomic.Int64 // those that had work when the patrol last came by

@@ -209,37 +209,6 @@ func TestOverloadIsNotAnsweredWithAStorm(t *testing.T) {
 	}
 }
 
-func TestASwampedNodeIsSentNoMoreButASilentOneIsWaitedFor(t *testing.T) {
-	l, now := &link{node: &node{}}, time.Now()
-	for range swampedCallsMax {
-		l.sent.push(attempt{at: now})
-	}
-	after := func(d time.Duration, replies int) bool {
-		now, l.replies = now.Add(d), replies
-		l.judgeLoad(now)
-		return l.swamped
-	}
-	if slices.Contains([]bool{after(0, 1), after(swampedBehind/2, 1), after(swampedBehind/2, 1)}, true) {
-		t.Fatal("a slow network was taken for overload")
-	}
-	if slices.Contains([]bool{after(time.Second, 0), after(time.Second, 0), after(swampedAfter, 1)}, true) {
-		t.Fatal("an election, or the backlog after it, was taken for overload")
-	}
-	if !after(patrolInterval, 1) {
-		t.Fatal("a node that answers and stays behind is not swamped")
-	}
-
-	l.node.client = startFake(t, 1, inTurn("+OK")).dial(t, Options{})
-	l.node.client.addPending()
-	refused := &Call{Command: write, Finished: func(*Call) {}}
-	if l.queue(refused); refused.Outcome != NotDone || !errors.Is(refused.Err, ErrOverloaded) {
-		t.Fatalf("a new call ended as %+v", refused.Result)
-	}
-	if l.sent = (fifo[attempt]{}); after(patrolInterval, 1) {
-		t.Fatal("it stays swamped with no backlog")
-	}
-}
-
 func TestCancelAndCloseEndCalls(t *testing.T) {
 	sent := make(chan struct{}, 2)
 	c := startFake(t, 1, func(int, string) string { sent <- struct{}{}; return goSilent }).dial(t, Options{Timeout: time.Hour})

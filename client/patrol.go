@@ -5,8 +5,6 @@ import (
 	"net"
 	"slices"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 const (
@@ -21,12 +19,6 @@ const (
 	// from its peers. Suspicion is cheap: nothing is sent again unless another
 	// node says that someone else leads.
 	stallAfter = 150 * time.Millisecond
-
-	// A node that answers, yet stays further behind than a slow network explains, has
-	// more than it can take. It cannot refuse what it has not read, so the client does.
-	swampedBehind   = 500 * time.Millisecond
-	swampedAfter    = 250 * time.Millisecond
-	swampedCallsMax = resp.PipelineDepthMax
 )
 
 // patrol does all that depends on time, so that no call needs a timer. It
@@ -78,7 +70,7 @@ func (c *Client) patrol() {
 func (l *link) inspect(now time.Time, withdrawn []*Call) (_ []*Call, busy bool) {
 	c := l.node.client
 	l.mu.Lock()
-	l.judgeLoad(now)
+	l.load.judge(now, l.waited(now), l.backlog(), l.replies, int(c.pending.Load()+c.refused.Load()))
 	if l.replies > 0 {
 		l.replies, l.heardAt = 0, now
 	}
@@ -118,14 +110,6 @@ func (l *link) inspect(now time.Time, withdrawn []*Call) (_ []*Call, busy bool) 
 		go hungUp.Close() // closing TLS writes, and so may block
 	}
 	return withdrawn, true
-}
-
-func (l *link) judgeLoad(now time.Time) {
-	behind := l.replies > 0 && l.backlog() >= swampedCallsMax && l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > swampedBehind
-	if !behind {
-		l.keptUpAt = now
-	}
-	l.swamped = now.Sub(l.keptUpAt) > swampedAfter && !l.keptUpAt.IsZero() || l.swamped && l.backlog() >= swampedCallsMax/4
 }
 
 // trouble returns what is wrong with a link that has work, if anything is.

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A model is one link in steps of a millisecond. Each function gives its value at a step.
+type model struct {
+	offered  func(ms, backlog int) int
+	capacity func(ms int) int
+	delay    func(ms int) int // the least that a call takes
+	others   func(backlog int) int
+}
+
+type outcome struct{ served, refused, lastRefusal, lastWait int }
+
+func (m model) run(steps int) (o outcome) {
+	var l load
+	var queue fifo[int]
+	for ms, replies := 0, 0; ms < steps; ms++ {
+		for range m.offered(ms, queue.len()) {
+			if l.refuses(queue.len()) {
+				o.refused, o.lastRefusal = o.refused+1, ms
+			} else {
+				queue.push(ms)
+			}
+		}
+		for n := m.capacity(ms); n > 0 && queue.len() > 0 && ms-queue.all()[0] >= m.delay(ms); n-- {
+			o.served, o.lastWait, replies = o.served+1, ms-queue.pop(), replies+1
+		}
+		if waited, pending := 0, queue.len(); ms%10 == 0 {
+			if pending > 0 {
+				waited = ms - queue.all()[0]
+			}
+			if m.others != nil {
+				pending += m.others(queue.len())
+			}
+			l.judge(time.UnixMilli(int64(ms)), time.Duration(waited)*time.Millisecond, queue.len(), replies, pending+o.refused)
+			replies = 0
+		}
+	}
+	return o
+}
+
+func always(n int) func(int) int { return func(int) int { return n } }
+
+func between(from, to, then, otherwise int) func(int) int {
+	return func(ms int) int {
+		if from <= ms && ms < to {
+			return then
+		}
+		return otherwise
+	}
+}
+
+func openLoop(rate func(int) int) func(int, int) int {
+	dice := rand.New(rand.NewPCG(1, 1))
+	return func(ms, _ int) int { return dice.IntN(2*rate(ms) + 1) }
+}
+
+func TestOverloadIsRefusedAndTheRestServed(t *testing.T) {
+	for _, capacity := range []int{4, 200} {
+		for _, percent := range []int{125, 200, 1000} {
+			for _, delay := range []int{2, 60} {
+				m := model{offered: openLoop(between(0, 10_000, capacity*percent/100, capacity/2)), capacity: always(capacity), delay: always(delay)}
+				if o := m.run(10_000); o.served < 9500*capacity || o.lastWait > min(550, 2*resp.PipelineDepthMax/capacity) {
+					t.Errorf("%d%% of %d a ms, %d ms away: %+v", percent, capacity, delay, o)
+				}
+				if o := m.run(15_000); o.lastRefusal > 10_100 {
+					t.Errorf("%d%% of %d a ms, %d ms away, went on being refused: %+v", percent, capacity, delay, o)
+				}
+			}
+		}
+	}
+}
+
+func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
+	fits := func(ms int) int { return []int{0, 30, 250, 120}[ms/100%4] }
+	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 950_000 || o.lastWait > 500 {
+		t.Errorf("%+v", o)
+	}
+}
+
+func TestNothingButOverloadIsRefused(t *testing.T) {
+	const deep = 300_000
+	steady := func() func(int, int) int { return openLoop(always(30)) }
+	for name, m := range map[string]model{
+		"a network that turns slow":  {steady(), always(100), between(1000, 9000, 1500, 2), nil},
+		"the same, hardly used":      {openLoop(func(ms int) int { return 1 - min(1, ms%20) }), always(100), always(1500), nil},
+		"one that slows gradually":   {steady(), always(100), func(ms int) int { return min(ms/2, 450) }, nil},
+		"an election":                {steady(), between(1000, 3000, 0, 40), always(2), nil},
+		"one election after another": {steady(), between(1000, 3000, 1, 40), always(2), nil},
+		"a short rush":               {openLoop(between(1000, 1400, 200, 30)), always(100), always(2), nil},
+		"a deep pipeline":            {func(_, backlog int) int { return min(2000, deep-backlog) }, always(100), always(2), nil},
+		"one batch after another":    {func(_, backlog int) int { return deep * (1 - min(1, backlog)) }, always(100), always(2), nil},
+		"a deep pipeline whose calls gather at the slowest node": {
+			func(_, backlog int) int { return min(200, deep-backlog) }, always(100), always(2), func(backlog int) int { return deep - backlog },
+		},
+	} {
+		if o := m.run(10_000); o.refused > 0 {
+			t.Errorf("%s: %+v", name, o)
+		}
+	}
+}
+
+func TestACallThatIsRefusedEndsAtOnceAndIsNeverSent(t *testing.T) {
+	f := startFake(t, 1, func(int, string) string { time.Sleep(time.Millisecond); return "+OK" })
+	c := f.dial(t, Options{Timeout: time.Minute})
+	var done, refused atomic.Int64
+	var all sync.WaitGroup
+	for start := time.Now(); refused.Load() == 0; time.Sleep(time.Millisecond) {
+		if time.Since(start) > 20*time.Second {
+			t.Fatal("three times the capacity is not refused")
+		}
+		for range 3 {
+			all.Add(1)
+			c.Go(&Call{Command: write, Finished: func(call *Call) {
+				defer all.Done()
+				if call.Outcome == Done {
+					done.Add(1)
+				} else if refused.Add(1); call.Outcome != NotDone || call.Attempts > 0 || !errors.Is(call.Err, ErrOverloaded) {
+					t.Errorf("a call ended as %+v", call.Result)
+				}
+			}})
+		}
+	}
+	if all.Wait(); len(f.commands()) != int(done.Load()) {
+		t.Errorf("%d were done, of %d that the node saw", done.Load(), len(f.commands()))
+	}
+}
