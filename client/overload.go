@@ -18,11 +18,13 @@ const (
 
 // A load is what a link was like when it was last judged.
 type load struct {
-	at, refusedAt  time.Time
+	at             time.Time
 	backlog, unmet int
 	grown          int // of the backlog
-	limit          int // on the backlog, if not 0: what the node answers in waitMax, and can work on at once
 	replies        int // since then
+
+	until time.Time // it is overloaded
+	limit int       // on the backlog meanwhile: what the node answers in waitMax
 }
 
 // judge is given the wait of the link's oldest call, its new replies, and how many of all the client's calls wait or were refused.
@@ -36,20 +38,20 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 		growth = 0
 	}
 	l.grown = max(l.grown+growth, 0)
-	overloaded := waited > waitMax && growth > l.replies/growthFactor && l.grown > backlog/2+growthFactor
-	if overloaded || now.Sub(l.refusedAt) < waitMax {
-		l.limit = min(max(l.limit, 1, int(time.Duration(l.replies)*waitMax/elapsed)), resp.PipelineDepthMax)
-	} else {
+	if waited > waitMax && growth > l.replies/growthFactor && l.grown > backlog/2+growthFactor {
+		l.until = now.Add(waitMax)
+	}
+	if l.limit = max(l.limit, 1, int(time.Duration(l.replies)*waitMax/elapsed)); now.After(l.until) {
 		l.limit = 0
 	}
 	l.at, l.backlog, l.unmet, l.replies = now, backlog, unmet, 0
 }
 
-func (l *load) refuses(backlog int) bool {
-	if l.limit == 0 || backlog < l.limit {
+func (l *load) refuses(now time.Time, backlog int) bool {
+	if !now.Before(l.until) || backlog < min(l.limit, resp.PipelineDepthMax) {
 		return false
 	}
-	l.refusedAt = l.at
+	l.until = now.Add(waitMax)
 	return true
 }
 
@@ -59,7 +61,7 @@ func (l *link) waited(now time.Time) time.Duration {
 		return 0
 	}
 	oldest := l.sent.all()[0]
-	if oldest.call == nil || oldest.call.raw != nil {
+	if oldest.call == nil {
 		return now.Sub(oldest.at)
 	}
 	return now.Sub(oldest.call.queuedAt)

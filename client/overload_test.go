@@ -26,7 +26,7 @@ func (m model) run(steps int) (o outcome) {
 	var queue fifo[int]
 	for ms, replies := 0, 0; ms < steps; ms++ {
 		for range m.offered(ms, queue.len()) {
-			if l.refuses(queue.len()) {
+			if l.refuses(time.UnixMilli(int64(ms)), queue.len()) {
 				o.refused, o.lastRefusal = o.refused+1, ms
 			} else {
 				queue.push(ms)
@@ -85,6 +85,14 @@ func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
 	fits := func(ms int) int { return []int{0, 30, 250, 120}[ms/100%4] }
 	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 950_000 || o.lastWait > 500 {
 		t.Errorf("%+v", o)
+	}
+}
+
+// The patrol sleeps while there are no calls.
+func TestALimitLapsesUnjudged(t *testing.T) {
+	now := time.Now()
+	if l := (load{until: now.Add(waitMax), limit: 1}); !l.refuses(now, 1) || l.refuses(now.Add(2*waitMax), 1) {
+		t.Error("a limit does not hold, or holds for ever")
 	}
 }
 

@@ -187,6 +187,7 @@ func (r *routes) ask(now time.Time, then func(error)) {
 		then(err)
 	}
 	r.client.addPending()
+	question.queuedAt = time.Now()
 	n.link(len(n.links) - 1).queue(question)
 }
 
