@@ -43,4 +43,19 @@ so each side has an exact test instead.
 
 The price is that **refusals are slow again.** With 900,000 offered to the pinned nodes, 580,000 to 710,000 are served, in
 1.0 GB and with no election, and the backlog is gone 0.3 s after the surge; but 99% of the refusals take up to 2 s. We chose
-not to fail requests that could be served. A better signal would be a wait that keeps rising, which is not built.
+not to fail requests that could be served. A better signal is a backlog that keeps growing.
+
+## The client sees a backlog grow
+
+**The node cannot do it.** Input that stands waiting for the loop is a sure sign that the loop is full, but `redis-cli --pipe` gives the same sign, and sends faster if it is read faster.
+40,000 clients that each wait for their answer give it too, and refusing one of those costs the same two system calls as serving it. So a client would have to ask for refusals, and a client
+that knows when to ask can refuse by itself: without a packet, and without waiting behind earlier replies.
+
+The rule above refused any pipeline that was over 8,192 calls and 500 ms deep, and could never help a link with fewer calls. Now a link is overloaded if its oldest call has waited 500 ms, its backlog is growing,
+and most of the backlog grew while the node answered and the client's unmet calls grew too. Its backlog is then held to what the node answers in 500 ms, or can work on at once.
+A load that has yet to reach its bound has the same history as one that has none, so that one is still refused.
+
+**What failed.** Asking for three intervals of growth in a row passed the model, and on real nodes left waits of 2 s: they answer in fits, and once one link refuses, the client's pending calls
+stop growing. So growth is summed, and refused calls count as unmet.
+
+RESULTS

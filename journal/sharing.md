@@ -8,11 +8,31 @@ the clock even on an idle node: against `fde404a`, `SET` of 4 KiB ran at 0.24 of
 ## Three rules
 
 1. **Whoever has had least goes next** (start-time fair queueing). A connection is charged the time that it really takes, and 2 ns for each byte that it gives the store or gets back.
-   Our two old objections to measuring have short answers. A new connection starts one go behind whoever is being served, so reconnecting does not put it ahead of a light user.
+   Our two old objections to measuring have short answers. A new connection starts level with whoever is being served, and raises that level by its part of a go, so reconnecting starves nobody. (Starting it a whole go behind cost it 4 s among 40,000 light users.)
    And a go is charged at most 400 µs of time, so being preempted costs little.
 2. **Clients get a bounded part of each turn**, and the next turn follows at once if they have more. A fixed part starves them when turns are long: at 1M a second, parts of 250, 500 and
    1,500 µs served 764,000, 904,000 and 925,000. So it is 1.5 ms, and shrinks as a tick nears.
-3. **A window of 4 MiB** bounds what is unanswered, since links and logs serve in order of arrival. When it is full, only those within an even part of half of it go on.
+3. **A window of 2 MiB** bounds what is unanswered, since links and logs serve in order of arrival. When it is full, whoever has an even part of it waits for its own answers.
+
+## A connection waits for its own calls
+
+The first window made connections wait for room that others held. That took three special cases, and still a stalled group held up the rest, and 16,384 small calls starved a larger one.
+Now anyone may take from a `pool` until it is full, and after that whoever holds less than an even part. One who holds nothing always goes on, so nothing that others do can stop it.
+The same two lines bound the memory of calls, which had four limits of its own.
+
+That alone would let 64 connections have 1 MiB each in flight. So commands that are by themselves more than an even part take turns, in a window that counts only them.
+
+Rejected unbuilt:
+
+- **A window for each group, holding no more than is free.** A bystander in the group under attack would wait its turn among the attackers, and equal commands tie: a round of 64 MiB.
+- **A fixed allowance for each connection.** What suits one multiplexed bystander is too much for a thousand attackers.
+- **Holding no more than is free, for each connection.** Sixteen connections in a row can leave nothing.
+
+A call counts as 128 bytes and not 256, so that half the bytes still hold as many small calls as a slow network needs. Beside 64 writers of 1 MiB, a bystander in another group had
+a p99 of 39 and 31 ms, against 65 and 54 with the first window. Bulk loads of 64 bytes to 1 MiB ran at 0.92 to 1.09 of their former speed. These are single runs on a shared machine.
+In the attacked group itself (`BenchmarkBystander`) both windows gave 60 to 130 ms there, and noise hid any difference. Beside 500 writers of 16 KB both gave 100 to 140 ms, with a p90 of 12 to 16.
+
+The tables below are of the first window.
 
 ## Innocent loads
 
@@ -41,7 +61,4 @@ No quiet machine was to be had. The aim is 50 ms, and no run had an election.
 - **Shares go by connection.** Beside 500 greedy ones, a bystander that needs over a five-hundredth of the loop falls behind: one that read 500 coaches a second
   waited 2 s at the median on a swamped machine, where the pacer had kept that at 5 ms (and its p90 at 1.8 s). Sharing by user first would mend it where there are users.
 - **A node that is busy can take itself for short of CPU,** and give groups away. With a load of 100 on the machine, three other attacks caused 2 to 10 elections each that way. A write of 7 MiB is one long turn whatever the parts are.
-- **Overload is met by not reading.** The node's inbox, which [refused by count](overload.md), went with the hand-off that it guarded; the Go client still refuses at 500 ms.
-  Refusing whatever has waited 25 ms for the loop was rejected unbuilt. The node cannot tell an open-loop surge from `redis-cli --pipe`, since both just keep the socket full; and
-  40,000 clients that each wait for their answer would exceed it at any capacity under 1.6M a second. It needs a client that says that it prefers a refusal, reading ahead so
-  that waits are known, and a higher threshold to begin refusing than to go on.
+- **A node meets overload by not reading.** Only [the client can refuse it](overload.md#the-client-sees-a-backlog-grow).
