@@ -58,4 +58,15 @@ A load that has yet to reach its bound has the same history as one that has none
 **What failed.** Asking for three intervals of growth in a row passed the model, and on real nodes left waits of 2 s: they answer in fits, and once one link refuses, the client's pending calls
 stop growing. So growth is summed, and refused calls count as unmet.
 
-RESULTS
+**Measured** on a shared machine, with all five nodes on one core that other work used too, so that capacity itself swung between 100,000 and 300,000 a second:
+`tappet bench --binary pinned.sh --seats 100000 --rate 20000 --surge-rate 400000 --clients 800000 --duration 18s --check=false`.
+
+| Two runs each, alternately | The old rule | Now |
+|---|---|---|
+| Served in the surge, a second | 234,000 and 244,000 | 274,000 and 224,000 |
+| 99% of refusals within | 131 and 1,147 ms | 36 and 51 ms |
+| 99% of requests sent late by | 134 and 1,147 ms | 49 and 61 ms |
+| Calm again after | 3.4 and 1.0 s | 0.6 and 0.7 s |
+
+A refusal takes as long as the generator is late, under either rule: 6 ms in the quietest run, and 305 in the worst. Calls that are served wait 0.5 to 0.8 s meanwhile, at the median.
+None was refused at the peak with a node paused or two killed, nor by `tappet torture --faults delay --rate 100000 --duration 30s`.
