@@ -107,6 +107,7 @@ func TestNothingButOverloadIsRefused(t *testing.T) {
 		"one election after another": {steady(), between(1000, 3000, 1, 40), always(2), nil},
 		"a short rush":               {openLoop(between(1000, 1400, 200, 30)), always(100), always(2), nil},
 		"a deep pipeline":            {func(_, backlog int) int { return min(2000, deep-backlog) }, always(100), always(2), nil},
+		"one that fills more slowly": {func(_, backlog int) int { return min(1000, deep-backlog) }, always(100), always(2), nil},
 		"one batch after another":    {func(_, backlog int) int { return deep * (1 - min(1, backlog)) }, always(100), always(2), nil},
 		"a deep pipeline whose calls gather at the slowest node": {
 			func(_, backlog int) int { return min(200, deep-backlog) }, always(100), always(2), func(backlog int) int { return deep - backlog },
