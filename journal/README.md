@@ -45,8 +45,9 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [gossip.md](gossip.md) | who is up, and who leads |
 | [packets.md](packets.md) | a client's packets in a large cluster |
 | [scale.md](scale.md) | what limits a cluster of each size |
-| [health.md](health.md) | one signal for a slow CPU, disk or link |
-| [slow-nodes.md](slow-nodes.md) | a node that is up, but short of CPU |
+| [giving-way.md](giving-way.md) | one measure for who should lead |
+| [health.md](health.md) | superseded: one signal for a slow CPU, disk or link |
+| [slow-nodes.md](slow-nodes.md) | superseded: a node that is up, but short of CPU |
 | [idle.md](idle.md) | what an idle node pays for |
 | [security.md](security.md) | keeping strangers out |
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |

@@ -1,5 +1,7 @@
 # One health
 
+Superseded by [giving-way.md](giving-way.md). The package that this describes is gone.
+
 ## The problem
 
 A node had five reasons to avoid leading, each added after its own failure: shutting down, a disk that hangs, a disk that

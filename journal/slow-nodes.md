@@ -1,5 +1,7 @@
 # A node that is up, but short of CPU
 
+Superseded by [giving-way.md](giving-way.md), where lateness is one part of a single measure.
+
 ## The problem
 
 Among 100 servers on crowded hosts, the quarter that lost most time to their neighbours answered 84% of writes within 25 ms, and the rest 97% or more ([scale.md](scale.md)). A slow follower is

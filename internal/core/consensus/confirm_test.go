@@ -72,7 +72,8 @@ func TestAHandOverEndsLeasesForTheTerm(t *testing.T) {
 	r.win()
 	first, second := r.ask(), r.ask()
 	r.confirm(first, 2)
-	r.expect(r.GiveWay() && !r.Leased(), "the lease outlasts the start of a hand-over")
+	r.HandOver(2)
+	r.expect(!r.Serving() && !r.Leased(), "the lease outlasts the start of a hand-over")
 	r.confirm(second, 2, 3)
 	r.expect(!r.Leased(), "a late promise renewed it")
 }

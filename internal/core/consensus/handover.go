@@ -1,79 +1,58 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const (
-	handOverRestTicks = 100 // between attempts to hand over
-	lagEntriesMax     = 64  // a successor could have the whole log within moments
-)
+// Package leading decides when a leadership should end. This file is all that it can ask for.
 
-// GiveWay begins to pass the leadership on, or ends it, and reports whether it could.
-func (r *Replica) GiveWay() bool {
+const lagEntriesMax = 64 // a successor could have the whole log within moments
+
+// Preferred returns the node that the map would have lead.
+func (r *Replica) Preferred() placement.NodeID { return r.wanted.Leader }
+
+// Going reports whether the group is moving off this node.
+func (r *Replica) Going() bool { return !r.target.Has(r.host.Self()) }
+
+// Successors lists the nodes that could take over now, in the order in which they would stand.
+func (r *Replica) Successors() (nodes []placement.NodeID) {
 	r.process()
-	if r.Stalled() { // no successor would get the whole log
-		r.resign()
-		return true
+	if !r.Serving() || r.config.Joint() {
+		return nil
 	}
-	return r.Serving() && r.handOver(true)
+	ids := slices.DeleteFunc(slices.Clone(r.config.Voters), func(id membership.ID) bool { return !r.couldSucceed(id) })
+	slices.SortFunc(ids, func(a, b membership.ID) int { return cmp.Compare(r.order(a), r.order(b)) })
+	for _, id := range ids {
+		nodes = append(nodes, id.Node())
+	}
+	return nodes
 }
 
-// ResignIfJammed ends a leadership that has no quorum but over jammed links, and reports whether it did.
-// A hand-over would be stuck in the same queues.
-func (r *Replica) ResignIfJammed() bool {
-	jammed := func(f follower) bool { return f.votes && r.host.Health(f.id.Node()).Jammed }
-	resigns := r.lead != nil && slices.ContainsFunc(r.lead.followers, jammed) && r.outdone(electionTicks)
-	if resigns {
-		r.resign()
-	}
-	return resigns
+func (r *Replica) couldSucceed(id membership.ID) bool {
+	f, index := r.follower(id), r.flowedTo(id)
+	return f != nil && r.target.Has(id.Node()) && r.live(f) && index > 0 && index+lagEntriesMax >= r.commit &&
+		(r.Wait() == 0 || f.round >= r.lead.demands.round)
 }
 
-// resign ends a leadership without a word to anyone.
-func (r *Replica) resign() {
+// HandOver begins to pass the leadership to one of the Successors.
+func (r *Replica) HandOver(to placement.NodeID) {
+	for _, id := range r.config.Voters {
+		if id.Node() == to && r.Serving() && r.couldSucceed(id) {
+			r.lead.successor = id
+			r.forfeitLease()
+			r.stir().TransferLeader(uint64(id))
+		}
+	}
+}
+
+// Resign ends a leadership without a word to anyone.
+func (r *Replica) Resign() {
 	r.process()
 	if r.lead != nil {
 		r.startRaft()
 	}
-}
-
-// handOver passes the leadership on if this node is unfit for it, or if the
-// map would have it elsewhere. It reports whether it began to.
-func (r *Replica) handOver(unfit bool) bool {
-	l, self := r.lead, r.host.Self()
-	going := r.host.Health(self).Leaving || !r.target.Has(self)
-	mustLeave := going || unfit
-	mayStay := r.wanted.Leader == self || r.host.MapIsOld() // which may still prefer its predecessor
-	if !mustLeave && mayStay || l.ticks < l.handOverAt || r.config.Joint() {
-		return false
-	}
-	for i := range l.followers {
-		f := &l.followers[i]
-		health := r.host.Health(f.id.Node())
-		preferred := f.id.Node() == r.wanted.Leader && int(r.shuffled(f.id)>>32%100) < health.Welcome
-		// When all are struggling, passing the group back and forth would only add to it.
-		better := health.Steady && (preferred || mustLeave) || health.Fit && going
-		if better && r.couldSucceed(f) && (l.successor == 0 || r.order(f.id) < r.order(l.successor)) {
-			l.successor = f.id
-		}
-	}
-	if l.successor == 0 {
-		return false
-	}
-	l.handOverAt = l.ticks + electionTicks + handOverRestTicks
-	r.forfeitLease()
-	r.stir().TransferLeader(uint64(l.successor))
-	return true
-}
-
-func (r *Replica) couldSucceed(f *follower) bool {
-	return f.votes && r.target.Has(f.id.Node()) && r.live(f) && r.keepsUp(f.id)
-}
-
-func (r *Replica) keepsUp(member membership.ID) bool {
-	index := r.flowedTo(member)
-	return index > 0 && index+lagEntriesMax >= r.commit
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -43,23 +44,20 @@ func TestOnlyAnAcknowledgementOfThisTermMakesAQuorum(t *testing.T) {
 	r.expect(!r.Idle(), "the entry was committed")
 }
 
-func TestAStalledLeaderResignsUnlessOnlyDisksHoldItUp(t *testing.T) {
+func TestAStalledLeaderResignsIfItsFollowersDoNotCount(t *testing.T) {
 	type nodes = []placement.NodeID
 	for name, tc := range map[string]struct {
 		standing         recovery.Standing
-		heard, hung      nodes
+		heard            nodes
 		commits, resigns bool
 	}{
-		"slow followers":            {heard: nodes{2, 3, 4, 5}},
-		"hung disks":                {heard: nodes{2, 3, 4, 5}, hung: nodes{2, 3, 4}},
-		"hung disks, and others":    {heard: nodes{2, 3}, hung: nodes{2, 3}, resigns: true},
-		"disks that only seem hung": {heard: nodes{2, 3}, hung: nodes{2, 3}, commits: true},
-		"suspects that came late":   {heard: nodes{2, 3, 4, 5}, standing: recovery.Suspect, resigns: true},
-		"amnesiacs":                 {heard: nodes{2, 3, 4, 5}, standing: recovery.Amnesiac, resigns: true},
+		"slow followers":          {heard: nodes{2, 3, 4, 5}},
+		"a bare majority":         {heard: nodes{2, 3}, commits: true},
+		"suspects that came late": {heard: nodes{2, 3, 4, 5}, standing: recovery.Suspect, resigns: true},
+		"amnesiacs":               {heard: nodes{2, 3, 4, 5}, standing: recovery.Amnesiac, resigns: true},
 	} {
 		r := newRig(t, 5)
 		r.win()
-		r.hung = tc.hung
 		r.beat(2*stallTicks, 2, 3) // being idle is no stall
 		for ticks := 0; ticks < 2*stallTicks && r.Leads(); ticks++ {
 			for _, node := range tc.heard {
@@ -92,6 +90,7 @@ func TestALeaderThatHandsOverProposesNothing(t *testing.T) {
 	r := newRig(t, 3)
 	r.win()
 	r.hear(as(recovery.Suspect, r.ackOf(2)))
+	r.HandOver(3)
 	r.want(2, 3)
 	r.tick(1)
 	r.Vouch(recovery.Amnesiac)
@@ -160,40 +159,46 @@ func TestAStalledLeaderJudgesSilenceByTheLengthOfItsStall(t *testing.T) {
 	r.win()
 	r.tick(1)
 	r.propose()
-	r.now += stallTicks * TickInterval // it is short of CPU
-	r.tick(3 * heartbeatTicks)
+	for range 3 * heartbeatTicks {
+		r.now += stallTicks * TickInterval / (2 * heartbeatTicks) // it is short of CPU
+		r.tick(1)
+	}
 	r.expect(!r.Leads(), "a leader that ticks slowly waits for a whole timeout of ticks")
 
 	r.win()
 	r.propose()
-	r.hung = []placement.NodeID{2, 3}
 	r.beat(4*stallTicks, 2, 3, 4, 5)
 	r.expect(r.Leads(), "it resigned though a majority may only be slow")
-	r.beat(electionTicks+1, 2, 3)
+	r.beat(electionTicks+1, 2)
 	r.expect(!r.Leads(), "a long stall made it wait for more than a timeout")
 }
 
-func TestAStalledLeaderGivesWayWithoutASuccessor(t *testing.T) {
-	r := newRig(t, 5)
+func TestALeaderWaitsForAFrameToCrossButNotForEver(t *testing.T) {
+	r := newRig(t, 3)
 	r.win()
 	r.propose()
-	r.beat(2*stallTicks, 2, 3, 4, 5)
-	r.expect(r.Leads() && r.GiveWay() && !r.Leads(), "it holds on")
+	r.deaf = 2
+	r.tick(crossingTicks - 1)
+	r.expect(r.Leads(), "it gave up on a follower that is up")
+	r.tick(2)
+	r.expect(!r.Leads(), "it waits for one that may never hear it")
 }
 
-func TestALeaderThatLeansOnAFullDiskResigns(t *testing.T) {
-	r := newRig(t, 5)
+func TestOnePauseIsNoStall(t *testing.T) {
+	r := newRig(t, 3)
 	r.win()
 	r.propose()
-	r.full = 3
-	r.beat(2*stallTicks, 2, 3)
-	r.expect(!r.Leads(), "it waits for a disk that can take no snapshot")
+	r.tick(1)
+	r.now += time.Minute
+	r.tick(1)
+	r.expect(r.Leads() && !r.Stalled() && r.Wait() > 0, "it has waited %v", r.Wait())
+	r.commitWith(2)
+	r.expect(r.Wait() == 0, "it still waits")
 }
 
 func TestAStalledLeaderDoesNotResignForTheSakeOfAmnesiacs(t *testing.T) {
 	r := newRig(t, 5)
 	r.win()
-	r.hung = []placement.NodeID{2, 3}
 	for ticks := 0; ticks < 2*stallTicks && r.Leads(); ticks++ {
 		for i, standing := range []recovery.Standing{recovery.Sound, recovery.Sound, recovery.Amnesiac, recovery.Amnesiac} {
 			r.hear(as(standing, Message{Kind: HeartbeatReply, From: r.config.Voters[i+1], Term: r.term}))

@@ -2,14 +2,15 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Only the leader knows whether its group can commit, for only it hears the
-// acknowledgements. All health signals repeat what it says here. Nothing in
-// the protocol reads it.
+// acknowledgements. All health signals repeat what it says here, and package
+// leading goes by the same Wait.
 
 const (
 	// dueTicks is the least time that voters get for an entry or a round. They get at most twice that.
@@ -27,20 +28,28 @@ type Margin struct {
 	Lacks []placement.NodeID `json:"lacks,omitempty"`
 }
 
-// A demand is all that a leader had asked of its voters by some moment.
-type demand struct{ index, round uint64 }
+// demands is what a leader has asked of its voters, and when.
+type demands struct {
+	index, round uint64 // all that it had asked by some tick, which a majority has yet to answer,
+	ticks        int    // and for how long they have not
+	wait         time.Duration
+	tickedAt     time.Duration
 
-// demands keeps one that should have been met by now, and the next.
-type demands struct{ due, next demand }
-
-func (r *Replica) demand() demand { return demand{r.log.last().Index, r.lead.wantedRound} }
+	due, next uint64 // an index that each voter should have by now, and the next
+}
 
 func (r *Replica) tickDemands() {
-	l := r.lead
+	l, d := r.lead, &r.lead.demands
+	if r.met() {
+		d.index, d.round, d.ticks, d.wait = r.log.last().Index, l.wantedRound, 0, 0
+	} else { // one that was paused has yet to listen
+		d.ticks, d.wait = d.ticks+1, d.wait+max(TickInterval, min(r.host.Now()-d.tickedAt, liveTicks*TickInterval))
+	}
+	d.tickedAt = r.host.Now()
 	if l.ticks%dueTicks != 0 {
 		return
 	}
-	l.demands = demands{due: l.demands.next, next: r.demand()}
+	d.due, d.next = d.next, r.log.last().Index
 	for i := range l.followers {
 		if f := &l.followers[i]; r.late(f.id) {
 			f.probationUntil = l.ticks + probationTicks
@@ -48,7 +57,24 @@ func (r *Replica) tickDemands() {
 	}
 }
 
-func (r *Replica) late(id membership.ID) bool { return r.tracked(id).Match < r.lead.demands.due.index }
+// Wait is how long the leader's oldest entry or round has waited, at least. The replica must lead.
+func (r *Replica) Wait() time.Duration {
+	if r.lead.demands.wait == 0 || r.met() {
+		return 0
+	}
+	return r.lead.demands.wait
+}
+
+func (r *Replica) met() bool {
+	return r.commit >= r.lead.demands.index && r.Confirmed() >= r.lead.demands.round
+}
+
+// Stalled reports whether the replica leads, and has waited far too long for what an entry, or a follower's return, needs.
+func (r *Replica) Stalled() bool {
+	return r.lead != nil && r.Wait() >= stallTicks*TickInterval && (!r.Idle() || slices.ContainsFunc(r.lead.followers, r.awaitsRound))
+}
+
+func (r *Replica) late(id membership.ID) bool { return r.tracked(id).Match < r.lead.demands.due }
 
 func (r *Replica) margin() Margin {
 	if !r.Serving() {
@@ -71,7 +97,7 @@ func (r *Replica) marginWith(able []membership.ID) (m Margin) {
 		}
 	}
 	spare := min(surplus(c.Voters, able), surplus(c.Outgoing, able))
-	m.Commits = spare >= 0 && r.Confirmed() >= r.lead.demands.due.round
+	m.Commits = spare >= 0 && r.Wait() < dueTicks*TickInterval
 	if m.Commits {
 		// This leader does without the former voters, but the election of the next may need them.
 		m.Spare = max(0, min(spare, surplus(c.Former, able)))
@@ -98,8 +124,7 @@ func surplus(voters, able []membership.ID) int {
 func (r *Replica) able(id membership.ID) bool {
 	health := r.host.Health(id.Node())
 	answers := id == r.id || health.Linked && r.live(r.follower(id))
-	stores := health.Stores && !health.Full
-	return answers && stores && !r.late(id)
+	return answers && health.Stores && !r.late(id)
 }
 
 func (r *Replica) onProbation(id membership.ID) bool {

@@ -28,8 +28,7 @@ type rig struct {
 	draws                             uint64
 	leases, impatient, slowDisk, busy bool
 
-	hung  []placement.NodeID // whose disks are known to take no writes
-	full  placement.NodeID
+	deaf  placement.NodeID // it is heard, but does not hear
 	unfit placement.NodeID
 
 	records       [][]byte                  // one batch each
@@ -54,7 +53,6 @@ func (r *rig) Self() placement.NodeID                         { return 1 }
 func (r *rig) Now() time.Duration                             { return r.now }
 func (r *rig) Ticks() int                                     { return r.ticks }
 func (r *rig) Random() uint64                                 { r.draws++; return r.draws * 2 * retryTicks }
-func (r *rig) MapIsOld() bool                                 { return false }
 func (r *rig) Logger() *slog.Logger                           { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                                 { return r.synced }
 func (r *rig) CanSendSnapshot(placement.NodeID) bool          { return !r.busy }
@@ -65,7 +63,7 @@ func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
 func (r *rig) Health(node placement.NodeID) Health {
-	return Health{Linked: true, Stores: !slices.Contains(r.hung, node), Full: node == r.full, Fit: node != r.unfit, Steady: true, Leases: r.leases}
+	return Health{Heard: true, Linked: node != r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
 }
 
 func (r *rig) Send(m *Message) { r.sent, r.said[m.String()] = append(r.sent, *m), true }

@@ -50,6 +50,7 @@ func (m *cellMember) Aside(jobs []func()) {
 }
 
 func (*cellMember) AwaitAside()                       {}
+func (*cellMember) Probe()                            {}
 func (*cellMember) Release(uint64)                    {}
 func (*cellMember) Discard(placement.GroupID, uint64) {}
 

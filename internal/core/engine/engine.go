@@ -15,8 +15,8 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/health"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 )
@@ -28,8 +28,7 @@ type World interface {
 	Send(to placement.NodeID, frame []byte)
 	// Reconnect hints that the connection to a node may be dead without knowing it.
 	Reconnect(to placement.NodeID)
-	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
-	Hangup(to placement.NodeID)
+	leading.Host
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
@@ -98,10 +97,10 @@ type Engine struct {
 
 	peers
 	storage
-	health     health.Monitor
-	unfit      string // as last logged
-	clearUntil int    // a tick; see clearJams
-	space      Space
+	policy  *leading.Policy
+	seats   []leading.Replica // the replicas, as that sees them
+	leaving bool
+	space   Space
 }
 
 type hosted struct {
@@ -109,12 +108,12 @@ type hosted struct {
 	id      placement.GroupID
 	touched bool
 	leader  placement.NodeID // as of the last Flush
-	led     bool             // at the last tick
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
 func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
+	e.policy = leading.New(c.World, c.Self, len(c.Map.Groups))
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	for _, s := range c.Stored {
 		e.start(s)
@@ -214,7 +213,7 @@ func (e *Engine) vouch(worst recovery.Standing) {
 }
 
 // Drain has the node hand over every group that it leads, and avoid leading again.
-func (e *Engine) Drain() { e.health.Leave() }
+func (e *Engine) Drain() { e.leaving = true }
 
 // Flush ends a turn.
 func (e *Engine) Flush() {
@@ -238,7 +237,7 @@ func (e *Engine) Flush() {
 }
 
 func (e *Engine) tick() {
-	e.tickHealth()
+	e.tickPolicy()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
@@ -289,13 +288,13 @@ type Status struct {
 	Bytes    int64         `json:"bytes"`     // of keys, values and retry records
 	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
 	SyncTime time.Duration `json:"sync_time"` // spent on them
-	Lateness time.Duration `json:"lateness"`  // of its recent ticks, on average
+	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
 	Disk     Space         `json:"disk"`
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
-	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.health.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Lateness: e.health.Lateness()}
+	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
 	s.Disk = e.space
 	for _, h := range e.replicas {
 		g := h.Status()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/core/health"
+	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -18,18 +18,18 @@ const (
 
 // A frame is a header about its sender, and then messages.
 type header struct {
-	health     health.Report
+	leading    leading.Header
 	leases     bool
 	wall       int64
 	mapVersion uint64
 }
 
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(h.health.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion)
+	return wire.AppendUints(h.leading.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion)
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{health.DecodeReport(d), d.Bool(), int64(d.Uint()), d.Uint()}
+	return header{leading.DecodeHeader(d), d.Bool(), int64(d.Uint()), d.Uint()}
 }
 
 // Messages returns a decoder of the messages in a frame, for whoever watches the network.
@@ -67,12 +67,14 @@ func (e *Engine) peer(id placement.NodeID) *peer {
 
 func (e *Engine) findNeighbours() {
 	var members, former []placement.NodeID
+	e.seats = nil
 	for _, h := range e.replicas {
+		e.seats = append(e.seats, seat{h.Replica(), h.Group})
 		g := &e.Map.Groups[h.id]
 		members, former = append(members, g.Members...), append(former, g.Former...)
 	}
 	neighbours := e.othersAmong(append(former, members...))
-	e.health.SetPeers(neighbours, e.othersAmong(members))
+	e.policy.SetPeers(neighbours, e.othersAmong(members))
 	e.neighbours = nil
 	for _, id := range neighbours {
 		e.neighbours = append(e.neighbours, e.peer(id))
@@ -93,7 +95,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 	}
 	p := e.peer(from)
 	p.header, p.heardAt = heard, e.now.Monotonic
-	e.health.Hear(from, heard.health, e.now.Monotonic)
+	e.policy.Hear(from, heard.leading, e.now.Monotonic)
 	for m := &e.message; d.More(); {
 		if err := m.Decode(&d); err != nil {
 			return err
@@ -113,7 +115,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 
 // Lost says that a node's connection has closed.
 func (e *Engine) Lost(node placement.NodeID) {
-	e.health.Lost(node)
+	e.policy.Lost(node)
 	for _, h := range e.replicas {
 		e.touch(h.id).Replica().Lost(node)
 	}
@@ -122,19 +124,19 @@ func (e *Engine) Lost(node placement.NodeID) {
 func (e *Engine) tickPeers() {
 	for _, p := range e.neighbours {
 		p.unlinkedTicks++
-		if e.health.Of(p.id).Linked {
+		if e.policy.Health(p.id).Linked {
 			p.unlinkedTicks = 0
 		} else if p.unlinkedTicks%reconnectTicks == 0 {
 			e.World.Reconnect(p.id) // after a split, TCP alone would back off for many seconds
 		}
-		if e.ticks%health.GreetTicks == 0 {
+		if e.policy.Greets(p.id) {
 			e.beginFrame(p)
 		}
 	}
 }
 
-func (h host) MapIsOld() bool {
-	return slices.ContainsFunc(h.neighbours, func(p *peer) bool { return p.mapVersion > h.Map.Version && h.health.Of(p.id).Linked })
+func (e *Engine) mapIsOld() bool {
+	return slices.ContainsFunc(e.neighbours, func(p *peer) bool { return p.mapVersion > e.Map.Version && e.policy.Health(p.id).Linked })
 }
 
 func (h host) Send(m *consensus.Message) {
@@ -147,7 +149,7 @@ func (h host) Send(m *consensus.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.health.ReportTo(p.id, e.now.Monotonic), e.Leases, e.now.Wall, e.Map.Version}.append(p.frame)
+		p.frame = header{e.policy.HeaderFor(p.id, e.now.Monotonic), e.Leases, e.now.Wall, e.Map.Version}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

@@ -82,7 +82,7 @@ func (e *Engine) flushRecords() {
 // Synced says that the log is durable up to the batch, and how long that sync took.
 func (e *Engine) Synced(batch uint64, took time.Duration) {
 	e.synced = batch
-	e.health.Synced(took)
+	e.policy.Synced(took)
 	e.syncs, e.syncTime = e.syncs+1, e.syncTime+took
 	before := e.unsyncedBytes
 	e.unsynced = slices.DeleteFunc(e.unsynced, func(u unsyncedBatch) bool {
@@ -132,9 +132,9 @@ func (e *Engine) keepsLog() bool {
 
 func (e *Engine) backedUp() bool { return e.unsyncedBytes > unsyncedBytesMax }
 
-func (e *Engine) full() bool {
-	return e.ShortOfMemory || e.MemoryBytesMax > 0 && e.stateBytes >= e.MemoryBytesMax
-}
+func (e *Engine) full() bool { return e.ShortOfMemory || e.atLimit(e.stateBytes) }
+
+func (e *Engine) atLimit(bytes int64) bool { return e.MemoryBytesMax > 0 && bytes >= e.MemoryBytesMax }
 
 // tickStorage takes snapshots one at a time, evenly spaced through the log, and
 // always of the group that holds back its oldest part. One round of them costs
@@ -190,7 +190,7 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
 func (h host) CanSendSnapshot(to placement.NodeID) bool {
-	return h.peer(to).transfers < transfersMax && h.health.Of(to).Stores
+	return h.peer(to).transfers < transfersMax && h.policy.Health(to).Stores
 }
 
 func (h host) SendSnapshot(install *consensus.Message) {

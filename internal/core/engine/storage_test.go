@@ -24,6 +24,7 @@ func (s *shelf) Append(batch uint64, _ []byte)         { s.appended = batch }
 func (s *shelf) Release(batch uint64)                  { s.released = batch }
 func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.discarded, i) }
 func (s *shelf) AwaitAside()                           {}
+func (s *shelf) Probe()                                {}
 
 func newShelf(t *testing.T) *shelf {
 	s, alone := &shelf{}, placement.Group{Members: []placement.NodeID{1}, Leader: 1, Epoch: 1}

@@ -126,7 +126,7 @@ func (g *Group) Tick() {
 	if g.replica.Serving() {
 		g.proposeTime()
 	}
-	g.propose() // a hand-over may begin, and would refuse it
+	g.propose()
 	g.replica.Tick()
 	g.turnAway()
 	g.expireRequests()
@@ -134,10 +134,10 @@ func (g *Group) Tick() {
 	g.replica.TrimLog(max(g.host.LogBytesMin(), g.Bytes()/4))
 }
 
-// GiveWay begins to pass the leadership on, and reports whether it could.
-func (g *Group) GiveWay() bool {
-	g.propose()
-	return g.replica.GiveWay()
+// HandOver begins to pass the leadership on.
+func (g *Group) HandOver(to placement.NodeID) {
+	g.propose() // it would be refused afterwards
+	g.replica.HandOver(to)
 }
 
 // Flush ends a turn: the writes submitted since the last one become one

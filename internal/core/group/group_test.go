@@ -10,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestATurnsWritesLeaveInItAsOneEntry(t *testing.T) {
@@ -147,18 +146,9 @@ func TestAWriteThatASnapshotMayHoldIsUncertain(t *testing.T) {
 func TestAHandOverProposesWhatWasTakenIn(t *testing.T) {
 	r := newRig(t, false)
 	write := r.add(1)
-	r.expect(r.GiveWay(), "it found no successor")
-	r.Flush()
-	r.acknowledge()
-	r.ended(Done, write)
-}
-
-func TestATickThatBeginsAHandOverProposesFirst(t *testing.T) {
-	r := newRig(t, false)
-	r.replica.Want(placement.Group{Members: []placement.NodeID{2, 3}, Leader: 2, Epoch: 2})
-	write := r.add(1)
-	r.tick()
+	r.HandOver(2)
 	r.expect(!r.Status().Serving, "it began no hand-over")
+	r.Flush()
 	r.acknowledge()
 	r.ended(Done, write)
 }
@@ -166,7 +156,7 @@ func TestATickThatBeginsAHandOverProposesFirst(t *testing.T) {
 func TestCloseAnswersEveryRequest(t *testing.T) {
 	r := newRig(t, false)
 	read, proposed := r.get(), r.add(1)
-	r.GiveWay()
+	r.HandOver(2)
 	waiting := r.add(1)
 	r.Close()
 	r.ended(Uncertain, proposed)

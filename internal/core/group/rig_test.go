@@ -43,7 +43,6 @@ func (r *rig) Self() placement.NodeID                     { return 1 }
 func (r *rig) Now() time.Duration                         { return r.now }
 func (r *rig) Ticks() int                                 { return 1 }
 func (r *rig) Random() uint64                             { return 1 }
-func (r *rig) MapIsOld() bool                             { return false }
 func (r *rig) Logger() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                             { return 1 }
 func (r *rig) CanSendSnapshot(placement.NodeID) bool      { return true }
@@ -55,7 +54,7 @@ func (r *rig) Full() (bool, int64)                        { return r.full, 1000 
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
-	return consensus.Health{Linked: true, Fit: true, Steady: true, Leases: r.leases, Wall: r.walls[node]}
+	return consensus.Health{Linked: true, Fit: true, Leases: r.leases, Wall: r.walls[node]}
 }
 
 func (r *rig) Send(m *consensus.Message) {

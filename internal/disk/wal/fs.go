@@ -96,9 +96,7 @@ func WriteOver(fs FS, temporary, name string, write func(io.Writer) error) error
 		return err
 	}
 	if err = writeInPieces(f, write); err == nil {
-		if err = f.Sync(); !errors.Is(err, syscall.ENOSPC) { // some file systems allocate only now
-			err = syncError(err)
-		}
+		err = Sync(f)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = fs.Rename(temporary, name)
@@ -108,6 +106,15 @@ func WriteOver(fs FS, temporary, name string, write func(io.Writer) error) error
 		return err
 	}
 	return SyncDir(fs, filepath.Dir(name))
+}
+
+// Sync fails with ErrSync, unless it is for want of room: some file systems allocate only now.
+func Sync(f File) error {
+	err := f.Sync()
+	if errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return syncError(err)
 }
 
 // SyncDir fails with ErrSync.

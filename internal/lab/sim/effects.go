@@ -17,6 +17,7 @@ import (
 type effects struct {
 	sent   []sentWrite       // that have yet to be found in the log
 	keys   map[string]stored // nil from an entry that nobody saw, until they are taken from a replica
+	keysAt uint64            // the index at which they last were
 	tokens map[kv.Token]bool // that have had a record
 }
 

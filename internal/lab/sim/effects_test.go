@@ -39,12 +39,14 @@ func (c stage) replace() *machine {
 func TestARefusalSeesAHoldThatIsThenLost(t *testing.T) {
 	for _, wait := range []time.Duration{0, group.Deadline - 400*ms} { // the second outlasts the hold's request
 		scenario(t, three, func(c stage) {
+			c.link(c.n2, c.n3).cut = true // or n1 would give way to them
 			c.hold(appends)
 			c.soon(c.n1, holding("ann", time.Minute, "a"))
 			c.wait(500 * ms)
 			c.soon(c.n1, holding("bob", time.Minute, "a"))
 			c.soon(c.n1, setting("an entry that follows"))
 			c.wait(wait)
+			c.link(c.n2, c.n3).cut = false
 			leader := c.replace()
 			c.set(leader, "another in its place")
 			c.reconnect()

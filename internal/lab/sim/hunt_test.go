@@ -42,7 +42,7 @@ var spreadBugs = []plantedBug{
 	{name: heirs, file: "core/consensus/votes.go", old: "votes.Release(&r.config,", new: "votes.Release(r.counted(),"},
 	{name: heirs, file: "core/consensus/leader.go", old: "acks.Harmless(&r.config,", new: "acks.Harmless(r.counted(),"},
 	{name: heirs, file: "core/consensus/leader.go", old: "acks.Release(&r.config,", new: "acks.Release(r.counted(),"},
-	{name: heirs, file: "core/consensus/leader.go", old: "t.Reached(&r.config)", new: "t.Reached(r.counted())"},
+	{name: heirs, file: "core/consensus/leader.go", old: "answering.Reached(&r.config)", new: "answering.Reached(r.counted())"},
 
 	{name: oldSighting, file: "cluster/view/view.go", old: "m.measure(r.Ops, now)", new: `m.measure(r.Ops, now)
 		if BUG { r.Arrived = 0; for _, node := range r.Voters { if r.Settled { r.Arrived |= 1 << node } } }`},

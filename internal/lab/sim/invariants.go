@@ -172,6 +172,7 @@ func (s *simulation) auditTurn(p *process) {
 		}
 		if s.auditCommitted(p, g, at); l.keys == nil && at.Index == l.top {
 			l.takeKeysFrom(r.State())
+			l.keysAt = at.Index
 		}
 		if at.Index%4 == 0 { // a digest reads the whole state
 			digest := r.State().Digest()
@@ -204,6 +205,9 @@ func (s *simulation) auditCommitted(p *process, group int, at consensus.Position
 	if e.kind == pb.EntryConfChangeV2 {
 		s.marks["members changed"]++
 	} else {
+		if at.Index <= l.keysAt { // the keys have its effects already
+			l.keys = nil
+		}
 		s.auditEffects(l, at.Term, e.data)
 	}
 }

@@ -16,15 +16,19 @@ type link struct {
 	loss, duplicate float64
 	delay           time.Duration
 	straggle        float64 // the share of frames that are seconds late
+	timeout         float64 // the share that TCP loses, and resends only after a timeout, with all that follow waiting
 	lastArrival     time.Duration
 
 	bytesPerSecond int           // 0 for no limit
 	busyUntil      time.Duration // with what is queued
 	hangups        int
+
+	bytesMax int // as with a wrong MTU, a larger frame blocks the stream until it is closed; 0 for no limit
+	blocked  bool
 }
 
 // abandon throws away what is queued.
-func (l *link) abandon() { l.busyUntil, l.hangups = 0, l.hangups+1 }
+func (l *link) abandon() { l.busyUntil, l.hangups, l.blocked = 0, l.hangups+1, false }
 
 type network struct {
 	links    [machinesMax + 1][machinesMax + 1]link
@@ -68,6 +72,9 @@ func (s *simulation) send(from *process, to *machine, frame []byte) {
 // queue has a frame wait its turn on a link that is throttled.
 func (s *simulation) queue(from, to *machine, bytes int, arrive func(*process)) {
 	l := s.link(from, to)
+	if l.blocked = l.blocked || l.bytesMax > 0 && bytes > l.bytesMax; l.blocked {
+		return
+	}
 	if l.bytesPerSecond == 0 {
 		s.carry(from, to, arrive)
 		return
@@ -99,6 +106,9 @@ func (s *simulation) carry(from, to *machine, arrive func(*process)) {
 		return
 	}
 	behindSnapshots := min(s.buffer, max(0, from.uploadsUntil-s.now))
+	if l.timeout > 0 && s.chance(l.timeout) {
+		l.lastArrival = max(l.lastArrival, s.now+200*ms)
+	}
 	l.lastArrival = max(l.lastArrival, s.now+behindSnapshots+s.about(s.hop+l.delay))
 	s.after(l.lastArrival-s.now, deliver)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -225,7 +226,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/standing.go", "if r.lead != nil {", "if r.lead != nil && !BUG {",
 		"VouchingHelpsALeaderThatHasYetToCommit", noLeader},
 	{"a leader that stays with no quorum",
-		"core/consensus/leader.go", "!quorum(&answering)", "!BUG && !quorum(&answering)",
+		"core/consensus/leader.go", "if !r.Stalled() {", "if BUG || !r.Stalled() {",
 		"SuspectBesideAnAmnesiacAsksToBeVouchedFor", "does not say what would end its wait"},
 	{"a change of members forgotten at a restart",
 		"core/consensus/members.go", "r.writeEntries(nil)", "if !BUG { r.writeEntries(nil) }",
@@ -237,7 +238,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/inquiry.go", "if target.Epoch > r.target.Epoch {", "if BUG { r.target = membership.Target{Epoch: r.wanted.Epoch, Nodes: r.wanted.Members} } else if target.Epoch > r.target.Epoch {",
 		"LeaderWithAnOldMapDoesNotMoveTheGroupBack", "moved back"},
 	{"former members counted as lost peers",
-		"core/engine/peers.go", "e.othersAmong(members))", "e.othersAmong(members))\nif BUG { e.health.SetPeers(neighbours, neighbours) }",
+		"core/engine/peers.go", "e.othersAmong(members))", "e.othersAmong(members))\nif BUG { e.policy.SetPeers(neighbours, neighbours) }",
 		"MoveEndsThoughMostFormerMembersHaveGone", noLeader},
 	{"a witness that vouches across a gap",
 		"disk/damage.go", "\t\tr.gap, previous = false, wal.Mark{}", "r.gap = false\nif BUG { defer func(p wal.Mark) { r.end.Before = p }(previous) }\nprevious = wal.Mark{}",
@@ -261,11 +262,11 @@ var plantedBugs = []plantedBug{
 		"core/consensus/election.go", "r.host.Health(m.From.Node()).Late", "r.host.Health(m.From.Node()).Late && !BUG",
 		"FollowersLeaveAFrozenLeadersQueue", "acknowledged no write"},
 	{"a frame that is late for its size ignored",
-		"core/health/links.go", "p.roundTrip() - p.gap", "p.roundTrip() - p.gap\nif BUG { queued += p.gap }",
-		"AFollowerBehindAThinLinkTakesALargeEntry", "acknowledged no write"},
+		"core/leading/leading.go", "peer.trip - peer.gap;", "func() time.Duration { if BUG { return peer.trip }; return peer.trip - peer.gap }();",
+		"ASpareBehindAThinLinkTakesALargeEntry", "never caught up"},
 	{"a snapshot dropped for its term",
 		"core/consensus/snapshot.go", "m.Kind != Install ||", "BUG && m.Term < r.term || m.Kind != Install ||",
-		"ASnapshotOutlastsTheJamThatItMakes", "does not serve"},
+		"ASnapshotOutlastsASuspectInACrashLoop/suspect", "no write was acknowledged"},
 	{"loyalty to stragglers",
 		"core/consensus/replica.go", "if r.overtaken(m)", "if r.overtaken(m) && !BUG",
 		"StragglersFromADeadLeaderDoNotHoldUpTheElection/confirmed", noLeader},
@@ -291,11 +292,26 @@ var plantedBugs = []plantedBug{
 		"core/engine/storage.go", "e.now.Monotonic >= e.spareAt", "!BUG && e.now.Monotonic >= e.spareAt",
 		"AQuietDiskKeepsTheLogShort", "would replay more"},
 	{"a leader that does not time its links",
-		"core/health/links.go", "p.echo == 0", "p.echo == 0 || BUG",
-		"LeaderWithACongestedUplinkGivesWay/64000", "kept all its groups|was not served"},
-	{"a hand-over stuck in the leader's own queue",
-		"core/engine/fitness.go", "jammed := slices.ContainsFunc(", "if BUG { return }\njammed := slices.ContainsFunc(",
+		"core/leading/links.go", "h.echo != 0", "h.echo != 0 && !BUG",
 		"LeaderWithACongestedUplinkGivesWay/16000", "kept all its groups|was not served|flaps"},
+	{neverGivesWay,
+		"core/leading/leading.go", "if wait < tolerated &&", "if BUG || wait < tolerated &&",
+		"LeaderWithABadDiskGivesWay", noLeader},
+	{neverHangsUp,
+		"core/leading/leading.go", "if lost && !leads {", "if lost && !leads && !BUG {",
+		"LeaderThatStepsDownLeavesNoQueueBehind", "acknowledged no write"},
+	{neverResigns,
+		"core/leading/leading.go", "r.Leads() && p.resigns(", "r.Leads() && !BUG && p.resigns(",
+		"LeaderWithACongestedUplinkGivesWay/16000", "kept all its groups|was not served|flaps"},
+	{"a leader that steps down while its frame is crossing",
+		"core/consensus/leader.go", "return health.Heard &&", "return !BUG && health.Heard &&",
+		"AWriteThatNeedsSecondsOnANeededLinkGetsThrough", "did not get through"},
+	{"a relapse that the same groups feel again",
+		"core/leading/leading.go", "= !p.own.reversed", "= !BUG && !p.own.reversed",
+		"AFaultThatLastsCostsTwoSeconds/a_thin_uplink", "changed leader at"},
+	{"an idle disk that is never tried",
+		"core/leading/wait.go", "pending == 0 &&", "!BUG && pending == 0 &&",
+		"IdleNodesNoticeThatTheirDisksHang", "want 0 spare"},
 	{"snapshot slots shared by all peers",
 		"core/engine/storage.go", "\treturn h.peer(to).transfers <", "if BUG { n := 0; for _, p := range h.neighbours { n += p.transfers }; return n < transfersMax }\nreturn h.peer(to).transfers <",
 		"HungDiskDoesNotKeepSnapshotsFromAHealthyNode", "was not served"},
@@ -310,19 +326,30 @@ var plantedBugs = []plantedBug{
 		"KilledAtEveryStepOfMakingItsDirectory", "synced data was lost"},
 }
 
-const lateFramesHeeded = "loyalty to a frozen leader's queue"
+const (
+	lateFramesHeeded = "loyalty to a frozen leader's queue"
+	neverResigns     = "a hand-over stuck in the leader's own queue"
+	neverGivesWay    = "a leader that sees no rival"
+	neverHangsUp     = "a queue left behind"
+)
 
-// Ignoring late frames covers for these in their scenarios, so it is off both with the bug and without.
-var covered = []string{"loyalty to stragglers", "promises to stragglers", "a hand-over stuck in the leader's own queue"}
+// In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
+var covered = map[string]string{
+	"loyalty to stragglers":                 lateFramesHeeded,
+	"promises to stragglers":                lateFramesHeeded,
+	neverResigns:                            lateFramesHeeded,
+	neverHangsUp:                            lateFramesHeeded,
+	lateFramesHeeded:                        neverResigns,
+	"a leader that waits for suspects":      neverGivesWay,
+	"a leader that stays with no quorum":    neverGivesWay,
+	"loyalty to a leader that stands again": neverHangsUp,
+}
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			t.Setenv("PLANTED_TOO", noGuards)
-			if slices.Contains(covered, bug.name) {
-				t.Setenv("PLANTED_TOO", lateFramesHeeded)
-			}
+			t.Setenv("PLANTED_TOO", cmp.Or(covered[bug.name], noGuards))
 			only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
 			if out, err := runPlanted(binary, "", only); err != nil {
 				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)

@@ -212,7 +212,21 @@ func (p *process) AwaitAside() {
 	p.jobs = nil
 }
 
-func (p *process) Reconnect(placement.NodeID) {}
+// Probe leaves the file system alone: the real one writes to a file that has no name.
+func (p *process) Probe() {
+	took := p.sim.about(p.syncTime)
+	p.onDisk(took, "probing", func() error { return nil }, func(error) {
+		if p.fs.full {
+			p.sim.after(diskPoll, p.Probe)
+		} else {
+			p.input(func() { p.engine.Probed(took) })
+		}
+	})
+}
+
+func (p *process) Reconnect(to placement.NodeID) {
+	p.sim.link(p.machine, p.sim.machine(to)).blocked = false
+}
 
 func (p *process) Hangup(to placement.NodeID) {
 	p.sim.link(p.machine, p.sim.machine(to)).abandon()

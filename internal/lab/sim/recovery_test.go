@@ -472,10 +472,10 @@ func TestTwoRebootedNodesWereCatchingUp(t *testing.T) {
 
 // The doubt must be on the disk before the witness speaks for it again.
 func TestKilledAtEveryStepOfDoubting(t *testing.T) {
-	for try := range 16 * 4 {
+	for try := range 16 * 8 {
 		scenario(t, five, func(c stage) {
-			step := 1 + try/4
-			c.wait(time.Duration(try%4) * 100 * ms) // chance decides whether a write that is cut short lands
+			step := 1 + try/8
+			c.wait(time.Duration(try%8) * 100 * ms) // chance decides whether a write that is cut short lands
 			c.onThreeDisks()
 			each((*machine).kill, c.n1, c.n2)
 			c.n3.rollBack()

@@ -156,8 +156,13 @@ func (t *Transport) settle(s *stream, err error) {
 
 // Reconnect opens a new stream to a node. The old one is kept until then: two
 // nodes that each broke off while waiting to hear the other might never meet.
+// One that is only slow is left alone, or a large frame would never cross a thin link.
 func (t *Transport) Reconnect(to placement.NodeID) {
-	if r := t.route(to); r.dials == 0 || time.Since(r.dialledAt) >= dialPatience {
+	r := t.route(to)
+	if r.stream != nil && r.stream.socket.Moving() {
+		return
+	}
+	if r.dials == 0 || time.Since(r.dialledAt) >= dialPatience {
 		r.dials, r.dialledAt, r.queued = r.dials+1, time.Now(), nil
 		t.dialers.Go(func() { t.dial(to) })
 	}

@@ -83,6 +83,7 @@ type Loop struct {
 	posted    inputs // taken from it
 	appender  appender
 	aside     aside
+	probe     probe
 	status    atomic.Pointer[datedStatus]
 
 	ctx     context.Context // ends with Run
@@ -163,6 +164,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	l.workers.Wait()
 	l.transport.Close()
 	l.disk.Close()
+	l.probe.close()
 	if err := context.Cause(l.ctx); err != context.Canceled {
 		return err
 	}

@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/leading"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// freeBytesMin is the least room in which a large write is sure to fit.
+const freeBytesMin = 2 << 20
+
+// Space is that of the file system under a node's directory; the zero value if it is unknown.
+type Space struct {
+	FreeBytes int64 `json:"free_bytes"`
+	SizeBytes int64 `json:"size_bytes"`
+}
+
+// Full reports whether the next write may well fail.
+func (s Space) Full() bool { return s.SizeBytes > 0 && s.FreeBytes < freeBytesMin }
+
+// SetSpace tells the engine how much room its disk has.
+func (e *Engine) SetSpace(s Space) { e.space = s }
+
+// Probed ends what World.Probe began.
+func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
+
+// A seat shows a group to package leading.
+type seat struct {
+	*consensus.Replica
+	group *group.Group
+}
+
+func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
+
+func (e *Engine) tickPolicy() {
+	c := leading.Circumstances{Now: e.now.Monotonic, Late: e.now.Monotonic - e.nextTick, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
+	if len(e.unsynced) > 0 {
+		c.Unsynced = c.Now - e.unsynced[0].since
+	}
+	c.Copying = slices.ContainsFunc(e.neighbours, func(p *peer) bool { return p.transfers > 0 })
+	// Nodes with the same limit reach it together, and have nothing to gain by passing groups round.
+	c.Refuses, c.Roomy = e.atLimit(e.stateBytes), !e.atLimit(e.stateBytes+e.stateBytes/8)
+
+	was := e.policy.Unfit()
+	e.policy.Tick(c, e.seats)
+	if unfit := e.policy.Unfit(); unfit == "" && was != "" {
+		e.Log.Info("this node is fit to lead again")
+	} else if unfit != "" && was == "" {
+		e.Log.Warn("this node avoids leading", "reason", unfit)
+	}
+}
+
+func (h host) Health(node placement.NodeID) consensus.Health {
+	its := h.policy.Health(node)
+	if node == h.Self() {
+		its.Leases, its.Wall = h.Leases, h.now.Wall
+		return its
+	}
+	p := h.peer(node)
+	its.Leases = p.leases
+	if p.wall != 0 {
+		its.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
+	}
+	return its
+}

@@ -1,0 +1,292 @@
+// Package leading decides who should lead, and when to give way.
+//
+// It goes by one measure: how long a write waits at a node, or would if the node led (wait.go).
+// A rival is a peer that could commit in a third of that time, with a majority that leaves this node out.
+//
+//  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
+//     So does one that must refuse writes that a peer could take.
+//  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
+//  3. A node that has lost a group in these ways, or against its will, rests, and then takes its
+//     groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
+//  4. A follower ignores a leader whose frames come far too late, if it could do without that leader.
+//  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
+//
+// It can only have a replica hand over or resign, and say who is willing to lead, which
+// sets the order in an election. So no answer's correctness rests on it. It has no I/O and no clock.
+package leading
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	tolerated = 15 * time.Millisecond // no shorter wait is worth a change of leader
+	margin    = 3                     // by this factor a rival is quicker
+	// stuck is a delay at which a link or a disk counts as giving no service.
+	stuck = 500 * time.Millisecond
+
+	// A node sheds groups in steps. One takes so many ticks at a wait that is barely too long, and an eighth of that at twice the wait.
+	stepTicks = 350
+	stepsMax  = 60 // for all the groups that it has a replica of
+
+	steadyTime = 2 * time.Second // a successor has been willing for so long, and a group tries one no more often
+
+	// A node may look well only because it leads nothing. If the wait returns in its probation, few groups feel it.
+	restTime      = 25 * time.Second
+	probationTime = 10 * time.Second
+)
+
+// A Host is the node around a Policy.
+type Host interface {
+	// Probe has a few bytes written and synced, and leads to a call of Probed.
+	Probe()
+	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
+	Hangup(placement.NodeID)
+}
+
+// A Replica is all that the policy sees of a group, and all that it can ask of it.
+type Replica interface {
+	Group() placement.GroupID
+	Config() *membership.Config
+	Leads() bool
+	Wait() time.Duration
+	Stalled() bool
+	Preferred() placement.NodeID
+	Going() bool
+	Successors() []placement.NodeID
+
+	HandOver(placement.NodeID)
+	Resign()
+}
+
+// Circumstances are what a node knows of itself at a tick.
+type Circumstances struct {
+	Now      time.Duration
+	Late     time.Duration // the tick is
+	Unsynced time.Duration // for how long the oldest write has waited for the disk
+	DiskFull bool
+	// Refuses means that the node has no memory for more data, and Roomy that it is nowhere near that.
+	Refuses, Roomy bool
+	Leaving        bool // it is shutting down
+	Copying        bool // it is sending a snapshot, which its groups would wait for under any leader
+	MapIsOld       bool // a peer has a newer one
+}
+
+// A Policy is one node's.
+type Policy struct {
+	host Host
+	self placement.NodeID
+	Circumstances
+	measure
+	links
+
+	reason       string        // for standing aside; "" if it is willing to lead
+	outdoneUntil time.Duration // so that a noisy measure does not make that flicker
+	beaten       uint8         // a bit for each of the latest stretches in which it had a rival
+	arrears      float64       // of a step
+	lostAt       time.Duration // the latest group, in a way that begins a rest
+	rested       time.Duration // the length of the latest rest
+	welcomeAt    time.Duration // when the rest and the probation are both over
+	seats        []seat        // indexed by group
+}
+
+// A seat is what the policy remembers of one group.
+type seat struct {
+	since   time.Duration // the leadership began; 0 if there was none at the last tick
+	triedAt time.Duration // to hand it over, in this leadership; 0 if it has not
+}
+
+// New returns the policy of a node that has just started.
+func New(host Host, self placement.NodeID, groups int) *Policy {
+	return &Policy{host: host, self: self, seats: make([]seat, groups)}
+}
+
+// Tick measures, and applies the rules.
+func (p *Policy) Tick(c Circumstances, replicas []Replica) {
+	p.Circumstances = c
+	p.tickLinks()
+	p.tickMeasure(replicas)
+
+	outdone := p.outdone()
+	p.standAside(outdone)
+	quota := p.quota(outdone, len(replicas))
+	leads, lost := false, false
+	for _, r := range replicas {
+		s := &p.seats[r.Group()]
+		if r.Leads() && p.resigns(r, outdone) {
+			r.Resign()
+			p.rest(restTime)
+			lost = true
+		} else if s.since != 0 && !r.Leads() && !p.handsOver(s) {
+			p.rest(0) // once may be an accident
+			lost = true
+		}
+		if !r.Leads() {
+			*s = seat{}
+			continue
+		}
+		if s.since, leads = cmp.Or(s.since, p.Now), true; p.handOver(r, s, quota > 0) && quota > 0 {
+			quota--
+			p.rest(restTime)
+		}
+	}
+	// Old heartbeats in its queues would keep followers loyal. A closed connection tells them that it has gone.
+	if lost && !leads {
+		for _, peer := range p.neighbours {
+			p.host.Hangup(peer.id)
+		}
+	}
+}
+
+// outdone reports whether the node has a rival, and has had one in most of the latest stretches of time. One bad moment costs nothing.
+func (p *Policy) outdone() bool {
+	if !p.hasRival(&p.cell, p.wait) {
+		return false
+	}
+	p.beaten |= 1
+	return bits.OnesCount8(p.beaten) > stretches/2
+}
+
+// resigns is for when a hand-over would not get through either.
+func (p *Policy) resigns(r Replica, outdone bool) bool {
+	if r.Stalled() && !p.Copying {
+		return p.hasRival(r.Config(), r.Wait())
+	}
+	if !outdone {
+		return false
+	}
+	wait := p.present.toMajority(p.self, r.Config(), 0)
+	return wait >= stuck && p.hasRival(r.Config(), wait)
+}
+
+func worse(wait, than time.Duration) bool { return wait >= tolerated && wait > margin*than }
+
+// hasRival reports whether another of the voters would do much better than to have writes wait so long.
+func (p *Policy) hasRival(c *membership.Config, wait time.Duration) bool {
+	if wait < tolerated && !p.Refuses {
+		return false
+	}
+	for _, id := range c.Members() {
+		if peer := p.peer(id.Node()); id.Node() != p.self && c.Votes(id) && peer.heard() {
+			its := peer.estimate(id.Node(), c, p.self)
+			if worse(wait, its) || p.Refuses && peer.roomy && !worse(its, wait) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (p *Policy) standAside(outdone bool) {
+	if outdone {
+		p.outdoneUntil = p.Now + stuck
+	}
+	was := p.own
+	p.own.rest = max(0, p.welcomeAt-p.Now)
+	// The rest is put off while too many others are worse off. Those that are not heard may be well.
+	worseOff := func(peer *peer) bool {
+		return peer.heard() && (peer.rest > p.own.rest || worse(peer.local, p.own.local))
+	}
+	if n := len(p.cell.Voters); p.own.rest > 0 && p.count(worseOff) >= n-membership.Majority(n) {
+		p.own.rest = 0
+	}
+	switch {
+	case p.Leaving:
+		p.reason = "it is shutting down"
+	case p.Now < p.outdoneUntil && p.Refuses:
+		p.reason = "it is out of memory, and its peers are not"
+	case p.present.estimate(p.self, &p.cell, 0) >= never:
+		p.reason = "its disk is full or has stopped, or it cannot reach a majority whose disks work"
+	case p.Now < p.outdoneUntil:
+		p.reason = "writes wait much longer here than they would at a peer, for its CPU, its disk or its links"
+	case p.own.rest > probationTime:
+		p.reason = "it has lately had to give way, and may only seem well because it leads less"
+	default:
+		p.reason = ""
+	}
+	if p.own.willing = p.reason == ""; p.own.willing != was.willing {
+		p.greetAll()
+	}
+}
+
+// quota is how many groups to give away now. All at once, for a little slowness, would swamp the others.
+func (p *Policy) quota(outdone bool, groups int) int {
+	if !outdone {
+		return 0
+	}
+	if p.Refuses {
+		return groups
+	}
+	wait := max(p.wait, p.achieved.worst()) // a write that is waiting now may have only begun to
+	p.arrears += math.Pow(float64(min(wait, stuck))/float64(tolerated), 3) / stepTicks
+	steps := int(p.arrears)
+	p.arrears -= float64(steps)
+	return steps * max(1, groups/stepsMax)
+}
+
+// rest is longer after a relapse, and the groups then return in the opposite order.
+// So a fault that lasts costs a group two changes a minute at most.
+func (p *Policy) rest(length time.Duration) {
+	if left := p.welcomeAt - p.Now; left > 0 && left <= probationTime && p.Now >= p.lostAt+steadyTime {
+		length = restTime + min(p.rested, restTime)
+		p.own.reversed = !p.own.reversed
+	}
+	if p.lostAt = p.Now; p.Now+length+probationTime > p.welcomeAt {
+		p.rested, p.welcomeAt = length, p.Now+length+probationTime
+	}
+}
+
+func (p *Policy) handsOver(s *seat) bool { return s.triedAt != 0 && p.Now < s.triedAt+steadyTime }
+
+// handOver passes a group on if the node sheds it or is going, or if the map would have it elsewhere.
+func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
+	going := p.Leaving || r.Going()
+	// An old map may still prefer its predecessor, and the preferred node may just have failed to take over.
+	mayStay := r.Preferred() == p.self || p.MapIsOld || p.Now < s.since+steadyTime
+	if mayStay && !sheds && !going || p.handsOver(s) {
+		return false
+	}
+	for _, node := range r.Successors() {
+		peer := p.peer(node)
+		welcome := node == r.Preferred() && peer.welcomes(r.Group())
+		if peer.willing() && (going || peer.steady() && (sheds || welcome)) {
+			s.triedAt = p.Now
+			r.HandOver(node)
+			return true
+		}
+	}
+	return false
+}
+
+// welcomes gives each group its own moment in the probation.
+func (r *report) welcomes(group placement.GroupID) bool {
+	moment := probationTime * time.Duration(int(group)*37%100) / 100
+	if !r.reversed {
+		moment = probationTime - moment
+	}
+	return r.rest <= moment
+}
+
+// Unfit says, in words, why the node avoids leading; or "".
+func (p *Policy) Unfit() string { return p.reason }
+
+// Health is what consensus needs to know of a node, which may be this one.
+func (p *Policy) Health(node placement.NodeID) consensus.Health {
+	if node == p.self {
+		return consensus.Health{Heard: true, Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
+	}
+	peer := p.peer(node)
+	h := consensus.Health{Heard: peer.heard(), Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing()}
+	// Only the wait behind other frames counts, so none is late merely for its size.
+	if queued := peer.trip - peer.gap; queued >= 2*stuck {
+		h.Late = worse(queued, p.present.estimate(p.self, &p.cell, node))
+	}
+	return h
+}

@@ -1,0 +1,171 @@
+package leading
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+const (
+	greetTicks    = 5 // the longest that a node goes without sending a peer its report
+	quietTicksMax = 3 * greetTicks
+)
+
+// A report is what a node says of itself.
+type report struct {
+	willing  bool // to lead
+	roomy    bool
+	reversed bool          // the order in which it takes its groups back
+	rest     time.Duration // what is left of it, and of the probation
+	local    time.Duration // the wait for its own turn and disk
+	links    []link
+}
+
+// A link is the wait for one peer's acknowledgement.
+type link struct {
+	to   placement.NodeID
+	wait time.Duration
+}
+
+// A Header is at the head of every frame, so it is timed in the very queue that entries take.
+type Header struct {
+	// sent is by the sender's clock, and echo by the receiver's: the last sent that
+	// was heard, plus how long ago.
+	sent, echo time.Duration
+	deaf       bool    // the sender no longer hears the receiver
+	report     *report // only in a greeting
+}
+
+// Append appends the encoding of h to b.
+func (h Header) Append(b []byte) []byte {
+	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil))
+	if r := h.report; r != nil {
+		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(len(r.links)))
+		for _, l := range r.links {
+			b = wire.AppendUints(b, uint64(l.to), micros(l.wait))
+		}
+	}
+	return b
+}
+
+func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
+
+// DecodeHeader is the inverse of Header.Append.
+func DecodeHeader(d *wire.Decoder) Header {
+	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool()}
+	if d.Bool() {
+		duration := func() time.Duration { return time.Duration(min(d.Uint(), micros(never))) * time.Microsecond }
+		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration()}
+		h.report.links = make([]link, d.Count())
+		for i := range h.report.links {
+			h.report.links[i] = link{placement.NodeID(d.Uint()), duration()}
+		}
+	}
+	return h
+}
+
+type peer struct {
+	id     placement.NodeID
+	report // the last one heard
+
+	sent, heardAt time.Duration // its latest frame,
+	trip, gap     time.Duration // that one's round trip, and the time since the one before
+	deaf          bool          // to this node
+	quietTicks    int
+	willingSince  time.Duration // it has been heard, and willing, from then until heardAt
+
+	owed  bool // a report
+	trips series
+}
+
+func (p *peer) heard() bool   { return p.quietTicks < quietTicksMax }
+func (p *peer) linked() bool  { return p.heard() && !p.deaf }
+func (p *peer) willing() bool { return p.linked() && p.report.willing }
+func (p *peer) steady() bool  { return p.heardAt-p.willingSince >= steadyTime }
+
+type links struct {
+	known      []*peer           // indexed by node
+	neighbours []*peer           // those that share a group with this node
+	cell       membership.Config // this node, and those of them that are to go on doing so; the rest may have left already
+	ticks      int
+}
+
+func (l *links) peer(id placement.NodeID) *peer {
+	for int(id) >= len(l.known) {
+		l.known = append(l.known, nil)
+	}
+	if l.known[id] == nil {
+		l.known[id] = &peer{id: id, report: report{willing: true}} // until it has had time to speak
+	}
+	return l.known[id]
+}
+
+// SetPeers names the other nodes that share a group with this one, and those of them that are to go on doing so.
+func (p *Policy) SetPeers(neighbours, cell []placement.NodeID) {
+	p.neighbours, p.cell.Voters = nil, []membership.ID{membership.Founder(p.self)}
+	for _, id := range neighbours {
+		p.neighbours = append(p.neighbours, p.peer(id))
+	}
+	for _, id := range cell {
+		p.cell.Voters = append(p.cell.Voters, membership.Founder(id))
+	}
+}
+
+// Greets reports whether a peer must be sent a frame now, even with nothing in it.
+func (l *links) Greets(node placement.NodeID) bool { return l.peer(node).owed }
+
+// HeaderFor begins a frame. It is valid until the next Tick.
+func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
+	peer := p.peer(node)
+	h := Header{sent: now, deaf: !peer.heard()}
+	if peer.sent != 0 && !h.deaf {
+		h.echo = peer.sent + now - peer.heardAt
+	}
+	if peer.owed {
+		peer.owed, h.report = false, &p.own
+	}
+	return h
+}
+
+// Hear takes in the header of a peer's frame.
+func (l *links) Hear(from placement.NodeID, h Header, now time.Duration) {
+	p := l.peer(from)
+	if !p.heard() || !p.report.willing || p.heardAt == 0 {
+		p.willingSince = now
+	}
+	if h.report != nil {
+		p.report = *h.report
+	}
+	p.sent, p.heardAt, p.gap, p.quietTicks, p.deaf, p.trip = h.sent, now, now-p.heardAt, 0, h.deaf, 0
+	if h.echo != 0 {
+		p.trip = max(0, now-h.echo)
+	}
+}
+
+// Lost says that a node's connection has closed.
+func (l *links) Lost(node placement.NodeID) { l.peer(node).quietTicks = quietTicksMax }
+
+func (l *links) tickLinks() {
+	if l.ticks++; l.ticks%greetTicks == 0 {
+		l.greetAll()
+	}
+	for _, p := range l.neighbours {
+		p.quietTicks++
+	}
+}
+
+func (l *links) greetAll() {
+	for _, p := range l.neighbours {
+		p.owed = true
+	}
+}
+
+// count is of the other nodes of the cell.
+func (l *links) count(matches func(*peer) bool) (n int) {
+	for _, id := range l.cell.Voters[1:] {
+		n += int(wire.Bit(matches(l.peer(id.Node()))))
+	}
+	return n
+}

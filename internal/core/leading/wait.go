@@ -1,0 +1,165 @@
+package leading
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A write waits for its leader's turn and disk, and then for the link, the turn and the disk of the last
+// follower that makes a majority. Every node times those all the while, whether or not it leads, and tells
+// its peers. No list of causes is complete, so a node is never taken for quicker than its groups really are.
+//
+// A node compares its present wait with its peers' recent worst. So when
+// all are slow, together or by turns, nobody takes itself for the slowest.
+
+const (
+	never = time.Hour // the wait for what does not answer
+
+	sampleTime = 160 * time.Millisecond
+	stretches  = 8           // of that length are remembered
+	probeTime  = time.Second // the longest that a disk goes untried
+)
+
+// A series is the worst that a delay has been in each of the latest stretches of sampleTime, and so far in this one.
+type series [stretches]time.Duration
+
+func (s *series) note(delay time.Duration) { s[0] = max(s[0], delay) }
+func (s *series) shift()                   { copy(s[1:], s[:]); s[0] = 0 }
+func (s *series) worst() time.Duration     { return slices.Max(s[:]) }
+
+type measure struct {
+	present   report // its waits at this tick
+	own       report // and at their worst lately, for its peers
+	wait      time.Duration
+	roundTrip time.Duration // over the middle one of the links that work, for the timing of elections
+
+	locals, achieved series
+	sampledAt        time.Duration
+	late, lateness   time.Duration // of its ticks, added up: in this stretch, and in the last
+
+	syncs    [2]time.Duration // the latest: an idle disk is seldom tried, and one slow sync is no habit
+	syncedAt time.Duration    // or probed
+	probing  bool
+}
+
+// Synced notes how long a sync took.
+func (p *Policy) Synced(took time.Duration) {
+	p.syncs = [2]time.Duration{took, cmp.Or(p.syncs[0], took)}
+	if !p.probing {
+		p.syncedAt = p.Now
+	}
+}
+
+// Probed ends what Host.Probe began.
+func (p *Policy) Probed(took time.Duration) {
+	p.probing = false
+	p.Synced(took)
+}
+
+// Wait is the measure: how long a write waits here, or would. It is an hour if none could be committed.
+func (p *Policy) Wait() time.Duration { return p.wait }
+
+func (p *Policy) tickMeasure(replicas []Replica) {
+	if p.late += p.Late; p.Now >= p.sampledAt+sampleTime {
+		p.sample()
+	}
+	p.present.local, p.own.local = track(&p.locals, p.lateness+p.diskWait())
+	p.own.roomy = p.Roomy
+	p.present.links, p.own.links = p.present.links[:0], p.own.links[:0]
+	for _, peer := range p.neighbours {
+		trip := peer.trip
+		if !peer.linked() {
+			trip = never
+		}
+		present, worst := track(&peer.trips, trip)
+		p.present.links = append(p.present.links, link{peer.id, min(never, present+peer.local)})
+		p.own.links = append(p.own.links, link{peer.id, min(never, worst+peer.local)})
+	}
+
+	p.wait = p.present.estimate(p.self, &p.cell, 0)
+	if !p.Copying {
+		waited := achieved(replicas)
+		p.wait = max(p.wait, waited)
+		p.achieved.note(waited)
+	}
+}
+
+// track does not remember what has stopped altogether, so that it counts again as soon as it is back.
+func track(s *series, delay time.Duration) (present, worst time.Duration) {
+	if delay >= never {
+		return never, never
+	}
+	s.note(delay)
+	return delay, s.worst()
+}
+
+func (p *Policy) sample() {
+	p.sampledAt, p.late, p.lateness = p.Now, 0, p.late
+	p.beaten <<= 1
+	p.locals.shift()
+	p.achieved.shift()
+	var trips []time.Duration
+	for _, peer := range p.neighbours {
+		if peer.trips.shift(); peer.linked() {
+			trips = append(trips, slices.Min(peer.trips[1:]))
+		}
+	}
+	p.roundTrip = middle(trips)
+}
+
+func (p *Policy) diskWait() time.Duration {
+	pending := p.Unsynced
+	if p.probing {
+		pending = max(pending, p.Now-p.syncedAt)
+	} else if pending == 0 && (p.syncedAt == 0 || p.Now >= p.syncedAt+probeTime) {
+		p.probing, p.syncedAt = true, p.Now
+		p.host.Probe()
+	}
+	if pending >= stuck || p.DiskFull {
+		return never
+	}
+	return max(pending, min(p.syncs[0], p.syncs[1]))
+}
+
+// achieved is the wait in the middle one of the groups that the node leads. One group may have troubles of its own.
+func achieved(replicas []Replica) time.Duration {
+	waits := make([]time.Duration, 0, 64)
+	for _, r := range replicas {
+		if r.Leads() {
+			waits = append(waits, r.Wait())
+		}
+	}
+	return middle(waits)
+}
+
+func middle(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+// estimate is how long a write would wait if the report's author led these voters, and had to do without one node.
+func (r *report) estimate(author placement.NodeID, c *membership.Config, without placement.NodeID) time.Duration {
+	return min(never, r.local+r.toMajority(author, c, without))
+}
+
+func (r *report) toMajority(author placement.NodeID, c *membership.Config, without placement.NodeID) time.Duration {
+	toSpare := c.Reached(func(id membership.ID) uint64 {
+		if id.Node() == author {
+			return uint64(never)
+		}
+		for _, l := range r.links {
+			if l.to == id.Node() && l.to != without {
+				return uint64(never - l.wait)
+			}
+		}
+		return 0
+	})
+	return never - time.Duration(toSpare)
+}

@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// Whatever the cause, a leader that does much worse than its peers could must go, and no other.
+
+var dozen = with(five, func(s *settings) { s.groups, s.logBytes = 12, 1<<20 })
+
+func (c stage) led(m *machine) (groups int) {
+	for g := range c.groups {
+		if leader, _ := c.leader(g); leader == m {
+			groups++
+		}
+	}
+	return groups
+}
+
+func (c stage) uplinks(m *machine, harm func(*link)) {
+	for _, peer := range c.allBut(m) {
+		harm(c.link(m, peer))
+	}
+}
+
+// A tally counts writes, and those that were not served within 100 ms. It notes when each group changed leader.
+type tally struct {
+	writes, prompt int
+	changes        [][]time.Duration
+}
+
+// tallyWrites sends each group a write every 40 ms, until stop is called.
+func (c stage) tallyWrites(bytes int) (t *tally, stop func()) {
+	t, stopped := &tally{changes: make([][]time.Duration, c.groups)}, false
+	for g := range c.groups {
+		_, last := c.leader(g)
+		c.every(40*ms+time.Duration(g)*100*µs, func() {
+			if stopped {
+				return
+			}
+			t.writes++
+			leader, status := c.leader(g)
+			if leader == nil {
+				return
+			}
+			if status.Term != last.Term {
+				last, t.changes[g] = status, append(t.changes[g], c.now)
+			}
+			value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
+			call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, fmt.Sprint("k", c.calls%20))}, Values: []string{value}}, false)
+			call.ended = func() {
+				if call.Answered() && c.now-time.Duration(call.Call) < 100*ms {
+					t.prompt++
+				}
+			}
+			c.try(leader, call)
+		})
+	}
+	return t, func() { stopped = true }
+}
+
+func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
+	stutter := func(stopped, running time.Duration) func(stage) {
+		return func(c stage) {
+			for at := time.Duration(0); at < 2*time.Minute; at += stopped + running {
+				c.inSpell(at, c.n1.pause)
+				c.inSpell(at+stopped, c.n1.resume)
+			}
+		}
+	}
+	for name, harm := range map[string]func(stage){
+		"a wrong MTU":           func(c stage) { c.uplinks(c.n1, func(l *link) { l.bytesMax = 1400 }) },
+		"a thin uplink":         func(c stage) { c.uplinks(c.n1, func(l *link) { l.bytesPerSecond = 16_000 }) },
+		"loss":                  func(c stage) { c.uplinks(c.n1, func(l *link) { l.timeout = 0.04 }) },
+		"a slow disk":           func(c stage) { c.n1.syncTime = 100 * ms },
+		"too little CPU":        func(c stage) { c.n1.cpuWait = 50 * ms },
+		"stopped 250 ms in 280": stutter(250*ms, 30*ms),
+		"stopped 450 ms in 510": stutter(450*ms, 60*ms),
+		"a lower memory limit":  func(c stage) { c.n1.process.engine.MemoryBytesMax = 1000 },
+		"an uplink that blinks": func(c stage) {
+			for at := time.Duration(0); at < 2*time.Minute; at += 4 * sec {
+				c.inSpell(at, func() { c.cut([]*machine{c.n1}, c.machines) })
+				c.inSpell(at+sec, func() { c.mendLinks(c.n1) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, dozen, func(c stage) {
+				bytes := 100
+				if name == "a wrong MTU" {
+					bytes = 1500
+				}
+				_, stop := c.tallyWrites(bytes)
+				c.wait(3 * sec)
+				harm(c)
+				c.wait(2 * sec)
+				stop()
+				c.expect(c.led(c.n1) == 0, "n1 still leads %d groups after 2 s", c.led(c.n1))
+				tally, stop := c.tallyWrites(bytes)
+				c.wait(110 * sec)
+				stop()
+				c.wait(100 * ms)
+				for g, at := range tally.changes {
+					for i := 2; i < len(at); i++ {
+						c.expect(at[i]-at[i-2] > time.Minute, "group %d changed leader at %v", g, at)
+					}
+				}
+				c.expect(100*tally.prompt > 99*tally.writes, "%d of %d writes were served promptly", tally.prompt, tally.writes)
+				c.n1.process.engine.MemoryBytesMax = 0
+			})
+		})
+	}
+}
+
+func TestAnEvenClusterChangesNoLeaders(t *testing.T) {
+	for name, harm := range map[string]func(c stage, m *machine){
+		"short of CPU":  func(c stage, m *machine) { m.cpuWait = 20 * ms },
+		"slow disks":    func(c stage, m *machine) { m.syncTime = 200 * ms },
+		"slow links":    func(c stage, m *machine) { c.uplinks(m, func(l *link) { l.delay = 100 * ms }) },
+		"out of memory": func(c stage, m *machine) { m.process.engine.MemoryBytesMax = 30_000 },
+		"bursts of work": func(c stage, m *machine) { // as large writes are, for whichever node has one to handle
+			c.every(50*ms, func() { m.cpuWait = min(m.cpuWait, 1) * oneOf(c.dice, 1, 1, 1, 40*ms) })
+			m.cpuWait = 1
+		},
+		"disks that stop together": func(c stage, m *machine) {
+			for at := time.Duration(0); at < 25*sec; at += 5 * sec {
+				c.after(at+c.upTo(50*ms), func() { m.diskHangs = true })
+				c.after(at+2*sec+c.upTo(50*ms), func() { m.diskHangs = false })
+			}
+		},
+		"a host that stops": func(c stage, m *machine) {
+			for at := time.Duration(0); at < 25*sec; at += 5 * sec {
+				c.after(at, m.pause)
+				c.after(at+2*sec, m.resume)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, dozen, func(c stage) {
+				c.wait(2 * sec)
+				_, stop := c.tallyWrites(100)
+				each(func(m *machine) { harm(c, m) }, c.machines...)
+				c.wait(30 * sec)
+				stop()
+				c.expect(c.marks["leader elected"] == c.groups, "%d elections", c.marks["leader elected"]-c.groups)
+				each(func(m *machine) { m.process.engine.MemoryBytesMax = 0 }, c.machines...)
+			})
+		})
+	}
+}
+
+func TestAWriteThatNeedsSecondsOnANeededLinkGetsThrough(t *testing.T) {
+	for _, rate := range []int{800_000, 200_000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+				each((*machine).kill, c.n4, c.n5)
+				for _, m := range c.allBut(c.n3) {
+					c.link(m, c.n3).bytesPerSecond = rate
+				}
+				c.wait(2 * sec)
+				c.begin(c.n1, setting(strings.Repeat("x", 1<<20)))
+				c.wait((1<<20)*sec/time.Duration(rate) + sec)
+				c.expect(c.marks["leader elected"] == 1 && c.n1.replica(0).Bytes() > 1<<20, "the write did not get through")
+				c.set(c.n1, "after it")
+			})
+		})
+	}
+}
+
+// n3 could do without n1, so it would ignore frames that had waited as long as this one takes.
+func TestASpareBehindAThinLinkTakesALargeEntry(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+		c.link(c.n1, c.n3).bytesPerSecond = 200_000
+		c.set(c.n1, strings.Repeat("x", 300_000))
+		c.expect(c.within(10*sec, 50*ms, c.agreed), "n3 never caught up")
+	})
+}
+
+// These were found by seeds, where it took the right moment. So each is tried at many.
+func TestAMajorityServesBesideASickLeader(t *testing.T) {
+	throttle := func(c stage, m *machine) {
+		rate := oneOf(c.dice, 500, 2000, 8000)
+		c.uplinks(m, func(l *link) { l.bytesPerSecond = rate })
+	}
+	slow := with(five, func(s *settings) { s.groups, s.hop, s.sync, s.logBytes = 3, 15*ms, 30*ms, 1<<10 })
+	for name, tc := range map[string]struct {
+		settings
+		harm func(c stage)
+	}{
+		"it loses frames, and another node is dead": {slow, func(c stage) {
+			c.n5.kill()
+			for _, m := range c.allBut(c.n1) {
+				c.link(c.n1, m).loss, c.link(m, c.n1).loss = 0.3, 0.3
+			}
+		}},
+		"its uplink is congested as it is elected": {with(slow, func(s *settings) { s.leases = 1 }), func(c stage) {
+			c.n1.kill()
+			throttle(c, oneOf(c.dice, c.allBut(c.n1)...))
+		}},
+		"its uplink is congested, and another has just been short of CPU": {with(slow, func(s *settings) { s.nodes, s.leases = 3, 0.7 }), func(c stage) {
+			c.n3.cpuWait = 100 * ms
+			c.wait(c.upTo(2 * sec))
+			c.n3.cpuWait = 0
+			throttle(c, c.n1)
+		}},
+		"it leans on a disk that has no room for a snapshot": {slow, func(c stage) {
+			c.split(c.n5)
+			c.wait(3 * sec)
+			c.reconnect()
+			c.n5.fs.full = true
+			c.cut([]*machine{c.n1}, []*machine{c.n2, c.n3})
+			c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for phase := range 30 {
+				scenario(t, tc.settings, func(c stage) {
+					c.startLoad()
+					c.startJudge()
+					c.raging = true
+					c.wait(2*sec + time.Duration(phase)*37*ms)
+					tc.harm(c)
+					c.wait(8 * sec)
+				})
+			}
+		})
+	}
+}
+
+// Were they counted as spares, /ok-to-stop would let a third node go, and every group would stop.
+func TestIdleNodesNoticeThatTheirDisksHang(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.keepReading(c.n1, 10*sec)
+		c.says(2)
+		c.n4.diskHangs, c.n5.diskHangs = true, true
+		c.says(0)
+		c.expect(slices.Contains(c.margin().Lacks, c.n4.id) && slices.Contains(c.margin().Lacks, c.n5.id), "the leader says %+v", c.margin())
+		c.n4.diskHangs, c.n5.diskHangs, c.n1.diskHangs = false, false, true
+		c.expect(c.within(2500*ms, 10*ms, func() bool { m, _ := c.leader(0); return m != nil && m != c.n1 }), "an idle leader stays on a hung disk")
+	})
+}
+
+// Clients have yet to find the new leader, so this leaves them time.
+func TestGroupsAreSoonLedAgain(t *testing.T) {
+	for name, tc := range map[string]struct {
+		fail  func(*machine)
+		limit time.Duration
+	}{"after a crash": {(*machine).kill, 150 * ms}, "after silence": {(*machine).pause, 500 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			var longest time.Duration
+			for phase := range time.Duration(20) {
+				scenario(t, with(dozen, func(s *settings) { s.hop = 200 * µs }), func(c stage) {
+					_, stop := c.keepWriting(1)
+					c.wait(sec + phase*7*ms + phase*50*µs)
+					tc.fail(c.n1)
+					since := c.now
+					c.within(5*sec, ms, func() bool { return c.led(c.n2)+c.led(c.n3)+c.led(c.n4)+c.led(c.n5) == c.groups })
+					longest = max(longest, c.now-since)
+					stop()
+				})
+			}
+			if t.Log(longest); longest > tc.limit {
+				t.Errorf("it took %v", longest)
+			}
+		})
+	}
+}

@@ -1,0 +1,90 @@
+# Giving way, by one measure
+
+This replaces the rules of [health.md](health.md) and [slow-nodes.md](slow-nodes.md). Those pages still say what each fault taught us.
+
+## The problem
+
+Seventeen rules decided when a leader gave way, in three packages. Each had come with a failing test, and each knew one cause.
+An independent review found causes that none knew. A wrong MTU caused 249 elections in 40 s. A leader kept every group at 30% loss, and
+with a lower memory limit. The worse it was starved, the slower it went. A write that needed a second on a needed link stopped its group.
+And with two idle disks hung, `/ok-to-stop` let a third node go.
+
+## The measure
+
+It is how long a write waits at a node, or would if the node led (`internal/core/leading`). Every node times its own turns, its disk and its round
+trips, and tells its peers ten times a second. So any node can work out what any peer would achieve, for any group's voters, and **without
+this node's help**. A node is never taken for quicker than the middle one of the groups that it really leads, whatever holds those up.
+A disk that has had nothing to write for a second is probed.
+
+A *rival* is a peer that could commit in a third of the time, with a majority that leaves this node out. Waits under 15 ms have none.
+
+1. A node that has a rival in most of the last 1.3 s stands aside, and hands its groups over: the longer its wait, the faster. So does one that must refuse what a peer could take.
+2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
+3. A node that has lost a group in these ways, or against its will, rests, and then takes its groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
+4. A follower ignores a leader whose frames come far too late, if it could do without that leader.
+5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
+
+"Without this node" does the work of several old rules. With three hung disks nobody has a rival, so nobody moves. Nor does a leader whose large
+write is crossing a link that any other would need too. And a majority cannot all have rivals.
+
+Consensus keeps two things. R7 has a stalled leader make way for suspects that came late, or go if it hears no quorum. And the library's own check of
+the quorum is held off, for 10 s at most, for a follower that is up but has yet to receive what it was sent. The timers of elections stay there too; the policy only says who is willing.
+
+## What we tried
+
+**Outcomes alone.** The first design had no estimate: a leader whose oldest entry has waited a second resigns, and every loss begins a rest. We ran that
+by taking the comparison out. It is blind to whatever stays under its limit, such as a disk of 40 ms or a link that is a little too thin. It also resigns when no other could do
+better. It failed 19 of the older scenarios.
+
+| In the simulator (`go test ./internal/lab/sim -run NAME`) | The seventeen rules | Outcomes alone | This |
+|---|---|---|---|
+| The older scenarios | pass | 19 fail | pass |
+| `AFaultThatLastsCostsTwoSeconds`, of 9 faults | 3 pass | 4 | 9 |
+| `AnEvenClusterChangesNoLeaders`, of 7 | 5 (171 elections when all disks slow) | 6 | 7 |
+| `AMajorityServesBesideASickLeader`, of 4 | 3 | 4 | 4 |
+| `AWriteThatNeedsSecondsOnANeededLinkGetsThrough` | fails | fails | passes |
+| `IdleNodesNoticeThatTheirDisksHang` | fails | fails | passes |
+| `Seeds -first 80000000 -seeds 20000` | none fails | not run | none fails |
+
+Steps on the way, each mended in the measure and not by a rule:
+
+- **The best of four samples** took 4 s to notice 30% loss on real TCP, which stalls only part of the time.
+- **A node's usual wait** counted against it what it had waited while nobody could commit. Now it counts the stretches in which it had a rival.
+- **Peers' latest figures** moved 9 groups in a cluster that was evenly busy in bursts. They now report their worst of the last 1.3 s.
+- **A pace in proportion to the wait** could not both move groups one at a time at 35 ms, and all within 2 s at 100 ms. It goes by the cube.
+- **Hanging up while still leading** did nothing: the next append made the followers loyal again.
+- **A rest of 75 s after a relapse** failed torture, as in [slow-nodes.md](slow-nodes.md). A first loss against its will now begins only the
+  probation. Rests are then 25 and 50 s, and the order of return is reversed each time, so no group feels two relapses within a minute.
+- **Probing through the log** would have made an idle log grow. The probe has a file of its own.
+
+## On real processes
+
+Five nodes in network namespaces, on a busy machine, one run each, with the review's scripts, which are not in this repository. The loss and the MTU are node 1's.
+
+| | Before | After |
+|---|---|---|
+| 30% loss: groups that it leads after 2 s; after 10 s | 13; 5 | 0; 0 |
+| A wrong MTU: elections in 10 to 12 s | 88 | 21 |
+| Stopped 250 ms in 280: groups that it leads after 2 s; after 10 s | 12; 7 | 1; 0 |
+| A lower memory limit: writes refused, of 23,640 | 4,728 | 60 |
+| Two idle disks hang: `/ok-to-stop` | 200, and stopping halted every group | 503 |
+| Two nodes dead, and 1 MiB to a third at 2 Mbit/s | no write for 27 s; 776 elections | through, and writes again after 17 s; 58 elections |
+| One client's largest writes; one that reconnects at once: elections in 8 s | 13; 3 | 0; 1 |
+
+The thin link also needed the transport to leave a stream alone while it is moving: it used to dial again after a second, and throw the frame away.
+
+## What it cost
+
+The rules fell from seventeen to five, and two in consensus. Counted alike, the constants fell only from 26 to 23. The lines rose, from 1,331 to 1,525
+(`health` or `leading`, the engine's part, and five files of `consensus`), and the probe has 55 more. They went on the figures for each link, the probe, the memory limit and the relapse.
+A frame's header has four numbers where it had eleven; the rest goes only with a greeting. All else happens at ticks.
+
+## Elections
+
+With a leader of twelve groups, 0.4 ms round trips and 1 ms syncs, all twelve serve again 26 ms after a crash, and 425 ms after silence
+(`go test ./internal/lab/sim -run SoonLedAgain -v`). That was so before, too: the rest of a failover is in gossip and the client. We kept the 400 ms of patience, since a leader that
+pauses once for 300 ms must keep its groups. On a slow network the first in turn now waits half a round trip longer, as it used to ask those that had yet to miss the leader.
+
+## What is left
+
+See [docs/bugs.md](../docs/bugs.md#still-open).
