@@ -319,7 +319,7 @@ var plantedBugs = []plantedBug{
 		"core/engine/storage.go", "{ e.logDebt -= 2 *", "{ if BUG { return }; e.logDebt -= 2 *",
 		"NodeWithNoInputStopsWriting", "with no input"},
 	{"a log replayed on one core",
-		"core/group/group.go", "\t\ts.State.Apply(entry)", "if BUG { break }\ns.State.Apply(entry)",
+		"core/group/group.go", "\t\tentries, s.replayed =", "if BUG { break }\nentries, s.replayed =",
 		"TheLogIsReplayedAsTheDiskIsRead", "left to the engine"},
 	{"a data directory whose name is not synced",
 		"disk/disk.go", "d.FS.SyncDir(parent)", "func() error { if BUG { return nil }; return d.FS.SyncDir(parent) }()",
