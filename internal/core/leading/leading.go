@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -115,7 +116,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.tickMeasure(replicas)
 
 	outdone := p.outdone()
-	p.standAside(outdone)
+	p.standAside(outdone, replicas)
 	quota := p.quota(outdone, len(replicas))
 	leads, lost := false, false
 	for _, r := range replicas {
@@ -184,7 +185,7 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration) bool {
 	return false
 }
 
-func (p *Policy) standAside(outdone bool) {
+func (p *Policy) standAside(outdone bool, replicas []Replica) {
 	if outdone {
 		p.outdoneUntil = p.Now + stuck
 	}
@@ -197,12 +198,13 @@ func (p *Policy) standAside(outdone bool) {
 	if n := len(p.cell.Voters); p.own.rest > 0 && p.count(worseOff) >= n-membership.Majority(n) {
 		p.own.rest = 0
 	}
+	commits := func(c *membership.Config) bool { return p.present.estimate(p.self, c, 0) < never }
 	switch {
 	case p.Leaving:
 		p.reason = "it is shutting down"
 	case p.Now < p.outdoneUntil && p.Refuses:
 		p.reason = "it is out of memory, and its peers are not"
-	case p.present.estimate(p.self, &p.cell, 0) >= never:
+	case !commits(&p.cell) && !slices.ContainsFunc(replicas, func(r Replica) bool { return commits(r.Config()) }):
 		p.reason = "its disk is full or has stopped, or it cannot reach a majority whose disks work"
 	case p.Now < p.outdoneUntil:
 		p.reason = "writes wait much longer here than they would at a peer, for its CPU, its disk or its links"

@@ -233,6 +233,20 @@ func TestAMajorityServesBesideASickLeader(t *testing.T) {
 	}
 }
 
+// If all of them avoided leading, they would stand in no order, and split the vote.
+func TestAGroupsMajorityIsWillingThoughItsCellHasNone(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
+		n6 := c.spare()
+		c.move(c.n1, c.n2, c.n3, c.n4, n6)
+		c.wait(5 * sec)
+		each((*machine).kill, c.n1, c.n4, n6)
+		c.wait(sec)
+		for _, m := range []*machine{c.n2, c.n3, c.n5} {
+			c.expect(m.process.engine.Status().Unfit == "", "%v avoids leading", m)
+		}
+	})
+}
+
 // Were they counted as spares, /ok-to-stop would let a third node go, and every group would stop.
 func TestIdleNodesNoticeThatTheirDisksHang(t *testing.T) {
 	scenario(t, five, func(c stage) {
