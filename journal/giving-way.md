@@ -76,7 +76,7 @@ The thin link also needed the transport to leave a stream alone while it is movi
 
 ## What it cost
 
-The rules fell from seventeen to five, and two in consensus. Counted alike, the constants fell only from 26 to 23. The lines rose, from 1,331 to 1,525
+The rules fell from seventeen to five, and two in consensus. Counted alike, the constants fell only from 26 to 23. The lines rose, from 1,331 to 1,527
 (`health` or `leading`, the engine's part, and five files of `consensus`), and the probe has 55 more. They went on the figures for each link, the probe, the memory limit and the relapse.
 A frame's header has four numbers where it had eleven; the rest goes only with a greeting. All else happens at ticks.
 
