@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -78,6 +79,38 @@ func TestClusterIsFoundedOnce(t *testing.T) {
 	if _, found, err := store.Get(t.Context(), "planted:1"); err == nil && !found {
 		t.Fatal("the wiped nodes answered that an acknowledged key is absent")
 	}
+}
+
+// The cluster has outgrown its founders. They are wiped, and whatever deploys them runs its init again.
+func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
+	c := startCluster(t, lab.Config{Nodes: 3, Groups: 6})
+	founders, init := c.Nodes[:3], append([]string{"init"}, c.Addrs()...)
+	for range 2 {
+		_, err := c.Add(t.Context())
+		noError(t, err)
+	}
+	awaitStatus(t, founders[0], settledOn(5))
+	for _, n := range founders {
+		noError(t, n.Wipe())
+	}
+	for _, n := range founders {
+		noError(t, n.Start())
+	}
+	time.Sleep(3 * time.Second) // the others call twice a second
+	refuses(t, c, "already belongs", init...)
+}
+
+// Nothing has changed the map since the founding, and the second cell has stopped.
+func TestAStoppedGroupKeepsNoWipedNodeOfAnotherCellWaiting(t *testing.T) {
+	c := startSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
+	time.Sleep(2 * time.Second) // for a round of the controller
+	c.Each((*lab.Node).Kill)
+	wiped := c.Nodes[0]
+	noError(t, wiped.Wipe())
+	for _, n := range slices.Concat(c.Nodes[:5], c.Nodes[8:]) {
+		noError(t, n.Start())
+	}
+	eventually(t, func() error { return wiped.Ready(t.Context()) })
 }
 
 func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {
