@@ -59,6 +59,9 @@ func (m *Member) join(ctx context.Context, addr string) error {
 		return err
 	}
 	c := m.joining(offered, 0)
+	if c.Replaces != 0 {
+		m.missedBy.Store(offered) // however long it waits, it must not found another cluster at that node's address
+	}
 	mayAsk := m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData)
 	if mayAsk && m.place(offered) == nil {
 		if offered, err = m.ask(ctx, addr, 0, c); err != nil {

@@ -86,7 +86,8 @@ type Member struct {
 	admitted  chan struct{} // closed once the next two are set
 	admission Admission
 	gossip    *gossip.Gossip
-	caller    chan string // the address of a member that has called here for whoever bears the name
+	caller    chan string                   // the address of a member that has called here for whoever bears the name
+	missedBy  atomic.Pointer[placement.Map] // of a cluster that has a node of this name
 
 	running    chan struct{} // closed once the next two are set
 	store      Store

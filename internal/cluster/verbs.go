@@ -117,6 +117,8 @@ func (m *Member) identity() Identity {
 	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
+	} else if missedBy := m.missedBy.Load(); missedBy != nil {
+		id.Cluster = missedBy.Cluster
 	} else if !m.config.HasData {
 		id.Nonce = m.nonce
 	}
