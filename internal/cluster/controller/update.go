@@ -83,7 +83,7 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 	if err := u.edit(next); err != nil {
 		return u.fail(Refusal{err})
 	}
-	if next.SamePlaces(latest.Map) {
+	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 { // version 2 records that the founding is over
 		u.Map = latest.Map
 		return nil
 	}
