@@ -131,6 +131,22 @@ func TestAReplacedNodeVotesForAsLongAsItIsNeeded(t *testing.T) {
 	intact()
 }
 
+// Some groups wait for a newcomer that has died, so the map cannot let the wiped node's former self go.
+func TestAWipedNodeBecomesReadyBesideAMoveThatWaits(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6, Prepare: withFaults})
+	intact, wiped := plantKeys(t, c), c.Nodes[2]
+	newcomer, err := c.Add(t.Context())
+	noError(t, err)
+	cut(t, c.Nodes[:5], []*lab.Node{newcomer})
+	awaitStatus(t, wiped, func(s *admin.Status) bool { return len(s.Nodes) == 6 && s.Nodes[5].Replicas > 0 })
+	newcomer.Kill()
+	noError(t, errors.Join(wiped.Wipe(), wiped.Start()))
+	eventually(t, func() error { return wiped.Ready(t.Context()) })
+	c.Nodes[0].Kill() // it was not ready too soon
+	c.Nodes[1].Kill()
+	intact()
+}
+
 // Nodes start without their volumes, and are taken for new ones. Then the volumes are mounted.
 func TestDirectoriesThatArePutBackGetTheirPlacesAgain(t *testing.T) {
 	for name, tc := range map[string]struct{ unmounted, nodesMeanwhile int }{"one is replaced": {1, 10}, "three cannot be": {3, 13}} {
