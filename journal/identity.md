@@ -23,7 +23,7 @@ old one's host name, the old one never noticed.
    names the node that it saw, so a late copy replaces nobody. Only the process that asked can take the place, by its nonce.
 2. It is refused while that node is up. That catches a slip, and nothing rests on it.
 3. A directory with data never joins as new. If it has lost its record, its store says which node it is.
-4. A node is not ready while another of its name is still in the map, unless it is the one that leaves.
+4. A node is not ready until it votes in each group that it takes over.
 5. A removed node exits, once its successor is up if it has one. It is removed only when every log has let it go, so it is never needed.
 6. A replaced node that takes the calls meant for its successor asks for its place back, by rule 1.
 7. A node that is up at one address is turned away at any other.

@@ -42,16 +42,15 @@ func (m *Member) Ready() error {
 		return err
 	}
 	l := m.lookout()
-	namesake := func(n placement.Node) bool {
-		return n.Name == m.config.Name && n.ID != l.Self && n.State != placement.Removed
+	if l.Map.Node(l.Self).State == placement.Removed {
+		return m.errRemoved()
 	}
-	if l.Map.Node(l.Self).State != placement.Leaving && slices.ContainsFunc(l.Map.Nodes, namesake) {
-		return errors.New("another node of this name still has its groups")
-	}
+	namesake := func(id placement.NodeID) bool { return id != l.Self && l.Map.Node(id).Name == m.config.Name }
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
 		had := slices.Contains(g.Former, l.Self)
-		staying := g.Has(l.Self) && (had || !g.Moving())
+		due := !g.Moving() || slices.ContainsFunc(g.Former, namesake) // no ordinary move excuses it
+		staying := g.Has(l.Self) && (had || due)
 		switch {
 		case !g.Has(l.Self) && !had:
 		case staying && r.Waiting != "":
@@ -65,7 +64,7 @@ func (m *Member) Ready() error {
 		case !staying:
 		case !r.Voting || slices.Contains(c.Lacks, l.Self):
 			return fmt.Errorf("group %d cannot count on this node, which is behind, out of touch, or has a full or stalled disk", id)
-		case r.Changing && !g.Moving():
+		case r.Changing && due:
 			return fmt.Errorf("group %d is changing its voters", id)
 		}
 	}
