@@ -8,8 +8,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -254,5 +256,38 @@ func TestASnapshotIsWrittenOverADiscardedOneOnceItsNameIsGoneForGood(t *testing.
 	}
 	if got := r.standings(); got != "1:sound 2:sound" {
 		t.Error(got)
+	}
+}
+
+// cramped fails every sync, of files or of directories.
+type cramped struct {
+	wal.FS
+	file, dir error
+}
+
+type crampedFile struct {
+	wal.File
+	err error
+}
+
+func (c cramped) SyncDir(string) error { return c.dir }
+func (f crampedFile) Sync() error      { return f.err }
+
+func (c cramped) Open(name string, create bool) (wal.File, error) {
+	f, err := c.FS.Open(name, create)
+	return crampedFile{f, c.file}, err
+}
+
+// A directory must be opened to be synced, and some file systems find out only at a sync that they have no room.
+func TestAShortageEndsNoNodeThatSavesASnapshot(t *testing.T) {
+	for _, files := range []cramped{
+		{dir: &os.PathError{Op: "open", Err: syscall.EMFILE}}, {dir: &os.PathError{Op: "open", Err: syscall.ENFILE}},
+		{dir: syscall.ENOSPC}, {file: syscall.ENOSPC}, {file: syscall.EDQUOT},
+	} {
+		d, _ := newRig(t).start()
+		files.FS, d.FS = d.FS, &files
+		if err := d.SaveSnapshot(1, 2, kv.New().Freeze()); err == nil || errors.Is(err, ErrFatal) {
+			t.Errorf("the error is %v", err)
+		}
 	}
 }
