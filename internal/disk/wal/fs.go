@@ -108,17 +108,22 @@ func WriteOver(fs FS, temporary, name string, write func(io.Writer) error) error
 	return SyncDir(fs, filepath.Dir(name))
 }
 
-// Sync fails with ErrSync, unless it is for want of room: some file systems allocate only now.
-func Sync(f File) error {
-	err := f.Sync()
-	if errors.Is(err, syscall.ENOSPC) {
+// Sync is for work that is begun afresh after an error. It fails with ErrSync, unless by a shortage.
+func Sync(f File) error { return unlessShort(f.Sync()) }
+
+// SyncDir is the same for a directory.
+func SyncDir(fs FS, dir string) error { return unlessShort(fs.SyncDir(dir)) }
+
+// unlessShort spares what passes: some file systems allocate only at a sync, and a directory must be opened for one.
+func unlessShort(err error) error {
+	var errno syscall.Errno
+	errors.As(err, &errno)
+	switch errno {
+	case syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE:
 		return err
 	}
 	return syncError(err)
 }
-
-// SyncDir fails with ErrSync.
-func SyncDir(fs FS, dir string) error { return syncError(fs.SyncDir(dir)) }
 
 func syncError(err error) error {
 	if err == nil {

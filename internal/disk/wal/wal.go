@@ -201,7 +201,7 @@ func (l *Log) spare(i int) bool {
 	return i < len(l.segments) && l.segments[i].number < l.oldest
 }
 
-func (l *Log) syncDir() error { return SyncDir(l.FS, l.Dir) }
+func (l *Log) syncDir() error { return syncError(l.FS.SyncDir(l.Dir)) }
 
 func (l *Log) path(number uint64) string {
 	return filepath.Join(l.Dir, fmt.Sprintf(segmentName, number))
