@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
@@ -137,5 +139,51 @@ func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
 		if store.status.Groups[3].Changing = changing; (m.Ready() != nil) != changing {
 			t.Errorf("with changing = %v, Ready returns %v", changing, m.Ready())
 		}
+	}
+}
+
+// It was told that it had been replaced, and is then put back at its successor's address.
+func TestARemovedDirectoryStartsOnlyWhileItsNameIsBorne(t *testing.T) {
+	dir, saved := t.TempDir(), foundWith(t, "").Next()
+	saved.Node(1).Zone = "a"
+	_ = saved.Add(placement.Node{Name: "n1"})
+	saved.Replace(1, 6)
+	saved.FinishMoves(slices.Repeat([]placement.Sighting{{Arrived: saved.Version}}, len(saved.Groups)))
+	config := open(t, dir).config
+	config.Zone = "a"
+	for _, bearer := range []placement.State{placement.Active, placement.Removed} {
+		saved.Node(6).State = bearer
+		if err := writeRecord(wal.OS{}, dir, 1, saved); err != nil || saved.Node(1).State != placement.Removed {
+			t.Fatal(err, saved.Nodes)
+		}
+		if _, err := Open(config); (err == nil) != (bearer == placement.Active) {
+			t.Errorf("with its successor %q, a start gave %v", bearer, err)
+		}
+	}
+}
+
+func TestOnlyAMemberAsksForARemoval(t *testing.T) {
+	m := open(t, t.TempDir())
+	if err := m.admit(foundWith(t, m.nonce)); err != nil {
+		t.Fatal(err)
+	}
+	h := hello{Protocol: protocol, Purpose: forChange}
+	if h.Change.Remove = "n2"; m.screen(&h) == nil {
+		t.Error("a node of no cluster was heard")
+	}
+}
+
+func TestNotReadyWhileAGroupThatIsLeavingCannotCommit(t *testing.T) {
+	m := open(t, t.TempDir())
+	moving := foundWith(t, m.nonce).Next()
+	_ = moving.Add(placement.Node{Name: "n6"})
+	moving.Replace(1, 6)
+	if err := m.admit(moving); err != nil {
+		t.Fatal(err)
+	}
+	m.store = &reporting{}
+	close(m.running)
+	if err := m.Ready(); err == nil || !strings.Contains(err.Error(), "cannot commit") {
+		t.Errorf("readiness is %v", err)
 	}
 }

@@ -176,3 +176,12 @@ func TestOnlyLastingLoadMovesALeader(t *testing.T) {
 		t.Error("a lasting load moved none")
 	}
 }
+
+func TestAWipeUndoesNoRemoval(t *testing.T) {
+	n, join := newNode(fiveNodes(t), kv.New()), joining("n3")
+	n.down, join.Replaces = 3, 3
+	n.run(n.Request(Change{Remove: "n3"}))
+	if u := n.run(n.Request(join)); u.Err != nil || u.Map.Node(6).State != placement.Leaving {
+		t.Errorf("the error is %v, and the map %+v", u.Err, u.Map)
+	}
+}
