@@ -55,7 +55,13 @@ func TestSmallClustersKeepTheirData(t *testing.T) {
 	}
 }
 
+// A node that has lost all is not let in. One that has lost only its store is, with empty replicas.
 func TestClusterIsFoundedOnce(t *testing.T) {
+	t.Run("wiped", func(t *testing.T) { testFoundedOnce(t, ".") })
+	t.Run("without stores", func(t *testing.T) { testFoundedOnce(t, "store") })
+}
+
+func testFoundedOnce(t *testing.T, lost string) {
 	c := startCluster(t, lab.Config{Groups: 6, Prepare: func(n *lab.Node) { setFlag(n, "--join", "") }})
 	plantKeys(t, c)
 	initAll := append([]string{"init"}, c.Addrs()...)
@@ -64,14 +70,20 @@ func TestClusterIsFoundedOnce(t *testing.T) {
 	// Three wiped nodes are a majority, and empty. They must not start the groups afresh.
 	c.Each((*lab.Node).Kill)
 	for _, n := range c.Nodes[:3] {
-		noError(t, n.Wipe())
+		noError(t, os.RemoveAll(filepath.Join(n.Dir, lost)))
 	}
 	for _, n := range c.Nodes {
 		noError(t, n.Start())
 	}
 	refuses(t, c, "already belongs", initAll...)
 	for _, n := range c.Nodes[:3] {
-		awaitLog(t, &n.Process, "cannot join yet")
+		if lost == "." {
+			awaitLog(t, &n.Process, "cannot join yet")
+		} else {
+			awaitStatus(t, n, func(s *admin.Status) bool {
+				return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return !n.Up })
+			})
+		}
 	}
 	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs(), Timeout: 3 * time.Second})
 	noError(t, err)
