@@ -144,3 +144,28 @@ func TestACallThatIsRefusedEndsAtOnceAndIsNeverSent(t *testing.T) {
 		t.Errorf("%d were done, of %d that the node saw", done.Load(), len(f.commands()))
 	}
 }
+
+// At its onset this looks like overload. But a limit does not shorten the wait.
+func TestALimitEndsOnANetworkThatHasSlowedGradually(t *testing.T) {
+	for _, delay := range []int{700, 800, 1500} {
+		for _, rate := range []int{1, 3, 30} {
+			m := model{openLoop(always(rate)), always(100), func(ms int) int { return min(ms/4, delay) }, nil}
+			if o := m.run(20_000); o.lastRefusal > 4*delay+3000 {
+				t.Errorf("%d a ms, %d ms away: %+v", rate, delay, o)
+			}
+		}
+	}
+}
+
+func TestALimitEndsOnceTheNodeHasCaughtUp(t *testing.T) {
+	rush := openLoop(always(400))
+	batches := func(ms, backlog int) int {
+		if ms < 3000 {
+			return rush(ms, backlog)
+		}
+		return 20_000 * (1 - min(1, ms%400))
+	}
+	if o := (model{batches, always(200), always(2), nil}).run(10_000); o.refused == 0 || o.lastRefusal > 3500 {
+		t.Errorf("a node that is idle for three quarters of the time: %+v", o)
+	}
+}
