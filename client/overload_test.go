@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -167,5 +168,38 @@ func TestALimitEndsOnceTheNodeHasCaughtUp(t *testing.T) {
 	}
 	if o := (model{batches, always(200), always(2), nil}).run(10_000); o.refused == 0 || o.lastRefusal > 3500 {
 		t.Errorf("a node that is idle for three quarters of the time: %+v", o)
+	}
+}
+
+// Refused within Go, it would be called again and again from the reader, which would never read the replies that end the refusals.
+func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
+	const depth, total = 4, 5000
+	f := startFake(t, 1, inTurn("+OK"))
+	c := f.dial(t, Options{Timeout: time.Minute})
+	var begun, deepest atomic.Int64
+	var all sync.WaitGroup
+	l := c.routes.leader(0).link(0)
+	again := func(call *Call) {
+		if frames := int64(runtime.Callers(0, make([]uintptr, 1000))); frames > deepest.Load() {
+			deepest.Store(frames)
+		}
+		n := begun.Add(1)
+		if n == 100 {
+			l.mu.Lock()
+			l.load.until, l.load.limit = time.Now().Add(waitMax), 0
+			l.mu.Unlock()
+		}
+		if n > total || deepest.Load() == 1000 {
+			all.Done()
+			return
+		}
+		c.Go(call)
+	}
+	for range depth {
+		all.Add(1)
+		c.Go(&Call{Command: write, Finished: again})
+	}
+	if all.Wait(); deepest.Load() == 1000 || c.refused.Load() == 0 {
+		t.Errorf("the stack grew to %d frames, in %d refusals", deepest.Load(), c.refused.Load())
 	}
 }
