@@ -153,6 +153,43 @@ func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
 	}
 }
 
+// awaitRest waits until the node takes no more commands.
+func (r *rig) awaitRest() {
+	for last := ^uint64(0); last != r.Stats().Commands; time.Sleep(shortTick) {
+		last = r.Stats().Commands
+	}
+}
+
+// Each comes when the others have taken their part, and so finds fewer to share with than there will be.
+func TestPipelinesThatMeetAnElectionOneByOneAreNotDropped(t *testing.T) {
+	r := newRig(t, Config{tick: time.Hour})
+	_, release := r.stall("foo")
+	defer release()
+	for range 120 {
+		go io.WriteString(r.dial(), "GET foo\r\n"+strings.Repeat("GET b\r\n", connCallBytesMax/callBytesMin))
+		r.awaitRest()
+	}
+	if dropped := r.Stats().Dropped; dropped > 0 {
+		t.Errorf("%d were dropped", dropped)
+	}
+}
+
+func TestSmallRepliesBehindAStallAreBounded(t *testing.T) {
+	const hogs = 8
+	r := newRig(t, Config{tick: time.Hour})
+	r.dial().play("MSET {b}1 " + bigValue[:600] + " {b}2 " + bigValue[:390] + " -> OK")
+	_, release := r.stall("foo")
+	defer release()
+	before := heapBytes(t)
+	for range hogs {
+		go io.WriteString(r.dial(), "GET foo\r\n"+strings.Repeat("MGET {b}1 {b}2\r\n", connCallBytesMax/callBytesMin))
+		r.awaitRest()
+	}
+	if held := heapBytes(t) - before; held > nodeHeldBytesMax {
+		t.Errorf("they hold %d MiB", held>>20)
+	}
+}
+
 func TestLargeRepliesBehindAStallAreBounded(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dial()

@@ -30,6 +30,24 @@ func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
 	runtime.KeepAlive(calls)
 }
 
+// The next command to use one may be a PING, which counts as callBytesMin.
+func TestRecycledCallsKeepLittle(t *testing.T) {
+	c := &conn{loop: &loop{server: new(Server)}}
+	calls, value := make([]*call, 10_000), []byte(bigValue[:1000])
+	before := heapBytes(t)
+	for i := range calls {
+		k := c.newCall(asValue)
+		k.Op = append(k.Op, value...)
+		k.Reply.Add(value, true)
+		k.release()
+		calls[i] = c.newCall(asValue)
+	}
+	if kept := (heapBytes(t) - before) / len(calls); kept > 4*callBytesMin {
+		t.Errorf("each keeps %d bytes", kept)
+	}
+	runtime.KeepAlive(calls)
+}
+
 func TestATurnIsBoundedAndShared(t *testing.T) {
 	const hogs, each = 20, 5000
 	r := newRig(t, Config{})
