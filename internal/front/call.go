@@ -91,7 +91,14 @@ func (k *call) Answered(*group.Request) {
 	c.leaveWindow(k)
 	if k.done = true; c.phase == closed {
 		k.release()
-	} else if k == c.head || c.paused {
+		return
+	}
+	// A small reply does not ask, but may wait long.
+	if bytes := min(k.Reply.HeldBytes(), 2*command.FreeReplyBytes); bytes > keptBytesMax {
+		k.bytes += bytes
+		c.loop.calls.add(&c.callBytes, bytes)
+	}
+	if k == c.head || c.paused {
 		c.loop.enqueue(c)
 	}
 }
@@ -102,21 +109,19 @@ func (k *call) countReply(bytes int) {
 	k.conn.loop.replyBytes += bytes
 }
 
-// release recycles the call, and those of its buffers that are small.
+// keptBytesMax bounds the buffers of a call that nothing counts.
+const keptBytesMax = 2 * callBytesMin
+
+// release recycles the call, with its buffers if they are small.
 func (k *call) release() {
 	if k.replyBytes > 0 {
 		k.countReply(-k.replyBytes)
 	}
-	k.Reply.Reset()
-	*k = call{Request: group.Request{Op: emptied(k.Op), Reply: k.Reply}, text: emptied(k.text)}
-	callPool.Put(k)
-}
-
-func emptied(b []byte) []byte {
-	if cap(b) > 1<<10 {
-		return nil
+	if k.Reply.Reset(); cap(k.Op)+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {
+		*k = call{}
 	}
-	return b[:0]
+	*k = call{Request: group.Request{Op: k.Op[:0], Reply: k.Reply}, text: k.text[:0]}
+	callPool.Put(k)
 }
 
 // partlyShown reports whether appendReply has more to append.

@@ -43,6 +43,9 @@ const ReplyBytesMax = 16 << 20
 // Len returns the number of values.
 func (r *Reply) Len() int { return len(r.spans) }
 
+// HeldBytes returns the size of r's own buffers.
+func (r *Reply) HeldBytes() int { return cap(r.data) + cap(r.spans)*spanBytes }
+
 // Value returns the i'th value, and false if its key was absent.
 func (r *Reply) Value(i int) (value []byte, present bool) {
 	s := r.spans[i]
