@@ -32,20 +32,13 @@ func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
 
 // The next command to use one may be a PING, which counts as callBytesMin.
 func TestRecycledCallsKeepLittle(t *testing.T) {
-	c := &conn{loop: &loop{server: new(Server)}}
-	calls, value := make([]*call, 10_000), []byte(bigValue[:1000])
-	before := heapBytes(t)
-	for i := range calls {
-		k := c.newCall(asValue)
-		k.Op = append(k.Op, value...)
-		k.Reply.Add(value, true)
-		k.release()
-		calls[i] = c.newCall(asValue)
+	k, value := &call{}, []byte(bigValue[:1000])
+	k.Op = append(k.Op, value...)
+	k.Reply.Add(value, true)
+	k.release()
+	if kept := cap(k.Op) + k.Reply.HeldBytes(); kept > 2*callBytesMin {
+		t.Errorf("it keeps %d bytes", kept)
 	}
-	if kept := (heapBytes(t) - before) / len(calls); kept > 4*callBytesMin {
-		t.Errorf("each keeps %d bytes", kept)
-	}
-	runtime.KeepAlive(calls)
 }
 
 func TestATurnIsBoundedAndShared(t *testing.T) {
