@@ -207,7 +207,9 @@ func (c *conn) hasRoom() bool {
 		return false
 	}
 	l := c.loop
-	return l.window.admits(c.weight, windowBytes) && l.calls.admits(c.callBytes, nodeCallBytesMax) && c.callBytes < connCallBytesMax &&
+	// The parts of those who come one by one add up to several pools, so what is over comes off them.
+	room := max(2*nodeCallBytesMax-l.calls.bytes, nodeCallBytesMax/8)
+	return l.window.admits(c.weight, windowBytes) && l.calls.admits(c.callBytes, room) && c.callBytes < connCallBytesMax &&
 		c.replyBytes < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
