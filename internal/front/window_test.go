@@ -36,6 +36,43 @@ func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
 	}
 }
 
+func TestTheFirstMayFillTheWindowAndTheRestGetEvenParts(t *testing.T) {
+	const hogs, calls = 4, windowBytes / callWeightMin
+	r := newRig(t, Config{})
+	seen, release := r.stall("foo")
+	defer release()
+	users := make([]user, hogs)
+	for i := range users {
+		users[i] = r.dial()
+		users[i].send("INCR foo\r\n")
+	}
+	await(t, "all hold a part", func() bool { return seen() == hogs })
+	for i, u := range users {
+		go io.WriteString(u, strings.Repeat("INCR foo\r\n", 2*calls))
+		want := calls + i*(calls/hogs-1)
+		await(t, "it has its part", func() bool { return seen() >= want })
+		if r.awaitRest(); seen() != want {
+			t.Fatalf("%d calls are in flight, not %d", seen(), want)
+		}
+	}
+}
+
+func TestAnyAnswerMakesRoomThoughTheFirstIsStalled(t *testing.T) {
+	const calls = windowBytes / callWeightMin
+	r := newRig(t, Config{})
+	seen, release := r.stall("foo")
+	defer release()
+	go io.WriteString(r.dial(), strings.Repeat("INCR foo\r\n", calls+1))
+	await(t, "the window is full", func() bool { return seen() == calls })
+	r.awaitRest()
+	r.mu.Lock()
+	last := r.held[calls-1].Caller.(*call)
+	r.held = r.held[:calls-1]
+	r.mu.Unlock()
+	r.loop.post(func(in *inbox) { in.finished = append(in.finished, last) })
+	await(t, "another is taken", func() bool { return seen() > calls })
+}
+
 func TestAStalledGroupHoldsUpNoOther(t *testing.T) {
 	const crowd, each = 300, 128
 	r := newRig(t, Config{})
@@ -85,5 +122,8 @@ func TestACrowdOfSmallCallsShutsNobodyOut(t *testing.T) {
 	}
 	if l.window.admits(callWeightMin, windowBytes) {
 		t.Error("each may have a second call too")
+	}
+	if !l.isLarge(2 << 10) {
+		t.Error("each may have 2 KiB in flight")
 	}
 }
