@@ -203,3 +203,29 @@ func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
 		t.Errorf("the stack grew to %d frames, in %d refusals", deepest.Load(), c.refused.Load())
 	}
 }
+
+// The limit follows the node's best moments, so calls wait over waitMax under it, as they do on a slow network.
+func TestAnUnevenNodeIsNotTakenForADistantOne(t *testing.T) {
+	uneven := func(ms int) int { return []int{8, 4, 4, 4}[ms/100%4] }
+	for steps := 6000; steps < 20_000; steps += 500 {
+		if o := (model{openLoop(always(15)), uneven, always(2), nil}).run(steps); o.lastWait > 900 || o.served < steps*49/10 {
+			t.Fatalf("after %d ms: %+v", steps, o)
+		}
+	}
+}
+
+func TestAnOverloadedLinkTakesARetry(t *testing.T) {
+	var l atomic.Pointer[link]
+	answers := inTurn("-UNCERTAIN", "+OK")
+	c := startFake(t, 1, func(node int, command string) string {
+		l := l.Load()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.load.until, l.load.limit = time.Now().Add(time.Hour), 0
+		return answers(node, command)
+	}).dial(t, Options{})
+	l.Store(c.routes.leader(0).link(0))
+	if r := c.Do(t.Context(), write); r.Outcome != Done || r.Attempts != 2 {
+		t.Errorf("a write in doubt ended as %+v", r)
+	}
+}
