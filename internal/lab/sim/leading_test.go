@@ -120,9 +120,10 @@ func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
 
 func TestAnEvenClusterChangesNoLeaders(t *testing.T) {
 	for name, harm := range map[string]func(c stage, m *machine){
-		"short of CPU":  func(c stage, m *machine) { m.cpuWait = 20 * ms },
-		"slow disks":    func(c stage, m *machine) { m.syncTime = 200 * ms },
-		"slow links":    func(c stage, m *machine) { c.uplinks(m, func(l *link) { l.delay = 100 * ms }) },
+		"short of CPU": func(c stage, m *machine) { m.cpuWait = 20 * ms },
+		"slow disks":   func(c stage, m *machine) { m.syncTime = 200 * ms },
+		"slow links":   func(c stage, m *machine) { c.uplinks(m, func(l *link) { l.delay = 100 * ms }) },
+		"disks so slow that each seems stopped at times": func(c stage, m *machine) { m.syncTime = 300 * ms },
 		"out of memory": func(c stage, m *machine) { m.process.engine.MemoryBytesMax = 30_000 },
 		"bursts of work": func(c stage, m *machine) { // as large writes are, for whichever node has one to handle
 			c.every(50*ms, func() { m.cpuWait = min(m.cpuWait, 1) * oneOf(c.dice, 1, 1, 1, 40*ms) })
@@ -284,4 +285,63 @@ func TestGroupsAreSoonLedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// loseCellMajority leaves n1 to n4 of a cell of six. Without n1 they are a majority of each group, but not of the cell.
+func (c stage) loseCellMajority() {
+	n6 := c.spare()
+	c.move(c.n1, c.n2, c.n3, c.n4, n6)
+	c.wait(5 * sec)
+	each((*machine).kill, c.n5, n6)
+	c.wait(sec)
+}
+
+func TestFollowersLeaveAFrozenLeadersQueueThoughTheirCellHasNoMajority(t *testing.T) {
+	for _, rate := range []int{1000, 1500, 2000} {
+		scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
+			c.loseCellMajority()
+			c.uplinks(c.n1, func(l *link) { l.bytesPerSecond = rate })
+			c.after(900*ms, c.n1.pause)
+			c.servesFor(9*sec, 1)
+			c.n1.kill()
+		})
+	}
+}
+
+// Nothing large is on its way, so the leader has nothing to wait for. One loyal follower keeps the rest from electing another.
+func TestALeaderThatIsNotHeardSoonStepsDown(t *testing.T) {
+	t.Run("with only reads", func(t *testing.T) {
+		scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
+			c.loseCellMajority()
+			c.cut([]*machine{c.n1}, []*machine{c.n3, c.n4})
+			c.keepReading(c.n1, 5*sec)
+			c.elected(c.n2, c.n3, c.n4)
+		})
+	})
+	t.Run("though it is needed as a follower", func(t *testing.T) {
+		for _, groups := range []int{1, 30} { // many small frames are no large one
+			scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = groups, 1<<20 }), func(c stage) {
+				each((*machine).kill, c.n4, c.n5)
+				c.wait(2 * sec)
+				c.link(c.n1, c.n3).cut = true
+				c.servesFor(6*sec, 100)
+			})
+		}
+	})
+}
+
+// n1 now reaches only n4, and n5, which needs a long snapshot. n2, n3 and n4 need none.
+func TestALeaderDoesNotWaitForASnapshotThatARivalWouldNotNeed(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		c.n5.kill()
+		c.busy(c.n1, 50)
+		c.wait(2 * sec)
+		c.transfer = 20 * sec
+		c.n5.start()
+		c.wait(500 * ms)
+		c.cut([]*machine{c.n1}, []*machine{c.n2, c.n3})
+		c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
+		c.servesFor(8*sec, 1)
+		c.transfer = ms
+	})
 }
