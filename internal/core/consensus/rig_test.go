@@ -62,6 +62,8 @@ func (r *rig) Impatient() bool                                { return r.impatie
 func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
+func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
+
 func (r *rig) Health(node placement.NodeID) Health {
 	return Health{Heard: true, Linked: node != r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
 }

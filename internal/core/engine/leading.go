@@ -7,6 +7,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/leading"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -66,4 +67,8 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 		its.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
 	}
 	return its
+}
+
+func (h host) Late(node placement.NodeID, c *membership.Config) bool {
+	return h.policy.Overdue(node, c)
 }

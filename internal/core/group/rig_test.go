@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -52,6 +53,8 @@ func (r *rig) Aside(job func())                           { job() }
 func (r *rig) AwaitAside()                                {}
 func (r *rig) Full() (bool, int64)                        { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
+
+func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
 	return consensus.Health{Linked: true, Fit: true, Leases: r.leases, Wall: r.walls[node]}

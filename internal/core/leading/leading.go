@@ -285,10 +285,12 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 		return consensus.Health{Heard: true, Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	h := consensus.Health{Heard: peer.heard(), Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing()}
-	// Only the wait behind other frames counts, so none is late merely for its size.
-	if queued := peer.trip - peer.gap; queued >= 2*stuck {
-		h.Late = worse(queued, p.present.estimate(p.self, &p.cell, node))
-	}
-	return h
+	return consensus.Health{Heard: peer.heard(), Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing()}
+}
+
+// Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.
+func (p *Policy) Overdue(node placement.NodeID, c *membership.Config) bool {
+	peer := p.peer(node)
+	queued := peer.trip - peer.gap
+	return queued >= 2*stuck && worse(queued, p.present.estimate(p.self, c, node))
 }
