@@ -65,7 +65,7 @@ func (r *rig) Deposed()                                       {}
 func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
 
 func (r *rig) Health(node placement.NodeID) Health {
-	return Health{Heard: true, Linked: node != r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
+	return Health{Linked: node != r.deaf, Crossing: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
 }
 
 func (r *rig) Send(m *Message) { r.sent, r.said[m.String()] = append(r.sent, *m), true }

@@ -157,6 +157,7 @@ func (e *Engine) beginFrame(p *peer) {
 func (e *Engine) sendFrame(p *peer) {
 	if len(p.frame) > 0 {
 		e.World.Send(p.id, p.frame)
+		e.policy.Sent(p.id, len(p.frame), e.now.Monotonic)
 		p.frame = p.frame[:0]
 	}
 }

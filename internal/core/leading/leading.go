@@ -282,10 +282,11 @@ func (p *Policy) Unfit() string { return p.reason }
 // Health is what consensus needs to know of a node, which may be this one.
 func (p *Policy) Health(node placement.NodeID) consensus.Health {
 	if node == p.self {
-		return consensus.Health{Heard: true, Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
+		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	return consensus.Health{Heard: peer.heard(), Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing()}
+	crossing := peer.heard() && peer.deaf && p.Now < peer.crossedBy
+	return consensus.Health{Linked: peer.linked(), Crossing: crossing, Stores: peer.local < never, Fit: peer.willing()}
 }
 
 // Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.

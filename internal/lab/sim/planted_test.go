@@ -301,7 +301,7 @@ var plantedBugs = []plantedBug{
 		"core/leading/leading.go", "r.Leads() && p.resigns(", "r.Leads() && !BUG && p.resigns(",
 		"LeaderWithACongestedUplinkGivesWay/16000", "kept all its groups|was not served|flaps"},
 	{"a leader that steps down while its frame is crossing",
-		"core/consensus/leader.go", "return health.Heard &&", "return !BUG && health.Heard &&",
+		"core/consensus/leader.go", ".Crossing &&", ".Crossing && !BUG &&",
 		"AWriteThatNeedsSecondsOnANeededLinkGetsThrough", "did not get through"},
 	{"a relapse that the same groups feel again",
 		"core/leading/leading.go", "= !p.own.reversed", "= !BUG && !p.own.reversed",
