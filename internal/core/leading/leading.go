@@ -148,7 +148,8 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 
 // outdone reports whether the node has a rival, and has had one in most of the latest stretches of time. One bad moment costs nothing.
 func (p *Policy) outdone() bool {
-	if !p.hasRival(&p.cell, p.wait) {
+	// What has not answered yet may only be slow, and no slower than at the peers.
+	if !p.hasRival(&p.cell, min(p.wait, 2*stuck)) {
 		return false
 	}
 	p.beaten |= 1
