@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -42,7 +41,11 @@ func (e *Engine) tickPolicy() {
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}
-	c.Copying = slices.ContainsFunc(e.neighbours, func(p *peer) bool { return p.transfers > 0 })
+	for _, p := range e.neighbours {
+		if p.transfers > 0 {
+			c.Copying = append(c.Copying, p.id)
+		}
+	}
 	// Nodes with the same limit reach it together, and have nothing to gain by passing groups round.
 	c.Refuses, c.Roomy = e.atLimit(e.stateBytes), !e.atLimit(e.stateBytes+e.stateBytes/8)
 

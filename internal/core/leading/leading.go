@@ -75,9 +75,9 @@ type Circumstances struct {
 	DiskFull bool
 	// Refuses means that the node has no memory for more data, and Roomy that it is nowhere near that.
 	Refuses, Roomy bool
-	Leaving        bool // it is shutting down
-	Copying        bool // it is sending a snapshot, which its groups would wait for under any leader
-	MapIsOld       bool // a peer has a newer one
+	Leaving        bool               // it is shutting down
+	Copying        []placement.NodeID // those that it is sending snapshots, which any leader that needed them would wait for
+	MapIsOld       bool               // a peer has a newer one
 }
 
 // A Policy is one node's.
@@ -158,26 +158,27 @@ func (p *Policy) outdone() bool {
 
 // resigns is for when a hand-over would not get through either.
 func (p *Policy) resigns(r Replica, outdone bool) bool {
-	if r.Stalled() && !p.Copying {
-		return p.hasRival(r.Config(), r.Wait())
+	if r.Stalled() && p.hasRival(r.Config(), r.Wait(), p.Copying...) {
+		return true
 	}
 	if !outdone {
 		return false
 	}
-	wait := p.present.toMajority(p.self, r.Config(), 0)
+	wait := p.present.toMajority(p.self, r.Config())
 	return wait >= stuck && p.hasRival(r.Config(), wait)
 }
 
 func worse(wait, than time.Duration) bool { return wait >= tolerated && wait > margin*than }
 
-// hasRival reports whether another of the voters would do much better than to have writes wait so long.
-func (p *Policy) hasRival(c *membership.Config, wait time.Duration) bool {
+// hasRival reports whether another of the voters would do much better than to have writes wait so long, without this node or those.
+func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...placement.NodeID) bool {
 	if wait < tolerated && !p.Refuses {
 		return false
 	}
+	without = append(slices.Clip(without), p.self)
 	for _, id := range c.Members() {
-		if peer := p.peer(id.Node()); id.Node() != p.self && c.Votes(id) && peer.heard() {
-			its := peer.estimate(id.Node(), c, p.self)
+		if peer := p.peer(id.Node()); !slices.Contains(without, id.Node()) && c.Votes(id) && peer.heard() {
+			its := peer.estimate(id.Node(), c, without...)
 			if worse(wait, its) || p.Refuses && peer.roomy && !worse(its, wait) {
 				return true
 			}
@@ -199,7 +200,7 @@ func (p *Policy) standAside(outdone bool, replicas []Replica) {
 	if n := len(p.cell.Voters); p.own.rest > 0 && p.count(worseOff) >= n-membership.Majority(n) {
 		p.own.rest = 0
 	}
-	commits := func(c *membership.Config) bool { return p.present.estimate(p.self, c, 0) < never }
+	commits := func(c *membership.Config) bool { return p.present.estimate(p.self, c) < never }
 	switch {
 	case p.Leaving:
 		p.reason = "it is shutting down"

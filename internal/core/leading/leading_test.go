@@ -71,16 +71,17 @@ func (c *cell) run(length time.Duration) {
 
 func TestAStalledLeaderResignsOnlyForARival(t *testing.T) {
 	for name, tc := range map[string]struct {
-		hung, full, unheard, dead nodes
-		flows, copying, resigns   bool
+		hung, full, unheard, dead, copying nodes
+		flows, resigns                     bool
 	}{
-		"for no reason that it knows":  {resigns: true},
-		"for a snapshot that it sends": {copying: true},
-		"hung disks":                   {hung: nodes{2, 3, 4}},
-		"a hung disk, and others":      {hung: nodes{2}, unheard: nodes{4, 5}, resigns: true},
-		"a full disk, and others":      {full: nodes{3}, unheard: nodes{4, 5}, resigns: true},
-		"a bare majority":              {dead: nodes{4, 5}},
-		"a bare majority of its own":   {unheard: nodes{4, 5}, flows: true},
+		"for no reason that it knows":       {resigns: true},
+		"for snapshots that any would need": {copying: nodes{2, 3}},
+		"for one that another would not":    {copying: nodes{2}, resigns: true},
+		"hung disks":                        {hung: nodes{2, 3, 4}},
+		"a hung disk, and others":           {hung: nodes{2}, unheard: nodes{4, 5}, resigns: true},
+		"a full disk, and others":           {full: nodes{3}, unheard: nodes{4, 5}, resigns: true},
+		"a bare majority":                   {dead: nodes{4, 5}},
+		"a bare majority of its own":        {unheard: nodes{4, 5}, flows: true},
 	} {
 		c := newCell()
 		for _, n := range all {

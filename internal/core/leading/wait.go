@@ -80,8 +80,8 @@ func (p *Policy) tickMeasure(replicas []Replica) {
 		p.own.links = append(p.own.links, link{peer.id, min(never, worst+peer.local)})
 	}
 
-	p.wait = p.present.estimate(p.self, &p.cell, 0)
-	if !p.Copying {
+	p.wait = p.present.estimate(p.self, &p.cell)
+	if len(p.Copying) == 0 {
 		waited := achieved(replicas)
 		p.wait = max(p.wait, waited)
 		p.achieved.note(waited)
@@ -144,18 +144,18 @@ func middle(delays []time.Duration) time.Duration {
 	return delays[(len(delays)-1)/2]
 }
 
-// estimate is how long a write would wait if the report's author led these voters, and had to do without one node.
-func (r *report) estimate(author placement.NodeID, c *membership.Config, without placement.NodeID) time.Duration {
-	return min(never, r.local+r.toMajority(author, c, without))
+// estimate is how long a write would wait if the report's author led these voters, and had to do without those nodes.
+func (r *report) estimate(author placement.NodeID, c *membership.Config, without ...placement.NodeID) time.Duration {
+	return min(never, r.local+r.toMajority(author, c, without...))
 }
 
-func (r *report) toMajority(author placement.NodeID, c *membership.Config, without placement.NodeID) time.Duration {
+func (r *report) toMajority(author placement.NodeID, c *membership.Config, without ...placement.NodeID) time.Duration {
 	toSpare := c.Reached(func(id membership.ID) uint64 {
 		if id.Node() == author {
 			return uint64(never)
 		}
 		for _, l := range r.links {
-			if l.to == id.Node() && l.to != without {
+			if l.to == id.Node() && !slices.Contains(without, l.to) {
 				return uint64(never - l.wait)
 			}
 		}
