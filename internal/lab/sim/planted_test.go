@@ -237,6 +237,12 @@ var plantedBugs = []plantedBug{
 	{"members changed by an old map",
 		"core/consensus/inquiry.go", "if target.Epoch > r.target.Epoch {", "if BUG { r.target = membership.Target{Epoch: r.wanted.Epoch, Nodes: r.wanted.Members} } else if target.Epoch > r.target.Epoch {",
 		"LeaderWithAnOldMapDoesNotMoveTheGroupBack", "moved back"},
+	{"former members counted as lost peers",
+		"core/engine/peers.go", "e.othersAmong(members))", "e.othersAmong(members))\nif BUG { e.policy.SetPeers(neighbours, neighbours) }",
+		"MoveEndsThoughMostFormerMembersHaveGone", noLeader},
+	{judgedByItsCell,
+		"core/leading/leading.go", "return commits(r.Config())", "return !BUG && commits(r.Config())",
+		"AGroupsMajorityIsWillingThoughItsCellHasNone", "avoids leading"},
 	{"a witness that vouches across a gap",
 		"disk/damage.go", "\t\tr.gap, previous = false, wal.Mark{}", "r.gap = false\nif BUG { defer func(p wal.Mark) { r.end.Before = p }(previous) }\nprevious = wal.Mark{}",
 		"TheWitnessDoesNotVouchAcrossAGap", lost + "|" + stale},
@@ -328,6 +334,7 @@ const (
 	neverResigns     = "a hand-over stuck in the leader's own queue"
 	neverGivesWay    = "a leader that sees no rival"
 	neverHangsUp     = "a queue left behind"
+	judgedByItsCell  = "a node that is willing only if its cell has a majority"
 )
 
 // In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
@@ -340,6 +347,7 @@ var covered = map[string]string{
 	"a leader that waits for suspects":      neverGivesWay,
 	"a leader that stays with no quorum":    neverGivesWay,
 	"loyalty to a leader that stands again": neverHangsUp,
+	"former members counted as lost peers":  judgedByItsCell,
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
