@@ -180,6 +180,7 @@ func TestALeaderWaitsForAFrameToCrossButNotForEver(t *testing.T) {
 	r.deaf = 2
 	r.tick(crossingTicks - 1)
 	r.expect(r.Leads(), "it gave up on a follower that is up")
+	r.expect(!r.Idle(), "waiting for it counted as its acknowledgement")
 	r.tick(2)
 	r.expect(!r.Leads(), "it waits for one that may never hear it")
 }

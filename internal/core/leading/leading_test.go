@@ -140,3 +140,17 @@ func TestANodeThatIsOutOfMemoryStandsAsideOnlyForOneThatHasRoom(t *testing.T) {
 		t.Error("it refuses what another could take")
 	}
 }
+
+func TestALateLeaderIsIgnoredOnlyByVotersThatCanDoWithoutIt(t *testing.T) {
+	c := newCell()
+	c.cut[2][4], c.cut[2][5] = true, true
+	c.run(3 * time.Second)
+	p := c.policies[2]
+	p.Hear(1, Header{sent: c.now, echo: c.now - 2*time.Second}, c.now)
+	if p.Overdue(1, &c.config) {
+		t.Error("it ignores a leader that it needs")
+	}
+	if !p.Overdue(1, &membership.Config{Voters: []membership.ID{1, 2, 3}}) {
+		t.Error("it heeds one that it can do without")
+	}
+}
