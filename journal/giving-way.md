@@ -28,7 +28,7 @@ A *rival* is a peer that could commit in a third of the time, with a majority th
 write is crossing a link that any other would need too. And a majority cannot all have rivals.
 
 Consensus keeps two things. R7 has a stalled leader make way for suspects that came late, or go if it hears no quorum. And the library's own check of
-the quorum is held off, for 10 s at most, for a follower that is up but has yet to receive what it was sent. The timers of elections stay there too; the policy only says who is willing.
+the quorum is held off, for 10 s at most, for a follower that is up but has yet to receive a large frame. The timers of elections stay there too; the policy only says who is willing.
 
 ## What we tried
 
