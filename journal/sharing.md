@@ -17,7 +17,7 @@ the clock even on an idle node: against `fde404a`, `SET` of 4 KiB ran at 0.24 of
 ## A connection waits for its own calls
 
 The first window made connections wait for room that others held. That took three special cases, and still a stalled group held up the rest, and 16,384 small calls starved a larger one.
-Now anyone may take from a `pool` until it is full, and after that whoever holds less than an even part. One who holds nothing always goes on, so nothing that others do can stop it.
+Now anyone may take from a `pool` until it is full, and after that whoever holds less than an even part. One who holds nothing always goes on, unless its command is large.
 The same two lines bound the memory of calls, which had four limits of its own.
 
 That alone would let 64 connections have 1 MiB each in flight. So commands that are by themselves more than an even part take turns, in a window that counts only them.

@@ -38,7 +38,7 @@ const formatVersion = 5
 
 const putBackAdvice = "If a file is missing, stop the node and put it back"
 
-// ErrFatal marks an error after which the process must end, whichever file met it.
+// ErrFatal marks an error after which the process must end.
 var ErrFatal = wal.ErrFatal
 
 // Config says whose disk it is and where.
