@@ -345,3 +345,39 @@ func TestALeaderDoesNotWaitForASnapshotThatARivalWouldNotNeed(t *testing.T) {
 		c.transfer = ms
 	})
 }
+
+// The value crossed long ago, so it is not why n3 hears nothing.
+func TestALeaderDoesNotWaitForAFrameThatHasCrossed(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+		each((*machine).kill, c.n4, c.n5)
+		c.wait(2 * sec)
+		c.set(c.n1, strings.Repeat("x", 400_000))
+		c.wait(2 * sec)
+		c.link(c.n1, c.n3).cut = true
+		c.servesFor(6*sec, 1)
+	})
+}
+
+// A leader that gave up would throw the frame away, and so would each one after it.
+func TestALeaderWaitsForAFrameForAsLongAsItMoves(t *testing.T) {
+	for name, tc := range map[string]struct{ rate, first, second int }{
+		"on a very thin link":    {25_000, 1, 150_000},
+		"behind another as well": {200_000, 100_000, 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+				each((*machine).kill, c.n4, c.n5)
+				for _, m := range c.allBut(c.n3) {
+					c.link(m, c.n3).bytesPerSecond = tc.rate
+				}
+				c.wait(2 * sec)
+				c.begin(c.n1, setting(strings.Repeat("x", tc.first)))
+				c.wait(450 * ms)
+				c.begin(c.n1, setting(strings.Repeat("y", tc.second)))
+				c.wait(8 * sec)
+				c.expect(c.marks["leader elected"] == 1 && c.n1.replica(0).Bytes() > int64(tc.second), "the write did not get through")
+				c.set(c.n1, "after it")
+			})
+		})
+	}
+}
