@@ -73,6 +73,7 @@ Five nodes in network namespaces, on a busy machine, one run each, with the revi
 | One client's largest writes; one that reconnects at once: elections in 8 s | 13; 3 | 0; 1 |
 
 The thin link also needed the transport to leave a stream alone while it is moving: it used to dial again after a second, and throw the frame away.
+The leader now waits on the same word. A guess from the frame's size, at 32 KB/s, gave up for ever on a thinner link, and waited 10 s for a frame that had long crossed.
 
 ## What it cost
 

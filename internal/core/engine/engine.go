@@ -28,6 +28,8 @@ type World interface {
 	Send(to placement.NodeID, frame []byte)
 	// Reconnect hints that the connection to a node may be dead without knowing it.
 	Reconnect(to placement.NodeID)
+	// Moving reports whether bytes wait to go to a node, and some have just got there.
+	Moving(to placement.NodeID) bool
 	leading.Host
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.

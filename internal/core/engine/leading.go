@@ -65,7 +65,7 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 		return its
 	}
 	p := h.peer(node)
-	its.Leases = p.leases
+	its.Leases, its.Crossing = p.leases, its.Crossing && h.ticks < p.movingUntil
 	if p.wall != 0 {
 		its.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
 	}

@@ -45,6 +45,7 @@ type peer struct {
 	// heardAt lets its wall clock be carried forward while it is silent.
 	heardAt       time.Duration
 	unlinkedTicks int
+	movingUntil   int    // a tick: the stream to it has lately been slow, but not stuck
 	transfers     int    // of snapshots to it, under way
 	frame         []byte // being filled
 }
@@ -126,6 +127,8 @@ func (e *Engine) tickPeers() {
 		p.unlinkedTicks++
 		if e.policy.Health(p.id).Linked {
 			p.unlinkedTicks = 0
+		} else if e.World.Moving(p.id) {
+			p.movingUntil = e.ticks + reconnectTicks
 		} else if p.unlinkedTicks%reconnectTicks == 0 {
 			e.World.Reconnect(p.id) // after a split, TCP alone would back off for many seconds
 		}
@@ -157,7 +160,6 @@ func (e *Engine) beginFrame(p *peer) {
 func (e *Engine) sendFrame(p *peer) {
 	if len(p.frame) > 0 {
 		e.World.Send(p.id, p.frame)
-		e.policy.Sent(p.id, len(p.frame), e.now.Monotonic)
 		p.frame = p.frame[:0]
 	}
 }

@@ -287,8 +287,7 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	crossing := peer.heard() && peer.deaf && p.Now < peer.crossedBy
-	return consensus.Health{Linked: peer.linked(), Crossing: crossing, Stores: peer.local < never, Fit: peer.willing()}
+	return consensus.Health{Linked: peer.linked(), Crossing: peer.heard() && peer.deaf, Stores: peer.local < never, Fit: peer.willing()}
 }
 
 // Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.

@@ -11,7 +11,6 @@ import (
 const (
 	greetTicks    = 5 // the longest that a node goes without sending a peer its report
 	quietTicksMax = 3 * greetTicks
-	byteTimeMax   = time.Second / 32_000 // on the thinnest link that is waited for
 )
 
 // A report is what a node says of itself.
@@ -77,9 +76,8 @@ type peer struct {
 	quietTicks    int
 	willingSince  time.Duration // it has been heard, and willing, from then until heardAt
 
-	crossedBy time.Duration // any frame that could have made it deaf, if its link is only thin
-	owed      bool          // a report
-	trips     series
+	owed  bool // a report
+	trips series
 }
 
 func (p *peer) heard() bool   { return p.quietTicks < quietTicksMax }
@@ -129,13 +127,6 @@ func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 		peer.owed, h.report = false, &p.own
 	}
 	return h
-}
-
-// Sent notes the size of a frame. One that is sent to a deaf peer is not what made it so.
-func (l *links) Sent(to placement.NodeID, bytes int, now time.Duration) {
-	if p := l.peer(to); !p.deaf {
-		p.crossedBy = max(p.crossedBy, now+time.Duration(bytes)*byteTimeMax)
-	}
 }
 
 // Hear takes in the header of a peer's frame.

@@ -159,13 +159,19 @@ func (t *Transport) settle(s *stream, err error) {
 // One that is only slow is left alone, or a large frame would never cross a thin link.
 func (t *Transport) Reconnect(to placement.NodeID) {
 	r := t.route(to)
-	if r.stream != nil && r.stream.socket.Moving() {
+	if t.Moving(to) {
 		return
 	}
 	if r.dials == 0 || time.Since(r.dialledAt) >= dialPatience {
 		r.dials, r.dialledAt, r.queued = r.dials+1, time.Now(), nil
 		t.dialers.Go(func() { t.dial(to) })
 	}
+}
+
+// Moving reports whether the stream to a node has a backlog, and is getting through it.
+func (t *Transport) Moving(to placement.NodeID) bool {
+	s := t.route(to).stream
+	return s != nil && s.socket.Moving()
 }
 
 // Hangup closes the stream to a node, and throws away what waits to go on it, in the kernel too.
