@@ -105,10 +105,13 @@ func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
 	for _, n := range founders {
 		noError(t, n.Wipe())
 	}
+	for _, n := range c.Nodes[3:] { // they call twice a second, and have just done so
+		n.Pause()
+		time.AfterFunc(500*time.Millisecond, n.Resume)
+	}
 	for _, n := range founders {
 		noError(t, n.Start())
 	}
-	time.Sleep(3 * time.Second) // the others call twice a second
 	refuses(t, c, "already belongs", init...)
 }
 
