@@ -16,6 +16,8 @@ import (
 
 const (
 	joinEvery = 500 * time.Millisecond
+	// calledWithin is how soon a node that starts hears from those that miss it. They call twice a second.
+	calledWithin = 1500 * time.Millisecond
 	// lingerRounds of joinEvery is how long a removed node stays, as it may be the only one to have the news.
 	lingerRounds = 5
 )

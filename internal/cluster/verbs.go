@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // This file is what a member answers to `TAPPET <verb> [json]` on its client
@@ -64,7 +65,7 @@ func (m *Member) Verbs() map[string]verb {
 		}
 	}
 	return map[string]verb{
-		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
+		"identify": m.identify,
 		"found":    withArg(m.found),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
@@ -111,6 +112,14 @@ func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) ver
 		}
 		return do(ctx, arg)
 	}
+}
+
+// identify first gives any cluster that misses this node the time to call.
+func (m *Member) identify(ctx context.Context, _ []byte) (any, error) {
+	if !pause.Until(ctx, m.opened.Add(calledWithin)) {
+		return nil, ctx.Err()
+	}
+	return m.identity(), nil
 }
 
 func (m *Member) identity() Identity {
