@@ -67,6 +67,9 @@ its own and a load average of 75 or more, which makes frames larger than on a qu
 | Before | 78 MB/s | 27 | 328 MB | 0.8 to 1.1 s; 1.3 to 1.8 s |
 | After | 50 MB/s | 17 | 627 MB | 1.5 to 1.9 s; 3.5 to 3.7 s |
 
+**That was undone.** Those starts read from the page cache. On five machines whose disks were capped at 125 MiB a second, a real loss of power had each read 600 MiB,
+and service took 4.4, 5.7 and 5.7 s. The 5 s is a promise and the bytes are only a target, so it is 12 MiB again.
+
 `/proc/PID/io` will not do: it counts a whole folio of the cache for each frame, and gave 199 MB/s for the first row.
 
 ## What is left

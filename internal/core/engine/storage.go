@@ -15,8 +15,9 @@ const (
 	measureTicks     = 25 // each time, the loop waits for what is being applied aside
 	transfersMax     = 2  // to each peer, so that a sick one holds up no other
 
-	// spareBytesPerSecond is what snapshots may write merely to shorten the next start.
-	spareBytesPerSecond = 2 << 20
+	// spareBytesPerSecond is what snapshots may write merely to shorten the next start,
+	// which after a loss of power reads the whole log from a disk that may be slow.
+	spareBytesPerSecond = 12 << 20
 )
 
 type storage struct {
