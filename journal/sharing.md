@@ -62,3 +62,24 @@ No quiet machine was to be had. The aim is 50 ms, and no run had an election.
   waited 2 s at the median on a swamped machine, where the pacer had kept that at 5 ms (and its p90 at 1.8 s). Sharing by user first would mend it where there are users.
 - **A node that is busy can take itself for short of CPU,** and give groups away. With a load of 100 on the machine, three other attacks caused 2 to 10 elections each that way. A write of 7 MiB is one long turn whatever the parts are.
 - **A node meets overload by not reading.** Only [the client can refuse it](overload.md#the-client-sees-a-backlog-grow).
+
+## On a quiet machine
+
+An independent review's scripts, which are not in this repository, ran five nodes in network namespaces with their data in memory, at `7c7c704`. Old and new ran in turn, for 5 s each.
+
+| Innocent load, answers a second | `fde404a` | Now | Ratio |
+|---|---|---|---|
+| `SET` of 64 B, one connection 30,000 deep | 780,000, 744,000, 726,000 | 576,000, 546,000, 528,000 | **0.73** |
+| 4 KiB, 50 connections | 18,800, 18,300, 18,800 | 21,200, 19,900, 20,800 | 1.11 |
+| 16 KiB, 50 connections | 10,100, 9,900, 10,200 | 9,200, 9,100, 9,000 | **0.91** |
+| 1 MiB, 8 connections | 129, 125, 135, with 8 elections each | 154, 149, 156, with none | 1.18 |
+| `GET` of 64 KiB, 50 connections 32 deep | 27,900, 28,600, 28,300 | 30,000, 40,100, 26,300, and **0.1 to 0.2% refused** | 0.93 to 1.40 |
+| One connection a node, 1% of writes 1 MiB | gave no result | p99 56, 34, 28 ms | |
+
+| Hostile load, one run | A bystander's p99 | Elections |
+|---|---|---|
+| 64 writers of 1 MiB | 32 ms | 0 |
+| 500 writers of 16 KB | 46 ms | 0 |
+| 500 readers of wide replies, beside a bystander who reads coaches | **a median of 3.2 s, and 18% refused** | 0 |
+
+The first row is the price of one loop: the old design parsed on a second thread. The last is a miss: shares go by connection.

@@ -62,3 +62,6 @@ whole node, where we send one for each group, and its loop is 40% busy to our 65
 **A crash takes 0.2 s because of the kernel,** which frees a killed process's memory before it closes its sockets: 165 and 230 ms for 1 GB, on a shared machine.
 The election and the client's new routes take about 40 ms after that. They had taken up to 150 ms more, since status and view each waited for a timer; now a change of leader wakes both.
 With a node paused, service is back in 470 ms, from 545.
+
+**With a history recorded, the gain is smaller.** The generator is then 1.4 to 2 ms late at p99. In the one quiet round of three, the old settings gave 8.3 ms and the new 6.4,
+at 28.9 and 28.3 µs. Beside Redis Cluster the ratio did not improve: [docs/performance.md](../docs/performance.md).
