@@ -68,7 +68,7 @@ its own and a load average of 75 or more, which makes frames larger than on a qu
 | After | 50 MB/s | 17 | 627 MB | 1.5 to 1.9 s; 3.5 to 3.7 s |
 
 **That was undone.** Those starts read from the page cache. On five machines whose disks were capped at 125 MiB a second, a real loss of power had each read 600 MiB,
-and service took 4.4, 5.7 and 5.7 s. The 5 s is a promise and the bytes are only a target, so it is 12 MiB again.
+and service took 4.4, 5.7 and 5.7 s. The 5 s is a promise and the bytes are only a target, so it is 12 MiB again. The same trials then took 2.8, 3.4 and 3.1 s.
 
 `/proc/PID/io` will not do: it counts a whole folio of the cache for each frame, and gave 199 MB/s for the first row.
 
