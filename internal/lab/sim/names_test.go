@@ -12,14 +12,20 @@ func (c stage) takeOver(old *machine) *machine {
 	return c.addMachine()
 }
 
+// succeed kills a machine, and returns its successor once the group has moved to that.
+func (c stage) succeed(old *machine) *machine {
+	old.kill()
+	successor := c.takeOver(old)
+	successor.start()
+	c.await("the move to end", func() bool { return c.ledgers[0].config.Arrived() && c.ledgers[0].config.Target.Has(successor.id) })
+	return successor
+}
+
 // With two others down the group needs the successor, which is restarted just as the old machine wakes.
 func TestTheOldMachineWakesFirst(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "free")
-		c.n3.kill()
-		successor := c.takeOver(c.n3)
-		successor.start()
-		c.await("the move to end", func() bool { return c.ledgers[0].config.Arrived() && c.ledgers[0].config.Target.Has(successor.id) })
+		successor := c.succeed(c.n3)
 		c.set(c.n1, "sold")
 		each((*machine).kill, c.n1, c.n2, successor)
 		c.n3.start()
@@ -33,10 +39,7 @@ func TestTheOldMachineWakesFirst(t *testing.T) {
 func TestAReplacedDirectoryTakesItsPlaceBack(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "free")
-		c.n3.kill()
-		successor := c.takeOver(c.n3)
-		successor.start()
-		c.await("the move to end", func() bool { return c.ledgers[0].config.Arrived() && c.ledgers[0].config.Target.Has(successor.id) })
+		successor := c.succeed(c.n3)
 		each((*machine).kill, c.n4, c.n5)
 		c.set(c.elected(c.n1, c.n2, successor), "sold")
 		each((*machine).kill, c.n1, c.n2, successor)
