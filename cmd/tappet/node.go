@@ -18,7 +18,8 @@ waits until it has. It refuses if that would leave a group without a majority of
 The cluster carries on with the work if this command is interrupted, or if nodes fail. Run it
 again to go on watching. A node that is alive ends itself once it is removed.
 
-To replace a node, first start the new one with --join.`,
+To replace a node, first start the new one with --join. If that has the old one's name, the old
+one leaves by itself. Until it has, the name is refused, and NAME@NUMBER says which is meant.`,
 		Args: needs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			left, err := operator().Remove(cmd.Context(), args[0], args[1])

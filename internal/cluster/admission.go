@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/pause"
@@ -56,7 +57,7 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 
 // join asks for the map, and then for a place in it, unless the directory has had one.
 func (m *Member) join(ctx context.Context, addr string) error {
-	offered, err := m.ask(ctx, addr, 0, change{})
+	offered, err := m.ask(ctx, addr, 0, controller.Change{})
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (m *Member) join(ctx context.Context, addr string) error {
 }
 
 // joining asks for the place of whoever bears this node's name, or else for a new one.
-func (m *Member) joining(in *placement.Map, self placement.NodeID) (c change) {
+func (m *Member) joining(in *placement.Map, self placement.NodeID) (c controller.Change) {
 	c.Join = &placement.Node{ID: self, Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs, Nonce: m.nonce}
 	if bearer := in.Named(m.config.Name); bearer != nil {
 		c.Replaces = bearer.ID
@@ -113,23 +114,24 @@ func (m *Member) admit(offered *placement.Map) error {
 	return nil
 }
 
-// stay returns an error once the node has been removed, and its successor, if any, is up. But a node that
+// stay returns an error once the node has been removed, or is found to run twice. But a node that
 // takes its successor's calls is a directory that has been put back, and asks for its place again.
 func (m *Member) stay(ctx context.Context) error {
-	for unwanted := 0; pause.Until(ctx, pause.Beat(joinEvery)); {
+	for unwanted := 0; pause.Until(ctx, pause.Beat(joinEvery)); unwanted++ {
 		v := m.View()
-		c := m.joining(v.Map, v.Self)
-		replaced := c.Replaces != 0 && c.Replaces != v.Self
 		select {
+		case err := <-m.copied:
+			return err
 		case <-m.caller:
-			if unwanted = 0; replaced {
-				_, _ = m.request(ctx, c) // if that fails, the calls go on
+			if c := m.joining(v.Map, v.Self); c.Replaces != 0 && c.Replaces != v.Self {
+				_, _ = m.request(ctx, c, true) // if that fails, the calls go on
 			}
+			unwanted = 0
 		default:
 		}
-		if v.Map.Node(v.Self).State != placement.Removed || replaced && v.Peer(c.Replaces).Down {
+		if v.Map.Node(v.Self).State != placement.Removed {
 			unwanted = 0
-		} else if unwanted++; unwanted == lingerRounds {
+		} else if unwanted == lingerRounds {
 			return m.errRemoved()
 		}
 	}

@@ -143,7 +143,7 @@ func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
 }
 
 // It was told that it had been replaced, and is then put back at its successor's address.
-func TestARemovedDirectoryStartsOnlyWhileItsNameIsBorne(t *testing.T) {
+func TestAReplacedDirectoryStarts(t *testing.T) {
 	dir, saved := t.TempDir(), foundWith(t, "").Next()
 	saved.Node(1).Zone = "a"
 	_ = saved.Add(placement.Node{Name: "n1"})
@@ -151,14 +151,11 @@ func TestARemovedDirectoryStartsOnlyWhileItsNameIsBorne(t *testing.T) {
 	saved.FinishMoves(slices.Repeat([]placement.Sighting{{Arrived: saved.Version}}, len(saved.Groups)))
 	config := open(t, dir).config
 	config.Zone = "a"
-	for _, bearer := range []placement.State{placement.Active, placement.Removed} {
-		saved.Node(6).State = bearer
-		if err := writeRecord(wal.OS{}, dir, 1, saved); err != nil || saved.Node(1).State != placement.Removed {
-			t.Fatal(err, saved.Nodes)
-		}
-		if _, err := Open(config); (err == nil) != (bearer == placement.Active) {
-			t.Errorf("with its successor %q, a start gave %v", bearer, err)
-		}
+	if err := writeRecord(wal.OS{}, dir, 1, saved); err != nil || saved.Node(1).State != placement.Removed {
+		t.Fatal(err, saved.Nodes)
+	}
+	if _, err := Open(config); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -185,5 +182,30 @@ func TestNotReadyWhileAGroupThatIsLeavingCannotCommit(t *testing.T) {
 	close(m.running)
 	if err := m.Ready(); err == nil || !strings.Contains(err.Error(), "cannot commit") {
 		t.Errorf("readiness is %v", err)
+	}
+}
+
+// Node 2 is heard at one address, and a call comes from it with another.
+func TestOnlyAnAnswerFromAnotherProcessShowsACopy(t *testing.T) {
+	for answers, isCopy := range map[string]bool{"old": true, "new": false, "": false} {
+		m := open(t, t.TempDir())
+		first := foundWith(t, m.nonce)
+		first.Node(2).Peer = "old"
+		if err := m.admit(first); err != nil {
+			t.Fatal(err)
+		}
+		close(m.running)
+		m.config.Dial = func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				if gossip.ReadFrame(far, new(hello), helloBytesMax) == nil && answers != "" {
+					_ = gossip.WriteFrame(far, answer{Addr: answers})
+				}
+			}()
+			return near, nil
+		}
+		if _, err := m.consider(t.Context(), &hello{Purpose: forGossip, From: 2, FromAddr: "new"}); (err != nil) != isCopy {
+			t.Errorf("with %q answering at the old address, the caller is told %v", answers, err)
+		}
 	}
 }

@@ -64,10 +64,11 @@ func (m *Member) remove(ctx context.Context, name string) (Removal, error) {
 	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
 	defer cancel()
 	for {
-		leaving, err := m.request(ctx, change{Change: controller.Change{Remove: name}})
+		leaving, err := m.request(ctx, controller.Change{Remove: name}, true)
 		switch {
 		case err == nil:
-			return Removal{leaving.Named(name).ID, leaving.Version}, nil
+			id, err := leaving.Find(name)
+			return Removal{id, leaving.Version}, err
 		case errors.As(err, new(controller.Refusal)):
 			return Removal{}, err
 		case !pause.For(ctx, removeEvery):
@@ -76,23 +77,17 @@ func (m *Member) remove(ctx context.Context, name string) (Removal, error) {
 	}
 }
 
-// A change is passed on at most once, to whoever is thought to lead the meta group.
-type change struct {
-	controller.Change
-	Forwarded bool `json:"forwarded,omitempty"`
-}
-
-// request carries out a change through any member, and returns a map that has it.
-func (m *Member) request(ctx context.Context, c change) (*placement.Map, error) {
+// request carries out a change, and returns a map that has it. Whoever has it first may
+// forward it to the node that is thought to lead the meta group.
+func (m *Member) request(ctx context.Context, c controller.Change, mayForward bool) (*placement.Map, error) {
 	v := m.View()
-	if c == (change{}) { // only the map is wanted
+	if c == (controller.Change{}) { // only the map is wanted
 		return v.Map, nil
 	}
 	if !closed(m.running) {
 		return nil, errStarting
 	}
-	if leader := v.Leaders[placement.Meta]; leader != v.Self && !c.Forwarded {
-		c.Forwarded = true
+	if leader := v.Leaders[placement.Meta]; leader != v.Self && mayForward {
 		changed, err := m.ask(ctx, v.Peer(leader).Peer, leader, c)
 		if err == nil {
 			m.gossip.Offer(changed)
@@ -101,5 +96,5 @@ func (m *Member) request(ctx context.Context, c change) (*placement.Map, error) 
 	}
 	m.updating.Lock()
 	defer m.updating.Unlock()
-	return m.update(ctx, m.controller.Request(c.Change))
+	return m.update(ctx, m.controller.Request(c))
 }

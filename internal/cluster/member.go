@@ -87,6 +87,7 @@ type Member struct {
 	admission Admission
 	gossip    *gossip.Gossip
 	caller    chan string                   // the address of a member that has called here for whoever bears the name
+	copied    chan error                    // a peer's word that this node runs elsewhere too
 	missedBy  atomic.Pointer[placement.Map] // of a cluster that has a node of this name
 
 	running    chan struct{} // closed once the next two are set
@@ -98,7 +99,7 @@ type Member struct {
 	newMap  chan struct{} // the view has a map that the store lacks
 	streams *streams
 
-	strangers, otherBuilds, copies rate.Sometimes // they try twice a second
+	strangers, otherBuilds rate.Sometimes // they try twice a second
 
 	alarmMu sync.Mutex
 	alarm   *poll.Poller // of watch, while that runs
@@ -108,8 +109,8 @@ type Member struct {
 func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
-		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute}, copies: rate.Sometimes{Interval: time.Minute},
-		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), newMap: make(chan struct{}, 1),
+		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
+		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), copied: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
 	if errors.Is(err, wire.ErrDamaged) {
@@ -125,27 +126,32 @@ func Open(config Config) (*Member, error) {
 	me := saved.Node(self)
 	m.config.Name = me.Name
 	switch {
-	case saved.Named(me.Name) == nil:
-		return nil, m.errRemoved()
 	case config.Name != "" && config.Name != me.Name:
 		return nil, fmt.Errorf("%s belongs to the node %q, not to %q; correct --dir or --name", config.Dir, me.Name, config.Name)
 	case config.Zone != "" && config.Zone != me.Zone:
 		return nil, fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, config.Zone)
 	}
-	m.enter(Admission{Self: self, Map: saved})
+	// The store says best which node this is: it may have been put back since the record was written.
+	m.enter(Admission{Self: cmp.Or(m.place(saved), me).ID, Map: saved})
 	return m, nil
 }
 
 func (m *Member) errRemoved() error {
-	return fmt.Errorf("%s was removed from its cluster, or has been replaced under its name; to use this machine again, delete %s", m.config.Name, m.config.Dir)
+	if by := m.View().Map.Named(m.config.Name); by != nil {
+		return fmt.Errorf("%s has been replaced by the directory at %s; if that is gone, start this one at its address, or else delete %s", by.Name, by.Peer, m.config.Dir)
+	}
+	return fmt.Errorf("%s was removed from its cluster; to use this machine again, delete %s", m.config.Name, m.config.Dir)
 }
 
 func (m *Member) errNotAdmitted() error {
-	if !m.config.HasData {
-		return errNoCluster
+	switch missedBy := m.missedBy.Load(); {
+	case m.config.HasData:
+		return fmt.Errorf("the node has data, but %s is missing or damaged; another node will supply it, and a cluster's only node needs it put back, or a backup restored",
+			filepath.Join(m.config.Dir, recordFile))
+	case missedBy != nil:
+		return fmt.Errorf("the node waits for group 0 of cluster %s to let it in; its log says more", missedBy.Cluster)
 	}
-	return fmt.Errorf("the node has data, but %s is missing or damaged; another node will supply it, and a cluster's only node needs it put back, or a backup restored",
-		filepath.Join(m.config.Dir, recordFile))
+	return errNoCluster
 }
 
 func (m *Member) enter(a Admission) {

@@ -19,6 +19,7 @@ import (
 const (
 	protocol       = 4
 	helloTimeout   = 5 * time.Second
+	probeTimeout   = time.Second // all that a node loses by coming back at a new address
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
 )
@@ -32,21 +33,22 @@ const (
 )
 
 type hello struct {
-	Protocol int              `json:"protocol"`
-	Purpose  purpose          `json:"purpose"`
-	Cluster  string           `json:"cluster,omitempty"` // none from a node that asks to join
-	From     placement.NodeID `json:"from,omitempty"`
-	FromAddr string           `json:"from_addr"`
-	To       placement.NodeID `json:"to,omitempty"` // 0: any member
-	ToName   string           `json:"to_name,omitempty"`
-	Change   change           `json:"change,omitzero"`
+	Protocol int               `json:"protocol"`
+	Purpose  purpose           `json:"purpose"`
+	Cluster  string            `json:"cluster,omitempty"` // none from a node that asks to join
+	From     placement.NodeID  `json:"from,omitempty"`
+	FromAddr string            `json:"from_addr"`
+	To       placement.NodeID  `json:"to,omitempty"` // 0: any member
+	ToName   string            `json:"to_name,omitempty"`
+	Change   controller.Change `json:"change,omitzero"`
 }
 
 type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
 	Node    placement.NodeID `json:"node,omitempty"`
-	Map     []byte           `json:"map,omitempty"` // after a change
+	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
+	Map     []byte           `json:"map,omitempty"`  // after a change
 }
 
 var (
@@ -131,18 +133,29 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Purpose == forChange:
-		changed, err := m.request(ctx, h.Change)
+		changed, err := m.request(ctx, h.Change, h.To == 0)
 		if err != nil {
 			return answer{}, err
 		}
-		return answer{Node: self, Map: changed.Encode()}, nil
+		return answer{Addr: m.config.Addrs.Peer, Map: changed.Encode()}, nil
 	case !closed(m.running):
 		return answer{}, errStarting
-	case !from.Down && from.Peer != h.FromAddr: // a directory and its copy must not both be heard
-		return answer{}, controller.Refuse("this node is still heard at " + from.Peer + "; if a copy of its directory runs there, stop one of the two")
+	case !from.Down && from.Peer != h.FromAddr && m.alsoRunsAt(ctx, from.Peer, h):
+		return answer{}, controller.Refuse("this node already runs at " + from.Peer + ", on a copy of its directory; keep only one of the two")
 	default:
 		return answer{Node: self}, nil
 	}
+}
+
+// alsoRunsAt reports whether the caller's node answers at an address, and not because that is another spelling of the caller's.
+func (m *Member) alsoRunsAt(ctx context.Context, addr string, caller *hello) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forChange, To: caller.From})
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil && a.Addr != caller.FromAddr
 }
 
 // dial connects to a peer port and says hello. The caller closes the connection.
@@ -193,7 +206,7 @@ func within(ctx context.Context, conn net.Conn, open func(context.Context) error
 }
 
 // ask has another node carry out a change, and returns a map that has it.
-func (m *Member) ask(ctx context.Context, addr string, to placement.NodeID, c change) (*placement.Map, error) {
+func (m *Member) ask(ctx context.Context, addr string, to placement.NodeID, c controller.Change) (*placement.Map, error) {
 	conn, a, err := m.dial(ctx, addr, hello{Purpose: forChange, To: to, Change: c})
 	if err != nil {
 		return nil, err
@@ -205,7 +218,7 @@ func (m *Member) ask(ctx context.Context, addr string, to placement.NodeID, c ch
 func (m *Member) dialGossip(ctx context.Context, addr string, want placement.NodeID) (net.Conn, placement.NodeID, error) {
 	conn, a, err := m.dial(ctx, addr, hello{Purpose: forGossip, To: want})
 	if a.Refused {
-		m.copies.Do(func() { m.config.Log.Warn("turned away by a peer", "reason", err) })
+		offer(m.copied, err)
 	}
 	return conn, a.Node, err
 }

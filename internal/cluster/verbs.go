@@ -15,8 +15,10 @@ import (
 
 // Identity is the answer to "identify".
 type Identity struct {
-	placement.Node        // with a Nonce only if the node may found a cluster
-	Cluster        string `json:"cluster,omitempty"`
+	placement.Node        // with a Nonce only if its directory is empty
+	Cluster        string `json:"cluster,omitempty"` // that it belongs to, or that misses it
+	// Fellows are the nodes of a cluster that misses it. That lives on unless all of them are empty too.
+	Fellows []placement.Node `json:"fellows,omitempty"`
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
@@ -126,10 +128,11 @@ func (m *Member) identity() Identity {
 	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
-	} else if missedBy := m.missedBy.Load(); missedBy != nil {
-		id.Cluster = missedBy.Cluster
 	} else if !m.config.HasData {
 		id.Nonce = m.nonce
+		if missedBy := m.missedBy.Load(); missedBy != nil {
+			id.Cluster, id.Fellows = missedBy.Cluster, missedBy.Present()
+		}
 	}
 	return id
 }
@@ -159,12 +162,11 @@ func (m *Member) Overview() *Overview {
 		}
 		o.Groups = append(o.Groups, g)
 	}
-	for _, planned := range v.Map.Nodes {
-		if n, p := nodes[planned.ID], v.Peer(planned.ID); planned.State != placement.Removed {
-			n.Node, n.Up = planned, !p.Down
-			n.Addrs, n.Nonce = p.Addrs, ""
-			o.Nodes = append(o.Nodes, n)
-		}
+	for _, planned := range v.Map.Present() {
+		n, p := nodes[planned.ID], v.Peer(planned.ID)
+		n.Node, n.Up = planned, !p.Down
+		n.Addrs, n.Nonce = p.Addrs, ""
+		o.Nodes = append(o.Nodes, n)
 	}
 	return o
 }

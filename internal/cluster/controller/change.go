@@ -12,7 +12,7 @@ type Change struct {
 	Join *placement.Node `json:"join,omitempty"` // with an ID if it has been a node before
 	// Replaces is the node that bore the joiner's name when it asked, so a request that comes late replaces nobody.
 	Replaces placement.NodeID `json:"replaces,omitempty"`
-	Remove   string           `json:"remove,omitempty"` // a name
+	Remove   string           `json:"remove,omitempty"` // a name, as Map.Find takes it
 }
 
 // Request returns the update that carries out the change.

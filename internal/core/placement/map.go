@@ -7,7 +7,10 @@
 // The package is pure: no I/O, no clock, and equal inputs give equal maps.
 package placement
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // NodeID numbers a node within its cluster, from 1. It never passes to another directory. 0 is none.
 type NodeID uint16
@@ -101,10 +104,24 @@ func (m *Map) Named(name string) (bearer *Node) {
 	return bearer
 }
 
-// Sole reports whether the cluster has only one node, and so only one copy of its data.
-func (m *Map) Sole() bool {
-	return len(slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.State == Removed })) == 1
+// Find returns the node that an operator means, by NAME or NAME@NUMBER. It never guesses between two.
+func (m *Map) Find(label string) (NodeID, error) {
+	switch found := slices.DeleteFunc(m.Present(), func(n Node) bool { return label != n.Name && label != fmt.Sprint(n.Name, "@", n.ID) }); len(found) {
+	case 0:
+		return 0, fmt.Errorf("no node is named %q; 'tappet status' lists them", label)
+	case 1:
+		return found[0].ID, nil
+	}
+	return 0, fmt.Errorf("%s is being replaced, and the old one leaves by itself; if you mean its successor, say %[1]s@%d", label, m.Named(label).ID)
 }
+
+// Present returns the nodes that have not been removed.
+func (m *Map) Present() []Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Sole reports whether the cluster has only one node, and so only one copy of its data.
+func (m *Map) Sole() bool { return len(m.Present()) == 1 }
 
 // GroupsOn lists the groups that should have a replica on the node.
 func (m *Map) GroupsOn(node NodeID) (groups []GroupID) {

@@ -60,24 +60,21 @@ func (m *Map) Replace(old, by NodeID) {
 // Retire marks the named node as leaving, unless one of its groups would be
 // left without a majority of nodes that are up in v.
 func (m *Map) Retire(name string, v *View) error {
-	n := m.Named(name)
-	if n == nil {
-		return fmt.Errorf("no node is named %q; 'tappet status' lists them", name)
-	}
-	if n.State == Leaving {
-		return nil
+	id, err := m.Find(name)
+	if err != nil || m.Node(id).State == Leaving {
+		return err
 	}
 	if len(m.active()) == 1 {
 		return fmt.Errorf("%s is the last node", name)
 	}
 	after := m.Next()
-	after.Node(n.ID).State = Leaving
+	after.Node(id).State = Leaving
 	after.ArrangeCells()
 	after.finish(v)
 	for g := range m.Groups {
 		now, members := m.Groups[g].Members, after.Groups[g].Members
 		switch {
-		case slices.Contains(now, n.ID) && !v.MajorityUp(now):
+		case slices.Contains(now, id) && !v.MajorityUp(now):
 			return fmt.Errorf("group %d has lost its majority, and cannot change members without one; bring its nodes back first", g)
 		case !slices.Equal(now, members) && !v.MajorityUp(members):
 			return fmt.Errorf("removing %s would cost group %d its majority; first add a node, or bring back or remove those that are down", name, g)

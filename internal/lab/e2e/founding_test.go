@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -115,6 +116,32 @@ func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
 	refuses(t, c, "already belongs", init...)
 }
 
+// The nodes are wiped in two batches, so the second has reached the first.
+func TestInitIsRefusedUntilTheLastSurvivorIsWiped(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	wipe := func(nodes []*lab.Node) {
+		for _, n := range nodes {
+			noError(t, n.Wipe())
+		}
+		for _, n := range nodes {
+			noError(t, n.Start())
+		}
+	}
+	wipe(c.Nodes[:3])
+	for _, n := range c.Nodes[:3] {
+		awaitLog(t, &n.Process, "has not let this node in")
+	}
+	c.Nodes[3].Kill()
+	c.Nodes[4].Kill()
+	time.Sleep(3 * time.Second) // a survivor is one however long it is silent
+	refuses(t, c, "already belongs", append([]string{"init"}, c.Addrs()[:3]...)...)
+
+	wipe(c.Nodes[3:])
+	_, err := c.Tappet(t.Context(), append([]string{"init", "--groups", "6"}, c.Addrs()...)...)
+	noError(t, err)
+	plantKeys(t, c)()
+}
+
 // Nothing has changed the map since the founding, and the second cell has stopped.
 func TestAStoppedGroupKeepsNoWipedNodeOfAnotherCellWaiting(t *testing.T) {
 	c := startSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
@@ -126,6 +153,25 @@ func TestAStoppedGroupKeepsNoWipedNodeOfAnotherCellWaiting(t *testing.T) {
 		noError(t, n.Start())
 	}
 	eventually(t, func() error { return wiped.Ready(t.Context()) })
+}
+
+// Only group 0 can make a new node. The wiped one's own groups serve without it meanwhile.
+func TestAWipedNodeSaysThatItWaitsForGroup0(t *testing.T) {
+	c := startSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
+	intact, wiped := plantKeys(t, c), c.Nodes[9]
+	for _, n := range c.Nodes[:3] {
+		n.Kill()
+	}
+	noError(t, errors.Join(wiped.Wipe(), wiped.Start()))
+	awaitLog(t, &wiped.Process, "group 0 has not let this node in")
+	runRefused(t, "waits for group 0", "status", wiped.Addr)
+	for _, n := range c.Nodes[:3] {
+		noError(t, n.Start())
+	}
+	noError(t, c.WaitServing(t.Context()))
+	c.Nodes[7].Kill()
+	c.Nodes[8].Kill()
+	intact()
 }
 
 func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {

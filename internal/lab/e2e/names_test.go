@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -195,5 +196,113 @@ func TestACopyIsTurnedAwayWhileItsOriginalRuns(t *testing.T) {
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()
 	setEverywhere(t, c, 5*time.Second, "still served")
+	intact()
+}
+
+// The operator has started a successor, which has copied nothing yet, and now removes the dead machine's name.
+func TestRemovingANameThatTwoBearRemovesNeither(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6, Prepare: withFaults})
+	intact, old, via := plantKeys(t, c), c.Nodes[2], c.Nodes[0]
+	old.Pause() // so that nobody is let in for some seconds
+	successor, err := c.AddAs(t.Context(), old.Name)
+	noError(t, err)
+	cut(t, c.Nodes[:5], []*lab.Node{successor})
+	awaitStatus(t, via, func(s *admin.Status) bool { return len(s.Nodes) == 6 })
+	old.Kill()
+	refuses(t, c, "say n3@6", "node", "remove", via.Addr, "n3")
+
+	// A successor that will never catch up can still be removed.
+	successor.Kill()
+	_, err = c.Tappet(t.Context(), "node", "remove", via.Addr, "n3@6")
+	noError(t, err)
+	awaitStatus(t, via, settledOn(4))
+	intact()
+}
+
+// moveAddresses has the node listen elsewhere from its next start.
+func moveAddresses(n *lab.Node) {
+	for _, flag := range []string{"--listen", "--peer", "--http"} {
+		setFlag(n, flag, "127.0.0.1:0")
+	}
+}
+
+// A node was started without its volume, which then turns up at another address.
+func TestAReplacedDirectorySaysWhereItsPlaceIs(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact, n := plantKeys(t, c), c.Nodes[2]
+	home := slices.Clone(n.Argv)
+	n.Kill()
+	setFlag(n, "--dir", t.TempDir())
+	noError(t, n.Start())
+	awaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return settledOn(5)(s) && s.Nodes[4].ID == 6 })
+	n.Kill()
+	setFlag(n, "--dir", n.Dir)
+	moveAddresses(n)
+	noError(t, n.Start())
+	exitsAsReplaced(t, n)
+	if !strings.Contains(n.LogTail(1), n.Peer) {
+		t.Errorf("its last words do not name its successor's address: %s", n.LogTail(1))
+	}
+
+	n.Argv = home
+	noError(t, n.Start())
+	awaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return settledOn(5)(s) && s.Nodes[2].ID == 3 })
+	c.Nodes[0].Kill()
+	c.Nodes[1].Kill()
+	intact()
+}
+
+// The old machine goes silent and closes no connection, so its peers will not miss it for seconds.
+func TestANodeAtANewAddressIsNotTakenForACopy(t *testing.T) {
+	c := startCluster(t, lab.Config{Groups: 6})
+	intact, n := plantKeys(t, c), c.Nodes[2]
+	moved := &lab.Node{Process: lab.Process{Name: n.Name, Dir: t.TempDir(), Log: n.Log + ".moved", Argv: slices.Clone(n.Argv)}}
+	t.Cleanup(moved.Kill)
+	setFlag(moved, "--dir", moved.Dir)
+	moveAddresses(moved)
+	c.Nodes[0].Kill()
+	c.Nodes[1].Kill()
+	intact()
+	n.Pause()
+	start := time.Now()
+	noError(t, errors.Join(os.CopyFS(moved.Dir, os.DirFS(n.Dir)), moved.Start()))
+	setEverywhere(t, c, 5*time.Second, "still served")
+	t.Log("served after", time.Since(start))
+	if strings.Contains(moved.LogTail(1000), "a copy of its directory") {
+		t.Errorf("it was turned away:\n%s", moved.LogTail(20))
+	}
+	intact()
+}
+
+// Three nodes of the second cell no longer know who they are, and join as new ones. Only their stores' files turn up.
+func TestDirectoriesThatForgotWhoTheyAreLoseNothing(t *testing.T) {
+	c := startSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
+	time.Sleep(2 * time.Second) // for a round of the controller, which ends the founding
+	intact, forgetful := plantKeys(t, c), c.Nodes[5:8]
+	putBack := map[*lab.Node]func(){}
+	for _, n := range forgetful {
+		n.Kill()
+	}
+	for _, n := range forgetful {
+		putBack[n] = hide(t, filepath.Join(n.Dir, "store", "identity"))
+		noError(t, errors.Join(os.Remove(filepath.Join(n.Dir, "member")), n.Start()))
+	}
+	for _, n := range forgetful {
+		awaitLog(t, &n.Process, " groups=") // it says what they wait for, so it has also thought of tidying up
+	}
+	for _, n := range forgetful {
+		n.Kill()
+		aside, _ := filepath.Glob(filepath.Join(n.Dir, "store.set-aside-*"))
+		if len(aside) != 1 {
+			t.Fatalf("the old files of %s are in %v", n.Name, aside)
+		}
+		store := filepath.Join(n.Dir, "store")
+		noError(t, errors.Join(os.RemoveAll(store), os.Rename(aside[0], store)))
+		putBack[n]()
+		noError(t, n.Start())
+	}
+	awaitStatus(t, c.Nodes[0], settledOn(10))
+	c.Nodes[8].Kill()
+	c.Nodes[9].Kill()
 	intact()
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -57,7 +58,7 @@ func (s *simulation) pursue() {
 		case state == placement.Active && m.replacing:
 			s.request(controller.Change{Join: &placement.Node{Name: m.name}, Replaces: m.id}, func() { m.replacing = m.dead })
 		case state == placement.Active && m.unwanted:
-			s.request(controller.Change{Remove: m.name}, func() { m.unwanted = m.dead })
+			s.request(controller.Change{Remove: fmt.Sprint(m.name, "@", m.id)}, func() { m.unwanted = m.dead })
 		case state == placement.Removed && (m.dead || m.plan == nil):
 			m.leave() // there is nothing to tell
 		}

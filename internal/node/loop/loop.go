@@ -187,8 +187,10 @@ func (l *Loop) logWaits() {
 
 // tidy deletes the damaged files that were set aside, once each group's log has had the node vote again.
 func (l *Loop) tidy() {
-	leaving := func(g placement.Group) bool { return slices.Contains(g.Former, l.config.Self) && !g.Has(l.config.Self) }
-	if slices.ContainsFunc(l.config.Map.Groups, leaving) {
+	m, self := l.config.Map, l.config.Self
+	namesake := func(id placement.NodeID) bool { return m.Node(id).Name == m.Node(self).Name } // the files may be from an earlier life
+	leaving := func(g placement.Group) bool { return slices.ContainsFunc(g.Former, namesake) && !g.Has(self) }
+	if slices.ContainsFunc(m.Groups, leaving) {
 		return // such a group may have needed those files, and will not say so
 	}
 	behind := func(g group.Status) bool { return !g.Voting || !g.Settled || g.Leader == 0 }

@@ -2,6 +2,7 @@ package loop_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -254,4 +255,27 @@ func TestDrainHandsEveryGroupOver(t *testing.T) {
 	c.await(leader, "leads group 1", func(s group.Status) bool { return s.Group != 1 || s.Serving })
 	c.nodes[leader].Drain(t.Context())
 	c.await(leader, "follows", func(s group.Status) bool { return s.Leader != leader && s.Leader != 0 })
+}
+
+// A directory that forgot that it was node 4 has joined as node 5. Group 1 was leaving it, and may still need its files.
+func TestFilesThatAreSetAsideOutlastTheMovesOfTheirFormerNode(t *testing.T) {
+	c := newClusterOf(t, 4, func(*loop.Config) {})
+	c.write(0, groups)
+	c.stops[4]()
+	c.m = c.m.Next()
+	c.m.Groups[1] = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: 1, Epoch: c.m.Version, Former: c.m.Groups[1].Members}
+	_ = c.m.Add(*c.m.Node(4))
+	c.m.Replace(4, 5)
+	for _, n := range c.nodes[1:4] {
+		n.SetMap(c.m)
+	}
+	if err := errors.Join(os.Rename(c.path("data", 4), c.path("data", 5)), os.Remove(filepath.Join(c.path("data", 5), "store", "identity"))); err != nil {
+		t.Fatal(err)
+	}
+	c.start(5, false)
+	c.await(5, "its votes", func(s group.Status) bool { return s.Voting && s.Settled })
+	time.Sleep(6 * time.Second) // for a round of tidying
+	if aside, _ := filepath.Glob(filepath.Join(c.path("data", 5), "store.set-aside-*", "*.log")); len(aside) == 0 {
+		t.Error("the old log is gone")
+	}
 }

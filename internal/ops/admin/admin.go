@@ -38,23 +38,7 @@ type Admin struct {
 
 // Init founds a cluster on empty nodes, and returns once every group can commit.
 func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement.Map, error) {
-	nodes := make([]placement.Node, len(addrs))
-	err := each(len(addrs), func(i int) error {
-		var id cluster.Identity
-		err := a.Call(ctx, addrs[i], "identify", nil, &id)
-		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause.For(ctx, pollEvery); {
-			err = a.Call(ctx, addrs[i], "identify", nil, &id)
-		}
-		switch nodes[i] = id.Node; {
-		case err != nil:
-			return err
-		case id.Cluster != "":
-			return fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
-		case id.Nonce == "":
-			return fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
-		}
-		return nil
-	})
+	nodes, err := a.founders(ctx, addrs)
 	if err != nil {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
@@ -77,6 +61,37 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),
 			led == groups && o.Groups[placement.Meta].Commits
 	})
+}
+
+// founders returns the nodes at the addresses, if they are empty, and no cluster that misses one of them may live on.
+func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.Node, _ error) {
+	ids := make([]cluster.Identity, len(addrs))
+	err := each(len(addrs), func(i int) error {
+		err := a.Call(ctx, addrs[i], "identify", nil, &ids[i])
+		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause.For(ctx, pollEvery); {
+			err = a.Call(ctx, addrs[i], "identify", nil, &ids[i])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	empty := map[string]bool{}
+	for _, id := range ids {
+		nodes, empty[id.Peer] = append(nodes, id.Node), id.Nonce != ""
+	}
+	for i, id := range ids {
+		switch survivor := slices.IndexFunc(id.Fellows, func(n placement.Node) bool { return !empty[n.Peer] }); {
+		case id.ID != 0:
+			return nil, fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
+		case id.Nonce == "":
+			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
+		case survivor >= 0:
+			return nil, fmt.Errorf("%s already belongs to cluster %s, whose node %s may still have its data; if that is gone for good, restart the wiped nodes",
+				addrs[i], id.Cluster, id.Fellows[survivor].Name)
+		}
+	}
+	return nodes, nil
 }
 
 // Remove moves every replica off the named node, live or dead, and returns once
