@@ -34,4 +34,8 @@ A wiped node knows only its flags. With `--join` it asks to replace the node of 
 keep dialling, their hello names the node that they want, and it asks them in return. A directory that has data but has lost its record
 gets back the id that its store names, and may never found or join under a new name.
 
+A wiped node that a survivor has reached shows `init` that cluster's nodes, and `init` goes on only if it has found an empty node at each one's peer address.
+At first such a node refused until it was restarted, so nodes that were wiped in turn could not be founded again. Forgetting the survivor after some seconds
+would be shorter, but then a pause or a reboot of the survivors would let a second cluster in.
+
 `TestOnlyTheProcessThatWasSeenEmptyFounds` and `TestClusterIsFoundedOnce` hold this; the second wipes three nodes of five and runs `init` again.
