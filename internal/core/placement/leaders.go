@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	// idleLoad is what leading a group weighs with no traffic, in operations a
@@ -27,6 +30,22 @@ func (m *Map) appointLeaders() {
 			g.Leader = slices.MinFunc(g.Members, func(a, b NodeID) int { return led[a] - led[b] })
 			led[g.Leader]++
 		}
+	}
+}
+
+// gatherLeaders has each node lead neighbouring groups, of those with the same members. Tags that differ in their last
+// digit have slots a quarter of the range apart, so if nodes took turns, one could get every coach of a train.
+func (m *Map) gatherLeaders() {
+	leaders := map[string][]NodeID{}
+	for _, g := range m.Groups[1:] {
+		members := fmt.Sprint(g.Members)
+		leaders[members] = append(leaders[members], g.Leader)
+	}
+	for i := range m.Groups[1:] {
+		g := &m.Groups[1+i]
+		members := fmt.Sprint(g.Members)
+		slices.Sort(leaders[members])
+		g.Leader, leaders[members] = leaders[members][0], leaders[members][1:]
 	}
 }
 

@@ -29,6 +29,7 @@ func Found(cluster string, nodes []Node, groups int) (*Map, error) {
 	m.ArrangeCells()
 	m.finish(NewView(m, 0))
 	m.appointLeaders()
+	m.gatherLeaders()
 	return m, nil
 }
 

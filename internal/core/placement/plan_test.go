@@ -231,3 +231,18 @@ func BenchmarkStartMoves1000Nodes(b *testing.B) {
 		m.Next().StartMoves(v)
 	}
 }
+
+func TestTheCoachesOfATrainHaveSeveralLeaders(t *testing.T) {
+	for _, size := range [][2]int{{3, 12}, {3, 60}, {5, 20}, {5, 60}, {5, 100}, {15, 60}} {
+		m := found(t, size[0], 1, size[1])
+		for train := range 100 {
+			leaders := map[NodeID]bool{}
+			for coach := range 4 {
+				leaders[m.Groups[m.GroupOf(Slot(fmt.Appendf(nil, "{train:%d:%d}", train, coach)))].Leader] = true
+			}
+			if len(leaders) < min(4, size[0]) {
+				t.Fatalf("%d nodes and %d groups: four coaches of train %d have %d leaders", size[0], size[1], train, len(leaders))
+			}
+		}
+	}
+}
