@@ -99,12 +99,32 @@ func TestATokenIsRenewedOnlyWhileNoAttemptCanHaveBeenApplied(t *testing.T) {
 	call.encode(&call.request)
 	after := func(d time.Duration) string {
 		now = now.Add(d)
-		return string(call.appendAttempt(nil, now, nil))
+		return string(call.appendAttempt(nil, "", now, nil))
 	}
 	first, soon, renewed := after(0), after(time.Second), after(time.Minute)
 	call.maybe = true
 	if kept := after(time.Minute); soon != first || renewed == first || kept != renewed {
 		t.Fatalf("sent %q", []string{first, soon, renewed, kept})
+	}
+}
+
+func TestAWriteIsMarkedFirstOnlyWhileNoAttemptIsInDoubt(t *testing.T) {
+	for _, c := range []struct{ answer, second string }{
+		{"-TRYAGAIN x", "FIRST"},
+		{"-UNCERTAIN x", "ONCE"},
+		{hangUp, "ONCE"},
+	} {
+		f := startFake(t, 1, inTurn("$-1", "$-1", c.answer, "-TRYAGAIN x", "+OK"))
+		f.givesTickets.Store(true)
+		client := f.dial(t, Options{})
+		for range 2 { // the second follows the question for a ticket
+			_, _, _ = client.Get(t.Context(), "k")
+		}
+		client.Do(t.Context(), write)
+		sent := f.commands()[2:]
+		if len(sent) != 3 || !strings.HasPrefix(sent[0], "FIRST 127.0.0.1:") || !strings.HasPrefix(sent[1], c.second) || sent[2] != sent[1] || !strings.HasSuffix(sent[0], sent[1]) {
+			t.Errorf("after %s: sent %q", c.answer, sent)
+		}
 	}
 }
 

@@ -18,8 +18,10 @@ type fakeCluster struct {
 	leader atomic.Int32
 	script func(node int, command string) string
 
+	givesTickets atomic.Bool
+
 	mu   sync.Mutex
-	seen []string // every command other than CLUSTER SLOTS
+	seen []string // every command other than CLUSTER SLOTS and CLIENT TICKET
 }
 
 // Answers of a script, beside RESP.
@@ -64,6 +66,14 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 		if command == "CLUSTER SLOTS" {
 			_, port, _ := net.SplitHostPort(f.addrs[f.leader.Load()])
 			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:%s\r\n", port)
+			continue
+		}
+		if command == "CLIENT TICKET" {
+			if ticket := conn.RemoteAddr().String(); f.givesTickets.Load() {
+				fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(ticket), ticket)
+			} else if !silent {
+				fmt.Fprint(conn, "-ERR unknown subcommand\r\n")
+			}
 			continue
 		}
 		f.mu.Lock()

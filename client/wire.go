@@ -47,6 +47,11 @@ func (r *request) setToken(id uuid.UUID) {
 	}
 }
 
+// appendFirstTo marks the write as the only attempt in doubt, on the connection that has the ticket.
+func (r *request) appendFirstTo(b []byte, ticket string) []byte {
+	return append(resp.AppendBulk(resp.AppendBulk(resp.AppendArray(b, 2+r.words), "FIRST"), ticket), r.body...)
+}
+
 func (r *request) appendTo(b []byte) []byte { return append(resp.AppendArray(b, r.words), r.body...) }
 
 // A reply is one RESP2 value.

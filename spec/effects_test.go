@@ -7,7 +7,7 @@ var effects = model{"effects"}
 const pipelined = "Pipelined=true Tokens=0 "
 
 func TestEffects(t *testing.T) {
-	for _, size := range []string{"TermMax=2", pipelined + "TermMax=3"} {
+	for _, size := range []string{"TermMax=2", "Marked=true TermMax=2", pipelined + "TermMax=3"} {
 		t.Run(size, func(t *testing.T) { effects.passes(t, size) })
 	}
 }
@@ -19,6 +19,7 @@ func TestLargeEffects(t *testing.T) {
 	}
 	for _, size := range []string{
 		"TermMax=3",
+		"Marked=true TermMax=3",
 		"Tokens=0 OpMax=3 Expiry=false",
 		"OpMax=3 TermMax=1 Expiry=false",
 		pipelined + "OpMax=3 TermMax=1",
@@ -43,6 +44,8 @@ func TestEffectsNeedEachRule(t *testing.T) {
 		{"RecordsInOverlay", "TermMax=1", "a write takes effect at most once"},
 		{"RepeatWaitsForRecord", "TermMax=1", "an acknowledged write is committed"},
 		{"RefusalsAreRecorded", "TermMax=1", "what was refused never takes effect"},
+		{"FirstChecksRecord", "Marked=true TermMax=1", "a write takes effect at most once"},
+		{"LateFirstIgnored", "Marked=true TermMax=1", "what was refused never takes effect"},
 		{"ReadFollowsRefusal", pipelined + "OpMax=3 TermMax=1 Expiry=false", fresh},
 	} {
 		t.Run(c.rule, func(t *testing.T) { effects.fails(t, c.size+" "+c.rule+"=false", c.property) })

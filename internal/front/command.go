@@ -72,6 +72,7 @@ func init() {
 		data("pexpireat", -3, writer, one, expire(unixMilliseconds)),
 		data("persist", 2, writer, one, plain(command.Command{Verb: command.Expire, If: command.IfExpiring}, asInt)),
 		data("once", -5, writer, one, once),
+		data("first", -7, writer, keyRange{3, 3, 1}, first),
 
 		{name: "scan", arity: -2, role: reader, slow: scan, weight: surveyWeight},
 		{name: "dbsize", arity: 1, role: reader, slow: dbsize, weight: surveyWeight},
@@ -184,6 +185,9 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	shape, err := cmd.translate(op, cmd.name, args[1:])
 	if err == nil {
 		err = checkSizes(op)
+	}
+	if err == nil && op.First && (c.ticket == "" || c.ticket != string(args[1])) {
+		err = errTicket
 	}
 	if err != nil {
 		c.refuse(err.Error())

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -82,6 +84,27 @@ func TestOnce(t *testing.T) {
 		ONCE n 01941f29-7c00-43e4-a310-744d2167fc5b INCR n -> ERR a token must be a UUIDv7…
 		ONCE n 01941f29-7c00-73e4-a310-744d2167fc5x INCR n -> ERR a token must be a UUIDv7…
 		GET n -> "1"`))
+}
+
+func TestAFirstAttemptRunsOnlyOnItsOwnConnection(t *testing.T) {
+	r := newRig(t, Config{})
+	own, other := r.dial(), r.dial()
+	own.send(encode("CLIENT", "TICKET"))
+	words := strings.NewReplacer("$T", strings.Trim(own.reply(), `"`), "$A", uuid.Must(uuid.NewV7()).String())
+	own.play(words.Replace(`
+		SET k ann -> OK
+		FIRST $T ONCE k $A SET k bob NX -> nil
+		FIRST $T TWICE k $A SET k bob NX -> ERR FIRST takes…
+		ONCE k $A FIRST $T ONCE k $A SET k bob NX -> ERR ONCE wraps one write…
+		DEL k -> 1`))
+	other.send(encode("FIRST", "", "ONCE", "k", words.Replace("$A"), "DEL", "k"))
+	other.expect("UNCERTAIN…")
+	other.play(words.Replace(`
+		FIRST $T ONCE k $A SET k bob NX -> UNCERTAIN…
+		CLIENT TICKET -> "…
+		FIRST $T ONCE k $A SET k bob NX -> UNCERTAIN…
+		GET k -> nil`))
+	own.play(words.Replace(`ONCE k $A SET k bob NX -> OK`))
 }
 
 func TestWhatClientsSend(t *testing.T) {

@@ -61,6 +61,7 @@ type conn struct {
 	share
 
 	session uint64
+	ticket  string // for FIRST; no other connection ever has the same
 	version resp.Version
 	name    string
 	login   security.Login

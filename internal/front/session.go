@@ -2,6 +2,8 @@ package front
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -101,11 +103,14 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 		return resp.AppendBulk(b, c.name)
 	case sub == "id":
 		return resp.AppendInt(b, int64(c.session))
+	case sub == "ticket":
+		c.ticket = cmp.Or(c.ticket, rand.Text())
+		return resp.AppendBulk(b, c.ticket)
 	case sub == "tracking":
 		return resp.AppendError(b, "ERR CLIENT TRACKING is not supported, because a cached read is a stale read; "+
 			"turn client-side caching off (in rueidis, DisableCache)")
 	}
-	return appendUnknownSubcommand(b, args, "GETNAME, ID, SETINFO and SETNAME")
+	return appendUnknownSubcommand(b, args, "GETNAME, ID, SETINFO, SETNAME and TICKET")
 }
 
 func ping(_ *conn, args [][]byte, b []byte) []byte {

@@ -28,6 +28,9 @@ const (
 	errToken      resp.ServerError = "ERR a token must be a UUIDv7, such as 01941f29-7c00-73e4-a310-744d2167fc5b"
 	errOnceTarget resp.ServerError = "ERR ONCE wraps one write, which has no token of its own"
 	errOnceKey    resp.ServerError = "ERR the key after ONCE must be the first key of the command that it wraps"
+
+	errFirstTarget resp.ServerError = "ERR FIRST takes a ticket, and then a ONCE command"
+	errTicket      resp.ServerError = "UNCERTAIN that is not this connection's ticket, so the write may have run on another; resend it without FIRST"
 )
 
 func errArity(name string) error {
@@ -302,6 +305,16 @@ func once(op *command.Command, _ string, args [][]byte) (shape, error) {
 		return s, errOnceKey
 	}
 	return s, nil
+}
+
+// first leaves the ticket to the connection. That keeps a copy of the attempt, as a proxy might make, from running.
+func first(op *command.Command, name string, args [][]byte) (shape, error) {
+	var w word
+	if string(w.of(args[1])) != "once" {
+		return verbatim, errFirstTarget
+	}
+	op.First = true
+	return once(op, name, args[2:])
 }
 
 func setToken(op *command.Command, text []byte) error {

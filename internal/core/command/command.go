@@ -5,6 +5,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -30,6 +31,7 @@ type Command struct {
 	N        int64       // Set and Expire: see Expiry. Incr: the amount. Scan: about how many keys to return
 	Cursor   uint64      // for Scan: 0, or the Int of the last reply
 	Token    kv.Token    // if not zero, a repeat of this write gets the first reply and does nothing
+	First    bool        // with a Token: no other attempt is in doubt, and this one cannot come twice. A refusal then needs no record
 	Backup   kv.BackupID // if not zero, the command is part of that backup's restore, and has no Token
 }
 
@@ -90,9 +92,9 @@ const (
 
 // An Op is one encoded Command:
 //
-//	verb, condition, expiry, flags, [token or backup], n, cursor, expect, key count, (key, [value])...
+//	verb, condition, expiry, flags, [token or backup], n, cursor, expect, key count, (key, [value])..., [first]
 //
-// Numbers are varints, and strings follow their length.
+// Numbers are varints, and strings follow their length. The attempts of one write differ only in the byte that marks the first.
 type Op []byte
 
 const (
@@ -102,6 +104,8 @@ const (
 	flagToken    = 1 << 1
 	flagBackup   = 1 << 2
 	flagsKnown   = flagPrevious | flagToken | flagBackup
+
+	markFirst = 1
 )
 
 // Writes reports whether op may have effects.
@@ -145,6 +149,9 @@ func (c *Command) Append(op Op) Op {
 			op = wire.AppendBytes(op, c.Values[i])
 		}
 	}
+	if c.First {
+		op = append(op, markFirst)
+	}
 	return op
 }
 
@@ -175,7 +182,8 @@ func (c *Command) Decode(op Op) bool {
 			c.Values = append(c.Values, d.Bytes())
 		}
 	}
-	return d.Err() == nil && !d.More() && c.hasItsParts()
+	c.First = c.Token != kv.Token{} && bytes.Equal(d.Rest(), []byte{markFirst})
+	return d.Err() == nil && (c.First || !d.More()) && c.hasItsParts()
 }
 
 func (c *Command) hasItsParts() bool {

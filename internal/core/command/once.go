@@ -11,9 +11,10 @@ import (
 )
 
 // writeOnce records a refusal too: the client may have sent other copies, and one could succeed later.
+// A first attempt has none, unless its sender has given up on it, and then nobody hears of the refusal.
 func (x *Runner) writeOnce(d *kv.Draft, op Op, agreed int64, r *Reply) {
 	c := &x.command
-	made, fingerprint := c.Token.UnixMilli(), xxhash.Sum64(op)
+	made, fingerprint := c.Token.UnixMilli(), xxhash.Sum64(op[:len(op)-int(wire.Bit(c.First))])
 	switch first, found := d.Recall(c.Token); {
 	case found:
 		if decodeReply(first, r) != fingerprint {
@@ -30,7 +31,9 @@ func (x *Runner) writeOnce(d *kv.Draft, op Op, agreed int64, r *Reply) {
 		if len(c.Keys) > 0 {
 			record.Key, record.Slot = c.Keys[0], placement.Slot(c.Keys[0])
 		}
-		d.Remember(record)
+		if d.Changes() || !c.First {
+			d.Remember(record)
+		}
 		whole.Reset()
 		decodeReply(record.Reply, r)
 	}

@@ -59,6 +59,23 @@ func TestRepeatGetsFirstReply(t *testing.T) {
 	expect(t, s, Command{Verb: Get, Keys: keys("seat")}, "0 nil")
 }
 
+func TestOnlyTheRefusalOfAFirstAttemptIsForgotten(t *testing.T) {
+	s := newLeader()
+	s.Advance(stamp{Agreed: today})
+	hold := func(who string, serial uint64, first bool) Command {
+		return Command{Verb: Set, Keys: keys("seat"), Values: keys(who), If: IfAbsent, Token: tokenAt(today, serial), First: first}
+	}
+	expect(t, s, hold("ann", 1, true), "1")
+	expect(t, s, hold("bob", 2, true), "0")
+	expect(t, s, hold("eve", 3, false), "0") // which has overtaken her first
+	expect(t, s, Command{Verb: Delete, Keys: keys("seat")}, "1")
+
+	expect(t, s, hold("ann", 1, false), "1")
+	expect(t, s, hold("eve", 3, true), "0")
+	expect(t, s, Command{Verb: Get, Keys: keys("seat")}, "0 nil")
+	expect(t, s, hold("bob", 2, false), "1")
+}
+
 func TestUnseenTokenMustBeNearTheClocks(t *testing.T) {
 	s := newLeader()
 	s.Advance(stamp{Agreed: today})

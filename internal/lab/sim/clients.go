@@ -31,6 +31,7 @@ type call struct {
 	history.Op
 	group    int
 	encoded  command.Op
+	first    command.Op // if not nil, what is sent while no attempt is in doubt
 	token    bool
 	made     time.Duration // by its token
 	patience time.Duration // for each attempt
@@ -86,6 +87,14 @@ func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 	return &call{Op: op, group: group, encoded: cmd.Append(nil), token: token, made: made, patience: 10 * sec}
 }
 
+// markFirst has the call made as the Go client makes it. No network can echo that.
+func (c *call) markFirst() {
+	var cmd command.Command
+	cmd.Decode(c.encoded)
+	cmd.First = true
+	c.first = cmd.Append(nil)
+}
+
 // try sends calls down one new connection, in order.
 func (s *simulation) try(m *machine, calls ...*call) {
 	s.sessions++
@@ -96,6 +105,9 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	for _, c := range calls {
 		a := &attempt{call: c, to: m}
 		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Op: c.encoded, Caller: a}
+		if c.first != nil && !c.doubtful {
+			a.Request.Op = c.first
+		}
 		c.attempts++
 		s.after(c.patience, func() { s.conclude(a, 0) })
 		s.after(delay, a.arrive)

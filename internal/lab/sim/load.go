@@ -52,10 +52,12 @@ func (s *simulation) callOnce(g int, hint **machine) {
 	c := s.newCall(g, op, op.Kind != history.Get && s.chance(0.8))
 	c.patience = oneOf(s.dice, 200*ms, 500*ms, group.Deadline+200*ms)
 	c.retry, c.ended = s.followHints(c, hint, callLength), func() { s.learn(c) }
-	s.try(*hint, c)
 	if c.token && s.chance(0.05) {
 		s.after(s.upTo(oneOf(s.dice, 3*sec, time.Minute)), func() { s.echo(c, *hint) })
+	} else if c.token && s.calls%2 == 0 {
+		c.markFirst()
 	}
+	s.try(*hint, c)
 }
 
 // rush keeps entries in flight for as long as one takes to commit, and a little longer.
