@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +19,9 @@ import (
 type Job struct {
 	Plan            load.Plan `json:"plan"`
 	Addrs           []string  `json:"addrs"`
-	Driver          string    `json:"driver"`      // which client library carries the load
-	Connections     int       `json:"connections"` // to each node
+	Driver          string    `json:"driver"`          // which client library carries the load
+	Connections     int       `json:"connections"`     // to each node
+	Cores           int       `json:"cores,omitempty"` // the most that it takes during the load; 0 for all
 	Event           Event     `json:"event,omitempty"`
 	Check           bool      `json:"check"`                      // check the history, and sweep and audit afterwards
 	CheckAfterwards bool      `json:"check_afterwards,omitempty"` // and not as it is made, when a wrong answer ends the run
@@ -48,6 +50,9 @@ func (o *Options) Validate() error {
 	return errors.Join(o.Plan.Validate(), o.Event.validate())
 }
 
+// coresMin is for a generator that shares a machine with its servers.
+const coresMin = 4
+
 // preloadTimeMax is allowed for a preload whose holds must know when the run starts.
 const preloadTimeMax = 20 * time.Second
 
@@ -61,6 +66,9 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 	}
 	plan := &options.Plan
 	options.Addrs = target.Addrs
+	if len(target.Processes) > 0 { // Go would spin and collect on every core, the servers' included
+		options.Cores = max(coresMin, runtime.GOMAXPROCS(0)/2/options.Processes)
+	}
 	if options.Event == Expiry {
 		if options.StartAt.IsZero() {
 			options.StartAt = time.Now().Add(preloadTimeMax + plan.Warmup)

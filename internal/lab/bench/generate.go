@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,8 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 		return nil, err
 	}
 
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(cores, cmp.Or(job.Cores, cores)))
 	start = monotonic(start)
 	if job.Event != "" {
 		run.NoteFault(job.Event.describe(), start.Add(job.Plan.Third(1)), start.Add(job.Event.end(&job.Plan)))
@@ -87,6 +90,7 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 		run.Drive(driving, start)
 	}
 	watchers.Wait()
+	runtime.GOMAXPROCS(cores)
 
 	result.Report = *run.Report()
 	if at, disturbed := job.disturbance(); disturbed && (referee == nil || !referee.Wrong()) {
