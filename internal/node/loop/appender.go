@@ -21,7 +21,7 @@ const (
 
 // An appender writes the log, one frame at a time, and gathers batches for the next meanwhile.
 //
-// The loop submits a frame at the end of one turn and reaps it at the start of another, so no thread is
+// The loop submits a frame at the end of one turn and reaps it in another, so no thread is
 // woken for it. Whatever is known to wait is left to a worker. But no flag keeps a submission from waiting on a
 // disk that is sick or frozen. So if one is stuck, its goroutine becomes the worker, and a new one runs the loop.
 type appender struct {
@@ -66,7 +66,7 @@ func (l *Loop) host(loop func()) {
 	<-ended
 }
 
-// reapLog begins a turn, by telling the engine what has been synced.
+// reapLog tells the engine what has been synced.
 func (l *Loop) reapLog() {
 	a := &l.appender
 	if a.state != submitted {

@@ -46,10 +46,10 @@ func (l *Loop) takeTurns() {
 		// two the other way round, a hold would end early, or a dead lease answer.
 		now := l.config.Clock()
 		e.Begin(now)
-		l.reapLog()
 		l.hear(arrived)
 		l.runPosted()
 		e.Submit(requests...)
+		l.reapLog() // as late as its acknowledgements can still leave in this turn
 		e.Flush()
 		clients.Reply(part)
 
