@@ -173,16 +173,28 @@ func TestAStalledLeaderJudgesSilenceByTheLengthOfItsStall(t *testing.T) {
 	r.expect(!r.Leads(), "a long stall made it wait for more than a timeout")
 }
 
-func TestALeaderWaitsForAFrameToCrossButNotForEver(t *testing.T) {
+func TestALeaderWaitsForAFollowerWhileItsLinkIsCongested(t *testing.T) {
 	r := newRig(t, 3)
 	r.win()
 	r.propose()
 	r.deaf = 2
-	r.tick(crossingTicks - 1)
+	r.tick(10 * stallTicks)
 	r.expect(r.Leads(), "it gave up on a follower that is up")
 	r.expect(!r.Idle(), "waiting for it counted as its acknowledgement")
-	r.tick(2)
+	r.deaf = 0
+	r.tick(1)
 	r.expect(!r.Leads(), "it waits for one that may never hear it")
+}
+
+func TestAFollowerWaitsForACongestedLeaderUntilItIsOverdue(t *testing.T) {
+	r := newRig(t, 3)
+	r.hear(Message{Kind: Heartbeat, From: 2, Term: r.term + 1})
+	r.deaf = 2
+	r.tick(10 * patienceTicks)
+	r.expect(r.leader == 2, "it gave up on a leader whose frame is on its way")
+	r.overdue = true
+	r.tick(1)
+	r.expect(r.leader == 0, "it waits for a leader that it could do without")
 }
 
 func TestOnePauseIsNoStall(t *testing.T) {

@@ -69,9 +69,9 @@ func (r *Replica) met() bool {
 	return r.commit >= r.lead.demands.index && r.Confirmed() >= r.lead.demands.round
 }
 
-// Stalled reports whether the replica leads, and has waited far too long for what an entry, or a follower's return, needs.
+// Stalled reports whether the replica leads, and its entries have waited far too long.
 func (r *Replica) Stalled() bool {
-	return r.lead != nil && r.Wait() >= stallTicks*TickInterval && (!r.Idle() || slices.ContainsFunc(r.lead.followers, r.awaitsRound))
+	return r.lead != nil && r.Wait() >= stallTicks*TickInterval && !r.Idle()
 }
 
 func (r *Replica) late(id membership.ID) bool { return r.tracked(id).Match < r.lead.demands.due }

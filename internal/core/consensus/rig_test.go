@@ -28,8 +28,9 @@ type rig struct {
 	draws                             uint64
 	leases, impatient, slowDisk, busy bool
 
-	deaf  placement.NodeID // it is heard, but does not hear
-	unfit placement.NodeID
+	deaf    placement.NodeID // it is heard, but does not hear
+	overdue bool             // every peer is
+	unfit   placement.NodeID
 
 	records       [][]byte                  // one batch each
 	doubts        map[int]recovery.Standing // by the record that they follow
@@ -62,10 +63,10 @@ func (r *rig) Impatient() bool                                { return r.impatie
 func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
-func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
+func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return r.overdue }
 
 func (r *rig) Health(node placement.NodeID) Health {
-	return Health{Linked: node != r.deaf, Crossing: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
+	return Health{Linked: node != r.deaf, Congested: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
 }
 
 func (r *rig) Send(m *Message) { r.sent, r.said[m.String()] = append(r.sent, *m), true }

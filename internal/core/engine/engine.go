@@ -26,10 +26,6 @@ import (
 type World interface {
 	// Send may lose, delay, repeat and reorder whole frames.
 	Send(to placement.NodeID, frame []byte)
-	// Reconnect hints that the connection to a node may be dead without knowing it.
-	Reconnect(to placement.NodeID)
-	// Moving reports whether bytes wait to go to a node, and some have just got there.
-	Moving(to placement.NodeID) bool
 	leading.Host
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.
@@ -243,7 +239,6 @@ func (e *Engine) tick() {
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
-	e.tickPeers()
 	before := len(e.replicas)
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
 		if !h.touched && h.Replica().Retire() {

@@ -56,6 +56,11 @@ func (e *Engine) tickPolicy() {
 	} else if unfit != "" && was == "" {
 		e.Log.Warn("this node avoids leading", "reason", unfit)
 	}
+	for _, p := range e.neighbours {
+		if e.policy.Greets(p.id) {
+			e.beginFrame(p)
+		}
+	}
 }
 
 func (h host) Health(node placement.NodeID) consensus.Health {
@@ -65,13 +70,12 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 		return its
 	}
 	p := h.peer(node)
-	its.Leases, its.Crossing = p.leases, its.Crossing && h.ticks < p.movingUntil
-	if p.wall != 0 {
+	if its.Leases = p.leases; p.wall != 0 {
 		its.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
 	}
 	return its
 }
 
-func (h host) Late(node placement.NodeID, c *membership.Config) bool {
+func (h host) Overdue(node placement.NodeID, c *membership.Config) bool {
 	return h.policy.Overdue(node, c)
 }

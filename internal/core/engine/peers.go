@@ -10,11 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const (
-	reconnectTicks = 50
-
-	frameBytesFull = 1 << 20 // a frame this large is sent without waiting for the turn's end
-)
+const frameBytesFull = 1 << 20 // a frame this large is sent without waiting for the turn's end
 
 // A frame is a header about its sender, and then messages.
 type header struct {
@@ -43,11 +39,9 @@ type peer struct {
 	header // the last one heard
 	id     placement.NodeID
 	// heardAt lets its wall clock be carried forward while it is silent.
-	heardAt       time.Duration
-	unlinkedTicks int
-	movingUntil   int    // a tick: the stream to it has lately been slow, but not stuck
-	transfers     int    // of snapshots to it, under way
-	frame         []byte // being filled
+	heardAt   time.Duration
+	transfers int    // of snapshots to it, under way
+	frame     []byte // being filled
 }
 
 type peers struct {
@@ -87,8 +81,12 @@ func (e *Engine) othersAmong(nodes []placement.NodeID) []placement.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), func(id placement.NodeID) bool { return id == e.Self })
 }
 
-// Receive takes in a peer's frame, which must stay untouched until Flush.
+// Receive takes in a peer's frame, which must stay untouched until Flush. Nil says that part of one has come.
 func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
+	if frame == nil {
+		e.policy.HearPart(from)
+		return nil
+	}
 	d := wire.NewDecoder(frame)
 	heard := decodeHeader(&d)
 	if d.Err() != nil {
@@ -119,22 +117,6 @@ func (e *Engine) Lost(node placement.NodeID) {
 	e.policy.Lost(node)
 	for _, h := range e.replicas {
 		e.touch(h.id).Replica().Lost(node)
-	}
-}
-
-func (e *Engine) tickPeers() {
-	for _, p := range e.neighbours {
-		p.unlinkedTicks++
-		if e.policy.Health(p.id).Linked {
-			p.unlinkedTicks = 0
-		} else if e.World.Moving(p.id) {
-			p.movingUntil = e.ticks + reconnectTicks
-		} else if p.unlinkedTicks%reconnectTicks == 0 {
-			e.World.Reconnect(p.id) // after a split, TCP alone would back off for many seconds
-		}
-		if e.policy.Greets(p.id) {
-			e.beginFrame(p)
-		}
 	}
 }
 

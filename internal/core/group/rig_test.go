@@ -54,7 +54,7 @@ func (r *rig) AwaitAside()                                {}
 func (r *rig) Full() (bool, int64)                        { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
-func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
+func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
 	return consensus.Health{Linked: true, Fit: true, Leases: r.leases, Wall: r.walls[node]}

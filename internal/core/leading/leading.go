@@ -4,11 +4,12 @@
 // A rival is a peer that could commit in a third of that time, with a majority that leaves this node out.
 //
 //  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
-//     So does one that must refuse writes that a peer could take.
+//     So does one that must refuse writes that a peer could take, even with its help.
 //  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
 //  3. A node that has lost a group in these ways, or against its will, rests, and then takes its
 //     groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
-//  4. A follower ignores a leader whose frames come far too late, if it could do without that leader.
+//  4. Silence on a congested link means nothing. But a follower that could do without its
+//     leader does not wait for one whose frames come far too late, and ignores them.
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 //
 // It can only have a replica hand over or resign, and say who is willing to lead, which
@@ -32,6 +33,9 @@ const (
 	margin    = 3                     // by this factor a rival is quicker
 	// stuck is a delay at which a link or a disk counts as giving no service.
 	stuck = 500 * time.Millisecond
+	// A large frame may be as slow on any rival's links, and no idle link shows that. So it gets this
+	// long before it is thrown away with its leader. Any longer would keep one whose own uplink is thin.
+	graceTime = 3 * stuck
 
 	// A node sheds groups in steps. One takes so many ticks at a wait that is barely too long, and an eighth of that at twice the wait.
 	stepTicks = 350
@@ -48,6 +52,8 @@ const (
 type Host interface {
 	// Probe has a few bytes written and synced, and leads to a call of Probed.
 	Probe()
+	// Reconnect hints that the connection to a node may be dead without knowing it.
+	Reconnect(placement.NodeID)
 	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
 	Hangup(placement.NodeID)
 }
@@ -57,6 +63,7 @@ type Replica interface {
 	Group() placement.GroupID
 	Config() *membership.Config
 	Leads() bool
+	Applied() consensus.Position
 	Wait() time.Duration
 	Stalled() bool
 	Preferred() placement.NodeID
@@ -102,6 +109,9 @@ type Policy struct {
 type seat struct {
 	since   time.Duration // the leadership began; 0 if there was none at the last tick
 	triedAt time.Duration // to hand it over, in this leadership; 0 if it has not
+
+	applied   consensus.Position
+	appliedAt time.Duration
 }
 
 // New returns the policy of a node that has just started.
@@ -125,7 +135,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 			r.Resign()
 			p.rest(restTime)
 			lost = true
-		} else if s.since != 0 && !r.Leads() && !p.handsOver(s) {
+		} else if s.since != 0 && !r.Leads() && (!p.handsOver(s) || p.wait >= stuck) { // a hand-over may be stuck too
 			p.rest(0) // once may be an accident
 			lost = true
 		}
@@ -158,14 +168,14 @@ func (p *Policy) outdone() bool {
 
 // resigns is for when a hand-over would not get through either.
 func (p *Policy) resigns(r Replica, outdone bool) bool {
-	if r.Stalled() && p.hasRival(r.Config(), r.Wait(), p.Copying...) {
+	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), slices.Concat(p.Copying, p.excused)...) {
 		return true
 	}
 	if !outdone {
 		return false
 	}
 	wait := p.present.toMajority(p.self, r.Config())
-	return wait >= stuck && p.hasRival(r.Config(), wait)
+	return wait >= stuck && p.hasRival(r.Config(), wait, p.excused...)
 }
 
 func worse(wait, than time.Duration) bool { return wait >= tolerated && wait > margin*than }
@@ -177,9 +187,11 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 	}
 	without = append(slices.Clip(without), p.self)
 	for _, id := range c.Members() {
-		if peer := p.peer(id.Node()); !slices.Contains(without, id.Node()) && c.Votes(id) && peer.heard() {
-			its := peer.estimate(id.Node(), c, without...)
-			if worse(wait, its) || p.Refuses && peer.roomy && !worse(its, wait) {
+		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
+			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
+			grown := max(1, peer.trip/max(1, peer.to(p.self)))
+			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))
+			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
 			}
 		}
@@ -287,12 +299,15 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	return consensus.Health{Linked: peer.linked(), Crossing: peer.heard() && peer.deaf, Stores: peer.local < never, Fit: peer.willing()}
+	return consensus.Health{Linked: peer.linked(), Congested: p.Now < peer.congestedUntil, Stores: peer.local < never, Fit: peer.willing()}
 }
 
 // Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.
 func (p *Policy) Overdue(node placement.NodeID, c *membership.Config) bool {
 	peer := p.peer(node)
 	queued := peer.trip - peer.gap
-	return queued >= 2*stuck && worse(queued, p.present.estimate(p.self, c, node))
+	if !peer.heard() {
+		queued = never
+	}
+	return queued >= 2*stuck && p.Now >= peer.excusedUntil && worse(queued, p.present.estimate(p.self, c, node))
 }

@@ -18,13 +18,17 @@ type cell struct {
 	policies [6]*Policy
 	states   [6]Circumstances
 	cut      [6][6]bool
+	trickles [6][6]bool // only parts of a frame get through
 	config   membership.Config
 	now      time.Duration
 
-	resigned bool
-	wait     time.Duration
+	resigned   bool
+	reconnects int
+	wait       time.Duration
 }
 
+func (c *cell) Reconnect(placement.NodeID)   { c.reconnects++ }
+func (*cell) Applied() consensus.Position    { return consensus.Position{} }
 func (*cell) Probe()                         {}
 func (*cell) Hangup(placement.NodeID)        {}
 func (*cell) Group() placement.GroupID       { return 0 }
@@ -60,7 +64,9 @@ func (c *cell) run(length time.Duration) {
 			p.Tick(c.states[n], []Replica{c}[:wire.Bit(n == 1)])
 			p.Probed(time.Millisecond)
 			for _, to := range all {
-				if to != n && !c.cut[n][to] && !c.cut[to][n] {
+				if c.trickles[n][to] {
+					c.policies[to].HearPart(n)
+				} else if to != n && !c.cut[n][to] && !c.cut[to][n] {
 					d := wire.NewDecoder(p.HeaderFor(to, c.now).Append(nil))
 					c.policies[to].Hear(n, DecodeHeader(&d), c.now)
 				}
@@ -152,5 +158,23 @@ func TestALateLeaderIsIgnoredOnlyByVotersThatCanDoWithoutIt(t *testing.T) {
 	}
 	if !p.Overdue(1, &membership.Config{Voters: []membership.ID{1, 2, 3}}) {
 		t.Error("it heeds one that it can do without")
+	}
+}
+
+// To dial again would throw the frame away.
+func TestBothEndsKnowThatAFrameIsCrossing(t *testing.T) {
+	c := newCell()
+	congested := func() (sender, receiver bool) {
+		return c.policies[1].Health(2).Congested, c.policies[2].Health(1).Congested
+	}
+	c.trickles[1][2] = true
+	c.run(time.Minute)
+	if sender, receiver := congested(); !sender || !receiver || c.reconnects > 0 {
+		t.Errorf("while it moves, congested: %v, %v; %d reconnects", sender, receiver, c.reconnects)
+	}
+	c.trickles[1][2], c.cut[1][2] = false, true
+	c.run(2 * time.Second)
+	if sender, receiver := congested(); sender || receiver || c.reconnects != 2 {
+		t.Errorf("once it has stopped, congested: %v, %v; %d reconnects", sender, receiver, c.reconnects)
 	}
 }

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	greetTicks    = 5 // the longest that a node goes without sending a peer its report
-	quietTicksMax = 3 * greetTicks
+	greetTicks     = 5 // the longest that a node goes without sending a peer its report
+	quietTicksMax  = 3 * greetTicks
+	reconnectTicks = 50
 )
 
 // A report is what a node says of itself.
@@ -34,13 +35,14 @@ type Header struct {
 	// sent is by the sender's clock, and echo by the receiver's: the last sent that
 	// was heard, plus how long ago.
 	sent, echo time.Duration
-	deaf       bool    // the sender no longer hears the receiver
+	deaf       bool    // the sender no longer hears the receiver,
+	partly     bool    // but for parts of a frame
 	report     *report // only in a greeting
 }
 
 // Append appends the encoding of h to b.
 func (h Header) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil))
+	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.partly), wire.Bit(h.report != nil))
 	if r := h.report; r != nil {
 		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(len(r.links)))
 		for _, l := range r.links {
@@ -54,7 +56,7 @@ func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
 
 // DecodeHeader is the inverse of Header.Append.
 func DecodeHeader(d *wire.Decoder) Header {
-	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool()}
+	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool(), partly: d.Bool()}
 	if d.Bool() {
 		duration := func() time.Duration { return time.Duration(min(d.Uint(), micros(never))) * time.Microsecond }
 		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration()}
@@ -70,11 +72,15 @@ type peer struct {
 	id     placement.NodeID
 	report // the last one heard
 
-	sent, heardAt time.Duration // its latest frame,
-	trip, gap     time.Duration // that one's round trip, and the time since the one before
-	deaf          bool          // to this node
-	quietTicks    int
-	willingSince  time.Duration // it has been heard, and willing, from then until heardAt
+	sent, heardAt             time.Duration // its latest frame,
+	trip, gap                 time.Duration // that one's round trip, and the time since the one before
+	deaf                      bool          // to this node
+	quietTicks, unlinkedTicks int
+	willingSince              time.Duration // it has been heard, and willing, from then until heardAt
+
+	clearAt        time.Duration // the link last worked both ways, with no long wait
+	congestedUntil time.Duration // bytes get through, but a message would wait long behind them
+	excusedUntil   time.Duration // see graceTime
 
 	owed  bool // a report
 	trips series
@@ -86,9 +92,10 @@ func (p *peer) willing() bool { return p.linked() && p.report.willing }
 func (p *peer) steady() bool  { return p.heardAt-p.willingSince >= steadyTime }
 
 type links struct {
-	known      []*peer           // indexed by node
-	neighbours []*peer           // those that share a group with this node
-	cell       membership.Config // this node, and those of them that are to go on doing so; the rest may have left already
+	known      []*peer            // indexed by node
+	neighbours []*peer            // those that share a group with this node
+	cell       membership.Config  // this node, and those of them that are to go on doing so; the rest may have left already
+	excused    []placement.NodeID // neighbours, at this tick
 	ticks      int
 }
 
@@ -119,7 +126,7 @@ func (l *links) Greets(node placement.NodeID) bool { return l.peer(node).owed }
 // HeaderFor begins a frame. It is valid until the next Tick.
 func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 	peer := p.peer(node)
-	h := Header{sent: now, deaf: !peer.heard()}
+	h := Header{sent: now, deaf: !peer.heard(), partly: !peer.heard() && now < peer.congestedUntil}
 	if peer.sent != 0 && !h.deaf {
 		h.echo = peer.sent + now - peer.heardAt
 	}
@@ -130,29 +137,56 @@ func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 }
 
 // Hear takes in the header of a peer's frame.
-func (l *links) Hear(from placement.NodeID, h Header, now time.Duration) {
-	p := l.peer(from)
-	if !p.heard() || !p.report.willing || p.heardAt == 0 {
-		p.willingSince = now
+func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) {
+	peer := p.peer(from)
+	if !peer.heard() || !peer.report.willing || peer.heardAt == 0 {
+		peer.willingSince = now
 	}
 	if h.report != nil {
-		p.report = *h.report
+		peer.report = *h.report
 	}
-	p.sent, p.heardAt, p.gap, p.quietTicks, p.deaf, p.trip = h.sent, now, now-p.heardAt, 0, h.deaf, 0
+	peer.sent, peer.heardAt, peer.gap, peer.quietTicks, peer.deaf, peer.trip = h.sent, now, now-peer.heardAt, 0, h.deaf, 0
 	if h.echo != 0 {
-		p.trip = max(0, now-h.echo)
+		peer.trip = max(0, now-h.echo)
+	}
+	if h.partly || peer.trip >= stuck {
+		peer.congestedUntil = now + stuck
+	} else if !h.deaf && now >= p.outdoneUntil { // a node that stands aside gets no new grace
+		peer.clearAt = now
+	}
+}
+
+// HearPart notes that more of a frame has come. That matters only if no whole one has for a while.
+func (p *Policy) HearPart(from placement.NodeID) {
+	if peer := p.peer(from); !peer.heard() {
+		peer.congestedUntil = p.Now + stuck
 	}
 }
 
 // Lost says that a node's connection has closed.
-func (l *links) Lost(node placement.NodeID) { l.peer(node).quietTicks = quietTicksMax }
+func (l *links) Lost(node placement.NodeID) {
+	l.peer(node).quietTicks, l.peer(node).congestedUntil = quietTicksMax, 0
+}
 
-func (l *links) tickLinks() {
-	if l.ticks++; l.ticks%greetTicks == 0 {
-		l.greetAll()
+func (p *Policy) tickLinks() {
+	if p.ticks++; p.ticks%greetTicks == 0 {
+		p.greetAll()
 	}
-	for _, p := range l.neighbours {
-		p.quietTicks++
+	p.excused = p.excused[:0]
+	for _, peer := range p.neighbours {
+		peer.quietTicks++
+		congested := p.Now < peer.congestedUntil
+		if congested && !peer.linked() {
+			peer.excusedUntil = peer.clearAt + graceTime
+		}
+		if p.Now < peer.excusedUntil {
+			p.excused = append(p.excused, peer.id)
+		}
+		if peer.unlinkedTicks++; peer.linked() || congested {
+			peer.unlinkedTicks = 0
+		} else if peer.unlinkedTicks%reconnectTicks == 0 {
+			p.host.Reconnect(peer.id) // after a split, TCP alone would back off for many seconds
+		}
 	}
 }
 

@@ -82,7 +82,7 @@ func (p *Policy) tickMeasure(replicas []Replica) {
 
 	p.wait = p.present.estimate(p.self, &p.cell)
 	if len(p.Copying) == 0 {
-		waited := achieved(replicas)
+		waited := p.middleWait(replicas)
 		p.wait = max(p.wait, waited)
 		p.achieved.note(waited)
 	}
@@ -125,15 +125,24 @@ func (p *Policy) diskWait() time.Duration {
 	return max(pending, min(p.syncs[0], p.syncs[1]))
 }
 
-// achieved is the wait in the middle one of the groups that the node leads. One group may have troubles of its own.
-func achieved(replicas []Replica) time.Duration {
+// middleWait is the wait in the middle one of the groups that the node leads. One group may have troubles of its own.
+func (p *Policy) middleWait(replicas []Replica) time.Duration {
 	waits := make([]time.Duration, 0, 64)
 	for _, r := range replicas {
 		if r.Leads() {
-			waits = append(waits, r.Wait())
+			waits = append(waits, p.waited(r))
 		}
 	}
 	return middle(waits)
+}
+
+// waited is how long a group has waited for its next commit. The queue behind that is its own load, which any leader would have.
+func (p *Policy) waited(r Replica) time.Duration {
+	s := &p.seats[r.Group()]
+	if s.applied != r.Applied() {
+		s.applied, s.appliedAt = r.Applied(), p.Now
+	}
+	return min(r.Wait(), p.Now-s.appliedAt)
 }
 
 func middle(delays []time.Duration) time.Duration {
@@ -154,12 +163,19 @@ func (r *report) toMajority(author placement.NodeID, c *membership.Config, witho
 		if id.Node() == author {
 			return uint64(never)
 		}
-		for _, l := range r.links {
-			if l.to == id.Node() && !slices.Contains(without, l.to) {
-				return uint64(never - l.wait)
-			}
+		if slices.Contains(without, id.Node()) {
+			return 0
 		}
-		return 0
+		return uint64(never - r.to(id.Node()))
 	})
 	return never - time.Duration(toSpare)
+}
+
+func (r *report) to(node placement.NodeID) time.Duration {
+	for _, l := range r.links {
+		if l.to == node {
+			return l.wait
+		}
+	}
+	return never
 }

@@ -176,11 +176,13 @@ func TestAWriteThatNeedsSecondsOnANeededLinkGetsThrough(t *testing.T) {
 
 // n3 could do without n1, so it would ignore frames that had waited as long as this one takes.
 func TestASpareBehindAThinLinkTakesALargeEntry(t *testing.T) {
-	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
-		c.link(c.n1, c.n3).bytesPerSecond = 200_000
-		c.set(c.n1, strings.Repeat("x", 300_000))
-		c.expect(c.within(10*sec, 50*ms, c.agreed), "n3 never caught up")
-	})
+	for _, bytes := range []int{300_000, 1 << 20} {
+		scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+			c.link(c.n1, c.n3).bytesPerSecond = 200_000
+			c.set(c.n1, strings.Repeat("x", bytes))
+			c.expect(c.within(10*sec, 50*ms, c.agreed), "n3 never caught up")
+		})
+	}
 }
 
 // These were found by seeds, where it took the right moment. So each is tried at many.

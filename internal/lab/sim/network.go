@@ -8,7 +8,10 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 )
 
-const machinesMax = 16
+const (
+	machinesMax = 16
+	packetBytes = 1400 // a larger frame is seen to arrive in parts, if its link is throttled
+)
 
 // A link carries frames one way between two machines. Its zero value is sound.
 type link struct {
@@ -65,7 +68,12 @@ func (s *simulation) send(from *process, to *machine, frame []byte) {
 	if hold {
 		s.held = append(s.held, func() { s.arrive(to, arrive) })
 	} else {
-		s.queue(from.machine, to, len(frame), arrive)
+		part := func(p *process) { p.input(func() { _ = p.engine.Receive(from.id, nil) }) }
+		bytes := len(frame)
+		for l := s.link(from.machine, to); l.bytesPerSecond != 0 && bytes > packetBytes; bytes -= packetBytes {
+			s.queue(from.machine, to, packetBytes, part)
+		}
+		s.queue(from.machine, to, bytes, arrive)
 	}
 }
 

@@ -228,11 +228,6 @@ func (p *process) Reconnect(to placement.NodeID) {
 	p.sim.link(p.machine, p.sim.machine(to)).blocked = false
 }
 
-func (p *process) Moving(to placement.NodeID) bool {
-	l := p.sim.link(p.machine, p.sim.machine(to))
-	return !l.cut && !l.blocked && l.busyUntil > p.sim.now
-}
-
 func (p *process) Hangup(to placement.NodeID) {
 	p.sim.link(p.machine, p.sim.machine(to)).abandon()
 	p.sim.hangUp(p.machine, p.sim.machine(to))

@@ -18,7 +18,7 @@ const (
 	readBytesMin   = 32 << 10
 )
 
-// An Arrival is a frame, or word that the node's last stream has ended.
+// An Arrival is a frame, or word that the node's last stream has ended. If it is neither, part of a frame has come.
 type Arrival struct {
 	From  placement.NodeID
 	Frame []byte
@@ -86,7 +86,9 @@ func (t *Transport) adopt(s *stream) {
 func (t *Transport) ready(s *stream, is poll.Readiness) {
 	switch {
 	case s.inbound:
-		t.receive(s)
+		if t.receive(s); s.taken == 0 && t.open[s] {
+			t.arrived = append(t.arrived, Arrival{From: s.node})
+		}
 	case is != poll.Writable: // nothing is ever sent back, so it has closed
 		t.drop(s)
 	default:
@@ -156,22 +158,12 @@ func (t *Transport) settle(s *stream, err error) {
 
 // Reconnect opens a new stream to a node. The old one is kept until then: two
 // nodes that each broke off while waiting to hear the other might never meet.
-// One that is only slow is left alone, or a large frame would never cross a thin link.
 func (t *Transport) Reconnect(to placement.NodeID) {
 	r := t.route(to)
-	if t.Moving(to) {
-		return
-	}
 	if r.dials == 0 || time.Since(r.dialledAt) >= dialPatience {
 		r.dials, r.dialledAt, r.queued = r.dials+1, time.Now(), nil
 		t.dialers.Go(func() { t.dial(to) })
 	}
-}
-
-// Moving reports whether the stream to a node has a backlog, and is getting through it.
-func (t *Transport) Moving(to placement.NodeID) bool {
-	s := t.route(to).stream
-	return s != nil && s.socket.Moving()
 }
 
 // Hangup closes the stream to a node, and throws away what waits to go on it, in the kernel too.

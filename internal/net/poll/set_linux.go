@@ -136,10 +136,3 @@ func transfer(call uintptr, fd int, p []byte) (int, error) {
 	}
 	return int(n), nil
 }
-
-// Moving reports whether the kernel has a backlog for the socket, and the other end has just acknowledged something.
-func (s *Socket) Moving() bool {
-	const recentMillis = 500
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.Notsent_bytes > 0 && info.Retransmits == 0 && info.Last_ack_recv < recentMillis
-}

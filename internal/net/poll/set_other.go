@@ -62,6 +62,3 @@ func (s *set) close() {
 
 func read(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
 func write(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
-
-// Moving cannot be told here.
-func (s *Socket) Moving() bool { return false }

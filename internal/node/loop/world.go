@@ -18,9 +18,7 @@ type world struct{ *Loop }
 
 func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(to, frame) }
 func (w world) Reconnect(to placement.NodeID)          { w.transport.Reconnect(to) }
-
-func (w world) Moving(to placement.NodeID) bool { return w.transport.Moving(to) }
-func (w world) Hangup(to placement.NodeID)      { w.transport.Hangup(to) }
+func (w world) Hangup(to placement.NodeID)             { w.transport.Hangup(to) }
 
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A congested link is no dead one, and is not always its sender's fault.
+
+var roomy = with(five, func(s *settings) { s.groups, s.logBytes = 10, 64<<20 })
+
+// spread has each machine lead its share of the groups.
+func (c stage) spread() {
+	next := c.plan.Next()
+	for g := range next.Groups {
+		next.Groups[g].Leader = c.machines[g%len(c.machines)].id
+	}
+	c.publish(next)
+	each(func(m *machine) { m.tell(next) }, c.machines...)
+	c.wait(5 * sec)
+}
+
+func (c stage) narrow(rate int, machines ...*machine) {
+	each(func(m *machine) { c.uplinks(m, func(l *link) { l.bytesPerSecond = rate }) }, machines...)
+}
+
+// Its leader may hand over afterwards. One that follows at once may then be refused, and on its second try thrown away.
+func TestAWriteThatIsSlowOnEveryLinkGetsThrough(t *testing.T) {
+	const bytes = 100_000
+	for _, needs := range []time.Duration{500 * ms, sec, 1400 * ms} {
+		t.Run(needs.String(), func(t *testing.T) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+				c.spread()
+				c.narrow(int(bytes*sec/needs), c.machines...)
+				_, stop := c.tallyWrites(1)
+				write := func() bool {
+					return c.end(c.begin(c.elected(c.machines...), setting(fmt.Sprint(c.calls, strings.Repeat("x", bytes))))).Answered()
+				}
+				for range 5 {
+					c.expect(write(), "the write did not get through")
+					c.wait(300 * ms)
+				}
+				for range 5 {
+					c.expect(write() || write() || write(), "with no pause between writes, three tries were not enough")
+				}
+				stop()
+			})
+		})
+	}
+}
+
+// To n1 and its followers this looks like the last test, so their patience must end.
+func TestLargeWritesDoNotExcuseAThinUplink(t *testing.T) {
+	for _, bytes := range []int{40_000, 100_000, 1 << 20} {
+		for name, then := range map[string]func(*machine){"it runs": func(*machine) {}, "it freezes": (*machine).pause} {
+			t.Run(fmt.Sprint(bytes, " ", name), func(t *testing.T) {
+				scenario(t, with(roomy, func(s *settings) { s.groups = 1 }), func(c stage) {
+					c.narrow(80_000, c.n1)
+					for at := time.Duration(0); at < 2*sec; at += 600 * ms {
+						c.after(at, func() { c.begin(c.n1, setting(fmt.Sprint(at, strings.Repeat("x", bytes)))) })
+					}
+					c.after(100*ms, func() { then(c.n1) })
+					c.wait(2 * sec)
+					leader, _ := c.leader(0)
+					c.expect(leader != nil && leader != c.n1, "no other leads after 2 s")
+					c.n1.kill()
+				})
+			})
+		}
+	}
+}
+
+// That n1's links were thin a moment ago says nothing of them now.
+func TestAMajorityServesThoughItsLinksWereLatelyThin(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 1 }), func(c stage) {
+		c.n5.kill()
+		c.narrow(50_000, c.n1)
+		c.begin(c.n1, setting(strings.Repeat("x", 1<<20)))
+		next := c.elected(c.n2, c.n3, c.n4)
+		c.wait(500 * ms)
+		c.mendLinks(c.n1)
+		c.narrow(50_000, next)
+		c.begin(next, setting(strings.Repeat("y", 1<<20)))
+		c.servesFor(8*sec, 1)
+	})
+}
+
+func TestAnEvenlyOverloadedClusterChangesNoLeaders(t *testing.T) {
+	for name, tc := range map[string]struct {
+		link
+		groups, bytes int
+	}{
+		"links that are a little too thin": {link{bytesPerSecond: 50_000}, 10, 1000},
+		"links that are far too thin":      {link{bytesPerSecond: 10_000}, 10, 1000},
+		"large writes on thin links":       {link{bytesPerSecond: 400_000}, 10, 20_000},
+		"groups that outrun their windows": {link{delay: 200 * ms}, 5, 40_000},
+		"one that outruns its window":      {link{delay: 100 * ms}, 1, 100_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = tc.groups }), func(c stage) {
+				c.spread()
+				each(func(m *machine) { c.setLinks(m, tc.link) }, c.machines...)
+				c.wait(2 * sec)
+				before := c.marks["leader elected"]
+				tally, stop := c.tallyWrites(tc.bytes)
+				c.wait(10 * sec)
+				stop()
+				c.expect(2*tally.prompt < tally.writes, "that was no overload")
+				c.expect(c.marks["leader elected"] == before, "%d elections", c.marks["leader elected"]-before)
+			})
+		})
+	}
+}
+
+// The next write takes the link as soon as the last is answered, so no hand-over gets through.
+func TestALeaderWhoseUplinkIsNeverFreeGivesWay(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.narrow(100_000, c.n1)
+		_, stop := c.tallyWrites(1)
+		c.after(2*sec, func() { c.expect(c.led(c.n1) == 0, "n1 still leads %d groups after 2 s", c.led(c.n1)) })
+		for i := range 3 {
+			c.end(c.begin(c.n1, setting(fmt.Sprint(i, strings.Repeat("x", 100_000)))))
+		}
+		c.wait(2 * sec)
+		stop()
+	})
+}
+
+// Its peers' reports are as late as if all links were overloaded, but they show whose are.
+func TestALeaderWithAThinDownlinkGivesWay(t *testing.T) {
+	for _, rate := range []int{5000, 9000, 13_000} {
+		scenario(t, dozen, func(c stage) {
+			_, stop := c.tallyWrites(100)
+			c.wait(sec)
+			each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = rate }, c.allBut(c.n1)...)
+			c.wait(2 * sec)
+			stop()
+			c.expect(c.led(c.n1) == 0, "at %d bytes a second, n1 still leads %d groups after 2 s", rate, c.led(c.n1))
+		})
+	}
+}
+
+// A follower refuses nothing, so it can still make the majority.
+func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		each((*machine).kill, c.n4, c.n5)
+		c.set(c.n1, strings.Repeat("x", 2000))
+		c.wait(2 * sec)
+		c.n1.process.engine.MemoryBytesMax = 1000
+		c.wait(2 * sec)
+		c.expect(c.led(c.n1) == 0, "n1 still leads after 2 s")
+		c.do(c.elected(c.n2, c.n3), counting)
+		c.n1.process.engine.MemoryBytesMax = 0
+	})
+}
