@@ -13,22 +13,22 @@ And with two idle disks hung, `/ok-to-stop` let a third node go.
 
 It is how long a write waits at a node, or would if the node led (`internal/core/leading`). Every node times its own turns, its disk and its round
 trips, and tells its peers ten times a second. So any node can work out what any peer would achieve, for any group's voters, and **without
-this node's help**. A node is never taken for quicker than the middle one of the groups that it really leads, whatever holds those up.
+this node's help**. A node is never taken for quicker than the middle one of the groups that it really leads, by how long each has waited for its next commit.
 A disk that has had nothing to write for a second is probed.
 
 A *rival* is a peer that could commit in a third of the time, with a majority that leaves this node out. Waits under 15 ms have none.
 
-1. A node that has a rival in most of the last 1.3 s stands aside, and hands its groups over: the longer its wait, the faster. So does one that must refuse what a peer could take.
+1. A node that has a rival in most of the last 1.3 s stands aside, and hands its groups over: the longer its wait, the faster. So does one that must refuse what a peer could take, even with its help.
 2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
 3. A node that has lost a group in these ways, or against its will, rests, and then takes its groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
-4. A follower ignores a leader whose frames come far too late, if it could do without that leader.
+4. Silence on a congested link means nothing. But a follower that could do without its leader does not wait for one whose frames come far too late, and ignores them.
 5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 
 "Without this node" does the work of several old rules. With three hung disks nobody has a rival, so nobody moves. Nor does a leader whose large
 write is crossing a link that any other would need too. And a majority cannot all have rivals.
 
 Consensus keeps two things. R7 has a stalled leader make way for suspects that came late, or go if it hears no quorum. And the library's own check of
-the quorum is held off, for 10 s at most, for a follower that is up but has yet to receive a large frame. The timers of elections stay there too; the policy only says who is willing.
+the quorum is held off for a follower whose link is congested. The timers of elections stay there too; the policy only says who is willing.
 
 ## What we tried
 
@@ -72,14 +72,56 @@ Five nodes in network namespaces, on a busy machine, one run each, with the revi
 | Two nodes dead, and 1 MiB to a third at 2 Mbit/s | no write for 27 s; 776 elections | through, and writes again after 17 s; 58 elections |
 | One client's largest writes; one that reconnects at once: elections in 8 s | 13; 3 | 0; 1 |
 
-The thin link also needed the transport to leave a stream alone while it is moving: it used to dial again after a second, and throw the frame away.
-The leader now waits on the same word. A guess from the frame's size, at 32 KB/s, gave up for ever on a thinner link, and waited 10 s for a frame that had long crossed.
+## Congestion
+
+That left three faults: a write that was slow on every link was never committed, an evenly overloaded cluster moved groups, and a needed leader that was out of memory stayed.
+The first two have one root. A message waits behind other bytes, so its sender seems silent, and what it says is old.
+
+A link is now *congested* while parts of a frame arrive and no whole one has for 300 ms, or while its round trip is over 500 ms. The receiver sees the parts, and a bit in its headers tells
+the sender. Neither end then counts the other's silence, or dials again. Before, only the leader waited, for 10 s at most, and it asked the kernel whether its socket was moving, which only Linux tells.
+A slow frame has 1.5 s before rules 2 and 4 throw it away with its leader. Rule 1 goes on counting, so a leader whose own uplink is thin hands over as soon as the frame has crossed.
+
+| `go test ./internal/lab/sim -run NAME` | Before | After |
+|---|---|---|
+| `AWriteThatIsSlowOnEveryLinkGetsThrough`, at 0.5, 1 and 1.4 s | none does | all do |
+| `AnEvenlyOverloadedClusterChangesNoLeaders`: elections in 10 s, in its five cases | 0, 25, 13, 5, 2 | none |
+| `ALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded` | fails | passes |
+
+On five real processes with 15 groups, the Go client wrote 1 MiB, for 12 s at most. Loopback had an MTU of 1,500 and no segmentation offload, and `tc` limited what each node received from its peers.
+One run each, on a busy machine, with a script that is not in this repository:
+
+| | Before | After |
+|---|---|---|
+| Every node at 16 Mbit/s | never; 107 new terms | 0.8 s; none |
+| Every node at 8 Mbit/s, with TLS | never; 143 | 1.3 s; 3 |
+| Two dead, and a third at 2 Mbit/s, with TLS | never; 12 | 4.7 s; none |
+
+What we tried:
+
+- **A second connection for heartbeats** was not built. It would show a node alive whose entries a wrong MTU blocks, and would share the bottleneck's queue anyway.
+- **Remembering for 25 s which links had been thin**, and leaving those out of a rival's majority, got a write of 17 s through, at its third leader. But a link that had been
+  mended still counted as thin, and a sound majority went unserved (`TestAMajorityServesThoughItsLinksWereLatelyThin`). Any memory has that fault. Only loading a rival's links
+  would tell a thin uplink from a thin network, and that would add to every jam. So the 1.5 s are what the 2 s for giving way leave.
+- **Grace once in 25 s, from all the rules,** cost no election for a single write, but would have let only a few through in that time. **Grace for every frame** kept a leader whose thin uplink was never free
+  for 7.6 s, as no hand-over got through. So a node that stands aside gets no new grace.
+- **Adding a report's age to the rival's wait** stopped the elections under overload, but a leader with a thin downlink then took 3 s to go, where it had taken 1.2. Now the
+  leader's wait is divided by how much slower their link has grown since the report, and it takes 1.3 s.
+- **Counting only the wait for the next commit, everywhere,** stopped a stalled group from refusing writes, and halved what an overloaded cluster served in time. Only the policy counts so.
+
+Those elections had emptied the queues, by accident. Without them, a cluster that is offered several times what its links carry answers fewer writes within their deadline: 15 of 3,705 where it was 61.
 
 ## What it cost
 
-The rules fell from seventeen to five, and two in consensus. Counted alike, the constants fell only from 26 to 23. The lines rose, from 1,331 to 1,527
-(`health` or `leading`, the engine's part, and five files of `consensus`), and the probe has 55 more. They went on the figures for each link, the probe, the memory limit and the relapse.
-A frame's header has four numbers where it had eleven; the rest goes only with a greeting. All else happens at ticks.
+| | The seventeen rules | One measure | With congestion |
+|---|---|---|---|
+| Rules | 17 | 5, and 2 in consensus | the same |
+| Constants | 26 | 23 | 23 |
+| Lines | 1,331 | 1,527 | 1,572 |
+
+The lines are those of `wc -l internal/core/{leading/{leading,links,wait},engine/{leading,peers},consensus/{election,leader,handover,margin,votes}}.go`; the probe has 53 more. They did not fall.
+The first rise went on the figures for each link, the probe, the memory limit and the relapse. Of the second, 25 came out of the transport and the engine's interface, with one more constant.
+We tried doing without what groups achieve, and without a resignation for stalled links: each fails a scenario.
+A frame's header has five numbers where it had eleven; the rest goes only with a greeting. All else happens at ticks.
 
 ## Elections
 
