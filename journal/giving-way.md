@@ -106,7 +106,7 @@ What we tried:
   for 7.6 s, as no hand-over got through. So a node that stands aside gets no new grace.
 - **Adding a report's age to the rival's wait** stopped the elections under overload, but a leader with a thin downlink then took 3 s to go, where it had taken 1.2. Now the
   leader's wait is divided by how much slower their link has grown since the report, and it takes 1.3 s.
-- **Counting only the wait for the next commit, everywhere,** stopped a stalled group from refusing writes, and halved what an overloaded cluster served in time. Only the policy counts so.
+- **Counting only the wait for the next commit, everywhere,** stopped a stalled group from refusing writes, and in one case halved what an overloaded cluster served in time. Only the policy counts so.
 
 Those elections had emptied the queues, by accident. Without them, a cluster that is offered several times what its links carry answers fewer writes within their deadline: 15 of 3,705 where it was 61.
 
@@ -119,7 +119,7 @@ Those elections had emptied the queues, by accident. Without them, a cluster tha
 | Lines | 1,331 | 1,527 | 1,572 |
 
 The lines are those of `wc -l internal/core/{leading/{leading,links,wait},engine/{leading,peers},consensus/{election,leader,handover,margin,votes}}.go`; the probe has 53 more. They did not fall.
-The first rise went on the figures for each link, the probe, the memory limit and the relapse. Of the second, 25 came out of the transport and the engine's interface, with one more constant.
+The first rise went on the figures for each link, the probe, the memory limit and the relapse. Against the second, 25 lines and a constant have gone from the transport and the engine's interface, which are not counted here.
 We tried doing without what groups achieve, and without a resignation for stalled links: each fails a scenario.
 A frame's header has five numbers where it had eleven; the rest goes only with a greeting. All else happens at ticks.
 

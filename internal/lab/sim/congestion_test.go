@@ -43,7 +43,9 @@ func TestAWriteThatIsSlowOnEveryLinkGetsThrough(t *testing.T) {
 					c.wait(300 * ms)
 				}
 				for range 5 {
-					c.expect(write() || write() || write(), "with no pause between writes, three tries were not enough")
+					for try := 1; !write(); try++ {
+						c.expect(try < 3, "with no pause between writes, three tries were not enough")
+					}
 				}
 				stop()
 			})
