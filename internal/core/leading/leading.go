@@ -1,7 +1,8 @@
 // Package leading decides who should lead, and when to give way.
 //
 // It goes by one measure: how long a write waits at a node, or would if the node led (wait.go).
-// A rival is a peer that could commit in a third of that time, with a majority that leaves this node out.
+// A rival is a peer that could commit in a third of that time, with a majority that leaves this node out,
+// or whose own turn and disk take a third of the time.
 //
 //  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
 //     So does one that must refuse writes that a peer could take, even with its help.
@@ -38,7 +39,7 @@ const (
 	graceTime = 3 * stuck
 
 	// A node sheds groups in steps. One takes so many ticks at a wait that is barely too long, and an eighth of that at twice the wait.
-	stepTicks = 350
+	stepTicks = 150
 	stepsMax  = 60 // for all the groups that it has a replica of
 
 	steadyTime = 2 * time.Second // a successor has been willing for so long, and a group tries one no more often
@@ -190,7 +191,9 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
 			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
 			grown := max(1, peer.trip/max(1, peer.to(p.self)))
-			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))
+			its := peer.estimate(peer.id, c, without...)
+			// Links that are slow for all would hide what is wrong with the node itself.
+			quicker := worse(wait/grown, its) || worse(min(p.present.local, wait), peer.local) && !worse(its, wait)
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
 			}

@@ -118,6 +118,25 @@ func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
 	}
 }
 
+// These are the mildest disk and the links that torture draws, and it allows 5 s.
+func TestASlowDiskIsNoticedHoweverFarApartTheNodesAre(t *testing.T) {
+	for _, delay := range []time.Duration{0, 10 * ms, 50 * ms} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			scenario(t, with(dozen, func(s *settings) { s.groups = 60 }), func(c stage) {
+				c.spread()
+				_, stop := c.tallyWrites(100)
+				each(func(m *machine) { c.uplinks(m, func(l *link) { l.delay = delay }) }, c.machines...)
+				c.wait(3 * sec)
+				c.expect(c.led(c.n1) == 12, "n1 leads %d groups", c.led(c.n1))
+				c.n1.syncTime = 20 * ms
+				c.wait(4 * sec)
+				stop()
+				c.expect(c.led(c.n1) == 0, "n1 still leads %d groups", c.led(c.n1))
+			})
+		})
+	}
+}
+
 func TestAnEvenClusterChangesNoLeaders(t *testing.T) {
 	for name, harm := range map[string]func(c stage, m *machine){
 		"short of CPU": func(c stage, m *machine) { m.cpuWait = 20 * ms },
