@@ -112,6 +112,22 @@ func TestADirectoryWithDataNeverJoinsAsNew(t *testing.T) {
 	}
 }
 
+// The node may be unable to call back, or be busy with a seed that is silent.
+func TestANodeThatHasBeenCalledFoundsNoOtherCluster(t *testing.T) {
+	for caller, founds := range map[string]bool{"old": false, "c": true} { // the first founder calls the others too
+		m := open(t, t.TempDir())
+		first := foundWith(t, m.identity().Nonce)
+		_ = m.screen(&hello{Protocol: protocol, Cluster: caller, ToName: "n1"})
+		if id := m.identity(); id.Nonce != "" || id.Cluster != caller {
+			t.Errorf("called by %q, it says %+v", caller, id)
+		}
+		_ = m.screen(&hello{Protocol: protocol, Cluster: "c", ToName: "n1"})
+		if err := m.admit(first); (err == nil) != founds {
+			t.Errorf("called by %q after init had seen it, it answers %v", caller, err)
+		}
+	}
+}
+
 // reporting is a store that has only a status.
 type reporting struct {
 	Store

@@ -113,6 +113,28 @@ func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
 		noError(t, n.Start())
 	}
 	refuses(t, c, "already belongs", init...)
+	time.Sleep(3 * time.Second) // and they do not forget
+	refuses(t, c, "already belongs", init...)
+}
+
+// The survivors' calls arrive, but the wiped founders are waiting for a seed that is frozen.
+func TestWipedFoundersWithASilentSeedDoNotFoundAgain(t *testing.T) {
+	c := startCluster(t, lab.Config{Nodes: 3, Groups: 6})
+	founders, init := c.Nodes[:3], append([]string{"init"}, c.Addrs()...)
+	for range 2 {
+		_, err := c.Add(t.Context())
+		noError(t, err)
+	}
+	awaitStatus(t, founders[0], settledOn(5))
+	c.Nodes[4].Pause()
+	for _, n := range founders {
+		noError(t, n.Wipe())
+	}
+	for _, n := range founders {
+		setFlag(n, "--join", c.Nodes[4].Peer)
+		noError(t, n.Start())
+	}
+	refuses(t, c, "already belongs", init...)
 }
 
 // Nothing has changed the map since the founding, and the second cell has stopped.
