@@ -62,7 +62,7 @@ func (m *Member) join(ctx context.Context, addr string) error {
 	}
 	c := m.joining(offered, 0)
 	if c.Replaces != 0 {
-		m.missedBy.Store(offered) // however long it waits, it must not found another cluster at that node's address
+		m.missedBy.CompareAndSwap(nil, &offered.Cluster)
 	}
 	mayAsk := m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData)
 	if mayAsk && m.place(offered) == nil {
@@ -106,10 +106,14 @@ func (m *Member) admit(offered *placement.Map) error {
 	if me == nil {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
+	found := offered.Version == 1 && me.Nonce == m.nonce
+	if missedBy := m.missedBy.Load(); found && missedBy != nil && *missedBy != offered.Cluster {
+		return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, *missedBy)
+	}
 	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
-	m.enter(Admission{me.ID, offered, offered.Version == 1 && me.Nonce == m.nonce})
+	m.enter(Admission{me.ID, offered, found})
 	return nil
 }
 

@@ -86,8 +86,8 @@ type Member struct {
 	admitted  chan struct{} // closed once the next two are set
 	admission Admission
 	gossip    *gossip.Gossip
-	caller    chan string                   // the address of a member that has called here for whoever bears the name
-	missedBy  atomic.Pointer[placement.Map] // of a cluster that has a node of this name
+	caller    chan string            // the address of a member that has called here for whoever bears the name
+	missedBy  atomic.Pointer[string] // the first cluster known to have a node of this name, at whose address no other may be founded
 
 	running    chan struct{} // closed once the next two are set
 	store      Store

@@ -108,6 +108,7 @@ func (m *Member) screen(h *hello) error {
 	if !closed(m.admitted) {
 		if h.ToName == m.config.Name {
 			// A cluster misses a node of this name: this one, before it lost its disk.
+			m.missedBy.CompareAndSwap(nil, &h.Cluster)
 			offer(m.caller, h.FromAddr)
 		}
 		return errNoCluster

@@ -127,7 +127,7 @@ func (m *Member) identity() Identity {
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if missedBy := m.missedBy.Load(); missedBy != nil {
-		id.Cluster = missedBy.Cluster
+		id.Cluster = *missedBy
 	} else if !m.config.HasData {
 		id.Nonce = m.nonce
 	}
