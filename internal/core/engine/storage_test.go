@@ -150,3 +150,42 @@ func TestPaddingCountsAsLog(t *testing.T) {
 		t.Errorf("one small write counts as %d bytes", grown)
 	}
 }
+
+// A meter is a disk that is never slow, and knows how much log a start would read.
+type meter struct {
+	shelf
+	ends  []int // of each batch in the log
+	saved *Snapshot
+}
+
+func (m *meter) Save(s *Snapshot) { m.saved = s }
+
+func (m *meter) Append(batch uint64, records []byte) {
+	m.appended, m.ends = batch, append(m.ends, m.ends[batch-1]+len(records))
+}
+
+// The peak writes 5 MiB of log a second. With a log of twice its state, a slow disk took over 5 s to read them both.
+func TestAtThePeakTheLogIsShorterThanTheState(t *testing.T) {
+	const groups, keysEach, valueBytes = 12, 20, 5 << 20 / int(time.Second/consensus.TickInterval)
+	m, alone := &meter{ends: []int{0}}, placement.Group{Members: []placement.NodeID{1}, Leader: 1, Epoch: 1}
+	e := New(Config{
+		Self: 1, World: m, Found: true, LogBytesMin: 1 << 20, Random: func() uint64 { return 1 }, Log: slog.New(slog.DiscardHandler),
+		Map: &placement.Map{Version: 1, Nodes: []placement.Node{{ID: 1}}, Groups: slices.Repeat([]placement.Group{alone}, groups)},
+	}, Time{})
+	m.engine = e
+	for tick := range 5 * groups * keysEach {
+		e.Begin(Time{Monotonic: time.Duration(tick) * consensus.TickInterval})
+		if m.saved != nil {
+			e.Saved(m.saved, true)
+			m.saved = nil
+		}
+		set := command.Command{Verb: command.Set, Keys: [][]byte{{byte(tick / groups % keysEach)}}, Values: [][]byte{make([]byte, valueBytes)}}
+		e.Submit(&group.Request{Group: placement.GroupID(tick % groups), Op: set.Append(nil), Caller: make(group.Signal, 1)})
+		e.Flush()
+		m.sync(m.appended)
+	}
+	logBytes, stateBytes := m.ends[m.appended]-m.ends[m.released-1], int(e.Status().Bytes)
+	if stateBytes < groups*keysEach*valueBytes || logBytes > stateBytes*2/3 {
+		t.Errorf("a start would read %d MiB of log, beside %d MiB of state", logBytes>>20, stateBytes>>20)
+	}
+}
