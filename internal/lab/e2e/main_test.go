@@ -79,6 +79,10 @@ func awaitPreferredLeaders(t testing.TB, c *lab.Cluster) {
 			if g.Leader != g.Preferred {
 				return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
 			}
+			// A change of leader is not over until then: a new one counts on nobody that it has not heard.
+			if len(g.Lacks) > 0 {
+				return fmt.Errorf("the leader of group %d does not count on nodes %v yet", g.ID, g.Lacks)
+			}
 		}
 		return nil
 	})
