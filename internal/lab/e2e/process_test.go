@@ -22,6 +22,7 @@ func TestANodeSaysOnceWhyItRefusesAnotherBuild(t *testing.T) {
 		noError(t, gossip.WriteFrame(conn, map[string]any{"protocol": 1, "from_addr": "old:9001"}))
 		noError(t, gossip.ReadFrame(conn, &answer, 1<<10))
 	}
+	awaitLog(t, &n.Process, "another peer protocol")
 	log, err := os.ReadFile(n.Log)
 	noError(t, err)
 	if strings.Count(string(log), `level=WARN msg="turned away a node that speaks another peer protocol`) != 1 || !strings.Contains(string(log), "old:9001") {
