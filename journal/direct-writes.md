@@ -70,6 +70,10 @@ its own and a load average of 75 or more, which makes frames larger than on a qu
 **That was undone.** Those starts read from the page cache. On five machines whose disks were capped at 125 MiB a second, a real loss of power had each read 600 MiB,
 and service took 4.4, 5.7 and 5.7 s. The 5 s is a promise and the bytes are only a target, so it is 12 MiB again. The same trials then took 2.8, 3.4 and 3.1 s.
 
+That holds at the peak's rate of writing. By the rule, a start reads the state and a log of R/12 times the state, from a half to twice, where R is the log's MiB a second.
+So that disk misses the 5 s from about 13 MiB a second, and the peak writes about 5. And only writes bring on snapshots, or delete released files.
+After `redis-benchmark -t set -r 280000 -d 1000 -n 1500000 -P 32 -c 16` on one node, which took 16 s and left 277 MiB of data, its store had 840 MiB, and the same two idle minutes later.
+
 `/proc/PID/io` will not do: it counts a whole folio of the cache for each frame, and gave 199 MB/s for the first row.
 
 ## What is left

@@ -34,4 +34,6 @@ A wiped node knows only its flags. With `--join` it asks to replace the node of 
 keep dialling, their hello names the node that they want, and it asks them in return. A directory that has data but has lost its record
 gets back the id that its store names, and may never found or join under a new name.
 
+The call alone ends its right to found any other cluster. At first only the answer to its own call did, but that can wait 5 s behind a silent seed, and `init` waits 1.5 s.
+
 `TestOnlyTheProcessThatWasSeenEmptyFounds` and `TestClusterIsFoundedOnce` hold this; the second wipes three nodes of five and runs `init` again.

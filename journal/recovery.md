@@ -26,7 +26,7 @@ One node's directory, opened alone on six idle cores in a throwaway test:
 - **The log was allowed twice the state's size,** to spare a disk that large values had saturated ([log.md](log.md)). Going
   back on that would trade one miss for another. Charging the log by its writes and not its bytes would have quadrupled the
   snapshots at full load too. So the allowance is half the state for as long as snapshots write under 12 MiB a second, and
-  otherwise what it was. (That rate is [now 2 MiB](direct-writes.md#snapshots).)
+  otherwise what it was. (That rate was [2 MiB for a while](direct-writes.md#snapshots).)
 
 The price is about 1 µs an operation. In one run each of `tappet bench --duration 60s`, CPU went from 34.3 to 35.3 µs, the write
 p99 from 7.5 to 7.0 ms, which is noise, and a node's disk from 734 to 409 MB.
