@@ -37,5 +37,6 @@ gets back the id that its store names, and may never found or join under a new n
 A wiped node that a survivor has reached shows `init` that cluster's nodes, and `init` goes on only if it has found an empty node at each one's peer address.
 At first such a node refused until it was restarted, so nodes that were wiped in turn could not be founded again. Forgetting the survivor after some seconds
 would be shorter, but then a pause or a reboot of the survivors would let a second cluster in.
+The call alone ends its right to found any other cluster. At first only the answer to its own call did, but that can wait 5 s behind a silent seed, and `init` waits 1.5 s.
 
 `TestOnlyTheProcessThatWasSeenEmptyFounds` and `TestClusterIsFoundedOnce` hold this; the second wipes three nodes of five and runs `init` again.

@@ -63,7 +63,7 @@ func (m *Member) join(ctx context.Context, addr string) error {
 	}
 	c := m.joining(offered, 0)
 	if c.Replaces != 0 {
-		m.missedBy.Store(offered) // however long it waits, it must not found another cluster at that node's address
+		m.missedBy.Store(&Former{offered.Cluster, offered.Present()})
 	}
 	mayAsk := m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData)
 	if mayAsk && m.place(offered) == nil {
@@ -107,10 +107,16 @@ func (m *Member) admit(offered *placement.Map) error {
 	if me == nil {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
+	found := offered.Version == 1 && me.Nonce == m.nonce
+	if former := m.missedBy.Load(); found && former != nil && former.Cluster != offered.Cluster { // it may have called since init looked
+		if err := former.Outlives(offered.Nodes); err != nil {
+			return fmt.Errorf("%s %w", m.config.Name, err)
+		}
+	}
 	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
-	m.enter(Admission{me.ID, offered, offered.Version == 1 && me.Nonce == m.nonce})
+	m.enter(Admission{me.ID, offered, found})
 	return nil
 }
 

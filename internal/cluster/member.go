@@ -86,9 +86,9 @@ type Member struct {
 	admitted  chan struct{} // closed once the next two are set
 	admission Admission
 	gossip    *gossip.Gossip
-	caller    chan string                   // the address of a member that has called here for whoever bears the name
-	copied    chan error                    // a peer's word that this node runs elsewhere too
-	missedBy  atomic.Pointer[placement.Map] // of a cluster that has a node of this name
+	caller    chan string // the address of a member that has called here for whoever bears the name
+	copied    chan error  // a peer's word that this node runs elsewhere too
+	missedBy  atomic.Pointer[Former]
 
 	running    chan struct{} // closed once the next two are set
 	store      Store

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -15,10 +16,30 @@ import (
 
 // Identity is the answer to "identify".
 type Identity struct {
-	placement.Node        // with a Nonce only if its directory is empty
-	Cluster        string `json:"cluster,omitempty"` // that it belongs to, or that misses it
-	// Fellows are the nodes of a cluster that misses it. That lives on unless all of them are empty too.
-	Fellows []placement.Node `json:"fellows,omitempty"`
+	placement.Node         // with a Nonce only if its directory is empty
+	Cluster        string  `json:"cluster,omitempty"` // that it belongs to
+	Former         *Former `json:"former,omitempty"`
+}
+
+// Former is a cluster that misses a node of an empty one's name.
+type Former struct {
+	Cluster string           `json:"cluster"`
+	Nodes   []placement.Node `json:"nodes,omitempty"` // none, if it has only called
+}
+
+// Outlives returns an error if the former cluster may live on beside one that these empty nodes found. It may be nil.
+func (f *Former) Outlives(founders []placement.Node) error {
+	survives := func(n placement.Node) bool {
+		return !slices.ContainsFunc(founders, func(founder placement.Node) bool { return founder.Peer == n.Peer })
+	}
+	if f == nil || len(f.Nodes) > 0 && !slices.ContainsFunc(f.Nodes, survives) {
+		return nil
+	}
+	survivor := "nodes"
+	if i := slices.IndexFunc(f.Nodes, survives); i >= 0 {
+		survivor = "node " + f.Nodes[i].Name
+	}
+	return fmt.Errorf("already belongs to cluster %s, whose %s may still have its data; if that is gone for good, restart the wiped nodes", f.Cluster, survivor)
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
@@ -129,10 +150,7 @@ func (m *Member) identity() Identity {
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if !m.config.HasData {
-		id.Nonce = m.nonce
-		if missedBy := m.missedBy.Load(); missedBy != nil {
-			id.Cluster, id.Fellows = missedBy.Cluster, missedBy.Present()
-		}
+		id.Nonce, id.Former = m.nonce, m.missedBy.Load()
 	}
 	return id
 }

@@ -2,7 +2,7 @@
 //
 // It goes by one measure: how long a write waits at a node, or would if the node led (wait.go).
 // A rival is a peer that could commit in a third of that time, with a majority that leaves this node out,
-// or whose own turn and disk take a third of the time.
+// or no slower, if that majority's turns and disks take a third of the time of this node's.
 //
 //  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
 //     So does one that must refuse writes that a peer could take, even with its help.
@@ -27,6 +27,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -187,13 +188,17 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 		return false
 	}
 	without = append(slices.Clip(without), p.self)
+	// Links that are slow for all would hide what is wrong with the node itself.
+	sluggish := c.Reached(func(id membership.ID) uint64 {
+		peer := p.peer(id.Node())
+		return wire.Bit(!slices.Contains(without, peer.id) && peer.heard() && worse(min(p.present.local, wait), peer.local))
+	}) > 0
 	for _, id := range c.Members() {
 		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
 			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
 			grown := max(1, peer.trip/max(1, peer.to(p.self)))
 			its := peer.estimate(peer.id, c, without...)
-			// Links that are slow for all would hide what is wrong with the node itself.
-			quicker := worse(wait/grown, its) || worse(min(p.present.local, wait), peer.local) && !worse(its, wait)
+			quicker := worse(wait/grown, its) || sluggish && !worse(its, wait)
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
 			}

@@ -76,19 +76,16 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 	if err != nil {
 		return nil, err
 	}
-	empty := map[string]bool{}
-	for _, id := range ids {
-		nodes, empty[id.Peer] = append(nodes, id.Node), id.Nonce != ""
+	for i, id := range ids {
+		if nodes = append(nodes, id.Node); id.ID != 0 {
+			return nil, fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
+		} else if id.Nonce == "" {
+			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
+		}
 	}
 	for i, id := range ids {
-		switch survivor := slices.IndexFunc(id.Fellows, func(n placement.Node) bool { return !empty[n.Peer] }); {
-		case id.ID != 0:
-			return nil, fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
-		case id.Nonce == "":
-			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
-		case survivor >= 0:
-			return nil, fmt.Errorf("%s already belongs to cluster %s, whose node %s may still have its data; if that is gone for good, restart the wiped nodes",
-				addrs[i], id.Cluster, id.Fellows[survivor].Name)
+		if err := id.Former.Outlives(nodes); err != nil {
+			return nil, fmt.Errorf("%s %w", addrs[i], err)
 		}
 	}
 	return nodes, nil
