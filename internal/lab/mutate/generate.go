@@ -137,7 +137,7 @@ func (g *generator) mutateOperator(e *ast.BinaryExpr) {
 		g.wrap(e, fmt.Sprintf("mutant.Compare(%d, ", g.add(e, boundaries[e.Op].String())), ")")
 		g.replace(e.OpPos, operatorEnd, fmt.Sprintf(", %q, ", e.Op))
 	case token.ADD, token.SUB:
-		if g.text(e.Y) == "1" {
+		if g.text(e.Y) == "1" && g.text(e.X) != "kv.Never" { // an untyped constant would become an int
 			g.wrap(e, fmt.Sprintf("mutant.Add(%d, ", g.add(e, g.text(e.X))), ")")
 			g.replace(e.OpPos, operatorEnd, ", "+e.Op.String())
 		}

@@ -31,6 +31,28 @@ const (
 
 // scope is what is mutated: files under internal, and a pattern for their functions.
 var scope = []struct{ files, functions string }{
+	{"core/kv/draft.go", ""},
+	{"core/kv/effects.go", ""},
+	{"core/kv/large.go", ""},
+	{"core/kv/layer.go", ""},
+	{"core/kv/overlay.go", ""},
+	{"core/kv/restore.go", ""},
+	{"core/kv/retries.go", ""},
+	{"core/kv/schedule.go", ""},
+	{"core/kv/snapshot.go", ""},
+	{"core/kv/spans.go", ""},
+	{"core/kv/state.go", ""},
+	{"core/command/*.go", ""},
+	{"core/group/apply.go", ""},
+	{"core/group/group.go", ""},
+	{"core/group/read.go", ""},
+	{"core/group/request.go", ""},
+	{"core/group/wait.go", ""},
+	{"core/group/write.go", ""},
+	{"disk/*.go", ""},
+	{"disk/wal/*.go", ""},
+	{"core/engine/storage.go", ""},
+	{"core/engine/peers.go", ""},
 	{"core/recovery/*.go", ""},
 	{"core/membership/*.go", ""},
 	{"core/consensus/confirm.go", ""},
@@ -47,16 +69,6 @@ var scope = []struct{ files, functions string }{
 	{"core/consensus/standing.go", ""},
 	{"core/consensus/votes.go", ""},
 	{"core/consensus/election.go", "^setLeader$"},
-	{"core/group/apply.go", ""},
-	{"core/group/group.go", ""},
-	{"core/group/read.go", ""},
-	{"core/group/write.go", ""},
-	{"core/kv/draft.go", ""},
-	{"core/kv/layer.go", ""},
-	{"core/kv/overlay.go", ""},
-	{"disk/*.go", ""},
-	{"disk/wal/*.go", ""},
-	{"core/engine/storage.go", "^(Write|Synced|DiscardSnapshots|flushRecords|keepsLog|oldest|Saved)$"},
 }
 
 // judges are the packages whose tests may kill a mutant.
@@ -69,8 +81,9 @@ var (
 	only    = flag.String("only", "", "try only the mutants whose file or name matches this pattern")
 	quick   = flag.Bool("quick", false, "do not try the mutants that are listed as harmless")
 	seeds   = flag.Int("seeds", 300, "how many seeds a mutant faces once it has passed the tests")
+	slowest = flag.Duration("slowest", time.Second, "leave out the scenarios that take more CPU time; most of those are about who leads")
 	cores   = flag.Int("cores", runtime.GOMAXPROCS(0), "how many tests run at once")
-	verbose = flag.Bool("v", false, "say what killed each mutant")
+	verbose = flag.Bool("v", false, "say what becomes of each mutant, as soon as that is known")
 )
 
 func main() {
@@ -173,6 +186,9 @@ func try(scratch string, mutants []mutant, trials []*trial) []verdict {
 	for i, m := range mutants {
 		workers.Go(func() error {
 			verdicts[i] = m.face(scratch, trials)
+			if *verbose {
+				log.Printf("%s: %s: %s", m.place, verdicts[i], m.name)
+			}
 			if n := int(done.Add(1)); n%mutantsPerLine == 0 || n == len(mutants) {
 				log.Printf("%d of %d mutants tried in %v", n, len(mutants), time.Since(start).Round(time.Second))
 			}
@@ -197,8 +213,6 @@ func report(mutants []mutant, verdicts []verdict, harmless []string) (complaints
 			complaints = append(complaints, fmt.Sprintf("%s: survived: %s", m.place, m.name))
 		case listed:
 			complaints = append(complaints, fmt.Sprintf("%s: listed, but killed by %s: %s", m.place, v.by, m.name))
-		case *verbose:
-			fmt.Printf("%s: killed by %s (%s): %s\n", m.place, v.kind, v.by, m.name)
 		}
 	}
 	for _, kind := range append(kinds, exhaustion) {

@@ -37,6 +37,7 @@ var kinds = []string{"a unit test", "a scenario", "a seed"}
 // notTrials are about the simulator itself, or are split up here.
 var notTrials = []string{
 	"TestSeeds", "TestASeedReplaysExactly", "TestPlantedBugsAreCaught", "TestRandomRunsFindTheBugsThatTheyOnceMissed", "TestHitRates",
+	"TestEachGuardCatchesAPlantedBug",
 }
 
 // buildTrials compiles each package's tests once, over the rewritten source.
@@ -77,11 +78,20 @@ func rehearse(scratch string, trials []*trial) error {
 	for i, t := range trials {
 		workers.Go(func() error {
 			trace := filepath.Join(scratch, fmt.Sprint(i, ".trace"))
-			cmd := t.command(context.Background(), scratch, "MUTANT_TRACE="+trace)
-			if out, err := cmd.CombinedOutput(); err != nil {
+			ctx, cancel := context.WithCancel(context.Background())
+			defer cancel()
+			if t.kind == kinds[1] {
+				time.AfterFunc(5*time.Second+5**slowest, cancel)
+			}
+			cmd := t.command(ctx, scratch, "MUTANT_TRACE="+trace)
+			out, err := cmd.CombinedOutput()
+			if err != nil && ctx.Err() == nil {
 				return fmt.Errorf("%s fails with no mutant on:\n%s", t.name, out)
 			}
 			t.cost, t.reaches = cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime(), map[int]bool{}
+			if err != nil || t.kind == kinds[1] && t.cost > *slowest {
+				return nil // no mutant will face it
+			}
 			numbers, err := os.ReadFile(trace)
 			for number := range strings.FieldsSeq(string(numbers)) {
 				n, _ := strconv.Atoi(number) // we wrote it
@@ -106,6 +116,13 @@ func (t *trial) command(ctx context.Context, scratch, setting string) *exec.Cmd 
 
 // A verdict says what killed a mutant. It is empty for a survivor.
 type verdict struct{ kind, by string }
+
+func (v verdict) String() string {
+	if v.by == "" {
+		return "passed every test"
+	}
+	return fmt.Sprintf("killed by %s (%s)", v.kind, v.by)
+}
 
 const exhaustion = "running out of time or memory"
 
