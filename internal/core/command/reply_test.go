@@ -34,3 +34,34 @@ func TestBudgetChangesOnlyTheReply(t *testing.T) {
 		t.Error("a follower did not remember the reply")
 	}
 }
+
+// An allowance is a Budget of so many bytes.
+type allowance int
+
+func (a *allowance) Spend(bytes int) bool {
+	if bytes > int(*a) {
+		return false
+	}
+	*a -= allowance(bytes)
+	return true
+}
+
+func TestAReplyPaysForAllPastItsFreeBytesAndStopsAtTheFirstRefusal(t *testing.T) {
+	budget := allowance(FreeReplyBytes)
+	r := Reply{Budget: &budget}
+	value := make([]byte, FreeReplyBytes/2-spanBytes)
+	for _, b := range [][]byte{value, value, value, make([]byte, FreeReplyBytes), nil} {
+		r.Add(b, true)
+	}
+	if r.Len() != 3 || !r.Withheld || budget != FreeReplyBytes/2 {
+		t.Errorf("it took %d values, and left %d bytes", r.Len(), budget)
+	}
+	if r.Reset(); r.HeldBytes() > 0 {
+		t.Errorf("it keeps %d bytes that nobody pays for", r.HeldBytes())
+	}
+	r.Add(value, true)
+	r.Add(value, true)
+	if r.Reset(); r.HeldBytes() == 0 {
+		t.Error("it does not keep its free bytes")
+	}
+}

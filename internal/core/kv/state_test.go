@@ -245,3 +245,46 @@ func TestSpansStayFewAndNeverUncover(t *testing.T) {
 		}
 	})
 }
+
+func TestScanFindsAboutAsMuchAsItIsAskedForWithinBounds(t *testing.T) {
+	scan := func(s *State, count int64) (n int) {
+		s.Scan(0, count, func([]byte) { n++ })
+		return n
+	}
+	short, long, colliding := holdSeats(2*scanKeysMax), New(), New()
+	for i := range 100 {
+		commit(long, 0, func(d *Draft) { d.Put(bytes.Repeat([]byte{byte(i)}, KeyBytesMax), nil, Never) })
+		colliding.keys.put(uint64(1+i/5), seat(i), Value{}, Never)
+	}
+	got := []int{scan(short, 10), scan(short, 1<<40), scan(long, 100), scan(colliding, 7)}
+	if want := []int{10, scanKeysMax, scanBytesMax / KeyBytesMax, 10}; !slices.Equal(got, want) {
+		t.Errorf("it found %v, not %v", got, want)
+	}
+}
+
+// A backup is made of this.
+func TestAllYieldsWhatIsLeftOfEachHold(t *testing.T) {
+	s := New()
+	commit(s, 0, putting(0, 1, Never), putting(1, 2, 3000), putting(2, 3, 1000))
+	s.now = time.Second // with nothing swept
+	var left []int64
+	for item := range s.All() {
+		left = append(left, item.MillisLeft)
+	}
+	if slices.Sort(left); !slices.Equal(left, []int64{0, 2000}) {
+		t.Errorf("they have %v ms left", left)
+	}
+}
+
+func TestAnEntryIsDueWhenAHoldEndsOrRecordsWaitToBeSwept(t *testing.T) {
+	s := holdSeats(1)
+	commit(s, 900*time.Millisecond)
+	if at, _ := s.Due(); at != time.Second {
+		t.Errorf("for the hold it is due at %v", at)
+	}
+	commit(s, time.Second)
+	s.now = time.Minute // with nothing swept
+	if at, _ := s.Due(); at != s.now+tickGapMin {
+		t.Errorf("for the record it is due at %v", at)
+	}
+}

@@ -1,0 +1,119 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+)
+
+var large = bytes.Repeat([]byte{'v'}, 10*smallBytesMax)
+
+// Were that time never committed, the next leader could bring the key back. A deleted key, met later, must not undo that.
+func TestADraftThatMeetsAnUncommittedExpiryLogsItsTime(t *testing.T) {
+	o := NewOverlay(holdSeats(2))
+	d := o.Draft(time.Millisecond)
+	d.Delete(seat(1))
+	d.Admit()
+	o.Seal()
+	for _, tc := range []struct {
+		seats []int
+		logs  bool
+	}{{[]int{1}, false}, {[]int{0, 1}, true}} {
+		d = o.Draft(time.Second)
+		for _, i := range tc.seats {
+			d.Get(seat(i))
+		}
+		if d.Admit(); o.Open() > 0 != tc.logs {
+			t.Errorf("a look at %v logs %d bytes", tc.seats, o.Open())
+		}
+	}
+}
+
+// In the log, a life of 0 would be one without end.
+func TestAnExpiryOfThisVeryMillisecondDeletes(t *testing.T) {
+	s := holdSeats(2)
+	commit(s, 5*time.Millisecond, putting(0, 1, 5), func(d *Draft) { d.Expire(seat(1), 5) }, func(d *Draft) { d.Expire(seat(2), 9) })
+	if s.Keys() > 0 {
+		t.Errorf("%d keys are left", s.Keys())
+	}
+}
+
+func TestALargeValueCountsOnceInTheOverlay(t *testing.T) {
+	o := NewOverlay(New())
+	d := o.Draft(1)
+	d.Put(seat(0), large, Never)
+	put := o.Bytes()
+	d.Expire(seat(0), 1000)
+	if renewed := o.Bytes() - put; put < int64(len(large)) || renewed <= 0 || renewed > 100 {
+		t.Errorf("it counts for %d bytes, and a new expiry for %d", put, renewed)
+	}
+}
+
+func TestKeysOfOneHashAreToldApart(t *testing.T) {
+	var l layer
+	l.add(change{key: []byte("a")}, 0)
+	l.changes[0].key = []byte("b")
+	if _, _, found := l.get([]byte("a")); found {
+		t.Error("it found the other")
+	}
+}
+
+func TestAnOverlayGivesBackTheMemoryOfABurst(t *testing.T) {
+	s := New()
+	o := NewOverlay(s)
+	d := o.Draft(1)
+	putting(0, 2*idleChainsMax, Never)(d)
+	d.Admit()
+	s.Apply(o.Seal())
+	if o.Trim(); o.Memory() > 0 || cap(o.keys.chains)+cap(o.keys.changes) > 0 {
+		t.Errorf("it keeps %d bytes, and room for %d changes", o.Memory(), cap(o.keys.changes))
+	}
+}
+
+// The leader's version may call large what this one calls small.
+func TestARecordMayBeAttachedToASmallValue(t *testing.T) {
+	s, token := holdSeats(1), tokenAt(today, 0)
+	s.Apply(Effect{Kind: Attach, Key: seat(0), Value: token[:]}.append(nil))
+	commit(s, 1, func(d *Draft) { d.Put(seat(0), []byte("bob"), Never) })
+	if reply, _ := NewOverlay(s).Draft(2).Recall(token); reply.Large == nil || string(reply.Bytes()) != "ann" {
+		t.Errorf("the record holds %q", reply.Bytes())
+	}
+}
+
+func TestALargeValueThatGoesLeavesItsPlaceToTheNext(t *testing.T) {
+	s := New()
+	for range 3 {
+		commit(s, 0, func(d *Draft) { d.Put(seat(0), large, Never); d.Delete(seat(0)) })
+	}
+	if !slices.Equal(s.shelf.values, larges{nil}) {
+		t.Errorf("the shelf has %v", s.shelf.values)
+	}
+}
+
+// A snapshot with any other span would not load.
+func TestOnlyARealStretchOfTimeIsSpent(t *testing.T) {
+	s := New()
+	commit(s, 0, func(d *Draft) { d.Spend(-5, 3); d.Spend(9, 8); d.Spend(20, 20); d.Spend(21, 22) })
+	if got := reload(t, s).Tokens(); !slices.Equal(got, Spans{{From: 20, To: 22}}) {
+		t.Errorf("it has spent %v", got)
+	}
+}
+
+// A gap is as old as the later of the spans beside it, and a span as the latest of its parts.
+func TestTheGapThatIsGivenUpIsTheNarrowestForItsAge(t *testing.T) {
+	const now = 1000 * RetryWindowMillis
+	for _, closesAt := range [][2]int64{{0, now}, {now, 0}} {
+		spans := Spans{}.add(Span{10, 10, closesAt[0]}, now).add(Span{11, 11, closesAt[1]}, now)
+		if !slices.Equal(spans, Spans{{10, 11, now}}) {
+			t.Errorf("they became %v", spans)
+		}
+	}
+	if at, _ := (Spans{{0, 0, 0}, {10, 10, now}, {20, 20, 0}, {90, 90, 0}}).leastGap(now); at != 2 {
+		t.Errorf("it would give up gap %d", at)
+	}
+	s := holdSeats(1)
+	if commit(s, time.Minute); s.Tokens()[0].closesAt != -RetryWindowMillis {
+		t.Errorf("a backup would not know their age: %v", s.Tokens())
+	}
+}
