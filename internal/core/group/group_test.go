@@ -8,8 +8,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestATurnsWritesLeaveInItAsOneEntry(t *testing.T) {
@@ -203,7 +205,7 @@ func TestClocksBefore1970AndEmptyEntriesLeaveTheTimeAlone(t *testing.T) {
 // Just after a start, a peer counts as linked before it has been heard.
 func TestAClockThatWasNeverHeardOutvotesNobody(t *testing.T) {
 	r := newRig(t, false)
-	r.walls = [...]int64{0, 1000, 1 << 24, 0}
+	r.walls = [5]int64{0, 1000, 1 << 24, 0}
 	write := r.submit(command.Command{Verb: command.Incr, Token: kv.Token{2: 1}})
 	r.Flush()
 	r.acknowledge()
@@ -212,7 +214,7 @@ func TestAClockThatWasNeverHeardOutvotesNobody(t *testing.T) {
 
 func TestEachTokenOfOneTurnGoesByItsOwnClock(t *testing.T) {
 	r := newRig(t, false)
-	r.walls = [...]int64{0, 1 << 24, 2 << 24, 0}
+	r.walls = [5]int64{0, 1 << 24, 2 << 24, 0}
 	var writes []*Request
 	for i, time := range []byte{1, 2, 3, 1} {
 		writes = append(writes, r.submit(command.Command{Verb: command.Incr, N: 1, Token: kv.Token{2: time, 15: byte(i)}}))
@@ -242,4 +244,46 @@ func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
 	}
 	r.expect(catchUp(big.Index-1) == consensus.Install, "the large entry was kept")
 	r.expect(catchUp(big.Index) == consensus.Append, "the small one was not")
+}
+
+// Effects mean what they did at their own stamps. Applied again, they would make each hold longer.
+func TestAStartAppliesNoEntryTwice(t *testing.T) {
+	r := newRig(t, false)
+	for range 2 {
+		r.submit(command.Command{Verb: command.Set, Values: [][]byte{{1}}, Expiry: command.After, N: 5000})
+		r.commit()
+	}
+	r.add(1) // its record has the commit index
+	r.Flush()
+	stored := Load(r.replay[7], kv.New())
+	commandtest.Run(stored.State, (&command.Command{Verb: command.Delete, Keys: [][]byte{[]byte("k")}}).Append(nil), 0, new(command.Reply))
+	r.Group = New(r, stored, plan)
+	r.expect(r.Status().Applied == 3 && r.Status().Keys == 0, "a start left it at %+v", r.Status())
+}
+
+func TestAFollowerWithNoClientWaitingAppliesAside(t *testing.T) {
+	r := newRig(t, false)
+	r.overwrite()
+	r.expect(r.asides == 1, "it made %d jobs", r.asides)
+}
+
+func TestOnlyAReplicaWithNoLeaderAndNoMajoritySendsClientsToThoseItCannotReach(t *testing.T) {
+	r := newRig(t, false)
+	r.ticks, r.unlinked = turnAwayTicks, [5]bool{false, false, true, true}
+	r.elect()
+	waiting := r.get()
+	r.tick()
+	r.ended(0, waiting)
+	r.acknowledge()
+	r.replica.Resign()
+	r.tick()
+	r.ended(CutOff, waiting)
+	r.expect(r.unanswered == 0, "it holds %d", r.unanswered)
+
+	four := placement.Group{Members: []placement.NodeID{1, 2, 3, 4}, Leader: 1, Epoch: 1}
+	r.Group = New(r, Load(consensus.Founding(7, 1, four), kv.New()), four)
+	r.toName = []placement.NodeID{4} // but it is within reach again
+	half := r.get()
+	r.tick()
+	r.expect(half.Outcome == CutOff && half.Leader != 4, "with half in reach it got %d, and node %d", half.Outcome, half.Leader)
 }

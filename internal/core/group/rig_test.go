@@ -24,7 +24,12 @@ type rig struct {
 	now    time.Duration
 	leases bool
 	full   bool
-	walls  [4]int64
+	walls  [5]int64
+
+	ticks    int
+	unlinked [5]bool
+	session  uint64 // of the next request
+	asides   int
 
 	replay consensus.Replay
 	sent   []consensus.Message
@@ -33,7 +38,7 @@ type rig struct {
 
 // newRig returns a leader.
 func newRig(t *testing.T, leases bool) *rig {
-	r := &rig{t: t, leases: leases, now: time.Second, replay: consensus.Replay{}, walls: [...]int64{0, 1000, 1000, 1000}}
+	r := &rig{t: t, leases: leases, now: time.Second, ticks: 1, replay: consensus.Replay{}, walls: [5]int64{0, 1000, 1000, 1000}}
 	r.Group = New(r, Load(consensus.Founding(7, 1, plan), kv.New()), plan)
 	r.elect()
 	r.acknowledge()
@@ -42,14 +47,14 @@ func newRig(t *testing.T, leases bool) *rig {
 
 func (r *rig) Self() placement.NodeID                     { return 1 }
 func (r *rig) Now() time.Duration                         { return r.now }
-func (r *rig) Ticks() int                                 { return 1 }
+func (r *rig) Ticks() int                                 { return r.ticks }
 func (r *rig) Random() uint64                             { return 1 }
 func (r *rig) Logger() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                             { return 1 }
 func (r *rig) CanSendSnapshot(placement.NodeID) bool      { return true }
 func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
-func (r *rig) Aside(job func())                           { job() }
+func (r *rig) Aside(job func())                           { r.asides++; job() }
 func (r *rig) AwaitAside()                                {}
 func (r *rig) Full() (bool, int64)                        { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
@@ -57,7 +62,7 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
-	return consensus.Health{Linked: true, Fit: true, Leases: r.leases, Wall: r.walls[node]}
+	return consensus.Health{Linked: !r.unlinked[node], Fit: true, Leases: r.leases, Wall: r.walls[node]}
 }
 
 func (r *rig) Send(m *consensus.Message) {
@@ -112,6 +117,13 @@ func (r *rig) latest(kind consensus.Kind) consensus.Message {
 // depose has node 2 lead the next term.
 func (r *rig) depose() { r.hear(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1}) }
 
+// overwrite has node 2 lead the next term, and commit an entry in place of all that was not applied.
+func (r *rig) overwrite() {
+	at, term := r.replica.Applied(), r.term()+1
+	entry := &pb.Entry{Term: &term, Index: new(at.Index + 1)}
+	r.hear(consensus.Message{Kind: consensus.Append, Term: term, LogTerm: at.Term, Index: at.Index, Commit: at.Index + 1, Entries: []*pb.Entry{entry}})
+}
+
 // elect makes the replica a leader that has yet to commit.
 func (r *rig) elect() {
 	r.step(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1})
@@ -131,12 +143,12 @@ func (r *rig) confirm() {
 	r.hear(consensus.Message{Kind: consensus.ConfirmReply, Index: r.latest(consensus.Confirm).Index})
 }
 
-// submit does not end the turn. All requests are of one stream.
+// submit does not end the turn. All requests are of one stream, unless the test changes the session.
 func (r *rig) submit(c command.Command) *Request {
 	if !(command.Op{byte(c.Verb)}).WholeGroup() {
 		c.Keys = [][]byte{[]byte("k")}
 	}
-	req := &Request{Op: c.Append(nil), Caller: make(Signal, 2)}
+	req := &Request{Session: r.session, Op: c.Append(nil), Caller: make(Signal, 2)}
 	r.Submit(req)
 	return req
 }

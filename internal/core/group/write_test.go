@@ -1,11 +1,14 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func (r *rig) commit() {
@@ -105,10 +108,11 @@ func TestAFullNodeDiscardsAWriteWhole(t *testing.T) {
 	r.add(1)
 	r.expect(r.Bytes() > 0, "the overlay takes no memory")
 	r.full = true
-	r.ended(Full, r.submit(once))
+	refused := r.submit(once)
 	r.full = false
 	next, again := r.add(100), r.submit(once)
 	r.commit()
+	r.ended(Full, refused)
 	r.expect(next.Reply.Int == 101 && again.Reply.Int == 111, "they were told %d and %d", next.Reply.Int, again.Reply.Int)
 }
 
@@ -129,6 +133,9 @@ func TestAFullNodeKeepsOnlySoManyRetryRecords(t *testing.T) {
 		r.remove(2 + token)
 	}
 	r.ended(Full, r.remove(100))
+	r.full = false
+	r.remove(101)
+	r.full = true
 	r.ended(0, r.remove(0), r.remove(1)) // these need no new record
 }
 
@@ -161,4 +168,96 @@ func TestALateMarkDoesNotCloseAGroupAgain(t *testing.T) {
 	r.commit()
 	r.commit()
 	r.expect(!r.State().Restoration().Closed, "it is closed again")
+}
+
+// The overlay has nothing that a count could miss, and could not answer one.
+func TestACountBehindARefusalReadsWhatIsCommitted(t *testing.T) {
+	r := newRig(t, false)
+	refused, count := r.remove(0), r.submit(command.Command{Verb: command.Count})
+	r.Flush()
+	r.confirm()
+	r.ended(Done, refused, count)
+	r.expect(count.Reply.Err == command.OK, "it got %v", count.Reply.Err)
+}
+
+func TestReadsDoNotWaitForTheWritesOfOtherStreamsOrOnesThatAreAnswered(t *testing.T) {
+	r := newRig(t, false)
+	r.add(1)
+	r.commit()
+	r.session = 2
+	r.add(1)
+	r.session = 0
+	read, count := r.get(), r.submit(command.Command{Verb: command.Count})
+	r.Flush()
+	r.confirm()
+	r.found(read, "1")
+	r.ended(Done, count)
+	r.expect(r.Status().Ops == 3, "it counted %d requests", r.Status().Ops)
+}
+
+func TestEntriesAndTheOverlayAreBounded(t *testing.T) {
+	r := newRig(t, false)
+	set := command.Command{Verb: command.Set, Values: [][]byte{make([]byte, entryBytesMax)}}
+	for range overlayBytesMax / entryBytesMax {
+		r.ended(0, r.submit(set))
+		r.expect(r.reign.overlay.Open() == 0, "a full entry was left open")
+	}
+	r.ended(Busy, r.submit(set))
+	r.ended(0, r.get())
+	r.expect(r.Status().Ops == 0, "a refusal was counted as served")
+}
+
+func TestAFullNodeStillWritesTheMap(t *testing.T) {
+	r := newRig(t, false)
+	r.Group = New(r, Load(consensus.Founding(placement.Meta, 1, plan), kv.New()), plan)
+	r.elect()
+	r.acknowledge()
+	r.full = true
+	r.ended(0, r.add(1))
+}
+
+// Its first copy may yet be committed, or lost with this leader, so its reply rests on that.
+func TestARepeatIsNotAnsweredFromARecordThatIsNeverCommitted(t *testing.T) {
+	r := newRig(t, false)
+	first := r.remove(1)
+	r.Flush()
+	repeat, other := r.remove(1), r.add(1)
+	r.Flush()
+	r.confirm()
+	r.ended(0, first, repeat, other)
+	r.overwrite()
+	r.ended(Moved, first, repeat, other)
+
+	r.elect()
+	r.acknowledge()
+	next := r.add(10)
+	r.remove(1)
+	r.commit()
+	r.expect(next.Reply.Int == 10 && r.Status().Keys == 0, "the old overlay outlived its term: %d, %+v", next.Reply.Int, r.Status())
+}
+
+// To be sent to the node that it came from, a client would spin. To run it now could put it after a later one.
+func TestAWriteThatWasLostIsRefusedByALeaderThatIsBack(t *testing.T) {
+	r := newRig(t, false)
+	write := r.add(1)
+	r.step(consensus.Message{Kind: consensus.Vote, Term: r.term() + 1, Transfer: true})
+	for r.sent = nil; !slices.ContainsFunc(r.sent, func(m consensus.Message) bool { return m.Kind == consensus.PreVote }); {
+		r.tick()
+	}
+	r.hear(consensus.Message{Kind: consensus.PreVoteReply, Term: r.term() + 1})
+	r.hear(consensus.Message{Kind: consensus.VoteReply, Addressee: r.latest(consensus.Vote).Mark.Incarnation})
+	r.ended(0, write)
+	r.acknowledge()
+	r.ended(Busy, write)
+}
+
+// Another client's write is uncommitted, so the state looks empty.
+func TestAGroupDoesNotCloseOverAWriteOfAnotherStream(t *testing.T) {
+	r := newRig(t, false)
+	r.add(1)
+	r.session = 2
+	closing := r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.commit()
+	r.confirm()
+	r.expect(closing.Outcome == Done && closing.Reply.Err == command.NotEmpty, "it got %d, %v", closing.Outcome, closing.Reply.Err)
 }
