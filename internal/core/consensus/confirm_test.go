@@ -76,6 +76,8 @@ func TestAHandOverEndsLeasesForTheTerm(t *testing.T) {
 	r.expect(!r.Serving() && !r.Leased(), "the lease outlasts the start of a hand-over")
 	r.confirm(second, 2, 3)
 	r.expect(!r.Leased(), "a late promise renewed it")
+	r.trackFollowers()
+	r.expect(!r.Leased(), "a change of members brought it back")
 }
 
 func TestALeaseNeedsThePromisesOfNewVoters(t *testing.T) {

@@ -184,3 +184,23 @@ func TestOnlyThePresentLeaderKeepsAFollowerLoyal(t *testing.T) {
 	}
 	r.expect(r.leader == 0, "an earlier leader passes for the present one")
 }
+
+// Either would keep it loyal to a leader that may be gone.
+func TestAFollowerIgnoresWhatWasOvertakenOrHasWaitedInAQueue(t *testing.T) {
+	r := newRig(t, 3)
+	beat := Message{Kind: Heartbeat, From: 2, Term: 2, Hint: 5}
+	r.hear(beat)
+	r.sent, r.late = nil, 2
+	r.hear(beat, Message{Kind: Confirm, From: 2, Term: 2, Index: 1})
+	r.late = 0
+	beat.Hint--
+	r.hear(beat)
+	r.expect(len(r.sent) == 0, "it sent %v", r.sent)
+}
+
+func TestALeaderThatAsksWhoLeadsHasSteppedDown(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2)
+	r.hear(Message{Kind: Ask, From: 2})
+	r.expect(r.Leader() == 0, "it still follows %d", r.Leader())
+}

@@ -220,3 +220,49 @@ func TestAStalledLeaderMakesWayForALatecomer(t *testing.T) {
 	}
 	r.expect(!r.Leads(), "it waits for those that only seem well")
 }
+
+// The library ignores it, but the tally would pass it on as one of this term.
+func TestASuspectsAcknowledgementOfAnEarlierTermIsNotTallied(t *testing.T) {
+	r := newRig(t, 5)
+	for _, id := range []membership.ID{3, 4, 5} {
+		r.hear(as(recovery.Suspect, Message{Kind: HeartbeatReply, From: id, Term: 1}))
+	}
+	r.stand()
+	r.hear(r.voteOf(2), as(recovery.Suspect, r.voteOf(3)), as(recovery.Suspect, r.voteOf(4)))
+	for _, id := range []membership.ID{3, 4, 5} {
+		earlier := r.ackOf(id)
+		earlier.Term--
+		r.hear(as(recovery.Suspect, earlier))
+	}
+	r.expect(r.Leads() && !r.Idle(), "the entry was committed")
+}
+
+func TestAnAmnesiacIsCreditedWithWhatItAcknowledgedOnceAQuorumHasBeenHeard(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	before := r.tracked(3).Match
+	r.propose()
+	ack := as(recovery.Amnesiac, r.ackOf(3))
+	r.propose()
+	r.commitWith(2)
+	r.hear(ack)
+	r.expect(r.tracked(3).Match == before, "it was credited before a round")
+	r.confirm(r.lead.round, 2)
+	r.hear(ack)
+	r.expect(r.tracked(3).Match == ack.Index, "it acknowledged %d, and is credited with %d", ack.Index, r.tracked(3).Match)
+}
+
+func TestANewLeaderAnnouncesItsFirstCommitAndDatesWhatItSends(t *testing.T) {
+	r := newRig(t, 3)
+	r.stand()
+	r.hear(r.voteOf(2))
+	r.tick(1)
+	r.sent = nil
+	r.commitWith(2)
+	r.commitWith(3)
+	r.propose()
+	r.sent = nil
+	r.commitWith(2)
+	sent := r.take(Append)
+	r.expect(len(sent) > 0 && sent[0].Commit == r.commit && sent[0].Hint == 1, "it sent %v", sent)
+}

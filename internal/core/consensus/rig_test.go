@@ -30,6 +30,7 @@ type rig struct {
 
 	deaf  placement.NodeID // it is heard, but does not hear
 	unfit placement.NodeID
+	late  placement.NodeID // its frames have waited in a queue
 
 	records       [][]byte                  // one batch each
 	doubts        map[int]recovery.Standing // by the record that they follow
@@ -62,7 +63,7 @@ func (r *rig) Impatient() bool                                { return r.impatie
 func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
-func (r *rig) Late(placement.NodeID, *membership.Config) bool { return false }
+func (r *rig) Late(node placement.NodeID, _ *membership.Config) bool { return node == r.late }
 
 func (r *rig) Health(node placement.NodeID) Health {
 	return Health{Linked: node != r.deaf, Crossing: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}

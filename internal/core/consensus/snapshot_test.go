@@ -137,3 +137,71 @@ func TestASnapshotOfAnEarlierTermIsAcknowledgedToThePresentLeader(t *testing.T) 
 	r.sent = nil
 	r.expect(late(9, r.config)[0].Index == 9, "it vouched for entries that the leader may not have")
 }
+
+func TestASuspectThatInstallsASnapshotSaysNothingOfItUntilItsBaseIsOnDisk(t *testing.T) {
+	r := newRig(t, 3)
+	r.restartAs(recovery.Suspect)
+	config := r.config
+	config.Term, config.Index, config.Generations = 3, 8, config.Generations.With(r.id, r.generation)
+	r.sent, r.slowDisk = nil, true
+	r.Install(&Message{Kind: Install, From: 3, To: r.id, Term: 3, LogTerm: 3, Index: 9, Config: &config})
+	r.hear()
+	r.expect(r.standing == recovery.Suspect && len(r.take(AppendReply)) == 0, "it did not wait for its disk")
+	r.slowDisk = false
+	r.hear()
+	acks := r.take(AppendReply)
+	r.expect(len(acks) == 1 && acks[0].To == 3 && acks[0].Index == 9 && r.replay()[7].snapshot.Index == 9, "it sent %v", acks)
+
+	r.Lost(3)
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 3, Index: 9, Config: &config})
+	r.hear()
+	r.expect(len(r.take(AppendReply)) == 0, "with no leader, it acknowledged an old snapshot")
+}
+
+// Or else it would need another, and so on.
+func TestTheLogIsKeptFromTheSnapshotThatALiveFollowerIsTaking(t *testing.T) {
+	r := newRig(t, 3)
+	grow := func() {
+		r.propose()
+		r.commitWith(2)
+		r.TrimLog(0)
+	}
+	for name, release := range map[string]func(){
+		"is silent":     func() { r.beat(liveTicks, 2) },
+		"has caught up": func() { r.commitWith(3) },
+	} {
+		r = newRig(t, 3)
+		r.win()
+		r.snapshots[9] = transfer{}
+		grow()
+		r.sendSnapshot(3, r.term)
+		r.SnapshotSent(3, true)
+		r.commitWith(3)
+		at := r.applied
+		grow()
+		r.expect(r.log.base == at && len(r.snapshots) == 1, "the log starts at %v, for %v", r.log.base, r.snapshots)
+		release()
+		r.TrimLog(0)
+		r.expect(r.log.base == r.applied, "the log is kept for one that %s", name)
+	}
+
+	c := r.Checkpoint()
+	grow()
+	r.sendSnapshot(3, r.term)
+	grow()
+	r.expect(r.log.base == c.Position, "the log starts at %v, past a checkpoint at %v", r.log.base, c.Position)
+}
+
+func TestASnapshotThatIsUnderWayWillDoForTheNextTerm(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	r.commitWith(2)
+	r.TrimLog(0)
+	r.sendSnapshot(3, r.term)
+	r.stand()
+	r.hear(r.voteOf(2))
+	r.sent = nil
+	r.hear(Message{Kind: AppendReply, From: 3, Term: r.term, Index: r.applied.Index, Hint: 1, Reject: true})
+	r.expect(len(r.take(Install)) == 0, "it sent another")
+}

@@ -251,3 +251,36 @@ func TestAFormerAmnesiacCountsWithoutARound(t *testing.T) {
 	}
 	t.Fatal("with four of five up, it neither commits nor resigns")
 }
+
+// With none, it would be taken for an old copy of itself.
+func TestASoundReplicaGivesItsGenerationWhileItsDiskIsBusyAndKeepsItBesideARival(t *testing.T) {
+	r := newRig(t, 3)
+	r.restartAs(recovery.Suspect)
+	r.Vouch(recovery.Suspect)
+	own := r.generation
+	r.follow(2, recording(r.id, own^1))
+	r.slowDisk = true
+	r.hear(r.next(2))
+	r.expect(!r.settled() && r.mark().Generation == own, "it gives generation %x, not %x", r.mark().Generation, own)
+}
+
+// It claims no more than it knows, and may not have heard what the log records.
+func TestASuspectOfAnEarlierGenerationIsStillASuspect(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, recording(3, later))
+	r.hear(as(recovery.Suspect, Message{Kind: HeartbeatReply, From: 3, Term: 2}))
+	r.expect(r.roll.Latest(3) == recovery.Suspect, "it has standing %d", r.roll.Latest(3))
+}
+
+func TestAReplicaThatIsToldOfALaterCopyCountsOnFromThat(t *testing.T) {
+	r := newRig(t, 3)
+	config := r.config
+	config.Generations = config.Generations.With(r.id, later)
+	r.hear(Message{Kind: Report, From: 2, Term: 1, Config: &config})
+	r.expect(r.standing == recovery.Amnesiac && r.generation.After(later), "it has standing %d and generation %x", r.standing, r.generation)
+}
+
+func TestARecordOfAnUnknownKindIsRefused(t *testing.T) {
+	r := newRig(t, 3)
+	r.expect(r.replay().Add(9, []byte{recordDrop + 1, 7, 0, 0}) != nil, "it was taken for another")
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -18,11 +19,13 @@ type shelf struct {
 	engine             *Engine
 	appended, released uint64
 	discarded          []uint64
+	saved              []*Snapshot
 }
 
 func (s *shelf) Append(batch uint64, _ []byte)         { s.appended = batch }
 func (s *shelf) Release(batch uint64)                  { s.released = batch }
 func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.discarded, i) }
+func (s *shelf) Save(snapshot *Snapshot)               { s.saved = append(s.saved, snapshot) }
 func (s *shelf) AwaitAside()                           {}
 func (s *shelf) Probe()                                {}
 
@@ -148,5 +151,80 @@ func TestPaddingCountsAsLog(t *testing.T) {
 	s.engine.Synced(s.appended, time.Millisecond)
 	if grown := s.engine.logDebt - before; grown != 4096 {
 		t.Errorf("one small write counts as %d bytes", grown)
+	}
+}
+
+func (s *shelf) set(id placement.GroupID, bytes int) {
+	set := command.Command{Verb: command.Set, Keys: [][]byte{{1}}, Values: [][]byte{make([]byte, bytes)}}
+	req := &group.Request{Group: id, Op: set.Append(nil), Caller: make(group.Signal, 1)}
+	s.engine.Submit(req)
+	s.engine.Flush()
+	s.sync(s.appended)
+}
+
+func TestANodeIsFullAtItsLimitOrWhenItsProcessIsShort(t *testing.T) {
+	s := newShelf(t)
+	e := s.engine
+	s.set(1, 1000)
+	e.tickStorage()
+	bytes := e.Group(1).Bytes()
+	for _, tc := range []struct {
+		limit       int64
+		short, full bool
+	}{{0, false, false}, {0, true, true}, {bytes + 1, false, false}, {bytes, false, true}} {
+		if e.MemoryBytesMax, e.ShortOfMemory = tc.limit, tc.short; e.full() != tc.full {
+			t.Errorf("with %d bytes, %+v", bytes, tc)
+		}
+	}
+}
+
+func TestWhatAFollowerHasAppliedCountsSoon(t *testing.T) {
+	s := newShelf(t)
+	e := s.engine
+	commandtest.Run(e.Group(1).State(), (&command.Command{Verb: command.Incr, Keys: [][]byte{{1}}}).Append(nil), 0, new(command.Reply))
+	for range measureTicks {
+		e.ticks++
+		e.tickStorage()
+	}
+	if e.stateBytes == 0 {
+		t.Error("it was never measured")
+	}
+}
+
+// Each of two groups has a snapshot for half of a round's log.
+func TestSnapshotsAreTakenOneAtATimeAndAsOftenAsTheirSizePaysFor(t *testing.T) {
+	const logBytesMin, large = 1 << 20, 4 << 20
+	for name, tc := range map[string]struct {
+		value int
+		spare bool
+		share int64
+	}{
+		"small":              {1, true, logBytesMin / 2},
+		"small, with a rush": {1, false, logBytesMin / 2},
+		"large":              {large, true, 2 * large / 2 / 2},
+		"large, with a rush": {large, false, 2 * large * 2 / 2},
+	} {
+		s := newShelf(t)
+		e := s.engine
+		s.set(0, tc.value)
+		s.set(1, tc.value)
+		if e.spareAt = e.now.Monotonic; !tc.spare {
+			e.spareAt++
+		}
+		after := func(debt int64) int {
+			e.logDebt = debt
+			e.tickStorage()
+			return len(s.saved)
+		}
+		if after(tc.share*9/10) != 0 || after(tc.share*11/10) != 1 || e.logDebt > tc.share/5 || after(1<<40) != 1 {
+			t.Errorf("%s: it took %d, and owes %d bytes", name, len(s.saved), e.logDebt)
+		}
+		if tc.value == large && e.spareAt < e.now.Monotonic+time.Second/4 {
+			t.Errorf("%s: the disk may be asked for more at once", name)
+		}
+		e.saving, e.replicas = nil, nil
+		if after(1 << 40); e.logDebt > 4*tc.share {
+			t.Errorf("%s: it would take snapshots for %d bytes of log, long gone", name, e.logDebt)
+		}
 	}
 }
