@@ -153,3 +153,25 @@ func TestAMissingEmptyFileCostsNothing(t *testing.T) {
 		t.Errorf("the second start found standing %d", groups[0].Standing())
 	}
 }
+
+// No witness is left to say so, and no file is missing.
+func TestALogThatHasBeenEmptiedIsDamage(t *testing.T) {
+	r := threeGroups(t)
+	r.must(os.Truncate(r.segment(1), 0))
+	r.Sole, r.Boot = true, "another"
+	if _, _, err := Open(r.Config); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("the only copy gave %v", err)
+	}
+}
+
+// The engine then keeps the log. And a file with a bad sector must not be written over by the next snapshot.
+func TestAStartThatMissesAnythingIsIncomplete(t *testing.T) {
+	for file, at := range map[string]int{"1-2.snapshot": 0, "0000000000000001.log": 512} {
+		r := threeGroups(t)
+		r.FS = &badSector{r.FS, r.path(file), at, always}
+		d, _ := r.start()
+		if r.must(d.DiscardSnapshots(1, 3)); !d.Incomplete() || strings.Contains(r.files(), spareName) {
+			t.Errorf("%s: incomplete: %v; it has %s", file, d.Incomplete(), r.files())
+		}
+	}
+}

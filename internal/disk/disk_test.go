@@ -291,3 +291,22 @@ func TestAShortageEndsNoNodeThatSavesASnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestADirectoryNamesItsOwner(t *testing.T) {
+	r := newRig(t)
+	before := OwnerOf(r.FS, r.Dir)
+	if r.start(); before != (Owner{}) || OwnerOf(r.FS, r.Dir) != (Owner{"c", 1}) {
+		t.Errorf("it named %v, and then %v", before, OwnerOf(r.FS, r.Dir))
+	}
+}
+
+// The old name could otherwise come back, with the new snapshot's contents.
+func TestASpareIsNotWrittenOverIfItsOldNameMayNotBeGone(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), d.DiscardSnapshots(1, 3)))
+	r.calls, r.failing = nil, 3
+	if err := store(d, 2, 2); !errors.Is(err, errInjected) || r.calls[2] != "SyncDir /parent/store" || r.files() != "identity" {
+		t.Errorf("after %q it has %s: %v", r.calls, r.files(), err)
+	}
+}

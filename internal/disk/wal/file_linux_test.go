@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -103,11 +104,29 @@ func BenchmarkBesideSnapshots(b *testing.B) {
 	}
 }
 
+// skipWithoutQueues asks the system itself. To go by this package's own errors would skip the tests just when it is broken.
+func skipWithoutQueues(t testing.TB, dir string) {
+	var context uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Skip("no asynchronous I/O: ", errno)
+	}
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0)
+	f, err := os.OpenFile(filepath.Join(dir, "probe"), os.O_RDWR|os.O_CREATE|unix.O_DIRECT, 0o600)
+	if err != nil {
+		t.Skip("no direct writes: ", err)
+	}
+	defer f.Close()
+	if _, err := unix.Pwritev2(int(f.Fd()), [][]byte{Blocks(BlockBytes)}, 0, unix.RWF_NOWAIT); err != nil && err != unix.EAGAIN {
+		t.Skip("no writes that do not wait: ", err)
+	}
+}
+
 // writtenFile returns a file of zeros and a queue that can write over them, or else skips the test.
 func writtenFile(t testing.TB, dir string, bytes int) (File, Queue) {
+	skipWithoutQueues(t, dir)
 	q, err := OS{}.NewQueue()
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	t.Cleanup(q.Close)
 	f, err := OS{}.Open(filepath.Join(dir, "written"), true)
@@ -119,8 +138,8 @@ func writtenFile(t testing.TB, dir string, bytes int) (File, Queue) {
 		t.Fatal("cannot write the file")
 	}
 	q.Submit(f, Blocks(BlockBytes), 0)
-	if err := await(t, q, q.Reap); errors.Is(err, errors.ErrUnsupported) {
-		t.Skip(err)
+	if err := await(t, q, q.Reap); err != nil && !errors.Is(err, unix.EAGAIN) {
+		t.Fatal(err)
 	}
 	return f, q
 }

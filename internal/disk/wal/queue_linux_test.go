@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -106,5 +107,69 @@ func TestAFileThatFallsBehindGoesThroughTheCacheUntilItIsSynced(t *testing.T) {
 	time.Sleep(2 * directSlack)
 	if late := direct(); !first || late || f.Sync() != nil || !direct() {
 		t.Errorf("direct at first: %v; when late: %v", first, late)
+	}
+}
+
+func TestAQueueReportsEveryWriteThatIsNotWholeAndDirect(t *testing.T) {
+	f, q := writtenFile(t, t.TempDir(), BlockBytes)
+	file := f.(*osFile)
+	write := func(f File, blocks []byte) error {
+		q.Submit(f, blocks, 0)
+		return await(t, q, q.Reap)
+	}
+	if err := write(f, Blocks(1)); !errors.Is(err, unix.EINVAL) { // which the kernel reports only in the result
+		t.Errorf("a write that failed gave %v", err)
+	}
+	short := func() (bool, error) {
+		q.(*aio).bytes.Store(2 * BlockBytes)
+		return q.Reap()
+	}
+	if q.Submit(f, Blocks(BlockBytes), 0); await(t, q, short) == nil {
+		t.Error("a short write passed")
+	}
+	_, _ = unix.Write(q.Descriptor(), binary.NativeEndian.AppendUint64(nil, 1))
+	if err := await(t, q, q.Reap); !errors.Is(err, ErrSync) {
+		t.Errorf("a bell with no result gave %v", err)
+	}
+
+	if _, err := f.ReadAt(make([]byte, 1), 1); err != nil {
+		t.Fatal(err)
+	}
+	if err := write(f, Blocks(BlockBytes)); !errors.Is(err, unix.EAGAIN) {
+		t.Errorf("a file that has gone through the cache gave %v", err)
+	}
+	file.neverDirect = true
+	for _, f := range []File{file, shortFile{}} {
+		if err := write(f, Blocks(BlockBytes)); !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("a file that is never direct gave %v", err)
+		}
+	}
+}
+
+func TestAFileGivesUpDirectWritesOnlyIfTheyAreRefused(t *testing.T) {
+	f, _ := writtenFile(t, t.TempDir(), BlockBytes)
+	file := f.(*osFile)
+	_, unaligned := f.WriteAt([]byte{1}, 1)
+	if _, err := f.WriteAt(Blocks(BlockBytes), -BlockBytes); err == nil || unaligned != nil || file.neverDirect {
+		t.Fatalf("it has given up, after %v and %v", unaligned, err)
+	}
+
+	null, err := OS{}.Open(os.DevNull, false) // which cannot be made direct
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer null.Close()
+	if _, err := null.WriteAt(Blocks(BlockBytes), 0); err != nil || null.(*osFile).direct || !null.(*osFile).neverDirect {
+		t.Errorf("it is %+v: %v", null, err)
+	}
+}
+
+func TestAQueueThatIsClosedHoldsNothing(t *testing.T) {
+	skipWithoutQueues(t, t.TempDir())
+	q, _ := OS{}.NewQueue()
+	q.Close()
+	_, bell := unix.FcntlInt(uintptr(q.Descriptor()), unix.F_GETFD, 0)
+	if _, _, context := unix.Syscall(unix.SYS_IO_DESTROY, q.(*aio).context, 0, 0); bell == nil || context == 0 {
+		t.Errorf("its bell gives %v, and its context %v", bell, context)
 	}
 }

@@ -305,3 +305,105 @@ func TestNothingIsSubmittedToASegmentThatHasNotBegun(t *testing.T) {
 		t.Errorf("it would write over a segment of %d bytes", l.fileBytes)
 	}
 }
+
+// A crash can come between making a segment and noting it.
+func TestASegmentThatWasNeverNotedKeepsItsName(t *testing.T) {
+	dir, _ := fill(t, 8, 0)
+	newest[dir] = 1
+	l, _, _ := open(t, dir)
+	if err := l.Append(9, data(9)); err != nil {
+		t.Fatal(err)
+	}
+	if _, batches, err := open(t, dir); err != nil || len(batches) != 9 {
+		t.Fatalf("replayed %v, %v", batches, err)
+	}
+}
+
+// Its batches say nothing of the history that went on without it, and would keep the whole log from being released.
+func TestASegmentThatIsPutBackHoldsUpNoRelease(t *testing.T) {
+	dir, segments := fill(t, 4, 0)
+	os.Rename(segments[0], segments[0]+".away")
+	l, _, _ := open(t, dir)
+	if err := l.Append(1, data(1)); err != nil {
+		t.Fatal(err)
+	}
+	os.Rename(segments[0]+".away", segments[0])
+	l, _, _ = open(t, dir)
+	l.Release(2)
+	if err := l.Append(2, data(2)); err != nil || !l.spare(0) {
+		t.Errorf("it keeps %v: %v", l.segments, err)
+	}
+}
+
+// A sizedFS lists the lengths of the writes.
+type sizedFS struct {
+	OS
+	writes *[]int
+	err    error // of each
+}
+
+type sizedFile struct {
+	File
+	sizedFS
+}
+
+func (s sizedFS) Open(name string, create bool) (File, error) {
+	f, err := s.OS.Open(name, create)
+	return sizedFile{f, s}, err
+}
+
+func (f sizedFile) WriteAt(p []byte, at int64) (int, error) {
+	if *f.writes = append(*f.writes, len(p)); f.err != nil && len(*f.writes) == 1 {
+		return 0, f.err
+	}
+	return f.File.WriteAt(p, at)
+}
+
+func TestZerosAreWrittenAheadOfSmallFramesAndTheFramesAfterGoOverThem(t *testing.T) {
+	const block = 512
+	for _, tc := range []struct {
+		step         int
+		frames, want []int // in blocks
+	}{
+		{32, []int{growingBlocks + 1, growingBlocks, 31, 1, 1}, []int{growingBlocks + 1, growingBlocks + 32, 31, 1, 33}},
+		{8, []int{2, 1}, []int{2, 9}},
+	} {
+		var writes []int
+		begun := 0
+		l := &Log{Config: Config{
+			FS: sizedFS{writes: &writes}, Dir: t.TempDir(), BlockBytes: block, SegmentBytes: int64(tc.step) * block * stepsPerSegment,
+			Begin: func(uint64) error { begun++; return nil },
+		}}
+		for i, blocks := range tc.frames {
+			if err := l.Append(uint64(i+1), bytes.Repeat([]byte{1}, blocks*block-headerBytes)); err != nil {
+				t.Fatal(err)
+			}
+			writes[i] /= block
+		}
+		file, _ := os.ReadFile(l.path(1))
+		if l.Close(); !slices.Equal(writes, tc.want) || begun != 1 || slices.Max(file[l.offset:]) != 0 {
+			t.Errorf("it wrote %v blocks, not %v, or not zeros; and noted its segment %d times", writes, tc.want, begun)
+		}
+		if l.SegmentBytes = l.offset; l.Overwrites(1) {
+			t.Error("it would go on in a segment that is full")
+		}
+	}
+}
+
+func TestAFileIsWrittenInWholePiecesAndEndsAtItsFirstError(t *testing.T) {
+	for _, tc := range []struct {
+		err  error
+		want []int
+	}{{nil, []int{pieceBytes, pieceBytes, pieceBytes}}, {io.ErrShortWrite, []int{pieceBytes}}} {
+		var writes []int
+		name := filepath.Join(t.TempDir(), "file")
+		err := WriteFile(sizedFS{writes: &writes, err: tc.err}, name, "", func(w io.Writer) error {
+			_, _ = w.Write([]byte{1})
+			_, err := w.Write(make([]byte, 3*pieceBytes-1))
+			return err
+		})
+		if _, missing := os.Stat(name); !errors.Is(err, tc.err) || missing == nil != (tc.err == nil) || !slices.Equal(writes, tc.want) {
+			t.Errorf("it wrote %v: %v", writes, err)
+		}
+	}
+}
