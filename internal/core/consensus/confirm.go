@@ -59,7 +59,7 @@ func (r *Replica) onConfirmReply(m *Message) {
 	}
 	f.round = m.Index
 	r.hearGeneration(f, m.Mark)
-	if r.lead.leases && r.host.Health(f.id.Node()).Leases {
+	if r.host.Health(f.id.Node()).Leases {
 		f.promised = m.Index
 		r.renewLease()
 	}

@@ -47,7 +47,7 @@ func Open(config Config, reader Reader) (*Log, error) {
 	if r.first > r.oldest {
 		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"))
 	}
-	if r.Newest != 0 && !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
+	if !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
 		missing = r.Newest
 	}
 	if missing > r.newest {

@@ -253,7 +253,7 @@ var plantedBugs = []plantedBug{
 		"disk/wal/open.go", "r.first > r.oldest", "r.first > r.oldest && !BUG",
 		"ASoleNodeWaitsForAMissingFile/oldest_segment", "started without"},
 	{"a log that may end anywhere",
-		"disk/wal/open.go", "r.Newest != 0 &&", "!BUG && r.Newest != 0 &&",
+		"disk/wal/open.go", "!slices.ContainsFunc(r.segments", "!BUG && !slices.ContainsFunc(r.segments",
 		"ASoleNodeWaitsForAMissingFile/newest_segment", "started without"},
 	{"a base over a replica that is out of sight",
 		"core/consensus/replica.go", "; founder {", "; founder || BUG && r.baseBatch == 0 {",
