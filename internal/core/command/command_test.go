@@ -146,3 +146,27 @@ func TestARecordThatIsCutShortMatchesNoOp(t *testing.T) {
 		t.Errorf("it has the fingerprint %x", got)
 	}
 }
+
+func TestAClosedGroupShowsAReaderNothing(t *testing.T) {
+	s, r := newLeader(), new(Reply)
+	do(s, Command{Verb: Close, Backup: monday})
+	if s.Read((&Command{Verb: Freeze}).Append(nil), 0, r); r.Err != Restoring || r.Frozen != nil {
+		t.Errorf("it got %+v", r)
+	}
+}
+
+func TestTheWallClocksNextMillisecondMovesNoUnixTime(t *testing.T) {
+	s := newLeader()
+	s.Advance(stamp{Log: time.Second, Wall: today})
+	do(s, Command{Verb: Set, Keys: keys("a"), Values: keys("ann"), Expiry: At, N: today + 100})
+	s.Advance(stamp{Log: time.Second, Wall: today + 1})
+	expect(t, s, Command{Verb: Expire, Keys: keys("a"), If: IfShortens, Expiry: At, N: today + 100}, "0")
+}
+
+func TestATTLGoesByNoTimeBeforeTheLogs(t *testing.T) {
+	s, r := holdSeats(1), new(Reply)
+	s.Advance(stamp{Log: 400 * time.Millisecond})
+	if s.Read((&Command{Verb: TTL, Keys: [][]byte{seat(0)}}).Append(nil), 0, r); r.Int != 600 {
+		t.Errorf("it is %d", r.Int)
+	}
+}

@@ -27,6 +27,7 @@ func TestNoShortRequestCopiesALargeValue(t *testing.T) {
 	for name, command := range map[string]func(i int) Command{
 		"a read":           func(int) Command { return Command{Verb: Get, Keys: keys("big")} },
 		"a new expiry":     func(i int) Command { return Command{Verb: Expire, Keys: keys("big"), Expiry: After, N: int64(1 + i)} },
+		"an INCR":          func(int) Command { return Command{Verb: Incr, Keys: keys("big")} },
 		"a retry record":   glance,
 		"a repeated token": func(int) Command { return glance(0) },
 		"a GETDEL with a token": func(i int) Command {

@@ -56,3 +56,19 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+// The library would take a message with no term for one of its own, and has kinds that no peer may send.
+func TestOnlyAKnownKindOfMessageIsDecoded(t *testing.T) {
+	for _, tc := range []struct {
+		Message
+		ok bool
+	}{
+		{Message{Kind: Heartbeat}, false}, {Message{Term: 1}, false}, {Message{Kind: Install + 1, Term: 1}, false},
+		{Message{Kind: Report, Config: &membership.Config{}, Leader: 2}, true},
+	} {
+		var got Message
+		if d := wire.NewDecoder(tc.Append(nil)); got.Decode(&d) == nil != tc.ok || got.Leader != tc.Leader {
+			t.Errorf("kind %d of term %d came back as %#v", tc.Kind, tc.Term, got)
+		}
+	}
+}

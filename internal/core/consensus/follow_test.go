@@ -191,11 +191,16 @@ func TestAFollowerIgnoresWhatWasOvertakenOrHasWaitedInAQueue(t *testing.T) {
 	beat := Message{Kind: Heartbeat, From: 2, Term: 2, Hint: 5}
 	r.hear(beat)
 	r.sent, r.late = nil, 2
-	r.hear(beat, Message{Kind: Confirm, From: 2, Term: 2, Index: 1})
+	entries := r.next(0, entry{})
+	entries.Hint = beat.Hint
+	r.hear(beat, entries, Message{Kind: Confirm, From: 2, Term: 2, Index: 1})
 	r.late = 0
 	beat.Hint--
 	r.hear(beat)
 	r.expect(len(r.sent) == 0, "it sent %v", r.sent)
+	r.late = 3
+	r.hear(Message{Kind: Vote, From: 3, Term: 3, LogTerm: 1, Index: 1, Transfer: true})
+	r.expect(r.vote == 3, "it ignores all that has waited, not only a leader's word")
 }
 
 func TestALeaderThatAsksWhoLeadsHasSteppedDown(t *testing.T) {

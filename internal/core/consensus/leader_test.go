@@ -266,3 +266,25 @@ func TestANewLeaderAnnouncesItsFirstCommitAndDatesWhatItSends(t *testing.T) {
 	sent := r.take(Append)
 	r.expect(len(sent) > 0 && sent[0].Commit == r.commit && sent[0].Hint == 1, "it sent %v", sent)
 }
+
+func TestANewLeaderTakesNobodyForASpareThatLacksItsFirstEntry(t *testing.T) {
+	r := newRig(t, 3)
+	r.stand()
+	r.hear(r.voteOf(2))
+	r.commitWith(2)
+	r.beat(1, 2, 3)
+	r.expect(r.margin().Commits && r.margin().Spare == 0, "its margin is %+v", r.margin())
+}
+
+func TestOnlyAServingLeaderHandsOverOrResignsAndOnlyToOneThatCouldSucceed(t *testing.T) {
+	r := newRig(t, 5)
+	r.follow(2)
+	r.Resign()
+	r.expect(r.Leader() == 2, "a follower resigned")
+	r.win()
+	r.hear(as(recovery.Suspect, r.ackOf(2)))
+	for _, to := range []placement.NodeID{2, 3, 4} {
+		r.HandOver(to)
+	}
+	r.expect(r.lead.successor == 3, "it hands over to %v", r.lead.successor)
+}

@@ -104,7 +104,8 @@ func TestAFollowerBehindTheLogGetsSnapshotsUntilOneArrives(t *testing.T) {
 	r.SnapshotSent(3, false)
 	r.expect(answer() == 1, "none was sent after a failure")
 	r.SnapshotSent(3, true)
-	r.expect(answer() == 0, "one was sent after a success")
+	r.hear(Message{Kind: HeartbeatReply, From: 3, Term: r.term})
+	r.expect(len(r.sent) == 1 && r.sent[0].Kind == Append, "after a success it sent %v", r.sent)
 }
 
 func TestALateSnapshotDropsNoAcknowledgedEntry(t *testing.T) {
@@ -112,6 +113,7 @@ func TestALateSnapshotDropsNoAcknowledgedEntry(t *testing.T) {
 	r.follow(2, entry{}, entry{}, entry{})
 	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 3, Config: new(r.config)})
 	r.hear()
+	r.expect(r.commit == 3, "it shows that 3 is committed, not %d", r.commit)
 	r.restart()
 	r.expect(r.log.last().Index == 4, "it acknowledged 4, and has %v", r.log.last())
 }
@@ -185,11 +187,26 @@ func TestTheLogIsKeptFromTheSnapshotThatALiveFollowerIsTaking(t *testing.T) {
 		r.expect(r.log.base == r.applied, "the log is kept for one that %s", name)
 	}
 
+	r = newRig(t, 3)
+	r.win()
 	c := r.Checkpoint()
 	grow()
 	r.sendSnapshot(3, r.term)
 	grow()
 	r.expect(r.log.base == c.Position, "the log starts at %v, past a checkpoint at %v", r.log.base, c.Position)
+	r.Checkpointed(c, true)
+	r.Propose(make([]byte, catchUpBytesMax))
+	grow()
+	r.expect(r.log.bytes <= catchUpBytesMax, "it keeps %d bytes", r.log.bytes)
+}
+
+func TestASnapshotReplacesEntriesThatTheLibraryHasYetToSee(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2)
+	r.hear(r.next(0, entry{}))
+	r.expect(r.run.entries == 1, "there is no run")
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 9, Config: new(r.config)})
+	r.expect(r.seenIndex() == 9, "the library has seen up to %d", r.seenIndex())
 }
 
 func TestASnapshotThatIsUnderWayWillDoForTheNextTerm(t *testing.T) {

@@ -263,7 +263,7 @@ func TestAStartAppliesNoEntryTwice(t *testing.T) {
 
 func TestAFollowerWithNoClientWaitingAppliesAside(t *testing.T) {
 	r := newRig(t, false)
-	r.overwrite()
+	r.overwrite(true)
 	r.expect(r.asides == 1, "it made %d jobs", r.asides)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 var plan = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: 1, Epoch: 1}
@@ -117,11 +118,11 @@ func (r *rig) latest(kind consensus.Kind) consensus.Message {
 // depose has node 2 lead the next term.
 func (r *rig) depose() { r.hear(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1}) }
 
-// overwrite has node 2 lead the next term, and commit an entry in place of all that was not applied.
-func (r *rig) overwrite() {
+// overwrite has node 2 lead the next term, and put an entry in place of all that was not applied.
+func (r *rig) overwrite(committed bool) {
 	at, term := r.replica.Applied(), r.term()+1
 	entry := &pb.Entry{Term: &term, Index: new(at.Index + 1)}
-	r.hear(consensus.Message{Kind: consensus.Append, Term: term, LogTerm: at.Term, Index: at.Index, Commit: at.Index + 1, Entries: []*pb.Entry{entry}})
+	r.hear(consensus.Message{Kind: consensus.Append, Term: term, LogTerm: at.Term, Index: at.Index, Commit: at.Index + wire.Bit(committed), Entries: []*pb.Entry{entry}})
 }
 
 // elect makes the replica a leader that has yet to commit.

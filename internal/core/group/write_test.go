@@ -1,7 +1,6 @@
 package group
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -35,9 +34,12 @@ func TestALeaseStandsForTheRoundButNotForTheEntriesBefore(t *testing.T) {
 	r.get()
 	r.Flush()
 	r.confirm()
+	read := r.add(0) // its caller will use it again
+	r.commit()
 	r.add(1)
 	r.Flush()
-	read := r.get()
+	read.Op, read.Outcome = (&command.Command{Verb: command.Get, Keys: [][]byte{[]byte("k")}}).Append(nil), 0
+	r.Submit(read)
 	r.Flush()
 	r.ended(0, read)
 	r.acknowledge()
@@ -225,7 +227,8 @@ func TestARepeatIsNotAnsweredFromARecordThatIsNeverCommitted(t *testing.T) {
 	r.Flush()
 	r.confirm()
 	r.ended(0, first, repeat, other)
-	r.overwrite()
+	r.overwrite(true)
+	r.Flush()
 	r.ended(Moved, first, repeat, other)
 
 	r.elect()
@@ -240,14 +243,12 @@ func TestARepeatIsNotAnsweredFromARecordThatIsNeverCommitted(t *testing.T) {
 func TestAWriteThatWasLostIsRefusedByALeaderThatIsBack(t *testing.T) {
 	r := newRig(t, false)
 	write := r.add(1)
-	r.step(consensus.Message{Kind: consensus.Vote, Term: r.term() + 1, Transfer: true})
-	for r.sent = nil; !slices.ContainsFunc(r.sent, func(m consensus.Message) bool { return m.Kind == consensus.PreVote }); {
-		r.tick()
-	}
-	r.hear(consensus.Message{Kind: consensus.PreVoteReply, Term: r.term() + 1})
-	r.hear(consensus.Message{Kind: consensus.VoteReply, Addressee: r.latest(consensus.Vote).Mark.Incarnation})
+	r.Flush()
+	r.overwrite(false)
+	r.elect()
 	r.ended(0, write)
 	r.acknowledge()
+	r.Flush()
 	r.ended(Busy, write)
 }
 

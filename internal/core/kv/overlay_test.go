@@ -48,6 +48,11 @@ func TestALargeValueCountsOnceInTheOverlay(t *testing.T) {
 	if renewed := o.Bytes() - put; put < int64(len(large)) || renewed <= 0 || renewed > 100 {
 		t.Errorf("it counts for %d bytes, and a new expiry for %d", put, renewed)
 	}
+	d.Put(seat(1), large[:smallBytesMax], Never)
+	put = o.Bytes()
+	if d.Expire(seat(1), 1000); o.Bytes()-put < smallBytesMax {
+		t.Errorf("a small one is copied, but counts for %d", o.Bytes()-put)
+	}
 }
 
 func TestKeysOfOneHashAreToldApart(t *testing.T) {

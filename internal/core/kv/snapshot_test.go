@@ -67,7 +67,6 @@ func TestLoadRefusesWhatNoStateCouldHaveWritten(t *testing.T) {
 		}
 	}
 	for name, bad := range map[string]snapshotText{
-		"no version":                    {},
 		"a time before the beginning":   {version: v, now: math.MaxUint64},
 		"a time that would overflow":    {version: v, now: uint64(math.MaxInt64 - time.Minute)},
 		"a span that ends too soon":     {version: v, closed: Spans{{From: 2, To: 1}}},
@@ -85,6 +84,14 @@ func TestLoadRefusesWhatNoStateCouldHaveWritten(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	for name, bad := range map[string][]byte{
+		"no version":               make([]byte, 8),
+		"a bad record, as its end": append(wire.AppendUints(nil, v, 0, 0, 0, 0, 0, 0, 0, 0), 1, 0, 0, 5),
+	} {
+		if _, err := Load(bytes.NewReader(bad)); !errors.Is(err, errDamaged) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
 
 // So a passing error of the disk is not taken for damage.
@@ -98,5 +105,24 @@ func TestLoadReportsItsFirstError(t *testing.T) {
 	endless := wire.AppendUints(nil, snapshotVersion, 0, 0, 0, 0, 0, math.MaxUint64)
 	if _, err := Load(bytes.NewReader(endless)); err == nil {
 		t.Error("it found all those spans")
+	}
+}
+
+// Its record is dropped, so nothing else would stop it.
+func TestATokenOfAnEarlierVersionIsSpentBeforeAnyEntryIsApplied(t *testing.T) {
+	s, err := Load(bytes.NewReader(slices.Concat([]byte{4}, make([]byte, 11), recordText(len(Token{}), 1, 0), []byte{0})))
+	if err != nil || !s.Spent(0) {
+		t.Error("it could run again: ", err)
+	}
+}
+
+func TestNeitherADigestNorASweepChangesWhatIsFrozen(t *testing.T) {
+	s := holdSeats(3)
+	commit(s, 0, putting(3, 50, Never))
+	frozen := s.Freeze()
+	want := snapshot(frozen)
+	s.Digest()
+	if commit(s, time.Second); !bytes.Equal(snapshot(frozen), want) || s.Keys() != 47 || s.Expiring() != 0 {
+		t.Errorf("the snapshot changed, or %d keys are left, with %d expiring", s.Keys(), s.Expiring())
 	}
 }

@@ -169,8 +169,8 @@ func TestSweepingKeepsUpWithLargeEntries(t *testing.T) {
 	for entry := range 100 {
 		commit(s, time.Duration(entry)*time.Second, putting(entry*3000, (entry+1)*3000, int64(entry)*1000+1))
 	}
-	if s.Keys() > 10_000 {
-		t.Fatalf("%d keys are in memory, of which 3000 are live", s.Keys())
+	if s.Keys() > 10_000 || cap(s.window) > 2*windowMax {
+		t.Fatalf("%d keys are in memory, of which 3000 are live, and room for %d effects", s.Keys(), cap(s.window))
 	}
 }
 
@@ -273,6 +273,9 @@ func TestAllYieldsWhatIsLeftOfEachHold(t *testing.T) {
 	}
 	if slices.Sort(left); !slices.Equal(left, []int64{0, 2000}) {
 		t.Errorf("they have %v ms left", left)
+	}
+	for range s.All() {
+		break // as a restore does at an error
 	}
 }
 

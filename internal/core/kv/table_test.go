@@ -87,9 +87,40 @@ func checkShape(t *testing.T, table *table, records int) {
 	for i, p := range table.pages {
 		exact := *p
 		exact.recount()
-		if len(p.entries) == 0 || fills(len(p.entries), p.live) || p.wasteful() || p.live != exact.live ||
+		if len(p.entries) == 0 || fills(len(p.entries), p.live) || cap(p.data) > 4*p.live+1024 || p.live != exact.live ||
 			p.soonest > exact.soonest || p.soonest < table.schedule.soonest() || table.schedule[p.schedule] != p || table.lows[i] != p.low {
 			t.Fatalf("page %d is out of shape: %d entries, %d of %d bytes", i, len(p.entries), p.live, cap(p.data))
 		}
+	}
+}
+
+// The long records are all at one end, so to halve the page once leaves them together.
+func TestAPageIsHalvedUntilItsPartsFit(t *testing.T) {
+	for _, rank := range []uint64{0, 1000} {
+		table := New().keys
+		table.remove(0, nil)
+		for i := range 40 {
+			table.put(500, []byte{byte(i)}, Value{}, 1)
+		}
+		for i := range 8 {
+			table.put(rank, bytes.Repeat([]byte{byte(i)}, KeyBytesMax), Value{}, 1)
+		}
+		checkShape(t, &table, 48)
+	}
+}
+
+func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
+	const records = 100 * pageEntriesMax
+	table := New().keys
+	for i := range uint64(records) {
+		table.put(i, nil, Value{}, 1)
+	}
+	for i := range uint64(records) {
+		if i%50 > 0 {
+			table.remove(i, nil)
+		}
+	}
+	if len(table.pages) > 10 {
+		t.Errorf("%d records have %d pages", table.records, len(table.pages))
 	}
 }

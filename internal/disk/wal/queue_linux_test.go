@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -152,6 +153,17 @@ func TestAFileGivesUpDirectWritesOnlyIfTheyAreRefused(t *testing.T) {
 	_, unaligned := f.WriteAt([]byte{1}, 1)
 	if _, err := f.WriteAt(Blocks(BlockBytes), -BlockBytes); err == nil || unaligned != nil || file.neverDirect {
 		t.Fatalf("it has given up, after %v and %v", unaligned, err)
+	}
+
+	// The kernel refuses this as it would blocks that are too small for the device.
+	const beyond = math.MaxInt64 - BlockBytes + 1
+	if _, err := f.WriteAt(Blocks(BlockBytes+1), beyond); !errors.Is(err, unix.EINVAL) || file.neverDirect {
+		t.Fatalf("it has given up for a write that was not direct: %v", err)
+	}
+	_ = f.Sync() // or on a busy machine it might have fallen behind
+	_, _ = f.WriteAt(Blocks(BlockBytes), beyond)
+	if _, err := f.WriteAt(Blocks(BlockBytes), 0); err != nil || file.direct || !file.neverDirect {
+		t.Errorf("it is %+v: %v", file, err)
 	}
 
 	null, err := OS{}.Open(os.DevNull, false) // which cannot be made direct

@@ -1,0 +1,101 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+func (s *shelf) submit(id placement.GroupID, verb command.Verb) *group.Request {
+	req := &group.Request{Group: id, Op: (&command.Command{Verb: verb, Keys: [][]byte{{1}}}).Append(nil), Caller: make(group.Signal, 1)}
+	s.engine.Submit(req)
+	return req
+}
+
+// A second founder under one ID would have forgotten all that the first had promised.
+func TestOnlyAnEmptyNodeWithTheFirstMapFoundsAndOnlyItsOwnGroups(t *testing.T) {
+	here, away := placement.Group{Members: []placement.NodeID{1}}, placement.Group{Members: []placement.NodeID{2}}
+	for name, tc := range map[string]struct {
+		version uint64
+		stored  []*group.Stored
+		founds  bool
+	}{
+		"new":         {1, nil, true},
+		"a later map": {2, nil, false},
+		"with a disk": {1, []*group.Stored{group.Load(consensus.Founding(0, 1, here), kv.New())}, false},
+	} {
+		c := newSwitchboard().engine.Config
+		c.Stored, c.Map = tc.stored, &placement.Map{Version: tc.version, Groups: []placement.Group{here, here, away}}
+		e := New(c, Time{})
+		if founded := e.Group(1).Replica().ID() == membership.Founder(1); founded != tc.founds || e.Group(2) != nil {
+			t.Errorf("%s: it has %+v", name, e.Status().Groups)
+		}
+	}
+}
+
+func TestAnOlderMapAndAGroupBeyondTheMapAreIgnored(t *testing.T) {
+	s := newShelf(t)
+	e, old := s.engine, s.engine.Map
+	e.SetMap(old.Next())
+	if e.SetMap(old); e.Map == old || s.submit(2, command.Get).Outcome != group.Moved {
+		t.Error("it went back, or has a third group")
+	}
+}
+
+func TestANodeWhoseDiskIsFarBehindRefusesOnlyTheWritesThatItWouldLog(t *testing.T) {
+	leader, follower := newShelf(t), newSwitchboard()
+	leader.engine.unsyncedBytes, follower.engine.unsyncedBytes = unsyncedBytesMax+1, unsyncedBytesMax+1
+	read, elsewhere := leader.submit(1, command.Get), follower.submit(0, command.Incr)
+	got := []group.Outcome{leader.submit(1, command.Incr).Outcome, read.Outcome, elsewhere.Outcome}
+	if !slices.Equal(got, []group.Outcome{group.Busy, 0, 0}) {
+		t.Errorf("the outcomes are %v", got)
+	}
+	if follower.engine.Close(); elsewhere.Outcome != group.Busy {
+		t.Error("a request outlives its engine")
+	}
+}
+
+// One that has had input this turn is still to be flushed, and could write after the record that drops it.
+func TestAReplicaRetiresOnlyInATurnWithNoInputAndAnswersAllThatItHolds(t *testing.T) {
+	s := newSwitchboard()
+	e, next := s.engine, s.engine.Map.Next()
+	next.Groups[0] = placement.Group{Members: []placement.NodeID{2, 3}, Epoch: 2}
+	e.SetMap(next)
+	without := membership.Config{Term: 1, Index: 9, Voters: []membership.ID{2, 3}, Target: membership.Target{Epoch: 2, Nodes: next.Groups[0].Members}}
+	e.Begin(Time{Monotonic: e.NextTick()})
+	waiting := s.submit(0, command.Get)
+	_ = e.Receive(2, frameOf(consensus.Message{Kind: consensus.Report, From: 2, To: 1, Config: &without}))
+	if len(e.touched) != 1 {
+		t.Errorf("it is to be flushed %d times", len(e.touched))
+	}
+	if e.Flush(); e.Group(0) == nil {
+		t.Fatal("it retired at once")
+	}
+	e.Begin(Time{Monotonic: e.NextTick()})
+	if e.Flush(); e.Group(0) != nil || waiting.Outcome != group.Busy || len(e.neighbours) > 0 {
+		t.Errorf("it is %v, with %d neighbours; the request has outcome %d", e.Group(0), len(e.neighbours), waiting.Outcome)
+	}
+}
+
+func TestAnEngineRepeatsWhatItIsToldAndCountsEachNewLeaderOnce(t *testing.T) {
+	s := newShelf(t)
+	e, space := s.engine, Space{1, 2}
+	before := e.Status()
+	e.SetSpace(space)
+	e.ShortOfMemory, e.Incomplete = true, true
+	e.ForceVouch()
+	e.Drain()
+	after := e.Status()
+	if before.Groups[1].OutOfMemory || !after.Groups[1].OutOfMemory || after.Groups[placement.Meta].OutOfMemory || after.Disk != space {
+		t.Errorf("it went from %+v to %+v", before, after)
+	}
+	if e.Incomplete || !e.leaving || e.NewLeaders() != 2 {
+		t.Errorf("incomplete: %v; leaving: %v; new leaders: %d", e.Incomplete, e.leaving, e.NewLeaders())
+	}
+}
