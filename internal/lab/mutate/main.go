@@ -29,46 +29,19 @@ const (
 	harmlessFile  = "internal/lab/mutate/harmless.txt"
 )
 
-// scope is what is mutated: files under internal, and a pattern for their functions.
-var scope = []struct{ files, functions string }{
-	{"core/kv/draft.go", ""},
-	{"core/kv/effects.go", ""},
-	{"core/kv/large.go", ""},
-	{"core/kv/layer.go", ""},
-	{"core/kv/overlay.go", ""},
-	{"core/kv/restore.go", ""},
-	{"core/kv/retries.go", ""},
-	{"core/kv/schedule.go", ""},
-	{"core/kv/snapshot.go", ""},
-	{"core/kv/spans.go", ""},
-	{"core/kv/state.go", ""},
-	{"core/command/*.go", ""},
-	{"core/group/apply.go", ""},
-	{"core/group/group.go", ""},
-	{"core/group/read.go", ""},
-	{"core/group/request.go", ""},
-	{"core/group/wait.go", ""},
-	{"core/group/write.go", ""},
-	{"disk/*.go", ""},
-	{"disk/wal/*.go", ""},
-	{"core/engine/storage.go", ""},
-	{"core/engine/peers.go", ""},
-	{"core/recovery/*.go", ""},
-	{"core/membership/*.go", ""},
-	{"core/consensus/confirm.go", ""},
-	{"core/consensus/driver.go", ""},
-	{"core/consensus/follow.go", ""},
-	{"core/consensus/inquiry.go", ""},
-	{"core/consensus/leader.go", ""},
-	{"core/consensus/lease.go", ""},
-	{"core/consensus/log.go", ""},
-	{"core/consensus/members.go", ""},
-	{"core/consensus/record.go", ""},
-	{"core/consensus/replica.go", ""},
-	{"core/consensus/snapshot.go", ""},
-	{"core/consensus/standing.go", ""},
-	{"core/consensus/votes.go", ""},
-	{"core/consensus/election.go", "^setLeader$"},
+// scope is what is mutated: packages under internal. A new file in one is in scope until it is spared.
+var scope = []string{"core/kv", "core/command", "core/group", "disk", "disk/wal", "core/engine", "core/recovery", "core/membership", "core/consensus"}
+
+// spared has the files that are only about speed, who leads or what is reported; and a pattern for any of their functions that are not.
+var spared = map[string]string{
+	"core/kv/prefetch.go":        "^$",
+	"core/group/clocks.go":       "^$",
+	"core/group/condition.go":    "^$",
+	"core/engine/leading.go":     "^$",
+	"core/consensus/margin.go":   "^$",
+	"core/consensus/status.go":   "^$",
+	"core/consensus/election.go": "^setLeader$",
+	"core/consensus/handover.go": "^(HandOver|Resign)$",
 }
 
 // judges are the packages whose tests may kill a mutant.
@@ -151,16 +124,16 @@ func readHarmless() (names []string, err error) {
 // generate writes the rewritten files, and an overlay that has the go command use them.
 func generate(scratch string) (_ []mutant, overlay string, _ error) {
 	g, copies := generator{named: map[string]int{}}, map[string]string{}
-	for _, part := range scope {
-		names, _ := filepath.Glob("internal/" + part.files)
+	for _, dir := range scope {
+		names, _ := filepath.Glob("internal/" + dir + "/*.go")
 		if len(names) == 0 {
-			return nil, "", fmt.Errorf("there is no internal/%s: bring scope up to date", part.files)
+			return nil, "", fmt.Errorf("there is no internal/%s: bring scope up to date", dir)
 		}
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
 			copies[name] = filepath.Join(scratch, fmt.Sprint(len(copies), ".go"))
 			source, err := os.ReadFile(name)
 			if err == nil {
-				source, err = g.rewrite(name, source, regexp.MustCompile(part.functions))
+				source, err = g.rewrite(name, source, regexp.MustCompile(spared[strings.TrimPrefix(name, "internal/")]))
 			}
 			if err == nil {
 				err = os.WriteFile(copies[name], source, 0o600)
