@@ -34,8 +34,6 @@ type view interface {
 func (x *Runner) Read(s *kv.State, op Op, now time.Duration, r *Reply) {
 	switch c := &x.command; {
 	case !x.begin(s, op, r):
-	case op.Writes():
-		r.Err = Malformed
 	case c.Verb == Scan:
 		r.Int = int64(s.Scan(c.Cursor, c.N, func(key []byte) { r.Add(key, true) }))
 	case c.Verb == Count:

@@ -96,7 +96,7 @@ type page struct {
 }
 
 // withRoom is the capacity given to n entries or bytes, so that growth is paid for rarely.
-func withRoom(n int) int { return n + min(n/4, pageBytesMax) }
+func withRoom(n int) int { return n + n/4 }
 
 // reallocate moves p to memory of its own, with room for the given extra bytes.
 func (p *page) reallocate(extra int) {
@@ -131,7 +131,7 @@ func (p *page) store(i int, key, value []byte, scratch *[]byte) {
 func (p *page) reserve(size int, scratch *[]byte) {
 	switch need := p.live + size; {
 	case size <= cap(p.data)-len(p.data):
-	case need+need/8 <= cap(p.data) && p.live <= pageBytesMax:
+	case need+need/8 <= cap(p.data):
 		data := p.data
 		p.packInto((*scratch)[:0])
 		*scratch, p.data = p.data, append(data[:0], p.data...)
