@@ -87,7 +87,7 @@ func checkShape(t *testing.T, table *table, records int) {
 	for i, p := range table.pages {
 		exact := *p
 		exact.recount()
-		if len(p.entries) == 0 || fills(len(p.entries), p.live) || cap(p.data) > 4*p.live+1024 || p.live != exact.live ||
+		if len(p.entries) == 0 || fills(len(p.entries), p.live) || cap(p.data) > 3*p.live+1024 || p.live != exact.live ||
 			p.soonest > exact.soonest || p.soonest < table.schedule.soonest() || table.schedule[p.schedule] != p || table.lows[i] != p.low {
 			t.Fatalf("page %d is out of shape: %d entries, %d of %d bytes", i, len(p.entries), p.live, cap(p.data))
 		}
@@ -122,5 +122,20 @@ func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
 	}
 	if len(table.pages) > 10 {
 		t.Errorf("%d records have %d pages", table.records, len(table.pages))
+	}
+}
+
+// To append to a page's old memory, gaps and all, could take it past what 16 bits reach.
+func TestAFoldedPageHasMemoryOfItsOwn(t *testing.T) {
+	table := New().keys
+	for i := range uint64(pageEntriesMax + 1) {
+		table.put(i, nil, Value{}, 1)
+	}
+	table.view(true)
+	for i := uint64(pageEntriesMax); i >= pageEntriesMax*3/4; i-- {
+		table.remove(i, nil)
+	}
+	if len(table.pages) != 1 || table.pages[0].frozen {
+		t.Errorf("it has %d pages, and the first is frozen: %v", len(table.pages), table.pages[0].frozen)
 	}
 }
