@@ -111,6 +111,7 @@ func TestAWriteThatWasNeverProposedWaitsToLearnWhereToGo(t *testing.T) {
 	r := newRig(t, false)
 	write := r.add(1)
 	r.hear(consensus.Message{Kind: consensus.Vote, Term: r.term() + 1, Transfer: true})
+	r.tick()
 	r.ended(0, write)
 	r.depose()
 	r.expect(write.Outcome == Moved && write.Leader == 2, "it has outcome %d, and leader %d", write.Outcome, write.Leader)

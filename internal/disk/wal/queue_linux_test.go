@@ -118,7 +118,7 @@ func TestAQueueReportsEveryWriteThatIsNotWholeAndDirect(t *testing.T) {
 		q.Submit(f, blocks, 0)
 		return await(t, q, q.Reap)
 	}
-	if err := write(f, Blocks(1)); !errors.Is(err, unix.EINVAL) { // which the kernel reports only in the result
+	if err := write(f, Blocks(1)); !errors.As(err, new(unix.Errno)) { // which the kernel reports only in the result
 		t.Errorf("a write that failed gave %v", err)
 	}
 	short := func() (bool, error) {

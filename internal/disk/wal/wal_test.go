@@ -264,6 +264,14 @@ func TestTheSmallestFrames(t *testing.T) {
 	}
 }
 
+// Zeros are the checksum of no data, so only the header's own tells it from a stranger.
+func TestAnEmptyFrameOfAnotherSegmentIsNoFrame(t *testing.T) {
+	f := frame{Mark: Mark{Batch: 1}}
+	if _, ok := decodeFrame(f.encode(nil, salt("", 1)), salt("", 2)); ok {
+		t.Error("it was taken for one")
+	}
+}
+
 func TestAFileTakesNothingFromALeftover(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "file")
 	err := errors.Join(os.WriteFile(name+".tmp", data(1), 0o600), WriteFile(OS{}, name, "", func(io.Writer) error { return nil }))
