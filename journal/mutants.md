@@ -60,6 +60,47 @@ the simulator show that the rules suffice, and these hold the code to each rule.
 **Code that did nothing** was deleted: a second round of sending in `Flush`, three resets of tallies that the next campaign
 makes anyway, two halves of conditions, and a function that nobody called.
 
+## After the data path was rewritten
+
+Effects in the log, the overlay, `command`, direct writes and generations were all new, and the list of files in scope had missed much of
+that. So whole packages are now in scope: `kv`, `command`, `group`, `consensus`, `recovery`, `membership`, `engine`, `disk` and `wal`.
+`spared` names the few files that are only about speed, who leads, or what is reported. `leading` is left out, as it cannot cause a wrong answer.
+
+`go run ./internal/lab/mutate -cores 10`, on a busy machine. The first run had `-seeds 0 -slowest 150ms`, so seeds and longer scenarios
+might have killed some of its survivors; and it lacked `kv`'s tables and pages, messages, hand-overs and the engine's turn.
+
+| | Before | After |
+|---|---|---|
+| Mutants | 3,113 | 3,493 |
+| Killed by a unit test | 2,300 | 3,038 |
+| by a scenario | 212 | 174 |
+| only by a seed | not run | 0 |
+| by looping for ever | 61 | 68 |
+| Survived | 540 | 213, each with its reason |
+| Minutes | 5 | 25 |
+
+The last column has two mutants moved, which got their tests after that run; only their files were tried again.
+With every scenario a survivor took over three minutes, a third of that in one about who leads. Hence `-slowest`.
+
+**No survivor showed a bug in the store.** These showed rules that no unit test or short scenario held:
+
+- an error left out of a retry record, so that a repeat was told of success;
+- a group closed for a restore over another client's uncommitted write;
+- entries applied twice at a start, which makes holds longer;
+- a queued write of the log taken for durable before it was reaped, or though it was short;
+- a suspect's acknowledgement of an earlier term counted in this one, and a suspect cleared by a snapshot whose base was not synced;
+- a lease that a change of members brought back after a hand-over;
+- a sweep that changed a frozen page, and a snapshot that was written on past an error;
+- a group founded a second time, and one node's frame that speaks for another;
+- nearly every check on a malformed op, message or snapshot.
+
+**Two tests could not fail.** Those of the queue skipped when it said that it was unsupported, which is also what it says if
+`O_DIRECT` is never set; they now ask the system. And replicas are compared by digest, but a digest of nothing passed.
+
+**One argument was wrong.** A frame with a bad header was said to fail its data's checksum anyway. One with no data does not, and a seed showed it.
+
+Six conditions and bounds that did nothing were deleted.
+
 ## The kinds that it does not make
 
 A second independent review made 40 by hand, of the kinds that the generator leaves out: a wrong term or index, swapped
