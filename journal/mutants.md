@@ -72,19 +72,19 @@ might have killed some of its survivors; and it lacked `kv`'s tables and pages, 
 | | Before | After |
 |---|---|---|
 | Mutants | 3,113 | 3,493 |
-| Killed by a unit test | 2,300 | 3,038 |
+| Killed by a unit test | 2,300 | 3,039 |
 | by a scenario | 212 | 174 |
 | only by a seed | not run | 0 |
 | by looping for ever | 61 | 68 |
-| Survived | 540 | 213, each with its reason |
+| Survived | 540 | 212, each with its reason |
 | Minutes | 5 | 25 |
 
-The last column has two mutants moved, which got their tests after that run; only their files were tried again.
+The last column has three mutants moved, which got their tests after that run; only they and their neighbours were tried again.
 With every scenario a survivor took over three minutes, a third of that in one about who leads. Hence `-slowest`.
 
 **No survivor showed a bug in the store.** These showed rules that no unit test or short scenario held:
 
-- an error left out of a retry record, so that a repeat was told of success;
+- an error lost from a retry record, so that a write with a token was told of success;
 - a group closed for a restore over another client's uncommitted write;
 - entries applied twice at a start, which makes holds longer;
 - a queued write of the log taken for durable before it was reaped, or though it was short;

@@ -228,3 +228,17 @@ func TestSnapshotsAreTakenOneAtATimeAndAsOftenAsTheirSizePaysFor(t *testing.T) {
 		}
 	}
 }
+
+// Each is over before a tick could find it under way.
+func TestSlowSyncsCountInTheWait(t *testing.T) {
+	e := newShelf(t).engine
+	e.Probed(time.Millisecond)
+	for range 10 {
+		e.Begin(Time{Monotonic: e.NextTick()})
+		e.Synced(e.synced, 15*time.Millisecond)
+		e.Flush()
+	}
+	if wait := e.Status().Wait; wait < 15*time.Millisecond || wait > time.Second {
+		t.Errorf("a write would wait %v", wait)
+	}
+}
