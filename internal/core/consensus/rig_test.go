@@ -30,6 +30,7 @@ type rig struct {
 
 	deaf    placement.NodeID // it is heard, but does not hear
 	overdue bool             // every peer is
+	late    placement.NodeID // this one is
 	unfit   placement.NodeID
 
 	records       [][]byte                  // one batch each
@@ -63,7 +64,9 @@ func (r *rig) Impatient() bool                                { return r.impatie
 func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
 
-func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return r.overdue }
+func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
+	return r.overdue || node == r.late
+}
 
 func (r *rig) Health(node placement.NodeID) Health {
 	return Health{Linked: node != r.deaf, Congested: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}

@@ -104,7 +104,8 @@ func TestAFollowerBehindTheLogGetsSnapshotsUntilOneArrives(t *testing.T) {
 	r.SnapshotSent(3, false)
 	r.expect(answer() == 1, "none was sent after a failure")
 	r.SnapshotSent(3, true)
-	r.expect(answer() == 0, "one was sent after a success")
+	r.hear(Message{Kind: HeartbeatReply, From: 3, Term: r.term})
+	r.expect(len(r.sent) == 1 && r.sent[0].Kind == Append, "after a success it sent %v", r.sent)
 }
 
 func TestALateSnapshotDropsNoAcknowledgedEntry(t *testing.T) {
@@ -112,6 +113,7 @@ func TestALateSnapshotDropsNoAcknowledgedEntry(t *testing.T) {
 	r.follow(2, entry{}, entry{}, entry{})
 	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 3, Config: new(r.config)})
 	r.hear()
+	r.expect(r.commit == 3, "it shows that 3 is committed, not %d", r.commit)
 	r.restart()
 	r.expect(r.log.last().Index == 4, "it acknowledged 4, and has %v", r.log.last())
 }
@@ -136,4 +138,87 @@ func TestASnapshotOfAnEarlierTermIsAcknowledgedToThePresentLeader(t *testing.T) 
 	r.hear(Message{Kind: Append, From: 2, Term: 4, LogTerm: 3, Index: 9, Entries: raftEntries(10, 1, func(int) entry { return entry{term: 3} })})
 	r.sent = nil
 	r.expect(late(9, r.config)[0].Index == 9, "it vouched for entries that the leader may not have")
+}
+
+func TestASuspectThatInstallsASnapshotSaysNothingOfItUntilItsBaseIsOnDisk(t *testing.T) {
+	r := newRig(t, 3)
+	r.restartAs(recovery.Suspect)
+	config := r.config
+	config.Term, config.Index, config.Generations = 3, 8, config.Generations.With(r.id, r.generation)
+	r.sent, r.slowDisk = nil, true
+	r.Install(&Message{Kind: Install, From: 3, To: r.id, Term: 3, LogTerm: 3, Index: 9, Config: &config})
+	r.hear()
+	r.expect(r.standing == recovery.Suspect && len(r.take(AppendReply)) == 0, "it did not wait for its disk")
+	r.slowDisk = false
+	r.hear()
+	acks := r.take(AppendReply)
+	r.expect(len(acks) == 1 && acks[0].To == 3 && acks[0].Index == 9 && r.replay()[7].snapshot.Index == 9, "it sent %v", acks)
+
+	r.Lost(3)
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 3, Index: 9, Config: &config})
+	r.hear()
+	r.expect(len(r.take(AppendReply)) == 0, "with no leader, it acknowledged an old snapshot")
+}
+
+// Or else it would need another, and so on.
+func TestTheLogIsKeptFromTheSnapshotThatALiveFollowerIsTaking(t *testing.T) {
+	r := newRig(t, 3)
+	grow := func() {
+		r.propose()
+		r.commitWith(2)
+		r.TrimLog(0)
+	}
+	for name, release := range map[string]func(){
+		"is silent":     func() { r.beat(liveTicks, 2) },
+		"has caught up": func() { r.commitWith(3) },
+	} {
+		r = newRig(t, 3)
+		r.win()
+		r.snapshots[9] = transfer{}
+		grow()
+		r.sendSnapshot(3, r.term)
+		r.SnapshotSent(3, true)
+		r.commitWith(3)
+		at := r.applied
+		grow()
+		r.expect(r.log.base == at && len(r.snapshots) == 1, "the log starts at %v, for %v", r.log.base, r.snapshots)
+		release()
+		r.TrimLog(0)
+		r.expect(r.log.base == r.applied, "the log is kept for one that %s", name)
+	}
+
+	r = newRig(t, 3)
+	r.win()
+	c := r.Checkpoint()
+	grow()
+	r.sendSnapshot(3, r.term)
+	grow()
+	r.expect(r.log.base == c.Position, "the log starts at %v, past a checkpoint at %v", r.log.base, c.Position)
+	r.Checkpointed(c, true)
+	r.Propose(make([]byte, catchUpBytesMax))
+	grow()
+	r.expect(r.log.bytes <= catchUpBytesMax, "it keeps %d bytes", r.log.bytes)
+}
+
+func TestASnapshotReplacesEntriesThatTheLibraryHasYetToSee(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2)
+	r.hear(r.next(0, entry{}))
+	r.expect(r.run.entries == 1, "there is no run")
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 9, Config: new(r.config)})
+	r.expect(r.seenIndex() == 9, "the library has seen up to %d", r.seenIndex())
+}
+
+func TestASnapshotThatIsUnderWayWillDoForTheNextTerm(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	r.commitWith(2)
+	r.TrimLog(0)
+	r.sendSnapshot(3, r.term)
+	r.stand()
+	r.hear(r.voteOf(2))
+	r.sent = nil
+	r.hear(Message{Kind: AppendReply, From: 3, Term: r.term, Index: r.applied.Index, Hint: 1, Reject: true})
+	r.expect(len(r.take(Install)) == 0, "it sent another")
 }

@@ -29,34 +29,19 @@ const (
 	harmlessFile  = "internal/lab/mutate/harmless.txt"
 )
 
-// scope is what is mutated: files under internal, and a pattern for their functions.
-var scope = []struct{ files, functions string }{
-	{"core/recovery/*.go", ""},
-	{"core/membership/*.go", ""},
-	{"core/consensus/confirm.go", ""},
-	{"core/consensus/driver.go", ""},
-	{"core/consensus/follow.go", ""},
-	{"core/consensus/inquiry.go", ""},
-	{"core/consensus/leader.go", ""},
-	{"core/consensus/lease.go", ""},
-	{"core/consensus/log.go", ""},
-	{"core/consensus/members.go", ""},
-	{"core/consensus/record.go", ""},
-	{"core/consensus/replica.go", ""},
-	{"core/consensus/snapshot.go", ""},
-	{"core/consensus/standing.go", ""},
-	{"core/consensus/votes.go", ""},
-	{"core/consensus/election.go", "^setLeader$"},
-	{"core/group/apply.go", ""},
-	{"core/group/group.go", ""},
-	{"core/group/read.go", ""},
-	{"core/group/write.go", ""},
-	{"core/kv/draft.go", ""},
-	{"core/kv/layer.go", ""},
-	{"core/kv/overlay.go", ""},
-	{"disk/*.go", ""},
-	{"disk/wal/*.go", ""},
-	{"core/engine/storage.go", "^(Write|Synced|DiscardSnapshots|flushRecords|keepsLog|oldest|Saved)$"},
+// scope is what is mutated: packages under internal. A new file in one is in scope until it is spared.
+var scope = []string{"core/kv", "core/command", "core/group", "disk", "disk/wal", "core/engine", "core/recovery", "core/membership", "core/consensus"}
+
+// spared has the files that are only about speed, who leads or what is reported; and a pattern for any of their functions that are not.
+var spared = map[string]string{
+	"core/kv/prefetch.go":        "^$",
+	"core/group/clocks.go":       "^$",
+	"core/group/condition.go":    "^$",
+	"core/engine/leading.go":     "^$",
+	"core/consensus/margin.go":   "^$",
+	"core/consensus/status.go":   "^$",
+	"core/consensus/election.go": "^setLeader$",
+	"core/consensus/handover.go": "^(HandOver|Resign)$",
 }
 
 // judges are the packages whose tests may kill a mutant.
@@ -69,8 +54,9 @@ var (
 	only    = flag.String("only", "", "try only the mutants whose file or name matches this pattern")
 	quick   = flag.Bool("quick", false, "do not try the mutants that are listed as harmless")
 	seeds   = flag.Int("seeds", 300, "how many seeds a mutant faces once it has passed the tests")
+	slowest = flag.Duration("slowest", time.Second, "leave out the scenarios that take more CPU time; most of those are about who leads")
 	cores   = flag.Int("cores", runtime.GOMAXPROCS(0), "how many tests run at once")
-	verbose = flag.Bool("v", false, "say what killed each mutant")
+	verbose = flag.Bool("v", false, "say what becomes of each mutant, as soon as that is known")
 )
 
 func main() {
@@ -138,16 +124,16 @@ func readHarmless() (names []string, err error) {
 // generate writes the rewritten files, and an overlay that has the go command use them.
 func generate(scratch string) (_ []mutant, overlay string, _ error) {
 	g, copies := generator{named: map[string]int{}}, map[string]string{}
-	for _, part := range scope {
-		names, _ := filepath.Glob("internal/" + part.files)
+	for _, dir := range scope {
+		names, _ := filepath.Glob("internal/" + dir + "/*.go")
 		if len(names) == 0 {
-			return nil, "", fmt.Errorf("there is no internal/%s: bring scope up to date", part.files)
+			return nil, "", fmt.Errorf("there is no internal/%s: bring scope up to date", dir)
 		}
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
 			copies[name] = filepath.Join(scratch, fmt.Sprint(len(copies), ".go"))
 			source, err := os.ReadFile(name)
 			if err == nil {
-				source, err = g.rewrite(name, source, regexp.MustCompile(part.functions))
+				source, err = g.rewrite(name, source, regexp.MustCompile(spared[strings.TrimPrefix(name, "internal/")]))
 			}
 			if err == nil {
 				err = os.WriteFile(copies[name], source, 0o600)
@@ -173,6 +159,9 @@ func try(scratch string, mutants []mutant, trials []*trial) []verdict {
 	for i, m := range mutants {
 		workers.Go(func() error {
 			verdicts[i] = m.face(scratch, trials)
+			if *verbose {
+				log.Printf("%s: %s: %s", m.place, verdicts[i], m.name)
+			}
 			if n := int(done.Add(1)); n%mutantsPerLine == 0 || n == len(mutants) {
 				log.Printf("%d of %d mutants tried in %v", n, len(mutants), time.Since(start).Round(time.Second))
 			}
@@ -197,8 +186,6 @@ func report(mutants []mutant, verdicts []verdict, harmless []string) (complaints
 			complaints = append(complaints, fmt.Sprintf("%s: survived: %s", m.place, m.name))
 		case listed:
 			complaints = append(complaints, fmt.Sprintf("%s: listed, but killed by %s: %s", m.place, v.by, m.name))
-		case *verbose:
-			fmt.Printf("%s: killed by %s (%s): %s\n", m.place, v.kind, v.by, m.name)
 		}
 	}
 	for _, kind := range append(kinds, exhaustion) {
