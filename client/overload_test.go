@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"flag"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -19,6 +20,8 @@ type model struct {
 	delay    func(ms int) int // the least that a call takes
 	others   func(backlog int) int
 }
+
+var onDisk = flag.Int("on-disk", 0, "1 if the delay is in the disks, where no read feels it")
 
 type outcome struct{ served, refused, lastRefusal, lastWait int }
 
@@ -42,6 +45,12 @@ func (m model) run(steps int) (o outcome) {
 			}
 			if m.others != nil {
 				pending += m.others(queue.len())
+			}
+			if !l.probedAt.IsZero() && m.capacity(ms) > 0 && ms-int(l.probedAt.UnixMilli()) >= m.delay(ms)*int(1-*onDisk) {
+				l.probedAt, l.distance = time.Time{}, time.UnixMilli(int64(ms)).Sub(l.probedAt)
+			}
+			if l.probedAt.IsZero() && waited >= 100 {
+				l.probedAt = time.UnixMilli(int64(ms))
 			}
 			l.judge(time.UnixMilli(int64(ms)), time.Duration(waited)*time.Millisecond, queue.len(), replies, pending+o.refused)
 			replies = 0
@@ -107,6 +116,8 @@ func TestNothingButOverloadIsRefused(t *testing.T) {
 		"an election":                {steady(), between(1000, 3000, 0, 40), always(2), nil},
 		"one election after another": {steady(), between(1000, 3000, 1, 40), always(2), nil},
 		"a short rush":               {openLoop(between(1000, 1400, 200, 30)), always(100), always(2), nil},
+		"a burst, and then another":  {func(ms, _ int) int { return between(0, 1, deep, 0)(ms%1000 + ms/2000) }, always(100), always(2), nil},
+		"a client that was paused":   {func(ms, _ int) int { return between(1000, 3000, 0, between(3000, 3030, 2000, 30)(ms))(ms) }, always(40), always(2), nil},
 		"a deep pipeline":            {func(_, backlog int) int { return min(2000, deep-backlog) }, always(100), always(2), nil},
 		"one that fills more slowly": {func(_, backlog int) int { return min(1000, deep-backlog) }, always(100), always(2), nil},
 		"one batch after another":    {func(_, backlog int) int { return deep * (1 - min(1, backlog)) }, always(100), always(2), nil},
@@ -227,5 +238,37 @@ func TestAnOverloadedLinkTakesARetry(t *testing.T) {
 	l.Store(c.routes.leader(0).link(0))
 	if r := c.Do(t.Context(), write); r.Outcome != Done || r.Attempts != 2 {
 		t.Errorf("a write in doubt ended as %+v", r)
+	}
+}
+
+func TestOverloadIsStillRefusedWhenCapacityCollapses(t *testing.T) {
+	for _, left := range []int{50, 20, 5} {
+		m := model{openLoop(always(200)), between(0, 4000, 100, left), always(2), nil}
+		if o := m.run(15_000); o.lastWait > 550 || o.served < (4000*100+11_000*left)*95/100 {
+			t.Errorf("from 100 a ms to %d: %+v", left, o)
+		}
+	}
+}
+
+func TestOverloadIsRefusedFromFarAway(t *testing.T) {
+	for _, capacity := range []int{4, 200} {
+		for _, delay := range []int{200, 350, 700} {
+			m := model{openLoop(always(2 * capacity)), always(capacity), always(delay), nil}
+			if o := m.run(40_000); o.served < 32_000*capacity || o.lastWait > 2*(delay+550) {
+				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
+			}
+		}
+	}
+}
+
+// The load halves as the network slows, so from then on nothing need be refused.
+func TestALimitEndsOnANetworkThatSlowsUnderIt(t *testing.T) {
+	for _, capacity := range []int{4, 200} {
+		for delay := 100; delay <= 1000; delay += 50 {
+			m := model{openLoop(between(0, 4000, 2*capacity, capacity/2)), always(capacity), between(0, 4000, 2, delay), nil}
+			if o := m.run(30_000); o.lastRefusal > 15_000 {
+				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
+			}
+		}
 	}
 }

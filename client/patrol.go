@@ -71,6 +71,7 @@ func (l *link) inspect(now time.Time, withdrawn []*Call) (_ []*Call, busy bool) 
 	c := l.node.client
 	l.mu.Lock()
 	l.load.judge(now, l.waited(now), l.backlog(), l.replies, int(c.pending.Load()+c.refused.Load()))
+	l.probe(now)
 	if l.replies > 0 {
 		l.replies, l.heardAt = 0, now
 	}
