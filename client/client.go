@@ -88,7 +88,8 @@ type Client struct {
 	refused atomic.Int64  // calls, ever, that an overloaded link did not take
 	busy    chan struct{} // wakes the patrol when pending leaves zero
 
-	busyLinks atomic.Int64 // those that had work when the patrol last came by
+	busyLinks  atomic.Int64 // those that had work when the patrol last came by
+	caughtUpAt time.Time    // the patrol's own: see unmet
 
 	ctx        context.Context // ends with Close
 	stop       context.CancelFunc

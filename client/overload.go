@@ -6,83 +6,81 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// A link is overloaded if its calls wait much longer than a read that jumps the queue, and its backlog is growing, and most of it grew so: while the node
-// answered, unlike in an election, and from callers who did not wait for those answers, unlike in a deep pipeline.
+// A wait is part queue and part distance: networks, disks, and all else that a lone call waits for too. Refusing shortens only
+// the queue. So an overloaded link lets itself run empty, times the next call, and allows a short queue on top of that.
 const (
-	waitMax      = 500 * time.Millisecond
-	waitAim      = 400 * time.Millisecond
-	loadInterval = 100 * time.Millisecond
-	// Growth is within this factor of the replies. Less is chance, and more is a node that is as good as silent.
-	growthFactor = 16
+	queueMax      = 500 * time.Millisecond
+	queueAim      = 400 * time.Millisecond
+	distanceLasts = 10 * time.Second
+	loadInterval  = 100 * time.Millisecond
+	excessFactor  = 16 // an excess is within this factor of the replies: less is chance, and more is a burst or a silent node
 )
 
-// A load is what a link was like when it was last judged.
 type load struct {
-	at             time.Time
-	backlog, unmet int
-	grown          int     // of the backlog
-	replies        int     // since then
-	rate           float64 // of replies
+	emptyAt  time.Time     // when a call last found the link empty; zero if the distance is in doubt
+	distance time.Duration // what that call took, or any since that took less
+	rate     float64       // replies a second
+	until    time.Time     // it is overloaded
 
-	probedAt time.Time     // zero unless a probe is out
-	distance time.Duration // what the last probe took
-
-	until time.Time // it is overloaded
-	limit int       // on the backlog meanwhile
+	at                      time.Time // the interval began
+	backlog, unmet, replies int
+	excess                  int // the part of the backlog that came of callers steadily outrunning the node
 }
 
-// judge is given the wait of the link's oldest call, its new replies, and how many of all the client's calls wait or were refused.
+// judge finds a link overloaded if its queue is long, is mostly excess, and is still growing.
 func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unmet int) {
-	if backlog == 0 {
+	if lone := waited >= now.Sub(l.emptyAt); lone || waited < l.distance {
+		l.distance = waited
+	}
+	queue := waited - l.distance
+	if queue > queueMax {
+		l.emptyAt = time.Time{}
+	} else if backlog == 0 && !l.mustEmpty(now) {
 		l.until = time.Time{}
 	}
 	elapsed := now.Sub(l.at)
 	if l.replies += replies; elapsed < loadInterval {
 		return
 	}
-	growth := min(backlog-l.backlog, max(unmet-l.unmet, 0))
-	if growth >= l.replies*growthFactor {
-		growth = 0
+	if queue > loadInterval {
+		unmet = max(unmet, l.unmet) // callers who wait for their answers set no new records
 	}
-	l.grown = max(l.grown+growth, 0)
-	if !l.probedAt.IsZero() {
-		l.distance = max(l.distance, now.Sub(l.probedAt))
+	if growth := min(backlog-l.backlog, unmet-l.unmet); growth > 0 && growth < l.replies*excessFactor {
+		l.excess += growth
+		if (queue > queueMax || now.Before(l.until)) && growth > l.replies/excessFactor && l.excess > backlog/2+excessFactor {
+			l.until = now.Add(queueMax)
+		}
 	}
-	if waited > l.distance+waitMax && growth > l.replies/growthFactor && l.grown > backlog/2+growthFactor {
-		l.until = now.Add(waitMax)
+	if l.replies > 0 {
+		l.rate = (l.rate*queueAim.Seconds() + float64(l.replies)) / (queueAim + elapsed).Seconds()
 	}
-	l.rate = (l.rate*waitAim.Seconds() + float64(l.replies)) / (waitAim + elapsed).Seconds()
-	l.limit = int(l.rate*l.distance.Seconds()) + min(int(l.rate*waitAim.Seconds())+1, resp.PipelineDepthMax)
-	l.at, l.backlog, l.unmet, l.replies = now, backlog, unmet, 0
+	l.at, l.backlog, l.unmet, l.replies, l.excess = now, backlog, unmet, 0, min(l.excess, backlog)
 }
 
+func (l *load) mustEmpty(now time.Time) bool { return now.Sub(l.emptyAt) > distanceLasts }
+
 func (l *load) refuses(now time.Time, backlog int) bool {
-	if !now.Before(l.until) || backlog < l.limit {
+	if backlog == 0 {
+		l.emptyAt = now
 		return false
 	}
-	l.until = now.Add(waitMax)
+	limit := l.rate*l.distance.Seconds() + min(l.rate*queueAim.Seconds(), resp.PipelineDepthMax)
+	if !now.Before(l.until) || !l.mustEmpty(now) && float64(backlog) < limit {
+		return false
+	}
+	l.until = now.Add(queueMax)
 	return true
 }
 
-// probe reads the oldest call's key over a connection of its own, if that call is slow. It needs l.mu.
-func (l *link) probe(now time.Time) {
-	if l.waited(now) < loadInterval || !l.load.probedAt.IsZero() {
-		return
+// unmet counts the calls that wait or were refused. After a pause of this process, callers get as long again to catch up.
+func (c *Client) unmet(lastRound, now time.Time) int {
+	if pause := now.Sub(lastRound); pause > queueMax {
+		c.caughtUpAt = now.Add(pause)
 	}
-	oldest := l.sent.all()[0].call
-	if oldest == nil || oldest.raw != nil {
-		return
+	if now.Before(c.caughtUpAt) {
+		return 0
 	}
-	probe := &Call{deadline: now.Add(l.node.client.options.AttemptTimeout), queuedAt: now}
-	probe.request.word("EXISTS", oldest.Keys[0])
-	probe.raw = func(*reply, error) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.load.probedAt, l.load.distance = time.Time{}, time.Since(now)
-	}
-	l.load.probedAt = now
-	l.node.client.addPending()
-	go l.node.link(len(l.node.links) - 2).queue(probe)
+	return int(c.pending.Load() + c.refused.Load())
 }
 
 // waited includes the time before the oldest call could be sent.
@@ -91,8 +89,8 @@ func (l *link) waited(now time.Time) time.Duration {
 		return 0
 	}
 	oldest := l.sent.all()[0]
-	if oldest.call == nil {
-		return now.Sub(oldest.at)
+	if oldest.call != nil {
+		oldest.at = oldest.call.queuedAt
 	}
-	return now.Sub(oldest.call.queuedAt)
+	return max(now.Sub(oldest.at), 0)
 }

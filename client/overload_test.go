@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"flag"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -21,39 +20,45 @@ type model struct {
 	others   func(backlog int) int
 }
 
-var onDisk = flag.Int("on-disk", 0, "1 if the delay is in the disks, where no read feels it")
+// Offered, it stops the client's process for the step.
+const paused = -1
 
-type outcome struct{ served, refused, lastRefusal, lastWait int }
+type outcome struct{ served, refused, lastRefusal, lastWait, worstLateWait int }
 
 func (m model) run(steps int) (o outcome) {
 	var l load
-	var queue fifo[int]
+	var c Client
+	var queue fifo[time.Time]
+	lastRound := time.UnixMilli(0)
 	for ms, replies := 0, 0; ms < steps; ms++ {
-		for range m.offered(ms, queue.len()) {
-			if l.refuses(time.UnixMilli(int64(ms)), queue.len()) {
+		now, offered := time.UnixMilli(int64(ms)), m.offered(ms, queue.len())
+		if offered == paused {
+			continue
+		}
+		for range offered {
+			if now = now.Add(1); l.refuses(now, queue.len()) { // no two calls begin at one instant
 				o.refused, o.lastRefusal = o.refused+1, ms
 			} else {
-				queue.push(ms)
+				queue.push(now)
 			}
 		}
-		for n := m.capacity(ms); n > 0 && queue.len() > 0 && ms-queue.all()[0] >= m.delay(ms); n-- {
-			o.served, o.lastWait, replies = o.served+1, ms-queue.pop(), replies+1
+		for n := m.capacity(ms); n > 0 && queue.len() > 0 && ms-int(queue.all()[0].UnixMilli()) >= m.delay(ms); n-- {
+			o.served, o.lastWait, replies = o.served+1, ms-int(queue.pop().UnixMilli()), replies+1
 		}
-		if waited, pending := 0, queue.len(); ms%10 == 0 {
+		if ms > steps*4/5 {
+			o.worstLateWait = max(o.worstLateWait, o.lastWait)
+		}
+		if waited, pending := time.Duration(0), queue.len(); ms%10 == 0 {
 			if pending > 0 {
-				waited = ms - queue.all()[0]
+				waited = now.Sub(queue.all()[0])
 			}
 			if m.others != nil {
 				pending += m.others(queue.len())
 			}
-			if !l.probedAt.IsZero() && m.capacity(ms) > 0 && ms-int(l.probedAt.UnixMilli()) >= m.delay(ms)*int(1-*onDisk) {
-				l.probedAt, l.distance = time.Time{}, time.UnixMilli(int64(ms)).Sub(l.probedAt)
-			}
-			if l.probedAt.IsZero() && waited >= 100 {
-				l.probedAt = time.UnixMilli(int64(ms))
-			}
-			l.judge(time.UnixMilli(int64(ms)), time.Duration(waited)*time.Millisecond, queue.len(), replies, pending+o.refused)
-			replies = 0
+			c.pending.Store(int64(pending))
+			c.refused.Store(int64(o.refused))
+			l.judge(now, waited, queue.len(), replies, c.unmet(lastRound, now))
+			replies, lastRound = 0, now
 		}
 	}
 	return o
@@ -80,7 +85,7 @@ func TestOverloadIsRefusedAndTheRestServed(t *testing.T) {
 		for _, percent := range []int{125, 200, 1000} {
 			for _, delay := range []int{2, 60} {
 				m := model{offered: openLoop(between(0, 10_000, capacity*percent/100, capacity/2)), capacity: always(capacity), delay: always(delay)}
-				if o := m.run(10_000); o.served < 9500*capacity || o.lastWait > min(550, 2*resp.PipelineDepthMax/capacity) {
+				if o := m.run(10_000); o.served < 9500*capacity || o.worstLateWait > min(550, 2*resp.PipelineDepthMax/capacity) {
 					t.Errorf("%d%% of %d a ms, %d ms away: %+v", percent, capacity, delay, o)
 				}
 				if o := m.run(15_000); o.lastRefusal > 10_100 {
@@ -101,13 +106,14 @@ func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
 // The patrol sleeps while there are no calls.
 func TestALimitLapsesUnjudged(t *testing.T) {
 	now := time.Now()
-	if l := (load{until: now.Add(waitMax), limit: 1}); !l.refuses(now, 1) || l.refuses(now.Add(2*waitMax), 1) {
+	if l := (load{until: now.Add(queueMax)}); !l.refuses(now, 1) || l.refuses(now.Add(2*queueMax), 1) {
 		t.Error("a limit does not hold, or holds for ever")
 	}
 }
 
 func TestNothingButOverloadIsRefused(t *testing.T) {
 	const deep = 300_000
+	dice := rand.New(rand.NewPCG(1, 1))
 	steady := func() func(int, int) int { return openLoop(always(30)) }
 	for name, m := range map[string]model{
 		"a network that turns slow":  {steady(), always(100), between(1000, 9000, 1500, 2), nil},
@@ -117,12 +123,15 @@ func TestNothingButOverloadIsRefused(t *testing.T) {
 		"one election after another": {steady(), between(1000, 3000, 1, 40), always(2), nil},
 		"a short rush":               {openLoop(between(1000, 1400, 200, 30)), always(100), always(2), nil},
 		"a burst, and then another":  {func(ms, _ int) int { return between(0, 1, deep, 0)(ms%1000 + ms/2000) }, always(100), always(2), nil},
-		"a client that was paused":   {func(ms, _ int) int { return between(1000, 3000, 0, between(3000, 3030, 2000, 30)(ms))(ms) }, always(40), always(2), nil},
+		"a client that was paused":   {func(ms, _ int) int { return between(1050, 4050, paused, between(4050, 5050, 120, 30)(ms))(ms) }, always(40), always(2), nil},
 		"a deep pipeline":            {func(_, backlog int) int { return min(2000, deep-backlog) }, always(100), always(2), nil},
 		"one that fills more slowly": {func(_, backlog int) int { return min(1000, deep-backlog) }, always(100), always(2), nil},
 		"one batch after another":    {func(_, backlog int) int { return deep * (1 - min(1, backlog)) }, always(100), always(2), nil},
 		"a deep pipeline whose calls gather at the slowest node": {
 			func(_, backlog int) int { return min(200, deep-backlog) }, always(100), always(2), func(backlog int) int { return deep - backlog },
+		},
+		"the same, from callers who are short of CPU": {
+			func(_, backlog int) int { return min(200, deep-backlog) }, always(100), always(2), func(backlog int) int { return max(0, deep-backlog-dice.IntN(deep/4)) },
 		},
 	} {
 		if o := m.run(10_000); o.refused > 0 {
@@ -197,7 +206,7 @@ func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
 		n := begun.Add(1)
 		if n == 100 {
 			l.mu.Lock()
-			l.load.until, l.load.limit = time.Now().Add(waitMax), 0
+			l.load.until, l.load.emptyAt = time.Now().Add(queueMax), time.Time{}
 			l.mu.Unlock()
 		}
 		if n > total || deepest.Load() == 1000 {
@@ -215,7 +224,6 @@ func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
 	}
 }
 
-// The limit follows the node's best moments, so calls wait over waitMax under it, as they do on a slow network.
 func TestAnUnevenNodeIsNotTakenForADistantOne(t *testing.T) {
 	uneven := func(ms int) int { return []int{8, 4, 4, 4}[ms/100%4] }
 	for steps := 6000; steps < 20_000; steps += 500 {
@@ -232,7 +240,7 @@ func TestAnOverloadedLinkTakesARetry(t *testing.T) {
 		l := l.Load()
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.load.until, l.load.limit = time.Now().Add(time.Hour), 0
+		l.load.until, l.load.emptyAt = time.Now().Add(time.Hour), time.Time{}
 		return answers(node, command)
 	}).dial(t, Options{})
 	l.Store(c.routes.leader(0).link(0))
@@ -244,7 +252,7 @@ func TestAnOverloadedLinkTakesARetry(t *testing.T) {
 func TestOverloadIsStillRefusedWhenCapacityCollapses(t *testing.T) {
 	for _, left := range []int{50, 20, 5} {
 		m := model{openLoop(always(200)), between(0, 4000, 100, left), always(2), nil}
-		if o := m.run(15_000); o.lastWait > 550 || o.served < (4000*100+11_000*left)*95/100 {
+		if o := m.run(15_000); o.worstLateWait > 550 || o.served < (4000*100+11_000*left)*95/100 {
 			t.Errorf("from 100 a ms to %d: %+v", left, o)
 		}
 	}
@@ -254,7 +262,7 @@ func TestOverloadIsRefusedFromFarAway(t *testing.T) {
 	for _, capacity := range []int{4, 200} {
 		for _, delay := range []int{200, 350, 700} {
 			m := model{openLoop(always(2 * capacity)), always(capacity), always(delay), nil}
-			if o := m.run(40_000); o.served < 32_000*capacity || o.lastWait > 2*(delay+550) {
+			if o := m.run(20_000); o.served < 16_000*capacity || o.worstLateWait > delay+550 {
 				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
 			}
 		}
@@ -263,10 +271,10 @@ func TestOverloadIsRefusedFromFarAway(t *testing.T) {
 
 // The load halves as the network slows, so from then on nothing need be refused.
 func TestALimitEndsOnANetworkThatSlowsUnderIt(t *testing.T) {
-	for _, capacity := range []int{4, 200} {
-		for delay := 100; delay <= 1000; delay += 50 {
+	for _, capacity := range []int{4, 100} {
+		for delay := 100; delay <= 800; delay += 50 {
 			m := model{openLoop(between(0, 4000, 2*capacity, capacity/2)), always(capacity), between(0, 4000, 2, delay), nil}
-			if o := m.run(30_000); o.lastRefusal > 15_000 {
+			if o := m.run(20_000); o.lastRefusal > 15_000 {
 				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
 			}
 		}

@@ -25,10 +25,11 @@ const (
 // sleeps while there are no calls, and ends when the last has ended after Close.
 func (c *Client) patrol() {
 	defer close(c.patrolDone)
-	for {
+	for now := time.Now(); ; {
 		if c.pending.Load() == 0 {
 			select {
 			case <-c.busy:
+				now = time.Now()
 			case <-c.ctx.Done():
 				if c.pending.Load() == 0 {
 					return
@@ -36,7 +37,9 @@ func (c *Client) patrol() {
 			}
 		}
 		time.Sleep(min(max(patrolInterval, time.Duration(c.pending.Load())*restPerCall), patrolIntervalMax))
-		now := time.Now()
+		lastRound := now
+		now = time.Now()
+		unmet := c.unmet(lastRound, now)
 
 		var due []*Call
 		c.mu.Lock()
@@ -53,7 +56,7 @@ func (c *Client) patrol() {
 		var busyLinks int64
 		for _, l := range links {
 			var busy bool
-			if due, busy = l.inspect(now, due); busy {
+			if due, busy = l.inspect(now, unmet, due); busy {
 				busyLinks++
 			}
 		}
@@ -67,11 +70,10 @@ func (c *Client) patrol() {
 
 // inspect withdraws the calls that are over and, if the link is in trouble,
 // those that another node now leads. It appends them to withdrawn.
-func (l *link) inspect(now time.Time, withdrawn []*Call) (_ []*Call, busy bool) {
+func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, busy bool) {
 	c := l.node.client
 	l.mu.Lock()
-	l.load.judge(now, l.waited(now), l.backlog(), l.replies, int(c.pending.Load()+c.refused.Load()))
-	l.probe(now)
+	l.load.judge(now, l.waited(now), l.backlog(), l.replies, unmet)
 	if l.replies > 0 {
 		l.replies, l.heardAt = 0, now
 	}

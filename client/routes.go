@@ -34,13 +34,13 @@ const (
 type node struct {
 	client    *Client
 	addr      string
-	links     []atomic.Pointer[link] // made when first needed; the last two are for probes and for routes, so that no held command delays them
+	links     []atomic.Pointer[link] // made when first needed; the last is for routes, so that no held command delays them
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
 }
 
 func (n *node) linkFor(call *Call) *link {
-	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-2)))
+	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-1)))
 }
 
 func (n *node) link(i int) *link {
@@ -92,7 +92,7 @@ func (r *routes) leader(slot uint16) *node { return r.leaders[slot].Load() }
 func (r *routes) node(addr string) *node {
 	n := r.byAddr[addr]
 	if n == nil {
-		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+2)}
+		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1)}
 		r.byAddr[addr] = n
 	}
 	return n
