@@ -116,17 +116,19 @@ func TestNothingButOverloadIsRefused(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 1))
 	steady := func() func(int, int) int { return openLoop(always(30)) }
 	for name, m := range map[string]model{
-		"a network that turns slow":  {steady(), always(100), between(1000, 9000, 1500, 2), nil},
-		"the same, hardly used":      {openLoop(func(ms int) int { return 1 - min(1, ms%20) }), always(100), always(1500), nil},
-		"one that slows gradually":   {steady(), always(100), func(ms int) int { return min(ms/2, 450) }, nil},
-		"an election":                {steady(), between(1000, 3000, 0, 40), always(2), nil},
-		"one election after another": {steady(), between(1000, 3000, 1, 40), always(2), nil},
-		"a short rush":               {openLoop(between(1000, 1400, 200, 30)), always(100), always(2), nil},
-		"a burst, and then another":  {func(ms, _ int) int { return between(0, 1, deep, 0)(ms%1000 + ms/2000) }, always(100), always(2), nil},
-		"a client that was paused":   {func(ms, _ int) int { return between(1050, 4050, paused, between(4050, 5050, 120, 30)(ms))(ms) }, always(40), always(2), nil},
-		"a deep pipeline":            {func(_, backlog int) int { return min(2000, deep-backlog) }, always(100), always(2), nil},
-		"one that fills more slowly": {func(_, backlog int) int { return min(1000, deep-backlog) }, always(100), always(2), nil},
-		"one batch after another":    {func(_, backlog int) int { return deep * (1 - min(1, backlog)) }, always(100), always(2), nil},
+		"a network that turns slow":     {steady(), always(100), between(1000, 9000, 1500, 2), nil},
+		"the same, hardly used":         {openLoop(func(ms int) int { return 1 - min(1, ms%20) }), always(100), always(1500), nil},
+		"one that slows gradually":      {steady(), always(100), func(ms int) int { return min(ms/2, 450) }, nil},
+		"an election":                   {steady(), between(1000, 3000, 0, 40), always(2), nil},
+		"one election after another":    {steady(), between(1000, 3000, 1, 40), always(2), nil},
+		"a short rush":                  {openLoop(between(1000, 1400, 200, 30)), always(100), always(2), nil},
+		"a burst, and then another":     {func(ms, _ int) int { return between(0, 1, deep, 0)(ms%1000 + ms/2000) }, always(100), always(2), nil},
+		"a client that was paused":      {func(ms, _ int) int { return between(1050, 4050, paused, between(4050, 5050, 120, 30)(ms))(ms) }, always(40), always(2), nil},
+		"a deep pipeline":               {func(_, backlog int) int { return min(2000, deep-backlog) }, always(100), always(2), nil},
+		"one that fills more slowly":    {func(_, backlog int) int { return min(1000, deep-backlog) }, always(100), always(2), nil},
+		"one that deepens a little":     {func(ms, backlog int) int { return min(1000, deep+ms-backlog) }, always(100), always(2), nil},
+		"a few callers who join slowly": {func(ms, backlog int) int { return min(1+ms/200, 16) - backlog }, func(ms int) int { return 1 - min(1, ms%100) }, always(2), nil},
+		"one batch after another":       {func(_, backlog int) int { return deep * (1 - min(1, backlog)) }, always(100), always(2), nil},
 		"a deep pipeline whose calls gather at the slowest node": {
 			func(_, backlog int) int { return min(200, deep-backlog) }, always(100), always(2), func(backlog int) int { return deep - backlog },
 		},
@@ -277,6 +279,20 @@ func TestALimitEndsOnANetworkThatSlowsUnderIt(t *testing.T) {
 			if o := m.run(20_000); o.lastRefusal > 15_000 {
 				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
 			}
+		}
+	}
+}
+
+func TestOverloadIsSeenAsSoonWhateverCameBefore(t *testing.T) {
+	rush := func(before func(int) int) func(int, int) int {
+		return func(ms, _ int) int { return between(0, 8000, before(ms), 200)(ms) }
+	}
+	for name, m := range map[string]model{
+		"a bulk load":    {rush(between(0, 1, 500_000, 0)), always(100), always(2), nil},
+		"a slow network": {rush(always(30)), always(100), between(0, 4000, 1500, 2), nil},
+	} {
+		if o := m.run(9300); o.refused == 0 {
+			t.Errorf("after %s: %+v", name, o)
 		}
 	}
 }

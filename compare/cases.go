@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/lab/bench"
+	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
 // A testCase is one line of Tappet's speed targets: how to measure it, and what it must show.
@@ -225,29 +227,50 @@ func capacity(ctx context.Context, t *trial) error {
 	return nil
 }
 
+// saturate returns the most that the store answers in a second, however long its clients wait.
+// Twice the rate that it takes within 25 ms may well be less than that.
+func (t *trial) saturate(ctx context.Context) (float64, error) {
+	for rate := 2 * cmp.Or(t.capacity, 150e3); ; rate *= 2 {
+		r, err := t.bench(ctx, "--rate", whole(rate), "--connections", strconv.Itoa(connectionsFor(rate)),
+			"--duration", (t.duration / 3).String(), "--timeout", "10m")
+		if err != nil {
+			return 0, err
+		}
+		if answered := r.Summary().Rate; answered < 0.9*rate {
+			return answered, nil
+		}
+	}
+}
+
 func overload(ctx context.Context, t *trial) error {
 	if t.duration < 6*time.Second {
 		return errors.New("a surge needs a run of at least 6 s")
 	}
-	capacity, err := t.findCapacity(ctx)
+	capacity, err := t.saturate(ctx)
 	if err != nil {
 		return err
 	}
 	// With only the peak's clients, the excess would queue in the generator and never reach the store.
-	r, err := t.bench(ctx, "--surge-rate", whole(2*capacity), "--clients", whole(2*capacity),
-		"--connections", strconv.Itoa(connectionsFor(2*capacity)))
+	r, err := t.bench(ctx, "--rate", whole(capacity/4), "--surge-rate", whole(2*capacity), "--clients", whole(4*capacity),
+		"--connections", strconv.Itoa(connectionsFor(2*capacity)), "--duration", (3 * t.duration).String())
 	if err != nil {
 		return err
 	}
 	plan := r.Job.Plan
 	surge := r.Report.Seconds[int(math.Ceil(plan.Third(1).Seconds())):int(plan.Third(2).Seconds())]
-	var served float64
+	var answers float64
+	var waits load.Waits
 	for _, second := range surge {
-		served += float64(second.Answers) / float64(len(surge))
+		answers += float64(second.Answers) / float64(len(surge))
+		waits.Merge(second.All())
 	}
-	t.atLeast("% served", 100*served/capacity, 80)
-	t.atMost("refusal p99", float64(r.Report.Failures.P(99)), 50)
-	t.note("sent late p99", float64(r.Report.Lateness.P(99))) // if large, the store was not offered the whole surge
+	t.note("capacity k/s", capacity/1000)
+	t.atLeast("% served", 100*answers/capacity, 80)
+	t.atLeast("% refused", 100*float64(waits.Failed)/float64(waits.Count()), 1) // or it was no overload
+	t.atMost("refusal p99", float64(r.Report.Failures.P(99)), 50)               // a timeout counts as a slow refusal
+	t.note("sent late p99", float64(r.Report.Lateness.P(99)))                   // part of that, and the generator's fault
+	waits.Failed = 0
+	t.note("served p99", float64(waits.P(99)))
 	t.note("MB", float64(r.Summary().MemoryBytes)/1e6)
 	t.atMost("recovery", float64(*r.Recovery), 5000)
 	return nil
