@@ -11,14 +11,15 @@ import (
 const (
 	queueMax      = 500 * time.Millisecond
 	queueAim      = 400 * time.Millisecond
+	limitLasts    = 2 * time.Second // after a refusal
 	distanceLasts = 10 * time.Second
 	loadInterval  = 100 * time.Millisecond
 	excessFactor  = 16 // an excess is within this factor of the replies: less is chance, and more is a burst or a silent node
 )
 
 type load struct {
-	emptyAt  time.Time     // when a call last found the link empty; zero if the distance is in doubt
-	distance time.Duration // what that call took, or any since that took less
+	emptyAt  time.Time     // when a call last found the link empty; zero if it must run empty again
+	distance time.Duration // what that call took
 	rate     float64       // replies a second
 	until    time.Time     // it is overloaded
 
@@ -27,19 +28,18 @@ type load struct {
 	excess                  int // the part of the backlog that came of callers steadily outrunning the node
 }
 
-// judge finds a link overloaded if its queue is long, is mostly excess, and is still growing.
+// judge finds a link overloaded if its queue is long, has much excess in it, and is still growing.
 func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unmet int) {
-	if lone := waited >= now.Sub(l.emptyAt); lone || waited < l.distance {
-		l.distance = waited
+	if waited >= now.Sub(l.emptyAt) {
+		l.distance = waited // the oldest call is the lone one
 	}
 	queue := waited - l.distance
 	if queue > queueMax {
 		l.emptyAt = time.Time{}
-	} else if backlog == 0 && !l.mustEmpty(now) {
-		l.until = time.Time{}
+	} else if !l.emptyAt.IsZero() && (backlog == 0 || l.distance > queueMax) {
+		l.until = time.Time{} // the node has caught up, or refusing cannot make calls quick
 	}
-	elapsed := now.Sub(l.at)
-	if l.replies += replies; elapsed < loadInterval {
+	if l.replies += replies; now.Sub(l.at) < loadInterval {
 		return
 	}
 	if queue > loadInterval {
@@ -47,28 +47,30 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 	}
 	if growth := min(backlog-l.backlog, unmet-l.unmet); growth > 0 && growth < l.replies*excessFactor {
 		l.excess += growth
-		if (queue > queueMax || now.Before(l.until)) && growth > l.replies/excessFactor && l.excess > backlog/2+excessFactor {
-			l.until = now.Add(queueMax)
+		if queue > queueMax && growth > l.replies/excessFactor && l.excess > l.answers(queueAim)+excessFactor {
+			l.until = now.Add(limitLasts)
 		}
 	}
 	if l.replies > 0 {
-		l.rate = (l.rate*queueAim.Seconds() + float64(l.replies)) / (queueAim + elapsed).Seconds()
+		l.rate = (l.rate*queueAim.Seconds() + float64(l.replies)) / (queueAim + now.Sub(l.at)).Seconds()
 	}
 	l.at, l.backlog, l.unmet, l.replies, l.excess = now, backlog, unmet, 0, min(l.excess, backlog)
 }
 
-func (l *load) mustEmpty(now time.Time) bool { return now.Sub(l.emptyAt) > distanceLasts }
+func (l *load) answers(in time.Duration) int { return int(l.rate * in.Seconds()) }
 
 func (l *load) refuses(now time.Time, backlog int) bool {
 	if backlog == 0 {
-		l.emptyAt = now
+		l.emptyAt, l.distance = now, 0
 		return false
 	}
-	limit := l.rate*l.distance.Seconds() + min(l.rate*queueAim.Seconds(), resp.PipelineDepthMax)
-	if !now.Before(l.until) || !l.mustEmpty(now) && float64(backlog) < limit {
+	if !now.Before(l.until) || !l.emptyAt.IsZero() && backlog < l.answers(l.distance)+min(l.answers(queueAim), resp.PipelineDepthMax) {
 		return false
 	}
-	l.until = now.Add(queueMax)
+	if now.Sub(l.emptyAt) > distanceLasts {
+		l.emptyAt = time.Time{}
+	}
+	l.until = now.Add(limitLasts)
 	return true
 }
 
@@ -76,11 +78,10 @@ func (l *load) refuses(now time.Time, backlog int) bool {
 func (c *Client) unmet(lastRound, now time.Time) int {
 	if pause := now.Sub(lastRound); pause > queueMax {
 		c.caughtUpAt = now.Add(pause)
+	} else if now.After(c.caughtUpAt) {
+		return int(c.pending.Load() + c.refused.Load())
 	}
-	if now.Before(c.caughtUpAt) {
-		return 0
-	}
-	return int(c.pending.Load() + c.refused.Load())
+	return 0
 }
 
 // waited includes the time before the oldest call could be sent.

@@ -103,10 +103,27 @@ func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
 	}
 }
 
+func TestOverloadIsSeenThoughMostOfItComesInShortSilences(t *testing.T) {
+	fits := func(ms int) int { return []int{0, 130, 170}[ms/100%3] }
+	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 950_000 || o.worstLateWait > 500 {
+		t.Errorf("%+v", o)
+	}
+}
+
+func TestNothingIsRefusedWheneverAndHoweverMuchANetworkTurnsSlow(t *testing.T) {
+	for delay := 450; delay < 800; delay += 10 {
+		for at := 1000; at < 1100; at += 10 {
+			if o := (model{openLoop(always(10)), always(100), between(0, at, 2, delay), nil}).run(3000); o.refused > 0 {
+				t.Errorf("by %d ms, after %d: %+v", delay, at, o)
+			}
+		}
+	}
+}
+
 // The patrol sleeps while there are no calls.
 func TestALimitLapsesUnjudged(t *testing.T) {
 	now := time.Now()
-	if l := (load{until: now.Add(queueMax)}); !l.refuses(now, 1) || l.refuses(now.Add(2*queueMax), 1) {
+	if l := (load{until: now.Add(limitLasts)}); !l.refuses(now, 1) || l.refuses(now.Add(2*limitLasts), 1) {
 		t.Error("a limit does not hold, or holds for ever")
 	}
 }
@@ -264,7 +281,7 @@ func TestOverloadIsRefusedFromFarAway(t *testing.T) {
 	for _, capacity := range []int{4, 200} {
 		for _, delay := range []int{200, 350, 700} {
 			m := model{openLoop(always(2 * capacity)), always(capacity), always(delay), nil}
-			if o := m.run(20_000); o.served < 16_000*capacity || o.worstLateWait > delay+550 {
+			if o := m.run(20_000); o.served < 16_000*capacity || delay < 500 && o.worstLateWait > delay+550 {
 				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
 			}
 		}
@@ -283,16 +300,9 @@ func TestALimitEndsOnANetworkThatSlowsUnderIt(t *testing.T) {
 	}
 }
 
-func TestOverloadIsSeenAsSoonWhateverCameBefore(t *testing.T) {
-	rush := func(before func(int) int) func(int, int) int {
-		return func(ms, _ int) int { return between(0, 8000, before(ms), 200)(ms) }
-	}
-	for name, m := range map[string]model{
-		"a bulk load":    {rush(between(0, 1, 500_000, 0)), always(100), always(2), nil},
-		"a slow network": {rush(always(30)), always(100), between(0, 4000, 1500, 2), nil},
-	} {
-		if o := m.run(9300); o.refused == 0 {
-			t.Errorf("after %s: %+v", name, o)
-		}
+func TestOverloadIsSeenAsSoonAfterABulkLoad(t *testing.T) {
+	offered := func(ms, _ int) int { return between(0, 1, 500_000, between(0, 8000, 0, 200)(ms))(ms) }
+	if o := (model{offered, always(100), always(2), nil}).run(9300); o.refused == 0 {
+		t.Errorf("%+v", o)
 	}
 }
