@@ -104,8 +104,8 @@ func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
 }
 
 func TestOverloadIsSeenThoughMostOfItComesInShortSilences(t *testing.T) {
-	fits := func(ms int) int { return []int{0, 130, 170}[ms/100%3] }
-	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 950_000 || o.worstLateWait > 500 {
+	fits := func(ms int) int { return []int{180, 0}[ms/400%2] }
+	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 850_000 || o.worstLateWait > 900 {
 		t.Errorf("%+v", o)
 	}
 }
