@@ -59,7 +59,7 @@ func casesCommand(s *session) *cobra.Command {
 		},
 	}
 	cmd.Flags().DurationVar(&t.peakDuration, "peak-duration", 10*time.Minute, "length of Tappet's run for the cases peak and cost")
-	cmd.Flags().Float64Var(&t.capacity, "capacity", 0, "requests a second, if already known (default: find out)")
+	cmd.Flags().Float64Var(&t.capacity, "capacity", 0, "requests a second within 25 ms, if already known (default: find out)")
 	return cmd
 }
 
