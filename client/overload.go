@@ -11,6 +11,7 @@ import (
 const (
 	queueMax      = 500 * time.Millisecond
 	queueAim      = 400 * time.Millisecond
+	excessMax     = time.Second     // of work; a network that turns slow leaves less
 	limitLasts    = 2 * time.Second // after a refusal
 	distanceLasts = 10 * time.Second
 	loadInterval  = 100 * time.Millisecond
@@ -28,7 +29,7 @@ type load struct {
 	excess                  int // the part of the backlog that came of callers steadily outrunning the node
 }
 
-// judge finds a link overloaded if its queue is long, has much excess in it, and is still growing.
+// judge finds a link overloaded if its queue is long, holds much excess, and is still growing.
 func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unmet int) {
 	if waited >= now.Sub(l.emptyAt) {
 		l.distance = waited // the oldest call is the lone one
@@ -47,7 +48,7 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 	}
 	if growth := min(backlog-l.backlog, unmet-l.unmet); growth > 0 && growth < l.replies*excessFactor {
 		l.excess += growth
-		if queue > queueMax && growth > l.replies/excessFactor && l.excess > l.answers(queueAim)+excessFactor {
+		if queue > queueMax && growth > l.replies/excessFactor && l.excess > l.answers(excessMax)+excessFactor {
 			l.until = now.Add(limitLasts)
 		}
 	}

@@ -105,7 +105,7 @@ func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
 
 func TestOverloadIsSeenThoughMostOfItComesInShortSilences(t *testing.T) {
 	fits := func(ms int) int { return []int{180, 0}[ms/400%2] }
-	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 850_000 || o.worstLateWait > 900 {
+	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(30_000); o.served < 2_550_000 || o.worstLateWait > 900 {
 		t.Errorf("%+v", o)
 	}
 }

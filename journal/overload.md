@@ -70,3 +70,30 @@ stop growing. So growth is summed, and refused calls count as unmet.
 
 A refusal takes as long as the generator is late, under either rule: 6 ms in the quietest run, and 305 in the worst. Calls that are served wait 0.5 to 0.8 s meanwhile, at the median.
 None was refused at the peak with a node paused or two killed, nor by `tappet torture --faults delay --rate 100000 --duration 30s`.
+
+## Run empty, and time a lone call
+
+That rule inferred the distance from calls that had queued. When capacity collapsed under a limit it took the queue for distance, and stopped refusing. And its limit left the
+distance out, so a far node was starved. Two questions had been mixed: whether callers are steadily outrunning the node, and how much of a wait refusing can remove.
+
+| What tells a queue from distance | |
+|---|---|
+| The kernel's round-trip time | Not built. It ends at a proxy, knows nothing of peers or disks, and differs on each system. |
+| The node says how long requests wait | Not built. The queue is in sockets and clients, where the node cannot see it. |
+| Time spent unsent behind a window | Not built. The window must follow the distance, which is the same question. |
+| A read that jumps the queue, on its own connection | Built: "client: tell a queue from distance by a read that jumps the queue (an experiment)". It never refuses on a network that slows gradually. But a read does not feel a disk: with the same delay there, it was still refusing at the end of the run, 75 to 85% of all calls. |
+| **Let the link run empty, and time the next call** | Chosen. It is a real call, so it meets all that real calls meet, and nothing extra is sent. It costs one idle round trip at the start, every 10 s, and whenever the queue is long again. |
+
+The limit is what the node answers in that time and 400 ms more. In the model of `client/overload_test.go`:
+
+| | Before | Now |
+|---|---|---|
+| Served at twice the capacity, from 2, 60, 200, 350 and 700 ms away | 100, 100, 45, 30, 74% | 100, 99, 97, 95, 82% |
+| The wait, 11 s after capacity falls to a twentieth | 6.1 s, and rising | 0.4 s |
+| The network slows under a limit, and the load halves | refused to the end, at many delays | over within 11 s |
+| Callers catch up after a pause of 3 s | 63,000 refused | none |
+
+The second question did not get simpler, and the code is about as long as it was. Real processes showed three faults in it. Callers who wait for their answers, but are short of CPU, make the
+client's pending calls swing, and each rise was counted; now only a new record is. After a pause of the client's process, callers get as long again to catch up.
+And a starved node answers in fits, so that the excess which came while it answered never made up half of the backlog. Now the excess must be a second of work.
+**A wrong guess:** 400 ms of work passed the model, but in five runs of five a network that stepped to between 0.5 and 1 s delivered in clumps, and was refused for a while.

@@ -35,6 +35,9 @@ func BenchmarkFarAway(b *testing.B) {
 			job := bench.Job{Plan: plan, Driver: bench.OwnDriver, Connections: 2}
 			r, err := bench.Run(b.Context(), target, bench.Options{Job: job, Processes: 1, StartAt: start, Progress: io.Discard})
 			noError(b, err)
+			if r.Report.Failed() > 0 {
+				b.Log(r)
+			}
 			b.ReportMetric(float64(r.Report.Answered()), "answered")
 			b.ReportMetric(float64(r.Report.Failed()), "failed")
 			b.ReportMetric(float64(r.Report.All().P(50)), "p50-ms")
