@@ -6,87 +6,83 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// A node cannot tell overload from a bulk load: both keep its socket full. The client can. A link is overloaded if its calls
-// wait longer than a slow network explains, and its backlog is growing, and most of it grew so: while the node
-// answered, unlike in an election, and from callers who did not wait for those answers, unlike in a deep pipeline.
+// A wait is part queue and part distance: networks, disks, and all else that a lone call waits for too. Refusing shortens only
+// the queue. So an overloaded link lets itself run empty, times the next call, and allows a short queue on top of that.
 const (
-	waitMax      = 500 * time.Millisecond
-	loadInterval = 100 * time.Millisecond
-	// Growth is within this factor of the replies. Less is chance, and more is a node that is as good as silent.
-	growthFactor = 16
-
-	// If calls stay slow under a limit, it is cut for a while. That shortens a queue, but not a distance.
-	slowWait   = waitMax + loadInterval
-	probeAfter = time.Second
+	queueMax      = 500 * time.Millisecond
+	queueAim      = 400 * time.Millisecond
+	excessMax     = time.Second     // of work; a network that turns slow leaves less
+	limitLasts    = 2 * time.Second // after a refusal
+	distanceLasts = 10 * time.Second
+	loadInterval  = 100 * time.Millisecond
+	excessFactor  = 16 // an excess is within this factor of the replies: less is chance, and more is a burst or a silent node
 )
 
-// A load is what a link was like when it was last judged.
 type load struct {
-	at             time.Time
-	backlog, unmet int
-	grown          int // of the backlog
-	replies        int // since then
+	emptyAt  time.Time     // when a call last found the link empty; zero if it must run empty again
+	distance time.Duration // what that call took
+	rate     float64       // replies a second
+	until    time.Time     // it is overloaded
 
-	waited, took time.Duration // the oldest call, and the last such call that was answered
-	distance     time.Duration // a wait that no limit shortens
-
-	slowSince time.Time // every answer under this limit has been slow
-	until     time.Time // it is overloaded
-	limit     int       // on the backlog meanwhile: what the node answers in waitMax
+	at                      time.Time // the interval began
+	backlog, unmet, replies int
+	excess                  int // the part of the backlog that came of callers steadily outrunning the node
 }
 
-// judge is given the wait of the link's oldest call, its new replies, and how many of all the client's calls wait or were refused.
+// judge finds a link overloaded if its queue is long, holds much excess, and is still growing.
 func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unmet int) {
-	if replies > 0 {
-		l.took, l.distance = l.waited, min(l.distance, l.waited)
+	if waited >= now.Sub(l.emptyAt) {
+		l.distance = waited // the oldest call is the lone one
 	}
-	l.waited = waited
-	l.reconsider(now, backlog, replies)
-	elapsed := now.Sub(l.at)
-	if l.replies += replies; elapsed < loadInterval {
+	queue := waited - l.distance
+	if queue > queueMax {
+		l.emptyAt = time.Time{}
+	} else if !l.emptyAt.IsZero() && (backlog == 0 || l.distance > queueMax) {
+		l.until = time.Time{} // the node has caught up, or refusing cannot make calls quick
+	}
+	if l.replies += replies; now.Sub(l.at) < loadInterval {
 		return
 	}
-	growth := min(backlog-l.backlog, max(unmet-l.unmet, 0))
-	if growth >= l.replies*growthFactor {
-		growth = 0
+	if queue > loadInterval {
+		unmet = max(unmet, l.unmet) // callers who wait for their answers set no new records
 	}
-	l.grown = max(l.grown+growth, 0)
-	if waited > l.distance+waitMax && growth > l.replies/growthFactor && l.grown > backlog/2+growthFactor {
-		l.until = now.Add(waitMax)
+	if growth := min(backlog-l.backlog, unmet-l.unmet); growth > 0 && growth < l.replies*excessFactor {
+		l.excess += growth
+		if queue > queueMax && growth > l.replies/excessFactor && l.excess > l.answers(excessMax)+excessFactor {
+			l.until = now.Add(limitLasts)
+		}
 	}
-	if l.limit = max(l.limit, 1, int(time.Duration(l.replies)*waitMax/elapsed)); now.After(l.until) {
-		l.slowSince, l.limit = now, 0
+	if l.replies > 0 {
+		l.rate = (l.rate*queueAim.Seconds() + float64(l.replies)) / (queueAim + now.Sub(l.at)).Seconds()
 	}
-	l.at, l.backlog, l.unmet, l.replies = now, backlog, unmet, 0
+	l.at, l.backlog, l.unmet, l.replies, l.excess = now, backlog, unmet, 0, min(l.excess, backlog)
 }
 
-// Refusals prolong a limit, so it must end when the node is short of work, or when calls that it let in are slow all the same.
-func (l *load) reconsider(now time.Time, backlog, replies int) {
-	switch {
-	case replies == 0 || !now.Before(l.until):
-	case backlog < l.backlogMax(now)/growthFactor && l.took < waitMax/4:
-		l.until = time.Time{}
-	case l.took <= slowWait:
-		l.slowSince = now
-	case now.Sub(l.slowSince) > l.took+probeAfter+waitMax:
-		l.until, l.distance = time.Time{}, l.took
-	}
-}
-
-func (l *load) backlogMax(now time.Time) int {
-	most := min(l.limit, resp.PipelineDepthMax)
-	if l.took > slowWait && now.Sub(l.slowSince) > probeAfter {
-		return max(1, most/4)
-	}
-	return most
-}
+func (l *load) answers(in time.Duration) int { return int(l.rate * in.Seconds()) }
 
 func (l *load) refuses(now time.Time, backlog int) bool {
-	if !now.Before(l.until) || backlog < l.backlogMax(now) {
+	if backlog == 0 {
+		l.emptyAt, l.distance = now, 0
 		return false
 	}
-	l.until = now.Add(waitMax)
+	if !now.Before(l.until) || !l.emptyAt.IsZero() && backlog < l.answers(l.distance)+min(l.answers(queueAim), resp.PipelineDepthMax) {
+		return false
+	}
+	if now.Sub(l.emptyAt) > distanceLasts {
+		l.emptyAt = time.Time{}
+	}
+	l.until = now.Add(limitLasts)
 	return true
+}
+
+// unmet counts the calls that wait or were refused. After a pause of this process, callers get as long again to catch up.
+func (c *Client) unmet(lastRound, now time.Time) int {
+	if pause := now.Sub(lastRound); pause > queueMax {
+		c.caughtUpAt = now.Add(pause)
+	} else if now.After(c.caughtUpAt) {
+		return int(c.pending.Load() + c.refused.Load())
+	}
+	return 0
 }
 
 // waited includes the time before the oldest call could be sent.
@@ -95,8 +91,8 @@ func (l *link) waited(now time.Time) time.Duration {
 		return 0
 	}
 	oldest := l.sent.all()[0]
-	if oldest.call == nil {
-		return now.Sub(oldest.at)
+	if oldest.call != nil {
+		oldest.at = oldest.call.queuedAt
 	}
-	return now.Sub(oldest.call.queuedAt)
+	return max(now.Sub(oldest.at), 0)
 }
