@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -24,9 +25,9 @@ func BenchmarkBystander(b *testing.B) {
 		for _, connections := range []int{1, 64} {
 			b.Run(fmt.Sprintf("%s/%d", attack.Name, connections), func(b *testing.B) {
 				c := startForBenchmark(b, false)
-				target := hostile.Target{Addr: leaderOf(b, c, "t").Addr, Tag: "t"}
+				target := hostile.Target{Addr: leaderOf(b, c, "t").Addr, Tag: "t", From: afar}
 				noError(b, target.Prepare(b.Context()))
-				measureBystander(b, c, func(ctx context.Context) {
+				measureBystander(b, c, increment, func(ctx context.Context) {
 					if attack.Name != "none" {
 						attack.Run(ctx, target, connections)
 					}
@@ -36,6 +37,40 @@ func BenchmarkBystander(b *testing.B) {
 	}
 }
 
+// BenchmarkCrowds has the attacker use hundreds of connections, from an address of its own or from the bystander's.
+// The bystander reads 72 KiB at a time, and connects anew five times a second.
+func BenchmarkCrowds(b *testing.B) {
+	for _, attack := range slices.Concat(hostile.Crowding, hostile.Attacks) {
+		for _, from := range []net.IP{afar, net.IPv4(127, 0, 0, 1)} {
+			b.Run(fmt.Sprintf("%s/%s", attack.Name, from), func(b *testing.B) {
+				c := startForBenchmark(b, false)
+				target := hostile.Target{Addr: leaderOf(b, c, "t").Addr, Tag: "t", From: from}
+				noError(b, target.Prepare(b.Context()))
+				var login time.Duration
+				coach := client.Command{Kind: client.Get, Keys: slices.Repeat([]string{"{t}:hostile:copied"}, 72)}
+				measureBystander(b, c, coach, func(ctx context.Context) {
+					var all sync.WaitGroup
+					defer all.Wait()
+					all.Go(func() { attack.Run(ctx, target, 500) })
+					for pause.For(ctx, 200*time.Millisecond) {
+						start := time.Now()
+						if attempt(b.Context(), resp.Dialer{}, target.Addr, "PING") != nil {
+							login = time.Hour
+						}
+						login = max(login, time.Since(start))
+					}
+				})
+				b.ReportMetric(login.Seconds()*1000, "worst-login-ms")
+			})
+		}
+	}
+}
+
+var (
+	afar      = net.IPv4(127, 0, 0, 66)
+	increment = client.Command{Kind: client.Incr, Keys: []string{"{t}:count"}, By: 1}
+)
+
 // BenchmarkStrangers is the same for floods. It also times an honest login and a scrape during each.
 func BenchmarkStrangers(b *testing.B) {
 	for _, flood := range hostile.Floods {
@@ -43,7 +78,7 @@ func BenchmarkStrangers(b *testing.B) {
 			c := startForBenchmark(b, true)
 			n := leaderOf(b, c, "t")
 			var login, scrape time.Duration
-			measureBystander(b, c, func(ctx context.Context) {
+			measureBystander(b, c, increment, func(ctx context.Context) {
 				defer startFlood(b, flood, n, true)()
 				for pause.For(ctx, 200*time.Millisecond) {
 					start := time.Now()
@@ -99,7 +134,7 @@ func startForBenchmark(b *testing.B, secure bool) *lab.Cluster {
 	return c
 }
 
-func measureBystander(b *testing.B, c *lab.Cluster, attack func(context.Context)) {
+func measureBystander(b *testing.B, c *lab.Cluster, command client.Command, attack func(context.Context)) {
 	const lasts, every = 4 * time.Second, 2 * time.Millisecond
 	store, err := client.Dial(b.Context(), c.ClientOptions())
 	noError(b, err)
@@ -116,7 +151,7 @@ func measureBystander(b *testing.B, c *lab.Cluster, attack func(context.Context)
 		time.Sleep(time.Until(due))
 		all.Go(func() {
 			waits[i] = time.Hour
-			if store.Do(b.Context(), client.Command{Kind: client.Incr, Keys: []string{"{t}:count"}, By: 1}).Outcome == client.Done {
+			if store.Do(b.Context(), command).Outcome == client.Done {
 				waits[i] = time.Since(due)
 			}
 		})
@@ -124,6 +159,7 @@ func measureBystander(b *testing.B, c *lab.Cluster, attack func(context.Context)
 	all.Wait()
 	slices.Sort(waits)
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(sumOfTerms(b, c)-termsBefore), "elections")
 	b.ReportMetric(float64(mostResident(c)>>20), "MiB")

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ type Attack struct {
 	command func(t Target) []string
 	tokens  bool // each copy gets a new one
 	deaf    bool // the replies are not read
+	brief   bool // each connection is left after one batch,
+	polite  bool // and not reset, so that it seems to wait for its replies
 }
 
 const (
@@ -44,7 +47,16 @@ func onBig(name string, args ...string) func(Target) []string {
 // LargestReads needs no right to write.
 var LargestReads = Attack{Name: "largest-reads", command: func(t Target) []string { return repeat("MGET", 15, t.key("big")) }}
 
-// Attacks are all that there are.
+// Crowding is the attacks that need many connections, at once or one after another.
+var Crowding = []Attack{
+	{Name: "wide-reads", command: wideRead},
+	{Name: "resets", command: wideRead, deaf: true, brief: true},
+	{Name: "desertions", command: wideRead, deaf: true, brief: true, polite: true},
+}
+
+func wideRead(t Target) []string { return repeat("MGET", 200, t.key("copied")) }
+
+// Attacks are the rest.
 var Attacks = []Attack{
 	{Name: "large-expiries", command: onBig("PEXPIRE", "9999999")},
 	{Name: "large-retry-records", command: onBig("SET", "x", "NX", "GET", "ONCE", blankToken), tokens: true},
@@ -74,18 +86,30 @@ func repeat(first string, times int, words ...string) []string {
 type Target struct {
 	Dialer    resp.Dialer
 	Addr, Tag string
+	From      net.IP // if set, the attacker comes from there, and without credentials
+}
+
+func (t Target) dial(ctx context.Context) (net.Conn, error) {
+	if t.From != nil {
+		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: t.From}}).DialContext(ctx, "tcp", t.Addr)
+	}
+	conn, err := t.Dialer.Dial(ctx, t.Addr)
+	if err != nil {
+		return nil, err
+	}
+	return conn.Conn, nil
 }
 
 func (t Target) key(name string) string { return "{" + t.Tag + "}:hostile:" + name }
 
-// Prepare writes the large value that most attacks need.
+// Prepare writes the values that most attacks need: the largest, and the largest that a reply copies.
 func (t Target) Prepare(ctx context.Context) error {
 	conn, err := t.Dialer.Dial(ctx, t.Addr)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	_, err = conn.Do(ctx, "SET", t.key("big"), megabyte)
+	_, err = conn.Do(ctx, "MSET", t.key("big"), megabyte, t.key("copied"), megabyte[:1<<10])
 	return err
 }
 
@@ -103,19 +127,25 @@ func (a Attack) Run(ctx context.Context, t Target, connections int) (sentBytes i
 				batch = bytes.Repeat(command, copies)
 			}
 			for ctx.Err() == nil {
-				conn, err := t.Dialer.Dial(ctx, t.Addr)
+				conn, err := t.dial(ctx)
 				if err != nil {
 					return
 				}
+				if socket, ok := conn.(*net.TCPConn); ok && a.brief && !a.polite {
+					socket.SetLinger(0)
+				}
 				stop := context.AfterFunc(ctx, func() { conn.Close() })
 				if !a.deaf {
-					all.Go(func() { _, _ = io.Copy(io.Discard, conn.Conn) }) // until it is closed
+					all.Go(func() { _, _ = io.Copy(io.Discard, conn) }) // until it is closed
 				}
 				for n := 0; err == nil; sent.Add(int64(n)) {
 					if a.tokens {
 						renewTokens(batch, len(command))
 					}
-					n, err = conn.Write(batch)
+					if n, err = conn.Write(batch); a.brief {
+						time.Sleep(2 * time.Millisecond) // for the node to begin
+						err = io.EOF
+					}
 				}
 				stop()
 				conn.Close()
