@@ -25,10 +25,9 @@ type call struct {
 
 	shown int // values that have been written, of a reply that takes several turns
 
-	weight     int // counted in the window, until it is done
-	largeBytes int // the same, if it is large
-	bytes      int // counted in conn.callBytes
-	replyBytes int // counted in conn.replyBytes and loop.replyBytes
+	weight     int // counted in a window, until it is done
+	bytes      int // counted in calls
+	replyBytes int // counted in replies
 }
 
 // A shape says how a command shows its command.Reply.
@@ -46,15 +45,8 @@ const (
 )
 
 // A reply's size is not known when its command is taken, so the store asks
-// before it makes a large one. These bound those that have yet to be written.
-const (
-	connReplyBytesMax = 2 * command.ReplyBytesMax
-	nodeReplyBytesMax = 3 * connReplyBytesMax
-
-	// The last of the node's room is for connections that hold little, whatever others ask for.
-	reservedReplyBytes = connReplyBytesMax
-	littleReplyBytes   = 256 << 10
-)
+// before it makes a large one. This bounds those that have yet to be written.
+const connReplyBytesMax = 2 * command.ReplyBytesMax
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
@@ -75,20 +67,17 @@ func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why))
 
 func (k *call) Spend(n int) bool {
 	c := k.conn
-	held, free := c.replyBytes+n, nodeReplyBytesMax-c.loop.replyBytes-n
-	if held > littleReplyBytes {
-		free -= reservedReplyBytes
-	}
-	if held > connReplyBytesMax || free < 0 {
+	if c.held[replies]+n > connReplyBytesMax || !c.fits(replies, c.held[replies], n) {
 		return false
 	}
-	k.countReply(n)
+	k.replyBytes += n
+	c.hold(replies, n)
 	return true
 }
 
 func (k *call) Answered(*group.Request) {
 	c := k.conn
-	c.leaveWindow(k)
+	k.countWeight(-1)
 	if k.done = true; c.phase == closed {
 		k.release()
 		return
@@ -96,17 +85,11 @@ func (k *call) Answered(*group.Request) {
 	// A small reply does not ask, but may wait long.
 	if bytes := min(k.Reply.HeldBytes(), 2*command.FreeReplyBytes); bytes > keptBytesMax {
 		k.bytes += bytes
-		c.loop.calls.add(&c.callBytes, bytes)
+		c.hold(calls, bytes)
 	}
 	if k == c.head || c.paused {
 		c.loop.enqueue(c)
 	}
-}
-
-func (k *call) countReply(bytes int) {
-	k.replyBytes += bytes
-	k.conn.replyBytes += bytes
-	k.conn.loop.replyBytes += bytes
 }
 
 // keptBytesMax bounds the buffers of a call that nothing counts.
@@ -115,7 +98,7 @@ const keptBytesMax = 2 * callBytesMin
 // release recycles the call, with its buffers if they are small.
 func (k *call) release() {
 	if k.replyBytes > 0 {
-		k.countReply(-k.replyBytes)
+		k.conn.hold(replies, -k.replyBytes)
 	}
 	if k.Reply.Reset(); cap(k.Op)+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {
 		*k = call{}

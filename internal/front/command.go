@@ -129,8 +129,11 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		return false
 	}
 	weight := cmd.weigh(bytes)
-	if c.shutOut = c.loop.largeBytes >= windowBytes && c.loop.isLarge(weight); c.shutOut {
-		return false
+	if weight > largeBytesMin {
+		c.group = c.groupOf(cmd, args)
+		if c.shutOut = !c.mayAddLarge(); c.shutOut {
+			return false
+		}
 	}
 	c.server.commands.Add(1)
 	switch {
@@ -147,8 +150,10 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	default:
 		c.spawn(cmd, args)
 	}
-	if !c.tail.done {
-		c.enterWindow(c.tail, weight)
+	if k := c.tail; !k.done {
+		k.weight = weight
+		k.countWeight(+1)
+		c.loop.chargeBytes(max(weight, k.bytes))
 	}
 	return true
 }
@@ -205,6 +210,7 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
 	k.Op, k.Reply.Budget = op.Append(k.Op), k
 	c.push(k)
+	l.chargeBytes((len(op.Keys) - 1) * callBytesMin) // the store does as much for a key as for a call
 	l.batch = append(l.batch, &k.Request)
 }
 

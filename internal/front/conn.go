@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -18,13 +19,9 @@ const (
 	// One group's election holds up a connection's replies for up to 2 s, and
 	// its commands for other groups should go on meanwhile.
 	connCallBytesMax = 8 << 20
-	nodeCallBytesMax = 32 << 20
 	callBytesMin     = 256
 
 	connUnsentBytesMax = 16 << 20
-
-	// Past this much in buffers and calls, the loop closes its largest connections.
-	nodeHeldBytesMax = 128 << 20
 )
 
 type phase uint8
@@ -53,12 +50,10 @@ type conn struct {
 	in               []byte        // read and not yet taken
 	inAt, readableAt time.Duration // when that was seen to have arrived, and the socket's
 	head, tail       *call         // taken and not yet replied to, oldest first
-	weight           int           // of those that are unanswered
-	callBytes        int
-	replyBytes       int
-	heldBytes        int
 
 	share
+	origin origin
+	group  placement.GroupID // of its latest large command
 
 	session uint64
 	version resp.Version
@@ -73,10 +68,11 @@ func (c *conn) start() {
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
 	c.inAt, c.readableAt = l.now, l.now
-	l.floor += goTime / time.Duration(len(l.ready)+1) // or a stream of newcomers would hold it down, and starve all above it
-	c.paused, c.readable = len(c.in) > 0, true        // what came with the login, and what TLS has read beyond that
+	l.open(c)
+	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
 	l.enqueue(c)
+	c.watch() // one that is reset before its first go needs none
 }
 
 // checkLogin holds an open connection to the users as they are now.
@@ -93,7 +89,7 @@ func (c *conn) checkLogin() {
 // ready only queues the connection: it is read when it has its share.
 func (c *conn) ready(is poll.Readiness) {
 	switch {
-	case is&poll.Broken != 0 && (c.paused || c.ended):
+	case is&poll.Broken != 0 && (c.phase != lingering || c.ended):
 		c.close()
 		return
 	case is&poll.Writable != 0:
@@ -103,7 +99,7 @@ func (c *conn) ready(is poll.Readiness) {
 		c.loop.readClock()
 		c.readable, c.readableAt = true, c.loop.now
 	}
-	if c.queue == &c.loop.ready {
+	if c.place > 0 {
 		c.watch() // it was told before, and need not be in every turn until it is served
 	}
 	c.loop.enqueue(c)
@@ -166,11 +162,15 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 	} else {
 		c.progress()
 	}
-	rest := in
+	rest, owed := in, time.Duration(-1)
 	for c.paused, c.shutOut = false, false; len(rest) > 0 && c.phase == serving; {
 		args, n, err := resp.ParseCommand(rest, l.args)
 		l.args = args
-		outOfTime := len(rest) < len(in) && l.spent() >= until
+		if owed == l.owed {
+			l.readClock() // a command that was charged by its size needs no timing, which costs a tenth as much again
+		}
+		owed = l.owed
+		outOfTime := len(rest) < len(in) && l.now+owed >= until
 		if err != nil {
 			c.fail("ERR " + err.Error())
 		} else if n == 0 {
@@ -206,11 +206,8 @@ func (c *conn) hasRoom() bool {
 	if c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil {
 		return false
 	}
-	l := c.loop
-	// The parts of those who come one by one add up to several pools, so what is over comes off them.
-	room := max(2*nodeCallBytesMax-l.calls.bytes, nodeCallBytesMax/8)
-	return l.window.admits(c.weight, windowBytes) && l.calls.admits(c.callBytes, room) && c.callBytes < connCallBytesMax &&
-		c.replyBytes < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
+	return c.mayAdd(smallWindow) && c.mayAdd(calls) && c.held[calls] < connCallBytesMax &&
+		c.held[replies] < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 // settle ends the connection's go, and queues it for another if it has more to do.
@@ -230,12 +227,12 @@ func (c *conn) settle() {
 	case c.canReply(), !c.paused && c.readable:
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut:
-		c.loop.awaitRoom(c)
+		c.loop.blocked[c] = true
 	case c.paused && c.hasRoom():
 		c.loop.enqueue(c)
 	}
-	c.hold(cap(c.in) + cap(c.socket.Unsent()) + c.callBytes)
-	if c.queue != &c.loop.ready || len(c.socket.Unsent()) > 0 {
+	c.hold(buffers, cap(c.in)+cap(c.socket.Unsent())+c.held[calls]-c.held[buffers])
+	if c.place == 0 || len(c.socket.Unsent()) > 0 {
 		c.watch()
 	}
 	c.loop.shed()
@@ -293,11 +290,6 @@ func (c *conn) canReply() bool {
 	return len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
-func (c *conn) hold(bytes int) {
-	c.loop.heldBytes += bytes - c.heldBytes
-	c.heldBytes = bytes
-}
-
 // checkProgress ends a connection whose client has kept it waiting too long.
 // One that is merely idle may stay for ever.
 func (c *conn) checkProgress() {
@@ -348,10 +340,12 @@ func (c *conn) close() {
 			k.release()
 		}
 	}
-	c.hold(0)
+	c.hold(buffers, -c.held[buffers])
+	c.hold(sockets, -1)
 	c.dequeue()
+	delete(l.blocked, c)
 	delete(l.conns, c)
-	l.server.connections.Add(-1)
+	l.server.connections.add(c.origin, -1)
 	l.poller.Watch(c.socket, poll.Unwatched)
 	c.socket.Release()
 }
@@ -364,7 +358,7 @@ func (c *conn) push(k *call) {
 	}
 	c.tail = k
 	k.bytes = max(k.bytes+len(k.Op)+len(k.text), callBytesMin)
-	c.loop.calls.add(&c.callBytes, k.bytes)
+	c.hold(calls, k.bytes)
 }
 
 func (c *conn) pop() *call {
@@ -372,6 +366,6 @@ func (c *conn) pop() *call {
 	if c.head, k.next = k.next, nil; c.head == nil {
 		c.tail = nil
 	}
-	c.loop.calls.add(&c.callBytes, -k.bytes)
+	c.hold(calls, -k.bytes)
 	return k
 }

@@ -145,7 +145,7 @@ func TestGreedyClientsHoldBoundedMemory(t *testing.T) {
 				innocent.play("PING -> PONG")
 			}
 			await(t, "some are stopped", func() bool { return tc.stopped(r.Stats()) > 0 })
-			if held := heapBytes(t) - before; held > nodeHeldBytesMax+nodeReplyBytesMax+32<<20 {
+			if held := heapBytes(t) - before; held > 128<<20+96<<20+32<<20 {
 				t.Errorf("they hold %d MiB", held>>20)
 			}
 			innocent.play("STRLEN big -> 1048576")
@@ -185,7 +185,7 @@ func TestSmallRepliesBehindAStallAreBounded(t *testing.T) {
 		go io.WriteString(r.dial(), "GET foo\r\n"+strings.Repeat("MGET {b}1 {b}2\r\n", connCallBytesMax/callBytesMin))
 		r.awaitRest()
 	}
-	if held := heapBytes(t) - before; held > nodeHeldBytesMax {
+	if held := heapBytes(t) - before; held > 128<<20 {
 		t.Errorf("they hold %d MiB", held>>20)
 	}
 }

@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 const (
 	connectionsDefault = 1 << 16
 	// Clients must never take the descriptors that the log and the peers need.
 	filesReserved = 1024
+	// One part in so many of the connections is kept for clients that have no more than that.
+	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
 )
@@ -23,6 +28,22 @@ const (
 func connectionsMax(wanted int) int {
 	files, forGuests := lobby.Files()
 	return min(cmp.Or(wanted, connectionsDefault), files-forGuests-min(files/4, filesReserved))
+}
+
+// A census counts the connections that have logged in. The door keeps it, so that to be refused costs the loop nothing.
+type census struct {
+	all atomic.Int64
+	mu  sync.Mutex
+	of  map[origin]int
+}
+
+func (c *census) add(from origin, n int) (all, own int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.of[from] += n; c.of[from] == 0 {
+		delete(c.of, from)
+	}
+	return int(c.all.Add(int64(n))), c.of[from]
 }
 
 // greet takes a new client as far as the loop, which it reaches only once it has logged in.
@@ -49,7 +70,9 @@ func (s *Server) greet(guest *lobby.Guest) {
 	}
 
 	guest.Admit()
-	if s.connections.Add(1) > int64(s.config.ConnectionsMax) {
+	c.origin = origin{tcp.Source(guest), c.login}
+	most, kept := s.config.ConnectionsMax, s.config.ConnectionsMax/connectionParts
+	if all, own := s.connections.add(c.origin, 1); all > most || all > most-kept && own > kept {
 		s.dropped.Add(1)
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
@@ -57,7 +80,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.loop.adopt(c) {
 		return
 	}
-	s.connections.Add(-1)
+	s.connections.add(c.origin, -1)
 	c.socket.Release()
 }
 

@@ -2,11 +2,14 @@ package front
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -18,6 +21,9 @@ const (
 	// The loop writes to so many connections in each part of a turn, and leaves further small writes to a courier.
 	ownWritesMax     = 2
 	deferredBytesMax = 16 << 10
+
+	// Of the connections that hold more than the average, so many are compared. Where there are more, each frees too little to pay for a search of all.
+	shedSampleMax = 64
 )
 
 // A loop is the part of a Server that only the goroutine which calls Take and Reply touches, but for the inbox.
@@ -28,14 +34,14 @@ type loop struct {
 	mu    sync.Mutex
 	inbox inbox
 
-	conns map[*conn]bool
-	shares
+	share
+	clients map[origin]*share
+	conns   map[*conn]bool
+	blocked map[*conn]bool // shut out of the large window
+	lanes   map[placement.GroupID]lane
+	owed    time.Duration // all that has been charged for bytes
+
 	batch           []*group.Request
-	calls           pool // taken and not yet replied to
-	window          pool // not yet answered
-	largeBytes      int  // of the large ones among those
-	heldBytes       int
-	replyBytes      int // in large replies that wait their turn
 	written         int // connections, in this part of a turn
 	ticks           int
 	warnedAt        int
@@ -60,7 +66,10 @@ type inbox struct {
 }
 
 func newLoop(s *Server) *loop {
-	return &loop{server: s, poller: s.config.Poller, conns: map[*conn]bool{}, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{})}
+	return &loop{
+		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}),
+		clients: map[origin]*share{}, conns: map[*conn]bool{}, blocked: map[*conn]bool{}, lanes: map[placement.GroupID]lane{},
+	}
 }
 
 // post changes the inbox, from any goroutine.
@@ -145,15 +154,24 @@ func (l *loop) tick() {
 		}
 		c.checkProgress()
 	}
+	maps.DeleteFunc(l.clients, func(_ origin, client *share) bool { return client.held == [pools]int{} })
 }
 
-// shed closes the connections that hold the most memory, until the loop is within its budget.
+// shed closes the largest connections of the client that holds the most memory, until the loop is within its budget.
 func (l *loop) shed() {
-	for l.heldBytes > nodeHeldBytesMax {
+	for l.held[buffers] > poolBytes[buffers] {
+		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[buffers] - b.held[buffers] })
 		var largest *conn
+		seen := 0
 		for c := range l.conns {
-			if largest == nil || c.heldBytes > largest.heldBytes {
+			if c.parent != client || c.held[buffers]*client.held[sockets] < client.held[buffers] {
+				continue
+			}
+			if largest == nil || c.held[buffers] > largest.held[buffers] {
 				largest = c
+			}
+			if seen++; seen == shedSampleMax {
+				break
 			}
 		}
 		l.warn(largest, "clients' buffers are full, and this one held the most")

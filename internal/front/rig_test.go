@@ -81,10 +81,9 @@ func newLoneRig(t testing.TB, config Config) *rig {
 		r.stop()
 		r.intercept = nil
 		r.turn(nil)
-		if l := r.loop; l.calls != (pool{}) || l.heldBytes != 0 || l.replyBytes != 0 {
-			t.Errorf("the loop still counts %+v of calls, %d bytes and %d bytes of replies", l.calls, l.heldBytes, l.replyBytes)
-		} else if l.window != (pool{}) || l.largeBytes != 0 || len(l.ready)+len(l.blocked) != 0 {
-			t.Errorf("the loop still has %+v in its window, %d bytes large, and these shares: %+v", l.window, l.largeBytes, l.shares)
+		l := r.loop
+		if l.tick(); l.held != [pools]int{} || len(l.ready)+l.newcomers+len(l.blocked)+len(l.lanes)+len(l.clients)+len(r.connections.of) != 0 {
+			t.Errorf("the loop still has %+v, with %v blocked, lanes %v and clients %v, %v", l.share, l.blocked, l.lanes, l.clients, r.connections.of)
 		}
 	})
 	return r
@@ -163,6 +162,16 @@ func (r *rig) dialWith(d resp.Dialer) user {
 	c.SetDeadline(time.Now().Add(time.Minute))
 	r.t.Cleanup(func() { c.Close() })
 	return user{c, r.t}
+}
+
+// dialFrom makes a connection of another client, whose address is 127.0.0.host.
+func (r *rig) dialFrom(host byte) user {
+	r.t.Helper()
+	c, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).Dial("tcp", r.addr)
+	must(r.t, err)
+	c.SetDeadline(time.Now().Add(time.Minute))
+	r.t.Cleanup(func() { c.Close() })
+	return user{&resp.Conn{Conn: c, Replies: resp.NewReader(c)}, r.t}
 }
 
 func (u user) send(raw string) {

@@ -65,8 +65,8 @@ type Server struct {
 
 	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
-	connections atomic.Int64 // that have logged in
-	matching    sync.Mutex   // a pattern can take long, so all of them together get one core
+	connections census
+	matching    sync.Mutex // a pattern can take long, so all of them together get one core
 
 	waitsMu       sync.Mutex
 	reads, writes Waits
@@ -93,7 +93,7 @@ func New(config Config) *Server {
 	if config.Lobby == nil {
 		config.Lobby = lobby.New(config.Log)
 	}
-	s := &Server{config: config, started: time.Now()}
+	s := &Server{config: config, started: time.Now(), connections: census{of: map[origin]int{}}}
 	s.loop = newLoop(s)
 	return s
 }
@@ -136,7 +136,7 @@ func (s *Server) Reply(part time.Duration) {
 }
 
 // Pending reports whether there is work for the next turn, even if nothing more arrives.
-func (s *Server) Pending() bool { return len(s.loop.batch) > 0 || s.loop.next() != nil }
+func (s *Server) Pending() bool { return len(s.loop.batch) > 0 || len(s.loop.ready) > 0 }
 
 // RunAlone is the loop of a process that has no store yet, or no longer. It lasts until end is called.
 func (s *Server) RunAlone() (end func()) {
@@ -184,5 +184,5 @@ type Stats struct {
 func (s *Server) Stats() Stats {
 	s.waitsMu.Lock()
 	defer s.waitsMu.Unlock()
-	return Stats{int(s.connections.Load()), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
+	return Stats{int(s.connections.all.Load()), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
 }

@@ -2,12 +2,15 @@ package front
 
 import (
 	"container/heap"
+	"net/netip"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
-// Connections share the loop by start-time fair queueing. Each is charged the time that its goes really
-// take, and the bytes that it gives the store and gets back. The one that has been charged least goes next. Nothing
-// is rationed by the clock, so nobody waits while the node has nothing else to do.
+// Clients share the loop by start-time fair queueing, and a client's connections share its part likewise. Each is charged
+// the time that its goes really take, and the bytes that it gives the store and gets back. The one that has been
+// charged least goes next. Nothing is rationed by the clock, so nobody waits while the node has nothing else to do.
 const (
 	// A connection's go ends after about this long, or after one command.
 	goTime = 100 * time.Microsecond
@@ -17,36 +20,68 @@ const (
 	byteTime = 2 * time.Nanosecond
 )
 
-// A share is one connection's account.
-type share struct {
-	charged time.Duration
-	queue   *queue // that it waits in, if any
-	place   int    // there
+// An origin names a client: the connections from one address that first logged in as one user.
+type origin struct {
+	source netip.Prefix
+	login  security.Login
 }
 
-type shares struct {
-	ready, blocked queue         // for the loop, and with a large command
-	floor          time.Duration // the charge of whoever is being served. Nobody saves up by being idle
-	owed           time.Duration // all that has been charged for bytes
+// A share is an account, in a tree of three levels: the loop's, its clients', and their connections'.
+type share struct {
+	parent *share
+	conn   *conn // if it is a connection's
+	held   [pools]int
+
+	charged time.Duration
+	place   int  // in its parent's queue, from 1; or 0
+	isNew   bool // it waits there for its first go
+
+	ready     queue         // those below it that have work
+	floor     time.Duration // the charge of the one that is being served. Nobody saves up by being idle
+	newcomers int
+}
+
+// open gives a new connection its account.
+func (l *loop) open(c *conn) {
+	if l.clients[c.origin] == nil {
+		l.clients[c.origin] = new(share)
+		l.admit(l.clients[c.origin])
+	}
+	l.clients[c.origin].admit(&c.share)
+	c.conn = c
+	c.hold(sockets, 1)
+}
+
+// admit spaces newcomers' first goes, so that however many come, they get about as much as all the others that have work.
+func (s *share) admit(newcomer *share) {
+	others := len(s.ready) - s.newcomers
+	s.newcomers++
+	newcomer.parent, newcomer.isNew = s, true
+	newcomer.charged = s.floor + goTime*time.Duration(s.newcomers)/time.Duration(others+1)
+}
+
+func (s *share) settleIn() {
+	if s.isNew {
+		s.isNew = false
+		s.parent.newcomers--
+	}
 }
 
 // serve is the clients' part of a turn.
 func (l *loop) serve(part time.Duration) {
 	defer l.poller.Dispatch()
 	l.written = 0
-	for end := l.spent() + max(part, goTime); l.now+l.owed < end; {
+	end := l.spent() + max(part, goTime)
+	for l.unblock(); l.now+l.owed < end && len(l.ready) > 0; {
 		c := l.next()
-		if c == nil {
-			return
-		}
-		c.dequeue()
-		l.floor = max(l.floor, c.charged)
 		began, owed := l.now, l.owed
 		c.serve(min(began+owed+goTime, end))
 		l.readClock()
 		c.charge(min(l.now-began, goTimeMax) + l.owed - owed)
 	}
-	l.server.slowed.Add(uint64(min(1, len(l.ready))))
+	if len(l.ready) > 0 {
+		l.server.slowed.Add(1)
+	}
 }
 
 // spent is a clock that also runs while bytes are charged.
@@ -58,64 +93,60 @@ func (l *loop) spent() time.Duration {
 // chargeBytes is for the connection that is having its go.
 func (l *loop) chargeBytes(n int) { l.owed += time.Duration(n) * byteTime }
 
-// next returns the connection that has had least, of those that can go on.
-func (l *loop) next() (c *conn) {
-	if len(l.ready) > 0 {
-		c = l.ready[0]
+// next takes the connection that has had least, of the client that has had least.
+func (s *share) next() *conn {
+	for ; s.conn == nil; s = s.ready[0] {
+		s.floor = max(s.floor, s.ready[0].charged)
+		s.ready[0].settleIn()
 	}
-	if len(l.blocked) > 0 && l.largeBytes < windowBytes && (c == nil || l.blocked[0].charged <= c.charged) {
-		c = l.blocked[0]
-	}
-	return c
+	s.dequeue()
+	return s.conn
 }
 
 func (l *loop) enqueue(c *conn) {
-	if c.queue == nil {
-		c.charged = max(c.charged, l.floor)
-	}
-	c.join(&l.ready)
-}
-
-func (l *loop) awaitRoom(c *conn) { c.join(&l.blocked) }
-
-func (c *conn) join(q *queue) {
-	if c.queue != q && c.phase != closed {
-		c.dequeue()
-		heap.Push(q, c)
+	for s := &c.share; s.parent != nil && s.place == 0 && c.phase != closed; s = s.parent {
+		if s.conn == nil || !c.shutOut { // to wait for the window is not to be idle
+			s.charged = max(s.charged, s.parent.floor)
+		}
+		heap.Push(&s.parent.ready, s)
 	}
 }
 
-func (c *conn) dequeue() {
-	if c.queue != nil {
-		heap.Remove(c.queue, c.place)
+func (s *share) dequeue() {
+	for ; s.place > 0 && len(s.ready) == 0; s = s.parent {
+		heap.Remove(&s.parent.ready, s.place-1)
+		s.settleIn()
 	}
 }
 
-func (c *conn) charge(spent time.Duration) {
-	if c.charged += spent; c.queue != nil {
-		heap.Fix(c.queue, c.place)
+func (s *share) charge(spent time.Duration) {
+	for ; s.parent != nil; s = s.parent {
+		if s.charged += spent; s.place > 0 {
+			heap.Fix(&s.parent.ready, s.place-1)
+		}
 	}
 }
 
-// A queue is a heap of connections, by their charges.
-type queue []*conn
+// A queue is a heap of shares, by their charges.
+type queue []*share
 
 func (q queue) Len() int           { return len(q) }
 func (q queue) Less(i, j int) bool { return q[i].charged < q[j].charged }
 
 func (q queue) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
-	q[i].place, q[j].place = i, j
+	q[i].place, q[j].place = i+1, j+1
 }
 
 func (q *queue) Push(x any) {
-	c := x.(*conn)
-	c.queue, c.place, *q = q, len(*q), append(*q, c)
+	s := x.(*share)
+	*q = append(*q, s)
+	s.place = len(*q)
 }
 
 func (q *queue) Pop() any {
 	last := len(*q) - 1
-	c := (*q)[last]
-	c.queue, (*q)[last], *q = nil, nil, (*q)[:last]
-	return c
+	s := (*q)[last]
+	s.place, (*q)[last], *q = 0, nil, (*q)[:last]
+	return s
 }

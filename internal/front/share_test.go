@@ -2,19 +2,23 @@ package front
 
 import (
 	"io"
+	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
-	c := &conn{loop: &loop{server: new(Server)}}
+	c := newLoop(New(Config{})).arrive(1)
 	calls, value := make([]*call, 64), []byte(bigValue)
 	before := heapBytes(t)
 	for i := range calls {
@@ -161,33 +165,172 @@ func TestSmallRecordsDoNotLengthenATurn(t *testing.T) {
 	}
 }
 
+// arrive queues a new connection, which has no socket, for the client at 10.0.0.host.
+func (l *loop) arrive(host byte) *conn {
+	c := &conn{server: l.server, loop: l, origin: origin{source: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, host}), 32)}}
+	l.open(c)
+	l.enqueue(c)
+	return c
+}
+
+// regular is a connection that has had a go, and has more to do.
+func (l *loop) regular(host byte) *conn {
+	c := l.arrive(host)
+	c.dequeue()
+	c.parent.settleIn()
+	c.charged = 0
+	l.enqueue(c)
+	return c
+}
+
 func TestReconnectingDoesNotStarveOthers(t *testing.T) {
 	const newcomers = 1000
 	l := newLoop(New(Config{}))
-	regular := &conn{loop: l}
+	regular := l.regular(1)
 	regular.charge(goTime)
-	l.enqueue(regular)
 	for range newcomers {
-		(&conn{server: l.server, loop: l, socket: poll.Wrap(nil)}).start()
-		c := l.next()
-		if c == regular {
+		if l.arrive(1); l.next() == regular {
 			return
 		}
-		c.dequeue()
-		l.floor = max(l.floor, c.charged)
 	}
 	t.Errorf("%d new connections went ahead of one that had had a single go", newcomers)
 }
 
-func TestNobodySavesUpByBeingIdle(t *testing.T) {
+// Five come for each go, and each leaves after its first.
+func TestNewcomersWhoPileUpLeaveOthersAPart(t *testing.T) {
+	const goes = 5000
 	l := newLoop(New(Config{}))
-	busy, idle := &conn{loop: l}, &conn{loop: l}
-	l.floor, busy.charged = time.Hour, time.Hour+goTime
-	l.enqueue(busy)
-	l.enqueue(idle)
-	idle.charge(2 * goTime)
-	if l.next() != busy {
-		t.Error("one that was idle for an hour may keep the loop for as long")
+	regular, had := l.regular(1), 0
+	for range goes {
+		for range 5 {
+			l.arrive(1)
+		}
+		c := l.next()
+		if c.charge(goTime); c == regular {
+			had++
+			l.enqueue(c)
+		}
+	}
+	if had < goes/10 || had > goes*9/10 {
+		t.Errorf("an open connection had %d of %d goes", had, goes)
+	}
+}
+
+func TestAClientHasOneShareHoweverManyItsConnections(t *testing.T) {
+	const crowd = 500
+	l := newLoop(New(Config{}))
+	bystander := l.regular(1)
+	for range crowd {
+		l.regular(66)
+	}
+	had := map[*conn]int{}
+	for range 2 * 4 * crowd {
+		c := l.next()
+		c.charge(goTime)
+		l.enqueue(c)
+		had[c]++
+	}
+	for c, goes := range had {
+		if c == bystander && goes < 4*crowd-1 || c != bystander && (goes < 3 || goes > 5) || len(had) != crowd+1 {
+			t.Fatalf("the bystander had %d goes, and one of %d others %d", had[bystander], len(had)-1, goes)
+		}
+	}
+}
+
+func TestUsersAtOneAddressAreDifferentClients(t *testing.T) {
+	var users security.Users
+	ann := resp.Dialer{Username: "ann", Password: users.Add("ann", security.ReadOnly)}
+	bob := resp.Dialer{Username: "bob", Password: users.Add("bob", security.ReadOnly)}
+	r := newRig(t, Config{Users: func() *security.Users { return &users }})
+	for _, d := range []resp.Dialer{ann, ann, bob} {
+		r.dialWith(d).play("PING -> PONG")
+	}
+	r.connections.mu.Lock()
+	defer r.connections.mu.Unlock()
+	if clients := len(r.connections.of); clients != 2 {
+		t.Errorf("there are %d clients", clients)
+	}
+}
+
+func TestAConnectionThatWasResetRunsNothing(t *testing.T) {
+	r := newRig(t, Config{})
+	u := r.dial()
+	u.play("PING -> PONG")
+	r.mu.Lock() // so that the loop learns of both at once
+	r.config.Poller.Wake()
+	r.awaitRest()
+	u.send("INCR k\r\n")
+	u.Conn.Conn.(*net.TCPConn).SetLinger(0)
+	u.Close()
+	r.awaitRest()
+	r.mu.Unlock()
+	await(t, "it is closed", func() bool { return r.Stats().Connections == 0 })
+	r.dial().play("GET k -> nil")
+}
+
+func TestAWideReadIsChargedForItsKeys(t *testing.T) {
+	const keys, reads = 200, 50
+	r := newRig(t, Config{})
+	u := r.dial()
+	u.send(strings.Repeat("EXISTS"+strings.Repeat(" k", keys)+"\r\n", reads))
+	u.expect(slices.Repeat([]string{"0"}, reads)...)
+	if r.stop(); r.turnMax > 2 {
+		t.Errorf("one turn was given %d keys", r.turnMax*keys)
+	}
+}
+
+func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
+	l := newLoop(New(Config{}))
+	for _, bytes := range []int{1 << 20, 240 << 10, 2 << 10} {
+		for range 500 {
+			for k := l.arrive(66).newCall(asValues); k.Spend(bytes); {
+			}
+		}
+	}
+	if held := l.held[replies]; held > 96<<20 {
+		t.Errorf("one client holds %d MiB", held>>20)
+	}
+	if !l.arrive(1).newCall(asValues).Spend(command.ReplyBytesMax) {
+		t.Error("the other is refused")
+	}
+}
+
+func TestTheClientThatHoldsTheMostLosesConnections(t *testing.T) {
+	r := newRig(t, Config{tick: time.Hour})
+	bystander, write := r.dial(), encode("MSET", "k", bigValue, "k", bigValue, "k", bigValue)
+	bystander.send(write[:len(write)-1])
+	for r.Stats().Dropped < 10 {
+		io.WriteString(r.dialFrom(66), write[:1<<20])
+	}
+	bystander.send(write[len(write)-1:])
+	bystander.expect("OK")
+}
+
+func TestOneClientCannotTakeTheLastConnections(t *testing.T) {
+	r := newRig(t, Config{ConnectionsMax: 2 * connectionParts})
+	for range 2*connectionParts - 2 {
+		r.dialFrom(66).play("PING -> PONG")
+	}
+	r.dialFrom(66).expect("ERR max number of clients reached", "EOF")
+	await(t, "that one has gone", func() bool { return r.Stats().Connections == 2*connectionParts-2 })
+	r.dial().play("PING -> PONG")
+	r.dial().play("PING -> PONG")
+	r.dialFrom(2).expect("ERR max number of clients reached", "EOF")
+}
+
+func TestNobodySavesUpByBeingIdle(t *testing.T) {
+	for _, host := range []byte{1, 2} {
+		l := newLoop(New(Config{}))
+		idle := l.regular(host)
+		idle.dequeue()
+		busy := l.regular(1)
+		busy.charge(time.Hour)
+		l.enqueue(l.next())
+		busy.charge(goTime)
+		l.enqueue(idle)
+		if idle.charge(2 * goTime); l.next() != busy {
+			t.Error("one that was idle for an hour may keep the loop for as long")
+		}
 	}
 }
 
@@ -204,14 +347,11 @@ func TestANewcomerWaitsAboutOneRound(t *testing.T) {
 	const crowd, cost = 40_000, 5 * time.Microsecond
 	l := newLoop(New(Config{}))
 	for range crowd {
-		l.enqueue(&conn{loop: l})
+		l.regular(1)
 	}
-	newcomer := &conn{server: l.server, loop: l, socket: poll.Wrap(nil)}
-	newcomer.start()
+	newcomer := l.arrive(1)
 	goes := 0
 	for c := l.next(); c != newcomer && goes <= 2*crowd; c = l.next() {
-		c.dequeue()
-		l.floor = max(l.floor, c.charged)
 		c.charge(cost)
 		l.enqueue(c)
 		goes++

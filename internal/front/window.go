@@ -1,26 +1,83 @@
 package front
 
-import "github.com/harrowgate/tappet/internal/front/resp"
+import (
+	"time"
 
-// Past the loop lie the links and the logs, which serve in order of arrival. The window bounds
-// the weight of unanswered calls, and so that queue. It must be wide enough to fill a slow network.
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A pool is something that clients hold. Every share counts what it has of each.
+type pool int
+
 const (
-	windowBytes   = resp.PipelineDepthMax * callWeightMin
+	// Past the loop lie the links and the logs, which serve in order of arrival. Two windows bound the weight
+	// of unanswered calls, and so that queue. They must be wide enough to fill a slow network.
+	smallWindow pool = iota
+	largeWindow
+	calls   // taken and not yet replied to
+	replies // large ones that wait their turn
+	buffers // with the calls
+	sockets
+	pools
+)
+
+var poolBytes = [pools]int{smallWindow: 2 * windowBytes, largeWindow: 2 * windowBytes, calls: 64 << 20, replies: 128 << 20, buffers: 128 << 20}
+
+const (
+	windowBytes   = resp.PipelineDepthMax * callWeightMin // what one connection can have of either
 	callWeightMin = 128
 	largeBytesMin = 1 << 10
 	surveyWeight  = 64 << 10 // of a command that reads from every group
+
+	littleParts = 64
+	stallTime   = 25 * time.Millisecond
 )
 
-// A pool is room for calls. Anyone may take from it until it is full, and after that whoever holds less than an even
-// part. So a connection only ever waits for calls of its own, and those that others have stuck cannot stop it.
-type pool struct{ bytes, holders int }
+func (c *conn) hold(p pool, bytes int) {
+	c.held[p] += bytes
+	c.parent.held[p] += bytes
+	c.loop.held[p] += bytes
+}
 
-func (p *pool) admits(held, limit int) bool { return p.bytes < limit || held*p.holders < limit }
+// fits is the rule for sharing a pool, for one who has so many bytes of it and wants more. It must leave half as much as its
+// client holds for other clients. It must leave that much again for the client's other work, or if that is less, littleParts times its own.
+func (c *conn) fits(p pool, own, more int) bool {
+	half := (c.parent.held[p] + more) / 2
+	return poolBytes[p]-c.loop.held[p]-more > half+min(half, littleParts*(own+more))
+}
 
-func (p *pool) add(held *int, bytes int) {
-	p.holders += min(1, *held+bytes) - min(1, *held)
-	p.bytes += bytes
-	*held += bytes
+// mayAdd lets a connection have one call whatever others hold. So it waits only for calls of its own.
+func (c *conn) mayAdd(p pool) bool { return c.held[p] == 0 || c.fits(p, c.held[p], 0) }
+
+// A lane is one group's large calls.
+type lane struct {
+	weight  int
+	takenAt time.Duration // the latest
+}
+
+// mayAddLarge has connections take turns, as one large call from each would be too much. If all
+// that fill the window have stalled, another group may try one call, since the fault may be only theirs.
+func (c *conn) mayAddLarge() bool {
+	l := c.loop
+	if c.fits(largeWindow, l.lanes[c.group].weight, 0) {
+		return true
+	}
+	for group, lane := range l.lanes {
+		if group == c.group || l.now-lane.takenAt < stallTime {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *loop) unblock() {
+	for c := range l.blocked {
+		if !c.shutOut || c.mayAddLarge() {
+			delete(l.blocked, c)
+			l.enqueue(c)
+		}
+	}
 }
 
 // weigh is for a command of so many bytes, which is nil if it is unknown.
@@ -34,23 +91,28 @@ func (cmd *row) weigh(bytes int) int {
 	return max(bytes, callWeightMin)
 }
 
-// isLarge reports whether one command is more than an even part of the window. One of those from
-// each connection would be too much, so they take turns, in a window of their own.
-func (l *loop) isLarge(weight int) bool {
-	return weight > largeBytesMin && weight*(l.window.holders+1) > windowBytes
-}
-
-func (c *conn) enterWindow(k *call, weight int) {
-	l := c.loop
-	if k.weight = weight; l.isLarge(weight) {
-		k.largeBytes = weight
+// groupOf is 0 for a command that is for no one group.
+func (c *conn) groupOf(cmd *row, args [][]byte) placement.GroupID {
+	member := c.server.member.Load()
+	if member == nil || cmd.translate == nil || !cmd.accepts(args) {
+		return 0
 	}
-	l.largeBytes += k.largeBytes
-	l.window.add(&c.weight, weight)
-	l.chargeBytes(max(weight, k.bytes))
+	return member.view().Map.GroupOf(placement.Slot(args[cmd.keys.first]))
 }
 
-func (c *conn) leaveWindow(k *call) {
-	c.loop.largeBytes -= k.largeBytes
-	c.loop.window.add(&c.weight, -k.weight)
+// countWeight enters a call in its window, or with the opposite sign takes it out.
+func (k *call) countWeight(sign int) {
+	c, l := k.conn, k.conn.loop
+	if k.weight <= largeBytesMin {
+		c.hold(smallWindow, sign*k.weight)
+		return
+	}
+	c.hold(largeWindow, sign*k.weight)
+	lane := l.lanes[k.Group]
+	if lane.weight += sign * k.weight; sign > 0 {
+		lane.takenAt = l.now
+	}
+	if l.lanes[k.Group] = lane; lane.weight == 0 {
+		delete(l.lanes, k.Group)
+	}
 }

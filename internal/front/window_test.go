@@ -2,9 +2,13 @@ package front
 
 import (
 	"io"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
@@ -36,20 +40,19 @@ func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
 	}
 }
 
-func TestTheFirstMayFillTheWindowAndTheRestGetEvenParts(t *testing.T) {
-	const hogs, calls = 4, windowBytes / callWeightMin
+func TestTheFirstMayFillTheWindowAndLeavesRoomForTheRest(t *testing.T) {
+	const calls = windowBytes / callWeightMin
 	r := newRig(t, Config{})
 	seen, release := r.stall("foo")
 	defer release()
-	users := make([]user, hogs)
-	for i := range users {
-		users[i] = r.dial()
-		users[i].send("INCR foo\r\n")
-	}
-	await(t, "all hold a part", func() bool { return seen() == hogs })
-	for i, u := range users {
-		go io.WriteString(u, strings.Repeat("INCR foo\r\n", 2*calls))
-		want := calls + i*(calls/hogs-1)
+	want := 0
+	// A second connection of its own gets a little. Another client gets half of what is left.
+	for _, next := range []struct {
+		host  byte
+		calls int
+	}{{1, calls}, {1, 126}, {2, calls/2 - 63}} {
+		go io.WriteString(r.dialFrom(next.host), strings.Repeat("INCR foo\r\n", 2*calls))
+		want += next.calls
 		await(t, "it has its part", func() bool { return seen() >= want })
 		if r.awaitRest(); seen() != want {
 			t.Fatalf("%d calls are in flight, not %d", seen(), want)
@@ -98,9 +101,9 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 		users[i] = r.dial()
 		users[i].send(encode("SET", "foo", bigValue))
 	}
-	await(t, "some are taken", func() bool { return seen() >= 3 })
+	await(t, "some are taken", func() bool { return seen() >= 2 })
 	time.Sleep(5 * shortTick)
-	if seen() != 3 {
+	if seen() != 2 {
 		t.Errorf("%d MiB are in flight", seen())
 	}
 	u := r.dial()
@@ -112,18 +115,89 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 	}
 }
 
+// fill has the connection take calls of that weight for a group while it may, and counts them.
+func (c *conn) fill(group placement.GroupID, weight, most int) (taken int) {
+	for c.group = group; taken < most && c.mayAdd(smallWindow) && (weight <= largeBytesMin || c.mayAddLarge()); taken++ {
+		k := c.newCall(asOK)
+		k.Group, k.weight = group, weight
+		k.countWeight(+1)
+	}
+	return taken
+}
+
 func TestACrowdOfSmallCallsShutsNobodyOut(t *testing.T) {
 	l := newLoop(New(Config{}))
 	for range 40_000 {
-		(&conn{loop: l}).enterWindow(new(call), largeBytesMin)
+		l.arrive(1).fill(1, largeBytesMin, 1)
 	}
-	if !l.window.admits(0, windowBytes) || l.largeBytes > 0 {
-		t.Error("a command waits for the calls of other connections")
+	if taken := l.arrive(1).fill(1, callWeightMin, 2); taken != 1 {
+		t.Errorf("each may have %d more calls", taken)
 	}
-	if l.window.admits(callWeightMin, windowBytes) {
-		t.Error("each may have a second call too")
+	large := 0
+	for range 40_000 {
+		large += l.arrive(1).fill(1, 2<<10, 1)
 	}
-	if !l.isLarge(2 << 10) {
-		t.Error("each may have 2 KiB in flight")
+	if large != windowBytes/(2<<10) {
+		t.Errorf("%d calls of 2 KiB are in flight", large)
+	}
+}
+
+func TestAClientsConnectionsLeaveAnotherRoomInTheWindows(t *testing.T) {
+	for _, weight := range []int{callWeightMin, 16 << 10} {
+		l := newLoop(New(Config{}))
+		held := 0
+		for i := range 500 {
+			held += weight * l.arrive(66).fill(placement.GroupID(i%12), weight, math.MaxInt)
+		}
+		if bystander := weight * l.arrive(1).fill(1, weight, math.MaxInt); held > 3<<20 || bystander < windowBytes/4 {
+			t.Errorf("500 connections have %d bytes in flight, and another client's one %d", held, bystander)
+		}
+	}
+}
+
+func TestLargeWritesForAStalledGroupHoldUpNoOther(t *testing.T) {
+	l := newLoop(New(Config{}))
+	for range 500 {
+		l.arrive(1).fill(1, 2<<10, math.MaxInt)
+	}
+	if l.arrive(1).fill(2, 2<<10, 5) != 5 || l.arrive(1).fill(3, 1<<20, 2) != 1 {
+		t.Fatal("one group has filled the window")
+	}
+	// Now that three have, each other group has a try once they have stalled.
+	for group := placement.GroupID(4); group < 10; group++ {
+		c := l.arrive(1)
+		if c.fill(group, 1<<20, 2) != 0 {
+			t.Fatal("the window bounds nothing")
+		}
+		if l.now += stallTime; c.fill(1, 1<<20, 2) != 0 || c.fill(group, 1<<20, 2) != 1 {
+			t.Fatalf("group %d has not had one try", group)
+		}
+	}
+}
+
+func TestALargeWriteIsWokenWhenOthersStall(t *testing.T) {
+	r := newRig(t, Config{tick: 10 * shortTick})
+	seen, release := r.stall("foo")
+	defer release()
+	r.dial().send(encode(append([]string{"MSET"}, slices.Repeat([]string{"foo", bigValue}, 7)...)...))
+	await(t, "the window is full", func() bool { return seen() == 1 })
+	u := r.dial()
+	u.send(strings.Repeat(encode("SET", "b", bigValue), 3))
+	u.expect("OK", "OK", "OK")
+}
+
+// Each comes when the others have taken all that they may.
+func TestNoNumberOfClientsOverfillsAPool(t *testing.T) {
+	l := newLoop(New(Config{}))
+	for i := range 2000 {
+		c := l.arrive(byte(i / 8))
+		for c.mayAdd(calls) {
+			c.hold(calls, callBytesMin)
+		}
+		for k := c.newCall(asValue); k.Spend(2 << 10); {
+		}
+	}
+	if l.held[calls] > 64<<20+2000*callBytesMin || l.held[replies] > 128<<20 {
+		t.Errorf("they hold %v", l.held)
 	}
 }
