@@ -130,8 +130,8 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	}
 	weight := cmd.weigh(bytes)
 	if weight > largeBytesMin {
-		c.group = c.groupOf(cmd, args)
-		if c.shutOut = !c.mayAddLarge(); c.shutOut {
+		if c.group = c.groupOf(cmd, args); !c.mayAddLarge(0) {
+			c.shutOut = weight
 			return false
 		}
 	}

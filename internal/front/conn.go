@@ -44,7 +44,8 @@ type conn struct {
 	ended              bool // the client will send no more
 	awaitsTail         bool // its next command runs alone
 	paused             bool // in starts with a command for which there was no time or no room
-	shutOut            bool // that command is large, and waits for other large ones
+	shutOut            int  // the weight of that command, if it waits for other large ones
+	blocked            bool // it is in loop.blocked
 	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
 	in               []byte        // read and not yet taken
@@ -163,7 +164,7 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 		c.progress()
 	}
 	rest, owed := in, time.Duration(-1)
-	for c.paused, c.shutOut = false, false; len(rest) > 0 && c.phase == serving; {
+	for c.paused, c.shutOut = false, 0; len(rest) > 0 && c.phase == serving; {
 		args, n, err := resp.ParseCommand(rest, l.args)
 		l.args = args
 		if owed == l.owed {
@@ -226,8 +227,10 @@ func (c *conn) settle() {
 	switch {
 	case c.canReply(), !c.paused && c.readable:
 		c.loop.enqueue(c)
-	case c.paused && c.shutOut:
-		c.loop.blocked[c] = true
+	case c.paused && c.shutOut > 0:
+		if !c.blocked {
+			c.blocked, c.loop.blocked = true, append(c.loop.blocked, c)
+		}
 	case c.paused && c.hasRoom():
 		c.loop.enqueue(c)
 	}
@@ -316,7 +319,7 @@ func (c *conn) fail(why string) {
 
 func (c *conn) finish() {
 	if c.phase == serving {
-		c.phase, c.paused, c.in, c.movedAt = finishing, false, nil, c.loop.ticks
+		c.phase, c.paused, c.shutOut, c.in, c.movedAt = finishing, false, 0, nil, c.loop.ticks
 		c.loop.enqueue(c)
 	}
 }
@@ -333,7 +336,7 @@ func (c *conn) linger() {
 
 func (c *conn) close() {
 	l := c.loop
-	c.phase, c.in = closed, nil
+	c.phase, c.in, c.shutOut = closed, nil, 0
 	for c.head != nil {
 		// The store still has the calls that are not done: see Answered.
 		if k := c.pop(); k.done {
@@ -343,7 +346,6 @@ func (c *conn) close() {
 	c.hold(buffers, -c.held[buffers])
 	c.hold(sockets, -1)
 	c.dequeue()
-	delete(l.blocked, c)
 	delete(l.conns, c)
 	l.server.connections.add(c.origin, -1)
 	l.poller.Watch(c.socket, poll.Unwatched)

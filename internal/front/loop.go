@@ -37,7 +37,7 @@ type loop struct {
 	share
 	clients map[origin]*share
 	conns   map[*conn]bool
-	blocked map[*conn]bool // shut out of the large window
+	blocked []*conn // shut out of the large window
 	lanes   map[placement.GroupID]lane
 	owed    time.Duration // all that has been charged for bytes
 
@@ -68,7 +68,7 @@ type inbox struct {
 func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}),
-		clients: map[origin]*share{}, conns: map[*conn]bool{}, blocked: map[*conn]bool{}, lanes: map[placement.GroupID]lane{},
+		clients: map[origin]*share{}, conns: map[*conn]bool{}, lanes: map[placement.GroupID]lane{},
 	}
 }
 

@@ -105,7 +105,7 @@ func (s *share) next() *conn {
 
 func (l *loop) enqueue(c *conn) {
 	for s := &c.share; s.parent != nil && s.place == 0 && c.phase != closed; s = s.parent {
-		if s.conn == nil || !c.shutOut { // to wait for the window is not to be idle
+		if s.conn == nil || c.shutOut == 0 { // to wait for the window is not to be idle
 			s.charged = max(s.charged, s.parent.floor)
 		}
 		heap.Push(&s.parent.ready, s)

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -58,9 +59,9 @@ type lane struct {
 
 // mayAddLarge has connections take turns, as one large call from each would be too much. If all
 // that fill the window have stalled, another group may try one call, since the fault may be only theirs.
-func (c *conn) mayAddLarge() bool {
+func (c *conn) mayAddLarge(ahead int) bool {
 	l := c.loop
-	if c.fits(largeWindow, l.lanes[c.group].weight, 0) {
+	if c.fits(largeWindow, l.lanes[c.group].weight, ahead) {
 		return true
 	}
 	for group, lane := range l.lanes {
@@ -71,13 +72,19 @@ func (c *conn) mayAddLarge() bool {
 	return true
 }
 
+// unblock wakes, in the order in which they were shut out, as many of each client's connections as there is room for.
 func (l *loop) unblock() {
-	for c := range l.blocked {
-		if !c.shutOut || c.mayAddLarge() {
-			delete(l.blocked, c)
+	if len(l.blocked) == 0 {
+		return
+	}
+	woken := map[*share]int{}
+	l.blocked = slices.DeleteFunc(l.blocked, func(c *conn) bool {
+		if c.blocked = c.shutOut > 0 && !c.mayAddLarge(woken[c.parent]); !c.blocked {
+			woken[c.parent] += c.shutOut
 			l.enqueue(c)
 		}
-	}
+		return !c.blocked
+	})
 }
 
 // weigh is for a command of so many bytes, which is nil if it is unknown.

@@ -117,7 +117,7 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 
 // fill has the connection take calls of that weight for a group while it may, and counts them.
 func (c *conn) fill(group placement.GroupID, weight, most int) (taken int) {
-	for c.group = group; taken < most && c.mayAdd(smallWindow) && (weight <= largeBytesMin || c.mayAddLarge()); taken++ {
+	for c.group = group; taken < most && c.mayAdd(smallWindow) && (weight <= largeBytesMin || c.mayAddLarge(0)); taken++ {
 		k := c.newCall(asOK)
 		k.Group, k.weight = group, weight
 		k.countWeight(+1)
@@ -172,6 +172,22 @@ func TestLargeWritesForAStalledGroupHoldUpNoOther(t *testing.T) {
 		if l.now += stallTime; c.fill(1, 1<<20, 2) != 0 || c.fill(group, 1<<20, 2) != 1 {
 			t.Fatalf("group %d has not had one try", group)
 		}
+	}
+}
+
+func TestOnlyAsManyAreWokenAsThereIsRoomFor(t *testing.T) {
+	const weight = 16 << 10
+	l := newLoop(New(Config{}))
+	l.arrive(66).fill(1, weight, windowBytes/weight-10)
+	l.next()
+	for _, host := range append(slices.Repeat([]byte{66}, 500), 1) {
+		c := l.arrive(host)
+		c.dequeue()
+		c.group, c.shutOut, l.blocked = 1, weight, append(l.blocked, c)
+	}
+	first, other := l.blocked[0], l.blocked[500]
+	if l.unblock(); len(l.blocked) != 490 || first.place == 0 || other.place == 0 {
+		t.Errorf("%d still wait; the first and the other client's are at %d and %d", len(l.blocked), first.place, other.place)
 	}
 }
 

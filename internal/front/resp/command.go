@@ -105,7 +105,10 @@ func parseHeader(in []byte) (n int64, length int, ok bool) {
 // ParseInt parses a 64-bit integer as strictly as Redis does: no plus sign,
 // spaces or leading zeros.
 func ParseInt(b []byte) (int64, bool) {
-	digits, negative := bytes.CutPrefix(b, []byte{'-'})
+	digits, negative := b, len(b) > 0 && b[0] == '-'
+	if negative {
+		digits = b[1:]
+	}
 	if len(digits) == 0 || len(digits) > 19 || digits[0] == '0' && len(b) > 1 {
 		return 0, false
 	}

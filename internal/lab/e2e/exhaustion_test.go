@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -62,6 +63,27 @@ func TestHostileClientsTakeNoNodePastItsMemory(t *testing.T) {
 	strike(hostile.Attacks, 32)
 	withinBound("every attack at once")
 	noError(t, c.WaitServing(t.Context()))
+}
+
+// One client is left less than all of them together.
+func TestManyHostileClientsTakeNoNodePastItsMemory(t *testing.T) {
+	c, withinBound := startLimited(t, 32<<20, lab.Config{Nodes: 3, Groups: 3})
+	target := hostile.Target{Addr: leaderOf(t, c, "t").Addr, Tag: "t"}
+	noError(t, target.Prepare(t.Context()))
+	for _, attack := range append([]hostile.Attack{hostile.LargestReads}, hostile.Crowding...) {
+		ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
+		target.Addr = leaderOf(t, c, "t").Addr
+		var all sync.WaitGroup
+		for host := range byte(32) {
+			from := target
+			from.From = net.IPv4(127, 0, 1, host+1)
+			all.Go(func() { attack.Run(ctx, from, 16) })
+		}
+		all.Wait()
+		stop()
+		withinBound(attack.Name)
+		noError(t, c.WaitServing(t.Context()))
+	}
 }
 
 // One group is the worst case: a backup freezes all of the data, and a node that catches up has all of it twice.

@@ -50,6 +50,7 @@ var LargestReads = Attack{Name: "largest-reads", command: func(t Target) []strin
 // Crowding is the attacks that need many connections, at once or one after another.
 var Crowding = []Attack{
 	{Name: "wide-reads", command: wideRead},
+	{Name: "unread-wide-reads", command: wideRead, deaf: true},
 	{Name: "resets", command: wideRead, deaf: true, brief: true},
 	{Name: "desertions", command: wideRead, deaf: true, brief: true, polite: true},
 }
