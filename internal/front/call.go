@@ -20,6 +20,7 @@ type call struct {
 	version resp.Version  // as it was when the command came
 	arrived time.Duration // by the loop's clock
 	done    bool
+	large   bool   // which window it is in
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
 

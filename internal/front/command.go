@@ -129,7 +129,8 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		return false
 	}
 	weight := cmd.weigh(bytes)
-	if weight > largeBytesMin {
+	large := c.loop.isLarge(weight)
+	if large {
 		if c.group = c.groupOf(cmd, args); !c.mayAddLarge(0) {
 			c.shutOut = weight
 			return false
@@ -151,7 +152,7 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		c.spawn(cmd, args)
 	}
 	if k := c.tail; !k.done {
-		k.weight = weight
+		k.weight, k.large = weight, large
 		k.countWeight(+1)
 		c.loop.chargeBytes(max(weight, k.bytes))
 	}

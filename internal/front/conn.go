@@ -168,7 +168,7 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 		args, n, err := resp.ParseCommand(rest, l.args)
 		l.args = args
 		if owed == l.owed {
-			l.readClock() // a command that was charged by its size needs no timing, which costs a tenth as much again
+			l.readClock() // a command that was charged by its size is spared that cost
 		}
 		owed = l.owed
 		outOfTime := len(rest) < len(in) && l.now+owed >= until

@@ -31,8 +31,8 @@ const (
 	largeBytesMin = 1 << 10
 	surveyWeight  = 64 << 10 // of a command that reads from every group
 
-	littleParts = 64
-	stallTime   = 25 * time.Millisecond
+	littleParts = 64                    // see fits
+	stallTime   = 25 * time.Millisecond // see mayAddLarge
 )
 
 func (c *conn) hold(p pool, bytes int) {
@@ -51,14 +51,19 @@ func (c *conn) fits(p pool, own, more int) bool {
 // mayAdd lets a connection have one call whatever others hold. So it waits only for calls of its own.
 func (c *conn) mayAdd(p pool) bool { return c.held[p] == 0 || c.fits(p, c.held[p], 0) }
 
+// isLarge reports whether one such command from each connection would be too much.
+func (l *loop) isLarge(weight int) bool {
+	return weight > largeBytesMin && weight*l.held[sockets] > windowBytes
+}
+
 // A lane is one group's large calls.
 type lane struct {
 	weight  int
 	takenAt time.Duration // the latest
 }
 
-// mayAddLarge has connections take turns, as one large call from each would be too much. If all
-// that fill the window have stalled, another group may try one call, since the fault may be only theirs.
+// mayAddLarge has connections take turns, behind so much weight. If all the calls that
+// fill the window have stalled, another group may try one call, since the fault may be only theirs.
 func (c *conn) mayAddLarge(ahead int) bool {
 	l := c.loop
 	if c.fits(largeWindow, l.lanes[c.group].weight, ahead) {
@@ -110,7 +115,7 @@ func (c *conn) groupOf(cmd *row, args [][]byte) placement.GroupID {
 // countWeight enters a call in its window, or with the opposite sign takes it out.
 func (k *call) countWeight(sign int) {
 	c, l := k.conn, k.conn.loop
-	if k.weight <= largeBytesMin {
+	if !k.large {
 		c.hold(smallWindow, sign*k.weight)
 		return
 	}

@@ -99,7 +99,10 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 	users := make([]user, hogs)
 	for i := range users {
 		users[i] = r.dial()
-		users[i].send(encode("SET", "foo", bigValue))
+		users[i].play("PING -> PONG")
+	}
+	for _, u := range users {
+		go io.WriteString(u, encode("SET", "foo", bigValue))
 	}
 	await(t, "some are taken", func() bool { return seen() >= 2 })
 	time.Sleep(5 * shortTick)
@@ -109,17 +112,27 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 	u := r.dial()
 	u.send(encode("SET", "b", bigValue[:200<<10]))
 	u.expect("OK")
+	u.send(encode("SET", "foo", bigValue[:64<<10]))
+	await(t, "a lesser one for the same group is taken", func() bool { return seen() == 4 })
 	release()
 	for _, u := range users {
 		u.expect("OK")
 	}
 }
 
+// newCrowdedLoop has so many connections that all commands over largeBytesMin are large.
+func newCrowdedLoop() *loop {
+	l := newLoop(New(Config{}))
+	l.held[sockets] = windowBytes / largeBytesMin
+	return l
+}
+
 // fill has the connection take calls of that weight for a group while it may, and counts them.
 func (c *conn) fill(group placement.GroupID, weight, most int) (taken int) {
-	for c.group = group; taken < most && c.mayAdd(smallWindow) && (weight <= largeBytesMin || c.mayAddLarge(0)); taken++ {
+	large := c.loop.isLarge(weight)
+	for c.group = group; taken < most && c.mayAdd(smallWindow) && (!large || c.mayAddLarge(0)); taken++ {
 		k := c.newCall(asOK)
-		k.Group, k.weight = group, weight
+		k.Group, k.weight, k.large = group, weight, large
 		k.countWeight(+1)
 	}
 	return taken
@@ -144,7 +157,7 @@ func TestACrowdOfSmallCallsShutsNobodyOut(t *testing.T) {
 
 func TestAClientsConnectionsLeaveAnotherRoomInTheWindows(t *testing.T) {
 	for _, weight := range []int{callWeightMin, 16 << 10} {
-		l := newLoop(New(Config{}))
+		l := newCrowdedLoop()
 		held := 0
 		for i := range 500 {
 			held += weight * l.arrive(66).fill(placement.GroupID(i%12), weight, math.MaxInt)
@@ -156,7 +169,7 @@ func TestAClientsConnectionsLeaveAnotherRoomInTheWindows(t *testing.T) {
 }
 
 func TestLargeWritesForAStalledGroupHoldUpNoOther(t *testing.T) {
-	l := newLoop(New(Config{}))
+	l := newCrowdedLoop()
 	for range 500 {
 		l.arrive(1).fill(1, 2<<10, math.MaxInt)
 	}
@@ -177,7 +190,7 @@ func TestLargeWritesForAStalledGroupHoldUpNoOther(t *testing.T) {
 
 func TestOnlyAsManyAreWokenAsThereIsRoomFor(t *testing.T) {
 	const weight = 16 << 10
-	l := newLoop(New(Config{}))
+	l := newCrowdedLoop()
 	l.arrive(66).fill(1, weight, windowBytes/weight-10)
 	l.next()
 	for _, host := range append(slices.Repeat([]byte{66}, 500), 1) {
