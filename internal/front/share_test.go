@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -256,15 +257,17 @@ func TestAConnectionThatWasResetRunsNothing(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dial()
 	u.play("PING -> PONG")
-	r.mu.Lock() // so that the loop learns of both at once
-	r.config.Poller.Wake()
-	r.awaitRest()
+	stopped := make(chan bool) // the loop, so that it learns of both at once
+	stop := sync.OnceFunc(func() { <-stopped; <-stopped })
+	r.setIntercept(func(*group.Request) bool { stop(); return false })
+	r.dial().send("GET k\r\n")
+	stopped <- true
 	u.send("INCR k\r\n")
 	u.Conn.Conn.(*net.TCPConn).SetLinger(0)
 	u.Close()
 	r.awaitRest()
-	r.mu.Unlock()
-	await(t, "it is closed", func() bool { return r.Stats().Connections == 0 })
+	stopped <- true
+	await(t, "it is closed", func() bool { return r.Stats().Connections == 1 })
 	r.dial().play("GET k -> nil")
 }
 
