@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -44,14 +47,15 @@ func BenchmarkCrowds(b *testing.B) {
 		for _, from := range []net.IP{afar, net.IPv4(127, 0, 0, 1)} {
 			b.Run(fmt.Sprintf("%s/%s", attack.Name, from), func(b *testing.B) {
 				c := startForBenchmark(b, false)
-				target := hostile.Target{Addr: leaderOf(b, c, "t").Addr, Tag: "t", From: from}
+				target := hostile.Target{Addr: leaderOf(b, c, "t").Addr, Tag: "t"}
 				noError(b, target.Prepare(b.Context()))
 				var login time.Duration
 				coach := client.Command{Kind: client.Get, Keys: slices.Repeat([]string{"{t}:hostile:copied"}, 72)}
 				measureBystander(b, c, coach, func(ctx context.Context) {
-					var all sync.WaitGroup
-					defer all.Wait()
-					all.Go(func() { attack.Run(ctx, target, 500) })
+					attacker := exec.CommandContext(ctx, os.Args[0])
+					attacker.Env = append(os.Environ(), fmt.Sprint(attackVariable, "=", attack.Name, " ", target.Addr, " ", from))
+					noError(b, attacker.Start())
+					defer attacker.Wait()
 					for pause.For(ctx, 200*time.Millisecond) {
 						start := time.Now()
 						if attempt(b.Context(), resp.Dialer{}, target.Addr, "PING") != nil {
@@ -62,6 +66,20 @@ func BenchmarkCrowds(b *testing.B) {
 				})
 				b.ReportMetric(login.Seconds()*1000, "worst-login-ms")
 			})
+		}
+	}
+}
+
+const attackVariable = "TAPPET_E2E_ATTACK"
+
+// init makes this process an attacker, if it is told to. In the bystander's, hundreds of goroutines would hold that up too.
+func init() {
+	words := strings.Fields(os.Getenv(attackVariable))
+	for _, attack := range slices.Concat(hostile.Crowding, hostile.Attacks) {
+		if len(words) == 3 && words[0] == attack.Name {
+			time.AfterFunc(10*time.Second, func() { os.Exit(0) })
+			attack.Run(context.Background(), hostile.Target{Addr: words[1], Tag: "t", From: net.ParseIP(words[2])}, 500)
+			os.Exit(0)
 		}
 	}
 }
@@ -139,6 +157,7 @@ func measureBystander(b *testing.B, c *lab.Cluster, command client.Command, atta
 	store, err := client.Dial(b.Context(), c.ClientOptions())
 	noError(b, err)
 	defer store.Close()
+	store.Do(b.Context(), command) // so that it is connected
 	termsBefore := sumOfTerms(b, c)
 
 	ctx, stop := context.WithTimeout(b.Context(), lasts)

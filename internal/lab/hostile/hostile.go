@@ -122,7 +122,7 @@ func (a Attack) Run(ctx context.Context, t Target, connections int) (sentBytes i
 	command := resp.AppendCommand(nil, a.command(t)...)
 	copies := max(1, batchBytes/len(command))
 	if a.brief {
-		connections = min(connections, 16) // at a time: these never wait for the node, so more would only swamp their own process
+		connections = min(connections, 16) // at a time: these never wait for the node, so more would only swamp the machine
 	}
 	for range connections {
 		all.Go(func() {
