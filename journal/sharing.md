@@ -7,79 +7,92 @@ the clock even on an idle node: against `fde404a`, `SET` of 4 KiB ran at 0.24 of
 
 ## Three rules
 
-1. **Whoever has had least goes next** (start-time fair queueing). A connection is charged the time that it really takes, and 2 ns for each byte that it gives the store or gets back.
-   Our two old objections to measuring have short answers. A new connection starts level with whoever is being served, and raises that level by its part of a go, so reconnecting starves nobody. (Starting it a whole go behind cost it 4 s among 40,000 light users.)
-   And a go is charged at most 400 µs of time, so being preempted costs little.
+1. **Whoever has had least goes next** (start-time fair queueing), among clients and then among a client's connections. Each is charged the time that it really takes,
+   2 ns for each byte that it gives the store or gets back, and 512 ns for each key. A go is charged at most 400 µs of time, so being preempted costs little.
 2. **Clients get a bounded part of each turn**, and the next turn follows at once if they have more. A fixed part starves them when turns are long: at 1M a second, parts of 250, 500 and
    1,500 µs served 764,000, 904,000 and 925,000. So it is 1.5 ms, and shrinks as a tick nears.
-3. **A window of 2 MiB** bounds what is unanswered, since links and logs serve in order of arrival. When it is full, whoever has an even part of it waits for its own answers.
+3. **Whoever takes from a pool must leave some free, in proportion to what it holds.** That divides the memory of calls, that of replies, and two windows.
+   The windows bound what is unanswered, since links and logs serve in order of arrival.
 
-## A connection waits for its own calls
+## A client is a user at an address
 
-The first window made connections wait for room that others held. That took three special cases, and still a stalled group held up the rest, and 16,384 small calls starved a larger one.
-Now anyone may take from a `pool` until it is full, and after that whoever holds less than an even part. One who holds nothing always goes on, unless its command is large.
-The same two lines bound the memory of calls, which had four limits of its own.
+Shares first went by connection. Beside 500 readers of wide replies, a bystander that read coaches then waited 3.2 s at the median on a quiet machine, and 18% were refused:
+it needed more than a five-hundredth of the loop. Nothing in a connection's conduct tells it from 500 that imitate it, so only a name can help.
+Both parts are needed: a cluster may have no users, and a proxy has one address.
 
-That alone would let 64 connections have 1 MiB each in flight. So commands that are by themselves more than an even part take turns, in a window that counts only them.
+Rejected unbuilt: a class for connections that have a backlog. A bystander that once fell behind would never get out of it.
+
+## Abandoned connections
+
+A client sent a pipeline of wide reads on each of 5,000 connections a second, and reset them. We had guessed that accepting must be tied to serving. A profile showed other causes:
+
+- A connection that was known to be reset still had its go, and then kept 64 KiB of input. It is now closed at once.
+- Those buffers filled the budget, and 29% of the process's time went to searching all connections for the largest, which was the bystander. The search now looks only at the largest client, and stops after 64 candidates.
+- Another 27% went to replies that nobody was charged for, since they were never written. So keys are charged as they are taken.
+
+One that is closed politely looks like a client that waits for its replies, and must be served. So newcomers' first goes are spaced to get about as much as all open connections together,
+and a sixteenth of the connections is kept for clients that have few. (Starting each a whole go behind cost an honest one 4 s among 40,000 light users. Starting it level let a pile of them starve the rest.)
+Refusing the excess on the loop took a quarter of the process's time, so the door does it. We did not slow accepting: the kernel's queue is one for all addresses.
+
+## One rule for pools
+
+At first anyone could take from a pool until it was full, and after that up to an even part. But the parts of those who come one by one add up to several pools.
+Calls needed a shrinking room to bound them, and replies a reserve, which 128 connections could use up.
+
+The rule is now that of a switch's shared buffer (dynamic thresholds). A taker must leave free half of what its client holds. It must leave as much again for that client's
+other connections, or 64 times its own holding if that is less. So a pool is never overfilled, and nobody counts holders. The price is that even parts are reached only as calls end:
+while one connection has a whole window stuck, another of the same client may have 126 calls, where it had 8,192. Another client may have 8,129.
+
+A connection that holds nothing may always take one call, so it waits only for its own. That alone would let 64 connections have 1 MiB each in flight. So commands
+that are too large for that take turns, in a window of their own. There a group stands for a connection, and so a stalled one leaves room for the rest.
+Should the window fill all the same, and nothing in it be newer than 25 ms, each other group may try one call.
 
 Rejected unbuilt:
 
-- **A window for each group, holding no more than is free.** A bystander in the group under attack would wait its turn among the attackers, and equal commands tie: a round of 64 MiB.
+- **A window for each group.** Writes of 1 MiB to a node's twelve groups would queue for 100 ms on a disk of 125 MiB a second.
+- **To write a call off once it is old.** On a slow disk all are old, and each that is written off makes the rest older.
 - **A fixed allowance for each connection.** What suits one multiplexed bystander is too much for a thousand attackers.
 - **Holding no more than is free, for each connection.** Sixteen connections in a row can leave nothing.
 
-A call counts as 128 bytes and not 256, so that half the bytes still hold as many small calls as a slow network needs. Beside 64 writers of 1 MiB, a bystander in another group had
-a p99 of 39 and 31 ms, against 65 and 54 with the first window. Bulk loads of 64 bytes to 1 MiB ran at 0.92 to 1.09 of their former speed. These are single runs on a shared machine.
-In the attacked group itself (`BenchmarkBystander`) both windows gave 60 to 130 ms there, and noise hid any difference. Beside 500 writers of 16 KB both gave 100 to 140 ms, with a p90 of 12 to 16.
+This made the mechanism 136 lines longer, for the level of clients and the count by group. It has 18 constants, where it had 16 and the shrinking room's two.
 
-The tables below are of the first window.
+## Figures
 
-## Innocent loads
+```sh
+bench() { TMPDIR=/dev/shm go test ./internal/lab/e2e -run '^$' -benchtime 1x -timeout 0 -bench "$@"; }
+bench Bulk; bench Bulk -against /path/to/a/build/of/fde404a    # innocent loads: run them in turn
+bench Crowds       # 500 connections, beside a bystander that reads 72 KiB 500 times a second
+bench Bystander    # 1 and 64, beside one that writes to the attacked group
+```
 
-Five nodes in network namespaces with their data in memory, and a purpose-built client; one run of 2 or 3 s each, alternately, on a quiet machine of 32 cores.
+**These are from a swamped machine:** 14 cores of 32, never over 2% idle, with a load of 60 to 110 from other work. They show the seconds gone, but cannot show whether 50 ms is met.
 
-| | `fde404a` | Now |
-|---|---|---|
-| `SET` of 4 KiB, 50 connections, a second | 13,500 | 16,800 |
-| `SET` of 16 KiB | 8,100 | 7,000 |
-| `GET` of 64 KiB, 32 deep | 21,300, in 340 MiB | 32,000, in 90 MiB; 0.8% got `TRYAGAIN`, as 100 MiB of replies is over the limit |
-| One connection for everything, with a write of 1 MiB every 10 ms: p50 and p99 | 3.0 and 27 ms | 1.8 and 47 ms |
+| `Crowds`, from another address | Shares by connection (`589fa22`): p50, p99 and worst connecting, ms | By client, two runs | Elections |
+|---|---|---|---|
+| wide reads | 2,612; 4,294; 624 | 10, 9; 245, 142; 23, 38 | 0 |
+| resets | 6,964; 8,691; 5,636 | 39, 27; 126, 111; 13, 24 | 1 before; 0 and **7** |
+| polite closes | 6,929; 8,602; 5,691 | 15, 17; 77, 52; 30, 25 | 0 |
+| writes of 1 MiB | 5,731; 6,263; 105 | 11, 10; 172, 120; 18, 12 | 0 |
+| small writes | 2,473; 4,105; 156 | 14, 15; 116, 99; 26, 33 | 0 |
 
-## Hostile loads
+Where we traced it, the p99 was that of an attack's first half second. In one of a dozen earlier runs of polite closes, over 1% of the bystander's reads failed, and we do not know why.
 
-`go test ./internal/lab/e2e -run '^$' -bench 'Bystander/^(small-writes|large-writes|large-reads)$' -benchtime 1x`, once, on 32 cores with a load of 50 from other work.
-No quiet machine was to be had. The aim is 50 ms, and no run had an election.
+| `Bulk`, answers a second: the median of three | `fde404a` | `589fa22` | By client |
+|---|---|---|---|
+| `SET` of 64 B, one connection 30,000 deep | 328,000 | 222,000 | 276,000 |
+| 4 KiB, 50 connections | 8,700 | 6,200 | 6,700 |
+| 16 KiB, 50 connections | 3,200 | 2,500 | 2,800 |
+| 1 MiB, 8 connections | 58, with 8 to 10 elections | 47 | 45, with 8 elections in one run |
+| `GET` of 64 KiB, 50 connections 32 deep | 14,500 | 20,400, with 1% refused | 21,800, likewise |
 
-| A bystander's p99, ms | 1 connection | 64 |
-|---|---|---|
-| large reads | 11 | 17 |
-| large writes | 35 | **68** |
-| small writes | 17 | 46 |
+On a quiet machine, an independent review's scripts had `7c7c704` at 0.73, 1.11, 0.91, 1.18 and 0.93 to 1.40 times `fde404a` for these five loads.
+A bystander's p99 was 32 ms beside 64 writers of 1 MiB, and 46 beside 500 of 16 KB, with no election.
 
 ## What is left
 
-- **Shares go by connection.** Beside 500 greedy ones, a bystander that needs over a five-hundredth of the loop falls behind: one that read 500 coaches a second
-  waited 2 s at the median on a swamped machine, where the pacer had kept that at 5 ms (and its p90 at 1.8 s). Sharing by user first would mend it where there are users.
-- **A node that is busy can take itself for short of CPU,** and give groups away. With a load of 100 on the machine, three other attacks caused 2 to 10 elections each that way. A write of 7 MiB is one long turn whatever the parts are.
+- **One deep pipeline and values of 16 KiB are slower than at `fde404a`.** That is the price of one loop, and not of sharing: the old design parsed and sent on other threads.
+  By `perf`, the pipeline's loop spends 26% in `front`, 27% deciding, 18% applying and 12% sending; so even a free `front` would only just catch up.
+  With 16 KiB it spends 12% in `front`, 32% sending to four peers, and a quarter copying each value about ten times.
+- **Within a client, shares go by connection,** and a client with many addresses has many shares.
+- **A node that is busy can take itself for short of CPU,** and give groups away. Wide reads make turns of 3 to 6 ms of CPU time, and leave the peers idle. A write of 7 MiB is one long turn whatever the parts are.
 - **A node meets overload by not reading.** Only [the client can refuse it](overload.md#the-client-sees-a-backlog-grow).
-
-## On a quiet machine
-
-An independent review's scripts, which are not in this repository, ran five nodes in network namespaces with their data in memory, at `7c7c704`. Old and new ran in turn, for 5 s each.
-
-| Innocent load, answers a second | `fde404a` | Now | Ratio |
-|---|---|---|---|
-| `SET` of 64 B, one connection 30,000 deep | 780,000, 744,000, 726,000 | 576,000, 546,000, 528,000 | **0.73** |
-| 4 KiB, 50 connections | 18,800, 18,300, 18,800 | 21,200, 19,900, 20,800 | 1.11 |
-| 16 KiB, 50 connections | 10,100, 9,900, 10,200 | 9,200, 9,100, 9,000 | **0.91** |
-| 1 MiB, 8 connections | 129, 125, 135, with 8 elections each | 154, 149, 156, with none | 1.18 |
-| `GET` of 64 KiB, 50 connections 32 deep | 27,900, 28,600, 28,300 | 30,000, 40,100, 26,300, and **0.1 to 0.2% refused** | 0.93 to 1.40 |
-| One connection a node, 1% of writes 1 MiB | gave no result | p99 56, 34, 28 ms | |
-
-| Hostile load, one run | A bystander's p99 | Elections |
-|---|---|---|
-| 64 writers of 1 MiB | 32 ms | 0 |
-| 500 writers of 16 KB | 46 ms | 0 |
-| 500 readers of wide replies, beside a bystander who reads coaches | **a median of 3.2 s, and 18% refused** | 0 |
-
-The first row is the price of one loop: the old design parsed on a second thread. The last is a miss: shares go by connection.
