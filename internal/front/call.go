@@ -79,6 +79,9 @@ func (k *call) Spend(n int) bool {
 func (k *call) Answered(*group.Request) {
 	c := k.conn
 	k.countWeight(-1)
+	if values := k.Reply.Len(); values > 1 {
+		c.parent.keyBytes = max(c.parent.keyBytes, min(k.Reply.HeldBytes()/values, largeBytesMin))
+	}
 	if k.done = true; c.phase == closed {
 		k.release()
 		return

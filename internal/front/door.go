@@ -19,7 +19,7 @@ const (
 	connectionsDefault = 1 << 16
 	// Clients must never take the descriptors that the log and the peers need.
 	filesReserved = 1024
-	// One part in so many of the connections is kept for clients that have no more than that.
+	// A client must leave as many connections free as it has, up to one part in so many of all.
 	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
@@ -71,8 +71,8 @@ func (s *Server) greet(guest *lobby.Guest) {
 
 	guest.Admit()
 	c.origin = origin{tcp.Source(guest), c.login}
-	most, kept := s.config.ConnectionsMax, s.config.ConnectionsMax/connectionParts
-	if all, own := s.connections.add(c.origin, 1); all > most || all > most-kept && own > kept {
+	most := s.config.ConnectionsMax
+	if all, own := s.connections.add(c.origin, 1); most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))

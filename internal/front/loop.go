@@ -154,7 +154,10 @@ func (l *loop) tick() {
 		}
 		c.checkProgress()
 	}
-	maps.DeleteFunc(l.clients, func(_ origin, client *share) bool { return client.held == [pools]int{} })
+	maps.DeleteFunc(l.clients, func(_ origin, client *share) bool {
+		client.keyBytes = 0
+		return client.held == [pools]int{}
+	})
 }
 
 // shed closes the largest connections of the client that holds the most memory, until the loop is within its budget.

@@ -31,6 +31,8 @@ type share struct {
 	parent *share
 	conn   *conn // if it is a connection's
 	held   [pools]int
+	// keyBytes is the most that the store has copied for each key of a client's wide reads, in this tick.
+	keyBytes int
 
 	charged time.Duration
 	place   int  // in its parent's queue, from 1; or 0

@@ -282,6 +282,19 @@ func TestAWideReadIsChargedForItsKeys(t *testing.T) {
 	}
 }
 
+func TestKeysAreChargedForWhatTheyHaveLatelyCost(t *testing.T) {
+	const keys, reads = 50, 50
+	r := newRig(t, Config{tick: time.Hour})
+	u, read := r.dial(), "MGET"+strings.Repeat(" k", keys)+"\r\n"
+	u.send(encode("SET", "k", bigValue[:1<<10]) + read)
+	u.expect("OK", `["vvv…`)
+	u.send(strings.Repeat(read, reads))
+	u.expect(slices.Repeat([]string{`["vvv…`}, reads)...)
+	if r.stop(); r.turnMax > 2 {
+		t.Errorf("one turn was given %d KiB to copy", r.turnMax*keys)
+	}
+}
+
 func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
 	l := newLoop(New(Config{}))
 	for _, bytes := range []int{1 << 20, 240 << 10, 2 << 10} {
@@ -317,8 +330,20 @@ func TestOneClientCannotTakeTheLastConnections(t *testing.T) {
 	r.dialFrom(66).expect("ERR max number of clients reached", "EOF")
 	await(t, "that one has gone", func() bool { return r.Stats().Connections == 2*connectionParts-2 })
 	r.dial().play("PING -> PONG")
+	r.dialFrom(2).play("PING -> PONG")
+	r.dialFrom(3).expect("ERR max number of clients reached", "EOF")
+}
+
+func TestManyClientsCannotTakeTheLastConnections(t *testing.T) {
+	const clients, most = 2 * connectionParts, 8 * connectionParts
+	r := newRig(t, Config{ConnectionsMax: most})
+	for i := range 2 * most {
+		u := r.dialFrom(byte(2 + i%clients))
+		u.send("PING\r\n")
+		u.reply()
+	}
+	await(t, "some are left", func() bool { return r.Stats().Connections < most })
 	r.dial().play("PING -> PONG")
-	r.dialFrom(2).expect("ERR max number of clients reached", "EOF")
 }
 
 func TestNobodySavesUpByBeingIdle(t *testing.T) {
