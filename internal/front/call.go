@@ -80,7 +80,7 @@ func (k *call) Answered(*group.Request) {
 	c := k.conn
 	k.countWeight(-1)
 	if values := k.Reply.Len(); values > 1 {
-		c.parent.keyBytes = max(c.parent.keyBytes, min(k.Reply.HeldBytes()/values, largeBytesMin))
+		c.parent.keyBytes = max(c.parent.keyBytes, min(k.replyBytes/values, largeBytesMin))
 	}
 	if k.done = true; c.phase == closed {
 		k.release()

@@ -211,7 +211,7 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
 	k.Op, k.Reply.Budget = op.Append(k.Op), k
 	c.push(k)
-	l.chargeBytes((len(op.Keys) - 1) * max(callBytesMin, c.parent.keyBytes)) // what the store will do for the other keys
+	l.chargeBytes((len(op.Keys) - 1) * max(callWeightMin, c.parent.keyBytes)) // what the store will do for the other keys
 	l.batch = append(l.batch, &k.Request)
 }
 

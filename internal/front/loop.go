@@ -155,7 +155,7 @@ func (l *loop) tick() {
 		c.checkProgress()
 	}
 	maps.DeleteFunc(l.clients, func(_ origin, client *share) bool {
-		client.keyBytes = 0
+		client.keyBytes /= 2
 		return client.held == [pools]int{}
 	})
 }

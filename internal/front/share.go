@@ -31,7 +31,7 @@ type share struct {
 	parent *share
 	conn   *conn // if it is a connection's
 	held   [pools]int
-	// keyBytes is the most that the store has copied for each key of a client's wide reads, in this tick.
+	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
 	keyBytes int
 
 	charged time.Duration

@@ -272,7 +272,7 @@ func TestAConnectionThatWasResetRunsNothing(t *testing.T) {
 }
 
 func TestAWideReadIsChargedForItsKeys(t *testing.T) {
-	const keys, reads = 200, 50
+	const keys, reads = 400, 50
 	r := newRig(t, Config{})
 	u := r.dial()
 	u.send(strings.Repeat("EXISTS"+strings.Repeat(" k", keys)+"\r\n", reads))
@@ -283,7 +283,7 @@ func TestAWideReadIsChargedForItsKeys(t *testing.T) {
 }
 
 func TestKeysAreChargedForWhatTheyHaveLatelyCost(t *testing.T) {
-	const keys, reads = 50, 50
+	const keys, reads = 60, 50
 	r := newRig(t, Config{tick: time.Hour})
 	u, read := r.dial(), "MGET"+strings.Repeat(" k", keys)+"\r\n"
 	u.send(encode("SET", "k", bigValue[:1<<10]) + read)
