@@ -130,8 +130,12 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		return false
 	}
 	weight := cmd.weigh(bytes)
-	if c.shutOut = c.loop.largeBytes >= windowBytes && c.loop.isLarge(weight); c.shutOut {
-		return false
+	large := c.loop.isLarge(weight)
+	if large {
+		if c.group = c.groupOf(cmd, args); !c.mayAddLarge(0) {
+			c.shutOut = weight
+			return false
+		}
 	}
 	c.server.commands.Add(1)
 	switch {
@@ -148,8 +152,10 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	default:
 		c.spawn(cmd, args)
 	}
-	if !c.tail.done {
-		c.enterWindow(c.tail, weight)
+	if k := c.tail; !k.done {
+		k.weight, k.large = weight, large
+		k.countWeight(+1)
+		c.loop.chargeBytes(max(weight, k.bytes))
 	}
 	return true
 }
@@ -209,6 +215,7 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
 	k.Op, k.Reply.Budget = op.Append(k.Op), k
 	c.push(k)
+	l.chargeBytes((len(op.Keys) - 1) * max(callWeightMin, c.parent.keyBytes)) // what the store will do for the other keys
 	l.batch = append(l.batch, &k.Request)
 }
 
