@@ -97,3 +97,23 @@ The second question did not get simpler, and the code is about as long as it was
 client's pending calls swing, and each rise was counted; now only a new record is. After a pause of the client's process, callers get as long again to catch up.
 And a starved node answers in fits, so that the excess which came while it answered never made up half of the backlog. Now the excess must be a second of work.
 **A wrong guess:** 400 ms of work passed the model, but in five runs of five a network that stepped to between 0.5 and 1 s delivered in clumps, and was refused for a while.
+
+### On real processes
+
+`compare`'s case offered twice the rate that is taken within 25 ms. That caused no refusals, and so met the target. It now offers twice the most that is answered, for a whole run, and misses if nothing is refused.
+It also counted a booking as a slow refusal if its write was answered and its next read refused.
+
+All five nodes ran on one core, through a script that calls `taskset`, with work that is dear for them, so that the generator had little to do. Other work kept the machine's load at 50 to 100, and shared that core.
+`go run -C compare . cases overload --duration 40s --seats 50000 --capacity 25000 -- --binary pinned.sh --reads 0.3 --value-bytes 2048 --skew 0 --processes 4 --connections 4 --check=false`:
+
+| Capacity 13,500 to 18,000 a second | Served, of capacity | 99% of refusals within, ms | The generator's lateness, ms | p99 of the served, s |
+|---|---|---|---|---|
+| The rule before | 69, 79, 72% | 5,046, 40, 5,014 | 196, 8, 295 | 4.6, 4.5, 4.9 |
+| The wrong guess, side by side with it | 83, 85, 78% | 88, 8, 100 | 78, 6, 102 | 1.6, 1.2, 1.8 |
+| Now, at a quieter time | 87, 109% | 1.5, 1.7 | 1.2, 1.4 | 1.4, 1.5 |
+
+A refusal takes as long as the generator is late; those of 5 s are timeouts. Capacity is measured a minute earlier, and drifted with the other work, hence the 109%.
+With the peak's own mix on two cores (no flags after `--binary`, `--seats 100000`), one run had a capacity of 252,000 a second, served 99%, and refused within 51.5 ms, from a generator that was 52.2 ms late; what was served had a p99 of 1483 ms.
+
+Without overload, `go test ./internal/lab/e2e -run '^$' -bench FarAway -benchtime 1x` moves a client of 50,000 a second to 30 ms, 200 ms and 1 s away. None of 2M requests failed in any, and the p99 was 38, 206 and 1,008 ms.
+Four of the last at once, beside other runs that swamped the machine, had 1 to 3% fail, with medians of up to 1.6 s; we took that for real overload, and did not trace it.
