@@ -16,6 +16,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 var (
@@ -108,22 +109,60 @@ func TestATokenIsRenewedOnlyWhileNoAttemptCanHaveBeenApplied(t *testing.T) {
 	}
 }
 
-func TestAWriteIsMarkedFirstOnlyWhileNoAttemptIsInDoubt(t *testing.T) {
-	for _, c := range []struct{ answer, second string }{
-		{"-TRYAGAIN x", "FIRST"},
-		{"-UNCERTAIN x", "ONCE"},
-		{hangUp, "ONCE"},
-	} {
-		f := startFake(t, 1, inTurn("$-1", "$-1", c.answer, "-TRYAGAIN x", "+OK"))
-		f.givesTickets.Store(true)
-		client := f.dial(t, Options{})
-		for range 2 { // the second follows the question for a ticket
-			_, _, _ = client.Get(t.Context(), "k")
-		}
-		client.Do(t.Context(), write)
+// ticketed returns a client whose connection to the leader has its ticket, after two reads.
+func (f *fakeCluster) ticketed(t *testing.T) *Client {
+	f.givesTickets.Store(true)
+	c := f.dial(t, Options{})
+	for range 2 { // the second follows the question for a ticket
+		_, _, _ = c.Get(t.Context(), "k")
+	}
+	return c
+}
+
+// Even an attempt that was turned away may have left a copy, which only a record would stop.
+func TestOnlyATokensFirstAttemptIsMarked(t *testing.T) {
+	for _, answer := range []string{"-TRYAGAIN x", "-UNCERTAIN x", hangUp} {
+		f := startFake(t, 1, inTurn("$-1", "$-1", answer, "-TRYAGAIN x", "+OK"))
+		f.ticketed(t).Do(t.Context(), write)
 		sent := f.commands()[2:]
-		if len(sent) != 3 || !strings.HasPrefix(sent[0], "FIRST 127.0.0.1:") || !strings.HasPrefix(sent[1], c.second) || sent[2] != sent[1] || !strings.HasSuffix(sent[0], sent[1]) {
-			t.Errorf("after %s: sent %q", c.answer, sent)
+		if len(sent) != 3 || !strings.HasPrefix(sent[0], "FIRST 127.0.0.1:") || !strings.HasPrefix(sent[1], "ONCE") || sent[2] != sent[1] || !strings.HasSuffix(sent[0], sent[1]) {
+			t.Errorf("after %s: sent %q", answer, sent)
+		}
+	}
+}
+
+// The old leader refuses the first attempt while the new one is running the resend.
+func TestALateRefusalIsNotBelieved(t *testing.T) {
+	var f *fakeCluster
+	resent := make(chan struct{})
+	f = startFake(t, 2, func(node int, command string) string {
+		switch {
+		case node == 1:
+			close(resent)
+			time.Sleep(stallAfter / 2)
+			return "+OK"
+		case command != "GET k":
+			f.leader.Store(1)
+			<-resent
+		}
+		return "$-1"
+	})
+	r := f.ticketed(t).Do(t.Context(), Command{Kind: Set, Keys: write.Keys, Values: write.Values, If: IfAbsent})
+	if sent := f.commands()[2:]; r.Outcome != Done || r.Refused || len(sent) != 2 || !strings.HasPrefix(sent[0], "FIRST") || !strings.HasPrefix(sent[1], "ONCE") {
+		t.Errorf("sent %q, and got %+v", sent, r)
+	}
+}
+
+func TestTheMarkTakesNoWritePastTheLimits(t *testing.T) {
+	const unmarked = len("*6\r\n$4\r\nONCE\r\n$1\r\nk\r\n$36\r\n\r\n$3\r\nSET\r\n$1\r\nk\r\n$1234567\r\n\r\n") + 36
+	for _, largest := range []Command{
+		{Kind: Del, Keys: slices.Repeat([]string{"k"}, resp.ArgumentsMax-len([]string{"ONCE", "k", "token", "DEL"}))},
+		{Kind: Set, Keys: write.Keys, Values: []string{strings.Repeat("v", resp.CommandBytesMax-unmarked)}},
+	} {
+		call := &Call{Command: largest}
+		call.encode(&call.request)
+		if _, _, err := resp.ParseCommand(call.appendAttempt(nil, "ticket", time.Now(), nil), nil); err != nil {
+			t.Error(err)
 		}
 	}
 }

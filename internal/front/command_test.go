@@ -107,6 +107,21 @@ func TestAFirstAttemptRunsOnlyOnItsOwnConnection(t *testing.T) {
 	own.play(words.Replace(`ONCE k $A SET k bob NX -> OK`))
 }
 
+// A proxy may also repeat a command on the connection that it has.
+func TestAFirstAttemptRunsOnlyOnce(t *testing.T) {
+	c := newRig(t, Config{}).dial()
+	c.send(encode("CLIENT", "TICKET"))
+	token := func() string { return uuid.Must(uuid.NewV7()).String() }
+	c.play(strings.NewReplacer("$T", strings.Trim(c.reply(), `"`), "$A", token(), "$B", token()).Replace(`
+		SET k ann -> OK
+		FIRST $T ONCE k $A SET k bob NX -> nil
+		DEL k -> 1
+		FIRST $T ONCE k $A SET k bob NX -> UNCERTAIN…
+		FIRST $T ONCE n $B INCR n -> 1
+		FIRST $T ONCE k $A SET k bob NX -> UNCERTAIN…
+		GET k -> nil`))
+}
+
 func TestWhatClientsSend(t *testing.T) {
 	newRig(t, Config{}).dial().play(`
 		HELLO 4 -> NOPROTO…
