@@ -128,6 +128,25 @@ func TestANodeThatHasBeenCalledFoundsNoOtherCluster(t *testing.T) {
 	}
 }
 
+// The first founder calls a node that has refused init, and the node calls back.
+func TestCallingAFounderBackForgetsNoSurvivor(t *testing.T) {
+	m := open(t, t.TempDir())
+	first := foundWith(t, m.identity().Nonce)
+	_ = m.screen(&hello{Protocol: protocol, Cluster: "old", ToName: "n1"})
+	m.config.Dial = func(context.Context, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			if gossip.ReadFrame(far, new(hello), helloBytesMax) == nil {
+				_ = gossip.WriteFrame(far, answer{Map: first.Encode()})
+			}
+		}()
+		return near, nil
+	}
+	if err := m.join(t.Context(), "founder"); err == nil || !strings.Contains(err.Error(), "already belongs to cluster old") {
+		t.Errorf("it answers %v, and has %+v", err, m.identity())
+	}
+}
+
 // reporting is a store that has only a status.
 type reporting struct {
 	Store
