@@ -61,12 +61,14 @@ func (m *Member) join(ctx context.Context, addr string) error {
 	if err != nil {
 		return err
 	}
+	if m.place(offered) != nil {
+		return m.admit(offered)
+	}
 	c := m.joining(offered, 0)
 	if c.Replaces != 0 {
 		m.missedBy.Store(&Former{offered.Cluster, offered.Present()})
 	}
-	mayAsk := m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData)
-	if mayAsk && m.place(offered) == nil {
+	if m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData) {
 		if offered, err = m.ask(ctx, addr, 0, c); err != nil {
 			return fmt.Errorf("group 0 has not let this node in: %w", err)
 		}
