@@ -108,8 +108,8 @@ const unusedTokenAgeMax = 5 * time.Second
 // grows old while every attempt is turned away. Once one may have been applied, the token is kept
 // for good, which is what makes a retry apply once.
 //
-// Until then the node need not record a refusal. That is safe because a call has one attempt
-// at a time: it makes another only after a reply, or once it has left the last to be ignored.
+// The node need not record a refusal of a token's first attempt. That is safe because a call has one
+// attempt at a time: it makes another only after a reply, or once it has left the last to be ignored.
 func (call *Call) appendAttempt(batch []byte, ticket string, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
@@ -120,9 +120,9 @@ func (call *Call) appendAttempt(batch []byte, ticket string, now time.Time, reco
 	if call.writes() && !call.maybe && now.After(call.tokenMade.Add(unusedTokenAgeMax)) {
 		call.request.setToken(uuid.Must(uuid.NewV7()))
 		call.tokenMade = now
-	}
-	if call.writes() && !call.maybe && ticket != "" {
-		return call.request.appendFirstTo(batch, ticket)
+		if ticket != "" && call.request.hasRoomForMark() {
+			return call.request.appendFirstTo(batch, ticket)
+		}
 	}
 	return call.request.appendTo(batch)
 }

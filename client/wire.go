@@ -47,7 +47,11 @@ func (r *request) setToken(id uuid.UUID) {
 	}
 }
 
-// appendFirstTo marks the write as the only attempt in doubt, on the connection that has the ticket.
+func (r *request) hasRoomForMark() bool {
+	return r.words < resp.ArgumentsMax/2 && len(r.body) < resp.CommandBytesMax/2
+}
+
+// appendFirstTo marks the write as its token's first attempt, on the connection that has the ticket.
 func (r *request) appendFirstTo(b []byte, ticket string) []byte {
 	return append(resp.AppendBulk(resp.AppendBulk(resp.AppendArray(b, 2+r.words), "FIRST"), ticket), r.body...)
 }

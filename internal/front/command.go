@@ -192,8 +192,8 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	if err == nil {
 		err = checkSizes(op)
 	}
-	if err == nil && op.First && (c.ticket == "" || c.ticket != string(args[1])) {
-		err = errTicket
+	if err == nil && op.First {
+		err = c.admitFirst(args[1], op.Token)
 	}
 	if err != nil {
 		c.refuse(err.Error())

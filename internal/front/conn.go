@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
@@ -57,7 +58,8 @@ type conn struct {
 	group  placement.GroupID // of its latest large command
 
 	session uint64
-	ticket  string // for FIRST; no other connection ever has the same
+	ticket  string   // for FIRST; no other connection ever has the same
+	first   kv.Token // of the last FIRST
 	version resp.Version
 	name    string
 	login   security.Login

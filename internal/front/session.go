@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -111,6 +112,15 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 			"turn client-side caching off (in rueidis, DisableCache)")
 	}
 	return appendUnknownSubcommand(b, args, "GETNAME, ID, SETINFO, SETNAME and TICKET")
+}
+
+// admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.
+func (c *conn) admitFirst(ticket []byte, token kv.Token) error {
+	if c.ticket == "" || c.ticket != string(ticket) || bytes.Compare(token[:], c.first[:]) <= 0 {
+		return errNotFirst
+	}
+	c.first = token
+	return nil
 }
 
 func ping(_ *conn, args [][]byte, b []byte) []byte {

@@ -30,7 +30,7 @@ const (
 	errOnceKey    resp.ServerError = "ERR the key after ONCE must be the first key of the command that it wraps"
 
 	errFirstTarget resp.ServerError = "ERR FIRST takes a ticket, and then a ONCE command"
-	errTicket      resp.ServerError = "UNCERTAIN that is not this connection's ticket, so the write may have run on another; resend it without FIRST"
+	errNotFirst    resp.ServerError = "UNCERTAIN FIRST needs this connection's ticket and a token later than its last, or it may be a copy; resend it without FIRST"
 )
 
 func errArity(name string) error {

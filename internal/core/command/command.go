@@ -31,7 +31,7 @@ type Command struct {
 	N        int64       // Set and Expire: see Expiry. Incr: the amount. Scan: about how many keys to return
 	Cursor   uint64      // for Scan: 0, or the Int of the last reply
 	Token    kv.Token    // if not zero, a repeat of this write gets the first reply and does nothing
-	First    bool        // with a Token: no other attempt is in doubt, and this one cannot come twice. A refusal then needs no record
+	First    bool        // with a Token: no attempt was sent before it, and this one cannot come twice. A refusal then needs no record
 	Backup   kv.BackupID // if not zero, the command is part of that backup's restore, and has no Token
 }
 
