@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -177,5 +178,6 @@ func (c *jamming) deliver() {
 			answered++
 		}
 	}
-	c.arrived.Add(max(0, answered-1)) // without the QUIT
+	questions := int64(bytes.Count(c.stuck, resp.AppendCommand(nil, "CLIENT", "TICKET")))
+	c.arrived.Add(max(0, answered-questions-1)) // without those, and the QUIT
 }
