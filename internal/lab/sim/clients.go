@@ -87,7 +87,7 @@ func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 	return &call{Op: op, group: group, encoded: cmd.Append(nil), token: token, made: made, patience: 10 * sec}
 }
 
-// markFirst has the call made as the Go client makes it. No network can echo that.
+// markFirst marks the call's attempts until one is in doubt. The front would let no echo of them in.
 func (c *call) markFirst() {
 	var cmd command.Command
 	cmd.Decode(c.encoded)

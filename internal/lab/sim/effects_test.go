@@ -152,6 +152,20 @@ func TestACopyOfARefusedWriteFindsTheSeatFree(t *testing.T) {
 	})
 }
 
+func TestAFirstAttemptComesAfterItsResendWasRefused(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.do(c.n1, holding("ann", time.Minute, "a"))
+		refused := c.newCall(0, holding("bob", time.Minute, "a"), true)
+		refused.markFirst()
+		refused.doubtful = true // the first is on its way
+		c.try(c.n1, refused)
+		c.end(refused)
+		c.do(c.n1, releasing("ann", "a"))
+		refused.encoded = refused.first
+		c.resend(refused, c.n1)
+	})
+}
+
 func TestAReadFollowsARefusalOnItsConnection(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.hold(appends)

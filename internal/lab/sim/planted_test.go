@@ -143,6 +143,12 @@ var plantedBugs = []plantedBug{
 	{"a refusal with no record",
 		"core/command/once.go", "d.Remember(record)", "if !BUG || d.Changes() { d.Remember(record) }",
 		"ACopyOfARefusedWriteFindsTheSeatFree", "a refused write was committed|" + invalid},
+	{"a first attempt that looks for no record",
+		"core/command/once.go", "case found:", "case found && !(BUG && c.First):",
+		"AFirstAttemptComesAfterItsResendWasRefused", ranTwice},
+	{"a client that marks its resend", // client.TestALateRefusalIsNotBelieved has the other rule for senders
+		"lab/sim/clients.go", "c.first != nil && !c.doubtful", "c.first != nil && (BUG || !c.doubtful)",
+		"AFirstAttemptComesAfterItsResendWasRefused", invalid},
 	{"a read that overtakes a refusal",
 		"core/group/write.go", "\tif reign.overlay.Open() >= entryBytesMax {", "if BUG && !req.logged { delete(reign.latest, streamOf(req)) }\nif reign.overlay.Open() >= entryBytesMax {",
 		"AReadFollowsARefusalOnItsConnection", "out of order"},
