@@ -21,7 +21,11 @@ the write it needs no round at all.
 
 A reply finds its entry by the stamp: no two entries share one. So the entry has no serial numbers, and the overlay drops what is stamped no later than the state.
 
-Every token is recorded, refused or not. A mark for "first attempt" would spare those records, but narrows a promise, and was not built.
+At first every token was recorded, refused or not, as it is in the numbers below. A mark for "first attempt" spares those records, but alone it narrows a promise:
+a copy of a refused attempt could take the seat. So the front lets a marked attempt in only once. A ticket keeps it to one connection, and there its token must be later than the last.
+The first version had only the ticket, and marked resends too while no attempt was in doubt. An independent review found that each let a copy run.
+
+Torture's late deliveries are given up rather than resent, so it is the simulator that has a first attempt arrive after its resend.
 
 ## Two traps that the model does not have
 
