@@ -210,6 +210,19 @@ func TestALimitEndsOnceTheNodeHasCaughtUp(t *testing.T) {
 	}
 }
 
+// Each batch meets a limit that follows from what the last was allowed, and the steady calls never leave the link empty.
+func TestALimitEndsThoughTheLinkIsNeverIdle(t *testing.T) {
+	for _, period := range []int{400, 1000, 1900} {
+		for _, delay := range []int{2, 20, 60} {
+			steady := openLoop(between(0, 3000, 400, 10))
+			batches := func(ms, backlog int) int { return steady(ms, backlog) + 20_000*(1-min(1, ms%period)) }
+			if o := (model{batches, always(200), always(delay), nil}).run(10_000); o.refused == 0 || o.lastRefusal > 3500 {
+				t.Errorf("a batch every %d ms, %d ms away: %+v", period, delay, o)
+			}
+		}
+	}
+}
+
 // Refused within Go, it would be called again and again from the reader, which would never read the replies that end the refusals.
 func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
 	const depth, total = 4, 5000
