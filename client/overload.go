@@ -37,8 +37,8 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 	queue := waited - l.distance
 	if queue > queueMax {
 		l.emptyAt = time.Time{}
-	} else if !l.emptyAt.IsZero() && (backlog == 0 || l.distance > queueMax) {
-		l.until = time.Time{} // the node has caught up, or refusing cannot make calls quick
+	} else if !l.emptyAt.IsZero() && (l.caughtUp(now, backlog) || l.distance > queueMax) {
+		l.until = time.Time{} // refusing is not needed, or cannot make calls quick
 	}
 	if l.replies += replies; now.Sub(l.at) < loadInterval {
 		return
@@ -60,12 +60,22 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 
 func (l *load) answers(in time.Duration) int { return int(l.rate * in.Seconds()) }
 
+// queueLimit is how many calls may queue under a limit.
+func (l *load) queueLimit() int { return min(l.answers(queueAim), resp.PipelineDepthMax) }
+
+// caughtUp reports whether the link is idle, or has worked off most of a full queue. One that has just run empty has not.
+func (l *load) caughtUp(now time.Time, backlog int) bool {
+	refusedAt := l.until.Add(-limitLasts)
+	wasFull := refusedAt.After(l.emptyAt) && now.Sub(refusedAt) > loadInterval
+	return backlog == 0 || wasFull && backlog < l.answers(l.distance)+l.queueLimit()/4
+}
+
 func (l *load) refuses(now time.Time, backlog int) bool {
 	if backlog == 0 {
 		l.emptyAt, l.distance = now, 0
 		return false
 	}
-	if !now.Before(l.until) || !l.emptyAt.IsZero() && backlog < l.answers(l.distance)+min(l.answers(queueAim), resp.PipelineDepthMax) {
+	if !now.Before(l.until) || !l.emptyAt.IsZero() && backlog < l.answers(l.distance)+l.queueLimit() {
 		return false
 	}
 	if now.Sub(l.emptyAt) > distanceLasts {
