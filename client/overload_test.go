@@ -223,6 +223,28 @@ func TestALimitEndsThoughTheLinkIsNeverIdle(t *testing.T) {
 	}
 }
 
+func TestWhatEndsALimit(t *testing.T) {
+	const ms = time.Millisecond
+	for name, tc := range map[string]struct {
+		emptyAgo, refusedAgo, waited time.Duration
+		backlog                      int
+		ends                         bool
+	}{
+		"the link is idle":                {time.Second, ms, 0, 0, true},
+		"a full queue was worked off":     {time.Second, 200 * ms, 10 * ms, 10, true},
+		"a lone call is slow":             {600 * ms, ms, 600 * ms, 1000, true},
+		"the queue is still half full":    {time.Second, 200 * ms, 200 * ms, 200, false},
+		"the link has only run empty":     {150 * ms, 200 * ms, 10 * ms, 10, false},
+		"the node has answered in a rush": {time.Second, 10 * ms, 10 * ms, 10, false},
+	} {
+		now := time.Now()
+		l := load{at: now, rate: 1000, emptyAt: now.Add(-tc.emptyAgo), until: now.Add(limitLasts - tc.refusedAgo)}
+		if l.judge(now, tc.waited, tc.backlog, 1, 0); l.until.IsZero() != tc.ends {
+			t.Errorf("%s: %+v", name, l)
+		}
+	}
+}
+
 // Refused within Go, it would be called again and again from the reader, which would never read the replies that end the refusals.
 func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
 	const depth, total = 4, 5000

@@ -306,6 +306,30 @@ func TestClientMayLeaveWithCallsInFlight(t *testing.T) {
 	next.play(`GET b -> "2"`)
 }
 
+func TestAClientThatHalfClosesGetsItsReplies(t *testing.T) {
+	r := newRig(t, Config{tick: time.Hour})
+	seen, release := r.stall("foo")
+	waiting := r.dial()
+	go func() {
+		io.WriteString(waiting, strings.Repeat(encode("SET", "foo", bigValue), 3)+"STRLEN foo\r\n")
+		waiting.Conn.Conn.(*net.TCPConn).CloseWrite()
+	}()
+	await(t, "the window is full", func() bool { return seen() >= 2 })
+	r.awaitRest()
+	release()
+	waiting.expect("OK", "OK", "OK", "1048576", "EOF")
+
+	// This one's reply is still in the node's kernel when both ends have closed, and so is input that was never run.
+	late := r.dial()
+	late.send(encode("ECHO", bigValue[:200<<10]) + "QUIT\r\n")
+	await(t, "it has quit", func() bool { return r.Stats().Commands == 6 })
+	r.awaitRest()
+	late.send("PING\r\n")
+	late.Conn.Conn.(*net.TCPConn).CloseWrite()
+	r.awaitRest()
+	late.expect(`"vvv…`, "OK", "EOF")
+}
+
 // BenchmarkPipeline counts the state machine and the client's system calls too.
 func BenchmarkPipeline(b *testing.B) {
 	for _, depth := range []int{1, 100} {

@@ -120,6 +120,15 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 	}
 }
 
+func TestALargeCommandNeedNotHaveAGroup(t *testing.T) {
+	large := strings.Repeat(bigValue, 3)
+	for _, r := range []*rig{newRig(t, Config{}), newLoneRig(t, Config{})} {
+		u := r.dial()
+		u.send(encode("FIRST", large) + encode("SET", "k", large) + "PING\r\n")
+		u.expect("ERR wrong number of arguments…", "ERR…", "PONG")
+	}
+}
+
 // newCrowdedLoop has so many connections that all commands over largeBytesMin are large.
 func newCrowdedLoop() *loop {
 	l := newLoop(New(Config{}))
