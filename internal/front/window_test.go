@@ -177,6 +177,23 @@ func TestAClientsConnectionsLeaveAnotherRoomInTheWindows(t *testing.T) {
 	}
 }
 
+func TestACrowdOfSingleCallsLeavesOtherClientsAPipeline(t *testing.T) {
+	l := newLoop(New(Config{}))
+	for range 6000 {
+		l.arrive(66).fill(1, largeBytesMin, 1)
+	}
+	crowd := l.held[smallWindow]
+	if taken := l.arrive(1).fill(1, callWeightMin, math.MaxInt); taken < 1000 {
+		t.Errorf("another client may have %d calls", taken)
+	}
+	for host := range byte(250) {
+		l.arrive(host).fill(1, callWeightMin, math.MaxInt)
+	}
+	if others := l.held[smallWindow] - crowd; others > 2*windowBytes {
+		t.Errorf("250 clients add %d bytes to a full window", others)
+	}
+}
+
 func TestLargeWritesForAStalledGroupHoldUpNoOther(t *testing.T) {
 	l := newCrowdedLoop()
 	for range 500 {
