@@ -31,8 +31,9 @@ const (
 	largeBytesMin = 1 << 10
 	surveyWeight  = 64 << 10 // of a command that reads from every group
 
-	littleParts = 64                    // see fits
-	stallTime   = 25 * time.Millisecond // see mayAddLarge
+	littleParts  = 64                    // see fits
+	reserveBytes = windowBytes / 4       // see mayAdd
+	stallTime    = 25 * time.Millisecond // see mayAddLarge
 )
 
 func (c *conn) hold(p pool, bytes int) {
@@ -49,7 +50,10 @@ func (c *conn) fits(p pool, own, more int) bool {
 }
 
 // mayAdd lets a connection have one call whatever others hold. So it waits only for calls of its own.
-func (c *conn) mayAdd(p pool) bool { return c.held[p] == 0 || c.fits(p, c.held[p], 0) }
+// A crowd's single calls can thus overfill the small window, so there each client is also sure of an even part of reserveBytes.
+func (c *conn) mayAdd(p pool) bool {
+	return c.held[p] == 0 || c.fits(p, c.held[p], 0) || p == smallWindow && c.parent.held[p]*len(c.loop.clients) < reserveBytes
+}
 
 // isLarge reports whether one such command from each connection would be too much.
 func (l *loop) isLarge(weight int) bool {
