@@ -82,7 +82,7 @@ distance out, so a far node was starved. Two questions had been mixed: whether c
 | The node says how long requests wait | Not built. The queue is in sockets and clients, where the node cannot see it. |
 | Time spent unsent behind a window | Not built. The window must follow the distance, which is the same question. |
 | A read that jumps the queue, on its own connection | Built: "client: tell a queue from distance by a read that jumps the queue (an experiment)". It never refuses on a network that slows gradually. But a read does not feel a disk: with the same delay there, it was still refusing at the end of the run, 75 to 85% of all calls. |
-| **Let the link run empty, and time the next call** | Chosen. It is a real call, so it meets all that real calls meet, and nothing extra is sent. It costs one idle round trip at the start, every 10 s, and whenever the queue is long again. |
+| **Let the link run empty, and time the next call** | Chosen. It is a real call, so nothing extra is sent, and it feels the disk if it is a write ([but not if it is a read](../docs/bugs.md#still-open)). It costs one idle round trip at the start, every 10 s, and whenever the queue is long again. |
 
 The limit is what the node answers in that time and 400 ms more. In the model of `client/overload_test.go`:
 
@@ -92,6 +92,9 @@ The limit is what the node answers in that time and 400 ms more. In the model of
 | The wait, 11 s after capacity falls to a twentieth | 6.1 s, and rising | 0.4 s |
 | The network slows under a limit, and the load halves | refused to the end, at many delays | over within 11 s |
 | Callers catch up after a pause of 3 s | 63,000 refused | none |
+
+At first only an empty link ended a limit early. An independent review added a few steady calls to a load of batches, and those were refused for ever. So it also ends
+once a queue that was full is down to a quarter, with nothing refused for 100 ms.
 
 The second question did not get simpler, and the code is about as long as it was. Real processes showed three faults in it. Callers who wait for their answers, but are short of CPU, make the
 client's pending calls swing, and each rise was counted; now only a new record is. After a pause of the client's process, callers get as long again to catch up.

@@ -42,12 +42,15 @@ At first anyone could take from a pool until it was full, and after that up to a
 Calls needed a shrinking room to bound them, and replies a reserve, which 128 connections could use up.
 
 The rule is now that of a switch's shared buffer (dynamic thresholds). A taker must leave free half of what its client holds. It must leave as much again for that client's
-other connections, or 64 times its own holding if that is less. So a pool is never overfilled, and nobody counts holders. The price is that even parts are reached only as calls end:
+other connections, or 64 times its own holding if that is less. So this rule never overfills a pool, and nobody counts holders. The price is that even parts are reached only as calls end:
 while one connection has a whole window stuck, another of the same client may have 126 calls, where it had 8,192. Another client may have 8,129.
 
 A connection that holds nothing may always take one call, so it waits only for its own. That alone would let 64 connections have 1 MiB each in flight. So commands
 that are too large for that take turns, in a window of their own. There a group stands for a connection, and so a stalled one leaves room for the rest.
 Should the window fill all the same, and nothing in it be newer than 25 ms, each other group may try one call.
+
+Small calls do not take turns, so 4,096 connections with 1 KiB each fill their window, and at first that left every other client one call a connection. Now each is sure of an even part of 512 KiB.
+In an independent review's variant of `Bulk`, with syncs of 100 ms and 8,000 writers of 950 B, another client's pipeline of 500 reads took 459 to 758 ms at the median without that, and under 2 ms with it.
 
 Rejected unbuilt:
 
@@ -56,7 +59,7 @@ Rejected unbuilt:
 - **A fixed allowance for each connection.** What suits one multiplexed bystander is too much for a thousand attackers.
 - **Holding no more than is free, for each connection.** Sixteen connections in a row can leave nothing.
 
-This made the mechanism about 145 lines longer, for the level of clients and the count by group. It has 18 constants, where it had 16 and the shrinking room's two.
+This made the mechanism about 145 lines longer, for the level of clients and the count by group. It has 19 constants, where it had 16 and the shrinking room's two.
 
 ## Figures
 
@@ -97,4 +100,5 @@ A bystander's p99 was 32 ms beside 64 writers of 1 MiB, and 46 beside 500 of 16 
   With 16 KiB it spends 12% in `front`, 32% sending to four peers, and a quarter copying each value about ten times.
 - **Within a client, shares go by connection,** and a client with many addresses has many shares.
 - **A node that is busy can take itself for short of CPU,** and give groups away. Wide reads lengthen its turns and leave its peers idle; on the swamped machine they caused up to 12 elections, before keys were charged by their cost. A write of 7 MiB is one long turn whatever the parts are.
+- **Each part of a turn looks at every connection that waits with a large command,** for about 90 ns each. Beyond some 16,000 that leaves time for one go. No more than 13,000 have been tried.
 - **A node meets overload by not reading.** Only [the client can refuse it](overload.md#the-client-sees-a-backlog-grow).
