@@ -210,6 +210,41 @@ func TestALimitEndsOnceTheNodeHasCaughtUp(t *testing.T) {
 	}
 }
 
+// Each batch meets a limit that follows from what the last was allowed, and the steady calls never leave the link empty.
+func TestALimitEndsThoughTheLinkIsNeverIdle(t *testing.T) {
+	for _, period := range []int{400, 1000, 1900} {
+		for _, delay := range []int{2, 20, 60} {
+			steady := openLoop(between(0, 3000, 400, 10))
+			batches := func(ms, backlog int) int { return steady(ms, backlog) + 20_000*(1-min(1, ms%period)) }
+			if o := (model{batches, always(200), always(delay), nil}).run(10_000); o.refused == 0 || o.lastRefusal > 3500 {
+				t.Errorf("a batch every %d ms, %d ms away: %+v", period, delay, o)
+			}
+		}
+	}
+}
+
+func TestWhatEndsALimit(t *testing.T) {
+	const ms = time.Millisecond
+	for name, tc := range map[string]struct {
+		emptyAgo, refusedAgo, waited time.Duration
+		backlog                      int
+		ends                         bool
+	}{
+		"the link is idle":                {time.Second, ms, 0, 0, true},
+		"a full queue was worked off":     {time.Second, 200 * ms, 10 * ms, 10, true},
+		"a lone call is slow":             {600 * ms, ms, 600 * ms, 1000, true},
+		"the queue is still half full":    {time.Second, 200 * ms, 200 * ms, 200, false},
+		"the link has only run empty":     {150 * ms, 200 * ms, 10 * ms, 10, false},
+		"the node has answered in a rush": {time.Second, 10 * ms, 10 * ms, 10, false},
+	} {
+		now := time.Now()
+		l := load{at: now, rate: 1000, emptyAt: now.Add(-tc.emptyAgo), until: now.Add(limitLasts - tc.refusedAgo)}
+		if l.judge(now, tc.waited, tc.backlog, 1, 0); l.until.IsZero() != tc.ends {
+			t.Errorf("%s: %+v", name, l)
+		}
+	}
+}
+
 // Refused within Go, it would be called again and again from the reader, which would never read the replies that end the refusals.
 func TestFinishedMayStartACallThatIsRefused(t *testing.T) {
 	const depth, total = 4, 5000

@@ -120,6 +120,15 @@ func TestLargeCommandsTakeTurnsAndLesserOnesPass(t *testing.T) {
 	}
 }
 
+func TestALargeCommandNeedNotHaveAGroup(t *testing.T) {
+	large := strings.Repeat(bigValue, 3)
+	for _, r := range []*rig{newRig(t, Config{}), newLoneRig(t, Config{})} {
+		u := r.dial()
+		u.send(encode("FIRST", large) + encode("SET", "k", large) + "PING\r\n")
+		u.expect("ERR wrong number of arguments…", "ERR…", "PONG")
+	}
+}
+
 // newCrowdedLoop has so many connections that all commands over largeBytesMin are large.
 func newCrowdedLoop() *loop {
 	l := newLoop(New(Config{}))
@@ -165,6 +174,23 @@ func TestAClientsConnectionsLeaveAnotherRoomInTheWindows(t *testing.T) {
 		if bystander := weight * l.arrive(1).fill(1, weight, math.MaxInt); held > 3<<20 || bystander < windowBytes/4 {
 			t.Errorf("500 connections have %d bytes in flight, and another client's one %d", held, bystander)
 		}
+	}
+}
+
+func TestACrowdOfSingleCallsLeavesOtherClientsAPipeline(t *testing.T) {
+	l := newLoop(New(Config{}))
+	for range 6000 {
+		l.arrive(66).fill(1, largeBytesMin, 1)
+	}
+	crowd := l.held[smallWindow]
+	if taken := l.arrive(1).fill(1, callWeightMin, math.MaxInt); taken < 1000 {
+		t.Errorf("another client may have %d calls", taken)
+	}
+	for host := range byte(250) {
+		l.arrive(host).fill(1, callWeightMin, math.MaxInt)
+	}
+	if others := l.held[smallWindow] - crowd; others > 2*windowBytes {
+		t.Errorf("250 clients add %d bytes to a full window", others)
 	}
 }
 
