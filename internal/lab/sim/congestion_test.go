@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/history"
 )
 
 // A congested link is no dead one, and is not always its sender's fault.
@@ -142,6 +144,37 @@ func TestALeaderWithAThinDownlinkGivesWay(t *testing.T) {
 			c.expect(c.led(c.n1) == 0, "at %d bytes a second, n1 still leads %d groups after 2 s", rate, c.led(c.n1))
 		})
 	}
+}
+
+// writeToEach sends each of those groups' leaders one write.
+func (c stage) writeToEach(bytes int, groups ...int) {
+	for _, g := range groups {
+		leader, _ := c.leader(g)
+		c.try(leader, c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, "large")}, Values: []string{strings.Repeat("x", bytes)}}, false))
+	}
+}
+
+// Its heartbeats keep its followers loyal, but their answers and reports wait behind the entries of their own groups.
+func TestALeaderThatHearsOnlyPartsOfFramesGivesWay(t *testing.T) {
+	for _, leases := range []float64{0, 1} {
+		scenario(t, with(roomy, func(s *settings) { s.leases = leases }), func(c stage) {
+			c.spread()
+			each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = 20_000 }, c.allBut(c.n1)...)
+			c.writeToEach(300_000, 1, 2, 3, 4)
+			c.servesFor(6*sec, 1)
+			c.expect(!c.n1.replica(0).Replica().Leads(), "n1 still keeps its clients")
+		})
+	}
+}
+
+// To each leader this looks like the last test, so all resign. Any that came back would send its entry again.
+func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.spread()
+		c.narrow(50_000, c.machines...)
+		c.writeToEach(400_000, 0, 1, 2, 3, 4)
+		c.servesFor(7*sec, 1)
+	})
 }
 
 // A follower refuses nothing, so it can still make the majority.
