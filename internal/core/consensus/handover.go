@@ -54,5 +54,6 @@ func (r *Replica) Resign() {
 	r.process()
 	if r.lead != nil {
 		r.startRaft()
+		r.campaignIn += unfitTicks // even if all are unfit, the others go first: its log may hold what stalled it
 	}
 }

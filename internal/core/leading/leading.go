@@ -194,8 +194,8 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 		return wire.Bit(!slices.Contains(without, peer.id) && peer.heard() && worse(min(p.present.local, wait), peer.local))
 	}) > 0
 	for _, id := range c.Members() {
-		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
-			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
+		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && (peer.heard() || p.Now < peer.congestedUntil) {
+			// Its report may have sat in a jam, or be the last before one. If our link has grown slower since, so may its others have.
 			grown := max(1, peer.trip/max(1, peer.to(p.self)))
 			its := peer.estimate(peer.id, c, without...)
 			quicker := worse(wait/grown, its) || sluggish && !worse(its, wait)
