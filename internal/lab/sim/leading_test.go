@@ -137,6 +137,20 @@ func TestASlowDiskIsNoticedHoweverFarApartTheNodesAre(t *testing.T) {
 	}
 }
 
+// An election over these links takes seconds, and would save each write 20 ms.
+func TestASlightlySlowDiskIsNoReasonToResign(t *testing.T) {
+	scenario(t, roomy, func(c stage) {
+		c.spread()
+		each(func(m *machine) { c.uplinks(m, func(l *link) { l.delay = 275 * ms }) }, c.machines...)
+		c.wait(3 * sec)
+		c.n1.syncTime = 20 * ms
+		watches, stop := c.anyWrite(1)
+		c.wait(8 * sec)
+		stop()
+		c.expect(watches[0].longest < 2*sec, "n1's group acknowledged no write for %v", watches[0].longest)
+	})
+}
+
 func TestAnEvenClusterChangesNoLeaders(t *testing.T) {
 	for name, harm := range map[string]func(c stage, m *machine){
 		"short of CPU": func(c stage, m *machine) { m.cpuWait = 20 * ms },
