@@ -1,11 +1,11 @@
 // Package leading decides who should lead, and when to give way.
 //
 // It goes by one measure: how long a write waits at a node, or would if the node led (wait.go).
-// A rival is a peer that could commit in a third of that time, with a majority that leaves this node out,
-// or no slower, if that majority's turns and disks take a third of the time of this node's.
+// A rival is a peer that could commit in a third of that time, with a majority that leaves this node out.
 //
 //  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
-//     So does one that must refuse writes that a peer could take, even with its help.
+//     So does one whose own turn and disk take three times as long as those of a majority that could do
+//     without it, and one that must refuse writes that a peer could take, even with its help.
 //  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
 //  3. A node that has lost a group in these ways, or against its will, rests, and then takes its
 //     groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
@@ -27,7 +27,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -161,7 +160,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 // outdone reports whether the node has a rival, and has had one in most of the latest stretches of time. One bad moment costs nothing.
 func (p *Policy) outdone() bool {
 	// What has not answered yet may only be slow, and no slower than at the peers.
-	if !p.hasRival(&p.cell, min(p.wait, 2*stuck)) {
+	if wait := min(p.wait, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) {
 		return false
 	}
 	p.beaten |= 1
@@ -188,23 +187,24 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 		return false
 	}
 	without = append(slices.Clip(without), p.self)
-	// Links that are slow for all would hide what is wrong with the node itself.
-	sluggish := c.Reached(func(id membership.ID) uint64 {
-		peer := p.peer(id.Node())
-		return wire.Bit(!slices.Contains(without, peer.id) && peer.heard() && worse(min(p.present.local, wait), peer.local))
-	}) > 0
 	for _, id := range c.Members() {
 		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && (peer.heard() || p.Now < peer.congestedUntil) {
 			// Its report may have sat in a jam, or be the last before one. If our link has grown slower since, so may its others have.
 			grown := max(1, peer.trip/max(1, peer.to(p.self)))
-			its := peer.estimate(peer.id, c, without...)
-			quicker := worse(wait/grown, its) || sluggish && !worse(its, wait)
+			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// sluggish finds what links that are slow for all would hide. It is worth a hand-over, but not an election over those links.
+func (p *Policy) sluggish(wait time.Duration) bool {
+	return p.count(func(peer *peer) bool {
+		return peer.heard() && worse(min(p.present.local, wait), peer.local) && !worse(peer.estimate(peer.id, &p.cell, p.self), wait)
+	}) >= membership.Majority(len(p.cell.Voters))
 }
 
 func (p *Policy) standAside(outdone bool, replicas []Replica) {
