@@ -178,3 +178,40 @@ func TestBothEndsKnowThatAFrameIsCrossing(t *testing.T) {
 		t.Errorf("once it has stopped, congested: %v, %v; %d reconnects", sender, receiver, c.reconnects)
 	}
 }
+
+// A large frame on a quick link comes in parts too, and a dead node's last bytes excuse nothing.
+func TestPartsCountOnlyOnALinkThatIsSilentAndOpen(t *testing.T) {
+	c := newCell()
+	p := c.policies[2]
+	if p.HearPart(1); p.Health(1).Congested {
+		t.Error("a link that brings whole frames is congested")
+	}
+	c.trickles[1][2] = true
+	c.run(time.Second)
+	if p.Lost(1); p.Health(1).Congested {
+		t.Error("a link that has closed is congested")
+	}
+}
+
+func TestANodeIsSluggishOnlyBesideAMajorityThatCouldDoWithoutIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		slow, apart nodes
+		aside       bool
+	}{
+		"alone":                              {slow: nodes{1}, aside: true},
+		"with one more":                      {slow: nodes{1, 2}, aside: true},
+		"with two more":                      {slow: nodes{1, 2, 3}},
+		"and the others reach only this one": {slow: nodes{1}, apart: nodes{2, 3, 4, 5}},
+	} {
+		c := newCell()
+		for _, n := range tc.slow {
+			c.states[n].Unsynced = 30 * time.Millisecond
+		}
+		for _, n := range tc.apart {
+			c.cut[n] = [6]bool{2: true, true, true, true}
+		}
+		if c.run(3 * time.Second); (c.policies[1].Unfit() != "") != tc.aside {
+			t.Errorf("%s: it says %q", name, c.policies[1].Unfit())
+		}
+	}
+}
