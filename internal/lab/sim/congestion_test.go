@@ -150,7 +150,8 @@ func TestALeaderWithAThinDownlinkGivesWay(t *testing.T) {
 func (c stage) writeToEach(bytes int, groups ...int) {
 	for _, g := range groups {
 		leader, _ := c.leader(g)
-		c.try(leader, c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, "large")}, Values: []string{strings.Repeat("x", bytes)}}, false))
+		value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
+		c.try(leader, c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, "large")}, Values: []string{value}}, false))
 	}
 }
 
@@ -167,7 +168,19 @@ func TestALeaderThatHearsOnlyPartsOfFramesGivesWay(t *testing.T) {
 	}
 }
 
-// To each leader this looks like the last test, so all resign. Any that came back would send its entry again.
+// The last whole frames were slow too, which made n1 doubt the reports that they brought.
+func TestALeaderDoesNotDoubtItsPeersLastReportsForEver(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups, s.hop = 5, 200*µs }), func(c stage) {
+		c.spread()
+		each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = 20_000 }, c.allBut(c.n1)...)
+		c.keepReading(c.n1, 5*sec)
+		c.writeToEach(20_000, 1, 2, 3, 4)
+		c.after(5*ms, func() { c.writeToEach(400_000, 1, 2, 3, 4) })
+		c.elected(c.allBut(c.n1)...)
+	})
+}
+
+// To each leader this looks like the last two tests, so all resign. Any that came back would send its entry again.
 func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
