@@ -189,8 +189,12 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 	without = append(slices.Clip(without), p.self)
 	for _, id := range c.Members() {
 		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && (peer.heard() || p.Now < peer.congestedUntil) {
-			// Its report may have sat in a jam, or be the last before one. If our link has grown slower since, so may its others have.
-			grown := max(1, peer.trip/max(1, peer.to(p.self)))
+			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
+			// But while only parts of a frame come, no better one will: it must be believed.
+			grown := time.Duration(1)
+			if peer.heard() {
+				grown = max(1, peer.trip/max(1, peer.to(p.self)))
+			}
 			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
