@@ -18,7 +18,7 @@ A disk that has had nothing to write for a second is probed.
 
 A *rival* is a peer that could commit in a third of the time, with a majority that leaves this node out. Waits under 15 ms have none.
 
-1. A node that has a rival in most of the last 1.3 s stands aside, and hands its groups over: the longer its wait, the faster. So does one that must refuse what a peer could take, even with its help.
+1. A node that has a rival in most of the last 1.3 s stands aside, and hands its groups over: the longer its wait, the faster. So does one that is [sluggish](#a-slow-disk-among-slow-links), and one that must refuse what a peer could take, even with its help.
 2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
 3. A node that has lost a group in these ways, or against its will, rests, and then takes its groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
 4. Silence on a congested link means nothing. But a follower that could do without its leader does not wait for one whose frames come far too late, and ignores them.
@@ -109,6 +109,37 @@ What we tried:
 - **Counting only the wait for the next commit, everywhere,** stopped a stalled group from refusing writes, and in one case halved what an overloaded cluster served in time. Only the policy counts so.
 
 Those elections had emptied the queues, by accident. Without them, a cluster that is offered several times what its links carry answers fewer writes within their deadline: 15 of 3,705 where it was 61.
+
+### A leader that hears only parts
+
+An independent review found that a leader could now wait too long. Give one node a thin downlink, and have each of its peers send it a large entry of their own groups.
+Its heartbeats keep its followers loyal. It hears only parts, so it waits for them; and it hears no report, so it has no rival. Its groups stopped until a frame had crossed.
+Now a peer's last report stands, undivided, while its next frame arrives. If all leaders send such entries at once, each sees the same, and all resign. So one that has resigned stands last, or it would send its entry again.
+
+| The longest that a group went unserved (`go test ./internal/lab/sim -run NAME` has milder cases) | A thin downlink: 1 MiB at 20 KB/s | Every leader sends 1 MiB at 100 KB/s |
+|---|---|---|
+| Before links could be congested | 1.1 s | 1.3 to 10.5 s |
+| With congestion | over 15 s | 10.7 to 12.6 s |
+| The last report stands | 1.5 s | 5.3 to over 20 s, in up to 93 elections |
+| And whoever resigned stands last | 1.5 s | 2.0 to 2.7 s, and those entries are thrown away |
+| NAME | `ALeaderThatHearsOnlyPartsOfFramesGivesWay` | `LeadersThatResignTogetherAreNotElectedAgain` |
+
+We also tried having followers ignore a leader that does not hear them. That served in 2.1 s, but the old leader kept its clients, and evenly overloaded groups stopped for 6.5 s where it had been 0.9.
+On five real processes with TLS, and `tc` allowing 800 kbit/s into one, its group stopped for 4.6 s before and 2.1 s after; TCP's unfairness lets one frame finish early. That is one run each, with a script that is not in this repository.
+
+## A slow disk among slow links
+
+`tappet torture --seats 2000000 --rate 150000 --party 4 --duration 10m --seed 1` left 8 of 10 groups on a node whose syncs took 22 ms, while all links had up to 10 ms of delay.
+The links' share of the wait, which every rival has too, hid the disk from the factor of three. And even with no delay, 12 groups needed over 4 s to go
+(`go test ./internal/lab/sim -run ASlowDiskIsNoticedHoweverFarApartTheNodesAre`).
+
+So a node also stands aside if it is *sluggish*: its own turn and disk take over 15 ms, and three times as long as those of a majority, each of which could commit without it and not much more slowly. And a step takes 150 ticks, not 350.
+
+- **Comparing it with just one fitter peer** made two of four live nodes stand aside, so it takes a majority.
+- **Counting that as having a rival** had it resign, too, where round trips passed 500 ms. Its groups stopped for 4.3 s, to save each write 20 ms (`TestASlightlySlowDiskIsNoReasonToResign`). Now it only hands over.
+
+The price is that a short spell moves more groups, most of all on slow links, since the pace goes by the whole wait. We drew each of five disks' sync times anew every 500 ms, 25 ms one time in four.
+In 40 s, 20 groups changed leader 5 times where it had been once, and with 50 ms of delay 30 times where it had been never. That scenario is not in this repository.
 
 ## What it cost
 
