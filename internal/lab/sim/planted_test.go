@@ -174,7 +174,7 @@ var plantedBugs = []plantedBug{
 		"ThreeOfFiveCannotRuleOutARollback", lost},
 	{"three of four with a suspect",
 		"core/recovery/tally.go", "needed := Quorum(len(voters))", "needed := Quorum(len(voters))\nif BUG && len(voters) == 4 { needed = 3 }",
-		"AnOldDirectoryBesideOneDeceiver/4", "two votes in a term|" + lost},
+		"AnOldDirectoryBesideOneDeceiver/4", "two (votes|leaders) in a term|" + lost},
 	{"a suspect's acknowledgement shown in full",
 		"core/consensus/leader.go", "\tif !sound {", "if !sound && !BUG {",
 		"ForgottenVote/still_a_suspect", "trusted too soon|" + lost},
@@ -300,6 +300,9 @@ var plantedBugs = []plantedBug{
 	{neverGivesWay,
 		"core/leading/leading.go", "if wait < tolerated &&", "if BUG || wait < tolerated &&",
 		"LeaderWithABadDiskGivesWay", noLeader},
+	{neverGivesWay, // nor finds itself sluggish, which would cover for that
+		"core/leading/leading.go", "!p.sluggish(wait)", "(BUG || !p.sluggish(wait))",
+		"ASlowDiskIsNoticedHoweverFarApartTheNodesAre/0s", "still leads"},
 	{neverHangsUp,
 		"core/leading/leading.go", "if lost && !leads {", "if lost && !leads && !BUG {",
 		"LeaderThatStepsDownLeavesNoQueueBehind", "acknowledged no write"},
