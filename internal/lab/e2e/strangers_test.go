@@ -32,8 +32,8 @@ func init() {
 		stop()
 	}()
 	flood := hostile.Floods[slices.IndexFunc(hostile.Floods, func(f hostile.Flood) bool { return f.Name == words[0] })]
-	if flood.Run(ctx, placement.Addrs{Client: words[1], Peer: words[2], HTTP: words[3]}, words[4] == "true") == 0 {
-		log.Fatal("the flood made no connection")
+	if err := flood.Run(ctx, placement.Addrs{Client: words[1], Peer: words[2], HTTP: words[3]}, words[4] == "true"); err != nil {
+		log.Fatal(err)
 	}
 	os.Exit(0)
 }

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -80,9 +81,10 @@ func shortHeaders(count int) string {
 }
 
 // Run floods a node on loopback until ctx ends, from an address that honest clients do not use.
-// It returns how many connections it made: one that the node drops is made again.
-func (f Flood) Run(ctx context.Context, node placement.Addrs, secure bool) (connections int64) {
+// A connection that the node drops is made again. It is an error if none could be made.
+func (f Flood) Run(ctx context.Context, node placement.Addrs, secure bool) error {
 	var made atomic.Int64
+	var refusal atomic.Pointer[error]
 	var all sync.WaitGroup
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}
 	addr := []string{ClientPort: node.Client, PeerPort: node.Peer, HTTPPort: node.HTTP}[f.Port]
@@ -95,6 +97,7 @@ func (f Flood) Run(ctx context.Context, node placement.Addrs, secure bool) (conn
 			for ctx.Err() == nil {
 				conn, err := dialer.DialContext(ctx, "tcp", addr)
 				if err != nil {
+					refusal.CompareAndSwap(nil, &err)
 					pause.For(ctx, 20*time.Millisecond)
 					continue
 				}
@@ -112,7 +115,10 @@ func (f Flood) Run(ctx context.Context, node placement.Addrs, secure bool) (conn
 		})
 	}
 	all.Wait()
-	return made.Load()
+	if made.Load() > 0 {
+		return nil
+	}
+	return fmt.Errorf("the flood made no connection: %w", *cmp.Or(refusal.Load(), new(ctx.Err())))
 }
 
 // send returns once the connection is to be closed.
