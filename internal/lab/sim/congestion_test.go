@@ -190,6 +190,23 @@ func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
 	})
 }
 
+// Their peers' last reports show a majority without them, but it counts on the two that have just gone.
+func TestLeadersDoNotResignForAMajorityThatHasFallenSilent(t *testing.T) {
+	for name, stop := range map[string]func(*machine){"killed": (*machine).kill, "paused": (*machine).pause} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+				c.spread()
+				c.narrow(200_000, c.machines...)
+				each(stop, c.n4, c.n5)
+				c.writeToEach(400_000, 0, 1, 2)
+				before := c.marks["leader elected"]
+				c.servesFor(7*sec, 1)
+				c.expect(c.marks["leader elected"] == before+2, "%d elections for two groups", c.marks["leader elected"]-before)
+			})
+		})
+	}
+}
+
 // A follower refuses nothing, so it can still make the majority.
 func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
 	scenario(t, five, func(c stage) {
