@@ -190,10 +190,12 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 	for _, id := range c.Members() {
 		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && (peer.heard() || p.Now < peer.congestedUntil) {
 			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
-			// But while only parts of a frame come, no better one will: it must be believed.
-			grown := time.Duration(1)
+			// But while only parts of a frame come, no better one will: it must be believed, except of those that have fallen silent.
+			grown, without := time.Duration(1), without
 			if peer.heard() {
 				grown = max(1, peer.trip/max(1, peer.to(p.self)))
+			} else {
+				without = slices.Concat(without, p.silent)
 			}
 			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {

@@ -96,6 +96,7 @@ type links struct {
 	neighbours []*peer            // those that share a group with this node
 	cell       membership.Config  // this node, and those of them that are to go on doing so; the rest may have left already
 	excused    []placement.NodeID // neighbours, at this tick
+	silent     []placement.NodeID // those from which not a byte comes
 	ticks      int
 }
 
@@ -172,7 +173,7 @@ func (p *Policy) tickLinks() {
 	if p.ticks++; p.ticks%greetTicks == 0 {
 		p.greetAll()
 	}
-	p.excused = p.excused[:0]
+	p.excused, p.silent = p.excused[:0], p.silent[:0]
 	for _, peer := range p.neighbours {
 		peer.quietTicks++
 		congested := p.Now < peer.congestedUntil
@@ -181,6 +182,9 @@ func (p *Policy) tickLinks() {
 		}
 		if p.Now < peer.excusedUntil {
 			p.excused = append(p.excused, peer.id)
+		}
+		if !congested && !peer.heard() {
+			p.silent = append(p.silent, peer.id)
 		}
 		if peer.unlinkedTicks++; peer.linked() || congested {
 			peer.unlinkedTicks = 0
