@@ -207,6 +207,17 @@ func TestLeadersDoNotResignForAMajorityThatHasFallenSilent(t *testing.T) {
 	}
 }
 
+// Two go just after all have resigned. Only those with the large entries can then win, and each probes with its own.
+func TestALargeProbeIsNotRepeatedForEveryHeartbeat(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.spread()
+		c.narrow(200_000, c.machines...)
+		c.after(1700*ms, func() { each((*machine).kill, c.n4, c.n5) })
+		c.writeToEach(320_000, 0, 1, 2, 3, 4)
+		c.servesFor(8*sec, 1)
+	})
+}
+
 // A follower refuses nothing, so it can still make the majority.
 func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
 	scenario(t, five, func(c stage) {
