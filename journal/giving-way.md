@@ -127,6 +127,17 @@ Now a peer's last report stands, undivided, while its next frame arrives. If all
 We also tried having followers ignore a leader that does not hear them. That served in 2.1 s, but the old leader kept its clients, and evenly overloaded groups stopped for 6.5 s where it had been 0.9.
 On five real processes with TLS, and `tc` allowing 800 kbit/s into one, its group stopped for 4.6 s before and 2.1 s after; TCP's unfairness lets one frame finish early. That is one run each, with a script that is not in this repository.
 
+A further review found the price: such a report may count on nodes that have since gone. The leader that resigned then has the longest log of a bare majority, so it is elected again, and probes with its large entry.
+The library repeats a probe at every heartbeat's reply, and those come in a burst once the entry has crossed. So a last report no longer counts on nodes from which nothing comes, and a probe on a congested link has 600 ms to be answered before it is repeated.
+
+| The longest that a group went unserved, if entries need 1.6 to 2 s and two of five are killed or paused | As the entries leave | 0.8 to 2 s later |
+|---|---|---|
+| Before the last report stood | 1.7 to 2.5 s | 1.6 to 2.5 s |
+| With it | 4.3 to over 30 s | not run |
+| Without the silent | 1.7 to 2.5 s | 1.8 to over 25 s |
+| And with time for a probe | the same | 1.8 to 6.7 s |
+| One case of each: `go test ./internal/lab/sim -run` | `LeadersDoNotResignForAMajorityThatHasFallenSilent` | `ALargeProbeIsNotRepeatedForEveryHeartbeat` |
+
 ## A slow disk among slow links
 
 `tappet torture --seats 2000000 --rate 150000 --party 4 --duration 10m --seed 1` left 8 of 10 groups on a node whose syncs took 22 ms, while all links had up to 10 ms of delay.
