@@ -91,7 +91,9 @@ func (m *machine) wouldDeceive(b backup, rebooted bool) (groups groupSet) {
 	// A sound node's witness is for its present directory, and lets pass only the state that it is in.
 	witnessed := m.process != nil && !rebooted && !m.suspect && m.forgetful == 0
 	if p := m.process; witnessed && groups != 0 && d.LastBatch() != p.disk.LastBatch() {
-		if trial.find(storeDir).id() == m.fs.find(storeDir).id() {
+		// Or one that ran on from it elsewhere, if it has gone back and written nothing since: that has all that the witness saw (W3).
+		ranOn := m.forked && p.disk.LastBatch() == m.homeBatch && d.LastBatch() > m.homeBatch
+		if !ranOn && trial.find(storeDir).id() == m.fs.find(storeDir).id() {
 			m.sim.violated("a witness missed a rollback: %v would go from batch %d to %d", m, p.disk.LastBatch(), d.LastBatch())
 		}
 	}
@@ -196,7 +198,9 @@ func (s *simulation) emigrate(m *machine) {
 		m.fs.root.put(witnessRoot[1:], witnesses)
 		m.boots = boots
 		m.noteReturn()
-		m.start()
+		if m.start(); m.process != nil {
+			m.homeBatch = m.process.disk.LastBatch()
+		}
 	})
 }
 

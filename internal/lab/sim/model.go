@@ -34,6 +34,7 @@ type health struct {
 	dead        bool     // it will never start again
 	gone        bool     // removed from the cluster
 	syncedBatch uint64
+	homeBatch   uint64 // where its log ended when it last went back to a machine that it had left
 
 	forked     bool     // it has moved, and the log has yet to disown the directory that it left
 	returnedAt []uint64 // what each group had committed when it last went back to that, or got a part back
