@@ -92,7 +92,7 @@ func (m *machine) wouldDeceive(b backup, rebooted bool) (groups groupSet) {
 	witnessed := m.process != nil && !rebooted && !m.suspect && m.forgetful == 0
 	if p := m.process; witnessed && groups != 0 && d.LastBatch() != p.disk.LastBatch() {
 		// Or one that ran on from it elsewhere, if it has gone back and written nothing since: that has all that the witness saw (W3).
-		ranOn := m.forked && p.disk.LastBatch() == m.homeBatch && d.LastBatch() > m.homeBatch
+		ranOn := m.homeBatch != 0 && p.disk.LastBatch() == m.homeBatch && d.LastBatch() > m.homeBatch
 		if !ranOn && trial.find(storeDir).id() == m.fs.find(storeDir).id() {
 			m.sim.violated("a witness missed a rollback: %v would go from batch %d to %d", m, p.disk.LastBatch(), d.LastBatch())
 		}

@@ -34,7 +34,7 @@ type health struct {
 	dead        bool     // it will never start again
 	gone        bool     // removed from the cluster
 	syncedBatch uint64
-	homeBatch   uint64 // where its log ended when it last went back to a machine that it had left
+	homeBatch   uint64 // where its log ended when it went back to a machine that it had left; 0 once it is tampered with again
 
 	forked     bool     // it has moved, and the log has yet to disown the directory that it left
 	returnedAt []uint64 // what each group had committed when it last went back to that, or got a part back
@@ -43,6 +43,7 @@ type health struct {
 
 // tamper stops the process so that something can be done to its disk, which may then forget in the groups.
 func (m *machine) tamper(what string, forgets groupSet) {
+	m.homeBatch = 0
 	m.kill()
 	m.mark(what)
 	m.rollbacks++
