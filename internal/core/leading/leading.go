@@ -37,6 +37,8 @@ const (
 	// A large frame may be as slow on any rival's links, and no idle link shows that. So it gets this
 	// long before it is thrown away with its leader. Any longer would keep one whose own uplink is thin.
 	graceTime = 3 * stuck
+	// Nodes that have fallen silent may be so only to this one. A stall this long no longer takes them for gone.
+	silenceTime = 5 * stuck
 
 	// A node sheds groups in steps. One takes so many ticks at a wait that is barely too long, and an eighth of that at twice the wait.
 	stepTicks = 150
@@ -194,7 +196,7 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 			grown, without := time.Duration(1), without
 			if peer.heard() {
 				grown = max(1, peer.trip/max(1, peer.to(p.self)))
-			} else {
+			} else if wait < silenceTime {
 				without = slices.Concat(without, p.silent)
 			}
 			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))

@@ -190,6 +190,21 @@ func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
 	})
 }
 
+// Unlike those of the next test, these nodes are silent only to the leader.
+func TestALeaderThatHearsOnlyPartsGivesWayInAPartialSplit(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			scenario(t, with(roomy, func(s *settings) { s.nodes, s.groups = nodes, nodes }), func(c stage) {
+				c.spread()
+				each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = 20_000 }, c.allBut(c.n1)...)
+				c.cut(c.machines[nodes/2+1:], []*machine{c.n1})
+				c.writeToEach(300_000, []int{1, 2, 3, 4}[:nodes-1]...)
+				c.servesFor(20*sec, 1)
+			})
+		})
+	}
+}
+
 // Their peers' last reports show a majority without them, but it counts on the two that have just gone.
 func TestLeadersDoNotResignForAMajorityThatHasFallenSilent(t *testing.T) {
 	for name, stop := range map[string]func(*machine){"killed": (*machine).kill, "paused": (*machine).pause} {
