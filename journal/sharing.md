@@ -90,7 +90,19 @@ The row of resets is of a calmer moment (9 to 15% idle), and the others had a ke
 | 1 MiB, 8 connections | 58, with 8 to 10 elections | 47 | 45, with 8 elections in one run |
 | `GET` of 64 KiB, 50 connections 32 deep | 14,500 | 20,400, with 1% refused | 21,800, likewise |
 
-On a quiet machine, an independent review's scripts had `7c7c704` at 0.73, 1.11, 0.91, 1.18 and 0.93 to 1.40 times `fde404a` for these five loads.
+On a quiet machine (32 cores, almost no steal time), at `2a37676`, two runs each in turn:
+
+| `Bulk`, answers a second | `fde404a` | Now |
+|---|---|---|
+| `SET` of 64 B, 30,000 deep | 625,000; 633,000 | 521,000; 524,000 |
+| 4 KiB | 15,200; 16,200 | 16,900; 16,900 |
+| 16 KiB | 9,300; 9,900 | 8,800; 8,300 |
+| 1 MiB | 188; 189, with 3 and 4 elections | 166; 162, with none |
+| `GET` of 64 KiB | 26,900; 23,200 | 36,500; 33,000, with 314 and 733 refused |
+
+There, in one run of `bench Crowds//66`, none of the 20 attacks caused an election. The bystander's p99 was 9 to 39 ms beside 19 of them, and **59 ms** beside large retry records.
+
+Earlier, an independent review's scripts had `7c7c704` at 0.73, 1.11, 0.91, 1.18 and 0.93 to 1.40 times `fde404a` for these five loads.
 A bystander's p99 was 32 ms beside 64 writers of 1 MiB, and 46 beside 500 of 16 KB, with no election.
 
 ## What is left
