@@ -138,6 +138,22 @@ The library repeats a probe at every heartbeat's reply, and those come in a burs
 | And with time for a probe | the same | 1.8 to 6.7 s |
 | One case of each: `go test ./internal/lab/sim -run` | `LeadersDoNotResignForAMajorityThatHasFallenSilent` | `ALargeProbeIsNotRepeatedForEveryHeartbeat` |
 
+## Where that leaves it
+
+The next review found that leaving out the silent stopped a majority for 16 s in a partial split, where they are silent only to the leader. They now count again once a stall is 2.5 s old.
+That is the fourth mend in a row to one clause of `hasRival`, each for a hole that the last had opened, so **the design is wrong.** All of them guess at what a peer would say, because its report
+waits behind a large frame. Reports and heartbeats should travel apart from entries, so that nobody has to guess. That has not been built.
+
+We tried going back to `589fa22`'s rules instead. They pass the partial split, but stop a group for at least 7 s in `TestLeadersDoNotResignForAMajorityThatHasFallenSilent`, and fail the three scenarios for which the change was made. So we stayed.
+
+| `tappet torture --seats 2000000 --rate 150000 --party 4 --duration 5m --seed 1 --faults congested-uplink,reboot`, one run each | After the first episode, which lasts 7 s |
+|---|---|
+| As it is | not whole a minute later |
+| The earlier rules, which dial again, as torture's sockets cannot say that they are moving | whole at 57 s |
+| As it is, but torture lets its backlog go when the fault ends, as a real link would | whole at 30 s |
+
+The last two were stopped early, and neither change is in the tree. The test stands as it was.
+
 ## A slow disk among slow links
 
 `tappet torture --seats 2000000 --rate 150000 --party 4 --duration 10m --seed 1` left 8 of 10 groups on a node whose syncs took 22 ms, while all links had up to 10 ms of delay.
