@@ -154,3 +154,10 @@ func TestTokenNeverRunsTwiceWhateverClocksDo(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAWriteWithATokenCanBeMarkedFirst(t *testing.T) {
+	c := increment(kv.Token{})
+	if c.First = true; new(Command).Decode(c.Append(nil)) {
+		t.Error("it was taken for well formed")
+	}
+}

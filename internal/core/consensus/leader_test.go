@@ -300,3 +300,33 @@ func TestOnlyAServingLeaderHandsOverOrResignsAndOnlyToOneThatCouldSucceed(t *tes
 	}
 	r.expect(r.lead.successor == 3, "it hands over to %v", r.lead.successor)
 }
+
+func TestOnlyAProbeOnACongestedLinkWaitsToBeRepeated(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	resent := func() bool {
+		r.sent = nil
+		r.hear(Message{Kind: HeartbeatReply, From: 2, Term: r.term})
+		return slices.ContainsFunc(r.take(Append), func(m Message) bool { return m.To == 2 })
+	}
+	wait := func(ticks int) {
+		for range ticks {
+			r.tick(1)
+			r.commitWith(3)
+		}
+	}
+	r.deaf = 2
+	r.expect(resent(), "it did not look for lost entries")
+	r.stir().ReportUnreachable(2)
+	for range 2 {
+		r.expect(!resent(), "it repeated a probe that may be on its way")
+		wait(electionTicks - 1)
+		r.expect(!resent(), "it did not wait for long enough")
+		wait(1)
+		r.expect(resent(), "it never repeats a probe")
+	}
+	r.expect(!resent(), "it repeated a probe that may be on its way")
+	r.deaf = 0
+	r.expect(resent(), "it waits though the link is free")
+}
