@@ -29,14 +29,17 @@ type Former struct {
 
 // Outlives returns an error if the former cluster may live on beside one that these empty nodes found. It may be nil.
 func (f *Former) Outlives(founders []placement.Node) error {
-	survives := func(n placement.Node) bool {
-		return !slices.ContainsFunc(founders, func(founder placement.Node) bool { return founder.Peer == n.Peer })
-	}
-	if f == nil || len(f.Nodes) > 0 && !slices.ContainsFunc(f.Nodes, survives) {
+	if f == nil {
 		return nil
 	}
 	survivor := "nodes"
-	if i := slices.IndexFunc(f.Nodes, survives); i >= 0 {
+	if len(f.Nodes) > 0 {
+		i := slices.IndexFunc(f.Nodes, func(n placement.Node) bool {
+			return !slices.ContainsFunc(founders, func(founder placement.Node) bool { return founder.Peer == n.Peer })
+		})
+		if i < 0 {
+			return nil
+		}
 		survivor = "node " + f.Nodes[i].Name
 	}
 	return fmt.Errorf("already belongs to cluster %s, whose %s may still have its data; if that is gone for good, restart the wiped nodes", f.Cluster, survivor)
