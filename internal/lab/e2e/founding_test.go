@@ -94,15 +94,21 @@ func testFoundedOnce(t *testing.T, lost string) {
 	}
 }
 
-// The cluster has outgrown its founders. They are wiped, and whatever deploys them runs its init again.
-func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
-	c := startCluster(t, lab.Config{Nodes: 3, Groups: 6})
-	founders, init := c.Nodes[:3], append([]string{"init"}, c.Addrs()...)
+// outgrowFounders returns a cluster that has grown from three nodes to five, and the command that founded it.
+func outgrowFounders(t *testing.T) (c *lab.Cluster, founders []*lab.Node, init []string) {
+	c = startCluster(t, lab.Config{Nodes: 3, Groups: 6})
+	founders, init = c.Nodes[:3], append([]string{"init"}, c.Addrs()...)
 	for range 2 {
 		_, err := c.Add(t.Context())
 		noError(t, err)
 	}
 	awaitStatus(t, founders[0], settledOn(5))
+	return c, founders, init
+}
+
+// The cluster has outgrown its founders. They are wiped, and whatever deploys them runs its init again.
+func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
+	c, founders, init := outgrowFounders(t)
 	for _, n := range founders {
 		noError(t, n.Wipe())
 	}
@@ -120,13 +126,7 @@ func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
 
 // The survivors' calls arrive, but the wiped founders are waiting for a seed that is frozen.
 func TestWipedFoundersWithASilentSeedDoNotFoundAgain(t *testing.T) {
-	c := startCluster(t, lab.Config{Nodes: 3, Groups: 6})
-	founders, init := c.Nodes[:3], append([]string{"init"}, c.Addrs()...)
-	for range 2 {
-		_, err := c.Add(t.Context())
-		noError(t, err)
-	}
-	awaitStatus(t, founders[0], settledOn(5))
+	c, founders, init := outgrowFounders(t)
 	c.Nodes[4].Pause()
 	for _, n := range founders {
 		noError(t, n.Wipe())
