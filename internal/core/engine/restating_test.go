@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// A scales is a shelf that weighs its batches.
+type scales struct {
+	*shelf
+	largest int
+}
+
+func (s *scales) Append(batch uint64, records []byte) {
+	s.largest = max(s.largest, len(records))
+	s.shelf.Append(batch, records)
+}
+
+// All that a group logs while its snapshot is being saved stays in memory, and is then written again as one
+// record. That is copied four more times on its way to the disk, and two of those buffers are never let go.
+func TestWhatIsWrittenDuringASnapshotIsNotRestatedInOneBatch(t *testing.T) {
+	known.Bug(t, 28, `one batch had`)
+	s := &scales{shelf: newShelf(t)}
+	e := s.engine
+	e.World = s
+	set := (&command.Command{Verb: command.Set, Keys: [][]byte{{1}}, Values: [][]byte{make([]byte, 1<<20)}}).Append(nil)
+	turn := func() {
+		e.Begin(Time{Monotonic: e.NextTick()})
+		e.Submit(&group.Request{Group: 1, Op: set, Caller: make(group.Signal, 1)})
+		e.Flush()
+		s.sync(s.appended)
+	}
+	for turn(); len(s.saved) == 0 || s.saved[0].Group != 1; turn() {
+		if len(s.saved) > 0 {
+			e.Saved(s.saved[0], true)
+			s.saved = nil
+		}
+	}
+	for range 200 { // four seconds, at 50 MiB a second
+		turn()
+	}
+	e.Saved(s.saved[0], true)
+	turn()
+	if s.largest > unsyncedBytesMax || cap(e.records) > unsyncedBytesMax {
+		t.Errorf("with 1 MiB of data, one batch had %d MiB, and the engine keeps a buffer of %d MiB", s.largest>>20, cap(e.records)>>20)
+	}
+}

@@ -1,0 +1,44 @@
+package group
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// "What is remembered of a token takes memory for about a minute at most." Once the writes have stopped, lapsed
+// records are swept at 8 pages a tick, which is about 13,000 a second, however many there are.
+func TestRecordsGiveTheirMemoryBackWithinAboutAMinute(t *testing.T) {
+	known.Bug(t, 30, `records took memory until`)
+	const perSecond, burst = 100_000, 25 * time.Second
+	r := newRig(t, false)
+	turn := func() {
+		r.now += consensus.TickInterval
+		for node := range r.walls {
+			r.walls[node] += consensus.TickInterval.Milliseconds()
+		}
+		r.tick()
+		r.acknowledge()
+		r.sent, r.log, r.replay = nil, r.log[len(r.log)-1:], consensus.Replay{}
+	}
+	for n, end := uint64(0), r.now+burst; r.now < end; turn() {
+		for range perSecond * consensus.TickInterval / time.Second {
+			n++
+			c := command.Command{Verb: command.Incr, N: 1}
+			binary.BigEndian.PutUint64(c.Token[:], uint64(r.walls[1])<<16)
+			binary.BigEndian.PutUint64(c.Token[8:], n)
+			r.submit(c)
+		}
+	}
+	most, stopped := r.Bytes(), r.now
+	for r.Bytes() > most/100 && r.now-stopped < time.Hour {
+		turn()
+	}
+	if took := r.now - stopped; took > 90*time.Second {
+		t.Errorf("%d MiB of records took memory until %v after the last token", most>>20, took)
+	}
+}

@@ -1,0 +1,124 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/client/booking"
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/net/tcp"
+)
+
+func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
+	var recorder history.Recorder
+	store := e2e.DialStore(t, e2e.StartCluster(t, lab.Config{Groups: 6}), client.Options{Recorder: &recorder})
+	ctx := t.Context()
+	gives := func(want string) func(...any) {
+		return func(got ...any) {
+			t.Helper()
+			if got := strings.TrimSpace(fmt.Sprintln(got...)); got != want {
+				t.Fatalf("got %.80q, want %.80q", got, want)
+			}
+		}
+	}
+	yes, no := gives("true <nil>"), gives("false <nil>")
+	desk := booking.NewDesk(store)
+	for _, seats := range [][]string{{"{a}:1"}, {"{b}:1", "{b}:2"}} {
+		left := func() int64 { return store.Do(ctx, client.Command{Kind: client.TimeToLive, Keys: seats[:1]}).N }
+		hold, err := desk.Hold(ctx, "ann", time.Hour, seats...)
+		e2e.NoError(t, err)
+		_, err = desk.Hold(ctx, "bob", time.Minute, seats...)
+		gives("true")(errors.Is(err, booking.ErrTaken))
+		e2e.NoError(t, store.Do(ctx, client.Command{Kind: client.Expire, Keys: seats[:1], TTL: time.Minute}).Err)
+		e2e.NoError(t, desk.Extend(ctx, hold))
+		gives("true")(left() > time.Minute.Milliseconds())
+		sale, err := desk.Confirm(ctx, hold)
+		e2e.NoError(t, err)
+		gives("-1")(left())
+		e2e.WantSeats(t, store, booking.Sold, "ann", seats...)
+		gives("true")(errors.Is(desk.Release(ctx, hold), booking.ErrSold))
+		e2e.NoError(t, desk.Refund(ctx, sale))
+		gives("-2")(left())
+	}
+
+	big := strings.Repeat("\r\n\x00\xff", 100_000)
+	gives("<nil>")(store.Set(ctx, "{c}:big", big, 0))
+	gives("[{" + big + " true} { false}] <nil>")(store.GetAll(ctx, "{c}:big", "{c}:none"))
+	gives("1 <nil>")(store.Incr(ctx, "{c}:n"))
+	if _, err := store.Incr(ctx, "{c}:big"); !errors.Is(err, client.ErrNotDone) {
+		t.Fatal(err)
+	}
+	expire := func(key string, ttl time.Duration) (bool, error) {
+		r := store.Do(ctx, client.Command{Kind: client.Expire, Keys: []string{key}, TTL: ttl})
+		return !r.Refused, r.Err
+	}
+	yes(expire("{c}:n", time.Hour))
+	yes(expire("{c}:n", 0))
+	no(expire("{c}:none", time.Hour))
+	gives("2 <nil>")(store.Del(ctx, "{c}:big", "{c}:n", "{c}:none"))
+
+	ops, err := recorder.Ops()
+	e2e.NoError(t, err)
+	if result, err := check.Ops(ctx, ops, check.Options{}); result.Verdict != check.Valid || result.Ops != 26 {
+		t.Fatalf("%d operations: %v, %v", result.Ops, result, err)
+	}
+}
+
+func TestNoLengthOfTimeOverflows(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	store, ctx := e2e.DialStore(t, c, client.Options{}), t.Context()
+	lastsForCenturies := func(what string) {
+		t.Helper()
+		const century = 100 * 365 * 24 * 3600
+		if left := e2e.AskLeader(t, c, "TTL", "seat"); left.Int < 2*century {
+			t.Errorf("after %s, TTL says %d", what, left.Int)
+		}
+	}
+	longest := time.Until(time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))
+	_, err := booking.NewDesk(store).Hold(ctx, "ann", longest, "seat")
+	e2e.NoError(t, err)
+	lastsForCenturies("Hold")
+	e2e.NoError(t, store.Do(ctx, client.Command{Kind: client.Expire, Keys: []string{"seat"}, TTL: longest}).Err)
+	lastsForCenturies("Expire")
+
+	for command, accepted := range map[string]bool{
+		"SET seat v PX 9000000000000000000": true, "SET seat v PXAT 9223372036854775807": true,
+		"EXPIRE seat 9000000000000000": true, "PEXPIREAT seat 9223372036854775807": true,
+		"SET seat v PX 0": false, "SET seat v EX -1": false, "MSETEX 1 seat v PX 0": false, "PSETEX seat 0 v": false,
+		"SET seat v PX 9223372036854775807": false, "SET seat v EXAT 9223372036854775807": false,
+		"PEXPIRE seat 9223372036854775807": false, "EXPIRE seat 18446744073709552": false,
+	} {
+		if _, err := e2e.AskNode(t, c.Addrs()[0], strings.Fields(command)...); (err == nil) != accepted {
+			t.Errorf("%s: %v", command, err)
+		}
+		lastsForCenturies(command)
+	}
+}
+
+// The node's clock is ahead, so a token is too old for it after 2 s and not 30.
+func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Prepare: func(n *lab.Node) {
+		e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults")
+		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, WallStep: 28 * time.Second}))
+	}})
+	var slow atomic.Bool
+	store := e2e.DialStore(t, c, client.Options{AttemptTimeout: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if slow.Load() {
+			time.Sleep(3 * time.Second)
+		}
+		return tcp.Dial(ctx, addr)
+	}})
+	slow.Store(true)
+	e2e.NoError(t, store.Set(t.Context(), "seat", "ann", 0))
+}

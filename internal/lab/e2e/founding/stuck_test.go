@@ -1,0 +1,83 @@
+package founding
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+// Each machine's start script runs init, with the same addresses in an order of its own.
+func TestTwoInitsSplitTheFounders(t *testing.T) {
+	known.Sometimes(t, 44, `now belong to \d clusters`)
+	c := e2e.StartCluster(t, lab.Config{Groups: 6})
+	for range 5 { // it is a race
+		for _, n := range c.Nodes {
+			e2e.NoError(t, n.Wipe())
+		}
+		for _, n := range c.Nodes {
+			e2e.NoError(t, n.Start())
+		}
+		var inits sync.WaitGroup
+		for i := range c.Nodes {
+			addrs := slices.Concat(c.Addrs()[i:], c.Addrs()[:i])
+			inits.Go(func() {
+				_, _ = c.Tappet(t.Context(), append([]string{"init", "--groups", "6", "--timeout", "8s"}, addrs...)...)
+			})
+		}
+		inits.Wait()
+		clusters := map[string][]string{}
+		for _, n := range c.Nodes {
+			if o, err := (admin.Admin{}).Overview(t.Context(), n.Addr); err == nil {
+				clusters[o.Cluster] = append(clusters[o.Cluster], n.Name)
+			}
+		}
+		if len(clusters) > 1 {
+			t.Fatalf("the nodes now belong to %d clusters, for good: %v", len(clusters), clusters)
+		}
+	}
+}
+
+// The witness directory is first tried after `init` has been recorded. Whatever ends a founder then, it never founds its groups.
+func TestAFounderThatEndsEarlyIsStuckForGood(t *testing.T) {
+	known.Bug(t, 44, `the cluster does not serve`)
+	dir := t.TempDir()
+	witness := filepath.Join(dir, "witness")
+	e2e.NoError(t, os.WriteFile(witness, nil, 0o600)) // as a directory of another user would, this makes it unusable
+	addrs := make([]string, 3)
+	for i := range addrs {
+		var err error
+		addrs[i], err = lab.FreeAddr(0)
+		e2e.NoError(t, err)
+	}
+	p := &lab.Process{Name: "n1", Log: filepath.Join(dir, "log"), Argv: []string{e2e.Binary, "serve", "--dir", filepath.Join(dir, "data"),
+		"--witness-dir", witness, "--listen", addrs[0], "--peer", addrs[1], "--http", addrs[2]}}
+	defer p.Kill()
+	run := func(args ...string) (string, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		said, err := exec.CommandContext(ctx, e2e.Binary, args...).CombinedOutput()
+		return string(said), err
+	}
+	e2e.NoError(t, p.Start())
+	time.Sleep(time.Second)
+	_, _ = run("init", "--groups", "2", addrs[0])
+	p.Kill()
+
+	e2e.NoError(t, os.Remove(witness))
+	e2e.NoError(t, p.Start())
+	time.Sleep(5 * time.Second)
+	again, _ := run("init", "--groups", "2", addrs[0])
+	if status, err := run("status", addrs[0]); err != nil {
+		t.Errorf("the fault is mended and no disk was lost, but the cluster does not serve.\ninit: %s\n%s", again, status)
+	}
+}

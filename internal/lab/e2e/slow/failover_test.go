@@ -1,0 +1,84 @@
+package slow
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// "The majority side serves again within 5 seconds." The cluster holds next to nothing, but every sync takes 200 ms.
+func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
+	known.Sometimes(t, 37, `had taken a write only after`)
+	c := e2e.StartSteadyCluster(t, lab.Config{Prepare: e2e.WithFaults})
+	store := e2e.DialStore(t, c, client.Options{})
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Reboot())
+		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, SyncDelay: 200 * time.Millisecond}))
+	}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Start())
+	}
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+	var all sync.WaitGroup
+	for key := range 400 {
+		all.Go(func() { store.Incr(ctx, strconv.Itoa(key)) })
+	}
+	if all.Wait(); time.Since(start) > 5*time.Second {
+		t.Fatalf("every group had taken a write only after %v", time.Since(start))
+	}
+}
+
+// "The majority side serves again within 5 seconds." Two nodes miss some writes, and return just as two others fail.
+// No disk is lost, nothing reboots, the data is a few MB, and round trips take 125 to 250 ms.
+func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
+	known.Sometimes(t, 35, `had taken a write only after`)
+	c := e2e.StartSteadyCluster(t, lab.Config{Flags: []string{"--log-bytes", "4MiB"}, Prepare: e2e.WithFaults})
+	store := e2e.DialStore(t, c, client.Options{})
+	const keys = 400
+	writeAll := func(patience time.Duration, value string) (failed int64) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		var all sync.WaitGroup
+		var n atomic.Int64
+		for key := range keys {
+			all.Go(func() {
+				if store.Set(ctx, strconv.Itoa(key), value, 0) != nil {
+					n.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		return n.Load()
+	}
+	c.Nodes[3].Kill()
+	c.Nodes[4].Kill()
+	for range 100 {
+		writeAll(10*time.Second, strings.Repeat("x", 1000))
+		time.Sleep(50 * time.Millisecond)
+	}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, Delay: 125 * time.Millisecond}))
+	}
+	c.Nodes[0].Kill()
+	c.Nodes[1].Kill()
+	e2e.NoError(t, c.Nodes[3].Start())
+	e2e.NoError(t, c.Nodes[4].Start())
+	start := time.Now()
+	for writeAll(3*time.Second, "sold") > 0 && time.Since(start) < time.Minute {
+	}
+	if took := time.Since(start); took > 5*time.Second {
+		t.Fatalf("every group had taken a write only after %v", took)
+	}
+}

@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+func Restart(t *testing.T, c *lab.Cluster) {
+	t.Helper()
+	for _, n := range c.Nodes {
+		NoError(t, n.Start())
+	}
+	NoError(t, c.WaitServing(t.Context()))
+}
+
+// StartLimited returns a cluster, and a check of what docs/operating.md promises of its memory.
+func StartLimited(t *testing.T, limitBytes int64, config lab.Config) (_ *lab.Cluster, withinBound func(after string)) {
+	config.Flags = append(config.Flags, "--memory-bytes", fmt.Sprint(limitBytes))
+	c := StartSteadyCluster(t, config)
+	return c, func(after string) {
+		t.Helper()
+		held, bound := MostResident(c), 3*limitBytes+512<<20
+		t.Logf("after %s, a node has held %d MiB of the %d allowed", after, held>>20, bound>>20)
+		if held > bound {
+			t.FailNow()
+		}
+	}
+}
+
+// MostResident is the most memory that any node's present process has ever held.
+func MostResident(c *lab.Cluster) (most int64) {
+	for _, n := range c.Nodes {
+		most = max(most, n.PeakMemoryBytes())
+	}
+	return most
+}
+
+// LoneArgs start a node on free ports, unless the flags say otherwise.
+func LoneArgs(t *testing.T, flags ...string) []string {
+	const free = "127.0.0.1:0"
+	return append([]string{"serve", "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--listen", free, "--peer", free, "--http", free}, flags...)
+}
+
+func StartLoneNode(t *testing.T, env []string, flags ...string) *lab.Process {
+	p := &lab.Process{Name: "lone", Log: filepath.Join(t.TempDir(), "log"), Argv: append([]string{Binary}, LoneArgs(t, flags...)...), Env: env}
+	NoError(t, p.Start())
+	t.Cleanup(p.Kill)
+	return p
+}
+
+// StartCluster returns a serving cluster that ends with the test.
+// The test fails if a node exits by itself; see Forgive for one that should.
+func StartCluster(t *testing.T, config lab.Config) *lab.Cluster {
+	t.Helper()
+	config.Binary = Binary
+	c, err := lab.Start(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := c.Crashed(); err != nil {
+			t.Error(err)
+		} else if t.Failed() {
+			for _, n := range c.Nodes {
+				t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail(15))
+			}
+		}
+		c.Close()
+	})
+	return c
+}
+
+// StartSteadyCluster is for tests that no change of leader may disturb. A node that
+// starts first may miss its turn to stand, and its groups are handed to it seconds later.
+func StartSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
+	t.Helper()
+	c := StartCluster(t, config)
+	AwaitPreferredLeaders(t, c)
+	return c
+}
+
+func AwaitPreferredLeaders(t testing.TB, c *lab.Cluster) {
+	t.Helper()
+	Eventually(t, func() error {
+		o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(t.Context(), c.Addrs()[0])
+		if err != nil {
+			return err
+		}
+		for _, g := range o.Groups {
+			if g.Leader != g.Preferred {
+				return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
+			}
+			// A change of leader is not over until then: a new one counts on nobody that it has not heard.
+			if len(g.Lacks) > 0 {
+				return fmt.Errorf("the leader of group %d does not count on nodes %v yet", g.ID, g.Lacks)
+			}
+		}
+		return nil
+	})
+}
+
+// RequireTool skips the test if an outside program is missing, except in CI, where it fails.
+func RequireTool(t *testing.T, name string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		Missing(t, err)
+	}
+}
+
+func Missing(t *testing.T, err error) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatal(err)
+	}
+	t.Skip(err)
+}
+
+func StartRedis(t *testing.T, flags ...string) (addr string) {
+	RequireTool(t, "redis-server")
+	addr, err := lab.FreeAddr(0)
+	NoError(t, err)
+	_, port, _ := net.SplitHostPort(addr)
+	redis := &lab.Process{Name: "redis", Log: filepath.Join(t.TempDir(), "log"),
+		Argv: append([]string{"redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()}, flags...)}
+	NoError(t, redis.Start())
+	t.Cleanup(redis.Kill)
+	NoError(t, redis.Await(t.Context(), func(ctx context.Context) error { return Attempt(ctx, resp.Dialer{}, addr, "PING") }))
+	return addr
+}

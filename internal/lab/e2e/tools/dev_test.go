@@ -1,0 +1,93 @@
+package tools
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
+	dir := t.TempDir()
+	dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, "dev.log"), Argv: []string{e2e.Binary, "dev", "--dir", dir, "--port", freePorts(t, 5)}}
+	t.Cleanup(dev.Kill)
+	start := func() (nodes []lab.NodeRecord) {
+		e2e.NoError(t, dev.Start())
+		e2e.NoError(t, dev.Await(t.Context(), func(context.Context) error {
+			list, err := os.ReadFile(filepath.Join(dir, lab.NodesFile))
+			if err == nil {
+				e2e.NoError(t, json.Unmarshal(list, &nodes))
+				err = syscall.Kill(nodes[0].PID, 0) // or it is still the last run's list
+			}
+			return err
+		}))
+		return nodes
+	}
+	nodes := start()
+	store, err := client.Dial(t.Context(), client.Options{Addrs: []string{nodes[0].Addr}})
+	e2e.NoError(t, err)
+	defer store.Close()
+	e2e.NoError(t, store.Set(t.Context(), "seat", "ann", 0))
+	e2e.RunRefused(t, "another 'tappet dev'", "dev", "--dir", dir)
+
+	e2e.NoError(t, syscall.Kill(nodes[1].PID, syscall.SIGKILL))
+	e2e.AwaitLog(t, dev, "n2 ended with signal: killed")
+	e2e.Eventually(t, func() error { return listenOn(nodes[1].Addr) })
+	byHand := &lab.Process{Name: "n2", Log: filepath.Join(dir, "by-hand.log"), Argv: nodes[1].Argv}
+	e2e.NoError(t, byHand.Start())
+	t.Cleanup(byHand.Kill)
+	e2e.NoError(t, byHand.Await(t.Context(), func(ctx context.Context) error {
+		_, err := (&lab.Node{HTTP: nodes[1].HTTP}).Fetch(ctx, "/readyz")
+		return err
+	}))
+	byHand.Kill()
+
+	dev.Stop()
+	e2e.NoError(t, dev.Crashed())
+	for _, n := range nodes {
+		e2e.NoError(t, listenOn(n.Addr))
+	}
+	e2e.RunRefused(t, "holds a cluster of 5 nodes", "dev", "--dir", dir, "--nodes", "3")
+	nodes = start()
+	if got, _, err := store.Get(t.Context(), "seat"); got != "ann" {
+		t.Errorf("after resuming, the seat holds %q (%v)", got, err)
+	}
+
+	dev.Kill()
+	for _, n := range nodes {
+		e2e.Eventually(t, func() error { return listenOn(n.Addr) })
+	}
+}
+
+// listenOn succeeds if nobody else does.
+func listenOn(addr string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// freePorts returns the first of n free ports in a row.
+func freePorts(t *testing.T, n int) string {
+	for {
+		addr, err := lab.FreeAddr(0)
+		e2e.NoError(t, err)
+		first, free := netip.MustParseAddrPort(addr), 1
+		for free < n && listenOn(netip.AddrPortFrom(first.Addr(), first.Port()+uint16(free)).String()) == nil {
+			free++
+		}
+		if free == n {
+			return strconv.Itoa(int(first.Port()))
+		}
+	}
+}

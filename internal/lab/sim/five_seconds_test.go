@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+func withSeed(t *testing.T, seed uint64) {
+	was := *first
+	*first = seed
+	t.Cleanup(func() { *first = was })
+}
+
+// The judge of the 5 s counts no machine whose disk is slow, and slow disks are none of the six limits. An election needs
+// about four syncs, but its waits are stretched only by the network's round trip, so candidates keep interrupting each other.
+func TestAMajorityWithSlowDisksServesWithin5s(t *testing.T) {
+	known.Bug(t, 37, `serves after 5 s`)
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			withSeed(t, seed+1)
+			scenario(t, five, func(c stage) {
+				each(func(m *machine) { m.syncTime = 500 * ms }, c.machines...)
+				c.wait(6 * sec)
+				leader := c.elected(c.machines...)
+				other := oneOf(c.dice, c.allBut(leader)...)
+				c.split(leader, other)
+				c.elected(c.allBut(leader, other)...)
+			})
+		})
+	}
+}
+
+// writeEvery sends each group a write every period. The result ends that, and gives each group's longest time without an acknowledgement.
+func (c stage) writeEvery(period time.Duration, bytes int) (stop func() []time.Duration) {
+	since, longest, stopped := make([]time.Duration, c.groups), make([]time.Duration, c.groups), false
+	for g := range c.groups {
+		since[g] = c.now
+		c.every(period+time.Duration(g)*50*µs, func() {
+			if leader, _ := c.leader(g); leader != nil && !stopped {
+				value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
+				call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, fmt.Sprint("k", c.calls%20))}, Values: []string{value}}, false)
+				call.ended = func() {
+					if call.Answered() && !stopped {
+						longest[g], since[g] = max(longest[g], c.now-since[g]), c.now
+					}
+				}
+				c.try(leader, call)
+			}
+		})
+	}
+	return func() []time.Duration {
+		stopped = true
+		for g := range longest {
+			longest[g] = max(longest[g], c.now-since[g])
+		}
+		return longest
+	}
+}
+
+func (c stage) within5s(gaps []time.Duration) {
+	if gap := slices.Max(gaps); gap >= 5*sec {
+		c.violated("group %d acknowledged no write for %v", slices.Index(gaps, gap), gap)
+	}
+}
+
+func (c stage) delayAll(delay time.Duration) {
+	each(func(m *machine) { c.uplinks(m, func(l *link) { l.delay = delay }) }, c.machines...)
+}
+
+func (c stage) lagOf(m *machine) (entries uint64) {
+	for g := range c.groups {
+		entries += c.ledgers[g].top - m.replica(g).Replica().Applied().Index
+	}
+	return entries
+}
+
+// n1 and n2 are heard, but hear nothing. The others' first pre-votes are lost. From then on the
+// two ask again before the three have done standing aside for them, so none of those ever stands.
+func TestDeafNodesKeepAMajorityFromStanding(t *testing.T) {
+	known.Bug(t, 36, `acknowledged no write for`)
+	for phase := range time.Duration(3) {
+		scenario(t, five, func(c stage) {
+			c.delayAll(150 * ms)
+			c.keepReading(c.n1, 4*sec)
+			c.wait(4*sec + phase*23*ms)
+			c.cut(c.machines, []*machine{c.n1, c.n2})
+			c.hold(kind(consensus.PreVote).from(c.n3, c.n4, c.n5))
+			c.await("n1 to step down", func() bool { return !c.n1.replica(0).Replica().Leads() })
+			c.wait(700 * ms)
+			c.take()
+			c.release()
+			stop := c.writeEvery(100*ms, 1)
+			c.wait(time.Minute)
+			c.within5s(stop())
+		})
+	}
+}
+
+// n5 could take entries several times as fast as they are written. But the leader lets go of
+// the log that follows a snapshot as soon as n5 has acknowledged the first of it.
+func TestAFollowerTakesSnapshotsForEver(t *testing.T) {
+	known.Bug(t, 34, `has taken \d+ snapshots`)
+	scenario(t, with(five, func(s *settings) { s.logBytes, s.hop = 64<<20, 10*ms }), func(c stage) {
+		c.n5.kill()
+		stop := c.writeEvery(10*ms, 12_000)
+		c.wait(3 * sec)
+		c.transfer = 4 * sec
+		c.n5.start()
+		level := c.within(40*sec, 100*ms, func() bool { return c.margin().Spare == 2 })
+		c.expect(level && c.marks["took in a snapshot"] <= 2, "n5 has taken %d snapshots, and lacks %d entries", c.marks["took in a snapshot"], c.lagOf(c.n5))
+		stop()
+		c.transfer = 0
+	})
+}
+
+// Writes are served in under a second. But a candidate's requests wait for its disk, and the others do not.
+func TestAMajorityWithEvenlySlowDisksServesWithin5s(t *testing.T) {
+	known.Bug(t, 37, `acknowledged no write for`)
+	for phase := range time.Duration(5) {
+		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+			c.spread()
+			each(func(m *machine) { m.syncTime = 350 * ms }, c.machines...)
+			stop := c.writeEvery(100*ms, 1)
+			c.wait(5*sec + phase*37*ms)
+			c.split(c.n1, c.n2)
+			c.wait(15 * sec)
+			c.within5s(stop())
+		})
+	}
+}
+
+// The leader takes writes again while its successor stands. That one's log is then too short, and its new term only deposes the leader.
+func TestAMajorityServesWithin5sAtRoundTripsOf400ms(t *testing.T) {
+	known.Bug(t, 37, `acknowledged no write for`)
+	for phase := range time.Duration(10) {
+		scenario(t, with(roomy, func(s *settings) { s.groups, s.leases = 20, 1 }), func(c stage) {
+			c.spread()
+			c.delayAll(200 * ms)
+			c.wait(4*sec + phase*97*ms)
+			c.n1.diskHangs, c.n5.diskHangs = true, true
+			stop := c.writeEvery(50*ms, 1)
+			c.wait(12 * sec)
+			c.within5s(stop())
+		})
+	}
+}
+
+// n1 and n3 are a majority, once n3 has its snapshot. The suspect n2 could complete no quorum, in this term or the next.
+func TestASuspectThatWouldNotHelpDeposesALeader(t *testing.T) {
+	known.Bug(t, 38, `has resigned`)
+	scenario(t, cramped, func(c stage) {
+		c.n3.kill()
+		c.busy(c.n1, 50)
+		c.wait(sec)
+		c.transfer = 4 * sec
+		c.n2.reboot()
+		c.n3.start()
+		c.n2.start()
+		c.n2.diskHangs = true
+		before := c.status(c.n1).Term
+		c.do(c.n1, reading)
+		c.begin(c.n1, counting)
+		c.wait(1900 * ms)
+		c.expect(c.n1.replica(0).Replica().Leads() && c.status(c.n1).Term == before, "n1 has resigned")
+		c.transfer = 0
+	})
+}
+
+// n5 makes no quorum in any term. Besides, a node that has just started reports all its links as quick, and passes for a rival.
+func TestALeaderKeepsReadingBesideHungDisksAndALateSuspect(t *testing.T) {
+	known.Bug(t, 38, `did not serve call`)
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "a")
+		c.n2.diskHangs, c.n3.diskHangs, c.n4.diskHangs = true, true, true
+		c.n5.reboot()
+		c.begin(c.n1, counting)
+		c.wait(3 * sec)
+		c.do(c.n1, reading)
+		c.n5.start()
+		c.wait(3 * sec)
+		c.do(c.n1, reading)
+	})
+}
+
+// n2, n3 and n5 are a sound majority, and n2 could send n5 its snapshot at once. n1 has lost n3, and
+// its own snapshot crawls. It stays on for as long as that takes, because any rival would need n5 too.
+func TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce(t *testing.T) {
+	known.Bug(t, 38, `acknowledged no write for`)
+	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		c.n5.kill()
+		c.busy(c.n1, 50)
+		c.n4.kill()
+		c.wait(sec)
+		c.transfer = 20 * sec
+		c.n5.start()
+		c.wait(500 * ms)
+		c.transfer = 0 // for all later ones
+		c.link(c.n1, c.n3).cut, c.link(c.n3, c.n1).cut = true, true
+		stop := c.writeEvery(50*ms, 1)
+		c.wait(30 * sec)
+		c.within5s(stop())
+	})
+}
+
+// In the first, a suspect that would not help deposes the leader. In the others, a leader
+// with bad links stays on for seconds while it sends a snapshot to a node that any rival would need.
+func TestSeedsThatMissThe5s(t *testing.T) {
+	known.Bug(t, 38, `a quorum did not serve within 5 s`)
+	for _, seed := range []uint64{140097888, 900057696, 900082334, 900140164} {
+		if _, err := Run(seed, audience()); err != nil {
+			t.Errorf("seed %d: %.100v", seed, err)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// While n3 is down, its groups begin to move off it. Two other nodes then die, and n3 starts without a file.
+// The empty stand-in that it makes has a new id, which no configuration needs. So it retires, and its drop
+// record deletes the real replica, which is still a voter. To put the file back no longer helps.
+func TestAStandInDropsTheReplicaThatIsOutOfSight(t *testing.T) {
+	known.Bug(t, 7, `has dropped groups`)
+	for _, part := range []string{"snapshots", "oldest segment"} {
+		for _, story := range []string{"no move (control)", "a move"} {
+			t.Run(part+", "+story, func(t *testing.T) {
+				scenario(t, manyGroups, func(c stage) {
+					c.spare().kill() // n6 is slow to come, so the move does not end
+					c.fillLog()
+					putBack := c.n3.hide(part, (*machine).kill)
+					if story == "a move" {
+						next := c.plan.Next()
+						for g := range next.Groups {
+							next.Groups[g] = placement.Group{Leader: 1, Epoch: next.Version, Members: []placement.NodeID{1, 2, 4, 5, 6}, Former: []placement.NodeID{3}}
+						}
+						c.publish(next)
+						each(func(m *machine) { m.tell(next) }, c.n1, c.n2, c.n4, c.n5)
+					}
+					c.wait(sec)
+					each((*machine).kill, c.n1, c.n2) // a minority
+					c.n3.start()
+					c.n3.tell(c.plan)
+					c.wait(3 * sec)
+
+					putBack()
+					c.n3.start()
+					c.wait(5 * sec)
+					var stopped []int
+					for g := range c.groups {
+						if leader, _ := c.leader(g); leader == nil && c.n3.replica(g) == nil {
+							stopped = append(stopped, g)
+						}
+					}
+					if stopped != nil {
+						c.violated("three of five voters are up with all their files, but n3 has dropped groups %v, and they do not serve", stopped)
+					}
+					c.allServe()
+				})
+			})
+		}
+	}
+}
+
+// A sole node is started while the end of its newest log file is missing, as from a copy that had not finished.
+// Its witness shows that. It should change nothing and exit. It begins a new file instead, which does not follow
+// the whole one. So once that is put back, the node refuses to start, and cannot even be vouched for.
+func TestASoleNodeCannotStartOnceTheEndOfItsLogIsPutBack(t *testing.T) {
+	known.Bug(t, 43, `n1 cannot start`)
+	for _, story := range []string{"not started meanwhile (control)", "started meanwhile"} {
+		t.Run(story, func(t *testing.T) {
+			scenario(t, one, func(c stage) {
+				c.set(c.n1, "old")
+				c.wait(50 * ms)
+				store, name := c.n1.fs.find(storeDir), c.n1.segments()[0]
+				part := store.entries[name].copy()
+				for i := range 3 {
+					c.set(c.n1, fmt.Sprint("acknowledged ", i))
+				}
+				c.n1.tamper("lost the end of its log", everyGroup)
+				whole := store.entries[name].copy()
+				store.put(name, part)
+				if story == "started meanwhile" {
+					if d, _, err := disk.Open(c.n1.diskConfig(c.plan)); err == nil {
+						d.Close()
+					}
+				}
+
+				store.put(name, whole)
+				c.n1.start() // the simulator objects if it cannot
+				c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+				c.do(c.elected(c.n1), reading)
+			})
+		})
+	}
+}
+
+// A round is confirmed without a disk. So a leader that has long been unable to commit without n2, as n3's disk takes
+// no writes, still disowns n2's damaged disk. That does not count once it is mended, and the group stays stopped.
+func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
+	known.Bug(t, 42, `neither serves`)
+	for _, n3 := range []string{"is down (control)", "takes no writes"} {
+		t.Run("n3 "+n3, func(t *testing.T) {
+			scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+				log := func() []byte { return c.n2.fs.find(storeDir).entries[c.n2.segments()[0]].cached }
+				c.set(c.n1, "old")
+				c.wait(300 * ms)
+				before, at := slices.Clone(log()), 0
+				for i := range 3 {
+					c.set(c.n1, fmt.Sprint("acknowledged ", i))
+					c.wait(20 * ms)
+				}
+				if c.n3.diskHangs = true; strings.HasPrefix(n3, "is down") {
+					c.n3.kill()
+				}
+				c.wait(5 * sec)
+				top := c.ledgers[0].top
+				c.n2.tamper("has a bad sector", everyGroup)
+				for log()[at] == before[at] {
+					at++
+				}
+				log()[at] ^= 1
+				c.n2.start()
+				c.wait(5 * sec)
+				c.expect(c.ledgers[0].top == top, "the script is stuck: something was committed")
+				c.n2.kill()
+				log()[at] ^= 1
+				c.n2.start()
+				c.wait(10 * sec)
+				if leader, _ := c.leader(0); leader == nil {
+					c.violated("two of three nodes have every byte, and nothing was committed meanwhile, but neither serves; n2 is an amnesiac: %v",
+						c.n2.replica(0).Replica().Standing() == recovery.Amnesiac)
+				}
+			})
+		})
+	}
+}
+
+// n3 goes back to its first machine, and leads two terms. n1's old log records the copy, in an entry that was never
+// committed, and its report disowns n3. n2 is a suspect by then, so the healed group never has a leader again.
+func TestAnEntryThatWasNeverCommittedDisownsAVoter(t *testing.T) {
+	known.Bug(t, 42, `a healed cluster did not settle`)
+	if _, err := Run(900184317, audience()); err != nil {
+		t.Errorf("%.100v", err)
+	}
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// As TestAnOldDirectoryBesideOneDeceiver, but the old disks are from when the group had two voters. It has five by now.
+// guarantees.md allows one deceiver, beside any number of old directories that the log has disowned.
+// But two of two is a quorum even with a suspect in it, and neither of these holds the record.
+func TestAnOldDirectoryBesideOneDeceiverOfTwoVoters(t *testing.T) {
+	known.Bug(t, 12, `two leaders in a term`)
+	for _, founders := range []int{3, 2} { // 3 is the control
+		t.Run(fmt.Sprint(founders), func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.nodes = founders }), func(c stage) {
+				c.set(c.n1, "old")
+				c.wait(100 * ms)
+				c.n1.backUp()
+				c.n2.kill()
+				directory, witness, plan := c.n2.fs.find(dataRoot).copy(), c.n2.fs.find(witnessRoot), c.n2.plan
+				c.n2.restartWith(newDirectory()) // on another machine
+				if !c.within(10*sec, ms, func() bool { return c.status(c.n2).Voting }) {
+					return // a safe way out
+				}
+				for len(c.machines) < 5 {
+					c.spare()
+				}
+				c.move(c.machines...)
+				c.awaitSettled()
+				c.set(c.elected(c.machines...), "acknowledged")
+				c.wait(sec)
+
+				c.split(c.n1, c.n2)
+				c.n2.kill()
+				c.n2.fs.root.put(witnessRoot[1:], witness) // on its first machine again
+				c.n2.plan = plan
+				c.n2.noteReturn()
+				c.n2.swapDirectory(directory)
+				c.rollBackUnseen(c.n1) // the one deceiver
+				c.wait(4 * sec)
+				c.end(c.begin(c.n1, reading))
+				c.end(c.begin(c.n2, reading))
+			})
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package loop_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/node/loop"
+)
+
+// Group 1 begins to move off node 3 while that is down, and then loses node 1. Node 3 starts without its identity, and
+// hears of the move only then. Its other groups catch up, so it deletes what it set aside, which group 1 cannot do without.
+func TestTidyDeletesTheFilesOfAGroupThatWaitsForThem(t *testing.T) {
+	known.Bug(t, 7, `the old files are gone`)
+	for _, story := range []string{"the saved map has the move (control)", "gossip brings the move"} {
+		t.Run(story, func(t *testing.T) {
+			var nodes []placement.Node
+			for i := range 5 {
+				nodes = append(nodes, placement.Node{Name: fmt.Sprint("n", i)})
+			}
+			before, _ := placement.Found("test", nodes, groups)
+			for g := range before.Groups {
+				before.Groups[g].Members, before.Groups[g].Leader = []placement.NodeID{3, 4, 5}, 4
+			}
+			before.Groups[1].Members, before.Groups[1].Leader = []placement.NodeID{1, 2, 3}, 1
+			c := &cluster{T: t, dir: t.TempDir(), m: before, adjust: func(*loop.Config) {}}
+			for _, n := range before.Nodes {
+				c.start(n.ID, true)
+			}
+			c.write(0, 20)
+			c.stops[3]()
+			after := before.Next()
+			after.Groups[1] = placement.Group{Members: []placement.NodeID{1, 2, 4}, Leader: 1, Epoch: after.Version, Former: []placement.NodeID{1, 2, 3}}
+			c.nodes[1].SetMap(after) // node 4 is slow to come, so node 3 stays a voter
+			c.nodes[2].SetMap(after)
+			c.await(2, "logs the move", func(s group.Status) bool { return s.Arrived == 0 })
+			c.stops[1]()
+
+			store, identity := filepath.Join(c.path("data", 3), "store"), filepath.Join(t.TempDir(), "identity")
+			if err := os.Rename(filepath.Join(store, "identity"), identity); err != nil {
+				t.Fatal(err)
+			}
+			if story != "gossip brings the move" {
+				c.m = after
+			}
+			c.start(3, false)
+			c.nodes[3].SetMap(after)
+			time.Sleep(11 * time.Second) // for a round of tidying
+
+			c.stops[3]()
+			aside, _ := filepath.Glob(store + ".set-aside-*")
+			if len(aside) == 0 {
+				t.Fatalf("the old files are gone, and group 1 is stopped without them: %+v", c.nodes[2].Status().Groups[0].Status)
+			}
+			if err := errors.Join(os.Rename(identity, filepath.Join(aside[0], "identity")), os.RemoveAll(store), os.Rename(aside[0], store)); err != nil {
+				t.Fatal(err)
+			}
+			c.m = after
+			c.start(3, false)
+			c.verify(20)
+		})
+	}
+}
