@@ -69,9 +69,11 @@ func (r *Result) Merge(other *Result) {
 	r.Problems = append(r.Problems, other.Problems...)
 }
 
-// MergeFiles merges results that WriteJSON wrote, on generators that had the same start.
+// MergeFiles merges results that WriteJSON wrote, on generators that had the same start: every part
+// of one plan, or whole plans. If only some were checked, the verdict is at best inconclusive.
 func MergeFiles(paths []string) (*Result, error) {
 	merged := &Result{}
+	pathOf := map[string]string{} // by what tells a result from the others
 	for i, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil {
@@ -83,16 +85,32 @@ func MergeFiles(paths []string) (*Result, error) {
 		}
 		if i == 0 {
 			merged.Job, merged.Start = part.Job, part.Start
-		} else if !part.Start.Equal(merged.Start) {
-			return nil, fmt.Errorf("%s and %s did not run together: give every generator the same --start-at", paths[0], path)
 		}
-		merged.Job.Check = merged.Job.Check && part.Job.Check
+		plan, identity := part.Job.Plan, string(data)
+		if plan.Parts > 1 {
+			identity = fmt.Sprint(plan.Part)
+		}
+		switch shared := max(plan.Parts, merged.Job.Plan.Parts) > 1; {
+		case !part.Start.Equal(merged.Start):
+			return nil, fmt.Errorf("%s and %s did not run together: give every generator the same --start-at", paths[0], path)
+		case shared && !samePlan(plan, merged.Job.Plan):
+			return nil, fmt.Errorf("%s and %s are not parts of one plan: give every generator the same load, but for --part", paths[0], path)
+		case pathOf[identity] != "":
+			return nil, fmt.Errorf("%s and %s are the same part: name each part once", pathOf[identity], path)
+		}
+		pathOf[identity] = path
+		merged.Job.Check = merged.Job.Check || part.Job.Check
 		merged.Merge(&part)
 	}
 	if parts := merged.Job.Plan.Parts; parts > 1 && parts != len(paths) {
 		merged.Problems = append(merged.Problems, fmt.Sprintf("the plan has %d parts, but %d were merged", parts, len(paths)))
 	}
 	return merged, nil
+}
+
+func samePlan(a, b load.Plan) bool {
+	a.Part, a.PreloadEnds = b.Part, b.PreloadEnds // that follows from the start, and is written in each machine's zone
+	return a == b
 }
 
 // Summary holds the figures that a reader wants first.
@@ -181,6 +199,9 @@ func (r *Result) String() string {
 		say("audit       %s; %s", cmp.Or(r.SoldTwice, "no seat was sold twice"), end)
 		say("history     %v, %d operations", r.Verdict, r.Checked)
 	} else {
+		if r.SoldTwice != "" { // a run that keeps its history is audited
+			say("audit       %s", r.SoldTwice)
+		}
 		say("history     not checked")
 	}
 	if cost := r.Following; cost != nil && cost.MemoryBytes > 0 {

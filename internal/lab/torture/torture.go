@@ -28,9 +28,8 @@ const (
 	// leaseMax is what docs/guarantees.md allows, by the leader's clock. It must not follow the store's own constant.
 	leaseMax = 400 * time.Millisecond
 
-	// The load is drawn up beforehand, so it is made to outlast the faults, and cut short.
-	episodeAllowance = 12 * time.Second
-	endAllowance     = 30 * time.Second
+	// Nobody knows how long the cluster will take to heal, so the load goes on until it is stopped.
+	loadLasts = 10 * 365 * 24 * time.Hour
 
 	checkAllowance = 10 * time.Minute // at least; an inconclusive check fails the run
 
@@ -83,6 +82,7 @@ type Report struct {
 	Dir string `json:"dir,omitempty"`
 
 	plan        Plan
+	loadEnded   time.Duration // on the clock of the strikes
 	checked     check.Result
 	historyKept bool
 }
@@ -129,8 +129,7 @@ func (p *Plan) settle() error {
 	p.Cluster.Nodes, p.Cluster.Groups = cmp.Or(p.Cluster.Nodes, 5), cmp.Or(p.Cluster.Groups, 60)
 	p.Cluster.Prepare = func(n *lab.Node) { n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n)) }
 	p.Cluster.Flags = append([]string{"--memory-bytes", fmt.Sprint(dataBytesFor(&p.Load))}, p.Cluster.Flags...) // a later one wins
-	p.Load.Seed = p.Seed
-	p.Load.Duration = cmp.Or(p.Duration, time.Duration(len(p.Faults))*episodeAllowance) + endAllowance
+	p.Load.Seed, p.Load.Duration = p.Seed, loadLasts
 	if slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Name == "clock-drift" }) {
 		p.Load.ClockRateError += clockDrift
 	}
@@ -190,7 +189,10 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 	s.watchBounds(s.everyone()[0])
 	plan.Progress("Selling them at %.0f requests a second, with faults from seed %d:", plan.Load.Rate, plan.Seed)
 	start := time.Now()
-	s.probes.Go(func() { s.referee.Drive(s.probing, start, func() { s.wrong.Store(true) }) })
+	s.probes.Go(func() {
+		s.referee.Drive(s.probing, start, func() { s.wrong.Store(true) })
+		report.loadEnded = time.Since(start)
+	})
 	report.Strikes = s.torment(ctx, plan, start)
 	stop()
 	s.probes.Wait()
@@ -211,6 +213,7 @@ func (s *scene) weigh(ctx context.Context, report *Report) error {
 	report.Load = s.run.Report()
 	answered, failed := report.Load.Answered(), report.Load.Failed()
 	p.weighEffort(report, answered, failed)
+	p.weighStrikes(report)
 	for _, g := range s.groups {
 		g.signals.weigh(g.tag, p)
 	}
@@ -244,6 +247,18 @@ func (p *promises) weighEffort(r *Report, answered, failed int64) {
 		"only %d of %d requests were answered: lower the rate", answered, answered+failed)
 	p.thorough.check(len(r.plan.Faults) == 0 || r.bitten() > 0 && float64(r.bitten()) >= bittenShareMin*float64(len(r.Strikes)),
 		"only %d of %d faults bit", r.bitten(), len(r.Strikes))
+}
+
+// weighStrikes requires load during every fault: the checker and the audit see nothing else.
+func (p *promises) weighStrikes(r *Report) {
+	for _, s := range r.Strikes {
+		var due int64
+		for i := int(s.From / time.Second); i <= int(s.To/time.Second) && i < len(r.Load.Seconds); i++ {
+			due += r.Load.Seconds[i].All().Count()
+		}
+		p.thorough.check(due > 0 && s.To <= r.loadEnded, "%s, from %v to %v, was not under load throughout: %d requests were due, and the load ended at %v",
+			s.Fault, s.From.Round(time.Millisecond), s.To.Round(time.Millisecond), due, r.loadEnded.Round(time.Millisecond))
+	}
 }
 
 func (r *Report) bitten() (n int) {

@@ -123,6 +123,38 @@ func TestARunThatTestedNothingFails(t *testing.T) {
 	}
 }
 
+func TestARunFailsIfAFaultStruckWithoutLoad(t *testing.T) {
+	busy := load.Second{Split: load.Split{Reads: load.Waits{Failed: 1}}}
+	for _, tc := range []struct {
+		name     string
+		from, to time.Duration // in milliseconds
+		broken   bool
+	}{
+		{"under load", 100, 1900, false},
+		{"while nothing was due", 2100, 2900, true},
+		{"until after the load", 3100, 4100, true},
+		{"after the load", 9000, 9900, true},
+	} {
+		var p promises
+		p.weighStrikes(&Report{
+			Strikes: []Strike{{From: tc.from * time.Millisecond, To: tc.to * time.Millisecond}},
+			Load:    &load.Report{Seconds: []load.Second{busy, busy, {}, busy}}, loadEnded: 4 * time.Second,
+		})
+		if p.anyBroken() != tc.broken {
+			t.Errorf("%s: broken is %v", tc.name, !tc.broken)
+		}
+	}
+}
+
+func TestTheLoadHasNoEndOfItsOwn(t *testing.T) {
+	for _, duration := range []time.Duration{0, time.Minute} {
+		plan := Plan{Faults: Faults[:1], Duration: duration, Load: DefaultLoad()}
+		if err := plan.settle(); err != nil || plan.Load.Duration < 1000*time.Hour {
+			t.Errorf("with faults for %v, the load lasts %v: %v", duration, plan.Load.Duration, err)
+		}
+	}
+}
+
 func TestThePageShowsTheCounterexample(t *testing.T) {
 	keys := []string{"<seat 14C>"}
 	checked, err := check.Ops(t.Context(), []history.Op{
