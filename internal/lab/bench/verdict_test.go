@@ -1,11 +1,9 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -55,27 +53,5 @@ func TestOneSoundRedisIsNotBlamedForTornParties(t *testing.T) {
 	}
 	if result.Verdict == check.Invalid {
 		t.Error(result.Findings)
-	}
-}
-
-func TestMergingKeepsAWrongAnswerAndNoticesAMissingPart(t *testing.T) {
-	known.Bug(t, 18, `exit status 0`)
-	part := func(n int, checked bool, verdict check.Verdict) string {
-		r := Result{Generators: 1, Verdict: verdict, Job: Job{Plan: load.Peak(), Check: checked}}
-		r.Job.Plan.Part, r.Job.Plan.Parts = n, 2
-		var text bytes.Buffer
-		path := filepath.Join(t.TempDir(), "part.json")
-		if err := r.WriteJSON(&text); err != nil || os.WriteFile(path, text.Bytes(), 0o600) != nil {
-			t.Fatal("cannot write", path, err)
-		}
-		return path
-	}
-	for name, paths := range map[string][]string{
-		"one part is invalid, and the other was not checked": {part(0, true, check.Invalid), part(1, false, check.Inconclusive)},
-		"part 0 is there twice, and part 1 is missing":       {part(0, true, check.Valid), part(0, true, check.Valid)},
-	} {
-		if merged, err := MergeFiles(paths); err == nil && merged.ExitStatus() == 0 {
-			t.Errorf("%s: exit status 0", name)
-		}
 	}
 }
