@@ -93,7 +93,8 @@ type Member struct {
 	running    chan struct{} // closed once the next two are set
 	store      Store
 	controller *controller.Controller
-	updating   sync.Mutex // guards the controller
+	updating   sync.Mutex    // guards the controller
+	vouches    atomic.Uint64 // that this process has taken
 
 	view    atomic.Pointer[placement.View]
 	newMap  chan struct{} // the view has a map that the store lacks

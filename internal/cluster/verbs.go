@@ -96,7 +96,8 @@ func (m *Member) Verbs() map[string]verb {
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
 		"remove":   running(withArg(m.remove)),
-		"vouch":    running(m.vouch),
+		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
+		"vouch":    running(withArg(m.vouch)),
 	}
 }
 
@@ -114,19 +115,29 @@ type Vouched struct {
 	Refused int `json:"refused"` // known to have lost something
 }
 
-// vouch takes the argument true for force.
-func (m *Member) vouch(_ context.Context, arg []byte) (any, error) {
+// A Vouch is an operator's word. It counts once, and only in the process that gave out the ticket:
+// a copy that comes later would speak for a disk that nobody has looked at.
+type Vouch struct {
+	Ticket string `json:"ticket"` // the answer to "ticket"
+	Force  bool   `json:"force"`
+}
+
+func (m *Member) ticket(vouches uint64) string { return fmt.Sprint(m.nonce, "-", vouches) }
+
+func (m *Member) vouch(_ context.Context, word Vouch) (any, error) {
+	if n := m.vouches.Load(); word.Ticket != m.ticket(n) || !m.vouches.CompareAndSwap(n, n+1) {
+		return nil, fmt.Errorf("%s has restarted, or been vouched for, since that word was given; if it still waits and you are still sure, vouch again", m.config.Name)
+	}
 	var v Vouched
-	force := string(arg) == "true"
 	for _, g := range m.store.Status().Groups {
-		if g.Amnesiac && !force {
+		if g.Amnesiac && !word.Force {
 			v.Refused++
 		} else if g.Doubted {
 			v.Trusted++
 		}
 	}
-	m.config.Log.Warn("an operator vouches that this disk is current", "force", force)
-	m.store.Vouch(force)
+	m.config.Log.Warn("an operator vouches that this disk is current", "force", word.Force)
+	m.store.Vouch(word.Force)
 	return v, nil
 }
 

@@ -132,7 +132,10 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 
 // Vouch tells the node that its disk is current, so that it stops waiting for proof.
 func (a Admin) Vouch(ctx context.Context, addr string, force bool) (v cluster.Vouched, err error) {
-	err = a.Call(ctx, addr, "vouch", force, &v)
+	word := cluster.Vouch{Force: force}
+	if err = a.Call(ctx, addr, "ticket", nil, &word.Ticket); err == nil {
+		err = a.Call(ctx, addr, "vouch", word, &v)
+	}
 	return v, err
 }
 

@@ -87,10 +87,8 @@ func rollBackFounder(t *testing.T, reboot bool) {
 	}
 }
 
-// A vouch names neither the node nor its process. So a copy of one that was right counts again after
-// a later rollback, for which nobody has vouched. Only one disk deceives, and a sale is lost.
-func TestALateCopyOfAVouchLosesAWrite(t *testing.T) {
-	known.Bug(t, 11, `a read saw "free"`)
+// A copy of a vouch that was right arrives after a later rollback, for which nobody has vouched (B11).
+func TestALateCopyOfAVouchCountsForNothing(t *testing.T) {
 	for _, story := range []string{"no copy (control)", "a copy"} {
 		t.Run(story, func(t *testing.T) {
 			c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
