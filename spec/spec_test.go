@@ -23,6 +23,7 @@ func (m model) forked() model { return slices.Concat(m, model{"copies"}) }
 
 // The defaults in constants.murphi are three voters, two terms, two entries and no faults.
 const (
+	two    = "Ids=2 Founders=2 "
 	four   = "Ids=4 Founders=4 "
 	five   = "Ids=5 Founders=5 "
 	aMove  = "Ids=4 Learners=1 Moves=1 "
@@ -73,6 +74,8 @@ func TestTheProtocolPasses(t *testing.T) {
 		{"a fork", reads.forked(), aFork + "Writes=1 Rounds=true Leases=true"},
 		{"a fork and progress", members.forked(), aFork + "Seals=true IndexMax=3 Writes=1 Progress=true"},
 		{"a fork and a deceiver", recovery.forked(), five + aFork + "TermMax=1 IndexMax=1 Rivals=1 Deceits=1"},
+		{"two voters, a fork and a deceiver", reads.forked(), two + aFork + "IndexMax=3 Writes=2 Deceits=1 Rounds=true"},
+		{"up from one, a fork and a deceiver", members.forked(), resize + aFork + "Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Deceits=1"},
 		{"lost draws", recovery, "LowDraws=true SlowDisks=1 Crashes=1 Reboots=1 Progress=true"},
 		{"healing", healing.forked(), seals + aFork + "Deceits=1 IndexMax=5"},
 		{"late snapshots", recovery, "LateSnapshots=true TermMax=3 Writes=1 Deceits=1 Progress=true"},
@@ -92,6 +95,7 @@ var rules = []struct {
 	{size{"CommitGoesWithEntries", members, aMove + "IndexMax=5 Crashes=1 CalmUntil=3"}, stays},
 	{size{"EmptyDrawsNewId", recovery, "Exposures=1"}, stays},
 	{size{"StandingOnDisk", recovery, "Deceits=1 Crashes=1"}, stays},
+	{size{"SoleVoterIsDoubted", members, resize + "Ids=2 Founders=1 Learners=1 Moves=1 Deceits=1"}, stays},
 	{size{"VoteEchoesIncarnation", recovery, "TermMax=1 Rivals=1 SlowDisks=1 Crashes=1"}, oneLeader},
 	{size{"OneGrantATerm", recovery, "TermMax=1 Rivals=1 SlowDisks=1 Crashes=1"}, oneLeader},
 	{size{"AmnesiacsNeverCount", recovery, "Exposures=2"}, stays},
@@ -100,6 +104,7 @@ var rules = []struct {
 	{size{"SpareInOldHalf", members, aMove + "IndexMax=3 Writes=1 Deceits=1 CalmUntil=3"}, stays},
 	{size{"SpareInNewHalf", members, aMove + "IndexMax=4 Writes=1 Deceits=1 CalmUntil=4"}, stays},
 	{size{"SpareInHalfOfOne", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 Deceits=1"}, stays},
+	{size{"SpareOfTwo", recovery.forked(), two + aFork + "Writes=1 Deceits=1"}, stays},
 	{size{"SpareOfFour", recovery.forked(), four + aFork + "Writes=1 Deceits=1"}, stays},
 	{size{"SinceInVotes", recovery, "TermMax=1 Rivals=1 Deceits=2"}, oneLeader},
 	{size{"SinceInAcks", recovery, "Deceits=2"}, stays},
@@ -110,8 +115,8 @@ var rules = []struct {
 	{size{"RecordsOnlyRise", recovery.forked(), aFork + "IndexMax=3 Writes=2 CalmUntil=3"}, stays},
 	{size{"RecordsOutliveMembers", members.forked(), "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=6 Rivals=1 Copies=1 Returns=2 CalmUntil=5"}, oneLeader},
 	{size{"TrustAfterCommit", recovery, "IndexMax=3 Writes=2 Deceits=1"}, stays},
-	{size{"TrustAfterHolding", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 Deceits=2 CalmUntil=3"}, stays},
-	{size{"TrustAfterSync", members, resize + "Ids=2 Founders=2 Moves=1 IndexMax=4 Writes=1 SlowDisks=1 Crashes=1 Deceits=2 CalmUntil=3"}, stays},
+	{size{"TrustAfterHolding", members, "Ids=2 Founders=1 Learners=1 Moves=1 TermMax=3 IndexMax=4 Deceits=1 CalmUntil=3"}, stays},
+	{size{"TrustAfterSync", members, "Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Rivals=1 SlowDisks=1 Crashes=1 Deceits=1 CalmUntil=3"}, oneLeader},
 	{size{"SoundAcksAgain", healing, seals + "Reboots=1 Deceits=1"}, heals},
 	{size{"OutdatedNeverCount", recovery.forked(), aFork + "Writes=1"}, stays},
 	{size{"OutdatedNeverConfirm", reads.forked(), aFork + "Writes=1 Rounds=true"}, confirmed},
@@ -126,7 +131,7 @@ var rules = []struct {
 	{size{"ServesAfterOwnEntry", reads, "Rounds=true"}, confirmed},
 	{size{"ConfirmComparesTerms", reads, "Rounds=true"}, confirmed},
 	{size{"RoundBeginsAfterRead", reads, "Rounds=true"}, confirmed},
-	{size{"JointConsensus", members, aMove + resize + "IndexMax=3 Writes=1 Deceits=1 CalmUntil=3"}, stays},
+	{size{"JointConsensus", members, aMove + "IndexMax=3 Writes=1"}, stays},
 	{size{"LearnerCatchesUp", members, resize + "Ids=2 Founders=2 Moves=2 TermMax=1 IndexMax=7 Progress=true"}, keeps},
 	{size{"ListsFormer", members, aMove + "TermMax=1 IndexMax=4 Progress=true"}, elects},
 	{size{"Reports", members, aMove + "TermMax=1 IndexMax=4 Writes=1 Progress=true"}, elects},
@@ -142,7 +147,6 @@ var rules = []struct {
 	{size{"HandOverEndsLease", reads, "Leases=true HandOvers=true"}, leased},
 	{size{"LeaseFollowsVoters", whole, aMove + "IndexMax=4 Leases=true CalmUntil=3"}, leased},
 	{size{"OneDeceiverAtATime", recovery, "Deceits=2"}, stays},
-	{size{"NeverBackToAlone", members, resize + "Ids=2 Founders=1 Learners=1 Moves=1 Deceits=1"}, stays},
 	{size{"CopyDeceivesAtFirst", recovery.forked(), five + aFork + "TermMax=1 IndexMax=1 Rivals=1 Deceits=1"}, oneLeader},
 	{size{"CopyStartsUnsound", recovery.forked(), aFork}, stays},
 	{size{"VouchEndsOlderCopies", recovery.forked(), aFork}, stays},

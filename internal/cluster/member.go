@@ -62,6 +62,7 @@ type Store interface {
 	SetMap(*placement.Map)
 	Status() *engine.Status
 	Vouch(force bool)
+	Asked()
 }
 
 // An Admission is a node's place in a cluster.
@@ -175,6 +176,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { m.followMap(ctx); return nil })
+	tasks.Go(func() error { m.askSeeds(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	return tasks.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // M3. A replica that has no leader asks the others what they know of the group's
@@ -24,6 +25,10 @@ type inquiry struct {
 }
 
 func (r *Replica) tickInquiry() {
+	if r.lead != nil && r.config.Alone(r.id) && r.lead.ticks%askTicks == 0 { // no follower would ever depose it (R8)
+		learners := membership.Nodes(r.config.Learners) // who would take the question for a resignation
+		r.ask(slices.DeleteFunc(r.acquaintances(), func(node placement.NodeID) bool { return slices.Contains(learners, node) }))
+	}
 	if r.leader != 0 {
 		r.inquiry = inquiry{}
 		return
@@ -34,13 +39,22 @@ func (r *Replica) tickInquiry() {
 	// One that is to stay gives an election its time first. One that is not has clients to send elsewhere.
 	patient := r.lostTicks == 0 && r.target.Has(r.host.Self())
 	if r.lostTicks%askTicks == 0 && !patient {
-		nodes := slices.Concat(r.target.Nodes, r.wanted.Former, membership.Nodes(slices.Concat(r.config.Members(), r.config.Former)))
-		slices.Sort(nodes)
-		for _, node := range slices.Compact(nodes) {
-			r.send(Message{Kind: Ask, To: membership.ID(node)})
-		}
+		r.ask(r.acquaintances())
 	}
 	r.lostTicks++
+}
+
+// acquaintances returns the nodes that may have a replica of the group, this one included.
+func (r *Replica) acquaintances() []placement.NodeID {
+	nodes := slices.Concat(r.target.Nodes, r.wanted.Former, membership.Nodes(slices.Concat(r.config.Members(), r.config.Former)))
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (r *Replica) ask(nodes []placement.NodeID) {
+	for _, node := range nodes {
+		r.send(Message{Kind: Ask, To: membership.ID(node)})
+	}
 }
 
 func (r *Replica) onAsk(m *Message) {
@@ -51,13 +65,17 @@ func (r *Replica) onAsk(m *Message) {
 	report := Message{Kind: Report, To: m.From, Term: r.term, Config: new(r.config), Leader: r.leader}
 	report.Config.Generations = r.recorded // so that an outdated asker can tell its operator why nobody counts it
 	r.send(report)
-	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
+	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() && !r.foreign(m) {
 		r.proposeChange(change)
 	}
 }
 
 func (r *Replica) onReport(m *Message) {
 	r.process()
+	made := Position{m.Config.Term, m.Config.Index}
+	if r.config.Alone(r.id) && !r.holds(made) { // no change could have been committed without this disk (R8)
+		r.fallBehind()
+	}
 	if r.leader != 0 {
 		return
 	}
@@ -69,7 +87,7 @@ func (r *Replica) onReport(m *Message) {
 	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.Needs(r.id) {
 		r.dismissed = true
 	}
-	if made := (Position{m.Config.Term, m.Config.Index}); made.Index > r.commit && r.holds(made) {
+	if made.Index > r.commit && r.holds(made) {
 		r.learnCommit(m.Term, made.Index)
 	}
 }
@@ -91,10 +109,10 @@ func (r *Replica) aimAt(target membership.Target) {
 	}
 }
 
-// Retire reports whether the group has moved off this node. If so the
+// Retire reports whether the group has moved off this node, or has outgrown this replica. If so the
 // replica's data has been given up, and it must not be used again.
 func (r *Replica) Retire() bool {
-	if !r.dismissed || r.target.Has(r.host.Self()) {
+	if movedOff := r.dismissed && !r.target.Has(r.host.Self()); !movedOff && !r.outgrown {
 		return false
 	}
 	r.write(DropRecord(r.group))

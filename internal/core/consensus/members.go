@@ -124,7 +124,6 @@ func (r *Replica) applyChange(e *pb.Entry) {
 		Former:      r.config.Outgoing,
 		Target:      target,
 		Generations: generations,
-		Founding:    r.config.Founding && !r.config.Joint(),
 	})
 	r.writeEntries(nil) // the commit index, or a restart could bring back voters that are gone
 	r.settledBy = r.written

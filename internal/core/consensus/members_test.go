@@ -97,37 +97,6 @@ func TestEmptyReplicasDrawDifferentIDs(t *testing.T) {
 	}
 }
 
-// Whether a reboot raises a doubt goes by the disk, and no later record may come to put that right.
-func TestTheRecordOfAChangeSaysWhetherItLeftTheReplicaAlone(t *testing.T) {
-	r := newRig(t, 2)
-	r.win()
-	r.want(1)
-	for ticks := 0; !r.config.Alone(r.id); ticks++ {
-		r.expect(ticks < 10, "it is not alone in %+v", r.config)
-		r.tick(1)
-		r.commitWith(2)
-	}
-	r.restartAs(recovery.Suspect)
-	r.expect(r.standing == recovery.Sound, "a reboot gave a sole voter standing %d", r.standing)
-}
-
-// Were it founding again, a suspect would be taken at its word when the group next grows.
-func TestAGroupThatHasShrunkToOneIsNotFounding(t *testing.T) {
-	r := newRig(t, 2)
-	r.win()
-	r.want(1)
-	for range 10 {
-		r.tick(1)
-		r.commitWith(2)
-	}
-	r.expect(r.config.Arrived() && r.config.Alone(r.id) && !r.config.Founding, "it has %+v", r.config)
-
-	r.Checkpointed(r.Checkpoint(), true)
-	r.hear()
-	r.restart()
-	r.expect(!r.config.SoleFounder(r.config.Voters), "a restart made it a sole founder")
-}
-
 func TestALearnerDoesNotAnswerForItsNodesVoter(t *testing.T) {
 	r := newRig(t, 5)
 	r.win()

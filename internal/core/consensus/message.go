@@ -54,7 +54,8 @@ type Message struct {
 	Kind     Kind
 	Group    placement.GroupID
 	From, To membership.ID
-	Mark     recovery.Mark // the sender's
+	Mark     recovery.Mark         // the sender's
+	Lineage  membership.Generation // likewise
 	// Addressee is the incarnation of To that a vote is for.
 	Addressee uint64
 
@@ -89,7 +90,7 @@ func (m *Message) String() string {
 
 // Append appends the encoding of m to b.
 func (m *Message) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), uint64(m.Mark.Generation), m.Term, m.Index)
+	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), uint64(m.Mark.Generation), uint64(m.Lineage), m.Term, m.Index)
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return b
 	}
@@ -109,7 +110,8 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	spare := m.Entries[:0]
 	*m = Message{
 		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: membership.ID(d.Uint()), To: membership.ID(d.Uint()),
-		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())}, Term: d.Uint(), Index: d.Uint(), Entries: spare,
+		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())}, Lineage: membership.Generation(d.Uint()),
+		Term: d.Uint(), Index: d.Uint(), Entries: spare,
 	}
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return d.Err()

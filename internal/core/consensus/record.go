@@ -18,7 +18,7 @@ import (
 // The kinds of record in the write-ahead log. Never renumber them.
 const (
 	recordBase     = iota + 1 // all that a replica keeps, so it needs no earlier record
-	recordEntries             // term, vote, commit and new entries
+	recordEntries             // term, vote, commit, lineage and new entries
 	recordStanding            // a new standing and generation
 	recordDrop                // the replica is gone
 )
@@ -28,6 +28,7 @@ type kept struct {
 	id           membership.ID
 	standing     recovery.Standing
 	generation   membership.Generation
+	lineage      membership.Generation // see lineage.go
 	term, commit uint64
 	vote         membership.ID
 	snapshot     Position // where the snapshot file ends and the log's records take over
@@ -52,7 +53,6 @@ func (k *kept) LogEnd() Position { return k.log.last() }
 type Stored struct {
 	Group placement.GroupID
 	kept
-	alone bool // it was its group's only voter, as of the latest record
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -81,7 +81,7 @@ func (s *Stored) Committed() iter.Seq2[uint64, []byte] {
 func Founding(group placement.GroupID, node placement.NodeID, first placement.Group) *Stored {
 	s, at := &Stored{Group: group}, foundingPosition
 	s.id, s.term, s.commit, s.snapshot, s.log.base = membership.Founder(node), at.Term, at.Index, at, at
-	s.config = membership.Config{Term: at.Term, Index: at.Index, Target: membership.Target{Epoch: first.Epoch, Nodes: first.Members}, Founding: true}
+	s.config = membership.Config{Term: at.Term, Index: at.Index, Target: membership.Target{Epoch: first.Epoch, Nodes: first.Members}}
 	for _, member := range first.Members {
 		s.config.Voters = append(s.config.Voters, membership.Founder(member))
 	}
@@ -112,7 +112,7 @@ func (r *Replica) write(record []byte) {
 // then proves, after a restart too, that the change was committed.
 func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 	first := r.log.last().Index + 1 - uint64(len(entries))
-	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, wire.Bit(r.config.Alone(r.id)), first), entries)
+	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, uint64(r.lineage), first), entries)
 }
 
 // provisional reports whether the replica lives only in memory. One that starts empty or interrupted may be all that can be
@@ -177,7 +177,7 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	return d.Err()
 }
 
-// Doubt is R2: no replica so far is better than the standing. A sole voter is not made a suspect, for nobody could ever clear it.
+// Doubt is R2: no replica so far is better than the standing.
 func (rec Replay) Doubt(standing recovery.Standing) {
 	if standing == recovery.Sound {
 		return
@@ -185,7 +185,7 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 	for group, s := range rec {
 		if standing == recovery.Amnesiac {
 			rec.Interrupt(group)
-		} else if !s.alone {
+		} else {
 			s.standing = max(s.standing, standing)
 		}
 	}
@@ -224,7 +224,10 @@ func DecodeStanding(d *wire.Decoder) recovery.Standing {
 }
 
 func (s *Stored) replayProgress(d *wire.Decoder) error {
-	s.term, s.vote, s.commit, s.alone = d.Uint(), membership.ID(d.Uint()), d.Uint(), d.Bool()
+	s.term, s.vote, s.commit, s.lineage = d.Uint(), membership.ID(d.Uint()), d.Uint(), membership.Generation(d.Uint())
+	if !s.lineage.After(0) { // older disks have a flag here
+		s.lineage = 0
+	}
 	if err := s.log.append(decodeEntries(nil, d, d.Uint())); err != nil {
 		return err
 	}

@@ -116,13 +116,13 @@ func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 // A snapshot is committed state, so it is good however old its term is. The library
 // would drop it, and one that takes longer than a term lasts would never be had.
 func (r *Replica) Install(m *Message) {
-	if m.Kind != Install || m.To != r.id {
+	if m.Kind != Install || m.To != r.id || r.foreign(m) {
 		return
 	}
 	r.endRun()
 	leader := r.leader
 	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
-		r.applied, r.log, r.saving = at, log{base: at}, nil
+		r.applied, r.log, r.saving, r.lineage = at, log{base: at}, nil, m.Lineage
 		r.setConfig(*m.Config)
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)

@@ -85,9 +85,13 @@ func (r *Replica) clearDoubt() {
 
 // Vouch takes an operator's word that the disk has forgotten nothing, unless its standing is worse than they have allowed for.
 func (r *Replica) Vouch(worst recovery.Standing) {
-	if r.standing <= worst {
-		r.clearDoubt()
+	if r.standing == recovery.Sound || r.standing > worst {
+		return
 	}
+	if r.isolated() {
+		r.beginLineage()
+	}
+	r.clearDoubt()
 }
 
 // onHeartbeat is R6. The library would believe the commit index unchecked,

@@ -166,14 +166,6 @@ func TestAnInterruptedReplicaWritesNothingUntilItIsCleared(t *testing.T) {
 	}
 }
 
-func TestASoleVoterIsDoubtedOnlyIfItsWitnessExposesIt(t *testing.T) {
-	r := newRig(t, 1)
-	r.restartAs(recovery.Suspect)
-	r.expect(r.standing == recovery.Sound, "a reboot gave it standing %d", r.standing)
-	r.restartAs(recovery.Amnesiac)
-	r.expect(r.standing == recovery.Amnesiac, "a known rollback gave it standing %d", r.standing)
-}
-
 func TestALeaderKeepsTheRecordsOfThoseItHasNotHeard(t *testing.T) {
 	r := newRig(t, 5)
 	r.follow(2, recording(5, later))

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -71,14 +72,18 @@ func (r *Replica) waitingFor() string {
 	switch {
 	case r.standing == recovery.Sound && r.config.Votes(r.id):
 		return ""
+	case r.strayed:
+		return "for an operator, as this directory has served alone while the cluster went on without it: keep it for what was written meanwhile, and start the node on an empty one"
 	case led && r.standing != recovery.Sound:
 		return "to catch up, as its disk may be old"
 	case led:
 		return "to catch up and be made a voter"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
-	case r.standing == recovery.Suspect && voters == 1:
-		return "for an operator, as no other node can show that this disk was not rolled back: " + vouchAdvice
+	case r.standing == recovery.Suspect && r.isolated():
+		return "to learn whether the cluster has grown since this disk was written. A cluster's only node goes on once every address in --join has answered: correct those or, " + vouchAdvice
+	case r.standing == recovery.Suspect && r.needsVouch():
+		return "for an operator, as a group of one or two cannot show that this disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:
 		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
 			recovery.Quorum(voters), voters, vouchAdvice)
@@ -86,4 +91,12 @@ func (r *Replica) waitingFor() string {
 		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
 	}
 	return "for a leader to make it a voter: start a majority of the group's nodes"
+}
+
+// needsVouch reports whether some set of voters is too small for this replica to count in it as a suspect.
+func (r *Replica) needsVouch() bool {
+	tooFew := func(voters []membership.ID) bool {
+		return slices.Contains(voters, r.id) && recovery.Quorum(len(voters)) > len(voters)
+	}
+	return tooFew(r.config.Voters) || tooFew(r.config.Outgoing)
 }

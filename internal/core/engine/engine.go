@@ -64,6 +64,8 @@ type Config struct {
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so; any other joins empty.
 	Found bool
+	// Asking means that other nodes are being asked for a newer map, until Asked is called.
+	Asking bool
 	// Leases lets leaders answer reads without asking, at the price of an
 	// assumption about clocks: see consensus.DriftMax.
 	Leases bool
@@ -98,6 +100,7 @@ type Engine struct {
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
+	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
 	space   Space
 }
 
@@ -113,6 +116,9 @@ func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
 	e.policy = leading.New(c.World, c.Self, len(c.Map.Groups))
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
+	if c.Map.Sole() {
+		e.soleBy = c.Map
+	}
 	for _, s := range c.Stored {
 		e.start(s)
 	}
@@ -210,6 +216,24 @@ func (e *Engine) vouch(worst recovery.Standing) {
 	}
 }
 
+// Asked says that nobody who was asked has a newer map.
+func (e *Engine) Asked() { e.Asking = false }
+
+// takeOwnWord is R8: a cluster's only node vouches for itself, unless it has heard that it is not the only one.
+func (e *Engine) takeOwnWord() {
+	if e.soleBy == nil || e.Asking || e.ticks < consensus.ListenTicks {
+		return
+	}
+	version := e.soleBy.Version
+	e.soleBy = nil
+	if e.Map.Version > version || slices.ContainsFunc(e.known, func(p *peer) bool { return p != nil && p.mapVersion > version }) {
+		return
+	}
+	for _, h := range e.replicas {
+		e.touch(h.id).Replica().TakeOwnWord()
+	}
+}
+
 // Drain has the node hand over every group that it leads, and avoid leading again.
 func (e *Engine) Drain() { e.leaving = true }
 
@@ -239,19 +263,26 @@ func (e *Engine) tick() {
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
-	before := len(e.replicas)
+	before, outgrown := len(e.replicas), false
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
 		if !h.touched && h.Replica().Retire() {
 			h.Close()
-			e.Log.Info("the group has moved off this node", "group", h.id)
+			if h.Replica().Outgrown() {
+				outgrown = true
+			} else {
+				e.Log.Info("the group has moved off this node", "group", h.id)
+			}
 			e.byGroup[h.id] = nil
 			return true
 		}
 		return false
 	})
-	if len(e.replicas) < before {
+	if outgrown {
+		e.SetMap(e.Map) // which starts empty ones
+	} else if len(e.replicas) < before {
 		e.findNeighbours()
 	}
+	e.takeOwnWord()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
 	}

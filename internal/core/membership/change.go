@@ -20,8 +20,7 @@ type Step uint8
 const (
 	AddLearner Step = iota + 1
 	RemoveLearner
-	// EnterJoint is for any change of voters, even of one: a quorum that leaves
-	// out a suspect may share nobody with a majority of the neighbouring set.
+	// EnterJoint is for any change of voters. Across a swap, two majorities may share nobody.
 	EnterJoint
 	LeaveJoint
 	// Seal changes no member. It records a newer target or generation, and ends the need for Former.

@@ -62,8 +62,6 @@ type Config struct {
 	Target Target // the newest that any change has served
 	// Generations is what the leader that made the change had heard.
 	Generations Generations
-	// Founding is true until the first change of voters has ended.
-	Founding bool
 }
 
 // Joint reports whether two sets of voters must agree.
@@ -85,15 +83,6 @@ func (c *Config) Votes(id ID) bool {
 
 // Alone reports whether the ID is the only voter.
 func (c *Config) Alone(id ID) bool { return !c.Joint() && slices.Equal(c.Voters, []ID{id}) }
-
-// SoleFounder reports whether a set of its voters is the one replica that the group was founded with, still in office.
-func (c *Config) SoleFounder(voters []ID) bool {
-	founders := c.Voters
-	if c.Joint() {
-		founders = c.Outgoing
-	}
-	return c.Founding && len(founders) == 1 && slices.Equal(voters, founders)
-}
 
 // Has reports whether the ID is a voter or a learner.
 func (c *Config) Has(id ID) bool { return c.Votes(id) || slices.Contains(c.Learners, id) }
@@ -143,15 +132,17 @@ func (c *Config) Append(b []byte) []byte {
 	for _, ids := range [][]ID{c.Voters, c.Outgoing, c.Learners, c.Former} {
 		b = appendList(b, ids)
 	}
-	return wire.AppendUints(c.Generations.Append(c.Target.Append(b)), wire.Bit(c.Founding))
+	return wire.AppendUints(c.Generations.Append(c.Target.Append(b)), 0) // older disks have a flag here
 }
 
 // DecodeConfig is the inverse of Config.Append.
 func DecodeConfig(d *wire.Decoder) Config {
-	return Config{
+	c := Config{
 		d.Uint(), d.Uint(), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d), decodeList[ID](d),
-		DecodeTarget(d), DecodeGenerations(d), d.Bool(),
+		DecodeTarget(d), DecodeGenerations(d),
 	}
+	d.Bool()
+	return c
 }
 
 // Append appends the encoding of t to b.

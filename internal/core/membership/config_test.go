@@ -75,7 +75,7 @@ func TestReachedNeedsAMajorityOfEachSet(t *testing.T) {
 }
 
 func TestAConfigSurvivesEncoding(t *testing.T) {
-	c := Config{1, 2, []ID{3, NewID(4, 5)}, []ID{6}, []ID{7}, []ID{8}, Target{9, nodes{10, 11}}, Generations{{12, 13}}, true}
+	c := Config{1, 2, []ID{3, NewID(4, 5)}, []ID{6}, []ID{7}, []ID{8}, Target{9, nodes{10, 11}}, Generations{{12, 13}}}
 	d := wire.NewDecoder(c.Append(nil))
 	if got := DecodeConfig(&d); !reflect.DeepEqual(got, c) || d.More() {
 		t.Errorf("got %+v", got)

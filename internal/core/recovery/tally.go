@@ -37,16 +37,13 @@ func (t *Tally) Reached(c *membership.Config) uint64 {
 	}
 	return c.Agreed(func(voters []membership.ID) uint64 {
 		needed := Quorum(len(voters))
-		if c.SoleFounder(voters) {
-			needed = 1 // it was alone in every earlier state, and nobody could check those
-		}
 		return max(membership.ReachedBy(membership.Majority(len(voters)), voters, as(Sound)), membership.ReachedBy(needed, voters, as(Suspect)))
 	})
 }
 
-// Quorum is how many of n voters must answer if any of them is a suspect: with one
-// left out, the rest are still a majority. Of two it is both, and one is never enough.
-func Quorum(n int) int { return min(n/2+2, max(n, 2)) }
+// Quorum is how many of n voters must answer if any of them is a suspect: with one left out,
+// the rest are still a majority. Of one or two that is more than there are, so only a vouch helps.
+func Quorum(n int) int { return n/2 + 2 }
 
 // Release passes on as much of each unsound answer as can no longer decide anything:
 // up to what a quorum has reached, or what was decided before. Each is passed on once.

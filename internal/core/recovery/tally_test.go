@@ -16,7 +16,7 @@ type given struct {
 }
 
 // isQuorum is R4 in the rule's own words.
-func isQuorum(answers []given, voters []membership.ID, founders bool, value uint64) bool {
+func isQuorum(answers []given, voters []membership.ID, value uint64) bool {
 	sound, counted, n := 0, 0, len(voters)
 	for _, id := range voters {
 		best := Amnesiac
@@ -32,7 +32,7 @@ func isQuorum(answers []given, voters []membership.ID, founders bool, value uint
 			counted++
 		}
 	}
-	return 2*sound > n || 2*counted > n && (n == 1 && founders || 2*(counted-1) > n || n == 2)
+	return 2*sound > n || 2*(counted-1) > n
 }
 
 // Raft must hear of each member all that is harmless, and nothing that is not.
@@ -43,7 +43,6 @@ func TestTallyFollowsTheRule(t *testing.T) {
 		c := &membership.Config{
 			Voters:   rapid.SliceOfNDistinct(ids, 1, 6, rapid.ID).Draw(t, "voters"),
 			Outgoing: rapid.SliceOfNDistinct(ids, 0, 3, rapid.ID).Draw(t, "outgoing"),
-			Founding: rapid.Bool().Draw(t, "founding"),
 		}
 		if slices.Equal(c.Voters, c.Outgoing) {
 			t.Skip("a change changes something")
@@ -60,7 +59,7 @@ func TestTallyFollowsTheRule(t *testing.T) {
 			if a.weight == Sound {
 				shown[a.from] = max(shown[a.from], a.value)
 			}
-			for isQuorum(answers, c.Voters, c.Founding && !c.Joint(), reached+1) && (!c.Joint() || isQuorum(answers, c.Outgoing, c.Founding, reached+1)) {
+			for isQuorum(answers, c.Voters, reached+1) && (!c.Joint() || isQuorum(answers, c.Outgoing, reached+1)) {
 				reached++
 			}
 

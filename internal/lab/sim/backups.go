@@ -113,7 +113,7 @@ func (m *machine) startsAtOnce() bool {
 // goBack restores a backup if the fault model allows it, and reports whether it did.
 func (s *simulation) goBack(m *machine, b backup, rebooted bool) bool {
 	taken := m.deceivedByOthers()
-	if m.alone() || !m.mayLoseDisk() {
+	if !m.mayLoseDisk() {
 		return false
 	}
 	// Beside another deceiver, it must be found out before a reboot can take its witness away.
@@ -180,7 +180,7 @@ func (s *simulation) mislay(m *machine) {
 // emigrate runs a copy of the directory on another machine. The node may later go back to the first,
 // whose witness vouches for what was left there.
 func (s *simulation) emigrate(m *machine) {
-	if m.alone() || m.suspect || m.lost || m.process == nil || !m.startsAtOnce() || !m.mayLoseDisk() || m.deceivedByOthers() != 0 {
+	if m.suspect || m.lost || m.process == nil || !m.startsAtOnce() || !m.mayLoseDisk() || m.deceivedByOthers() != 0 {
 		return
 	}
 	m.kill()

@@ -3,7 +3,6 @@ package sim
 import (
 	"maps"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -28,9 +27,10 @@ type guards struct {
 
 // guarded is what they keep for a process.
 type guarded struct {
-	startedAt time.Duration
-	shadows   []shadow // by group
-	vouched   bool     // in this turn
+	startedAt    time.Duration
+	clockAtStart time.Duration
+	shadows      []shadow // by group
+	vouched      bool     // in this turn
 }
 
 // A shadow follows one replica of one process. It has what was seen at the end of the last turn.
@@ -90,24 +90,10 @@ func (l *guards) quorum(c *membership.Config, in poll, value uint64) bool {
 				counted++
 			}
 		}
-		// With one suspect left out, the rest must be a majority, or the other one of two.
-		return 2*sound > len(half) || 2*(counted-1) > len(half) || counted == 2 && len(half) == 2 || counted == 1 && l.soleFounder(c, half)
+		// With one suspect left out, the rest must be a majority.
+		return 2*sound > len(half) || 2*(counted-1) > len(half)
 	}
 	return agrees(c.Voters) && (len(c.Outgoing) == 0 || agrees(c.Outgoing))
-}
-
-// soleFounder reports whether the half is the group's one founder, and no change of voters has ended.
-func (l *guards) soleFounder(c *membership.Config, half []membership.ID) bool {
-	const founding = 1 // the index of the first configuration
-	if len(half) != 1 || !slices.Equal(half, l.configs[founding].Voters) {
-		return false
-	}
-	for _, earlier := range l.configs {
-		if earlier.Index < c.Index && len(earlier.Outgoing) > 0 {
-			return false
-		}
-	}
-	return true
 }
 
 // breached ends the run, like any violation. Tests that want to see the harm that follows plant a change here.
@@ -115,7 +101,7 @@ func (s *simulation) breached(format string, args ...any) { s.violated(format, a
 
 // guardStart sees a process before its first turn.
 func (s *simulation) guardStart(p *process) {
-	p.startedAt, p.shadows = s.now, make([]shadow, s.groups)
+	p.startedAt, p.clockAtStart, p.shadows = s.now, p.Now(), make([]shadow, s.groups)
 	s.guardTurn(p)
 }
 
@@ -190,7 +176,7 @@ func (s *simulation) guardTurn(p *process) {
 			sh.won = true
 			s.guardWin(g, sh)
 		}
-		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !p.vouched {
+		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !p.vouched && !s.mayTakeOwnWord(p) {
 			s.guardClearing(g, sh)
 		}
 		sh.standing = r.Standing()
@@ -225,6 +211,11 @@ func (s *simulation) guardCommit(g int, sh *shadow, before *membership.Config) {
 	if !byOld && !(l.quorum(before, sh.acks, sh.config.Index) && l.quorum(sh.config, sh.acks, sh.applied)) {
 		s.breached("a commit without a quorum: group %d, index %d, %v in term %d had %+v of %+v", g, sh.applied, sh.id, sh.memory.term, sh.acks, *before)
 	}
+}
+
+// mayTakeOwnWord is R8: the node is the only one by its map, and has listened for two seconds of its own clock.
+func (s *simulation) mayTakeOwnWord(p *process) bool {
+	return p.plan.Sole() && p.Now()-p.clockAtStart >= 2*sec-consensus.TickInterval
 }
 
 // guardClearing is R5: the replica's disk holds a committed entry that was made after its process started.

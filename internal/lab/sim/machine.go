@@ -123,6 +123,7 @@ func (m *machine) launch(found bool) {
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), Found: found,
+		Asking: !s.scripted && m.lost,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))
 	p.reviewMemory()

@@ -65,7 +65,10 @@ func (s *simulation) auditKept(p *process, g int) {
 	}
 	if had := p.ids[g]; had != id && had != 0 {
 		p.mark("deleted a replica")
-		if slices.Contains(s.ledgers[g].countsOn(), had) {
+		outgrown := s.nodes == 1 && had == membership.Founder(1) && p.lost // its disk may be of an earlier lineage
+		if outgrown {
+			p.mark("gave up an earlier lineage")
+		} else if slices.Contains(s.ledgers[g].countsOn(), had) {
 			s.violated("a replica was deleted too soon: group %d needs %v\n%s", g, had, s.describe())
 		}
 	}

@@ -52,6 +52,13 @@ func (c stage) reach(s *milestone) {
 
 func (c stage) joint(m *machine) bool { return m.replica(0).Replica().Config().Joint() }
 
+// putBackAndVouch is the operator of a group of one or two, for whom the newest directory has turned up after all.
+func (c stage) putBackAndVouch(m *machine, newest *inode) {
+	m.reboot()
+	m.swapDirectory(newest)
+	m.process.vouch(m.process.engine.Vouch)
+}
+
 // An entry is committed by a bare majority, together with the removal of one of them. Those that remain could miss it.
 func TestRollbackJustAfterAVoterWasRemoved(t *testing.T) {
 	for name, set := range map[string]settings{"three": three, "five": five} {
@@ -76,8 +83,12 @@ func TestRollbackJustAfterAVoterWasRemoved(t *testing.T) {
 				each((*machine).kill, c.n1, removed)
 				c.take()
 				c.release()
+				newest := deceiver.fs.find(dataRoot).copy()
 				c.rollBackUnseen(deceiver)
 				c.leaderless(append(unaware, deceiver)...)
+				if c.nodes == 3 { // two voters are left, who can spare no disk
+					c.putBackAndVouch(deceiver, newest)
+				}
 			})
 		})
 	}
@@ -361,9 +372,7 @@ func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
 		c.await("n2 to hear of the commit", func() bool { return !c.joint(c.n2) })
 		c.set(c.n1, "on n1 alone")
 		c.n1.kill()
-		c.n1.backUp()
-		newest := c.n1.backups[len(c.n1.backups)-1]
-		c.n1.backups = c.n1.backups[:len(c.n1.backups)-1]
+		newest := c.n1.fs.find(dataRoot).copy()
 		c.take()
 		c.release()
 		for range 2 {
@@ -376,16 +385,16 @@ func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
 			c.expect(!c.joint(c.n1), "the script is stuck: n1 has not heard of the commit")
 		}
 		c.asksToBeVouchedFor(c.n1)
-		c.n1.backups = append(c.n1.backups, newest) // the disk turns up after all
-		c.rollBackUnseen(c.n1)
+		c.putBackAndVouch(c.n1, newest)
 	})
 }
 
-// Nobody could clear it, and no other disk could be newer.
+// Nobody could clear it, and nobody says that another disk is newer.
 func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.move(c.n1)
 		c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
+		c.keepOnly(c.n1)
 		c.wait(100 * ms)
 		c.n1.reboot()
 		c.n1.start()
@@ -393,6 +402,7 @@ func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
 	})
 }
 
+// Each of the two could be an old disk, of a group that has long had more voters.
 func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
 	scenario(t, one, func(c stage) {
 		n2, end := c.spare(), endOfJoint()
@@ -403,7 +413,10 @@ func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
 		c.take()
 		c.release()
 		each((*machine).start, c.machines...)
-		c.set(c.elected(c.machines...), "with no operator")
+		c.leaderless(c.machines...)
+		each(c.asksToBeVouchedFor, c.machines...)
+		c.vouch()
+		c.set(c.elected(c.machines...), "on the operator's word")
 	})
 }
 

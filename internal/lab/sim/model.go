@@ -15,6 +15,9 @@ import (
 //     counts until its node votes again, up to date, in all of its groups. Only
 //     progress rests on this, so some runs end by breaking it.
 //
+// A founder may go back to when it was alone. It is then given the others as seeds, for if it
+// knew of none and heard from none it would serve its past, as TestAnOldFounderThatNobodyReaches shows.
+//
 // Monotonic clocks keep within settings.drift; wall clocks do as they like.
 
 // A groupSet has a bit for each group.
@@ -81,10 +84,6 @@ func (m *machine) deceivedByOthers() (groups groupSet) {
 	}
 	return groups
 }
-
-// alone reports whether the machine founded the cluster by itself. To restore a
-// backup of it could be to roll back all of a group's disks at once.
-func (m *machine) alone() bool { return m.sim.nodes == 1 && m.id == 1 }
 
 // reviewMemory takes a replica's own word that it is sound, or knows that it is not.
 // If that comes too soon, the next rollback comes too soon as well, and shows it.

@@ -28,6 +28,8 @@ const (
 	lost     = "a committed entry was lost"
 	noLeader = "serves after 5 s"
 
+	secondHistory = "two leaders in a term|two configurations at an index|" + lost + "|" + stale
+
 	wrongEffect = "an effect is not what its command would do"
 	unsent      = "a write that no client sent"
 	ranTwice    = "a token ran twice"
@@ -158,7 +160,7 @@ var plantedBugs = []plantedBug{
 		"func() *consensus.Stored { if BUG { return consensus.Founding(placement.GroupID(id), e.Self, g) }; return consensus.Empty(placement.GroupID(id), e.Self, e.Random()) }()",
 		"WipedNodeDoesNotVote", lost},
 	{"a vote from a rolled-back disk",
-		"core/consensus/record.go", "} else if !s.alone {", "} else if !s.alone && !BUG {",
+		"core/consensus/record.go", "s.standing = max(s.standing, standing)", "if !BUG { s.standing = max(s.standing, standing) }",
 		"ThreeOfFiveCannotRuleOutARollback", lost},
 	{"a witness that vouches for any log",
 		"disk/witness.go", "read.end.has(witnessed)", "(BUG || read.end.has(witnessed))",
@@ -173,10 +175,19 @@ var plantedBugs = []plantedBug{
 		"disk/damage.go", "r.replicas.Interrupt(g)", "if !BUG { r.replicas.Interrupt(g) }",
 		"ADamagedFrameCostsOnlyItsOwnGroups/data", "misjudges"},
 	{"a sole voter taken at its word",
-		"core/recovery/tally.go", "if c.SoleFounder(voters) {", "if c.SoleFounder(voters) || BUG && len(voters) == 1 && !c.Joint() {",
+		"core/recovery/tally.go", "needed := Quorum(len(voters))", "needed := Quorum(len(voters))\nif BUG && len(voters) == 1 && !c.Joint() { needed = 1 }",
 		"SuspectThatLearnsThatItIsAloneStaysOne", lost},
+	{"two of two with a suspect",
+		"core/recovery/tally.go", "needed := Quorum(len(voters))", "needed := Quorum(len(voters))\nif BUG && len(voters) == 2 { needed = 2 }",
+		"AnOldDirectoryBesideOneDeceiverOfTwoVoters/2", "two leaders in a term"},
+	{"a sole node that does not mind what it hears",
+		"core/engine/engine.go", "p != nil && p.mapVersion > version", "p != nil && p.mapVersion > version && !BUG",
+		"AnOldFounderHearsOfItsCluster/1", secondHistory},
+	{"a sole voter that does not listen",
+		"core/consensus/replica.go", "if !r.listening() {", "if !r.listening() || BUG {",
+		"AFounderGoesBackToTheMachineWhereItWasAlone", secondHistory},
 	{"a quorum that needs its suspect",
-		"core/recovery/tally.go", "int { return min(", "int { if BUG { return n/2 + 1 }; return min(",
+		"core/recovery/tally.go", "int { return n/2 + 2", "int { if BUG { return n/2 + 1 }; return n/2 + 2",
 		"ThreeOfFiveCannotRuleOutARollback", lost},
 	{"three of four with a suspect",
 		"core/recovery/tally.go", "needed := Quorum(len(voters))", "needed := Quorum(len(voters))\nif BUG && len(voters) == 4 { needed = 3 }",

@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // awaitSettled requires a healed cluster to mend itself. The operator steps in
-// only if some disk is lost, and only as a node's own message tells them to.
+// only if some disk is lost or some group has just one or two voters, and only as a node's own message tells them to.
 func (s *simulation) awaitSettled() {
 	const limit, vouchAfter = 60 * sec, 8 * sec
 	start := s.now
 	if !s.within(limit, 100*ms, func() bool {
-		if s.now-start > vouchAfter && slices.ContainsFunc(s.machines, func(m *machine) bool { return m.lost }) {
+		if s.now-start > vouchAfter && s.needsOperator() {
 			s.vouch()
 		}
 		s.review()
@@ -29,6 +30,12 @@ func (s *simulation) awaitSettled() {
 		s.violated("a healed cluster did not settle in %v\n%s", limit, s.describe())
 	}
 	s.smallestGroup = len(s.plan.Groups[0].Members)
+}
+
+func (s *simulation) needsOperator() bool {
+	small := func(voters []membership.ID) bool { return len(voters) <= 2 }
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.lost }) ||
+		!s.plan.Sole() && slices.ContainsFunc(s.ledgers, func(l ledger) bool { return slices.ContainsFunc(l.voterSets(), small) })
 }
 
 func (p *process) asksForVouching() bool {

@@ -88,9 +88,12 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.watchSignals()
 		s.startOperator()
 		s.startJudge()
+		if s.nodes == 1 && s.chance(0.5) {
+			s.outgrow()
+		}
 		s.torment()
 		s.auditHealed()
-		if s.nodes > 1 && s.chance(0.15) {
+		if len(s.machines) > 1 && s.chance(0.15) {
 			s.ruin()
 		}
 		s.auditHistory()

@@ -3,15 +3,11 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // As TestAnOldDirectoryBesideOneDeceiver, but the old disks are from when the group had two voters. It has five by now.
-// guarantees.md allows one deceiver, beside any number of old directories that the log has disowned.
-// But two of two is a quorum even with a suspect in it, and neither of these holds the record.
+// Neither holds the record that disowns the directory, so two of two must be no quorum with a suspect in it (B12).
 func TestAnOldDirectoryBesideOneDeceiverOfTwoVoters(t *testing.T) {
-	known.Bug(t, 12, `two leaders in a term`)
 	for _, founders := range []int{3, 2} { // 3 is the control
 		t.Run(fmt.Sprint(founders), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.nodes = founders }), func(c stage) {
@@ -22,7 +18,9 @@ func TestAnOldDirectoryBesideOneDeceiverOfTwoVoters(t *testing.T) {
 				directory, witness, plan := c.n2.fs.find(dataRoot).copy(), c.n2.fs.find(witnessRoot), c.n2.plan
 				c.n2.restartWith(newDirectory()) // on another machine
 				if !c.within(10*sec, ms, func() bool { return c.status(c.n2).Voting }) {
-					return // a safe way out
+					c.expect(founders == 2, "three voters need an operator")
+					c.asksToBeVouchedFor(c.n2) // who then promises not to go back
+					return
 				}
 				for len(c.machines) < 5 {
 					c.spare()

@@ -55,7 +55,8 @@ type Config struct {
 	Self       placement.NodeID
 	Map        *placement.Map
 	// Found is true only in the process that was asked to found the cluster.
-	Found bool
+	Found  bool
+	Asking bool // see engine.Config
 
 	Poller   *poll.Poller // the loop's, during Run
 	Clients  Clients      // whose sockets it watches too
@@ -123,7 +124,7 @@ func Open(c Config) (*Loop, error) {
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(),
-		Found: c.Found, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		Found: c.Found, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
@@ -230,6 +231,9 @@ func (l *Loop) Vouch(force bool) {
 		l.inbox.addEvent((*engine.Engine).Vouch)
 	}
 }
+
+// Asked says that nobody who was asked has a newer map.
+func (l *Loop) Asked() { l.inbox.addEvent((*engine.Engine).Asked) }
 
 // SetShortOfMemory has the node act as if its data were at the limit, or no longer.
 func (l *Loop) SetShortOfMemory(short bool) {

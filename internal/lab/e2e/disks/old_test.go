@@ -12,14 +12,11 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // One disk of five goes back to when its node was alone. The other four can be reached throughout, and --join names them.
-// After a reboot it asks none of them, and elects itself, in a term that it has led before. So the cluster's log later
-// seems to match its own, and it keeps its own entries in place of the committed ones.
+// It must not serve its past, nor keep entries of its own in place of the committed ones (B2).
 func TestAFoundersOldDiskAmongFourThatAreUp(t *testing.T) {
-	known.Bug(t, 2, `sold a second time|sold:bob`)
 	for _, reboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("reboot=", reboot), func(t *testing.T) { rollBackFounder(t, reboot) })
 	}

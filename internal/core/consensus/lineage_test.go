@@ -1,0 +1,114 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// rebootAlone leaves a sole voter leading on its own word.
+func (r *rig) rebootAlone() {
+	r.restartAs(recovery.Suspect)
+	r.tick(2 * ListenTicks)
+	r.expect(r.standing == recovery.Suspect && !r.Leads(), "a suspect elected itself")
+	r.TakeOwnWord()
+	r.tick(2 * retryTicks)
+	r.expect(r.Serving(), "it does not serve on its own word")
+}
+
+// grown is node 2's report of a group that has gone on with three voters.
+func grown(lineage membership.Generation) Message {
+	return Message{Kind: Report, From: 2, Term: 9, Lineage: lineage, Config: &membership.Config{Term: 2, Index: 9, Voters: []membership.ID{1, 2, 3}}}
+}
+
+func TestASoleVoterListensBeforeItStands(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Sound)
+	r.tick(ListenTicks - 1)
+	r.expect(!r.Leads(), "it gave nobody the time to call")
+	r.tick(5)
+	r.expect(r.Serving() && r.lineage == 0, "a restart left it with the lineage %x, or without service", r.lineage)
+}
+
+func TestASoleVoterDoesNotTakeItsOwnWordAgainstItsWitnessOrBesideOthers(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Amnesiac)
+	r.TakeOwnWord()
+	r.expect(r.standing == recovery.Amnesiac, "a known rollback left it with standing %d", r.standing)
+
+	r = newRig(t, 1)
+	r.restartAs(recovery.Suspect)
+	r.want(1, 2)
+	r.TakeOwnWord()
+	r.expect(r.standing == recovery.Suspect, "it spoke for itself, though it knows of another node")
+}
+
+func TestALineageIsOnDiskBeforeTheReplicaIsSound(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Suspect)
+	r.TakeOwnWord()
+	for ; r.replay()[7].standing == recovery.Sound; r.records = r.records[:len(r.records)-1] {
+		r.expect(r.replay()[7].lineage == r.generation, "it would start sound in the lineage %x", r.replay()[7].lineage)
+	}
+}
+
+// Where the lineage is, they have whether the replica was alone.
+func TestOlderDisksAreOfTheFirstLineage(t *testing.T) {
+	r := newRig(t, 1)
+	r.Write(wire.AppendUints(nil, recordEntries, 7, 2, 1, 1, wire.Bit(true), 2, 0))
+	r.expect(r.replay()[7].term == 2 && r.replay()[7].lineage == 0, "it read %+v", r.replay()[7])
+}
+
+func TestAnotherLineageIsNeverFollowedCountedOrAdmitted(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	term, end, ack := r.term, r.log.last(), r.ackOf(2)
+	for _, m := range []Message{ack, {Kind: Heartbeat, From: 2, Term: 9}, {Kind: Ask, From: membership.NewID(2, 9)}} {
+		m.Lineage = later
+		r.hear(m)
+	}
+	r.Install(&Message{Kind: Install, From: 2, To: 1, Lineage: later, Term: 9, LogTerm: 9, Index: 9, Config: grown(0).Config})
+	r.expect(r.term == term && r.log.last() == end && r.commit < end.Index, "it is in term %d, at %v, and has committed %d", r.term, r.log.last(), r.commit)
+	r.expect(len(r.take(Report)) == 1, "it did not tell the asker")
+
+	stray := grown(later)
+	stray.Config.Voters = []membership.ID{2}
+	r.hear(stray)
+	r.expect(r.Serving() && !r.Retire(), "a stray has stopped its group")
+}
+
+func TestASoleLeaderStopsOnHearingOfAnotherHistory(t *testing.T) {
+	for name, tc := range map[string]struct {
+		theirs  func(own membership.Generation) membership.Generation
+		retires bool
+	}{
+		"the same lineage": {func(own membership.Generation) membership.Generation { return own }, false},
+		"an earlier one":   {func(membership.Generation) membership.Generation { return 0 }, false},
+		"a rival":          {func(own membership.Generation) membership.Generation { return own ^ 1 }, false},
+		"a later one":      {func(own membership.Generation) membership.Generation { return own.Next(0) }, true},
+	} {
+		r := newRig(t, 1)
+		r.rebootAlone()
+		r.hear(grown(0))
+		r.expect(r.Serving(), "%s: a node that has left has stopped it", name)
+
+		r.want(1, 2, 3)
+		r.tick(askTicks)
+		r.expect(len(r.take(Ask)) == 2, "%s: it does not ask the nodes that it has heard of", name)
+		r.hear(grown(tc.theirs(r.lineage)))
+		r.expect(!r.Leads() && r.replay()[7].standing == recovery.Amnesiac, "%s: it goes on, or would after a restart", name)
+		r.expect(r.Retire() == tc.retires, "%s: that it gives up its data is not %v", name, tc.retires)
+	}
+}
+
+func TestAnEmptyReplicaTakesItsGroupsLineage(t *testing.T) {
+	r := newRig(t, 3)
+	r.records = nil
+	r.Replica = New(r, r, Empty(7, 1, 5), r.plan)
+	config := &membership.Config{Term: 2, Index: 9, Voters: []membership.ID{2}, Learners: []membership.ID{r.id}}
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Lineage: later, Term: 2, LogTerm: 2, Index: 9, Config: config})
+	r.expect(r.replay()[7].lineage == later, "its disk has the lineage %x", r.replay()[7].lineage)
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// growToFive leaves a write that no disk from before it has.
+func (c stage) growToFive() {
+	for len(c.machines) < 5 {
+		c.spare()
+	}
+	c.move(c.machines...)
+	c.awaitSettled()
+	c.set(c.elected(c.machines...), "acknowledged")
+	c.wait(sec)
+}
+
+// keepOnly ends a move to one machine as the controller would, by removing all the others.
+func (c stage) keepOnly(m *machine) {
+	next := c.plan.Next()
+	next.Groups[0].Former = nil
+	for _, other := range c.allBut(m) {
+		next.Node(other.id).State = placement.Removed
+	}
+	c.publish(next)
+	m.tell(next)
+}
+
+// The founder goes back to when it was alone, and is reached. If it has since taken its own word, its old log is of another lineage.
+func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
+	for _, reboots := range []int{0, 1} {
+		t.Run(fmt.Sprint(reboots), func(t *testing.T) {
+			scenario(t, one, func(c stage) {
+				c.set(c.n1, "old")
+				c.n1.backUp()
+				for range reboots {
+					c.n1.reboot()
+					c.n1.start()
+					c.elected(c.n1)
+				}
+				c.growToFive()
+				c.rollBackUnseen(c.n1)
+				c.keepReading(c.n1, 4*sec)
+				c.wait(4 * sec) // gossip is slow, so only the frames tell it
+				c.n1.tell(c.plan)
+				c.awaitVoting(c.n1)
+			})
+		})
+	}
+}
+
+// The founder moved while it was alone, and goes back to its first machine, whose witness vouches for what was left there.
+func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.set(c.n1, "old")
+		c.n1.kill()
+		directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
+		c.n1.restartWith(newDirectory())
+		c.elected(c.n1)
+		c.growToFive()
+
+		c.n1.kill()
+		c.n1.fs.root.put(witnessRoot[1:], witness)
+		c.n1.plan = plan
+		c.n1.noteReturn()
+		c.n1.swapDirectory(directory)
+		c.keepReading(c.n1, 4*sec)
+		c.wait(sec)
+		c.n1.tell(c.plan)
+		c.wait(4 * sec)
+	})
+}
+
+// It sees just what it would see had it only rebooted, and never grown: see journal/bugs/02-old-founder.md.
+func TestAnOldFounderThatNobodyReaches(t *testing.T) {
+	known.Bug(t, 2, `a commit without a quorum|two leaders in a term|a committed entry was lost|two configurations`)
+	scenario(t, one, func(c stage) {
+		c.set(c.n1, "old")
+		c.n1.backUp()
+		c.growToFive()
+		c.split(c.n1)
+		c.rollBackUnseen(c.n1)
+		c.leaderless(c.n1)
+	})
+}
+
+// With a newcomer in its map it is no longer the only node, though no group has begun to move.
+func TestAFounderThatKnowsOfAnotherNodeDoesNotTakeItsOwnWord(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.spare().kill()
+		c.n1.tell(c.plan)
+		c.n1.reboot()
+		c.n1.start()
+		c.leaderless(c.n1)
+		c.asksToBeVouchedFor(c.n1)
+	})
+}
