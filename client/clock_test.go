@@ -18,7 +18,7 @@ import (
 
 // One token is made while the client's clock is far ahead. The clock is then put right.
 func TestTokensAfterTheClientsClockLeaps(t *testing.T) {
-	known.Bug(t, 47, `exit status 1`)
+	known.Bug(t, 47, `a new token is .* ahead`)
 	if !inOwnProcess(t) { // it would spoil every later test's tokens
 		return
 	}

@@ -87,7 +87,7 @@ func TestWhatIsReliedOnIsSyncedFirst(t *testing.T) {
 		"each directory on the path":           `SyncDir \n(SyncDir .*\n)*SyncDir /parent\n`,
 		"a file, before it gets its name":      `Sync (.*/identity.tmp)\nRename .*\nSyncDir /parent/store\n`,
 		"each deletion, so that no gap opens":  `Remove 1.log\nSyncDir /parent/store\nRemove 2.log\nSyncDir /parent/store\n`,
-		"the last frame, which a start trusts": `Write 8.log\nSync 8.log\nSyncDir /parent/store\nOpen 8.log\n`,
+		"the last frame, which a start trusts": `Read 8.log\nOpen 8.log\nSync 8.log\nSyncDir /parent/store\nOpen 8.log\n`,
 	} {
 		if !regexp.MustCompile(want).MatchString(story) {
 			t.Errorf("%s: no %q in\n%s", why, want, story)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A tearingFS loses power in its first write to a log file, and tears the block that it was writing.
@@ -26,10 +25,8 @@ func (f tearingFile) WriteAt(p []byte, at int64) (int, error) {
 	return 0, errInjected
 }
 
-// Every start writes the last frame again, in place, though it was synced and acknowledged long ago.
-// So power that fails twice can tear a synced frame, and a sole node then serves without it, and says nothing.
+// Power fails again during a start. If that wrote the last frame again, a sole node would serve without it, and say nothing.
 func TestAStartTearsAFrameThatWasAcknowledged(t *testing.T) {
-	known.Bug(t, 13, `synced replicas are left`)
 	r := newRig(t)
 	r.Sole, r.Boot = true, "first"
 	d, _ := r.start()

@@ -12,6 +12,7 @@ import (
 type osFile struct {
 	*os.File
 	direct, neverDirect bool
+	readsDirect         bool
 	due                 time.Time // for the next write, until the file is synced
 }
 
@@ -29,20 +30,32 @@ func (f *osFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.due.IsZero() {
 		f.due = now.Add(directSlack)
 	}
-	f.setDirect(now.Before(f.due) && (uintptr(len(p))|uintptr(offset)|address(p))%BlockBytes == 0)
+	inTime := now.Before(f.due)
 	f.due = f.due.Add(time.Duration(len(p)) * (time.Second / directBytesPerSecond))
-	n, err := f.File.WriteAt(p, offset)
-	if f.direct && errors.Is(err, unix.EINVAL) { // it wants larger blocks
-		f.setDirect(false)
-		f.neverDirect = true
-		return f.File.WriteAt(p, offset)
-	}
-	return n, err
+	return f.transfer(f.File.WriteAt, p, offset, inTime)
 }
 
 func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.setDirect(false)
-	return f.File.ReadAt(p, offset)
+	return f.transfer(f.File.ReadAt, p, offset, f.readsDirect)
+}
+
+// SkipCache also makes a bad sector cost one block. The page cache fails a whole folio, of up to 2 MiB.
+func (f *osFile) SkipCache() {
+	f.readsDirect = true
+	f.dropCache() // for reads that cannot be direct
+}
+
+func (f *osFile) dropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+func (f *osFile) transfer(move func([]byte, int64) (int, error), p []byte, offset int64, direct bool) (int, error) {
+	f.setDirect(direct && (uintptr(len(p))|uintptr(offset)|address(p))%BlockBytes == 0)
+	n, err := move(p, offset)
+	if f.direct && errors.Is(err, unix.EINVAL) { // it wants larger blocks
+		f.setDirect(false)
+		f.neverDirect = true
+		return move(p, offset)
+	}
+	return n, err
 }
 
 func (f *osFile) setDirect(direct bool) {
@@ -52,7 +65,7 @@ func (f *osFile) setDirect(direct bool) {
 	flags := 0
 	if direct {
 		flags = unix.O_DIRECT
-		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // a Queue cannot write over a page that is cached
+		f.dropCache() // a Queue cannot write over a page that is cached
 	}
 	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
 	f.direct, f.neverDirect = direct && err == nil, err != nil

@@ -35,6 +35,8 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+	// SkipCache keeps later reads from seeing what a failed sync has left in memory, where it counts as written.
+	SkipCache()
 }
 
 // OS is the real file system.

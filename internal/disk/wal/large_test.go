@@ -5,8 +5,6 @@ import (
 	"runtime/debug"
 	"syscall"
 	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // sparse leaves holes for zeros, so that a large frame takes no room.
@@ -31,10 +29,8 @@ func (f sparseFile) WriteAt(p []byte, at int64) (int, error) {
 	return len(p), nil
 }
 
-// A frame's length has 32 bits, and nothing checks it. `vouch --force` restates all of a node's replicas in one frame.
-// This needs about 5 GB of memory.
+// `vouch --force` restates all of a node's replicas in one frame. This needs about 5 GB of memory.
 func TestAFrameOver4GiBIsAcknowledgedAndLost(t *testing.T) {
-	known.Bug(t, 10, `bytes were durable, and`)
 	const size = 4<<30 + 1000
 	data, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil || testing.Short() {
@@ -50,7 +46,7 @@ func TestAFrameOver4GiBIsAcknowledgedAndLost(t *testing.T) {
 	}
 	err = l.Append(1, data)
 	if l.Close(); err != nil {
-		return // nothing was acknowledged
+		t.Fatal(err)
 	}
 	l = nil
 	debug.FreeOSMemory()

@@ -36,7 +36,7 @@ func Open(config Config, reader Reader) (*Log, error) {
 		if n := len(r.segments); n > 0 && r.segments[n-1].number != number-1 {
 			missing = number - 1
 		}
-		err := ReadFile(r.FS, r.path(number), r.load)
+		err := ReadFile(uncached{r.FS}, r.path(number), r.load)
 		if err == nil {
 			err = r.scan(number)
 		}
@@ -75,11 +75,20 @@ type replay struct {
 	contents   []byte // of one segment
 	unreadable []int  // the offsets of its bad blocks, which read as zeros
 
-	first        uint64 // the segments of the oldest frame,
-	newest       uint64 // and of the newest,
-	newestOffset int64  // which is kept
-	newestFrame  []byte
-	hidden       error // a bad sector is where the frame after that would be
+	first  uint64 // the segments of the oldest frame,
+	newest uint64 // and of the newest
+	hidden error  // a bad sector is where the frame after that would be
+}
+
+// The log is read uncached, so that a frame whose sync failed is not taken for one that a sync would keep.
+type uncached struct{ FS }
+
+func (u uncached) Open(name string, create bool) (File, error) {
+	f, err := u.FS.Open(name, create)
+	if err == nil {
+		f.SkipCache()
+	}
+	return f, err
 }
 
 func (r *replay) damage(segment uint64, what string) error {
@@ -87,7 +96,10 @@ func (r *replay) damage(segment uint64, what string) error {
 }
 
 func (r *replay) load(file *io.SectionReader) error {
-	r.contents, r.unreadable = slices.Grow(r.contents[:0], int(file.Size()))[:file.Size()], nil
+	if size := int(file.Size()); size > cap(r.contents) {
+		r.contents = Blocks(size + size/8)
+	}
+	r.contents, r.unreadable = r.contents[:file.Size()], nil
 	if _, err := io.ReadFull(file, r.contents); !errors.Is(err, wire.ErrDamaged) {
 		return err
 	}
@@ -105,7 +117,7 @@ func (r *replay) load(file *io.SectionReader) error {
 
 // scan replays the segment that has been loaded.
 func (r *replay) scan(number uint64) error {
-	salt, start, end := salt(r.ID, number), 0, 0
+	salt, end := salt(r.ID, number), 0
 	for at := 0; at < len(r.contents); {
 		f, ok := decodeFrame(r.contents[at:], salt)
 		if !ok {
@@ -121,39 +133,31 @@ func (r *replay) scan(number uint64) error {
 			return err
 		}
 		r.first, r.last, r.oldest, r.hidden = cmp.Or(r.first, number), f.Mark, number-uint64(f.reach), nil
-		start, end = at, at+r.frameBytes(len(f.data))
-		at = end
+		at += r.frameBytes(len(f.data))
+		r.newest, end = number, at
 	}
 	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
 	r.offset, r.fileBytes = int64(end), int64(len(r.contents))
 
 	rest := r.contents[min(end, len(r.contents)):]
-	if end > 0 {
-		r.newest, r.newestOffset = number, int64(start)
-		r.newestFrame = append(r.newestFrame[:0], r.contents[start:len(r.contents)-len(rest)]...)
-	}
 	if next, _ := extent(rest, salt); slices.ContainsFunc(r.unreadable, func(at int) bool { return end <= at && at < end+next }) {
 		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
 	}
 	return nil
 }
 
-// resume makes sure that what was replayed is on the disk. The last frame may
-// be only in the page cache, even marked clean there after a failed sync, so it
-// is written again.
+// resume makes sure that what was replayed is durable: the process may have died before it synced its last frame.
+// No frame is written again, for a loss of power could then tear one that has been acknowledged.
 func (r *replay) resume() error {
 	if len(r.segments) == 0 {
 		return nil
 	}
-	if len(r.newestFrame) > 0 {
+	if r.newest != 0 {
 		f, err := r.FS.Open(r.path(r.newest), false)
 		if err != nil {
 			return err
 		}
-		if _, err = f.WriteAt(r.newestFrame, r.newestOffset); err == nil {
-			err = f.Sync()
-		}
-		if err = errors.Join(err, f.Close()); err != nil {
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,9 @@ type aio struct {
 	request iocb
 	bytes   atomic.Int64  // of the request
 	refusal atomic.Uint32 // an errno, if the request never reached the kernel's queue
+
+	send       func(context uintptr, request *iocb) unix.Errno
+	heedsFlags atomic.Bool // the system has shown that it reads them
 }
 
 // An iocb and an ioEvent are those of linux/aio_abi.h.
@@ -40,10 +43,11 @@ type ioEvent struct {
 const (
 	iocbWrite     = 1
 	iocbRingsBell = 1
+	noSuchFlag    = 1 << 31
 )
 
 func (OS) NewQueue() (_ Queue, err error) {
-	q := &aio{}
+	q := &aio{send: ioSubmit}
 	if q.bell, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
@@ -74,8 +78,22 @@ func (q *aio) submit(f File, blocks []byte, offset int64) unix.Errno {
 		keyAndFlags: (unix.RWF_DSYNC | unix.RWF_NOWAIT) << 32, opcode: iocbWrite, fd: uint32(file.Fd()),
 		address: uint64(address(blocks)), bytes: uint64(len(blocks)), offset: uint64(offset), flags: iocbRingsBell, bell: uint32(q.bell),
 	}
-	requests := [1]*iocb{&q.request}
-	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&requests)))
+	// Only RWF_DSYNC makes the write durable, and some systems ignore all flags, as gVisor does.
+	// So none is believed until it has refused this very request for a flag that does not exist.
+	if !q.heedsFlags.Load() {
+		probe := q.request
+		probe.keyAndFlags |= noSuchFlag << 32
+		if errno := q.send(q.context, &probe); errno != unix.EOPNOTSUPP {
+			return errno
+		}
+		q.heedsFlags.Store(true)
+	}
+	return q.send(q.context, &q.request)
+}
+
+func ioSubmit(context uintptr, request *iocb) unix.Errno {
+	requests := [1]*iocb{request}
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&requests)))
 	return errno
 }
 
@@ -97,6 +115,8 @@ func (q *aio) Reap() (done bool, err error) {
 		return true, failure(unix.Errno(-event.result))
 	case event.result != q.bytes.Load():
 		return true, io.ErrShortWrite
+	case !q.heedsFlags.Load():
+		return true, fmt.Errorf("%w: the system ignores the flag that makes an asynchronous write durable", errors.ErrUnsupported)
 	}
 	return true, nil
 }

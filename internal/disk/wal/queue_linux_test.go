@@ -84,6 +84,35 @@ func TestAQueuedWriteIsDirectAndDurable(t *testing.T) {
 	}
 }
 
+func TestAWriteIsNotDurableWhereItsFlagsAreIgnored(t *testing.T) {
+	f, _ := writtenFile(t, t.TempDir(), BlockBytes)
+	q, err := OS{}.NewQueue()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer q.Close()
+	q.(*aio).send = func(context uintptr, request *iocb) unix.Errno {
+		request.keyAndFlags = 0
+		return ioSubmit(context, request)
+	}
+	for range 2 {
+		q.Submit(f, Blocks(BlockBytes), 0)
+		if err := await(t, q, q.Reap); !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("a write that nothing has flushed gave %v", err)
+		}
+	}
+}
+
+func TestAFileThatSkipsTheCacheReadsBlocksDirectly(t *testing.T) {
+	f, _ := writtenFile(t, t.TempDir(), 2*BlockBytes)
+	f.SkipCache()
+	for _, length := range []int{BlockBytes, 1, 2 * BlockBytes} {
+		if n, err := f.ReadAt(Blocks(length), 0); n != length || err != nil || f.(*osFile).direct != (length > 1) {
+			t.Errorf("read %d of %d bytes (%v); directly: %v", n, length, err, f.(*osFile).direct)
+		}
+	}
+}
+
 func TestAFileOfAnyLengthIsWrittenWhole(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "file")
 	for _, length := range []int{1, BlockBytes, pieceBytes - 1, pieceBytes, 3*pieceBytes + 7} {

@@ -68,7 +68,7 @@ func again(t *testing.T) *exec.Cmd {
 
 // failures returns what each failed test printed, leaving out those whose subtests failed. A crash may name no test.
 func failures(out string) (leaves []string) {
-	reports := strings.Split(out, "--- FAIL: ")[1:]
+	reports := regexp.MustCompile(`(?m)^ *--- FAIL: `).Split(out, -1)[1:]
 	if len(reports) == 0 {
 		return []string{out}
 	}

@@ -158,6 +158,16 @@ func (f file) ReadAt(p []byte, at int64) (int, error) {
 	return n, nil
 }
 
+// SkipCache forgets what is in memory and counts as clean.
+func (f file) SkipCache() {
+	for sector := 0; sector*sectorBytes < len(f.cached); sector++ {
+		if at := sector * sectorBytes; sector >= len(f.dirty) || !f.dirty[sector] {
+			p := f.cached[at:min(at+sectorBytes, len(f.cached))]
+			clear(p[copy(p, f.stored[min(at, len(f.stored)):]):])
+		}
+	}
+}
+
 func (f file) WriteAt(p []byte, offset int64) (n int, err error) {
 	at := int(offset)
 	switch {

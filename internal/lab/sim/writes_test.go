@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -107,10 +108,25 @@ func TestFailedFsyncEndsTheProcess(t *testing.T) {
 		c.n1.fs.failsSync = true
 		write := c.end(c.begin(c.n1, setting("perhaps")))
 		c.expect(!write.Answered() && c.n1.process == nil, "n1 went on after a failed fsync")
-		// The next process finds the write in the page cache, and a client sees it.
+		// The page cache has the write, whether the disk does or not. What the next process shows a client must last.
 		c.n1.start()
 		c.do(c.n1, reading)
 		c.n1.reboot()
+	})
+}
+
+// Each time, the failed sync stores some of the frame's sectors.
+func TestAFrameThatOnlyThePageCacheHasIsNotReplayed(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		for i := range 8 {
+			c.n1.fs.failsSync = true
+			c.end(c.begin(c.n1, setting(fmt.Sprint("perhaps ", i))))
+			c.n1.start()
+			c.do(c.n1, reading)
+			c.n1.reboot()
+			c.n1.start()
+			c.do(c.n1, reading)
+		}
 	})
 }
 
