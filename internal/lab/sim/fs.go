@@ -35,6 +35,7 @@ type fileSystem struct {
 type inode struct {
 	cached, stored []byte
 	dirty          []bool // by sector
+	dropped        []int  // the sectors that a failed sync did not store
 
 	entries, storedEntries map[string]*inode
 	changes                []change
@@ -158,14 +159,15 @@ func (f file) ReadAt(p []byte, at int64) (int, error) {
 	return n, nil
 }
 
-// SkipCache forgets what is in memory and counts as clean.
+// SkipCache forgets what failed syncs have left in memory.
 func (f file) SkipCache() {
-	for sector := 0; sector*sectorBytes < len(f.cached); sector++ {
-		if at := sector * sectorBytes; sector >= len(f.dirty) || !f.dirty[sector] {
+	for _, sector := range f.dropped {
+		if at := sector * sectorBytes; at < len(f.cached) && !f.dirty[sector] {
 			p := f.cached[at:min(at+sectorBytes, len(f.cached))]
 			clear(p[copy(p, f.stored[min(at, len(f.stored)):]):])
 		}
 	}
+	f.dropped = nil
 }
 
 func (f file) WriteAt(p []byte, offset int64) (n int, err error) {
@@ -204,6 +206,8 @@ func (f file) Sync() (err error) {
 	for sector, dirty := range f.dirty {
 		if dirty && (err == nil || f.fs.chance(0.5)) {
 			f.store(sector, sectorBytes)
+		} else if dirty {
+			f.dropped = append(f.dropped, sector)
 		}
 	}
 	clear(f.dirty)
@@ -259,6 +263,7 @@ func (f *fileSystem) losePower(n *inode, luck float64) {
 		}
 	}
 	n.cached, n.entries, n.dirty, n.changes = slices.Clone(n.stored), maps.Clone(n.storedEntries), nil, nil
+	n.dropped = nil
 	for _, name := range n.names() {
 		f.losePower(n.entries[name], luck)
 	}
