@@ -15,13 +15,24 @@ var stepFieldsOf = map[Kind]fields{
 	Set: fieldsOfSteps | fieldValue, Append: fieldsOfSteps | fieldValue,
 }
 
-var errStepKind = errors.New(`a step's "op" must be get, set, del, incr or append`)
+var (
+	errStepKind = errors.New(`a step's "op" must be get, set, del, incr or append`)
+	errStepNull = errors.New(`in this step, "saw":null could mean that the key was absent, or that it was not looked at; write [null], or leave it out`)
+)
+
+// mustShow reports whether a step is there for what it saw, so that a null cannot be a field left out.
+func (step Step) mustShow() bool { return step.Kind == Get && step.If == Always }
 
 func (s *scanner) step() (key string, step Step) {
+	var bareNull bool
 	given := s.object(func(field fields) bool {
 		switch {
-		case field == fieldSaw: // here null is a value
+		case field == fieldSaw:
+			listed := s.accept("[")
 			step.Saw, step.Shown = s.value(), true
+			if bareNull = !listed && !step.Saw.Present; listed {
+				s.expect(']')
+			}
 		case s.accept("null"):
 			return false
 		case field == fieldOp:
@@ -52,6 +63,8 @@ func (s *scanner) step() (key string, step Step) {
 		s.fail("a step's %q is missing", missing.first())
 	case (given&fieldExpect != 0) != step.If.Compares():
 		s.fail("%w", errExpect)
+	case bareNull && !step.mustShow():
+		s.fail("%w", errStepNull)
 	case step.Kind == Incr && given&fieldBy == 0:
 		step.By = 1
 	}
@@ -73,8 +86,10 @@ func (op *Op) appendSteps(b []byte) []byte {
 			b = strconv.AppendInt(append(b, `,"by":`...), step.By, 10)
 		}
 		b = appendCondition(b, step.If, step.Expect)
-		if step.Shown || step.Saw.Present {
+		if step.Saw.Present || step.Shown && step.mustShow() {
 			b = appendValue(append(b, `,"saw":`...), step.Saw)
+		} else if step.Shown {
+			b = append(b, `,"saw":[null]`...)
 		}
 		b = append(b, '}')
 	}
@@ -100,7 +115,7 @@ func (op *Op) validateStep(i int) error {
 		return errors.New("it has Saw without Shown")
 	case step.Shown && op.Outcome != OK:
 		return fmt.Errorf(`"saw" means nothing when the outcome is %s`, op.Outcome)
-	case !step.Shown && op.Outcome == OK && step.Kind == Get && step.If == Always:
+	case !step.Shown && op.Outcome == OK && step.mustShow():
 		return errors.New(`a get needs "saw", unless it is only there for its "if"`)
 	case first < i && step.If != Always:
 		return errors.New(`only the first step on a key may have an "if"`)
