@@ -14,12 +14,22 @@ import (
 
 // Only recent versions of Redis and Valkey have IFEQ, and none has it for several keys. So these
 // are scripts, as in their lock libraries. The arguments are the value expected, one new value for
-// each key, and any options of SET. Only the primary runs them: replicas are sent the plain writes.
+// each key, and perhaps PX and a time. Only the primary runs them: replicas are sent the plain writes.
 const (
 	ifAbsent = `if redis.call('EXISTS', unpack(KEYS)) > 0 then return 0 end `
 	ifEquals = `for _, k in ipairs(KEYS) do if redis.call('GET', k) ~= ARGV[1] then return 0 end end `
-	thenSet  = `for i, k in ipairs(KEYS) do redis.call('SET', k, ARGV[1+i], unpack(ARGV, 2+#KEYS)) end return 1`
-	thenDel  = `return redis.call('DEL', unpack(KEYS))`
+	// A party must end at one instant, and PX would read the clock for each key. If that instant
+	// passes during the script, Redis deletes the later keys at once, so the others go too.
+	thenSet = `for i, k in ipairs(KEYS) do redis.call('SET', k, ARGV[1+i]) end
+		local ms = ARGV[3+#KEYS]
+		if ms then
+			local now = redis.call('TIME')
+			local at = string.format('%d', now[1]*1000 + math.ceil(now[2]/1000) + ms)
+			for _, k in ipairs(KEYS) do redis.call('PEXPIREAT', k, at) end
+			if redis.call('EXISTS', unpack(KEYS)) < #KEYS then redis.call('DEL', unpack(KEYS)) end
+		end
+		return 1`
+	thenDel = `return redis.call('DEL', unpack(KEYS))`
 )
 
 // scripts has each script by its digest.
@@ -38,7 +48,7 @@ var (
 	}
 )
 
-// redisDialect uses only what Redis has had since 3.0. It has no tokens, so no write is sent twice.
+// redisDialect uses only what Redis has had since 5.0. It has no tokens, so no write is sent twice.
 func redisDialect(c *client.Command) (before, after []string, repeatable bool) {
 	count := strconv.Itoa(len(c.Keys))
 	after = append(make([]string, 0, 4+2*len(c.Keys)), c.Keys[1:]...)
