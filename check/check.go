@@ -62,6 +62,7 @@ type checker struct {
 	Options
 	encoder
 	spool *spool
+	cut   *int64 // if the history stops short of history.End, a write that could take effect from then on may be missing
 
 	stage       atomic.Pointer[string]
 	done, total atomic.Int64
@@ -95,6 +96,9 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	}
 
 	result := Result{Ops: c.spool.ops, Keys: len(c.spool.keys.names), Answered: c.spool.answered}
+	if mark := c.spool.watermark(); mark != history.End {
+		c.cut = new(earlier(mark, c.ClockError))
+	}
 	c.begin("checking", 0)
 	unsettled := c.settleAll(ctx, c.spool.groups())
 	if r := c.refutation; r != nil {
@@ -111,7 +115,7 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 
 func (c *checker) read(ctx context.Context, in *input) error {
 	for {
-		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8}
+		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8, watermarks: map[int]int64{}}
 		err := forEachChunk(ctx, in, &c.done, c.spool.add)
 		if !errors.Is(err, errAppends) {
 			c.Initial = cmp.Or(c.Initial, in.initial)

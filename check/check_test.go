@@ -63,6 +63,73 @@ func writeFile(t *testing.T, dir, name, text string) string {
 	return path
 }
 
+func TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark(t *testing.T) {
+	const (
+		set       = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n"
+		stale     = `{"op":"get","keys":["k"],"saw":[null],"call":3,"return":4,"outcome":"ok"}` + "\n"
+		unwritten = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n"
+		died      = `{"watermark":10}` + "\n"
+	)
+	for _, c := range []struct {
+		files []string
+		want  string
+	}{
+		{[]string{set + unwritten}, "invalid"},
+		{[]string{set + unwritten + died}, "no word that it is complete"},
+		{[]string{set + unwritten + `{"watermark":13}`}, "invalid"},
+		{[]string{set + died + unwritten + endMark}, "invalid"},
+		{[]string{set + stale + unwritten + died}, "invalid: stale read"},
+		{[]string{set + died, unwritten + endMark}, "no word that it is complete"},
+	} {
+		var paths []string
+		for _, text := range c.files {
+			paths = append(paths, writeFile(t, t.TempDir(), "h", text))
+		}
+		if result, err := check.Files(t.Context(), paths, unhurried); !strings.Contains(result.String(), c.want) {
+			t.Errorf("%q: want %q: %v\n%s", c.files, c.want, err, result)
+		}
+	}
+}
+
+// All events are on one line, as most encoders write an array, and calls have the same time.
+func TestTheQuotedCoreIsTheOneThatWasProved(t *testing.T) {
+	event := func(process int, kind, f, value string, time int) string {
+		return fmt.Sprintf(`{"process":%d,"type":%q,"f":%q,"value":%s,"time":%d}`, process, kind, f, value, time)
+	}
+	for name, events := range map[string][]string{
+		"two processes": {
+			event(0, "invoke", "write", `["a",1]`, 0), event(1, "invoke", "write", `["b",7]`, 0),
+			event(0, "ok", "write", `["a",1]`, 10), event(1, "ok", "write", `["b",7]`, 10),
+			event(0, "invoke", "read", `["a",null]`, 20), event(1, "invoke", "read", `["b",null]`, 20),
+			event(0, "ok", "read", `["a",null]`, 30), event(1, "ok", "read", `["b",7]`, 30),
+		},
+		"one process, and a coarse clock": {
+			event(0, "invoke", "write", `["b",7]`, 0), event(0, "ok", "write", `["b",7]`, 0),
+			event(0, "invoke", "write", `["a",1]`, 0), event(0, "ok", "write", `["a",1]`, 0),
+			event(0, "invoke", "read", `["a",null]`, 20), event(0, "ok", "read", `["a",null]`, 20),
+			event(0, "invoke", "read", `["b",null]`, 20), event(0, "ok", "read", `["b",7]`, 20),
+		},
+	} {
+		path := writeFile(t, t.TempDir(), "h", "["+strings.Join(events, ",")+"]")
+		result, err := check.Files(t.Context(), []string{path}, check.Options{UnknownWithin: time.Second})
+		if result.Verdict != check.Invalid || slices.ContainsFunc(result.Core, func(q check.Quote) bool { return q.Keys[0] != "a" }) {
+			t.Errorf("%s: the fault is on a: %v\n%s", name, err, result)
+		}
+	}
+}
+
+func TestALargeCountThatAnIncrementLeftIsNoPhantom(t *testing.T) {
+	const text = `{"op":"set","keys":["id"],"values":["4000000000000000000"],"call":1,"return":2,"outcome":"ok"}
+{"op":"incr","keys":["id"],"saw":["4000000000000000001"],"call":3,"return":4,"outcome":"ok"}
+{"op":"incr","keys":["id"],"saw":["4000000000000000002"],"call":5,"return":6,"outcome":"ok"}
+{"op":"get","keys":["id"],"saw":["4000000000000000001"],"call":7,"return":8,"outcome":"ok"}
+`
+	result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", text)}, unhurried)
+	if result.Verdict != check.Invalid || result.Anomaly == "phantom value" {
+		t.Errorf("line 2 left what was read: %v\n%s", err, result)
+	}
+}
+
 func TestAHistoryMayBeSpreadOverFiles(t *testing.T) {
 	// The values differ only in the middle, and are too long to be kept as they are.
 	long := func(c string) string { return strings.Repeat("x", 40) + c + strings.Repeat("x", 40) }

@@ -16,13 +16,17 @@ var errNoCore = errors.New("no core was found")
 // countedShrinkTime is short, since a count cannot show that an operation is needed.
 const countedShrinkTime = time.Second
 
-// refute looks for a core where a search got stuck, and shrinks it. It returns nil if a search that
-// shares nothing with the first agrees.
+// refute looks for a core where a search got stuck, and proves it.
 func (c *checker) refute(ctx context.Context, r *refutation, answer search.Answer, limits search.Limits) error {
 	limits.Effort = max(limits.Effort/8, firstEffort) // there are many windows to try
 	if !r.find(ctx, answer, limits) {
 		return errNoCore
 	}
+	return c.prove(ctx, r)
+}
+
+// prove shrinks a core. It returns nil if a search that shares nothing with the first agrees.
+func (c *checker) prove(ctx context.Context, r *refutation) error {
 	deadline, timed := ctx.Deadline()
 	if !timed {
 		deadline = time.Now().Add(patience)

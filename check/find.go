@@ -17,7 +17,7 @@ func (r *refutation) find(ctx context.Context, answer search.Answer, limits sear
 	case answer.Clue.Prices != nil:
 		r.takeSpending(ctx, answer.Clue, limits)
 		return true
-	case r.missing == nil: // it is the whole history that the answer is about
+	case r.missing == nil && r.unread == nil: // it is the whole history that the answer is about
 		r.takeAll(nil)
 		return answer.Outcome == search.Impossible
 	}

@@ -18,6 +18,7 @@ import (
 // Following a stream is checking it a window at a time:
 //
 //	stream.go   lines become batches of pending operations, each up to a watermark
+//	tail.go     a file is read as it grows, and must not change otherwise
 //	follow.go   when to check, and when to give up
 //	windows.go  pending operations that share keys form a window
 //	window.go   order a window from what its keys hold, or find a core
@@ -59,7 +60,6 @@ type follower struct {
 	// No operation that can take effect before unread is still to come. Those that must take effect
 	// before checked have an order, unless they were given up.
 	unread, checked       int64
-	cut                   *int64 // what unread was, if the stream has stopped short of history.End
 	memoBytes             atomic.Int64
 	packedKeys, packedOps int
 	crowded               bool // so many operations are pending that doubts must give way
@@ -82,11 +82,16 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	defer c.reportProgress(f.progressNow)()
 
 	err := f.run(ctx)
+	if t := f.stream.tail; t != nil && (err == nil || c.refutation != nil) {
+		if changed := t.verify(ctx); changed != nil {
+			c.refutation, err = nil, &lineError{name, 1, changed}
+		}
+	}
 	var unusable *lineError
 	switch {
 	case c.refutation != nil:
 		f.result.Verdict, f.result.Unfinished = Invalid, nil
-		c.report(ctx, &f.stream.input, c.refutation, &f.result)
+		c.report(ctx, &f.stream.input, f.widen(ctx, c.refutation), &f.result)
 	case ctx.Err() != nil:
 		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: whyEnded(ctx)})
 	case errors.As(err, &unusable) && !errors.Is(err, errStalled):

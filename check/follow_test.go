@@ -243,6 +243,10 @@ func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
 		} else if result.Verdict != check.Valid {
 			t.Fatalf("cut after line %d: %v\n%s", cut, err, result)
 		}
+		path := writeFile(t, t.TempDir(), "h", strings.Join(lines[:cut], ""))
+		if asFile, err := check.Files(t.Context(), []string{path}, unhurried); cut > 20 && asFile.Verdict != result.Verdict {
+			t.Fatalf("cut after line %d, and checked as a file: %v\n%s", cut, err, asFile)
+		}
 	}
 	if unexplained == 0 {
 		t.Error("no cut left a read without its write")
@@ -290,6 +294,75 @@ func TestAFileIsFollowedAsItGrows(t *testing.T) {
 			}
 			time.Sleep(time.Second) // for the reader to end
 		})
+	}
+}
+
+// rounds writes and reads one key. The fourth read is stale, if asked.
+func rounds(count int, stale bool) string {
+	var b strings.Builder
+	for i := range count {
+		saw, at := i, 100_000+40*i
+		if stale && i == 3 {
+			saw--
+		}
+		fmt.Fprintf(&b, `{"op":"set","keys":["k"],"values":["%04d"],"call":%d,"return":%d,"outcome":"ok"}`+"\n", i, at, at+10)
+		fmt.Fprintf(&b, `{"op":"get","keys":["k"],"saw":["%04d"],"call":%d,"return":%d,"outcome":"ok"}`+"\n", saw, at+20, at+30)
+	}
+	return b.String()
+}
+
+func TestAFileThatChangesUnderItsFollowerGetsNoVerdict(t *testing.T) {
+	anew := func(count int) func(string) error {
+		return func(path string) error {
+			err := os.Truncate(path, 0)
+			time.Sleep(time.Second)
+			return errors.Join(err, os.WriteFile(path, []byte(rounds(count, true)+endMark), 0o600))
+		}
+	}
+	atOnce := func(text string) func(string) error {
+		return func(path string) error { return os.WriteFile(path, []byte(text+endMark), 0o600) }
+	}
+	for name, change := range map[string]func(path string) error{
+		"emptied, and then shorter":  anew(10),
+		"emptied, and then longer":   anew(100),
+		"longer between two looks":   atOnce(rounds(100, true)),
+		"two sound runs, but joined": atOnce(strings.ReplaceAll(rounds(50, false), "0049", "last") + `{"op":"get","keys":["k"],"saw":["last"],"call":200000,"return":200000,"outcome":"ok"}` + "\n"),
+		"rotated": func(path string) error {
+			return errors.Join(os.Rename(path, path+".1"), atOnce(rounds(10, true))(path))
+		},
+	} {
+		path := writeFile(t, t.TempDir(), "h", rounds(50, false))
+		synctest.Test(t, func(t *testing.T) {
+			if err := os.Chtimes(path, time.Time{}, time.Now()); err != nil {
+				t.Fatal(err)
+			}
+			in, _ := os.Open(path)
+			defer in.Close()
+			time.AfterFunc(2005*ms, func() {
+				if err := change(path); err != nil {
+					t.Error(err)
+				}
+			})
+			if result, err := check.Follow(t.Context(), "h", in, check.Options{LagMax: time.Minute}); !strings.Contains(fmt.Sprint(err), "rewritten") {
+				t.Errorf("%s: %v\n%s", name, err, result)
+			}
+			time.Sleep(5 * time.Second) // for the writer and the reader to end
+		})
+	}
+}
+
+// Key b forgets the read, and key a remembers its own part. The whole read and the refusal have no
+// order, whether the del takes effect or not.
+func TestACoreOfAStreamIsMinimalAsItIsQuoted(t *testing.T) {
+	const stream = `{"op":"get","keys":["a","b"],"saw":[null,null],"call":10,"return":20,"outcome":"ok"}
+{"watermark":25}
+{"op":"del","keys":["b"],"call":30,"return":40,"outcome":"ok"}
+{"watermark":45}
+{"op":"set","keys":["a","b"],"values":["x","x"],"if":"absent","call":50,"return":60,"outcome":"refused"}
+` + endMark
+	result, err := check.FollowEagerly(t.Context(), stream, check.Options{}, 0)
+	if result.Verdict != check.Invalid || !result.Minimal || len(result.Core) != 2 {
+		t.Errorf("%v\n%s", err, result)
 	}
 }
 

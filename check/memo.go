@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/harrowgate/tappet/check/internal/replay"
 	"github.com/harrowgate/tappet/history"
@@ -50,18 +51,22 @@ func (k *liveKey) records() iter.Seq[[]byte] {
 
 // appendToMemo keeps what op did to one key. That claims less than op does, so a core may use it.
 func appendToMemo(memo []byte, op *history.Op, name string, number uint32) []byte {
+	part := partOf(op, func(key string) bool { return key == name })
+	var scratch [128]byte
+	record := encoder{verbatim: true}.appendRecord(scratch[:0], &part, 0, slices.Repeat([]uint32{number}, len(part.Keys))) // its values are digests already
+	return append(binary.AppendUvarint(memo, uint64(len(record))), record...)
+}
+
+// partOf returns what op did to some of its keys.
+func partOf(op *history.Op, takes func(key string) bool) history.Op {
 	part := history.Op{
 		Client: op.Client, Kind: op.Kind, KeepTTL: op.KeepTTL, TTL: op.TTL, Call: op.Call, Return: op.Return, Outcome: op.Outcome, Line: op.Line,
 	}
-	var numbers []uint32
 	for i, key := range op.Keys {
-		if key != name {
-			continue
+		if takes(key) {
+			part.Keys = append(part.Keys, key)
+			addStep(&part, op.Step(i))
 		}
-		part.Keys, numbers = append(part.Keys, key), append(numbers, number)
-		addStep(&part, op.Step(i))
 	}
-	var scratch [128]byte
-	record := encoder{verbatim: true}.appendRecord(scratch[:0], &part, 0, numbers) // its values are digests already
-	return append(binary.AppendUvarint(memo, uint64(len(record))), record...)
+	return part
 }

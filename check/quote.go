@@ -47,7 +47,7 @@ func (c *checker) report(ctx context.Context, in *input, r *refutation, result *
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second) // enough for most files
 		defer cancel()
 	}
-	restore(ctx, in, all)
+	c.restore(ctx, in, all)
 	full := c.spellDigests(all)
 	result.Anomaly, result.Argument, result.Faults = d.Anomaly, d.Argument(marks, full), faultsAbout(in.faults, from, to)
 	for _, a := range d.Arrows {

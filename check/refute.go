@@ -22,9 +22,9 @@ type refutation struct {
 	records  *records
 	spans    []span
 	writes   []int           // all that may matter to the core and its subsets
-	expiring map[string]bool // keys that are ever given an expiry
+	expiring map[string]bool // keys that are ever given an expiry; of a stream, it has an entry for each key of the window
 
-	// Of a stream, only a part is known. See confirm.Claim.
+	// Of a stream, or of a file whose recorder died, only a part is known. See confirm.Claim.
 	missing map[string]int64
 	unread  *int64
 }
@@ -39,7 +39,7 @@ type span struct {
 }
 
 func (c *checker) newRefutation(records *records) *refutation {
-	r := &refutation{config: c.searchConfig(), records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}}
+	r := &refutation{config: c.searchConfig(), records: records, spans: make([]span, records.Len()), expiring: map[string]bool{}, unread: c.cut}
 	for i := range r.spans {
 		op := records.Op(i)
 		r.spans[i] = span{answered: op.Answered(), writes: op.Writes()}

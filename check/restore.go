@@ -14,42 +14,91 @@ import (
 
 // restore replaces operations decoded from records, which lack their long values,
 // with the originals.
-func restore(ctx context.Context, in *input, all []*Quote) {
-	type place struct {
-		part, line int
-		call       int64
-	}
-	quotes := map[place]*Quote{}
+func (c *checker) restore(ctx context.Context, in *input, all []*Quote) {
+	type place struct{ part, line int }
+	quotes := map[place][]*Quote{}
 	for _, q := range all {
-		quotes[place{q.part, q.Line, q.Call}] = q
+		quotes[place{q.part, q.Line}] = append(quotes[place{q.part, q.Line}], q)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var mu sync.Mutex
-	places, left := slices.Collect(maps.Keys(quotes)), len(quotes)
-	_ = forEachChunk(ctx, in, new(atomic.Int64), func(c chunk) error {
-		holds := func(at place) bool { return at.part == c.part && at.line >= c.first && at.line <= c.last }
-		if c.last != 0 && !slices.ContainsFunc(places, holds) {
+	places, left := slices.Collect(maps.Keys(quotes)), len(all)
+	_ = forEachChunk(ctx, in, new(atomic.Int64), func(ch chunk) error {
+		holds := func(at place) bool { return at.part == ch.part && at.line >= ch.first && at.line <= ch.last }
+		ownLines := ch.last != 0
+		if ownLines && !slices.ContainsFunc(places, holds) {
 			return nil
 		}
-		for entry, err := range c.entries {
+		for entry, err := range ch.entries {
 			op := entry.Op
 			if err != nil {
 				return err
 			} else if op == nil {
 				continue
 			}
-			if q := quotes[place{c.part, op.Line, op.Call}]; q != nil {
+			for _, q := range quotes[place{ch.part, op.Line}] {
 				mu.Lock()
-				q.Op, q.restored = op.Clone(), true
-				if left--; left == 0 {
-					stop()
+				if !q.restored && (ownLines || len(op.Keys) == len(q.Keys)) && c.isPartOf(&q.Op, op) {
+					q.Op, q.restored = op.Clone(), true
+					if left--; left == 0 {
+						stop()
+					}
 				}
 				mu.Unlock()
 			}
 		}
 		return nil
 	})
+}
+
+// isPartOf reports whether a record says of each of its keys just what op does. Its line is not
+// enough to go by: several operations may share one, and a file may have changed since it was read.
+func (e encoder) isPartOf(record, op *history.Op) bool {
+	spell := func(e encoder, op *history.Op, name string) string {
+		part := partOf(op, func(key string) bool { return key == name })
+		return string(e.appendRecord(nil, &part, 0, make([]uint32, len(part.Keys))))
+	}
+	return !slices.ContainsFunc(record.Keys, func(name string) bool {
+		return spell(encoder{verbatim: true}, record, name) != spell(e, op, name)
+	})
+}
+
+// widen shrinks a stream's core again, with its operations as they will be quoted. A key may remember
+// only its own part of a read, and the other parts may make some of the core needless.
+func (f *follower) widen(ctx context.Context, r *refutation) *refutation {
+	quotes := map[int]*Quote{}
+	for _, i := range r.operations() {
+		quotes[i] = &Quote{Op: r.records.Op(i).Clone()}
+	}
+	f.restore(ctx, &f.stream.input, slices.Collect(maps.Values(quotes)))
+	// Nothing is known of the writes to keys outside the window.
+	inWindow := func(key string) bool { _, is := r.expiring[key]; return is }
+	all, wider := &records{names: r.records.names}, false
+	for i := range r.records.Len() {
+		op, e := r.records.Op(i), encoder{verbatim: true}
+		if q := quotes[i]; q != nil {
+			if whole := partOf(&q.Op, inWindow); len(whole.Keys) > len(op.Keys) {
+				op, e, wider = &whole, f.encoder, true
+			}
+		}
+		var numbers []uint32
+		for _, key := range op.Keys {
+			numbers = append(numbers, f.stream.keys.number(key))
+		}
+		all.add(e.appendRecord(nil, op, 0, numbers))
+	}
+	if !wider {
+		return r
+	}
+	wide := f.newRefutation(all)
+	wide.core, wide.keys, wide.prices = slices.Clone(r.core), r.keys, r.prices
+	wide.expiring, wide.missing, wide.unread = r.expiring, r.missing, r.unread
+	if f.prove(ctx, wide) != nil {
+		r.minimal = false
+		return r
+	}
+	return wide
 }
 
 // spellDigests deals with operations of a stream whose lines are gone. A digest becomes its value if

@@ -11,7 +11,10 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-const whyMixed = "a key is both incremented and appended to; give each kind of write its own keys"
+const (
+	whyMixed = "a key is both incremented and appended to; give each kind of write its own keys"
+	whyCut   = `the history stops with no word that it is complete, and what was in flight may explain its last answers; if it is whole, end it with {"watermark":9223372036854775807}`
+)
 
 // settle marks a group as valid, or returns the proof that it is not, or neither.
 func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *refutation {
@@ -52,6 +55,10 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 		return nil
 	case answer.Outcome == search.OutOfMemory:
 		g.gaveUp = "the search reached the memory limit"
+	case answer.Outcome == search.Impossible && c.cut != nil:
+		if r.takeAll(nil); r.solve(ctx, r.core, nil, limits) == search.Ordered {
+			g.gaveUp = whyCut
+		}
 	}
 	g.stuck = r.diagnose(answer.Clue)
 	return nil

@@ -35,8 +35,9 @@ type spool struct {
 	fileBytes     int64
 	ops, answered int
 	faults        []history.Fault
-	tallies       []tally // by key, of the operations that name it first
-	leaders       forest  // of the keys that share operations
+	watermarks    map[int]int64 // the latest of each part that has any
+	tallies       []tally       // by key, of the operations that name it first
+	leaders       forest        // of the keys that share operations
 }
 
 // A page is the records of one chunk, each after its first key and its length.
@@ -92,6 +93,8 @@ func (s *spool) add(c chunk) error {
 			return err
 		} else if entry.Fault != nil {
 			faults = append(faults, *entry.Fault)
+		} else if op == nil {
+			s.noteWatermark(c.part, entry.Watermark)
 		}
 		if op == nil {
 			continue
@@ -135,6 +138,23 @@ func (s *spool) add(c chunk) error {
 		return fmt.Errorf("%w: %w", errSpool, err)
 	}
 	return nil
+}
+
+func (s *spool) noteWatermark(part int, mark int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if latest, has := s.watermarks[part]; !has || mark > latest {
+		s.watermarks[part] = mark
+	}
+}
+
+// watermark returns the time up to which every part is complete. One with no watermark is taken to be whole.
+func (s *spool) watermark() int64 {
+	var least int64 = history.End
+	for _, mark := range s.watermarks {
+		least = min(least, mark)
+	}
+	return least
 }
 
 func (t *tally) add(more tally) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,6 +87,7 @@ type stream struct {
 	batches chan batch
 	room    *semaphore.Weighted
 	keys    keyTable
+	tail    *tail // if it is a file
 
 	ended             atomic.Bool // the last watermark of all has been read
 	ops, pendingBytes atomic.Int64
@@ -99,13 +99,15 @@ type stream struct {
 }
 
 func startStream(ctx context.Context, name string, in io.Reader, options *Options, pace pace) *stream {
-	s := &stream{batches: make(chan batch, 1024), room: semaphore.NewWeighted(queuedBytesMax)}
+	s := &stream{batches: make(chan batch, 1024), room: semaphore.NewWeighted(queuedBytesMax), tail: tailOf(in)}
 	s.names, s.read = []string{name}, s.readRecent
 	p := &streamParser{stream: s, Options: options, pace: pace, encoder: encoder{verbatim: true}, batch: batch{watermark: math.MinInt64}, latest: math.MinInt64}
+	if s.tail != nil {
+		in = s.tail.reader(ctx, s.ended.Load, options.LagMax)
+	}
 	go func() {
-		growing := p.tail(ctx, in)
-		p.batch.err = p.parse(ctx, cmp.Or(growing, in))
-		if p.send(ctx); growing == nil {
+		p.batch.err = p.parse(ctx, in)
+		if p.send(ctx); s.tail == nil {
 			_, _ = io.Copy(io.Discard, in) // or its writer would wait for ever
 		}
 	}()
@@ -159,39 +161,6 @@ func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 	}
 	return io.EOF
 }
-
-// settleTime is how long after its last change a file that has not been seen to grow counts as finished.
-const settleTime = 10 * time.Second
-
-// tail makes a read at the end of a file wait for more, until the history says that it is
-// complete. It returns nil for what is not a file.
-func (p *streamParser) tail(ctx context.Context, in io.Reader) io.Reader {
-	file, isFile := in.(*os.File)
-	if !isFile {
-		return nil
-	}
-	opened, err := file.Stat()
-	if err != nil || !opened.Mode().IsRegular() {
-		return nil
-	}
-	finished := time.Now().Add(settleTime - max(time.Since(opened.ModTime()), 0))
-	var read int64
-	return readerFunc(func(b []byte) (int, error) {
-		for waiting := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			over := p.ended.Load() || read <= opened.Size() && time.Now().After(finished)
-			n, err := file.Read(b)
-			if read += int64(n); err != io.EOF || over {
-				return n, err
-			}
-			if read > opened.Size() && p.LagMax > 0 && time.Since(waiting) > p.LagMax {
-				return 0, errStalled
-			}
-		}
-		return 0, ctx.Err()
-	})
-}
-
-var errStalled = errors.New("the file stopped growing, and does not say that it is complete")
 
 var errLateAppend = errors.New("the first append came late, when only digests of values were being kept; check a file, or begin the stream with an append")
 

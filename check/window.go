@@ -52,7 +52,6 @@ type orderStep struct {
 const (
 	whyNoOrder = "no order goes on from what was committed, and no core is among what was kept; check a file"
 	whyTooHard = "the search found neither an order nor a contradiction in the time that a stream allows; check a file"
-	whyCut     = `the stream stopped with no word that it is complete, and what was in flight may explain its last answers; end it with {"watermark":9223372036854775807}, or check it as a file`
 )
 
 // settle commits a part of the window, or returns the proof that it has no order, or why it could do neither.
@@ -242,7 +241,7 @@ func (s *windowSolver) newRefutation() *refutation {
 	}
 	r := s.checker.newRefutation(all)
 	r.missing = map[string]int64{}
-	if r.unread = s.cut; s.unread != history.End {
+	if s.unread != history.End {
 		r.unread = new(s.unread)
 	}
 	for name, k := range s.local {

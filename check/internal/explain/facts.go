@@ -140,14 +140,14 @@ func (t *touch) origin() *past {
 }
 
 func (t *touch) mayLeave(v history.Value) bool {
-	_, numeric := number(v)
 	switch t.kind {
 	case history.Set, history.Del:
 		return t.left == v
 	case history.Append:
 		return v.Present && strings.HasSuffix(v.Text, t.left.Text)
 	}
-	return t.kind == history.Incr && v.Present && numeric
+	n, _ := strconv.ParseInt(v.Text, 10, 64)
+	return t.kind == history.Incr && strconv.FormatInt(n, 10) == v.Text
 }
 
 // split finds the appends that make up a text, if that can be done in just one way.

@@ -30,7 +30,7 @@ type History struct {
 // Parse reads a whole file. An error comes with its line. If timed, times are each event's :time. Otherwise
 // they are only places in the file, which is Jepsen's own measure.
 func Parse(text string, timed bool) (_ History, line int, _ error) {
-	p := parser{timed: timed, pending: map[int64]int{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
+	p := parser{timed: timed, pending: map[int64]invocation{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
 	if err := p.parse(text); err != nil {
 		return History{}, p.line, err
 	}
@@ -46,13 +46,19 @@ func Parse(text string, timed bool) (_ History, line int, _ error) {
 type parser struct {
 	History
 	workload
-	pending map[int64]int // by process
+	pending map[int64]invocation // by process
 	line    int
 	timed   bool
 	time    int64
 
 	index  int64    // the latest :index
 	latest [2]int64 // the latest :time of an invocation, and of a completion
+}
+
+// An invocation is yet to be completed.
+type invocation struct {
+	op int
+	f  edn.Keyword
 }
 
 // An event is one entry of a history, by the names of its fields.
@@ -81,12 +87,15 @@ func (p *parser) add(e event) error {
 	if e["type"] == edn.Keyword("invoke") {
 		return p.invoke(process, e)
 	}
-	i, invoked := p.pending[process]
+	asked, invoked := p.pending[process]
 	if !invoked {
 		return fmt.Errorf("process %d has invoked nothing", process)
 	}
 	delete(p.pending, process)
-	return p.complete(&p.Ops[i], e)
+	if op := &p.Ops[asked.op]; e["f"] != nil && e["f"] != asked.f {
+		return notInvoked(op)
+	}
+	return p.complete(&p.Ops[asked.op], e)
 }
 
 func (p *parser) noteFault(e event) {
@@ -103,6 +112,11 @@ func (p *parser) noteFault(e event) {
 // checkOrder refuses a file that was shuffled or merged. Jepsen itself may write two invocations, or
 // two completions, against the order of their times, but that changes nothing.
 func (p *parser) checkOrder(e event) error {
+	for _, name := range []string{"index", "time"} {
+		if _, whole := e[name].(int64); !whole && e[name] != nil {
+			return fmt.Errorf(":%s is %v, but must be a 64-bit integer", name, e[name])
+		}
+	}
 	if index, has := e["index"].(int64); has {
 		if index <= p.index {
 			return fmt.Errorf(":index %d follows %d; sort the events by :index", index, p.index)
@@ -126,12 +140,13 @@ func (p *parser) checkOrder(e event) error {
 }
 
 func (p *parser) invoke(process int64, e event) error {
-	if i, busy := p.pending[process]; busy {
-		return fmt.Errorf("process %d has not completed what it invoked on line %d", process, p.Ops[i].Line)
+	if asked, busy := p.pending[process]; busy {
+		return fmt.Errorf("process %d has not completed what it invoked on line %d", process, p.Ops[asked.op].Line)
 	}
 	op, err := p.translate(e)
 	op.Client, op.Call, op.Line, op.Outcome = int(process), p.time, p.line, history.Unknown
-	p.pending[process] = len(p.Ops)
+	f, _ := e["f"].(edn.Keyword)
+	p.pending[process] = invocation{len(p.Ops), f}
 	p.Ops = append(p.Ops, request(op))
 	return err
 }
@@ -142,26 +157,27 @@ func (p *parser) complete(op *history.Op, e event) error {
 	case edn.Keyword("info"):
 	case edn.Keyword("fail"):
 		op.Outcome = history.Failed
-	case mismatch:
-		op.Outcome = history.Refused
-		if op.If == history.Always {
-			return fmt.Errorf("this is not what process %d invoked on line %d", op.Client, op.Line)
-		}
-	case edn.Keyword("ok"):
+	case mismatch, edn.Keyword("ok"):
 		done, err := p.translate(e)
 		if err != nil {
 			return err
 		}
 		done.Client, done.Call, done.Return, done.Line, done.Outcome = op.Client, op.Call, op.Return, op.Line, op.Outcome
 		if !reflect.DeepEqual(request(done), *op) {
-			return fmt.Errorf("this is not what process %d invoked on line %d", op.Client, op.Line)
+			return notInvoked(op)
 		}
 		*op = done
-		op.Outcome = history.OK
+		if op.Outcome = history.OK; e["type"] == mismatch {
+			op.Outcome = history.Refused
+		}
 	default:
 		return errors.New(":type must be :invoke, :ok, :fail or :info")
 	}
 	return nil
+}
+
+func notInvoked(op *history.Op) error {
+	return fmt.Errorf("this is not what process %d invoked on line %d", op.Client, op.Line)
 }
 
 // request returns op without its answer.

@@ -21,7 +21,7 @@ var (
 	strayEvent = regexp.MustCompile(`:(invoke|ok|fail|info)\s+:|^\s*\{\s*"|:type\s+:(invoke|ok)\b`)
 
 	ednSpace = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
-	ednTag   = regexp.MustCompile(`^(?:#[\w./-]+\s*)?`)
+	ednTag   = regexp.MustCompile(`^(?:#[A-Za-z][\w./-]*\s*)?`)
 )
 
 // Detect reports whether a file that begins with start is for Parse.
@@ -55,12 +55,17 @@ func (p *parser) parseLog(text string) error {
 			return errors.New("the line is cut off; if it is whole, end it with a newline")
 		case match == nil && strayEvent.MatchString(line):
 			return errors.New("this looks like an operation, but a log line has a process's number, a type, a function and a value")
+		case match != nil && logLine.MatchString(match[3]):
+			return errors.New("this looks like two operations; give each a line")
 		case match == nil || match[1] == ":nemesis":
 			continue
 		}
-		var words []any
-		if err := edn.UnmarshalString("["+match[1]+" "+match[3]+"]", &words); err != nil || len(words) < 3 {
+		words, err := ednWords(match[1] + " " + match[3])
+		if err != nil || len(words) < 3 {
 			return errors.New("expected a process, a type, a function and a value")
+		}
+		if mayHaveError := match[2] == "fail" || match[2] == "info"; len(words) > 3 && !mayHaveError {
+			return errors.New("the meaning of what follows the value is not known; a key and a value are written [key value]")
 		}
 		e := event{"process": words[0], "type": edn.Keyword(match[2]), "f": words[1], "value": words[2]}
 		_, hasArguments := words[2].([]any)
@@ -89,6 +94,9 @@ func (p *parser) parseEDN(text string) error {
 	// The decoder reads through this buffer, so what is left in it tells where an event ended.
 	buffer := bufio.NewReader(nil)
 	for text != "" && (end == "" || !strings.HasPrefix(text, end)) {
+		if strings.HasPrefix(text[len(ednTag.FindString(text)):], "#_") {
+			return errors.New("#_ discards this event, which may yet have happened; remove the one or the other")
+		}
 		rest := strings.NewReader(text[len(ednTag.FindString(text)):])
 		buffer.Reset(rest)
 		var raw edn.RawMessage
@@ -119,11 +127,11 @@ func (p *parser) parseEDN(text string) error {
 
 // ednEvent reads a map as a vector, since the library would let a repeated name pass.
 func ednEvent(text string) (event, error) {
-	var words []any
 	if !strings.HasPrefix(text, "{") {
 		return nil, errors.New("expected a map")
 	}
-	if err := edn.UnmarshalString("["+text[1:len(text)-1]+"]", &words); err != nil {
+	words, err := ednWords(text[1 : len(text)-1])
+	if err != nil {
 		return nil, err
 	}
 	e := event{}
@@ -138,4 +146,25 @@ func ednEvent(text string) (event, error) {
 		e[string(name)] = words[1]
 	}
 	return e, nil
+}
+
+// nestingMax keeps the library, which calls itself for each bracket and tag, within its stack.
+const nestingMax = 100_000
+
+// ednWords reads all the values in a text.
+func ednWords(text string) (words []any, _ error) {
+	var opened int
+	for _, mark := range []string{"[", "(", "{", "#"} {
+		opened += strings.Count(text, mark)
+	}
+	if opened > nestingMax {
+		return nil, fmt.Errorf("an event has over %d brackets", nestingMax)
+	}
+	d := edn.NewDecoder(strings.NewReader("[" + text + "]"))
+	if err := d.Decode(&words); err != nil {
+		return nil, err
+	} else if _, err := d.Buffered().Peek(1); err == nil {
+		return nil, errors.New("a bracket is closed that was not opened")
+	}
+	return words, nil
 }
