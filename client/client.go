@@ -79,9 +79,11 @@ var (
 	ErrOverloaded = errors.New("too much load: slow down")
 )
 
-// A Client talks to one cluster. It is safe for any number of goroutines.
+// A Client talks to one cluster for all its life: the one that most of Options.Addrs
+// belonged to when it was dialled. It is safe for any number of goroutines.
 type Client struct {
 	options Options
+	cluster string // set before any link is made
 	routes  routes
 	budget  retryBudget
 	pending atomic.Int64  // calls begun and not yet ended
@@ -115,7 +117,11 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	if err := c.routes.discover(ctx); err != nil {
+	err := c.chooseCluster(ctx)
+	if err == nil {
+		err = c.routes.discover(ctx)
+	}
+	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
 	}

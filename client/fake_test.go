@@ -18,10 +18,11 @@ type fakeCluster struct {
 	leader atomic.Int32
 	script func(node int, command string) string
 
+	cluster      atomic.Int32
 	givesTickets atomic.Bool
 
 	mu   sync.Mutex
-	seen []string // every command other than CLUSTER SLOTS and CLIENT TICKET
+	seen []string // every command other than CLUSTER SLOTS, CLUSTER MYID and CLIENT TICKET
 }
 
 // Answers of a script, beside RESP.
@@ -66,6 +67,10 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 		if command == "CLUSTER SLOTS" {
 			_, port, _ := net.SplitHostPort(f.addrs[f.leader.Load()])
 			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:%s\r\n", port)
+			continue
+		}
+		if command == "CLUSTER MYID" {
+			fmt.Fprintf(conn, "$40\r\n%08x%032x\r\n", node+1, f.cluster.Load())
 			continue
 		}
 		if command == "CLIENT TICKET" {

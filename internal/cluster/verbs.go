@@ -94,10 +94,42 @@ func (m *Member) Verbs() map[string]verb {
 		"identify": m.identify,
 		"found":    withArg(m.found),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
-		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
+		"replicas": running(m.replicas),
 		"remove":   running(withArg(m.remove)),
 		"vouch":    running(m.vouch),
 	}
+}
+
+// An Addressee says whom a request is for, since an address may have passed to another node, of any cluster.
+type Addressee struct {
+	Cluster string           `json:"cluster"`
+	Node    placement.NodeID `json:"node,omitempty"` // 0: any member
+}
+
+func (m *Member) checkAddressee(to Addressee) error {
+	switch v := m.View(); {
+	case to.Cluster != v.Map.Cluster:
+		return fmt.Errorf("the node at this address belongs to another cluster, %s", v.Map.Cluster)
+	case to.Node != 0 && to.Node != v.Self:
+		return fmt.Errorf("the node at this address is now %s@%d", m.config.Name, v.Self)
+	}
+	return nil
+}
+
+// replicas takes an Addressee, unless the caller wants whichever node is here.
+func (m *Member) replicas(_ context.Context, arg []byte) (any, error) {
+	var to *Addressee
+	if len(arg) > 0 {
+		if err := json.Unmarshal(arg, &to); err != nil {
+			return nil, fmt.Errorf("bad argument: %w", err)
+		}
+	}
+	if to != nil {
+		if err := m.checkAddressee(*to); err != nil {
+			return nil, err
+		}
+	}
+	return m.store.Status().Groups, nil
 }
 
 func (m *Member) found(_ context.Context, encoded []byte) (any, error) {

@@ -55,7 +55,7 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 	}
 	_ = each(len(addrs), func(i int) error { return a.Call(ctx, addrs[i], "found", encoded, nil) })
 
-	return m, a.await(ctx, addrs, func(o *cluster.Overview) (string, bool) {
+	return m, a.await(ctx, m.Cluster, addrs, func(o *cluster.Overview) (string, bool) {
 		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
 		led := count(o.Groups[1:], func(g cluster.GroupOverview) bool { return g.Commits })
 		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),
@@ -110,11 +110,11 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 			addrs = append(addrs, n.Client)
 		}
 	}
-	err = a.await(ctx, addrs, func(now *cluster.Overview) (string, bool) {
+	err = a.await(ctx, o.Cluster, addrs, func(now *cluster.Overview) (string, bool) {
 		left = len(now.Nodes)
 		i := slices.IndexFunc(now.Nodes, func(n cluster.NodeOverview) bool { return n.ID == removal.Node })
 		switch {
-		case now.Cluster != o.Cluster || now.Version < removal.Version:
+		case now.Version < removal.Version:
 			return "", false
 		case i < 0:
 			return name + " holds no replicas", true
@@ -142,12 +142,17 @@ func (a Admin) Overview(ctx context.Context, addr string) (*cluster.Overview, er
 	return o, a.Call(ctx, addr, "overview", nil, o)
 }
 
-// await watches the cluster, through whichever node answers, until it is done.
-func (a Admin) await(ctx context.Context, addrs []string, judge func(*cluster.Overview) (progress string, done bool)) error {
+// await watches the cluster, through whichever of its nodes answers, until it is done.
+func (a Admin) await(ctx context.Context, name string, addrs []string, judge func(*cluster.Overview) (progress string, done bool)) error {
 	var said string
 	for i := 0; ; {
 		line, done := "", false
-		if o, err := a.Overview(ctx, addrs[i%len(addrs)]); err == nil {
+		addr := addrs[i%len(addrs)]
+		o, err := a.Overview(ctx, addr)
+		if err == nil && o.Cluster != name {
+			err = fmt.Errorf("%s belongs to another cluster, %s", addr, o.Cluster)
+		}
+		if err == nil {
 			line, done = judge(o)
 		} else if i++; i > max(len(addrs), 5) {
 			line = err.Error()

@@ -70,7 +70,8 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 		defer cancel()
 		s.Nodes[i].NodeOverview = o.Nodes[i]
-		if err := a.Call(ctx, o.Nodes[i].Client, "replicas", nil, &held[i]); err != nil {
+		to := cluster.Addressee{Cluster: o.Cluster, Node: o.Nodes[i].ID}
+		if err := a.Call(ctx, o.Nodes[i].Client, "replicas", to, &held[i]); err != nil {
 			s.Nodes[i].Error = err.Error()
 		}
 		return nil

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+)
+
+// An address may pass to a node of another cluster, where the same seats are free. So a client
+// chooses its cluster once, and sends nothing on a connection until the node has said that it is of that one.
+
+const (
+	// A node's id is its number and then its cluster's mark, in hex digits.
+	nodeDigits, idDigits = 8, 40
+
+	seedsPolledMax = 5
+	// pollPatience is how long the other seeds get once one has answered, unless most agree sooner.
+	pollPatience = time.Second
+)
+
+// askCluster returns the mark of the node's cluster.
+func askCluster(conn net.Conn, from *bufio.Reader) (string, error) {
+	r, err := exchange(conn, from, "CLUSTER", "MYID")
+	switch {
+	case err != nil:
+		return "", err
+	case r.kind == '$' && len(r.text) == idDigits:
+		return r.text[nodeDigits:], nil
+	case strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, "NOPERM"):
+		return "", fmt.Errorf("%w: %s", errDenied, r.text)
+	}
+	return "", errors.New(r.text)
+}
+
+// connect opens a connection to a node of the client's cluster.
+func (c *Client) connect(addr string) (net.Conn, *bufio.Reader, error) {
+	conn, from, cluster, err := c.open(c.ctx, addr)
+	if err == nil && cluster != c.cluster {
+		conn.Close()
+		return nil, nil, fmt.Errorf("%s belongs to another cluster than this client first reached; if that one is gone for good, dial anew", addr)
+	}
+	return conn, from, err
+}
+
+// chooseCluster polls the seeds until one cluster has more of them than any other.
+func (c *Client) chooseCluster(ctx context.Context) error {
+	for {
+		votes, err := c.pollSeeds(ctx)
+		ranked := slices.SortedFunc(maps.Keys(votes), func(a, b string) int { return votes[b] - votes[a] })
+		switch {
+		case len(ranked) > 1 && votes[ranked[0]] == votes[ranked[1]]:
+			return errors.New("they belong to different clusters; give the addresses of one")
+		case len(ranked) > 0:
+			c.cluster = ranked[0]
+			return nil
+		case errors.Is(err, errDenied):
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w, after: %v", ctx.Err(), err)
+		case <-time.After(redialPause):
+		}
+	}
+}
+
+// pollSeeds counts some of the seeds by their clusters, and says why one of the rest did not answer.
+func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type vote struct {
+		cluster string
+		err     error
+	}
+	seeds := c.options.Addrs
+	polled := rand.Perm(len(seeds))[:min(len(seeds), seedsPolledMax)]
+	cast := make(chan vote, len(polled))
+	for _, i := range polled {
+		go func() {
+			conn, _, cluster, err := c.open(ctx, seeds[i])
+			if cast <- (vote{cluster, err}); err == nil {
+				conn.Close()
+			}
+		}()
+	}
+	votes = map[string]int{}
+	var closing <-chan time.Time
+	for range polled {
+		select {
+		case <-closing:
+			return votes, nil
+		case v := <-cast:
+			if errors.Is(v.err, errDenied) {
+				failure = v.err
+			}
+			if v.err != nil {
+				failure = cmp.Or(failure, v.err)
+			} else if votes[v.cluster]++; 2*votes[v.cluster] > len(polled) {
+				return votes, nil
+			} else if closing == nil {
+				closing = time.After(pollPatience)
+			}
+		}
+	}
+	return votes, failure
+}

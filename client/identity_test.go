@@ -1,0 +1,50 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func startOtherFake(t *testing.T) *fakeCluster {
+	other := startFake(t, 1, inTurn(":1"))
+	other.cluster.Store(1)
+	return other
+}
+
+func TestARedirectionToAnotherClusterIsNotFollowed(t *testing.T) {
+	other := startOtherFake(t)
+	c := startFake(t, 1, inTurn("-MOVED 0 "+other.addrs[0])).dial(t, Options{Timeout: time.Second})
+	if _, err := c.Incr(t.Context(), "sales"); err == nil || len(other.commands()) > 0 {
+		t.Errorf("the call ended with %v, and the other cluster got %q", err, other.commands())
+	}
+}
+
+func TestAClusterThatIsFoundedAtTheSameAddressIsAnother(t *testing.T) {
+	f := startFake(t, 1, inTurn(":1"))
+	c := f.dial(t, Options{Timeout: time.Second})
+	f.cluster.Store(1)
+	if _, err := c.Incr(t.Context(), "sales"); !errors.Is(err, ErrNotDone) || len(f.commands()) > 0 {
+		t.Errorf("the call ended with %v, and the new cluster got %q", err, f.commands())
+	}
+}
+
+func TestDialChoosesTheClusterOfMostSeeds(t *testing.T) {
+	ours, other := startFake(t, 2, inTurn(":2")), startOtherFake(t)
+	for range 20 {
+		c, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, ours.addrs)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n, err := c.Incr(t.Context(), "sales")
+		if c.Close(); n != 2 {
+			t.Fatalf("got %d, %v", n, err)
+		}
+	}
+	_, err := Dial(t.Context(), Options{Addrs: []string{other.addrs[0], ours.addrs[0]}})
+	if err == nil || !strings.Contains(err.Error(), "different clusters") {
+		t.Errorf("with one seed of each, Dial returned %v", err)
+	}
+}

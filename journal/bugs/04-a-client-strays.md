@@ -1,0 +1,23 @@
+# B04: The Go client strays into another cluster, and `status` takes another's word
+
+**How it showed.** A retired machine ran a node of another cluster at its old address, which a client still had among its seeds.
+In a rolling restart the client asked it for routes, and sold seats there that it had sold before. And `tappet status` of a dead
+cluster exited 0, as a new cluster answered at three of its addresses.
+
+**Cause.** An address was taken for a node. Only the peer port checked whom it had reached.
+
+**Fix.**
+- The client asks `CLUSTER MYID`, which ends in the cluster's mark, on every connection before it sends anything else. A node of
+  another cluster is treated as one that cannot be reached.
+- `Dial` polls up to five seeds, and keeps for good to the cluster that most of those that answer belong to. A tie is an error.
+- `status` names the cluster and the node in each question, and any other node refuses it. `init` and `node remove` watch only their
+  own cluster. `backup` and `restore` already named the cluster in each request.
+
+**What cannot be mended.** A new client whose only seeds that answer are another cluster's. In one run the operator meant that cluster, and
+the other seeds are retired; in the other, the meant cluster is down. The client is given the same and hears the same. A stock client checks nothing.
+
+**Tests.** `client.TestARedirectionToAnotherClusterIsNotFollowed`, `TestAClusterThatIsFoundedAtTheSameAddressIsAnother`,
+`TestDialChoosesTheClusterOfMostSeeds`; `e2e.TestAClientStraysIntoAnotherCluster`, `TestStatusTakesAnotherClustersWord`.
+
+**Cost.** One round trip for each new connection. `Dial` opens up to five more, and waits up to 1 s if half of them or more are silent.
+A client does not follow a restore into a new cluster at the same addresses: the program must dial anew.
