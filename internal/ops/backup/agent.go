@@ -8,27 +8,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
-)
-
-const (
-	// chunkBytes is small enough that sending one does not hold up the node's other clients.
-	chunkBytes = 256 << 10
-	// A transfer keeps old pages in memory, so there are few, and an abandoned one is dropped.
-	transfersMax    = 16
-	transferIdleMax = 10 * time.Second
 )
 
 // An Agent is a node's end of backups and restores.
@@ -41,23 +32,21 @@ type Agent struct {
 	transfers map[string]*transfer
 }
 
-// A transfer is a frozen group that is being read.
-type transfer struct {
-	snapshot *io.PipeReader
-	idle     *time.Timer
-}
-
-// A chunkRequest begins a transfer of the group, or goes on with one.
+// A chunkRequest begins a transfer of the group, or goes on with one. A repeat gets the same answer, or an error.
 type chunkRequest struct {
-	Cluster  string            `json:"cluster"` // as another may have been founded at the same addresses
-	Group    placement.GroupID `json:"group"`
-	Transfer string            `json:"transfer,omitempty"`
+	Cluster string            `json:"cluster"` // as another may have been founded at the same addresses
+	Group   placement.GroupID `json:"group"`
+	// One of these is the transfer's name. The caller draws it, so the group is frozen after the caller began.
+	Begin    string `json:"begin,omitempty"`
+	Transfer string `json:"transfer,omitempty"`
+	Number   int    `json:"number,omitempty"` // of the chunk, from 0
 }
 
 type chunk struct {
-	Data     []byte        `json:"data"`
-	Transfer string        `json:"transfer,omitempty"` // empty in the last chunk
-	Refusal  command.Error `json:"refusal,omitempty"`
+	Data    []byte        `json:"data"`
+	Next    int           `json:"next,omitempty"` // the number after its own
+	Sum     string        `json:"sum,omitempty"`  // of the whole file, in the last chunk
+	Refusal command.Error `json:"refusal,omitempty"`
 	// OtherCluster is the node's, if that is not the one asked for.
 	OtherCluster string `json:"other_cluster,omitempty"`
 }
@@ -71,12 +60,12 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	case err != nil:
 	case view == nil:
 		err = errNotServed(req.Group)
-	case req.Cluster == "":
-		err = refusal(command.Malformed) // an earlier version, which could not read the file
+	case req.Cluster == "" || req.Begin == "" && req.Transfer == "":
+		err = refusal(command.Malformed) // an earlier version, which would not check the file
 	case req.Cluster != view.Map.Cluster:
 		return chunk{OtherCluster: view.Map.Cluster}, nil
-	case req.Transfer == "":
-		req.Transfer, err = a.begin(view.Map.Cluster, req.Group)
+	case req.Begin != "" && a.transfer(req.Begin) == nil:
+		err = a.begin(req)
 	}
 	if why, refused := errors.AsType[refusal](err); refused {
 		return chunk{Refusal: command.Error(why)}, nil
@@ -84,60 +73,25 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.mu.Lock()
-	t := a.transfers[req.Transfer]
-	a.mu.Unlock()
+	t := a.transfer(cmp.Or(req.Begin, req.Transfer))
 	if t == nil {
 		return nil, errors.New("the transfer was dropped")
 	}
-	t.idle.Reset(transferIdleMax)
-	data := make([]byte, chunkBytes)
-	n, err := io.ReadFull(t.snapshot, data)
-	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		a.end(req.Transfer)
-		return chunk{Data: data[:n]}, nil
-	}
-	return chunk{Data: data, Transfer: req.Transfer}, err
+	return t.read(req.Number)
 }
 
-func (a *Agent) begin(cluster string, g placement.GroupID) (id string, _ error) {
-	requests, err := a.submit(g, (&command.Command{Verb: command.Freeze}).Append(nil))
+func (a *Agent) begin(req chunkRequest) error {
+	requests, err := a.submit(req.Group, (&command.Command{Verb: command.Freeze}).Append(nil))
 	if err != nil {
-		return "", err
+		return err
 	}
 	if requests[0].Outcome != group.Done {
-		return "", errNotServed(g)
+		return errNotServed(req.Group)
 	}
 	if why := requests[0].Reply.Err; why != command.OK {
-		return "", refusal(why)
+		return refusal(why)
 	}
-
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.ShortOfMemory() && len(a.transfers) > 0 {
-		return "", errors.New("the node is short of memory, and copies one group at a time")
-	}
-	if len(a.transfers) >= transfersMax {
-		return "", errors.New("too many backups are under way")
-	}
-	if a.transfers == nil {
-		a.transfers = map[string]*transfer{}
-	}
-	id = rand.Text()
-	r, w := io.Pipe()
-	a.transfers[id] = &transfer{r, time.AfterFunc(transferIdleMax, func() { a.end(id) })}
-	go func() { w.CloseWithError(writeGroup(w, cluster, requests[0].Reply.Frozen)) }()
-	return id, nil
-}
-
-func (a *Agent) end(id string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if t := a.transfers[id]; t != nil {
-		t.idle.Stop()
-		t.snapshot.Close()
-		delete(a.transfers, id)
-	}
+	return a.addTransfer(req.Begin, func(w io.Writer) error { return writeGroup(w, req.Cluster, requests[0].Reply.Frozen) })
 }
 
 // A batch is ops for one group.

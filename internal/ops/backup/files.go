@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
 // A backup is a directory: a file for each group, a manifest, and their checksums in the format
@@ -64,13 +62,6 @@ func (m *Manifest) decode(r *bufio.Reader) error {
 	return json.Unmarshal(text, m)
 }
 
-// writeFile makes a file durable, and returns the checksum of what fill wrote.
-func writeFile(dir, name string, fill func(io.Writer) error) (sum string, _ error) {
-	hash := sha256.New()
-	err := wal.WriteFile(wal.OS{}, filepath.Join(dir, name), "", func(w io.Writer) error { return fill(io.MultiWriter(w, hash)) })
-	return hex.EncodeToString(hash.Sum(nil)), err
-}
-
 // seal finishes a backup, given the checksums of its groups' files in order.
 func seal(dir string, m *Manifest, groupSums []string) error {
 	manifestSum, err := writeFile(dir, manifestName, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
@@ -85,7 +76,7 @@ func seal(dir string, m *Manifest, groupSums []string) error {
 		}
 		return lines.Flush()
 	})
-	return errors.Join(err, wal.OS{}.SyncDir(filepath.Dir(dir)))
+	return err
 }
 
 // An archive is a finished backup.

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +23,7 @@ const (
 	groupsAtOnce = 3
 	retryEvery   = 200 * time.Millisecond
 	askMax       = 2 * time.Second // for an overview
+	askedAtOnce  = 5
 	patience     = 20 * time.Second
 )
 
@@ -45,7 +49,7 @@ func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(add
 		if addr := l.addrOf(group); addr != "" {
 			err = work(addr)
 		}
-		if err == nil || errors.As(err, new(refusal)) || errors.As(err, new(otherCluster)) {
+		if err == nil || errors.As(err, new(refusal)) || errors.As(err, new(otherCluster)) || errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		if since.IsZero() {
@@ -56,7 +60,7 @@ func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(add
 		if !pause.For(ctx, retryEvery) {
 			return ctx.Err()
 		}
-		l.refresh(ctx)
+		l.refresh(ctx, group)
 	}
 }
 
@@ -71,20 +75,35 @@ func (l *leaders) addrOf(group placement.GroupID) string {
 	return ""
 }
 
-// refresh asks the nodes in turn, as any one of them may be down or cut off.
-func (l *leaders) refresh(ctx context.Context) {
+// refresh asks a few nodes at once, as any minority may be silent or cut off, and
+// believes the one that knows of the group's latest leader.
+func (l *leaders) refresh(ctx context.Context, group placement.GroupID) {
 	l.mu.Lock()
-	l.asked++
-	addr, name := l.Nodes[l.asked%len(l.Nodes)].Client, l.Cluster
+	known, first := l.Overview, l.asked
+	l.asked += askedAtOnce
 	l.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, askMax)
 	defer cancel()
-	if o, err := l.admin.Overview(ctx, addr); err == nil && o.Cluster == name {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.Overview = o
+	answers := make([]*cluster.Overview, min(askedAtOnce, len(known.Nodes)))
+	var asking sync.WaitGroup
+	for i := range answers {
+		asking.Go(func() {
+			if o, err := l.admin.Overview(ctx, known.Nodes[(first+i)%len(known.Nodes)].Client); err == nil && o.Cluster == known.Cluster {
+				answers[i] = o
+			}
+		})
 	}
+	asking.Wait()
+	if answers = slices.DeleteFunc(answers, func(o *cluster.Overview) bool { return o == nil }); len(answers) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Overview = slices.MaxFunc(answers, func(a, b *cluster.Overview) int {
+		x, y := a.Groups[group], b.Groups[group]
+		return cmp.Or(cmp.Compare(x.Term, y.Term), cmp.Compare(x.Leader, y.Leader)) // within a term, any leader beats none
+	})
 }
 
 // eachGroup runs work for the groups from first to n, a few at once, and tells progress about ten times.

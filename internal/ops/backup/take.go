@@ -1,13 +1,14 @@
 package backup
 
 import (
-	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,15 +22,12 @@ import (
 // Take copies the cluster of the node at addr into dir, which must be new or empty.
 // The copy holds every write that was acknowledged before the call.
 func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty; give each backup a new directory", dir)
-	}
 	started := time.Now().UTC()
 	l, err := findLeaders(ctx, a, addr)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := claim(dir); err != nil {
 		return nil, err
 	}
 
@@ -59,9 +57,14 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 	}
 	if err == nil {
 		m.Finished, m.Keys = time.Now().UTC(), keys.Load()
-		err = seal(filepath.Clean(dir), m, sums)
+		err = seal(dir, m, sums)
 	}
-	if err != nil {
+	if err == nil {
+		err = release(dir)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%w; something else writes to %s now, so try again with a new directory", err, dir)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; %s is unfinished, so delete it and try again", err, dir)
 	}
 	return m, nil
@@ -74,24 +77,31 @@ func (e otherCluster) Error() string {
 	return fmt.Sprintf("%s now belongs to cluster %q, and the backup is of %q", e.addr, e.is, e.was)
 }
 
+// download succeeds only if what it has written is what the node has read from the frozen group.
 func download(ctx context.Context, a admin.Admin, leader, cluster string, group placement.GroupID, w io.Writer) error {
-	for req := (chunkRequest{Cluster: cluster, Group: group}); ; {
+	name, hash := rand.Text(), sha256.New()
+	for req := (chunkRequest{Cluster: cluster, Group: group, Begin: name}); ; req.Number++ {
 		var c chunk
-		if err := a.Call(ctx, leader, "backup", req, &c); err != nil {
+		switch err := a.Call(ctx, leader, "backup", req, &c); {
+		case err != nil:
 			return err
-		}
-		if c.OtherCluster != "" {
+		case c.OtherCluster != "":
 			return otherCluster{addr: leader, is: c.OtherCluster, was: cluster}
-		}
-		if c.Refusal != command.OK {
+		case c.Refusal != command.OK:
 			return refusal(c.Refusal)
+		case c.Next != req.Number+1:
+			return refusal(command.Malformed) // an earlier version, which neither counts nor sums
 		}
-		if req.Transfer == "" && !bytes.HasPrefix(c.Data, []byte(cluster+"\n")) {
-			return refusal(command.Malformed) // an earlier version, which sends format 1
-		}
-		if _, err := w.Write(c.Data); err != nil || c.Transfer == "" {
+		if _, err := io.MultiWriter(w, hash).Write(c.Data); err != nil {
 			return err
 		}
-		req.Transfer = c.Transfer
+		switch c.Sum {
+		case "":
+			req.Begin, req.Transfer = "", name
+		case hex.EncodeToString(hash.Sum(nil)):
+			return nil
+		default:
+			return fmt.Errorf("what came from %s does not match that node's checksum", leader)
+		}
 	}
 }
