@@ -17,7 +17,7 @@ cluster exited 0, as a new cluster answered at three of its addresses.
 the other seeds are retired; in the other, the meant cluster is down. The client is given the same and hears the same. A stock client checks nothing.
 
 **Tests.** `client.TestARedirectionToAnotherClusterIsNotFollowed`, `TestAClusterThatIsFoundedAtTheSameAddressIsAnother`,
-`TestDialChoosesTheClusterOfMostSeeds`; `e2e.TestAClientStraysIntoAnotherCluster`, `TestStatusTakesAnotherClustersWord`.
+`TestDialChoosesTheClusterOfMostSeeds`; `e2e.TestAClientKeepsToItsCluster`, `TestStatusTakesNoOtherClustersWord`.
 
 **Cost.** One round trip for each new connection. `Dial` opens up to five more, and waits up to 1 s if half of them or more are silent.
 A client does not follow a restore into a new cluster at the same addresses: the program must dial anew.

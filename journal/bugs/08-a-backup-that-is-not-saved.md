@@ -15,7 +15,7 @@ repeated took 256 KiB out of a file, which still verified where the records were
 cannot be told from a whole one: a group that never had those keys gives the very same bytes. Take a new backup after upgrading.
 
 **Tests.** In `backup`: `TestABackupSurvivesCopiesOfEveryRequest`, `TestAChunkThatChangesOnItsWayIsNoticed`, `TestOfTwoBackupsOneGetsTheDirectory`,
-`TestABackupThatWasGivenUpSpoilsNoLaterOne`, `TestABackupThatLostAFileMeanwhileIsNotSaved`. In `e2e`: `TestASlowBackupSpoilsOneThatWasSaved`, `TestARepeatedRequestTakesKeysOutOfABackup`.
+`TestABackupThatWasGivenUpSpoilsNoLaterOne`, `TestABackupThatLostAFileMeanwhileIsNotSaved`. In `e2e`: `TestASlowBackupSpoilsNoneThatWasSaved`, `TestARepeatedRequestTakesNoKeysOutOfABackup`.
 
 **Cost.** The node hashes what it sends, and keeps up to 16 chunks (4 MiB) for 10 s. The caller hashes each file twice more. `TAPPET backup` has
 changed, so the command and the nodes must be of one version; either mix is refused with an error that says so.

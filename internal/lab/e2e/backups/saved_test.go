@@ -13,14 +13,12 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
 // Two nodes of five go silent during a backup. The other three serve every group again within 5 s.
 func TestABackupOutlastsASilentMinority(t *testing.T) {
-	known.Sometimes(t, 52, `tappet backup: exit status 1`)
 	c := startRelayed(t, lab.Config{Groups: 5})
 	e2e.AwaitPreferredLeaders(t, c.Cluster)
 	o, err := admin.Admin{}.Overview(t.Context(), c.Nodes[0].Addr)
@@ -49,9 +47,8 @@ func TestABackupOutlastsASilentMinority(t *testing.T) {
 }
 
 // Two backups are given one new directory, as by the same job on two machines. The first is slow to reach its node, so the
-// second is saved. The first then writes over that one's files, and is interrupted. The saved backup cannot be restored.
-func TestASlowBackupSpoilsOneThatWasSaved(t *testing.T) {
-	known.Bug(t, 8, `the command said "Saved`)
+// second is saved. The first then goes on, and is interrupted.
+func TestASlowBackupSpoilsNoneThatWasSaved(t *testing.T) {
 	var mu sync.Mutex
 	var onCopy func()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 8, Prepare: func(n *lab.Node) {
@@ -86,10 +83,8 @@ func TestASlowBackupSpoilsOneThatWasSaved(t *testing.T) {
 	}
 }
 
-// A request for a chunk names no offset, and the checksum is of what arrived. So a request that is delivered
-// twice takes 256 KiB out of the file. Where records are of one size, the rest still parses.
-func TestARepeatedRequestTakesKeysOutOfABackup(t *testing.T) {
-	known.Bug(t, 8, `the backup verifies`)
+// A request for a chunk is delivered twice. The records are of one size, so a file that lacked a chunk would still parse.
+func TestARepeatedRequestTakesNoKeysOutOfABackup(t *testing.T) {
 	for _, story := range []string{"no copy (control)", "a copy"} {
 		t.Run(story, func(t *testing.T) {
 			var once sync.Once

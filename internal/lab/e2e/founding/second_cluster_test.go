@@ -17,8 +17,7 @@ import (
 
 // A machine is retired, and later runs a node of another cluster at the same address. A client that has been
 // running all along still has that address among its seeds. Then leaders change, as in a rolling restart.
-func TestAClientStraysIntoAnotherCluster(t *testing.T) {
-	known.Sometimes(t, 4, `sold bob seats`)
+func TestAClientKeepsToItsCluster(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 6, Groups: 12})
 	store := e2e.DialStore(t, c, client.Options{})
 	desk, seats := booking.NewDesk(store), e2e.KeysOfGroups(12)
@@ -131,8 +130,7 @@ func TestInitFoundsASecondCluster(t *testing.T) {
 }
 
 // Three disks were lost, and a new cluster is founded on those machines, as the manual says. The old one has stopped for good.
-func TestStatusTakesAnotherClustersWord(t *testing.T) {
-	known.Bug(t, 4, `but status exits 0`)
+func TestStatusTakesNoOtherClustersWord(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 2})
 	for _, n := range c.Nodes {
 		n.Kill()
