@@ -65,7 +65,7 @@ func TestLongKeysCountTowardsTheMemoryOfAStream(t *testing.T) {
 	for i := range keys {
 		fmt.Fprintf(&b, `{"op":"set","keys":["%01000d"],"values":["v"],"call":%d,"return":%d,"outcome":"ok"}`+"\n"+`{"watermark":%d}`+"\n", i, 10*i, 10*i+5, 10*i+6)
 	}
-	result, err := check.Follow(t.Context(), "h", strings.NewReader(b.String()+lastWatermark), check.Options{MemoryBytesMax: limit})
+	result, err := check.Follow(t.Context(), "h", strings.NewReader(b.String()+endMark), check.Options{MemoryBytesMax: limit})
 	if err != nil || result.Verdict != check.Inconclusive {
 		t.Errorf("the keys' names alone take %d MiB of %d, and yet: %v %v", keys*1000>>20, limit>>20, result, err)
 	}
@@ -78,7 +78,7 @@ func TestTheTimeLimitIsKept(t *testing.T) {
 	for i := range 600_000 {
 		fmt.Fprintf(&edn, "{:process 0, :type :%s, :f :write, :value [%d %d], :time %d}\n", []string{"invoke", "ok"}[i%2], i/2%1000, i/2, i)
 	}
-	path, options := fileWith(t, edn.String()), check.Options{Timeout: limit}
+	path, options := writeFile(t, t.TempDir(), "h", edn.String()), check.Options{Timeout: limit}
 	ops := manyAppends(25_000, func(i int) string { return fmt.Sprintf("%0200d", i) }, false)
 	for name, run := range map[string]func(){
 		"a long Jepsen file":      func() { check.Files(t.Context(), []string{path}, options) },

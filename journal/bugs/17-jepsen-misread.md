@@ -8,6 +8,6 @@ lines with a key and a value, of which the key was taken for the value.
 **Fix.** Each is unusable: exit 2. So are their neighbours: an `:index` that is no integer, words after a stray `]`, two events on one log line,
 and a `:fail` or `:info` of something other than what was invoked.
 
-**Test.** `check.TestABadJepsenHistoryDoesNotPassByItsSpelling`. All 115 verdicts of the corpus are as before.
+**Tests.** `check.TestAJepsenHistoryIsNotMisread` and `check.TestABadJepsenHistoryDoesNotPassByItsSpelling`. All 115 verdicts of the corpus are as before.
 
 **Cost.** Fractional times must be made whole, or left out.

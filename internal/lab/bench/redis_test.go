@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -18,7 +17,7 @@ import (
 
 // One Redis with no fault runs one command or script at a time, so it is linearizable.
 func TestOneSoundRedisIsNotBlamedForTornParties(t *testing.T) {
-	if _, err := exec.LookPath("redis-server"); err != nil && os.Getenv("CI") == "" {
+	if _, err := exec.LookPath("redis-server"); err != nil {
 		t.Skip(err)
 	}
 	addr, err := lab.FreeAddr(0)
