@@ -6,10 +6,13 @@ groups:
   - name: tappet
     rules:
       - alert: TappetSilent
-        expr: absent(tappet_ready)
+        # Each cluster by itself. A node that has not loaded its store answers, but says nothing of any group.
+        expr: |
+          absent(tappet_ready)
+            or (count by (job) (up) and count by (job) (last_over_time(tappet_ready[7d]))) unless count by (job) (tappet_cluster_groups)
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "No Tappet node can be scraped."}
+        annotations: {summary: "No node of a Tappet cluster can be scraped, or none has loaded its store."}
 
       - alert: TappetGroupsStopped
         expr: min by (job) (tappet_cluster_groups{state="stopped"}) > 0

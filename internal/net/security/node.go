@@ -86,12 +86,16 @@ func (n *Node) reload() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if old := n.current.Load(); old != nil && slices.EqualFunc(old.files, files, bytes.Equal) {
+	old := n.current.Load()
+	if old != nil && slices.EqualFunc(old.files, files, bytes.Equal) {
 		return false, nil
 	}
 	next, err := load(files)
 	if err != nil {
 		return false, err
+	}
+	if old != nil && next.expires.Before(old.expires) && next.expires.Before(time.Now()) {
+		return false, fmt.Errorf("%s expired on %s", identityFile, next.expires.Format(time.DateOnly))
 	}
 	n.current.Store(next)
 	return true, nil
@@ -108,7 +112,7 @@ func load(files [][]byte) (*loaded, error) {
 		chain, err = x509.ParseCertificates(bytes.Join(identity.Certificate, nil))
 	}
 	if err == nil {
-		err = verify(chain, authority)
+		err = verify(chain, authority, believedTime(chain[0]))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", identityFile, err)
@@ -127,11 +131,22 @@ func load(files [][]byte) (*loaded, error) {
 	}
 	toPeers := forClients.Clone()
 	toPeers.MinVersion, toPeers.RootCAs, toPeers.ServerName = tls.VersionTLS13, authority, peerName
-	toPeers.VerifyConnection = func(s tls.ConnectionState) error { return requirePeerName(s.PeerCertificates[0]) }
+	toPeers.InsecureSkipVerify = true // TLS's own check goes by the wall clock; this one takes its place
+	toPeers.VerifyConnection = func(s tls.ConnectionState) error {
+		return verify(s.PeerCertificates, authority, believedTime(identity.Leaf))
+	}
 	forPeers := toPeers.Clone()
 	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAnyClientCert
-	forPeers.VerifyConnection = func(s tls.ConnectionState) error { return verify(s.PeerCertificates, authority) }
 	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
+}
+
+// believedTime is the wall clock's, unless that is outside the dates of the node's own certificate.
+// The clock may then be far wrong, and all that is sure is that the certificate has been issued.
+func believedTime(own *x509.Certificate) time.Time {
+	if now := time.Now(); now.After(own.NotBefore) && now.Before(own.NotAfter) {
+		return now
+	}
+	return own.NotBefore
 }
 
 // requirePeerName wants the name itself. TLS's own check would let a wildcard stand for it.
@@ -143,10 +158,16 @@ func requirePeerName(c *x509.Certificate) error {
 }
 
 // verify takes only a node's certificate, followed by those that lead from it to the authority.
-func verify(chain []*x509.Certificate, authority *x509.CertPool) error {
+// None is too new: that would only show that this clock is behind.
+func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) error {
+	for _, c := range chain {
+		if c.NotBefore.After(now) {
+			now = c.NotBefore
+		}
+	}
 	// From the authority down, so that no signature is checked with a key that a stranger chose.
 	// Left to itself, Verify would try a hundred.
-	options := x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	options := x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
 	for _, intermediate := range slices.Backward(chain[1:]) {
 		if _, err := intermediate.Verify(options); err == nil {
 			options.Intermediates.AddCert(intermediate)

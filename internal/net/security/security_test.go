@@ -87,7 +87,7 @@ func TestOnlyNodesArePeers(t *testing.T) {
 			t.Errorf("%s was taken for a peer", name)
 		}
 	}
-	if verify([]*x509.Certificate{signed("*.tappet.invalid", time.Hour).Leaf}, ours.current.Load().toPeers.RootCAs) == nil {
+	if verify([]*x509.Certificate{signed("*.tappet.invalid", time.Hour).Leaf}, ours.current.Load().toPeers.RootCAs, time.Now()) == nil {
 		t.Error("a node would start with a certificate that its peers refuse")
 	}
 }
@@ -111,8 +111,8 @@ func TestAChainIsFollowedOnlyFromTheAuthority(t *testing.T) {
 	}
 	ours, foreign, authority := chain(3), chain(20), x509.NewCertPool()
 	authority.AddCert(ours[4])
-	must(t, errors.Join(verify(ours, authority), verify(ours[:4], authority)))
-	if verify(ours[:3], authority) == nil {
+	must(t, errors.Join(verify(ours, authority, time.Now()), verify(ours[:4], authority, time.Now())))
+	if verify(ours[:3], authority, time.Now()) == nil {
 		t.Error("a chain with a gap passed")
 	}
 
@@ -120,7 +120,7 @@ func TestAChainIsFollowedOnlyFromTheAuthority(t *testing.T) {
 	for _, c := range foreign {
 		c.PublicKey = (*ecdsa.PublicKey)(nil)
 	}
-	if verify(foreign, authority) == nil {
+	if verify(foreign, authority, time.Now()) == nil {
 		t.Error("a foreign chain passed")
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Nothing at all is served in either case, so some alert must page.
@@ -15,7 +13,6 @@ func TestAClusterThatHasStoppedWhollyPages(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
-	known.Bug(t, 51, `nobody is paged`)
 	rules, err := filepath.Abs(alerts)
 	if err != nil {
 		t.Fatal(err)
