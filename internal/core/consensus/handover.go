@@ -42,7 +42,8 @@ func (r *Replica) couldSucceed(id membership.ID) bool {
 func (r *Replica) HandOver(to placement.NodeID) {
 	for _, id := range r.config.Voters {
 		if id.Node() == to && r.Serving() && r.couldSucceed(id) {
-			r.lead.successor = id
+			// The library may set the successor off at the last moment, and new entries would then lose it the election.
+			r.lead.successor, r.lead.resumeAt = id, r.lead.ticks+electionTicks+2*r.roundTripTicks()
 			r.forfeitLease()
 			r.stir().TransferLeader(uint64(id))
 		}

@@ -57,12 +57,16 @@ func (r *rig) Ticks() int                                     { return r.ticks }
 func (r *rig) Random() uint64                                 { r.draws++; return r.draws * 2 * retryTicks }
 func (r *rig) Logger() *slog.Logger                           { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                                 { return r.synced }
-func (r *rig) CanSendSnapshot(placement.NodeID) bool          { return !r.busy }
+func (r *rig) ReserveLog(bytes int64) bool                    { return bytes <= catchUpBytesMax }
 func (r *rig) SendSnapshot(install *Message)                  { r.Send(install) }
 func (r *rig) DiscardSnapshots(_ placement.GroupID, i uint64) { r.discardBefore = i }
 func (r *rig) Impatient() bool                                { return r.impatient }
 func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}
+
+const catchUpBytesMax = 8 << 20
+
+func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return !r.busy }
 
 func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
 	return r.overdue || node == r.late

@@ -48,20 +48,32 @@ func (r *Replica) TrimLog(bytesMax int64) {
 	} else if r.saving != nil {
 		index = r.saving.Index
 	}
-	r.log.trim(index, bytesMax+catchUpBytesMax)
-	// One that is taking a snapshot will need what follows it, or it would need another, and so on.
-	for to, sent := range r.snapshots {
-		if f := r.follower(to); f != nil && f.quietTicks < liveTicks && r.tracked(to).Match <= sent.index {
-			index = min(index, sent.index)
-		}
+	needed := r.neededToCatchUp(index)
+	r.log.trim(needed, bytesMax)
+	switch excess := r.log.bytes - bytesMax; {
+	case excess <= 0 || needed == index: // those that have their snapshots are no further behind than any follower may be
+		maps.DeleteFunc(r.snapshots, func(to membership.ID, sent transfer) bool {
+			return !sent.underWay && r.lead != nil && r.flowedTo(to) > sent.index
+		})
+	case !r.host.ReserveLog(excess):
+		r.log.trim(index, bytesMax)
 	}
-	r.log.trim(index, bytesMax)
 }
 
-// catchUpBytesMax is how much more of its log a leader keeps for a follower that is taking a snapshot.
-const catchUpBytesMax = 8 << 20
+// neededToCatchUp lowers the index to what followers will have once they have taken
+// in their snapshots. They need all that comes after, or they would need another, and so on.
+func (r *Replica) neededToCatchUp(index uint64) uint64 {
+	for to, sent := range r.snapshots {
+		if f := r.follower(to); f != nil && f.quietTicks < liveTicks {
+			if has := max(sent.index, r.tracked(to).Match); has >= r.log.base.Index {
+				index = min(index, has)
+			}
+		}
+	}
+	return index
+}
 
-// A transfer is the latest snapshot that a member was sent, in whichever term.
+// A transfer is the latest snapshot that a member was sent, in whichever term. It is remembered until the member has caught up.
 type transfer struct {
 	index    uint64
 	underWay bool
@@ -71,11 +83,15 @@ type transfer struct {
 func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
 	switch to := membership.ID(m.GetTo()); {
 	case r.snapshots[to].underWay: // that one will do
-	case m.Snapshot.Metadata.GetIndex() == r.applied.Index && r.host.CanSendSnapshot(to.Node()):
+	case m.Snapshot.Metadata.GetIndex() == r.applied.Index && r.canSendSnapshot(to):
 		r.sendSnapshot(to, m.GetTerm())
 	default:
 		r.stir().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 	}
+}
+
+func (r *Replica) canSendSnapshot(to membership.ID) bool {
+	return r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && !r.margin().Commits)
 }
 
 func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
@@ -93,7 +109,7 @@ func (r *Replica) restoreForgotten(rejection *Message) bool {
 	if f == nil || rejection.Index > acknowledged {
 		return false
 	}
-	if r.applied.Index >= acknowledged && !r.snapshots[f.id].underWay && r.host.CanSendSnapshot(f.id.Node()) {
+	if r.applied.Index >= acknowledged && !r.snapshots[f.id].underWay && r.canSendSnapshot(f.id) {
 		r.sendSnapshot(f.id, r.term)
 	}
 	return true

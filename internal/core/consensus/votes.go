@@ -20,6 +20,9 @@ func (r *Replica) onVoteRequest(m *Message) {
 	if m.Kind == Vote && m.Term == r.term && m.From == r.vote {
 		return
 	}
+	if m.Kind == Vote && m.Term > r.term { // even one that it refuses may win
+		r.balloting, r.overtimeTicks = true, 0
+	}
 	r.show(m)
 }
 

@@ -42,7 +42,7 @@ func (e *Engine) tickPolicy() {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}
 	for _, p := range e.neighbours {
-		if p.transfers > 0 {
+		if len(p.transfers) > 0 {
 			c.Copying = append(c.Copying, p.id)
 		}
 	}

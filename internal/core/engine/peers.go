@@ -40,7 +40,7 @@ type peer struct {
 	id     placement.NodeID
 	// heardAt lets its wall clock be carried forward while it is silent.
 	heardAt   time.Duration
-	transfers int    // of snapshots to it, under way
+	transfers []transfer
 	frame     []byte // being filled
 }
 

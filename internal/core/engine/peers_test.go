@@ -114,17 +114,52 @@ func TestTransfersToOnePeerAreBoundedAndMayOutliveTheirGroup(t *testing.T) {
 	e := newSwitchboard().engine
 	install := &consensus.Message{Kind: consensus.Install, To: 2}
 	for range transfersMax {
-		if !(host{e}).CanSendSnapshot(2) {
+		if !(host{e}).CanSendSnapshot(0, 2, false) {
 			t.Fatal("there is no room")
 		}
 		host{e}.SendSnapshot(install)
 	}
-	if (host{e}).CanSendSnapshot(2) {
+	if (host{e}).CanSendSnapshot(0, 2, false) {
 		t.Error("there is room for more")
 	}
+	hosted := e.byGroup[0]
 	e.byGroup[0] = nil
 	e.Install(install, kv.New())
-	if e.Transferred(install, true); !(host{e}).CanSendSnapshot(2) {
+	e.Transferred(install, true)
+	if e.byGroup[0] = hosted; !(host{e}).CanSendSnapshot(0, 2, false) {
 		t.Error("its place was not given back")
+	}
+}
+
+func TestUrgentTransfersAreBoundedInNumberAndInBytes(t *testing.T) {
+	e := newSwitchboard().engine
+	for _, tc := range []struct {
+		transfers int
+		bytes     int64 // of each
+		room      bool
+	}{
+		{urgentTransfersMax - 1, 1, true},
+		{urgentTransfersMax, 1, false},
+		{transfersMax, urgentBytesMax/transfersMax + 1, false},
+		{transfersMax - 1, 2 * urgentBytesMax, true},
+	} {
+		e.peer(2).transfers = slices.Repeat([]transfer{{bytes: tc.bytes}}, tc.transfers)
+		if (host{e}).CanSendSnapshot(0, 2, true) != tc.room {
+			t.Errorf("not so: %+v", tc)
+		}
+	}
+}
+
+func TestTheLogThatIsKeptForCatchingUpIsBoundedForAllGroupsTogether(t *testing.T) {
+	h := host{newSwitchboard().engine}
+	if !h.ReserveLog(catchUpBytes-1<<20) || h.ReserveLog(2<<20) || !h.ReserveLog(1<<20) {
+		t.Errorf("%d bytes are reserved", h.reserved)
+	}
+	if h.tickStorage(); !h.ReserveLog(catchUpBytes) {
+		t.Error("a reservation outlasted its tick")
+	}
+	h.tickStorage()
+	if h.ShortOfMemory = true; h.ReserveLog(1) {
+		t.Error("it keeps more log, though it is short of memory")
 	}
 }

@@ -13,7 +13,15 @@ import (
 const (
 	unsyncedBytesMax = 64 << 20
 	measureTicks     = 25 // each time, the loop waits for what is being applied aside
-	transfersMax     = 2  // to each peer, so that a sick one holds up no other
+
+	// Snapshots are counted for each peer, so that a sick one holds up no other. A few leave room on its link for
+	// the groups that serve. But each takes several round trips and syncs, so groups that have stopped do not take turns.
+	transfersMax       = 2
+	urgentTransfersMax = 64
+	urgentBytesMax     = 32 << 20 // the peer holds them in memory, beside the states that they replace
+
+	// catchUpBytes, and half as much as the data, is the log that all groups together may keep for followers that catch up.
+	catchUpBytes = 32 << 20
 
 	// spareBytesPerSecond is what snapshots may write merely to shorten the next start,
 	// which after a loss of power reads the whole log from a disk that may be slow.
@@ -31,6 +39,7 @@ type storage struct {
 	syncTime time.Duration
 
 	stateBytes int64
+	reserved   int64         // bytes of log, at this tick
 	logDebt    int64         // bytes of log that no snapshot has yet made up for
 	spareAt    time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
 	saving     *hosted       // whose snapshot is being written
@@ -68,6 +77,15 @@ func (h host) DiscardSnapshots(group placement.GroupID, index uint64) {
 }
 
 func (h host) LogBytesMin() int64 { return h.Config.LogBytesMin / 64 }
+
+// ReserveLog serves the groups in order. Were they to share alike, none might get enough.
+func (h host) ReserveLog(bytes int64) bool {
+	if h.ShortOfMemory || h.reserved+bytes > catchUpBytes+h.stateBytes/2 {
+		return false
+	}
+	h.reserved += bytes
+	return true
+}
 
 func (e *Engine) flushRecords() {
 	if len(e.records) == 0 {
@@ -142,7 +160,7 @@ func (e *Engine) atLimit(bytes int64) bool { return e.MemoryBytesMax > 0 && byte
 // the size of the state, so twice as much log is allowed for it. But a start must
 // replay that log, so while it costs the disk little, only a quarter of that is.
 func (e *Engine) tickStorage() {
-	e.stateBytes = 0
+	e.stateBytes, e.reserved = 0, 0
 	for _, h := range e.replicas {
 		if e.ticks%measureTicks == 1 {
 			h.Measure()
@@ -190,18 +208,32 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 }
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
-func (h host) CanSendSnapshot(to placement.NodeID) bool {
-	return h.peer(to).transfers < transfersMax && h.policy.Health(to).Stores
+func (h host) CanSendSnapshot(group placement.GroupID, to placement.NodeID, urgent bool) bool {
+	transfers, bytes := h.peer(to).transfers, h.byGroup[group].Bytes()
+	for _, t := range transfers {
+		bytes += t.bytes
+	}
+	room := len(transfers) < transfersMax || urgent && len(transfers) < urgentTransfersMax && bytes <= urgentBytesMax
+	return room && h.policy.Health(to).Stores
+}
+
+// A transfer is a snapshot on its way to a peer.
+type transfer struct {
+	group placement.GroupID
+	bytes int64
 }
 
 func (h host) SendSnapshot(install *consensus.Message) {
-	h.peer(install.To.Node()).transfers++
-	h.World.Transfer(install, h.byGroup[install.Group].State().Freeze())
+	p, g := h.peer(install.To.Node()), h.byGroup[install.Group]
+	p.transfers = append(p.transfers, transfer{g.id, g.Bytes()})
+	h.World.Transfer(install, g.State().Freeze())
 }
 
 // Transferred ends what World.Transfer began.
 func (e *Engine) Transferred(install *consensus.Message, ok bool) {
-	e.peer(install.To.Node()).transfers--
+	p := e.peer(install.To.Node())
+	i := slices.IndexFunc(p.transfers, func(t transfer) bool { return t.group == install.Group })
+	p.transfers = slices.Delete(p.transfers, i, i+1)
 	if h := e.touch(install.Group); h != nil {
 		h.Replica().SnapshotSent(install.To, ok)
 	}

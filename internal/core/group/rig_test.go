@@ -52,7 +52,7 @@ func (r *rig) Ticks() int                                 { return r.ticks }
 func (r *rig) Random() uint64                             { return 1 }
 func (r *rig) Logger() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                             { return 1 }
-func (r *rig) CanSendSnapshot(placement.NodeID) bool      { return true }
+func (r *rig) ReserveLog(int64) bool                      { return true }
 func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
 func (r *rig) Aside(job func())                           { r.asides++; job() }
@@ -171,3 +171,5 @@ func (r *rig) found(read *Request, want string) {
 	got, _ := read.Reply.Value(0)
 	r.expect(string(got) == want, "it read %q, not %q", got, want)
 }
+
+func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return true }

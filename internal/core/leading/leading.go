@@ -86,7 +86,7 @@ type Circumstances struct {
 	// Refuses means that the node has no memory for more data, and Roomy that it is nowhere near that.
 	Refuses, Roomy bool
 	Leaving        bool               // it is shutting down
-	Copying        []placement.NodeID // those that it is sending snapshots, which any leader that needed them would wait for
+	Copying        []placement.NodeID // those that it is sending snapshots
 	MapIsOld       bool               // a peer has a newer one
 }
 
@@ -171,7 +171,7 @@ func (p *Policy) outdone() bool {
 
 // resigns is for when a hand-over would not get through either.
 func (p *Policy) resigns(r Replica, outdone bool) bool {
-	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), slices.Concat(p.Copying, p.excused)...) {
+	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), p.awaited()...) {
 		return true
 	}
 	if !outdone {
@@ -179,6 +179,17 @@ func (p *Policy) resigns(r Replica, outdone bool) bool {
 	}
 	wait := p.present.toMajority(p.self, r.Config())
 	return wait >= stuck && p.hasRival(r.Config(), wait, p.excused...)
+}
+
+// awaited lists the nodes that a rival would have to wait for as well. That includes those that are
+// being sent snapshots, unless this node has a bad link where a peer has a good one: its snapshots may crawl too.
+func (p *Policy) awaited() []placement.NodeID {
+	for _, l := range p.own.links {
+		if l.wait >= stuck && p.count(func(peer *peer) bool { return peer.heard() && worse(l.wait, peer.to(l.to)) }) > 0 {
+			return p.excused
+		}
+	}
+	return slices.Concat(p.Copying, p.excused)
 }
 
 func worse(wait, than time.Duration) bool { return wait >= tolerated && wait > margin*than }
@@ -312,10 +323,10 @@ func (p *Policy) Unfit() string { return p.reason }
 // Health is what consensus needs to know of a node, which may be this one.
 func (p *Policy) Health(node placement.NodeID) consensus.Health {
 	if node == p.self {
-		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", RoundTrip: p.roundTrip}
+		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", Local: p.own.local, RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	return consensus.Health{Linked: peer.linked(), Congested: p.Now < peer.congestedUntil, Stores: peer.local < never, Fit: peer.willing()}
+	return consensus.Health{Linked: peer.linked(), Congested: p.Now < peer.congestedUntil, Stores: peer.local < never, Fit: peer.willing(), Local: peer.local}
 }
 
 // Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.

@@ -31,6 +31,16 @@ func (s *series) note(delay time.Duration) { s[0] = max(s[0], delay) }
 func (s *series) shift()                   { copy(s[1:], s[:]); s[0] = 0 }
 func (s *series) worst() time.Duration     { return slices.Max(s[:]) }
 
+// least passes over the stretches in which nothing was timed, as before a start.
+func (s *series) least() (least time.Duration) {
+	for _, delay := range s {
+		if least == 0 || delay != 0 && delay < least {
+			least = delay
+		}
+	}
+	return least
+}
+
 type measure struct {
 	present   report // its waits at this tick
 	own       report // and at their worst lately, for its peers
@@ -77,6 +87,9 @@ func (p *Policy) tickMeasure(replicas []Replica) {
 		}
 		present, worst := track(&peer.trips, trip)
 		p.present.links = append(p.present.links, link{peer.id, min(never, present+peer.local)})
+		if peer.heardAt == 0 { // a node that has just started knows nothing of its links, and must not pass for a rival
+			worst = never
+		}
 		p.own.links = append(p.own.links, link{peer.id, min(never, worst+peer.local)})
 	}
 
@@ -105,7 +118,7 @@ func (p *Policy) sample() {
 	var trips []time.Duration
 	for _, peer := range p.neighbours {
 		if peer.trips.shift(); peer.linked() {
-			trips = append(trips, slices.Min(peer.trips[1:]))
+			trips = append(trips, peer.trips.least())
 		}
 	}
 	p.roundTrip = middle(trips)
@@ -119,10 +132,12 @@ func (p *Policy) diskWait() time.Duration {
 		p.probing, p.syncedAt = true, p.Now
 		p.host.Probe()
 	}
-	if pending >= stuck || p.DiskFull {
+	// A disk that is only as slow as usual has not stopped, though a write may wait for two of its syncs.
+	usual := min(p.syncs[0], p.syncs[1])
+	if min(pending, p.Now-p.syncedAt) >= stuck+min(usual, stuck) || p.DiskFull {
 		return never
 	}
-	return max(pending, min(p.syncs[0], p.syncs[1]))
+	return max(pending, usual)
 }
 
 // middleWait is the wait in the middle one of the groups that the node leads. One group may have troubles of its own.

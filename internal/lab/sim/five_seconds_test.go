@@ -9,7 +9,6 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func withSeed(t *testing.T, seed uint64) {
@@ -18,10 +17,8 @@ func withSeed(t *testing.T, seed uint64) {
 	t.Cleanup(func() { *first = was })
 }
 
-// The judge of the 5 s counts no machine whose disk is slow, and slow disks are none of the six limits. An election needs
-// about four syncs, but its waits are stretched only by the network's round trip, so candidates keep interrupting each other.
+// An election needs about four syncs. Candidates that did not allow for those would keep interrupting each other.
 func TestAMajorityWithSlowDisksServesWithin5s(t *testing.T) {
-	known.Bug(t, 37, `serves after 5 s`)
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			withSeed(t, seed+1)
@@ -81,10 +78,9 @@ func (c stage) lagOf(m *machine) (entries uint64) {
 	return entries
 }
 
-// n1 and n2 are heard, but hear nothing. The others' first pre-votes are lost. From then on the
-// two ask again before the three have done standing aside for them, so none of those ever stands.
+// n1 and n2 are heard, but hear nothing. The others' first pre-votes are lost. From then
+// on the two ask again before the three have done standing aside for them.
 func TestDeafNodesKeepAMajorityFromStanding(t *testing.T) {
-	known.Bug(t, 36, `acknowledged no write for`)
 	for phase := range time.Duration(3) {
 		scenario(t, five, func(c stage) {
 			c.delayAll(150 * ms)
@@ -103,10 +99,8 @@ func TestDeafNodesKeepAMajorityFromStanding(t *testing.T) {
 	}
 }
 
-// n5 could take entries several times as fast as they are written. But the leader lets go of
-// the log that follows a snapshot as soon as n5 has acknowledged the first of it.
+// n5 can take entries several times as fast as they are written, but needs seconds for those that follow its snapshot.
 func TestAFollowerTakesSnapshotsForEver(t *testing.T) {
-	known.Bug(t, 34, `has taken \d+ snapshots`)
 	scenario(t, with(five, func(s *settings) { s.logBytes, s.hop = 64<<20, 10*ms }), func(c stage) {
 		c.n5.kill()
 		stop := c.writeEvery(10*ms, 12_000)
@@ -120,9 +114,8 @@ func TestAFollowerTakesSnapshotsForEver(t *testing.T) {
 	})
 }
 
-// Writes are served in under a second. But a candidate's requests wait for its disk, and the others do not.
+// Writes are served in under a second, but each vote waits for two syncs.
 func TestAMajorityWithEvenlySlowDisksServesWithin5s(t *testing.T) {
-	known.Bug(t, 37, `acknowledged no write for`)
 	for phase := range time.Duration(5) {
 		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 			c.spread()
@@ -136,9 +129,8 @@ func TestAMajorityWithEvenlySlowDisksServesWithin5s(t *testing.T) {
 	}
 }
 
-// The leader takes writes again while its successor stands. That one's log is then too short, and its new term only deposes the leader.
+// Were the leader to take writes again while its successor stands, that one's log would be too short, and its term would only depose the leader.
 func TestAMajorityServesWithin5sAtRoundTripsOf400ms(t *testing.T) {
-	known.Bug(t, 37, `acknowledged no write for`)
 	for phase := range time.Duration(10) {
 		scenario(t, with(roomy, func(s *settings) { s.groups, s.leases = 20, 1 }), func(c stage) {
 			c.spread()
@@ -154,7 +146,6 @@ func TestAMajorityServesWithin5sAtRoundTripsOf400ms(t *testing.T) {
 
 // n1 and n3 are a majority, once n3 has its snapshot. The suspect n2 could complete no quorum, in this term or the next.
 func TestASuspectThatWouldNotHelpDeposesALeader(t *testing.T) {
-	known.Bug(t, 38, `has resigned`)
 	scenario(t, cramped, func(c stage) {
 		c.n3.kill()
 		c.busy(c.n1, 50)
@@ -173,9 +164,8 @@ func TestASuspectThatWouldNotHelpDeposesALeader(t *testing.T) {
 	})
 }
 
-// n5 makes no quorum in any term. Besides, a node that has just started reports all its links as quick, and passes for a rival.
+// n5 makes no quorum in any term. Nor is it a rival, though it has just started and has timed no slow link.
 func TestALeaderKeepsReadingBesideHungDisksAndALateSuspect(t *testing.T) {
-	known.Bug(t, 38, `did not serve call`)
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "a")
 		c.n2.diskHangs, c.n3.diskHangs, c.n4.diskHangs = true, true, true
@@ -189,10 +179,8 @@ func TestALeaderKeepsReadingBesideHungDisksAndALateSuspect(t *testing.T) {
 	})
 }
 
-// n2, n3 and n5 are a sound majority, and n2 could send n5 its snapshot at once. n1 has lost n3, and
-// its own snapshot crawls. It stays on for as long as that takes, because any rival would need n5 too.
+// n2, n3 and n5 are a sound majority, and n2 could send n5 its snapshot at once. n1 has lost n3, and its own snapshot crawls.
 func TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce(t *testing.T) {
-	known.Bug(t, 38, `acknowledged no write for`)
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.n5.kill()
 		c.busy(c.n1, 50)
@@ -209,13 +197,51 @@ func TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce(t *testing.T) {
 	})
 }
 
-// In the first, a suspect that would not help deposes the leader. In the others, a leader
-// with bad links stays on for seconds while it sends a snapshot to a node that any rival would need.
-func TestSeedsThatMissThe5s(t *testing.T) {
-	known.Bug(t, 38, `a quorum did not serve within 5 s`)
+// These found the three cases above. Any change to the core makes them other runs.
+func TestSeedsThatOnceMissedThe5s(t *testing.T) {
 	for _, seed := range []uint64{140097888, 900057696, 900082334, 900140164} {
 		if _, err := Run(seed, audience()); err != nil {
 			t.Errorf("seed %d: %.100v", seed, err)
+		}
+	}
+}
+
+// Only n3 has the log, so it must lead every group, and send each of the others a snapshot of it.
+func TestGroupsThatWaitForSnapshotsDoNotTakeTurns(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 30, 4<<10 }), func(c stage) {
+		each((*machine).kill, c.n4, c.n5)
+		stop := c.writeEvery(100*ms, 100)
+		c.wait(sec)
+		stop()
+		c.transfer = sec
+		each((*machine).kill, c.n1, c.n2)
+		each((*machine).start, c.n4, c.n5)
+		stop = c.writeEvery(200*ms, 1)
+		c.wait(6 * sec)
+		c.within5s(stop())
+		c.transfer = 0
+	})
+}
+
+// The nodes have timed no disk and no link when they first stand.
+func TestASlowClusterServesWithin5sOfAPowerCut(t *testing.T) {
+	for _, slow := range []struct{ sync, delay time.Duration }{{350 * ms, 0}, {ms, 200 * ms}, {200 * ms, 100 * ms}} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(slow, seed+1), func(t *testing.T) {
+				withSeed(t, seed+1)
+				scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+					each(func(m *machine) { m.syncTime = slow.sync }, c.machines...)
+					c.delayAll(slow.delay)
+					stop := c.writeEvery(200*ms, 1)
+					c.wait(2 * sec)
+					stop()
+					each((*machine).reboot, c.machines...)
+					each((*machine).start, c.machines...)
+					stop = c.writeEvery(50*ms, 1)
+					c.wait(6 * sec)
+					c.within5s(stop())
+				})
+			})
 		}
 	}
 }

@@ -349,7 +349,7 @@ var plantedBugs = []plantedBug{
 		"core/leading/wait.go", "pending == 0 &&", "!BUG && pending == 0 &&",
 		"IdleNodesNoticeThatTheirDisksHang", "want 0 spare"},
 	{"snapshot slots shared by all peers",
-		"core/engine/storage.go", "\treturn h.peer(to).transfers <", "if BUG { n := 0; for _, p := range h.neighbours { n += p.transfers }; return n < transfersMax }\nreturn h.peer(to).transfers <",
+		"core/engine/storage.go", "\treturn room &&", "if BUG { n := 0; for _, p := range h.neighbours { n += len(p.transfers) }; return n < transfersMax }\nreturn room &&",
 		"HungDiskDoesNotKeepSnapshotsFromAHealthyNode", "was not served"},
 	{"checkpoints that bring on checkpoints",
 		"core/engine/storage.go", "{ e.logDebt -= 2 *", "{ if BUG { return }; e.logDebt -= 2 *",

@@ -122,7 +122,7 @@ func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
 				log()[at] ^= 1
 				c.n2.start()
 				c.wait(10 * sec)
-				if leader, _ := c.leader(0); leader == nil {
+				if leader, _ := c.leader(0); leader == nil || !c.end(c.begin(leader, counting)).Answered() {
 					c.violated("two of three nodes have every byte, and nothing was committed meanwhile, but neither serves; n2 is an amnesiac: %v",
 						c.n2.replica(0).Replica().Standing() == recovery.Amnesiac)
 				}

@@ -13,12 +13,10 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // "The majority side serves again within 5 seconds." The cluster holds next to nothing, but every sync takes 200 ms.
 func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
-	known.Sometimes(t, 37, `had taken a write only after`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Prepare: e2e.WithFaults})
 	store := e2e.DialStore(t, c, client.Options{})
 	for _, n := range c.Nodes {
@@ -43,7 +41,6 @@ func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
 // "The majority side serves again within 5 seconds." Two nodes miss some writes, and return just as two others fail.
 // No disk is lost, nothing reboots, the data is a few MB, and round trips take 125 to 250 ms.
 func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
-	known.Sometimes(t, 35, `had taken a write only after`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Flags: []string{"--log-bytes", "4MiB"}, Prepare: e2e.WithFaults})
 	store := e2e.DialStore(t, c, client.Options{})
 	const keys = 400

@@ -1,0 +1,11 @@
+# B36: nodes that were heard, but heard nothing, kept a majority from standing
+
+**How it showed.** Two nodes could send but not receive, with round trips of 300 ms. The other three had no leader for 22 s.
+
+**Cause.** A replica that grants a pre-vote puts off its own attempt, to let the rival go first. The deaf nodes asked again before that wait was over, without end.
+
+**Fix.** A replica puts off each attempt only once.
+
+**Test.** `sim.TestDeafNodesKeepAMajorityFromStanding`.
+
+**Cost.** None.

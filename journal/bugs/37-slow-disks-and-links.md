@@ -1,0 +1,31 @@
+# B37: evenly slow disks or links broke failover
+
+**How it showed.** With syncs of 200 to 500 ms, a majority served after 6 to 15 s. Round trips of 400 ms did the same.
+
+**Causes, and their fixes.**
+
+- A vote is synced before it is sent, but candidates gave up after 300 to 600 ms, and interrupted each other. Once an election is past its pre-vote,
+  all who know of it now also wait for the disks of a majority, by those nodes' latest reports, and for 1.2 s at most.
+- Pre-votes and refusals waited behind syncs, though they promise nothing. They came in bursts, and several candidates went on at once. They now pass a slow disk.
+- A disk counted as stopped once a write had waited 500 ms, which two ordinary syncs of 300 ms exceed. Its node was then unfit by fits and starts, which upset
+  the order of standing. A disk has now stopped when it has finished nothing for 500 ms more than it usually needs, or for 1 s.
+- A node took its round trips for 0 during its first second. It now goes by those that it has timed.
+- A leader that handed over took writes again after 600 ms, while its successor's request was still on its way. It now waits two round trips more.
+
+**Tests.** In `sim`: `TestAMajorityWithSlowDisksServesWithin5s`, `TestAMajorityWithEvenlySlowDisksServesWithin5s`, `TestAMajorityServesWithin5sAtRoundTripsOf400ms`,
+`TestASlowClusterServesWithin5sOfAPowerCut`. On real processes, `slow.TestSlowDisksServeInTimeAfterAPowerCut`.
+
+**Cost.** On slow disks, an election whose candidate fails is repeated up to 1.2 s later. A slow disk that stops is noticed up to 500 ms later.
+
+**The limit.** With round trips of R and syncs of S, a failover needs:
+
+| Step | Takes |
+|---|---|
+| Missing the leader, and waiting its turn | 0.5 to 1 s, and up to 0.5 s more with leases |
+| The pre-vote | R |
+| The vote | R + S to R + 2S, as a sync waits for the one before |
+| The new leader's first entry | the same, and R more if a follower lacks entries |
+| The client's write | the same |
+
+That is up to 1 s + 5R + 6S: 4 s at S = 500 ms, 3 s at R = 400 ms, and 6 s with both, which no timer can mend.
+After a power cut every node must first sync its doubt, which is one step more.
