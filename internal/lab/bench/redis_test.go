@@ -12,13 +12,11 @@ import (
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
 // One Redis with no fault runs one command or script at a time, so it is linearizable.
 func TestOneSoundRedisIsNotBlamedForTornParties(t *testing.T) {
-	known.Sometimes(t, 19, `invalid: `)
 	if _, err := exec.LookPath("redis-server"); err != nil {
 		t.Skip(err)
 	}
