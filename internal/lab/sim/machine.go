@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -107,6 +109,11 @@ func (m *machine) launch(found bool) {
 	d, stored, err := disk.Open(m.diskConfig(m.plan))
 	if m.died() {
 		m.mark("died while recovering")
+		return
+	}
+	if errors.Is(err, wire.ErrDamaged) && m.plan.Sole() && !s.plan.Sole() { // its operator knows that this is not the only copy
+		m.wipe()
+		m.start()
 		return
 	}
 	if err != nil {

@@ -386,15 +386,16 @@ const (
 
 // In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
 var covered = map[string]string{
-	"loyalty to stragglers":                 lateFramesHeeded,
-	"promises to stragglers":                lateFramesHeeded,
-	neverResigns:                            lateFramesHeeded,
-	neverHangsUp:                            lateFramesHeeded,
-	lateFramesHeeded:                        neverResigns,
-	"a leader that waits for suspects":      neverGivesWay,
-	"a leader that stays with no quorum":    neverGivesWay,
-	"loyalty to a leader that stands again": neverHangsUp,
-	"former members counted as lost peers":  judgedByItsCell,
+	"one voter removed without joint consensus": "two of two with a suspect",
+	"loyalty to stragglers":                     lateFramesHeeded,
+	"promises to stragglers":                    lateFramesHeeded,
+	neverResigns:                                lateFramesHeeded,
+	neverHangsUp:                                lateFramesHeeded,
+	lateFramesHeeded:                            neverResigns,
+	"a leader that waits for suspects":          neverGivesWay,
+	"a leader that stays with no quorum":        neverGivesWay,
+	"loyalty to a leader that stands again":     neverHangsUp,
+	"former members counted as lost peers":      judgedByItsCell,
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -1,0 +1,48 @@
+package disks
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// A founder's old disk starts while the cluster that it grew into is stopped. It waits if --join names one of the others.
+// If not it serves its past, and must stop for good once they are back, without passing its log for theirs (B2).
+func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
+	founder, backup := c.Nodes[0], t.TempDir()
+	e2e.SetEverywhere(t, c, time.Minute, "free")
+	founder.Kill()
+	e2e.NoError(t, errors.Join(os.CopyFS(backup, os.DirFS(founder.Dir)), founder.Start(), c.WaitServing(t.Context())))
+	for range 2 {
+		_, err := c.Add(t.Context())
+		e2e.NoError(t, err)
+	}
+	e2e.AwaitStatus(t, founder, e2e.SettledOn(3))
+	e2e.SetEverywhere(t, c, time.Minute, "sold")
+	c.Each((*lab.Node).Kill)
+
+	e2e.SetFlag(founder, "--join", c.Nodes[1].Peer)
+	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start()))
+	e2e.AwaitLog(t, &founder.Process, "every address in --join has answered") // which it says after 5 s
+	founder.Kill()
+
+	e2e.SetFlag(founder, "--join", founder.Peer)
+	e2e.NoError(t, founder.Start())
+	e2e.SetEverywhere(t, c, time.Minute, "sold again")
+
+	e2e.NoError(t, errors.Join(c.Nodes[1].Start(), c.Nodes[2].Start()))
+	e2e.AwaitLog(t, &founder.Process, "has served alone while the cluster went on without it")
+	if unanswered := e2e.ReadEverywhere(t, c, time.Minute, "sold"); unanswered > 0 {
+		t.Errorf("%d groups do not serve beside the founder", unanswered)
+	}
+
+	e2e.NoError(t, errors.Join(founder.Wipe(), founder.Start()))
+	e2e.AwaitStatus(t, c.Nodes[1], e2e.SettledOn(3))
+	e2e.AwaitPreferredLeaders(t, c)
+	e2e.ReadEverywhere(t, c, time.Minute, "sold")
+}

@@ -1,0 +1,34 @@
+# B2: a founder's old disk sold a sold seat
+
+**How it showed.** A single node grew into five. Its disk was then restored to when it was alone, and its machine rebooted. Beside four nodes
+that were up, it elected itself and sold a seat again. It then rejoined with its own entries in place of the committed ones, so the replicas differed for good.
+
+**Cause.** A reboot raised no doubt in a sole voter, since nobody could clear it. It asked nobody, and led a term that it had led before. Raft
+takes one position for one entry, so the two logs seemed to match.
+
+**Fix.** Rule R8 in [spec/](../../spec/README.md). Both exceptions for a sole voter are deleted: it is a suspect like any other, and one of one is never a quorum.
+
+- *It asks.* A cluster's only node vouches for itself once it has listened for 2 s, every address in `--join` has answered, and nobody has had a newer map.
+  It listens after a mere restart too, since a directory that was left on another machine has its witness.
+- *Histories have names.* Such a vouch begins a lineage, which every message carries. Replicas of two lineages neither follow, count nor admit each other.
+  A sole leader asks every node that its map comes to name, and stops at the first report of another history.
+- A replica of an earlier lineage is as a rule just old, and an empty one takes its place. Any other has served alone, and is kept for the operator. The order is that of a count of starts in doubt. So
+  a disk that served alone is replaced too, if the cluster itself began as a single node that rebooted more often after the copy was taken, or on another machine.
+
+The model finds the bug without `SoleVoterIsDoubted`, and [lineage.murphi](../../spec/lineage.murphi) shows each part of R8 to be needed.
+
+**What cannot be mended.** Take a single node with no `--join`, and copy its directory.
+
+1. It loses power, and starts again. Nobody calls, as there is nobody.
+2. It grows into five, which sell a seat. It is cut off from the others, the copy is restored, and it reboots. Nobody calls, as nobody can.
+
+Its disk, its flags and its input are the same in both. If it serves in the first, it serves its past in the second, until it meets another node. The only
+way out is to have every single node wait for an operator after every reboot. An address in `--join` makes the runs differ, and then it waits. (With its witness, it asks
+those addresses but does not wait for them.) `OnlyIfReached` is this case in the model, and `sim.TestAnOldFounderThatNobodyReaches` is marked as expected to fail.
+
+**Tests.** `disks.TestAFoundersOldDiskAmongFourThatAreUp`, the original case; `disks.TestAFoundersOldDiskThatReachesNobody`; `sim.TestAnOldFounderHearsOfItsCluster`,
+`sim.TestAFounderGoesBackToTheMachineWhereItWasAlone`; `consensus/lineage_test.go`. Random runs no longer spare a sole founder's disk, and half of those that begin with one node grow and then roll it back.
+
+**Cost.** A single node serves 2 s later after each restart. After a reboot it waits for an operator if `--join` names a node that does not answer, or if its map has another node and a group has not yet
+reached three voters. The peer protocol is 8: each message has the lineage, which is one byte, or five to six in a cluster that once rebooted as a single node. The log has it in the place of a flag, so
+older directories are read as they are; but an earlier version takes a log with a lineage for damaged.
