@@ -20,7 +20,7 @@ type inquiry struct {
 	lostTicks  int           // without a leader
 	rumoured   membership.ID // the leader that others report
 	rumouredAt int
-	dismissed  bool // a configuration that serves the newest target does not need this replica
+	dismissed  bool // a configuration that serves the newest target needs no replica of this node
 }
 
 func (r *Replica) tickInquiry() {
@@ -66,7 +66,8 @@ func (r *Replica) onReport(m *Message) {
 	}
 	r.aimAt(m.Config.Target)
 	r.compareGeneration(m.Config.Generations.Of(r.id))
-	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.Needs(r.id) {
+	// Its own ID is not enough: it may stand in for a replica that is out of sight, whose files would go with it.
+	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.NeedsNode(r.host.Self()) {
 		r.dismissed = true
 	}
 	if made := (Position{m.Config.Term, m.Config.Index}); made.Index > r.commit && r.holds(made) {

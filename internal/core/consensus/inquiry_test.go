@@ -50,6 +50,9 @@ func TestAReplicaIsGivenUpOnlyOnTheNewestWord(t *testing.T) {
 		target := membership.Target{Epoch: epoch, Nodes: []placement.NodeID{2, 3}}
 		return Message{Kind: Report, From: 2, Config: &membership.Config{Term: 9, Index: index, Voters: []membership.ID{2, 3}, Target: target}}
 	}
+	other := membership.NewID(1, 9) // whose files may be here, out of sight
+	voter, former := away(5, 2), away(5, 2)
+	voter.Config.Voters, former.Config.Former = []membership.ID{2, 3, other}, []membership.ID{other}
 	for name, tc := range map[string]struct {
 		news    func(r *rig)
 		retires bool
@@ -61,6 +64,8 @@ func TestAReplicaIsGivenUpOnlyOnTheNewestWord(t *testing.T) {
 		"one before its latest change": {func(r *rig) { r.follow(2, seal); r.hear(r.next(2)); r.Lost(2); r.hear(away(1, 2)) }, false},
 		"one for an earlier target":    {func(r *rig) { r.want(1, 2); r.want(2, 3); r.hear(away(5, 2)) }, false},
 		"and then a later target":      {func(r *rig) { r.hear(away(5, 2)); r.want(2, 4) }, false},
+		"another voter on its node":    {func(r *rig) { r.hear(voter) }, false},
+		"a former one on its node":     {func(r *rig) { r.hear(former) }, false},
 		"while it has a leader":        {func(r *rig) { r.follow(2); r.hear(away(5, 2)) }, false},
 	} {
 		r := newRig(t, 3)

@@ -101,6 +101,11 @@ func (c *Config) Has(id ID) bool { return c.Votes(id) || slices.Contains(c.Learn
 // Needs reports whether any replica may still count on the ID.
 func (c *Config) Needs(id ID) bool { return c.Has(id) || slices.Contains(c.Former, id) }
 
+// NeedsNode reports whether it Needs any ID on the node.
+func (c *Config) NeedsNode(node placement.NodeID) bool {
+	return on(node, slices.Concat(c.Members(), c.Former)) != 0
+}
+
 // Members returns the voters and learners, each once and in order.
 func (c *Config) Members() []ID {
 	all := slices.Concat(c.Voters, c.Outgoing, c.Learners)
