@@ -115,7 +115,7 @@ func (m *Member) admit(offered *placement.Map) error {
 			return fmt.Errorf("%s %w", m.config.Name, err)
 		}
 	}
-	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
+	if err := writeFirstRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
 	m.enter(Admission{me.ID, offered, found})

@@ -45,6 +45,19 @@ func foundWith(t *testing.T, nonce string) *placement.Map {
 	return m
 }
 
+func TestARecordThatCameLateIsNotWrittenOver(t *testing.T) {
+	dir := t.TempDir()
+	m, earlier := open(t, dir), foundWith(t, "")
+	earlier.Cluster = "earlier"
+	if err := writeRecord(wal.OS{}, dir, 1, earlier); err != nil {
+		t.Fatal(err)
+	}
+	refusal := m.admit(foundWith(t, m.nonce))
+	if _, saved, err := readRecord(wal.OS{}, dir); refusal == nil || err != nil || saved.Cluster != "earlier" {
+		t.Errorf("founding gave %v, and left %+v, %v", refusal, saved, err)
+	}
+}
+
 func TestOnlyTheProcessThatWasSeenEmptyFounds(t *testing.T) {
 	founds := func(m *Member, offered *placement.Map) bool {
 		return m.admit(offered) == nil && m.admission.Found

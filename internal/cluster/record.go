@@ -51,6 +51,17 @@ func readRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, erro
 	return self, m, nil
 }
 
+// writeFirstRecord is for a process that started without one. A record that has turned up since may be the only copy of its cluster's map.
+func writeFirstRecord(disk wal.FS, dir string, self placement.NodeID, m *placement.Map) error {
+	switch owner, saved, err := readRecord(disk, dir); {
+	case err != nil && !errors.Is(err, wire.ErrDamaged):
+		return err
+	case saved != nil && (saved.Cluster != m.Cluster || owner != self):
+		return fmt.Errorf("the files of a node of cluster %s have been put into %s since this one started; restart it", saved.Cluster, dir)
+	}
+	return writeRecord(disk, dir, self, m)
+}
+
 // writeRecord replaces the record, so that a crash leaves the old one or the new.
 func writeRecord(disk wal.FS, dir string, self placement.NodeID, m *placement.Map) error {
 	b := binary.BigEndian.AppendUint16([]byte{0, 0, 0, 0, recordFormat}, uint16(self))
