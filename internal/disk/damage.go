@@ -1,12 +1,8 @@
 package disk
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -66,15 +62,18 @@ type reading struct {
 	next     head
 	damage   error // the latest found
 	gap      bool  // some of it comes after the latest frame
+	broken   bool  // some of the rest is not at a fork
 }
 
 func (r *reading) Gap(damage error)      { r.damage, r.gap = damage, true }
-func (r *reading) Beheaded(damage error) { r.damage = damage }
+func (r *reading) Beheaded(damage error) { r.damage, r.broken = damage, true }
 
 func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	d := wire.NewDecoder(data)
 	h, previous := decodeHead(&d), r.end.Last
 	if r.gap {
+		// A fork followed an end that was known to be short. With the rest put back, it does not fit.
+		r.broken = r.broken || h.doubt != recovery.Amnesiac
 		if h.before.follows != previous.Sum { // more than one frame is gone
 			h.before.doubt = recovery.Amnesiac
 		}
@@ -109,35 +108,10 @@ func (d *Disk) weighDamage(standing recovery.Standing, read *reading) error {
 	if read.damage == nil || lost == 0 {
 		return nil
 	}
-	if d.Sole {
+	if d.Sole && (read.gap || read.broken) { // at a fork it has doubted all that came before, and waits to be vouched for
 		return read.damage
 	}
 	d.Log.Error("part of the log cannot be read; in the groups that it held, the node will not count until it has caught up. "+putBackAdvice,
 		"groups", lost, "reason", read.damage)
 	return nil
-}
-
-const setAside = ".set-aside"
-
-// DeleteSetAside deletes the directories that could not be read, and returns their paths. That is safe
-// once every group that the node should have has let it vote again, and so has all that was there.
-func (d *Disk) DeleteSetAside() (deleted []string, err error) {
-	parent := filepath.Dir(d.Dir)
-	names, err := d.FS.List(parent)
-	for _, name := range names {
-		if path := filepath.Join(parent, name); strings.HasPrefix(path, d.Dir+setAside) {
-			deleted, err = append(deleted, path), errors.Join(err, d.removeAll(path))
-		}
-	}
-	return deleted, err
-}
-
-func (d *Disk) removeAll(path string) error {
-	names, _ := d.FS.List(path) // if that fails, so does the removal
-	for _, name := range names {
-		if err := d.FS.Remove(filepath.Join(path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return d.FS.Remove(path)
 }

@@ -18,11 +18,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -76,14 +74,6 @@ type Owner struct {
 	Node    placement.NodeID `json:"node"`
 }
 
-// OwnerOf returns the zero Owner if the directory does not say.
-func OwnerOf(files wal.FS, dir string) (owner Owner) {
-	if (&Disk{Config: Config{FS: files, Dir: dir}}).readJSON(identityFile, &owner) != nil {
-		return Owner{}
-	}
-	return owner
-}
-
 type identity struct {
 	Format int `json:"format"`
 	Owner
@@ -105,7 +95,7 @@ func Open(c Config) (*Disk, []*group.Stored, error) {
 	if c.Sole {
 		return nil, nil, fmt.Errorf("%w; no other node has this data, so nothing was changed: put back what is missing, or restore a backup", err)
 	}
-	aside := fmt.Sprintf("%s%s-%08x", c.Dir, setAside, uint32(c.Random()))
+	aside := fmt.Sprintf("%s%08x", c.setAsidePrefix(), uint32(c.Random()))
 	c.Log.Error("this disk cannot be trusted; the node will copy its groups from the others. "+
 		"The old files may be the last copy of some writes: leave them. The node deletes them once it has caught up. "+
 		"If it cannot, mend them and move them back",
@@ -202,30 +192,12 @@ func (d *Disk) identify() (who identity, err error) {
 	if err := d.FS.SyncDir(parent); err != nil {
 		return who, err
 	}
-	names, err := d.FS.List(d.Dir)
-	if err != nil {
-		return who, err
-	}
-	empty := true
-	for _, name := range names {
-		if !strings.HasSuffix(name, ".tmp") {
-			empty = false
-		} else if err := d.FS.Remove(filepath.Join(d.Dir, name)); err != nil {
-			return who, err
-		}
-	}
-
-	name := filepath.Join(d.Dir, identityFile)
-	if empty {
-		who = identity{Format: formatVersion, Owner: Owner{d.Cluster, d.Node}, ID: fmt.Sprintf("%016x", d.Random())}
-		return who, d.writeJSON(identityFile, who)
-	}
-	err = d.readJSON(identityFile, &who)
+	names, who, err := d.look()
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return who, fmt.Errorf("%w: %s is missing", wire.ErrDamaged, name)
 	case err != nil:
-		return who, fmt.Errorf("%s: %w", name, err)
+		return who, err
+	case !used(names):
+		who = identity{Format: formatVersion, Owner: Owner{d.Cluster, d.Node}, ID: fmt.Sprintf("%016x", d.Random())}
 	case who.Format != formatVersion:
 		return who, fmt.Errorf("%s is in format %d, and this program reads only format %d: "+
 			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", d.Dir, who.Format, formatVersion)
@@ -233,7 +205,17 @@ func (d *Disk) identify() (who identity, err error) {
 		return who, fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)
 	}
-	return who, nil
+	for _, name := range names {
+		if temporaryName.MatchString(name) {
+			if err := d.FS.Remove(filepath.Join(d.Dir, name)); err != nil {
+				return who, err
+			}
+		}
+	}
+	if !used(names) {
+		err = d.writeJSON(identityFile, who)
+	}
+	return who, err
 }
 
 func (d *Disk) writeJSON(file string, value any) error {

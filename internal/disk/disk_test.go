@@ -17,6 +17,8 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
+const leftover = "9-9.snapshot.9.tmp"
+
 // live takes a directory through all that can happen to it, up to the first error.
 func (r *rig) live() error {
 	run := func(work func(*Disk) error) error {
@@ -41,7 +43,7 @@ func (r *rig) live() error {
 			})
 		},
 		func() error {
-			r.damage("left.tmp")
+			r.damage(leftover)
 			return run(func(d *Disk) error { return d.DiscardSnapshots(1, 3) })
 		},
 		func() error { r.damage("1-8.snapshot"); return run(idle) },
@@ -73,7 +75,7 @@ func TestEveryFailedCallIsReported(t *testing.T) {
 		if strings.HasPrefix(call, "Sync") && r.serving && !errors.Is(err, ErrFatal) {
 			t.Errorf("call %d, %s, failed, and the node would have gone on: %v", r.failing, call, err)
 		}
-		if r.open != 0 || strings.Contains(strings.NewReplacer("left.tmp", "", spareName, "").Replace(r.files()), ".tmp") {
+		if r.open != 0 || strings.Contains(strings.NewReplacer(leftover, "", spareName, "").Replace(r.files()), ".tmp") {
 			t.Errorf("call %d, %s, failed, and left %d files open among: %s", r.failing, call, r.open, r.files())
 		}
 	}
@@ -294,9 +296,12 @@ func TestAShortageEndsNoNodeThatSavesASnapshot(t *testing.T) {
 
 func TestADirectoryNamesItsOwner(t *testing.T) {
 	r := newRig(t)
-	before := OwnerOf(r.FS, r.Dir)
-	if r.start(); before != (Owner{}) || OwnerOf(r.FS, r.Dir) != (Owner{"c", 1}) {
-		t.Errorf("it named %v, and then %v", before, OwnerOf(r.FS, r.Dir))
+	before, err := Look(r.FS, r.Dir)
+	r.must(err)
+	r.start()
+	after, err := Look(r.FS, r.Dir)
+	if r.must(err); before.Used || before.Owner != (Owner{}) || !after.Used || after.Owner != (Owner{"c", 1}) {
+		t.Errorf("it found %v, and then %v", before, after)
 	}
 }
 

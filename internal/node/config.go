@@ -52,8 +52,8 @@ type world struct {
 	gauge  loop.Gauge
 }
 
-func realWorld() world {
-	return world{nil, tcp.Dial, wal.OS{}, loop.RealClock, loop.RealGauge}
+func realWorld(files wal.FS) world {
+	return world{nil, tcp.Dial, files, loop.RealClock, loop.RealGauge}
 }
 
 // misbehave is for tests of the store under faults, and for nothing else.

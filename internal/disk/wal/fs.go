@@ -40,20 +40,23 @@ type File interface {
 // OS is the real file system.
 type OS struct{}
 
-func (OS) Open(name string, create bool) (File, error) {
+func (OS) Open(name string, create bool) (File, error) { return openWith(os.OpenFile, name, create) }
+
+func openWith(open func(string, int, os.FileMode) (*os.File, error), name string, create bool) (File, error) {
 	flags := os.O_RDWR
 	if create {
 		flags |= os.O_CREATE
 	}
-	f, err := os.OpenFile(name, flags, 0o600)
+	f, err := open(name, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	return newFile(f), nil
 }
 
-func (OS) List(dir string) (names []string, err error) {
-	entries, err := os.ReadDir(dir)
+func (OS) List(dir string) ([]string, error) { return namesOf(os.ReadDir(dir)) }
+
+func namesOf(entries []os.DirEntry, err error) (names []string, _ error) {
 	for _, e := range entries {
 		names = append(names, e.Name())
 	}
@@ -64,8 +67,9 @@ func (OS) MkdirAll(dir string) error    { return os.MkdirAll(dir, 0o700) }
 func (OS) Rename(from, to string) error { return os.Rename(from, to) }
 func (OS) Remove(name string) error     { return os.Remove(name) }
 
-func (OS) SyncDir(dir string) error {
-	f, err := os.Open(dir)
+func (OS) SyncDir(dir string) error { return syncAndClose(os.Open(dir)) }
+
+func syncAndClose(f *os.File, err error) error {
 	if err != nil {
 		return err
 	}
@@ -126,8 +130,8 @@ func unlessShort(err error) error {
 }
 
 func syncError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrMoved) {
+		return err
 	}
 	return fmt.Errorf("%w: %w", ErrSync, err)
 }

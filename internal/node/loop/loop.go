@@ -7,6 +7,7 @@ package loop
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -14,7 +15,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,14 +102,22 @@ func Open(c Config) (*Loop, error) {
 	if c.Gauge == nil {
 		c.Gauge = RealGauge
 	}
-	if c.WitnessDir == "" {
-		c.WitnessDir = defaultWitnessDir()
-	}
 	if c.LogBytesMin == 0 {
 		c.LogBytesMin = defaultLogBytes
 	}
+	witnessDir, err := disk.MakeWitnessDir(c.WitnessDir)
+	if err != nil {
+		return nil, err
+	}
+	store := filepath.Join(c.Dir, "store")
+	if c.Map.Sole() && !c.Found {
+		if contents, err := disk.Look(c.FS, store); err == nil && !contents.Used {
+			return nil, fmt.Errorf("%s is missing or empty, and no other node has this data, so nothing was changed: "+
+				"put it back, or else empty %s, run 'tappet init' and restore a backup", store, c.Dir)
+		}
+	}
 	d, stored, err := disk.Open(disk.Config{
-		FS: c.FS, Dir: filepath.Join(c.Dir, "store"), WitnessDir: c.WitnessDir, Boot: bootID(),
+		FS: c.FS, Dir: store, WitnessDir: witnessDir, Boot: bootID(),
 		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(),
 		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
 	})
@@ -129,14 +137,6 @@ func Open(c Config) (*Loop, error) {
 	l.engine.SetSpace(c.Gauge(c.Dir))
 	l.describe()
 	return l, nil
-}
-
-func defaultWitnessDir() string {
-	dir := "/dev/shm"
-	if _, err := os.Stat(dir); err != nil {
-		dir = os.TempDir()
-	}
-	return filepath.Join(dir, "tappet-"+strconv.Itoa(os.Getuid()))
 }
 
 // bootID is empty where the system has none; the witness must then be on a memory file system.
@@ -186,16 +186,11 @@ func (l *Loop) logWaits() {
 }
 
 // tidy deletes the damaged files that were set aside, once each group's log has had the node vote again.
+// It waits out every move: a group that is leaving may need those files, and the node may have no replica to say so.
 func (l *Loop) tidy() {
-	m, self := l.config.Map, l.config.Self
-	namesake := func(id placement.NodeID) bool { return m.Node(id).Name == m.Node(self).Name } // the files may be from an earlier life
-	leaving := func(g placement.Group) bool { return slices.ContainsFunc(g.Former, namesake) && !g.Has(self) }
-	if slices.ContainsFunc(m.Groups, leaving) {
-		return // such a group may have needed those files, and will not say so
-	}
 	behind := func(g group.Status) bool { return !g.Voting || !g.Settled || g.Leader == 0 }
 	for pause.Until(l.ctx, pause.Beat(waitLogInterval)) {
-		if groups := l.Status().Groups; len(groups) == 0 || slices.ContainsFunc(groups, behind) {
+		if s := l.status.Load(); len(s.Groups) == 0 || slices.ContainsFunc(s.Groups, behind) || s.plan.Moving() > 0 {
 			continue
 		}
 		if deleted, err := l.disk.DeleteSetAside(); len(deleted) > 0 {

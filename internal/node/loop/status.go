@@ -6,18 +6,20 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 const statusAgeMax = time.Second
 
 type datedStatus struct {
 	*engine.Status
+	plan       *placement.Map // that the engine went by
 	at         time.Time
 	newLeaders int
 }
 
 func (l *Loop) describe() {
-	l.status.Store(&datedStatus{l.engine.Status(), time.Now(), l.engine.NewLeaders()})
+	l.status.Store(&datedStatus{l.engine.Status(), l.engine.Map, time.Now(), l.engine.NewLeaders()})
 }
 
 // describeIfDue does not sit on a change of leader: clients that have lost the old one are asking.
