@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Whoever can change the witness directory can have the node write through a link, or trust an old disk.
@@ -53,7 +55,7 @@ func makePrivate(path string) error {
 		return fmt.Errorf("it belongs to user %d", statOf(dir).Uid)
 	case dir.Mode()&othersWrite != 0:
 		return errors.New("other users can write to it")
-	case dir.Mode()&0o700 != 0o700:
+	case dir.Mode()&0o700 != 0o700 || unix.Access(path, unix.W_OK) != nil:
 		return errors.New("its owner cannot write to it")
 	}
 	entries, err := os.ReadDir(path)

@@ -13,10 +13,9 @@ import (
 )
 
 // While n3 is down, its groups begin to move off it. Two other nodes then die, and n3 starts without a file.
-// The empty stand-in that it makes has a new id, which no configuration needs. So it retires, and its drop
-// record deletes the real replica, which is still a voter. To put the file back no longer helps.
-func TestAStandInDropsTheReplicaThatIsOutOfSight(t *testing.T) {
-	known.Bug(t, 7, `has dropped groups`)
+// The empty stand-in that it makes has a new id, which no configuration needs. But the real replica is still a voter,
+// and a drop record would delete it.
+func TestAStandInKeepsTheReplicaThatIsOutOfSight(t *testing.T) {
 	for _, part := range []string{"snapshots", "oldest segment"} {
 		for _, story := range []string{"no move (control)", "a move"} {
 			t.Run(part+", "+story, func(t *testing.T) {
@@ -58,10 +57,8 @@ func TestAStandInDropsTheReplicaThatIsOutOfSight(t *testing.T) {
 }
 
 // A sole node is started while the end of its newest log file is missing, as from a copy that had not finished.
-// Its witness shows that. It should change nothing and exit. It begins a new file instead, which does not follow
-// the whole one. So once that is put back, the node refuses to start, and cannot even be vouched for.
-func TestASoleNodeCannotStartOnceTheEndOfItsLogIsPutBack(t *testing.T) {
-	known.Bug(t, 43, `n1 cannot start`)
+// Its witness shows that, so it begins a new file, which does not follow the whole one when that is put back.
+func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
 	for _, story := range []string{"not started meanwhile (control)", "started meanwhile"} {
 		t.Run(story, func(t *testing.T) {
 			scenario(t, one, func(c stage) {

@@ -49,7 +49,7 @@ func startLone(t *testing.T, noQueue error) *lone {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err == nil {
 		l.loop, err = loop.Open(loop.Config{
-			Dir: t.TempDir(), WitnessDir: t.TempDir(), Self: 1, Map: m, Found: true, Listener: listener, FS: l,
+			Dir: t.TempDir(), WitnessDir: t.TempDir() + "/witness", Self: 1, Map: m, Found: true, Listener: listener, FS: l,
 			Poller: poller, LeadersChanged: func() {}, Clients: nobody{}, Log: slog.New(slog.NewTextHandler(l, nil)),
 		})
 	}

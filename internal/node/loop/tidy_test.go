@@ -10,14 +10,12 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
 // Group 1 begins to move off node 3 while that is down, and then loses node 1. Node 3 starts without its identity, and
-// hears of the move only then. Its other groups catch up, so it deletes what it set aside, which group 1 cannot do without.
-func TestTidyDeletesTheFilesOfAGroupThatWaitsForThem(t *testing.T) {
-	known.Bug(t, 7, `the old files are gone`)
+// hears of the move only then. Its other groups catch up, but group 1 cannot do without what it has set aside.
+func TestTidyKeepsTheFilesOfAGroupThatWaitsForThem(t *testing.T) {
 	for _, story := range []string{"the saved map has the move (control)", "gossip brings the move"} {
 		t.Run(story, func(t *testing.T) {
 			var nodes []placement.Node

@@ -2,7 +2,6 @@ package disks
 
 import (
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,14 +13,12 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // Three of seven nodes were started without their volumes, so the groups that are on all three have stopped, and only those volumes
 // can bring them back. The volumes are then mounted, by the operator or by the system, a little before the nodes are restarted.
-func TestAVolumeIsMountedUnderARunningNode(t *testing.T) {
-	known.Bug(t, 1, `sold seats cannot be read`)
+func TestAVolumeThatIsMountedUnderARunningNodeIsKept(t *testing.T) {
 	for name, stopFirst := range map[string]bool{"control, stopped first": true, "still running": false} {
 		t.Run(name, func(t *testing.T) {
 			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 7, Groups: 12, Flags: []string{"--log-bytes", "1MiB"}})
@@ -73,8 +70,7 @@ func TestAVolumeIsMountedUnderARunningNode(t *testing.T) {
 }
 
 // Five machines boot, and their volumes are mounted just after their nodes have started. The start script then runs init.
-func TestInitWritesOverVolumesThatCameLate(t *testing.T) {
-	known.Bug(t, 1, `replaced their member files`)
+func TestInitSparesVolumesThatCameLate(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	e2e.SetEverywhere(t, c, 10*time.Second, "sold")
 	c.Each((*lab.Node).Kill)
@@ -86,7 +82,9 @@ func TestInitWritesOverVolumesThatCameLate(t *testing.T) {
 		e2e.Eventually(t, func() error { return admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, nil) })
 		e2e.NoError(t, errors.Join(os.Rename(n.Dir, n.Dir+".covered"), os.Rename(n.Dir+".volume", n.Dir)))
 	}
-	_, _ = c.Tappet(t.Context(), append([]string{"init", "--timeout", "5s"}, c.Addrs()...)...)
+	if _, err := c.Tappet(t.Context(), append([]string{"init", "--timeout", "5s"}, c.Addrs()...)...); err == nil {
+		t.Error("init founded a cluster in the directories that are covered")
+	}
 	c.Each((*lab.Node).Kill)
 	for _, n := range c.Nodes {
 		n.Forgive()
@@ -120,9 +118,18 @@ func threeThatSpareGroup0(t *testing.T, s *admin.Status) (three []placement.Node
 	return three, onAll
 }
 
-// "A cluster's only node does not start without all of its groups."
-func TestASoleNodeStartsWithoutItsStore(t *testing.T) {
-	known.Bug(t, 43, `in place of the missing ones`)
+func TestANodeEndsOnceItsPathLeadsElsewhere(t *testing.T) {
+	n := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2}).Nodes[0]
+	e2e.NoError(t, errors.Join(os.Rename(n.Dir, n.Dir+".covered"), os.Mkdir(n.Dir, 0o700)))
+	e2e.AwaitLog(t, &n.Process, "is not the one that this process opened")
+	<-n.Ended()
+	n.Forgive()
+	if made, _ := os.ReadDir(n.Dir); len(made) > 0 {
+		t.Errorf("it has made %v there", made)
+	}
+}
+
+func TestASoleNodeDoesNotStartWithoutItsStore(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	n, store := c.Nodes[0], filepath.Join(c.Nodes[0].Dir, "store")
 	e2e.PlantKeys(t, c)
@@ -138,10 +145,9 @@ func TestASoleNodeStartsWithoutItsStore(t *testing.T) {
 	}
 }
 
-// The default witness directory, /dev/shm/tappet-UID, can be made first by any local user. The node accepts one that
-// everybody may write to, and follows a link in it. So that user has it overwrite the start of any file that it can write.
-func TestAWitnessDirectoryOfAnotherUserOverwritesAFile(t *testing.T) {
-	known.Bug(t, 21, `the file now reads`)
+// The default witness directory, /dev/shm/tappet-UID, can be made first by any local user.
+// A link in it would have the node overwrite the start of any file that it can write.
+func TestAWitnessDirectoryOfAnotherUserIsRefused(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	n := c.Nodes[0]
 	n.Kill()
@@ -154,22 +160,17 @@ func TestAWitnessDirectoryOfAnotherUserOverwritesAFile(t *testing.T) {
 	notes, _ := filepath.Glob(filepath.Join(n.WitnessDir, "*"))
 	e2e.NoError(t, errors.Join(os.Remove(notes[0]), os.Symlink(victim, notes[0])))
 	e2e.NoError(t, n.Start())
-	time.Sleep(2 * time.Second)
-	n.Kill()
-	n.Forgive() // it may well refuse to start
-
-	file, err := os.Open(victim)
-	e2e.NoError(t, err)
-	defer file.Close()
-	if now, _ := io.ReadAll(file); string(now) != text {
+	e2e.AwaitLog(t, &n.Process, "give --witness-dir")
+	<-n.Ended()
+	n.Forgive()
+	if now, _ := os.ReadFile(victim); string(now) != text {
 		t.Errorf("the file now reads %q", now)
 	}
 }
 
-// A replacement is started on a directory that has some other program's "store". The node takes that for a damaged one of
-// its own, although not one file in it has a name that Tappet gives. It sets it aside, and deletes it after its next start.
-func TestANodeDeletesAStoreThatWasNeverTappets(t *testing.T) {
-	known.Bug(t, 15, `payments.db is gone`)
+// A replacement is started on a directory that has some other program's "store".
+// If the node took that for a damaged one of its own, it would set it aside, and delete it after its next start.
+func TestAStoreThatWasNeverTappetsIsRefused(t *testing.T) {
 	const text = "not Tappet's"
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	n := c.Nodes[2]
@@ -177,11 +178,15 @@ func TestANodeDeletesAStoreThatWasNeverTappets(t *testing.T) {
 	e2e.NoError(t, errors.Join(n.Wipe(), os.MkdirAll(store, 0o700), os.WriteFile(filepath.Join(store, "payments.db"), []byte(text), 0o600)))
 	for range 2 {
 		e2e.NoError(t, n.Start())
-		time.Sleep(12 * time.Second)
+		select {
+		case <-n.Ended():
+		case <-time.After(12 * time.Second):
+			t.Error("the node runs")
+		}
 		n.Kill()
-		n.Forgive() // it may well refuse to start
+		n.Forgive()
 	}
-	if kept, _ := filepath.Glob(filepath.Join(n.Dir, "*", "payments.db")); len(kept) == 0 {
+	if kept, _ := filepath.Glob(filepath.Join(store, "payments.db")); len(kept) == 0 {
 		t.Errorf("store/payments.db is gone:\n%s", n.LogTail(1))
 	}
 }

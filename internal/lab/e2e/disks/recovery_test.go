@@ -163,7 +163,7 @@ func TestANodeThatGoesBackToItsOldMachineDoesNotCount(t *testing.T) {
 	home, copied := slices.Clone(n3.Argv), t.TempDir()
 	e2e.NoError(t, os.CopyFS(copied, os.DirFS(n3.Dir)))
 	e2e.SetFlag(n3, "--dir", copied)
-	e2e.SetFlag(n3, "--witness-dir", t.TempDir())
+	e2e.SetFlag(n3, "--witness-dir", t.TempDir()+"/witness")
 	e2e.NoError(t, errors.Join(n3.Start(), c.WaitServing(t.Context())))
 
 	n4.Kill()

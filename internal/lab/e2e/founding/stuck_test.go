@@ -47,9 +47,8 @@ func TestTwoInitsSplitTheFounders(t *testing.T) {
 	}
 }
 
-// The witness directory is first tried after `init` has been recorded. Whatever ends a founder then, it never founds its groups.
-func TestAFounderThatEndsEarlyIsStuckForGood(t *testing.T) {
-	known.Bug(t, 44, `the cluster does not serve`)
+// The witness directory must be tried before `init` is recorded: a founder that ended after that would never found its groups.
+func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 	dir := t.TempDir()
 	witness := filepath.Join(dir, "witness")
 	e2e.NoError(t, os.WriteFile(witness, nil, 0o600)) // as a directory of another user would, this makes it unusable

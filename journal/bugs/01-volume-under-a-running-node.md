@@ -1,0 +1,17 @@
+# B01: a volume that was mounted under a running node was overwritten
+
+**How it showed.** Three nodes were started without their volumes, which were then mounted, as the manual said. The nodes wrote their
+own files over the only copies: 257 of 600 sold seats could not be read. `init` likewise replaced the `member` files of volumes that came late.
+
+**Cause.** Files were opened by path, and the directory was judged only once, at the start.
+
+**Fix.** `wal.Dir` holds `--dir` and `store` open, and makes every call relative to them, so what comes to be at their paths cannot be reached.
+Each call first checks that the paths still lead there, and so does a watch, once a second. If not, the node ends, and says so; `init` fails.
+Admission also reads `member` again before it writes one, for files that are copied in while the node waits.
+
+**Tests.** `wal.TestWhatComesToBeAtAPathIsNotTouched`, `cluster.TestARecordThatCameLateIsNotWrittenOver`, `disks.TestANodeEndsOnceItsPathLeadsElsewhere`;
+the original cases, `disks.TestAVolumeThatIsMountedUnderARunningNodeIsKept` and `disks.TestInitSparesVolumesThatCameLate`.
+
+**Cost.** Two open files, and two `stat` calls a second and for each use of a name; none for a frame of the log. A directory cannot be renamed under a running node.
+A link that leads out of `--dir`, as `store` or as a file in it, is refused: give `--dir` the real place, or mount it.
+For up to a second the node goes on in the covered directory. The volume is then an old or another disk, and is treated as one.

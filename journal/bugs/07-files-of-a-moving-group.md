@@ -1,0 +1,16 @@
+# B07: a node deleted what a stopped group needed
+
+**How it showed.** A group was moving off a node that started without a file, and had stopped for want of that node's vote. The node
+deleted the rest of the replica, or all that it had set aside, so to put the file back no longer helped.
+
+**Cause.** The empty replica that stood in for the lost one asked whether the group needed *its* id, which was new. It retired, and its drop
+record ended the real one. And `tidy` looked for moves only in the map that the process had started with.
+
+**Fix.** A replica retires only once the group needs no id on its node. While a stand-in stays, the log is kept too, even if the node's map
+has yet to hear of the move. `tidy` goes by the engine's present map, and waits until no group is moving, which needs no rule about whose move it is.
+A directory that is set aside is named for its cluster, so a later cluster on the same machine never deletes it.
+
+**Tests.** `consensus.TestAReplicaIsGivenUpOnlyOnTheNewestWord`, `disk.TestWhatAnEarlierClusterSetAsideIsKept`; the original cases,
+`sim.TestAStandInKeepsTheReplicaThatIsOutOfSight`, with a planted bug, and `loop.TestTidyKeepsTheFilesOfAGroupThatWaitsForThem`.
+
+**Cost.** Disk is freed later: a move that is stuck anywhere keeps what was set aside. What an earlier version set aside must be deleted by hand.

@@ -1,0 +1,13 @@
+# B21: a local user could have the node overwrite any file
+
+**How it showed.** Another user made `/dev/shm/tappet-UID` first, and put a link in place of the node's note. The node wrote through it.
+
+**Cause.** Nothing checked whose the directory was.
+
+**Fix.** `disk.MakeWitnessDir` follows the path from the top, links included, and takes no step that another user could change. The directory must be the node's
+user's, writable by no other, and hold no note that is a link or another's. It is checked at the start, before the node can be made a member, and again just before the note is opened.
+The data directory follows no link that leads out of it either ([B01](01-volume-under-a-running-node.md)).
+
+**Tests.** `disk.TestAWitnessDirectoryMustBeSafelyTheNodesOwn`, `wal.TestNoLinkLeadsOutOfADirectory`; `disks.TestAWitnessDirectoryOfAnotherUserIsRefused`, the original case.
+
+**Cost.** A shared directory such as `/dev/shm` itself is refused: name one inside it. Another user can still keep a node from starting on the default, by making it first; the error says to give `--witness-dir`.

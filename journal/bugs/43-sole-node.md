@@ -1,0 +1,12 @@
+# B43: a sole node never started again, or started without its store
+
+**How it showed.** A cluster's only node was started while the end of its log was missing. Once that was put back, it refused to start. And with no `store` at all it made a new one, and ran.
+
+**Cause.** The first start began a new file, so as to write over nothing. Its first frame did not follow the whole log, which looked like lost frames. And an empty `store` was always taken for a new one.
+
+**Fix.** A gap that ends at such a fork does not stop a sole node. All before it is doubted already, so the node serves nothing until `tappet node vouch --force`.
+A sole node that is not founding exits if its `store` is missing or empty, and changes nothing.
+
+**Tests.** The original cases: `sim.TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack`, `disks.TestASoleNodeDoesNotStartWithoutItsStore`.
+
+**Cost.** None.
