@@ -47,7 +47,7 @@ func MostResident(c *lab.Cluster) (most int64) {
 // LoneArgs start a node on free ports, unless the flags say otherwise.
 func LoneArgs(t *testing.T, flags ...string) []string {
 	const free = "127.0.0.1:0"
-	return append([]string{"serve", "--dir", t.TempDir(), "--witness-dir", t.TempDir()+"/witness", "--listen", free, "--peer", free, "--http", free}, flags...)
+	return append([]string{"serve", "--dir", t.TempDir(), "--witness-dir", t.TempDir() + "/witness", "--listen", free, "--peer", free, "--http", free}, flags...)
 }
 
 func StartLoneNode(t *testing.T, env []string, flags ...string) *lab.Process {
