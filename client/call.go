@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -34,18 +32,17 @@ type Call struct {
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
-	ctx       context.Context // only under Do
-	request   request
-	tokenMade time.Time // when the request's token was made
-	slot      uint16
-	deadline  time.Time
-	queuedAt  time.Time        // for its latest attempt
-	setbacks  int              // attempts that ended without an answer to the command
-	restTill  time.Time        // while resting
-	maybe     bool             // some attempt may have been applied
-	cause     error            // of the last setback
-	turn      *turn            // only under Session.Go
-	recorded  func(history.Op) // takes its end, if it is being recorded
+	ctx      context.Context // only under Do
+	request  request
+	slot     uint16
+	deadline time.Time
+	queuedAt time.Time        // for its latest attempt
+	setbacks int              // attempts that ended without an answer to the command
+	restTill time.Time        // while resting
+	maybe    bool             // some attempt, or a copy of one, may have been applied or may yet be
+	cause    error            // of the last setback
+	turn     *turn            // only under Session.Go
+	recorded func(history.Op) // takes its end, if it is being recorded
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -53,17 +50,20 @@ type Call struct {
 
 func (c *Client) begin(call *Call, now time.Time) (err error) {
 	call.Result = Result{Saw: call.Saw[:0]}
-	call.setbacks, call.maybe, call.cause, call.tokenMade = 0, false, nil, time.Time{}
+	call.setbacks, call.maybe, call.cause = 0, false, nil
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(c.options.Timeout)
 	}
 	if c.addPending() > c.options.PendingMax {
 		return ErrOverloaded
 	}
-	if call.slot, err = call.check(); err == nil {
-		call.encode(&call.request)
+	if call.slot, err = call.check(); err != nil {
+		return err
 	}
-	return err
+	if call.encode(&call.request); !call.request.fits(0, 0) {
+		return errTooLarge
+	}
+	return nil
 }
 
 func (c *Client) addPending() int {
@@ -101,28 +101,27 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 	c.routes.leader(call.slot).linkFor(call).queue(call)
 }
 
-// A node runs a token only for 30 s, and must answer UNCERTAIN to an older one.
-const unusedTokenAgeMax = 5 * time.Second
-
-// appendAttempt is called as an attempt leaves. A write gets its token only then, and another if that
-// grows old while every attempt is turned away. Once one may have been applied, the token is kept
-// for good, which is what makes a retry apply once.
+// appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.
+//
+// Only an attempt that is marked as its token's first is safe from that: its own connection lets it in once, and no other
+// at all. If it is turned away, its token can never run, and the next attempt begins afresh. After any other end, the
+// token is kept for good, which is what makes a retry apply once, and no error shows that the write is not done.
 //
 // The node need not record a refusal of a token's first attempt. That is safe because a call has one
 // attempt at a time: it makes another only after a reply, or once it has left the last to be ignored.
-func (call *Call) appendAttempt(batch []byte, ticket string, now time.Time, recorder *history.Recorder) []byte {
+func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
 		if recorder != nil && call.raw == nil && call.Kind != TimeToLive { // the format has no place for that
 			call.recorded = recorder.Begin(call.question())
 		}
 	}
-	if call.writes() && !call.maybe && now.After(call.tokenMade.Add(unusedTokenAgeMax)) {
-		call.request.setToken(uuid.Must(uuid.NewV7()))
-		call.tokenMade = now
-		if ticket != "" && call.request.hasRoomForMark() {
-			return call.request.appendFirstTo(batch, ticket)
+	if call.writes() && !call.maybe {
+		call.request.setToken(ticket.nextToken(now))
+		if ticket.marks(&call.request) {
+			return call.request.appendFirstTo(batch, ticket.text)
 		}
+		call.maybe = true
 	}
 	return call.request.appendTo(batch)
 }

@@ -59,10 +59,39 @@ func TestOutcomes(t *testing.T) {
 			if recorded, _ := recorder.Ops(); len(recorded) != 1 || recorded[0].Outcome != recordedOutcomes[tc.want] {
 				t.Errorf("recorded %v", recorded)
 			}
-			if distinct := slices.Compact(f.commands()); len(distinct) != 1 {
-				t.Errorf("attempts differ, so they could each apply: %q", distinct)
+			if live := liveAttempts(f.commands(), tc.answers); len(live) > 1 || len(live) > 0 && tc.want == NotDone && tc.command.writes() {
+				t.Errorf("a copy of each of these could apply: %q", live)
 			}
 		})
+	}
+}
+
+// liveAttempts returns the distinct commands that may have run, or of which a copy may: all but those that were marked and turned away.
+func liveAttempts(sent, answers []string) (live []string) {
+	for i, command := range sent {
+		code, _, _ := strings.Cut(answers[min(i, len(answers)-1)], " ")
+		if unmarked(command) == command || !slices.Contains([]string{"-CLUSTERDOWN", "-TRYAGAIN", "-OOM"}, code) {
+			live = append(live, unmarked(command))
+		}
+	}
+	return slices.Compact(live)
+}
+
+func unmarked(command string) string {
+	if !strings.HasPrefix(command, "FIRST ") {
+		return command
+	}
+	return strings.SplitN(command, " ", 3)[2]
+}
+
+// mostWords leaves no room for the mark.
+var mostWords = Command{Kind: Del, Keys: slices.Repeat([]string{"k"}, resp.ArgumentsMax-len([]string{"ONCE", "k", "token", "DEL"}))}
+
+// Whatever an attempt without the mark is told, a copy of it can run elsewhere.
+func TestAWriteThatWasNotMarkedIsNeverNotDone(t *testing.T) {
+	f := startFake(t, 1, inTurn("-CLUSTERDOWN x", "-OOM x"))
+	if r := f.dial(t, Options{}).Do(t.Context(), mostWords); r.Outcome != Unknown || len(slices.Compact(f.commands())) != 1 {
+		t.Errorf("sent %.60q, and got %+v", f.commands(), r)
 	}
 }
 
@@ -80,7 +109,7 @@ func TestWhatIsSent(t *testing.T) {
 	} {
 		f := startFake(t, 1, inTurn("-ERR x"))
 		f.dial(t, Options{}).Do(t.Context(), command)
-		got := f.commands()[0]
+		got := unmarked(f.commands()[0])
 		if command.writes() {
 			token := strings.Fields(got)[2]
 			if id, err := uuid.Parse(token); err != nil || id.Version() != 7 || tokens[token] {
@@ -95,37 +124,33 @@ func TestWhatIsSent(t *testing.T) {
 	}
 }
 
-func TestATokenIsRenewedOnlyWhileNoAttemptCanHaveBeenApplied(t *testing.T) {
-	call, now := &Call{Command: write}, time.Now()
-	call.encode(&call.request)
-	after := func(d time.Duration) string {
+func TestATokenIsRenewedOnlyIfNoCopyCanRun(t *testing.T) {
+	now := time.Now()
+	after := func(d time.Duration, call *Call) string {
 		now = now.Add(d)
-		return string(call.appendAttempt(nil, "", now, nil))
+		return string(call.appendAttempt(nil, &ticket{text: "t"}, now, nil))
 	}
-	first, soon, renewed := after(0), after(time.Second), after(time.Minute)
-	call.maybe = true
-	if kept := after(time.Minute); soon != first || renewed == first || kept != renewed {
-		t.Fatalf("sent %q", []string{first, soon, renewed, kept})
+	marked, bare := &Call{Command: write}, &Call{Command: mostWords}
+	marked.encode(&marked.request)
+	bare.encode(&bare.request)
+	first, renewed := after(0, marked), after(time.Minute, marked)
+	marked.maybe = true
+	if _, kept, _ := strings.Cut(after(time.Minute, marked), "ONCE"); renewed == first || !strings.HasSuffix(renewed, kept) {
+		t.Errorf("sent %q", []string{first, renewed, kept})
+	}
+	if first := after(0, bare); after(time.Minute, bare) != first {
+		t.Error("a write that was not marked got a new token")
 	}
 }
 
-// ticketed returns a client whose connection to the leader has its ticket, after two reads.
-func (f *fakeCluster) ticketed(t *testing.T) *Client {
-	f.givesTickets.Store(true)
-	c := f.dial(t, Options{})
-	for range 2 { // the second follows the question for a ticket
-		_, _, _ = c.Get(t.Context(), "k")
-	}
-	return c
-}
-
-// Even an attempt that was turned away may have left a copy, which only a record would stop.
+// The resend of an attempt that may have run must leave a record. One that was turned away is followed by a new token.
 func TestOnlyATokensFirstAttemptIsMarked(t *testing.T) {
-	for _, answer := range []string{"-TRYAGAIN x", "-UNCERTAIN x", hangUp} {
-		f := startFake(t, 1, inTurn("$-1", "$-1", answer, "-TRYAGAIN x", "+OK"))
-		f.ticketed(t).Do(t.Context(), write)
-		sent := f.commands()[2:]
-		if len(sent) != 3 || !strings.HasPrefix(sent[0], "FIRST 127.0.0.1:") || !strings.HasPrefix(sent[1], "ONCE") || sent[2] != sent[1] || !strings.HasSuffix(sent[0], sent[1]) {
+	for _, answer := range []string{"-UNCERTAIN x", hangUp} {
+		f := startFake(t, 1, inTurn("-TRYAGAIN x", answer, "-TRYAGAIN x", "+OK"))
+		f.dial(t, Options{}).Do(t.Context(), write)
+		sent := f.commands()
+		if len(sent) != 4 || !strings.HasPrefix(sent[0], "FIRST 127.0.0.1:") || !strings.HasPrefix(sent[1], "FIRST 127.0.0.1:") ||
+			unmarked(sent[1]) == unmarked(sent[0]) || sent[2] != unmarked(sent[1]) || sent[3] != sent[2] {
 			t.Errorf("after %s: sent %q", answer, sent)
 		}
 	}
@@ -135,20 +160,18 @@ func TestOnlyATokensFirstAttemptIsMarked(t *testing.T) {
 func TestALateRefusalIsNotBelieved(t *testing.T) {
 	var f *fakeCluster
 	resent := make(chan struct{})
-	f = startFake(t, 2, func(node int, command string) string {
-		switch {
-		case node == 1:
+	f = startFake(t, 2, func(node int, _ string) string {
+		if node == 1 {
 			close(resent)
 			time.Sleep(stallAfter / 2)
 			return "+OK"
-		case command != "GET k":
-			f.leader.Store(1)
-			<-resent
 		}
+		f.leader.Store(1)
+		<-resent
 		return "$-1"
 	})
-	r := f.ticketed(t).Do(t.Context(), Command{Kind: Set, Keys: write.Keys, Values: write.Values, If: IfAbsent})
-	if sent := f.commands()[2:]; r.Outcome != Done || r.Refused || len(sent) != 2 || !strings.HasPrefix(sent[0], "FIRST") || !strings.HasPrefix(sent[1], "ONCE") {
+	r := f.dial(t, Options{}).Do(t.Context(), Command{Kind: Set, Keys: write.Keys, Values: write.Values, If: IfAbsent})
+	if sent := f.commands(); r.Outcome != Done || r.Refused || len(sent) != 2 || !strings.HasPrefix(sent[0], "FIRST") || !strings.HasPrefix(sent[1], "ONCE") {
 		t.Errorf("sent %q, and got %+v", sent, r)
 	}
 }
@@ -156,12 +179,14 @@ func TestALateRefusalIsNotBelieved(t *testing.T) {
 func TestTheMarkTakesNoWritePastTheLimits(t *testing.T) {
 	const unmarked = len("*6\r\n$4\r\nONCE\r\n$1\r\nk\r\n$36\r\n\r\n$3\r\nSET\r\n$1\r\nk\r\n$1234567\r\n\r\n") + 36
 	for _, largest := range []Command{
-		{Kind: Del, Keys: slices.Repeat([]string{"k"}, resp.ArgumentsMax-len([]string{"ONCE", "k", "token", "DEL"}))},
+		mostWords,
 		{Kind: Set, Keys: write.Keys, Values: []string{strings.Repeat("v", resp.CommandBytesMax-unmarked)}},
 	} {
 		call := &Call{Command: largest}
-		call.encode(&call.request)
-		if _, _, err := resp.ParseCommand(call.appendAttempt(nil, "ticket", time.Now(), nil), nil); err != nil {
+		if call.encode(&call.request); !call.request.fits(0, 0) {
+			t.Error("it would not be sent")
+		}
+		if _, _, err := resp.ParseCommand(call.appendAttempt(nil, &ticket{text: "ticket"}, time.Now(), nil), nil); err != nil {
 			t.Error(err)
 		}
 	}
@@ -176,6 +201,8 @@ func TestBadCommandsAreNotSent(t *testing.T) {
 		{Kind: Set, Keys: []string{"a"}},
 		{Kind: Del, Keys: []string{"a"}, If: IfAbsent},
 		{Kind: Expire, Keys: []string{"a"}, TTL: -time.Second},
+		{Kind: Del, Keys: slices.Repeat([]string{"k"}, resp.ArgumentsMax)},
+		{Kind: Set, Keys: write.Keys, Values: []string{strings.Repeat("v", resp.CommandBytesMax)}},
 	} {
 		if r := c.Do(t.Context(), command); r.Outcome != NotDone || r.Attempts != 0 {
 			t.Errorf("%+v: %+v", command, r)
@@ -362,6 +389,21 @@ func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
 	}
 }
 
+// The node would take no marked attempt on the old connection whose token is not later than its last.
+func TestTokensFollowAClockThatIsSetBack(t *testing.T) {
+	var old ticket
+	now := time.Now()
+	if first, second := old.nextToken(now), old.nextToken(now.Add(-time.Second/2)); second.String() <= first.String() || old.isAhead(now.Add(-time.Second/2)) {
+		t.Errorf("after a small step, %v followed %v", second, first)
+	}
+	if old.nextToken(now.Add(time.Hour)); !old.isAhead(now) {
+		t.Error("a connection whose tokens are an hour ahead is kept")
+	}
+	if token := new(ticket).nextToken(now); token.Version() != 7 || time.Unix(token.Time().UnixTime()).UnixMilli() != now.UnixMilli() {
+		t.Errorf("the next connection's token is %v", token)
+	}
+}
+
 func TestDialSaysWhatIsWrong(t *testing.T) {
 	f := startFake(t, 1, inTurn("-WRONGPASS no"))
 	if _, err := Dial(t.Context(), Options{Addrs: f.addrs, Password: "x"}); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {
@@ -378,7 +420,7 @@ func BenchmarkGo(b *testing.B) {
 	f := startFake(b, 1, nil)
 	var probe request
 	write.encode(&probe)
-	size := len(probe.appendTo(nil))
+	size := len(probe.appendFirstTo(nil, "t"))
 	var discovered atomic.Bool
 	c := f.dial(b, Options{Dial: func(_ context.Context, addr string) (net.Conn, error) {
 		if !discovered.Load() {
@@ -387,6 +429,8 @@ func BenchmarkGo(b *testing.B) {
 		near, far := net.Pipe()
 		go func() {
 			in, oks := make([]byte, 2*batchBytesMax), []byte(strings.Repeat("+OK\r\n", batchBytesMax))
+			far.Read(in) // the question for a ticket
+			far.Write([]byte("$1\r\nt\r\n"))
 			for n, err := far.Read(in); err == nil; n, err = far.Read(in) {
 				far.Write(oks[:n/size*5])
 			}

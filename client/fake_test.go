@@ -18,8 +18,6 @@ type fakeCluster struct {
 	leader atomic.Int32
 	script func(node int, command string) string
 
-	givesTickets atomic.Bool
-
 	mu   sync.Mutex
 	seen []string // every command other than CLUSTER SLOTS and CLIENT TICKET
 }
@@ -69,11 +67,8 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 			continue
 		}
 		if command == "CLIENT TICKET" {
-			if ticket := conn.RemoteAddr().String(); f.givesTickets.Load() {
-				fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(ticket), ticket)
-			} else if !silent {
-				fmt.Fprint(conn, "-ERR unknown subcommand\r\n")
-			}
+			ticket := conn.RemoteAddr().String()
+			fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(ticket), ticket)
 			continue
 		}
 		f.mu.Lock()

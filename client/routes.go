@@ -194,10 +194,7 @@ func (r *routes) ask(now time.Time, then func(error)) {
 // learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.
 func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	if answer.kind == '-' {
-		if strings.HasPrefix(answer.text, "NOAUTH") || strings.HasPrefix(answer.text, "NOPERM") {
-			return fmt.Errorf("%w: %s", errDenied, answer.text)
-		}
-		return errors.New(answer.text)
+		return answer.refusal()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -47,8 +48,13 @@ func (r *request) setToken(id uuid.UUID) {
 	}
 }
 
-func (r *request) hasRoomForMark() bool {
-	return r.words < resp.ArgumentsMax/2 && len(r.body) < resp.CommandBytesMax/2
+var errTooLarge = errors.New("a command may have at most 4096 words and 8 MiB: send fewer keys at a time")
+
+// fits reports whether a node would read the request with so many more words and bytes.
+func (r *request) fits(words, bytes int) bool {
+	var header [24]byte
+	words += r.words
+	return words <= resp.ArgumentsMax && len(resp.AppendArray(header[:0], words))+len(r.body)+bytes <= resp.CommandBytesMax
 }
 
 // appendFirstTo marks the write as its token's first attempt, on the connection that has the ticket.
@@ -108,6 +114,14 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 		}
 	}
 	return err
+}
+
+// refusal is for the answer to a question of the client's own.
+func (r *reply) refusal() error {
+	if strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, "NOPERM") {
+		return fmt.Errorf("%w: %s", errDenied, r.text)
+	}
+	return errors.New(r.text)
 }
 
 func readString(from *bufio.Reader, length int) (string, error) {

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"bufio"
+	"encoding/binary"
+	"net"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// A ticket lets one connection mark attempts as their tokens' first. Each must have a later token than the last.
+type ticket struct {
+	text string
+	last int64 // the time of the last token, in ticks
+}
+
+// askForTicket goes before any call, as a write that is not marked can never end as not done.
+func askForTicket(conn net.Conn, from *bufio.Reader) (*ticket, error) {
+	var question request
+	question.word("CLIENT", "TICKET")
+	if _, err := conn.Write(question.appendTo(nil)); err != nil {
+		return nil, err
+	}
+	var answer reply
+	if err := answer.read(from, 0); err != nil {
+		return nil, err
+	}
+	if answer.kind != '$' {
+		return nil, answer.refusal()
+	}
+	return &ticket{text: answer.text}, nil
+}
+
+// marks is false only for a request that is within some bytes or words of the most that a node reads.
+func (t *ticket) marks(r *request) bool {
+	const framingBytesMax = len("$5\r\nFIRST\r\n$9999\r\n\r\n")
+	return r.fits(2, framingBytesMax+len(t.text))
+}
+
+// A UUIDv7 has 12 bits for the fraction of its millisecond.
+const ticksPerMilli = 1 << 12
+
+func ticksOf(now time.Time) int64 {
+	return now.UnixMilli()*ticksPerMilli + int64(now.Nanosecond()%1e6)*ticksPerMilli/1e6
+}
+
+// nextToken returns a UUIDv7. Those of uuid.NewV7 rise for as long as the process lives, and so would never
+// follow a clock that is set back.
+func (t *ticket) nextToken(now time.Time) uuid.UUID {
+	t.last = max(t.last+1, ticksOf(now))
+	id := uuid.New()
+	binary.BigEndian.PutUint64(id[:], uint64(t.last/ticksPerMilli<<16|0x7000|t.last%ticksPerMilli))
+	return id
+}
+
+// isAhead reports whether the clock has been set back by over a second. Only a new connection's tokens can follow it.
+func (t *ticket) isAhead(now time.Time) bool { return t.last > ticksOf(now.Add(time.Second)) }
