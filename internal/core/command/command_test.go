@@ -142,9 +142,8 @@ func TestTheEdgesOfNumbersAndTimes(t *testing.T) {
 
 // A snapshot may hold any bytes for one.
 func TestARecordThatIsCutShortMatchesNoOp(t *testing.T) {
-	if got := decodeReply(kv.Value{Small: []byte{1}}, new(Reply)); got != 0 {
-		t.Errorf("it has the fingerprint %x", got)
-	}
+	token := tokenAt(today, 1)
+	expect(t, withRecord(token, []byte{1}), increment(token), TokenTooOld)
 }
 
 func TestAClosedGroupShowsAReaderNothing(t *testing.T) {

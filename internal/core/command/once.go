@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,12 +16,10 @@ import (
 // A first attempt has none, unless its sender has given up on it, and then nobody hears of the refusal.
 func (x *Runner) writeOnce(d *kv.Draft, op Op, agreed int64, r *Reply) {
 	c := &x.command
-	made, fingerprint := c.Token.UnixMilli(), xxhash.Sum64(op[:len(op)-int(wire.Bit(c.First))])
+	made, fingerprint := c.Token.UnixMilli(), fingerprintOf(op[:len(op)-int(wire.Bit(c.First))])
 	switch first, found := d.Recall(c.Token); {
 	case found:
-		if decodeReply(first, r) != fingerprint {
-			r.fail(TokenReused)
-		}
+		repeatReply(first, fingerprint, c, r)
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		r.Err = TokenTooOld
 	case made-kv.RetryWindowMillis > agreed:
@@ -35,7 +35,7 @@ func (x *Runner) writeOnce(d *kv.Draft, op Op, agreed int64, r *Reply) {
 			d.Remember(record)
 		}
 		whole.Reset()
-		decodeReply(record.Reply, r)
+		repeatReply(record.Reply, fingerprint, c, r)
 	}
 }
 
@@ -54,11 +54,27 @@ func (op Op) Timely(clock int64) bool {
 	return clock-kv.RetryWindowMillis <= made && made-kv.RetryWindowMillis <= clock
 }
 
+// A fingerprint stands for an op in its retry record: its XXH64, a byte, and 192 bits of its SHA-256.
+//
+// Earlier builds had only the XXH64, for which anyone can find a second op, and then the reply's error. The byte in that place
+// is an error that they never recorded. So it tells their records from ours, and makes them answer UNCERTAIN from one of ours.
+type fingerprint [8 + 1 + 24]byte
+
+const formatAt, format = 8, byte(TokenTooOld)
+
+func fingerprintOf(op Op) (f fingerprint) {
+	sum := sha256.Sum256(op)
+	binary.LittleEndian.PutUint64(f[:], xxhash.Sum64(op))
+	f[formatAt] = format
+	copy(f[formatAt+1:], sum[:])
+	return f
+}
+
 // encodeReply gives what a retry record holds: the op's fingerprint, the error, the number, then the reply's one value
 // if it has any. A small one follows its length plus one, or 0 if absent; a large one is referred to.
 // The result is valid until the next command.
-func (x *Runner) encodeReply(fingerprint uint64, r *Reply) (record kv.Value) {
-	b := binary.LittleEndian.AppendUint64(x.buffer[:0], fingerprint)
+func (x *Runner) encodeReply(f fingerprint, r *Reply) (record kv.Value) {
+	b := append(x.buffer[:0], f[:]...)
 	b = binary.AppendVarint(append(b, byte(r.Err)), r.Int)
 	if r.Len() > 0 {
 		record.Large = r.spans[0].large
@@ -72,18 +88,28 @@ func (x *Runner) encodeReply(fingerprint uint64, r *Reply) (record kv.Value) {
 	return record
 }
 
-func decodeReply(record kv.Value, r *Reply) (fingerprint uint64) {
+// repeatReply answers c from a record of its token. One that does not say what became of c is as good as forgotten.
+func repeatReply(record kv.Value, f fingerprint, c *Command, r *Reply) {
 	d := wire.NewDecoder(record.Small)
-	header := d.Take(9)
-	if d.Err() != nil {
-		return 0
+	header := d.Take(uint64(len(f)) + 1)
+	if d.Err() != nil || header[formatAt] != format {
+		r.fail(TokenTooOld)
+		return
 	}
-	r.Err, r.Int = Error(header[8]), d.Int()
+	if !bytes.HasPrefix(header, f[:]) {
+		r.fail(TokenReused)
+		return
+	}
+	r.Err, r.Int = Error(header[len(f)]), d.Int()
+	hasValue := record.Large != nil || d.More()
 	if record.Large != nil {
 		r.add(kv.Value{Large: record.Large}, true)
-	} else if d.More() {
+	} else if hasValue {
 		n := d.Uint()
 		r.Add(d.Take(max(n, 1)-1), n > 0)
 	}
-	return binary.LittleEndian.Uint64(header)
+	needsValue := c.Previous && r.Err == OK
+	if d.Err() != nil || r.Err >= errorsEnd || needsValue && !hasValue {
+		r.fail(TokenTooOld)
+	}
 }

@@ -2,9 +2,11 @@ package command
 
 import (
 	"encoding/binary"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -160,4 +162,64 @@ func TestOnlyAWriteWithATokenCanBeMarkedFirst(t *testing.T) {
 	if c.First = true; new(Command).Decode(c.Append(nil)) {
 		t.Error("it was taken for well formed")
 	}
+}
+
+// withRecord returns a leader that remembers token by the given bytes.
+func withRecord(token kv.Token, reply []byte) *leader {
+	s := newLeader()
+	s.Advance(stamp{Agreed: today})
+	overlay := kv.NewOverlay(s.State)
+	draft := overlay.Draft(s.Now())
+	draft.Remember(kv.Record{Token: token, Expiry: kv.RetryWindowMillis, Reply: kv.Value{Small: reply}})
+	draft.Admit()
+	s.State.Apply(overlay.Seal())
+	return s
+}
+
+func TestTwoCommandsWithOneXXH64DoNotPassForOne(t *testing.T) {
+	first := Command{Verb: Set, Keys: keys("k"), Values: keys("v"), Token: tokenAt(today, 1)}
+	for previous, value := range map[bool]string{false: "other\xf3\x71\x0e\x6e\xda\x15\xdb\x13", true: "other\xc7\x3e\x39\x0c\xb9\x45\x44\xc1"} {
+		twin := Command{Verb: Set, Keys: keys("k"), Values: keys(value), Previous: previous, Token: first.Token}
+		if xxhash.Sum64(twin.Append(nil)) != xxhash.Sum64(first.Append(nil)) {
+			t.Fatal("the encoding of an op has changed")
+		}
+		s := newLeader()
+		s.Advance(stamp{Agreed: today})
+		expect(t, s, first, "1")
+		expect(t, s, twin, TokenReused)
+	}
+}
+
+// Such a record cannot show that a command is the one that ran. Nor may the one that ran be told that it did not.
+func TestARecordOfAnEarlierBuildAnswersUncertain(t *testing.T) {
+	for _, value := range []string{"", "\x00", "\x41" + strings.Repeat("v", 0x40)} {
+		c := Command{Verb: Set, Keys: keys("k"), Values: keys("v"), Previous: value != "", Token: tokenAt(today, 1)}
+		old := append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(c.Append(nil))), "\x00\x02"+value...)
+		s := reload(t, withRecord(c.Token, old))
+		expect(t, s, c, TokenTooOld)
+		expect(t, s, Command{Verb: Get, Keys: keys("k")}, "0 nil")
+	}
+}
+
+func TestAnEarlierBuildWouldAnswerUncertainFromARecord(t *testing.T) {
+	s, c := newLeader(), increment(tokenAt(today, 1))
+	s.Advance(stamp{Agreed: today})
+	expect(t, s, c, "1")
+	record, _ := kv.NewOverlay(s.State).Draft(s.Now()).Recall(c.Token)
+	if binary.LittleEndian.Uint64(record.Small) != xxhash.Sum64(c.Append(nil)) || Error(record.Small[8]) != TokenTooOld {
+		t.Errorf("the record is %x", record.Small)
+	}
+}
+
+func TestNoRecordGivesAReplyThatCannotBeShown(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := Command{Verb: Delete, Keys: keys("k"), Previous: rapid.Bool().Draw(t, "previous"), Token: tokenAt(today, 1)}
+		f := fingerprintOf(c.Append(nil))
+		record := append(f[:len(f)-rapid.SampledFrom([]int{0, 0, 1, 25, len(f)}).Draw(t, "cut")], rapid.SliceOfN(rapid.Byte(), 0, 6).Draw(t, "rest")...)
+		var r Reply
+		withRecord(c.Token, record).Apply(c.Append(nil), &r)
+		if shown := show(&r); c.Previous && r.Err == OK && r.Len() != 1 {
+			t.Fatalf("the reply %q has no value", shown)
+		}
+	})
 }

@@ -113,6 +113,8 @@ const (
 	NotEmpty
 	OtherBackup
 	Restored
+
+	errorsEnd
 )
 
 // String returns the line that a client gets, with Redis's wording where Redis has the error.
