@@ -389,21 +389,6 @@ func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
 	}
 }
 
-// The node would take no marked attempt on the old connection whose token is not later than its last.
-func TestTokensFollowAClockThatIsSetBack(t *testing.T) {
-	var old ticket
-	now := time.Now()
-	if first, second := old.nextToken(now), old.nextToken(now.Add(-time.Second/2)); second.String() <= first.String() || old.isAhead(now.Add(-time.Second/2)) {
-		t.Errorf("after a small step, %v followed %v", second, first)
-	}
-	if old.nextToken(now.Add(time.Hour)); !old.isAhead(now) {
-		t.Error("a connection whose tokens are an hour ahead is kept")
-	}
-	if token := new(ticket).nextToken(now); token.Version() != 7 || time.Unix(token.Time().UnixTime()).UnixMilli() != now.UnixMilli() {
-		t.Errorf("the next connection's token is %v", token)
-	}
-}
-
 func TestDialSaysWhatIsWrong(t *testing.T) {
 	f := startFake(t, 1, inTurn("-WRONGPASS no"))
 	if _, err := Dial(t.Context(), Options{Addrs: f.addrs, Password: "x"}); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {

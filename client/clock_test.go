@@ -12,29 +12,39 @@ import (
 	"time"
 
 	"github.com/google/uuid"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // One token is made while the client's clock is far ahead. The clock is then put right.
 func TestTokensAfterTheClientsClockLeaps(t *testing.T) {
-	known.Bug(t, 47, `exit status 1`)
-	if !inOwnProcess(t) { // it would spoil every later test's tokens
-		return
+	f := startFake(t, 1, inTurn("+OK"))
+	c := f.dial(t, Options{})
+	l, spoilt := c.routes.leader(0).link(0), &ticket{text: "t"}
+	spoilt.nextToken(time.Now().Add(time.Hour))
+	conn, err := net.Dial("tcp", f.addrs[0])
+	if err != nil {
+		t.Fatal(err)
 	}
-	madeAt := func() time.Time {
-		call := &Call{Command: write}
-		call.encode(&call.request)
-		words := strings.Fields(string(call.appendAttempt(nil, "", time.Now(), nil)))
-		return time.Unix(uuid.MustParse(words[6]).Time().UnixTime())
+	l.running = true
+	go func() {
+		l.serve(conn, bufio.NewReader(conn), spoilt)
+		l.run()
+	}()
+	if err := c.Set(t.Context(), "k", "v", 0); err != nil {
+		t.Fatal(err)
 	}
-	ahead := time.Now().Add(time.Hour)
-	synctest.Test(t, func(*testing.T) {
-		time.Sleep(time.Until(ahead))
-		madeAt()
-	})
-	if off := time.Until(madeAt()); off > 30*time.Second {
+	token := uuid.MustParse(strings.Fields(unmarked(f.commands()[0]))[2])
+	if off := time.Until(time.Unix(token.Time().UnixTime())); off > 30*time.Second {
 		t.Errorf("the clock is right, but a new token is %v ahead, and every node answers it with ERR", off.Round(time.Second))
+	}
+}
+
+// A node takes a marked attempt only if its token is later than the connection's last.
+func TestAConnectionsTokensRiseThroughASmallStepBack(t *testing.T) {
+	var one ticket
+	now := time.Now()
+	back := now.Add(-time.Second / 2)
+	if first, second := one.nextToken(now), one.nextToken(back); second.String() <= first.String() || one.isAhead(back) {
+		t.Errorf("%v followed %v", second, first)
 	}
 }
 
@@ -76,7 +86,6 @@ func tokenTime(t *testing.T) time.Time {
 // "A client whose clock is right has its tokens taken." A node takes none that is over 30 s ahead.
 // Each bubble's clock begins at the same time, so the second sees a clock that has been set back by a day.
 func TestTokensFollowAClockThatWasSetRight(t *testing.T) {
-	known.Bug(t, 47, `tokens are still .* ahead`)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(24 * time.Hour)
 		tokenTime(t)

@@ -82,7 +82,7 @@ that all nodes are wrong together. Its price is that one client with a wrong clo
 ## Storing 1.35M of them
 
 They share the keys' table, ranked by the token's own time instead of a hash. New records land on the last page, which
-is in the cache, and they expire as keys do, a second's worth at a time, with no queue beside them. A record is 53 bytes
-with its index: the token, its slot, a 64-bit hash of the command (to refuse the same token with other arguments), and the reply.
+is in the cache, and they expire as keys do, a second's worth at a time, with no queue beside them. A record is 78 bytes
+with its index: the token, its slot, a [fingerprint](bugs/06-token-fingerprint.md) of the command (to refuse the same token with other arguments), and the reply.
 
 Records are for each group. The same token on keys of two groups is two writes, and nobody notices the reuse.

@@ -240,6 +240,9 @@ func (s *scene) jam(attemptTimeout time.Duration, stuck func()) (_ booking.Desk,
 		for _, word := range words {
 			args = append(args, string(word))
 		}
+		if args[0] == "FIRST" {
+			args = args[2:] // so that it can arrive by another connection
+		}
 		if args[0] != "ONCE" || !request.CompareAndSwap(nil, &args) {
 			return false
 		}

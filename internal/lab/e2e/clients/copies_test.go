@@ -15,10 +15,9 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// A wiretap is a network that passes everything on unchanged, and keeps a copy of each write that has a token and no FIRST.
+// A wiretap is a network that passes everything on unchanged, and keeps a copy of each write that has a token.
 type wiretap struct {
 	mu     sync.Mutex
 	copies [][]string
@@ -47,7 +46,7 @@ func (c tapped) Write(p []byte) (int, error) {
 		for _, arg := range command.Items {
 			args = append(args, arg.Text)
 		}
-		if args[0] == "ONCE" {
+		if slices.Contains(args, "ONCE") {
 			c.tap.copies = append(c.tap.copies, args)
 		}
 	}
@@ -65,17 +64,15 @@ func (c tapped) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// repeat delivers the oldest copy, late.
+// repeat delivers every copy, late.
 func (tap *wiretap) repeat(t *testing.T, c *lab.Cluster) {
 	tap.mu.Lock()
 	defer tap.mu.Unlock()
-	if len(tap.copies) == 0 {
-		return // no attempt can run on another connection
-	}
-	args := tap.copies[0]
-	for _, n := range c.Nodes {
-		if n.Running() {
-			_, _ = e2e.AskNode(t, n.Addr, args...)
+	for _, args := range tap.copies {
+		for _, n := range c.Nodes {
+			if n.Running() {
+				_, _ = e2e.AskNode(t, n.Addr, args...)
+			}
 		}
 	}
 }
@@ -95,8 +92,7 @@ func withoutAMajority(t *testing.T) (*lab.Cluster, *client.Client, *wiretap) {
 }
 
 // The network repeats one attempt of a call that sat out an outage of over 5 s.
-func TestARenewedTokenAppliesAWriteTwice(t *testing.T) {
-	known.Sometimes(t, 5, `one call of Incr counted to`)
+func TestARenewedTokenAppliesNoWriteTwice(t *testing.T) {
 	c, store, tap := withoutAMajority(t)
 	time.AfterFunc(6*time.Second, func() { c.Each(func(n *lab.Node) { _ = n.Start() }) })
 	_, err := store.Incr(t.Context(), "sales")
@@ -109,8 +105,7 @@ func TestARenewedTokenAppliesAWriteTwice(t *testing.T) {
 }
 
 // The network repeats one attempt of a call that has ended as "certainly had no effect, and never will".
-func TestAWriteThatIsNotDoneIsDone(t *testing.T) {
-	known.Sometimes(t, 5, `the counter went from`)
+func TestAWriteThatIsNotDoneStaysSo(t *testing.T) {
 	c, store, tap := withoutAMajority(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -133,7 +128,7 @@ func TestAWriteThatIsNotDoneIsDone(t *testing.T) {
 	}
 }
 
-// A echoing is a network that keeps a copy of each write that it carries, and can deliver the copies later.
+// An echoing is a network that keeps a copy of each write that it carries, and can deliver the copies later.
 type echoing struct {
 	mu     sync.Mutex
 	copies [][]byte
@@ -193,8 +188,7 @@ func outage(t *testing.T, echo *echoing) (c *lab.Cluster, store *client.Client, 
 }
 
 // "Messages are lost, repeated, reordered or delayed" may cost time, but "a write takes effect once or not at all".
-func TestOneCallOfTheGoClientAppliesTwice(t *testing.T) {
-	known.Sometimes(t, 5, `one Incr left the counter at`)
+func TestOneCallOfTheGoClientAppliesOnce(t *testing.T) {
 	echo := new(echoing)
 	c, store, mend := outage(t, echo)
 	time.AfterFunc(7*time.Second, mend)
@@ -209,8 +203,7 @@ func TestOneCallOfTheGoClientAppliesTwice(t *testing.T) {
 }
 
 // "Once a token's sender is told that its write changed nothing, it never will, whichever of its attempts or their copies come later."
-func TestAWriteThatWasNotDoneIsDone(t *testing.T) {
-	known.Sometimes(t, 5, `though its writer was told`)
+func TestAWriteThatTimedOutAsNotDoneStaysSo(t *testing.T) {
 	echo := new(echoing)
 	c, store, mend := outage(t, echo)
 	told := map[string]error{}

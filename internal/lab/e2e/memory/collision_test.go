@@ -45,10 +45,9 @@ func forge(b []byte, hash uint64) {
 	binaries.LittleEndian.PutUint64(last, bits.RotateLeft64(round*inverse(p1), -31)*inverse(p2))
 }
 
-// A retry record knows its command only by an xxhash. A second command with the same token and the same hash gets the
-// first one's reply, and if it has GET and the first had not, the node shows a value that the reply does not have.
+// The second command has the same token and the same xxhash. It has GET and the first had not, so the first one's reply
+// would lack the value that the node is to show.
 func TestATokenReusedWithTheSameFingerprintStopsNoNode(t *testing.T) {
-	known.Bug(t, 6, `ended with exit status 2`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 
 	var token kv.Token
@@ -162,9 +161,8 @@ func collidingSet(t *testing.T, first string, previous bool) (token, value strin
 	return token, value
 }
 
-// A user who may write ends a majority of the nodes with one write, and one command for each node.
-func TestAReusedTokenEndsTheLeader(t *testing.T) {
-	known.Bug(t, 6, `nodes are left`)
+// A user who may write sends such a command to each node, as it comes to lead.
+func TestAReusedTokenEndsNoLeader(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 5, Groups: 5, Secure: true})
 	app := e2e.LoginOf(t, c.Credentials, "app")
 	token, twin := collidingSet(t, "v", true)
@@ -192,9 +190,8 @@ func TestAReusedTokenEndsTheLeader(t *testing.T) {
 	t.Errorf("%d of 5 nodes are left; the last answer was: %v", running(), err)
 }
 
-// The same token with other arguments must be an error. Here it is acknowledged, and not applied.
-func TestAReusedTokenIsAcknowledgedAndNotApplied(t *testing.T) {
-	known.Bug(t, 6, `got OK, and then GET`)
+// The same token with other arguments must be an error.
+func TestAReusedTokenIsNotAcknowledged(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2, Secure: true})
 	conn, err := e2e.LoginOf(t, c.Credentials, "app").Dial(t.Context(), c.Nodes[0].Addr)
 	e2e.NoError(t, err)

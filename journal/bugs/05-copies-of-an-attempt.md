@@ -1,0 +1,17 @@
+# B5: one call of the Go client applied twice, and a write that was "not done" was done
+
+**How it showed.** The network repeated an attempt that a node had turned away. The copy ran, after the call had ended as
+not done, or had succeeded with a new token.
+
+**Cause.** The client took any attempt that was turned away for dead. That holds only of one marked `FIRST`, which its own
+connection lets in once, and no other at all. Resends were not marked, nor was a write that left before its connection had a ticket.
+
+**Fix.** One rule: a write is in doubt, for good, unless every attempt so far was marked and turned away. While it is not in
+doubt, each attempt has a new token and the mark, so the rule that renewed a token after 5 s is gone. A connection gets its
+ticket before it carries a call. A command that no node would read is not done, and is not sent.
+
+**Tests.** `client.TestOutcomes`, `client.TestATokenIsRenewedOnlyIfNoCopyCanRun`, `client.TestAWriteThatWasNotMarkedIsNeverNotDone`,
+`client.TestOnlyATokensFirstAttemptIsMarked`, and the four reproductions in `e2e/clients/copies_test.go`.
+
+**Cost.** A round trip for each new connection. A write within 2 words or 50 bytes of the largest that a node reads has no room for
+the mark, so an error leaves it unknown.
