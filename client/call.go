@@ -25,7 +25,7 @@ type Call struct {
 	Deadline time.Time
 
 	// Finished is called once, with Result filled in, on a goroutine of the client
-	// or within Go. It may start calls, but must not block.
+	// and never within Go. It may start calls, but must not block, as Do and Close do.
 	Finished func(*Call)
 
 	Result
@@ -48,22 +48,49 @@ type Call struct {
 	raw func(*reply, error)
 }
 
-func (c *Client) begin(call *Call, now time.Time) (err error) {
+// begin reports whether the call is now in progress. If not, it is refused.
+func (c *Client) begin(call *Call, now time.Time) bool {
 	call.Result = Result{Saw: call.Saw[:0]}
 	call.setbacks, call.maybe, call.cause = 0, false, nil
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(c.options.Timeout)
 	}
-	if c.addPending() > c.options.PendingMax {
-		return ErrOverloaded
+	if c.closed.Load() {
+		go call.refuse(ErrClosed) // not pending, or callers who never stop would keep Close waiting
+		return false
 	}
+	c.addPending()
+	err := c.admit(call)
+	if err != nil {
+		go func() {
+			call.refuse(err)
+			c.pending.Add(-1)
+		}()
+	}
+	return err == nil
+}
+
+// admit encodes the call, and gives it one of the PendingMax places. A call that is refused never holds one.
+func (c *Client) admit(call *Call) (err error) {
 	if call.slot, err = call.check(); err != nil {
 		return err
 	}
 	if call.encode(&call.request); !call.request.fits(0, 0) {
 		return errTooLarge
 	}
-	return nil
+	for n := c.admitted.Load(); n < int64(c.options.PendingMax); n = c.admitted.Load() {
+		if c.admitted.CompareAndSwap(n, n+1) {
+			return nil
+		}
+	}
+	return ErrOverloaded
+}
+
+func (call *Call) refuse(cause error) {
+	call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
+	if call.Finished != nil {
+		call.Finished(call)
+	}
 }
 
 func (c *Client) addPending() int {
@@ -87,7 +114,17 @@ func (c *Client) over(call *Call, now time.Time) error {
 	return nil
 }
 
-// dispatch queues the next attempt with the node that is thought to lead the call's slot.
+// start queues a call's first attempt. Another call's end may have led here, and may follow from this
+// one's, without limit. So a call never ends on the stack that starts it.
+func (c *Client) start(call *Call, now time.Time) {
+	if err := c.over(call, now); err != nil {
+		go c.fail(call, err)
+		return
+	}
+	c.send(call, now)
+}
+
+// dispatch queues a call again, or ends it.
 func (c *Client) dispatch(call *Call, now time.Time) {
 	if err := c.over(call, now); err != nil {
 		c.fail(call, err)
@@ -97,6 +134,11 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 		c.fail(call, errors.New("no routes"))
 		return
 	}
+	c.send(call, now)
+}
+
+// send queues an attempt with the node that is thought to lead the call's slot.
+func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
 	c.routes.leader(call.slot).linkFor(call).queue(call)
 }
@@ -223,11 +265,12 @@ func (c *Client) end(call *Call) {
 	if call.turn != nil {
 		freed = call.turn.end(call)
 	}
+	c.admitted.Add(-1) // so that Finished can start a call in its place
 	if call.Finished != nil {
 		call.Finished(call)
 	}
 	for _, next := range freed {
-		c.dispatch(next, time.Now())
+		c.start(next, time.Now())
 	}
 	c.pending.Add(-1)
 }

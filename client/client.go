@@ -81,12 +81,13 @@ var (
 
 // A Client talks to one cluster. It is safe for any number of goroutines.
 type Client struct {
-	options Options
-	routes  routes
-	budget  retryBudget
-	pending atomic.Int64  // calls begun and not yet ended
-	refused atomic.Int64  // calls, ever, that an overloaded link did not take
-	busy    chan struct{} // wakes the patrol when pending leaves zero
+	options  Options
+	routes   routes
+	budget   retryBudget
+	pending  atomic.Int64  // calls begun and not yet ended, with the client's own questions
+	admitted atomic.Int64  // the callers' calls that have no result yet
+	refused  atomic.Int64  // calls, ever, that an overloaded link did not take
+	busy     chan struct{} // wakes the patrol when pending leaves zero
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet
@@ -123,6 +124,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 }
 
 // Close ends every call in progress, as not done or unknown, and returns once they have ended.
+// Later calls are not done.
 func (c *Client) Close() {
 	c.closed.Store(true)
 	c.stop()
@@ -143,11 +145,9 @@ func (c *Client) Do(ctx context.Context, command Command) Result {
 // any order; see [Session].
 func (c *Client) Go(call *Call) {
 	now := time.Now()
-	if err := c.begin(call, now); err != nil {
-		c.fail(call, err)
-		return
+	if c.begin(call, now) {
+		c.start(call, now)
 	}
-	c.dispatch(call, now)
 }
 
 // Get reads a key.

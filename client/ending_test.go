@@ -3,46 +3,25 @@ package client
 import (
 	"context"
 	"net"
-	"os"
-	"os/exec"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// inOwnProcess runs the test again in a process of its own, and reports whether this is that process.
-func inOwnProcess(t *testing.T) bool {
-	const mark = "TAPPET_TEST_IN_OWN_PROCESS"
-	if os.Getenv(mark) == t.Name() {
-		return true
-	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$", "-test.timeout", "2m")
-	cmd.Env = append(os.Environ(), mark+"="+t.Name())
-	if out, err := cmd.CombinedOutput(); err != nil {
-		said, _, _ := strings.Cut(string(out), "\n\n")
-		t.Errorf("%v: %s", err, said)
-	}
-	return false
-}
-
-// "Finished may start calls". Four callers each keep one call in progress, which PendingMax allows. But a call counts until its
-// Finished has returned, so the next is refused within Go, whose Finished starts another, and so on until the stack overflows.
+// Four callers each keep one call in progress, which PendingMax allows.
 func TestFinishedStartsACallAtPendingMax(t *testing.T) {
-	known.Bug(t, 23, `stack exceeds`)
-	if !inOwnProcess(t) {
-		return
-	}
 	const callers, total = 4, 1000
 	c := startFake(t, 1, inTurn("+OK")).dial(t, Options{PendingMax: callers})
 	var done atomic.Int64
 	var all sync.WaitGroup
 	again := func(call *Call) {
-		if call.Outcome == Done && done.Add(1) >= total {
+		if call.Outcome != Done {
+			t.Error(call.Err)
+		}
+		if done.Add(1) >= total {
 			all.Done()
 		} else {
 			c.Go(call)
@@ -55,12 +34,45 @@ func TestFinishedStartsACallAtPendingMax(t *testing.T) {
 	all.Wait()
 }
 
-// A call that ends frees the next of its session from within its own end. If that is over too, so does it.
-func TestCloseWithALongSession(t *testing.T) {
-	known.Bug(t, 23, `stack exceeds`)
-	if !inOwnProcess(t) {
-		return
+// Each caller starts its call again however it ended. None may recur, starve the others, or keep Close waiting.
+func TestCallersWhoNeverGiveUp(t *testing.T) {
+	const total = 50
+	c := startFake(t, 1, inTurn("+OK")).dial(t, Options{PendingMax: 2})
+	var done atomic.Int64
+	var stop atomic.Bool
+	var all sync.WaitGroup
+	served := make(chan struct{})
+	again := func(call *Call) {
+		if call.Outcome == Done && done.Add(1) == total {
+			close(served)
+		}
+		if deep := runtime.Callers(100, make([]uintptr, 1)) > 0; deep {
+			t.Error("a call ended over 100 frames deep")
+		} else if !stop.Load() {
+			c.Go(call)
+			return
+		}
+		all.Done()
 	}
+	for _, call := range []Call{
+		{Command: write}, {Command: write}, {Command: write}, {Command: write}, {Command: write},
+		{Command: write, Deadline: time.Now().Add(-time.Second)},
+		{Command: Command{Kind: Set}},
+	} {
+		all.Add(1)
+		call.Finished = again
+		c.Go(&call)
+	}
+	if !t.Failed() {
+		<-served
+	}
+	c.Close()
+	stop.Store(true)
+	all.Wait()
+}
+
+// Each call that ends frees the next of its session, which is over too.
+func TestCloseWithALongSession(t *testing.T) {
 	const calls = 1_000_000 // the default PendingMax allows them
 	c := startFake(t, 1, inTurn(goSilent)).dial(t, Options{Timeout: time.Hour})
 	s := c.Session()
@@ -70,9 +82,8 @@ func TestCloseWithALongSession(t *testing.T) {
 	c.Close()
 }
 
-// A node has stopped reading, so a write to its socket is stuck. Nothing closes that socket once the patrol has ended.
-func TestCloseLeavesAStuckConnection(t *testing.T) {
-	known.Bug(t, 23, `after Close, 1 connection is open`)
+// A node has stopped reading, so a write to its socket is stuck.
+func TestCloseEndsAStuckConnection(t *testing.T) {
 	stuck := make(chan struct{})
 	f := startFake(t, 1, func(int, string) string { close(stuck); <-t.Context().Done(); return hangUp })
 	var open atomic.Int64
@@ -104,10 +115,8 @@ type countedConn struct {
 
 func (c countedConn) Close() error { c.closed(); return c.Conn.Close() }
 
-// Calls that run out of time while they wait in a session each end inside the one before, so the stack grows with
-// the backlog. With 900,000 of them, which PendingMax allows, the program dies of "fatal error: stack overflow".
+// The calls run out of time while they wait their turn.
 func TestASessionsBacklogEndsOnABoundedStack(t *testing.T) {
-	known.Bug(t, 23, `frames deep`)
 	session := startFake(t, 1, inTurn(goSilent)).dial(t, Options{}).Session()
 	deadline, frames := time.Now().Add(time.Second), make(chan int, 1)
 	for range 10_000 {

@@ -32,8 +32,7 @@ func (c *Client) Session() *Session { return &Session{client: c, last: map[strin
 // though it ends no sooner than the calls ahead of it.
 func (s *Session) Go(call *Call) {
 	now := time.Now()
-	if err := s.client.begin(call, now); err != nil {
-		s.client.fail(call, err)
+	if !s.client.begin(call, now) {
 		return
 	}
 	t := &turn{session: s}
@@ -49,7 +48,7 @@ func (s *Session) Go(call *Call) {
 	first := t.ahead == 0
 	s.mu.Unlock()
 	if first {
-		s.client.dispatch(call, now)
+		s.client.start(call, now)
 	}
 }
 

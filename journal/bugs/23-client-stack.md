@@ -1,0 +1,13 @@
+# B23: the Go client overflowed its stack, and `Close` left a connection
+
+**How it showed.** A `Finished` that started a call at `PendingMax` ended the program, and so did a long session whose calls were
+all over. A write that was stuck in its socket outlived `Close`. A caller who started its call again after every error also kept `Close` waiting.
+
+**Cause.** A call could end on the stack that started it, and its end starts others. It also held its place until `Finished` had returned.
+
+**Fix.** A call never ends on the stack that starts it. It gives up its place before `Finished`, and one that is refused never holds
+a place. `Close` does not wait for calls that begin after it, and closes every connection.
+
+**Tests.** Those of `client/ending_test.go`.
+
+**Cost.** A goroutine for each call that ends before it is queued. `Finished` is no longer called within `Go`.
