@@ -414,8 +414,8 @@ func BenchmarkGo(b *testing.B) {
 		near, far := net.Pipe()
 		go func() {
 			in, oks := make([]byte, 2*batchBytesMax), []byte(strings.Repeat("+OK\r\n", batchBytesMax))
-			far.Read(in) // the question for a ticket
-			far.Write([]byte("$1\r\nt\r\n"))
+			far.Read(in) // the greeting
+			fmt.Fprintf(far, "$40\r\n%040d\r\n$1\r\nt\r\n", 0)
 			for n, err := far.Read(in); err == nil; n, err = far.Read(in) {
 				far.Write(oks[:n/size*5])
 			}

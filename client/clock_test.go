@@ -18,15 +18,15 @@ import (
 func TestTokensAfterTheClientsClockLeaps(t *testing.T) {
 	f := startFake(t, 1, inTurn("+OK"))
 	c := f.dial(t, Options{})
-	l, spoilt := c.routes.leader(0).link(0), &ticket{text: "t"}
-	spoilt.nextToken(time.Now().Add(time.Hour))
-	conn, err := net.Dial("tcp", f.addrs[0])
+	conn, err := c.connect(f.addrs[0])
 	if err != nil {
 		t.Fatal(err)
 	}
+	conn.ticket.nextToken(time.Now().Add(time.Hour))
+	l := c.routes.leader(0).link(0)
 	l.running = true
 	go func() {
-		l.serve(conn, bufio.NewReader(conn), spoilt)
+		l.serve(conn)
 		l.run()
 	}()
 	if err := c.Set(t.Context(), "k", "v", 0); err != nil {
@@ -54,10 +54,12 @@ func tokenTime(t *testing.T) time.Time {
 	serve := func(conn net.Conn) {
 		defer conn.Close()
 		for from, r := bufio.NewReader(conn), new(reply); r.read(from, 0) == nil; {
-			switch r.items[0].text {
-			case "CLUSTER":
+			switch r.items[1].text {
+			case "MYID":
+				fmt.Fprintf(conn, "$40\r\n%040d\r\n", 1)
+			case "SLOTS":
 				fmt.Fprint(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$1\r\nn\r\n:1\r\n")
-			case "CLIENT":
+			case "TICKET":
 				fmt.Fprint(conn, "$1\r\nt\r\n")
 			default:
 				token := r.items[len(r.items)-4].text // … token SET key value

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bufio"
 	"encoding/binary"
-	"net"
 	"time"
 
 	"github.com/google/uuid"
@@ -13,23 +11,6 @@ import (
 type ticket struct {
 	text string
 	last int64 // the time of the last token, in ticks
-}
-
-// askForTicket goes before any call, as a write that is not marked can never end as not done.
-func askForTicket(conn net.Conn, from *bufio.Reader) (*ticket, error) {
-	var question request
-	question.word("CLIENT", "TICKET")
-	if _, err := conn.Write(question.appendTo(nil)); err != nil {
-		return nil, err
-	}
-	var answer reply
-	if err := answer.read(from, 0); err != nil {
-		return nil, err
-	}
-	if answer.kind != '$' {
-		return nil, answer.refusal()
-	}
-	return &ticket{text: answer.text}, nil
 }
 
 // marks is false only for a request that is within some bytes or words of the most that a node reads.

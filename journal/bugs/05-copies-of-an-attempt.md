@@ -13,5 +13,5 @@ ticket before it carries a call. A command that no node would read is not done, 
 **Tests.** `client.TestOutcomes`, `client.TestATokenIsRenewedOnlyIfNoCopyCanRun`, `client.TestAWriteThatWasNotMarkedIsNeverNotDone`,
 `client.TestOnlyATokensFirstAttemptIsMarked`, and the four reproductions in `e2e/clients/copies_test.go`.
 
-**Cost.** A round trip for each new connection. A write within 2 words or 50 bytes of the largest that a node reads has no room for
+**Cost.** The ticket comes in the round trip that names the cluster. A write within 2 words or 50 bytes of the largest that a node reads has no room for
 the mark, so an error leaves it unknown.

@@ -212,7 +212,7 @@ func TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce(t *testing.T) {
 // In the first, a suspect that would not help deposes the leader. In the others, a leader
 // with bad links stays on for seconds while it sends a snapshot to a node that any rival would need.
 func TestSeedsThatMissThe5s(t *testing.T) {
-	known.Bug(t, 38, `a quorum did not serve within 5 s`)
+	known.Sometimes(t, 38, `a quorum did not serve within 5 s`) // a seed is another run once any message has another size
 	for _, seed := range []uint64{140097888, 900057696, 900082334, 900140164} {
 		if _, err := Run(seed, audience()); err != nil {
 			t.Errorf("seed %d: %.100v", seed, err)

@@ -134,7 +134,7 @@ func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
 // n3 goes back to its first machine, and leads two terms. n1's old log records the copy, in an entry that was never
 // committed, and its report disowns n3. n2 is a suspect by then, so the healed group never has a leader again.
 func TestAnEntryThatWasNeverCommittedDisownsAVoter(t *testing.T) {
-	known.Bug(t, 42, `a healed cluster did not settle`)
+	known.Sometimes(t, 42, `a healed cluster did not settle`) // a seed is another run once any message has another size
 	if _, err := Run(900184317, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}

@@ -178,6 +178,6 @@ func (c *jamming) deliver() {
 			answered++
 		}
 	}
-	questions := int64(bytes.Count(c.stuck, resp.AppendCommand(nil, "CLIENT", "TICKET")))
+	questions := 2 * int64(bytes.Count(c.stuck, resp.AppendCommand(nil, "CLIENT", "TICKET"))) // CLUSTER MYID goes with it
 	c.arrived.Add(max(0, answered-questions-1)) // without those, and the QUIT
 }
