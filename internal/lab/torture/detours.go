@@ -179,5 +179,5 @@ func (c *jamming) deliver() {
 		}
 	}
 	questions := 2 * int64(bytes.Count(c.stuck, resp.AppendCommand(nil, "CLIENT", "TICKET"))) // CLUSTER MYID goes with it
-	c.arrived.Add(max(0, answered-questions-1)) // without those, and the QUIT
+	c.arrived.Add(max(0, answered-questions-1))                                               // without those, and the QUIT
 }
