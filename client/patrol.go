@@ -15,11 +15,39 @@ const (
 	restPerCall       = 500 * time.Nanosecond
 	patrolIntervalMax = 250 * time.Millisecond
 
-	// A node that has owed a reply for this long may be dead, paused or cut off
+	// A node that has owed an answer for this long may be dead, paused or cut off
 	// from its peers. Suspicion is cheap: nothing is sent again unless another
 	// node says that someone else leads.
 	stallAfter = 150 * time.Millisecond
+
+	patienceMax   = 2500 * time.Millisecond // outlasts a node's own deadline
+	patienceWanes = 8                       // times more slowly than time passes
 )
+
+// A pace tells a node that has stalled from one that is always slow. The node that says who else leads may be
+// on the wrong side of a split, so to doubt a slow one would be to take back every attempt before its answer.
+//
+// It goes by the silence between answers that are not errors, also those to attempts that were taken back.
+type pace struct {
+	answeredAt time.Time
+	silence    time.Duration // for which an answer has been owed, and none given
+	extra      time.Duration // of patience
+}
+
+func (p *pace) patience() time.Duration { return stallAfter + p.extra }
+func (p *pace) stalled() bool           { return p.silence > p.patience() }
+
+// observe is told whether there were answers since its last call, and when the oldest unanswered attempt was sent, if any was.
+func (p *pace) observe(now time.Time, answered bool, owedSince time.Time) {
+	if answered {
+		// One pause only doubles the patience, so the next failure is still seen soon.
+		called := min(2*p.silence, 2*p.patience(), patienceMax) - stallAfter
+		p.extra, p.answeredAt = max(0, called, p.extra-now.Sub(p.answeredAt)/patienceWanes), now
+	}
+	if p.silence = 0; !owedSince.IsZero() {
+		p.silence = min(now.Sub(owedSince), now.Sub(p.answeredAt))
+	}
+}
 
 // patrol does all that depends on time, so that no call needs a timer. It
 // sleeps while there are no calls, and ends when the last has ended after Close.
@@ -77,13 +105,19 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	if l.replies > 0 {
 		l.replies, l.heardAt = 0, now
 	}
+	var owedSince time.Time
+	if l.sent.len() > 0 {
+		owedSince = l.sent.all()[0].at
+	}
+	l.pace.observe(now, l.answered, owedSince)
+	l.answered = false
 	if l.sent.len() == 0 && l.unsent.len() == 0 {
 		l.mu.Unlock()
 		return withdrawn, false
 	}
 	trouble := l.trouble(now)
 	var hungUp net.Conn
-	if l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > c.options.AttemptTimeout && now.Sub(l.heardAt) > c.options.AttemptTimeout {
+	if l.sent.len() > 0 && now.Sub(owedSince) > c.options.AttemptTimeout && now.Sub(l.heardAt) > c.options.AttemptTimeout {
 		hungUp = l.conn
 	}
 	withdraw := func(call *Call) bool {
@@ -122,7 +156,7 @@ func (l *link) trouble(now time.Time) error {
 		return l.broken
 	case l.conn == nil && now.Sub(l.dialledAt) > stallAfter:
 		return fmt.Errorf("%s is slow to connect", l.node.addr)
-	case l.sent.len() > 0 && now.Sub(l.sent.all()[0].at) > stallAfter:
+	case l.pace.stalled():
 		return fmt.Errorf("%s is slow to answer", l.node.addr)
 	}
 	return nil

@@ -32,8 +32,8 @@ each, before the server was tuned, on 32 cores that other work kept at a load av
 ## Noticing a silent node
 
 The obvious test is a ping. It fails on the case that matters most: a leader that is cut off from its peers answers
-pings at once, and holds every real request. So the client watches the age of the oldest unanswered command instead.
-After 150 ms it *doubts* the node, and asks others, over connections that carry nothing else, who leads. Only when one
+pings at once, and holds every real request. So the client watches how long a node has owed an answer and given none.
+After 150 ms, or [longer if the node is always slow](bugs/33-client-beside-a-slow-majority.md), it *doubts* the node, and asks others, over connections that carry nothing else, who leads. Only when one
 names a different leader are that slot's calls withdrawn and sent there. Their replies, should they ever come, are
 thrown away. A false alarm costs one `CLUSTER SLOTS` every 20 to 50 ms and no resend, so the threshold can be short
 without starting a storm against a node that is merely slow.
