@@ -64,7 +64,7 @@ the checker broke that mend in seconds, in two ways: through the outgoing half, 
 replica sole again. So the count no longer excuses a sole voter. Instead a reboot raises no doubt in a replica that its own disk
 makes the only voter, which is the documented limit and nothing more. One exception came back, so that growing from a single node
 needs no operator: a founder that has always been alone has no earlier state that the fault model allows. It is the one disk
-whose history the model has to keep.
+whose history the model has to keep. That exception was wrong too, and both are now gone ([B2](bugs/02-old-founder.md)).
 
 An assumption in a model is a claim like any other, and the checker cannot test it. Each that remains is a switch, and is
 worded as the documents word it.

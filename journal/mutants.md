@@ -111,7 +111,7 @@ The last column is from 1,000 seeds with the simulator's [guards](simulator.md).
 |---|---|---|
 | A configuration has the term of whoever applies it | `TestWhatOneReplicaReportsAnotherCanUse` | yes |
 | A report has no term | the same | no |
-| Every configuration is decoded as a founding one | `TestAGroupThatHasShrunkToOneIsNotFounding` | yes |
+| Every configuration is decoded as a founding one | a test that went with that flag ([B2](bugs/02-old-founder.md)) | yes |
 | Answers are tallied by node, not by id | `TestALearnerDoesNotAnswerForItsNodesVoter`, and a scenario that loses a write | yes |
 | An id has 8 random bits | `TestEmptyReplicasDrawDifferentIDs` | no |
 | A held vote is marked as it leaves, not as it is cast | `TestAHeldVoteKeepsTheStandingThatItWasCastWith` | no |
@@ -120,7 +120,7 @@ The last column is from 1,000 seeds with the simulator's [guards](simulator.md).
 | A follower is cleared by a commit that it may not hold | the guard on clearing, in scenarios | yes |
 | A report older than the replica's own configuration dismisses it | `TestAReplicaIsGivenUpOnlyOnTheNewestWord` | no |
 | Reads take the size of the new half for the old one's too | `TestReachedNeedsAMajorityOfEachSet` | no |
-| A change is recorded before it takes effect | `TestTheRecordOfAChangeSaysWhetherItLeftTheReplicaAlone` | no |
+| A change is recorded before it takes effect | a test that went with the flag for being alone ([B2](bugs/02-old-founder.md)) | no |
 
 All 40 are now killed, three of them only by seeds. A lease counted from the latest round, and not the promised one, gave a stale read in
 just 1 seed of 1,000, so it has `TestALatePromiseCountsFromItsOwnRound`.

@@ -74,7 +74,7 @@ The model passed the rules, and so did 10,000 seeds. An independent review then 
   records where it stood at each start that had no witness, and any other mismatch is amnesia.
 - **A sole voter was taken at its word,** also as the incoming half of a joint configuration. That lost a write in a group that had shrunk to one and grown again.
   We excluded that half, in the code first. The model, once it allowed that rollback, showed two more ways within minutes. The exception was in the wrong
-  place: a quorum now has none, but for a founder that was always alone, and a replica that is alone on its own disk is never doubted.
+  place: a quorum now has none, but for a founder that was always alone, and a replica that is alone on its own disk is never doubted. (Those two went [later](bugs/02-old-founder.md).)
 - **"Those it hears from" included a node with a hung disk,** so the leader never made way for the two suspects that could have replaced it.
   Our first fix added that case. Then the simulator found the same hole with no suspect in it, in a partial split, and one rule replaced both:
   a leader that commits nothing resigns if it has no quorum and the next leader might.

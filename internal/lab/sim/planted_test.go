@@ -389,7 +389,7 @@ const (
 
 // In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
 var covered = map[string]string{
-	"one voter removed without joint consensus": "two of two with a suspect",
+	"one voter removed without joint consensus": "two of two with a suspect|" + noGuards,
 	"loyalty to stragglers":                     lateFramesHeeded,
 	"promises to stragglers":                    lateFramesHeeded,
 	neverResigns:                                lateFramesHeeded,
@@ -440,9 +440,10 @@ func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary s
 		if n := strings.Count(sources[name], bug.old); n != 1 {
 			t.Fatalf("%s has %q %d times, not once: plant %q anew in planted_test.go", bug.file, bug.old, n, bug.name)
 		}
-		sources[name] = strings.Replace(sources[name], bug.old, strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(planted == %[1]q || plantedToo == %[1]q)", bug.name)), 1)
+		sources[name] = strings.Replace(sources[name], bug.old, strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(planted == %[1]q || plantedToo(%[1]q))", bug.name)), 1)
 		sources[filepath.Join(filepath.Dir(name), "planted.go")] = fmt.Sprintf(
-			"package %s; import \"os\"; var planted, plantedToo = os.Getenv(\"PLANTED_BUG\"), os.Getenv(\"PLANTED_TOO\")", filepath.Base(filepath.Dir(bug.file)))
+			`package %s; import ("os"; "slices"; "strings"); var planted, plantedOthers = os.Getenv("PLANTED_BUG"), strings.Split(os.Getenv("PLANTED_TOO"), "|")
+			func plantedToo(name string) bool { return slices.Contains(plantedOthers, name) }`, filepath.Base(filepath.Dir(bug.file)))
 	}
 
 	dir, copies := t.TempDir(), map[string]string{}
