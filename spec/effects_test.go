@@ -32,6 +32,7 @@ func TestEffectsNeedEachRule(t *testing.T) {
 	const (
 		rightEffect = "an effect is what its command would do"
 		fresh       = "a reply shows a committed state"
+		inOrder     = "nothing passes a request that will be sent again"
 	)
 	for _, c := range []struct{ rule, size, property string }{
 		{"WaitsForWhatItSaw", "Tokens=0", fresh},
@@ -47,6 +48,8 @@ func TestEffectsNeedEachRule(t *testing.T) {
 		{"FirstChecksRecord", "Marked=true TermMax=1", "a write takes effect at most once"},
 		{"LateFirstIgnored", "Marked=true TermMax=1", "what was refused never takes effect"},
 		{"ReadFollowsRefusal", pipelined + "OpMax=3 TermMax=1 Expiry=false", fresh},
+		{"BarsWhatFollows", pipelined + "Expiry=false", inOrder},
+		{"ReadStaysWithWrite", pipelined + "Expiry=false", inOrder},
 	} {
 		t.Run(c.rule, func(t *testing.T) { effects.fails(t, c.size+" "+c.rule+"=false", c.property) })
 	}

@@ -185,9 +185,12 @@ func (s *Server) failure(r *group.Request) string {
 	case group.Unavailable, group.Moved, group.CutOff:
 		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
 	case group.Busy:
-		return "TRYAGAIN the node is busy; nothing was done"
+		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
 	case group.Full:
 		return "OOM the node is at its memory limit; reads and deletes still work"
+	}
+	if !r.Op.Writes() {
+		return "UNCERTAIN this read was not confirmed in time, and what follows it in the pipeline may take effect; a resend could see that"
 	}
 	return "UNCERTAIN the write may or may not take effect; resend it with the same ONCE token, or read the key"
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -206,14 +207,17 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 			return
 		}
 	}
+	k := c.newCall(shape)
+	k.Slot, k.Session, k.Caller = slot, c.session, k
+	c.pipeline.Add(&k.Request)
 	member := l.server.member.Load()
 	if member == nil {
-		c.refuse(errNoCluster)
+		k.shape, k.text = verbatim, resp.AppendError(k.text, errNoCluster)
+		c.push(k)
+		k.Answer(group.Unavailable, 0)
 		return
 	}
-	k := c.newCall(shape)
-	k.Group, k.Slot, k.Session, k.Caller = member.view().Map.GroupOf(slot), slot, c.session, k
-	k.Op, k.Reply.Budget = op.Append(k.Op), k
+	k.Group, k.Op, k.Reply.Budget = member.view().Map.GroupOf(slot), op.Append(k.Op), k
 	c.push(k)
 	l.chargeBytes((len(op.Keys) - 1) * max(callWeightMin, c.parent.keyBytes)) // what the store will do for the other keys
 	l.batch = append(l.batch, &k.Request)

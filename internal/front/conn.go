@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -23,6 +24,12 @@ const (
 	callBytesMin     = 256
 
 	connUnsentBytesMax = 16 << 20
+)
+
+// See liftBars.
+const (
+	barTicksMax = 2
+	barBytesMax = 16 << 20 // more than the kernels at both ends hold
 )
 
 type phase uint8
@@ -52,6 +59,9 @@ type conn struct {
 	in               []byte        // read and not yet taken
 	inAt, readableAt time.Duration // when that was seen to have arrived, and the socket's
 	head, tail       *call         // taken and not yet replied to, oldest first
+
+	pipeline           group.Pipeline
+	toldAt, sinceBytes int // the tick at which a barring error was written, and the traffic since
 
 	share
 	origin origin
@@ -99,9 +109,8 @@ func (c *conn) ready(is poll.Readiness) {
 	case is&poll.Writable != 0:
 		c.writable = true
 	}
-	if is != poll.Writable && !c.readable {
-		c.loop.readClock()
-		c.readable, c.readableAt = true, c.loop.now
+	if is != poll.Writable {
+		c.expectInput()
 	}
 	if c.place > 0 {
 		c.watch() // it was told before, and need not be in every turn until it is served
@@ -109,18 +118,47 @@ func (c *conn) ready(is poll.Readiness) {
 	c.loop.enqueue(c)
 }
 
+func (c *conn) expectInput() {
+	if !c.readable {
+		c.loop.readClock()
+		c.readable, c.readableAt = true, c.loop.now
+	}
+}
+
 // serve gives the connection one go: it writes, and then takes commands, until about the given time.
 func (c *conn) serve(until time.Duration) {
+	barred := c.pipeline.Barred()
+	if barred { // what has arrived before an error leaves is no answer to it
+		c.expectInput()
+		c.read(until)
+	}
 	if c.drain() != nil || c.reply() != nil {
 		c.close()
 		return
 	}
+	if barred {
+		c.liftBars()
+	} else {
+		c.read(until)
+	}
+	c.settle()
+}
+
+// liftBars waits for a pause in the client's sending, since the rest of a long pipeline may still be on its way.
+// A client that has not paused for so long, and so many bytes, is taken to read its replies as it goes.
+func (c *conn) liftBars() {
+	atRest := len(c.in) == 0 && !c.readable && len(c.socket.Unsent()) == 0
+	if atRest || c.loop.ticks-c.toldAt >= barTicksMax && c.sinceBytes >= barBytesMax {
+		c.pipeline.Lift()
+	}
+}
+
+func (c *conn) read(until time.Duration) {
 	if c.paused {
 		c.take(nil, until)
 	} else if c.readable {
 		c.receive(until)
 	}
-	c.settle()
 }
 
 func (c *conn) drain() error {
@@ -183,7 +221,7 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 			c.paused = true
 			break
 		}
-		rest = rest[n:]
+		rest, c.sinceBytes = rest[n:], c.sinceBytes+n
 	}
 	switch {
 	case len(rest) == 0 || c.phase != serving:
@@ -237,7 +275,7 @@ func (c *conn) settle() {
 	case c.paused && c.hasRoom():
 		c.loop.enqueue(c)
 	}
-	c.hold(buffers, cap(c.in)+cap(c.socket.Unsent())+c.held[calls]-c.held[buffers])
+	c.hold(buffers, cap(c.in)+cap(c.socket.Unsent())+c.pipeline.HeldBytes()+c.held[calls]-c.held[buffers])
 	if c.place == 0 || len(c.socket.Unsent()) > 0 {
 		c.watch()
 	}
@@ -264,21 +302,25 @@ func (c *conn) reply() error {
 		return nil
 	}
 	l := c.loop
-	out := l.out[:0]
+	out, told := l.out[:0], c.pipeline.Told()
 	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		out = k.appendReply(out)
 		if !k.partlyShown() {
 			l.observe(k)
+			c.pipeline.Replied(&k.Request)
 			c.pop().release()
 		}
 	}
 	if cap(out) <= 2*valueBytesMax {
 		l.out = out
 	}
+	if c.sinceBytes += len(out); !told {
+		c.toldAt, c.sinceBytes = l.ticks, 0
+	}
 	c.progress()
 	l.chargeBytes(len(out))
-	if l.written++; l.written > ownWritesMax && len(out) <= deferredBytesMax {
+	if l.written++; l.written > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
 		l.poller.Defer(c.socket)
 	}
 	_, err := c.stream.Write(out)

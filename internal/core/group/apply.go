@@ -64,7 +64,7 @@ func (m machine) Impatient() bool { return m.decided.head != nil }
 
 func (m machine) Restore() {
 	m.state = m.incoming
-	m.giveUpOnDecided()
+	m.giveUp(never)
 }
 
 func (m machine) Apply(entries consensus.Entries) {

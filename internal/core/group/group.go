@@ -86,7 +86,7 @@ func (g *Group) Submit(req *Request) {
 	}
 	g.unanswered++
 	req.deadline = g.host.Now() + Deadline
-	if g.waiting.head == nil && g.replica.Serving() && g.mayServe(req) {
+	if g.waiting.head == nil && g.bounced.head == nil && g.replica.Serving() && g.mayServe(req) {
 		g.serve(req)
 	} else {
 		g.waiting.push(req)
@@ -113,6 +113,10 @@ func (g *Group) mayServe(req *Request) bool {
 }
 
 func (g *Group) serve(req *Request) {
+	if req.EndIfBarred() {
+		g.unanswered--
+		return
+	}
 	g.reign.alone = false
 	if req.Op.Writes() || g.ahead(req) && !req.Op.WholeGroup() {
 		g.decide(req)
@@ -158,29 +162,43 @@ func (g *Group) Flush() {
 // Close answers every request that the group still holds. It must not be used again.
 func (g *Group) Close() {
 	g.endReign()
-	g.giveUpOnDecided()
+	g.giveUp(never)
 	g.answerAll(&g.bounced, Busy)
 	g.answerAll(&g.waiting, Busy)
 }
 
 // endReign leaves those requests waiting that an entry has followed, as the next leader may still commit it.
+// A plain read is better sent elsewhere at once, unless a request of its own stream stays.
 func (g *Group) endReign() {
 	ended := g.reign
 	if ended == nil {
 		return
 	}
 	g.reign = nil
-	for ended.unconfirmed.head != nil {
-		g.bounced.push(ended.unconfirmed.pop())
+	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[stream]bool{}
+	for req := g.decided.head; req != nil && followed(req); req = req.next {
+		stays[streamOf(req)] = true
 	}
-	all := g.decided
+	all := merge(ended.unconfirmed, g.decided)
 	for g.decided = (queue{}); all.head != nil; {
-		if req := all.pop(); req.after < ended.overlay.Sealed() {
+		if req := all.pop(); followed(req) && stays[streamOf(req)] {
 			g.decided.push(req)
 		} else {
 			g.bounced.push(req)
 		}
 	}
+}
+
+// merge puts a reign's requests back in the order in which they ran. A stream's plain reads precede its other requests.
+func merge(reads, decided queue) (all queue) {
+	for reads.head != nil || decided.head != nil {
+		if r, d := reads.head, decided.head; r == nil || d != nil && (d.after < r.after || d.deadline < r.deadline) {
+			all.push(decided.pop())
+		} else {
+			all.push(reads.pop())
+		}
+	}
+	return all
 }
 
 // Status is a group on one node, as people and the cluster's controller see it.

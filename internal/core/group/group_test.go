@@ -53,8 +53,8 @@ func TestAWriteThatTimedOutLendsItsReplyToNobody(t *testing.T) {
 	later := r.get()
 	r.now += Deadline / 2
 	r.tick()
-	r.ended(Uncertain, late)
-	r.ended(Unavailable, behind)
+	r.ended(Uncertain, late, behind) // the read must not be sent again, after the later one
+	r.seen(late, behind)
 	r.confirm()
 	r.ended(0, later) // it has seen that write
 
@@ -162,8 +162,8 @@ func TestCloseAnswersEveryRequest(t *testing.T) {
 	r.HandOver(2)
 	waiting := r.add(1)
 	r.Close()
-	r.ended(Uncertain, proposed)
-	r.ended(Busy, read, waiting)
+	r.ended(Uncertain, read, proposed)
+	r.ended(Busy, waiting)
 }
 
 func TestTheUnansweredAreBounded(t *testing.T) {

@@ -6,11 +6,14 @@ package group
 // acknowledged by then had been applied here, and nothing else had been seen.
 func (g *Group) read(req *Request) {
 	g.reign.runner.Read(g.state, req.Op, g.logTime(), &req.Reply)
+	req.barIfInVain()
 	if g.replica.Leased() {
+		g.answerAll(&g.reign.unconfirmed, Done) // the lease speaks for them too, and this one must not pass them
 		g.answer(req, Done)
 		return
 	}
 	req.round = g.replica.NextRound()
+	req.term, req.after, req.logged = g.reign.term, g.reign.overlay.Sealed(), false
 	g.reign.unconfirmed.push(req)
 }
 
@@ -22,4 +25,12 @@ func (g *Group) answerConfirmed() {
 	for reads.head != nil && reads.head.round <= confirmed {
 		g.answer(reads.pop(), Done)
 	}
+}
+
+// unconfirmed is empty between reigns.
+func (g *Group) unconfirmed() *queue {
+	if g.reign == nil {
+		return new(queue)
+	}
+	return &g.reign.unconfirmed
 }

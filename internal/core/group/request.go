@@ -26,19 +26,24 @@ type Request struct {
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
 	Reply   command.Reply    // for Done
 
+	pipeline *Pipeline // nil if its sender has one request at a time, or minds no order
+	place    uint64    // in that
+
 	deadline time.Duration
 	round    uint64 // of confirmation, that it waits for
 	next     *Request
 
-	// For one that the leader has decided.
+	// For one that the leader has run.
 	term   uint64
 	stamp  time.Duration // the log time then
 	after  time.Duration // the last stamp that had been proposed
 	logged bool          // it has effects
 }
 
-// noRound is never confirmed.
-const noRound = math.MaxUint64
+const (
+	noRound = math.MaxUint64 // is never confirmed
+	never   = time.Duration(math.MaxInt64)
+)
 
 // Logged says where an audit may find the request's effects, if it has any and they are committed.
 func (req *Request) Logged() (term uint64, stamp time.Duration, ok bool) {
@@ -68,11 +73,18 @@ const (
 	CutOff              // this node reaches no majority of the group; Leader is a voter that it cannot reach
 	Busy                // worth sending again
 	Full                // the memory limit is reached
-	Uncertain           // it may have been applied, or may yet be
+	Uncertain           // it may have been applied, or may yet be; or so may one that follows it in its Pipeline
 )
 
 // Answer ends the request.
 func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
+	if outcome != Done && outcome != Full { // no client resends on those
+		req.bar()
+	}
+	req.end(outcome, leader)
+}
+
+func (req *Request) end(outcome Outcome, leader placement.NodeID) {
 	req.Outcome, req.Leader = outcome, leader
 	req.Caller.Answered(req)
 }

@@ -32,6 +32,8 @@ type rig struct {
 	session  uint64 // of the next request
 	asides   int
 
+	pipelines [3]Pipeline // by session
+
 	replay consensus.Replay
 	sent   []consensus.Message
 	log    []*pb.Entry // as it was sent to node 2
@@ -140,9 +142,11 @@ func (r *rig) acknowledgement() consensus.Message {
 
 func (r *rig) acknowledge() { r.hear(r.acknowledgement()) }
 
-func (r *rig) confirm() {
-	r.hear(consensus.Message{Kind: consensus.ConfirmReply, Index: r.latest(consensus.Confirm).Index})
+func (r *rig) confirmation() consensus.Message {
+	return consensus.Message{Kind: consensus.ConfirmReply, Index: r.latest(consensus.Confirm).Index}
 }
+
+func (r *rig) confirm() { r.hear(r.confirmation()) }
 
 // submit does not end the turn. All requests are of one stream, unless the test changes the session.
 func (r *rig) submit(c command.Command) *Request {
@@ -150,12 +154,21 @@ func (r *rig) submit(c command.Command) *Request {
 		c.Keys = [][]byte{[]byte("k")}
 	}
 	req := &Request{Session: r.session, Op: c.Append(nil), Caller: make(Signal, 2)}
+	r.pipelines[r.session].Add(req)
 	r.Submit(req)
 	return req
 }
 
 func (r *rig) add(n int64) *Request { return r.submit(command.Command{Verb: command.Incr, N: n}) }
 func (r *rig) get() *Request        { return r.submit(command.Command{Verb: command.Get}) }
+
+// seen has the client read these replies before it sends more.
+func (r *rig) seen(requests ...*Request) {
+	for _, req := range requests {
+		req.pipeline.Replied(req)
+		req.pipeline.Lift()
+	}
+}
 
 // ended requires the outcome of each request; 0 for none yet.
 func (r *rig) ended(outcome Outcome, requests ...*Request) {

@@ -56,14 +56,9 @@ func (g *Group) turnAway() {
 
 func (g *Group) expireRequests() {
 	now := g.host.Now()
-	for g.decided.overdue(now) {
-		g.giveUp(g.decided.pop())
-	}
+	g.giveUp(now)
 	for g.waiting.overdue(now) {
 		g.answer(g.waiting.pop(), Unavailable)
-	}
-	for g.reign != nil && g.reign.unconfirmed.overdue(now) {
-		g.answer(g.reign.unconfirmed.pop(), Unavailable)
 	}
 	// Requests are bounced after waiting elsewhere, so not in order of deadline.
 	all := g.bounced

@@ -35,6 +35,7 @@ func (g *Group) decide(req *Request) {
 		return
 	}
 	draft.Admit()
+	req.barIfInVain()
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
 	switch {
 	case reign.overlay.Open() > 0:
@@ -79,7 +80,11 @@ func (g *Group) propose() {
 }
 
 // answerCommitted is for an entry of the given term that has just been applied.
+// It confirms the plain reads that it followed, as a round would.
 func (g *Group) answerCommitted(term uint64) {
+	for reads := g.unconfirmed(); reads.head != nil && reads.head.after < g.state.Now(); {
+		g.answer(reads.pop(), Done)
+	}
 	for req := g.decided.head; req != nil && req.term == term && req.after < g.state.Now(); req = g.decided.head {
 		g.endDecided(g.decided.pop(), Done)
 	}
@@ -95,18 +100,28 @@ func (g *Group) answerUnlogged() {
 	}
 }
 
-// giveUp is for a request whose entry may never be seen.
-func (g *Group) giveUp(req *Request) {
-	if req.logged {
-		g.endDecided(req, Uncertain)
-	} else {
-		g.endDecided(req, Unavailable)
+// giveUp ends the requests that have run, and are due by the given time. Their entries may never be seen.
+func (g *Group) giveUp(due time.Duration) {
+	queues := []*queue{g.unconfirmed(), &g.decided}
+	if !queues[0].overdue(due) && !queues[1].overdue(due) {
+		return
 	}
-}
-
-func (g *Group) giveUpOnDecided() {
-	for g.decided.head != nil {
-		g.giveUp(g.decided.pop())
+	open := map[stream]uint64{} // the last place of a request that may yet take effect, or be answered
+	for _, q := range queues {
+		for req := q.head; req != nil; req = req.next {
+			if req.logged || req.deadline > due {
+				open[streamOf(req)] = req.place
+			}
+		}
+	}
+	for _, q := range queues {
+		for q.overdue(due) {
+			if req := q.pop(); req.logged || req.place < open[streamOf(req)] {
+				g.endDecided(req, Uncertain)
+			} else {
+				g.endDecided(req, Unavailable)
+			}
+		}
 	}
 }
 

@@ -204,7 +204,9 @@ func TestEntriesAndTheOverlayAreBounded(t *testing.T) {
 		r.ended(0, r.submit(set))
 		r.expect(r.reign.overlay.Open() == 0, "a full entry was left open")
 	}
-	r.ended(Busy, r.submit(set))
+	refused := r.submit(set)
+	r.ended(Busy, refused)
+	r.seen(refused)
 	r.ended(0, r.get())
 	r.expect(r.Status().Ops == 0, "a refusal was counted as served")
 }
@@ -230,6 +232,7 @@ func TestARepeatIsNotAnsweredFromARecordThatIsNeverCommitted(t *testing.T) {
 	r.overwrite(true)
 	r.Flush()
 	r.ended(Moved, first, repeat, other)
+	r.seen(first, repeat, other)
 
 	r.elect()
 	r.acknowledge()

@@ -48,10 +48,32 @@ func (c *call) String() string {
 	return fmt.Sprintf("call %d, %v %v %v", c.Client, c.Kind, c.Keys, c.Values)
 }
 
+// A connection carries one pipeline, which is sent whole before any reply is read. So no bar is ever lifted.
+type connection struct {
+	group.Pipeline
+	sent []*attempt
+}
+
+// auditOrder requires that nothing has run, or may have, behind an attempt that a stock client would send again.
+func (s *simulation) auditOrder(conn *connection) {
+	var resent *attempt
+	for _, a := range conn.sent {
+		switch a.Request.Outcome {
+		case group.Moved, group.Unavailable, group.CutOff, group.Busy:
+			resent = a
+		case group.Done, group.Uncertain:
+			if resent != nil {
+				s.violated("pipelined calls took effect out of order: %v passed %v, which will be sent again", a.call, resent.call)
+			}
+		}
+	}
+}
+
 type attempt struct {
 	group.Request
 	*call
 	to              *machine
+	conn            *connection
 	floor           uint64        // what had been applied anywhere when it arrived
 	submitted       time.Duration // by the node's clock
 	answered, ended bool
@@ -102,12 +124,15 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	if s.lateRequests > 0 && s.chance(s.lateRequests) {
 		delay = s.upTo(2 * sec)
 	}
+	conn := new(connection)
 	for _, c := range calls {
-		a := &attempt{call: c, to: m}
+		a := &attempt{call: c, to: m, conn: conn}
 		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Op: c.encoded, Caller: a}
 		if c.first != nil && !c.doubtful {
 			a.Request.Op = c.first
 		}
+		conn.Add(&a.Request)
+		conn.sent = append(conn.sent, a)
 		c.attempts++
 		s.after(c.patience, func() { s.conclude(a, 0) })
 		s.after(delay, a.arrive)
@@ -122,7 +147,7 @@ func (s *simulation) echo(c *call, m *machine) *attempt {
 	if c.Outcome == history.Failed {
 		return nil // then no copy was left
 	}
-	a := &attempt{call: c, to: m, ended: true}
+	a := &attempt{call: c, to: m, conn: new(connection), ended: true}
 	a.Request = group.Request{Group: placement.GroupID(c.group), Op: c.encoded, Caller: a}
 	c.attempts, c.doubtful = c.attempts+1, true
 	a.arrive()
@@ -154,6 +179,7 @@ func (a *attempt) Answered(*group.Request) {
 	}
 	a.answered = true
 	s.witness([]byte{byte(outcome), byte(a.Reply.Int)})
+	s.auditOrder(a.conn)
 	switch outcome {
 	case group.Done:
 		s.auditServed(a)

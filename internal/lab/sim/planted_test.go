@@ -103,7 +103,7 @@ var plantedBugs = []plantedBug{
 		"core/group/group.go", "g.proposeTime()", "if !BUG { g.proposeTime() }",
 		"HoldEndsOnTimeInAnIdleGroup", "a hold ended late"},
 	{"a write refused though it may be committed",
-		"core/group/write.go", "if req.logged {", "if req.logged && !BUG {",
+		"core/group/write.go", "q.pop(); req.logged ||", "q.pop(); req.logged && !BUG ||",
 		"WriteIsCommittedAfterItsDeadline", "a refused write was committed"},
 	{"a torn party hold",
 		"core/command/write.go", "if !holds(d, c, key, expiry) {", "if ok := holds(d, c, key, expiry); ok && BUG && c.Verb == Set { d.Put(key, c.Values[0], expiry) } else if !ok {",

@@ -1,0 +1,125 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
+
+// refuse has the engine turn a request away before the group sees it.
+func (r *rig) refuse(slot uint16) *Request {
+	req := &Request{Slot: slot, Caller: make(Signal, 1)}
+	r.pipelines[r.session].Add(req)
+	req.Answer(Busy, 0)
+	return req
+}
+
+func TestABarStandsUntilItsErrorWasSeen(t *testing.T) {
+	r := newRig(t, false)
+	p := &r.pipelines[0]
+	refused := r.refuse(0)
+	p.Lift()
+	r.ended(Busy, r.get())
+	p.Replied(refused)
+	barred := r.get()
+	r.ended(Busy, barred)
+	p.Lift()
+	r.ended(0, r.get())
+	p.Replied(barred)
+	r.expect(!p.Barred() && p.HeldBytes() == 0, "it keeps %+v", p)
+}
+
+func TestABarIsForOneSlotOfOneConnection(t *testing.T) {
+	r := newRig(t, false)
+	r.refuse(1)
+	r.session = 1
+	r.refuse(0)
+	r.session = 0
+	r.ended(0, r.get())
+}
+
+func TestALiftedBarHoldsForWhatWasSentBefore(t *testing.T) {
+	r := newRig(t, false)
+	r.elect()
+	refused, before := r.refuse(0), r.add(1)
+	r.seen(refused)
+	after := r.add(10)
+	r.acknowledge()
+	r.commit()
+	r.ended(Busy, before)
+	r.ended(Done, after)
+}
+
+func TestEachErrorOfASlotMustBeSeen(t *testing.T) {
+	r := newRig(t, false)
+	first := r.refuse(0)
+	r.pipelines[0].Replied(first)
+	second := r.refuse(0)
+	r.pipelines[0].Lift()
+	r.ended(Busy, r.get())
+	r.seen(second)
+	r.ended(0, r.get())
+}
+
+type noBudget struct{}
+
+func (noBudget) Spend(int) bool { return false }
+
+func TestNothingRunsBehindAReplyThatSaysToTryAgain(t *testing.T) {
+	for _, ahead := range []bool{false, true} {
+		r := newRig(t, false)
+		r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2*command.FreeReplyBytes)}})
+		if !ahead {
+			r.commit()
+		}
+		read := &Request{Op: (&command.Command{Verb: command.Get, Keys: [][]byte{[]byte("k")}}).Append(nil), Caller: make(Signal, 1)}
+		read.Reply.Budget = noBudget{}
+		r.pipelines[0].Add(read)
+		r.Submit(read)
+		r.ended(Busy, r.remove(0))
+	}
+
+	r := newRig(t, false)
+	r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.commit()
+	r.get()
+	r.ended(Busy, r.add(1))
+}
+
+func TestALeasedReadDoesNotPassOneThatWaitsForItsRound(t *testing.T) {
+	r := newRig(t, true)
+	r.get()
+	r.Flush()
+	first := r.get()
+	r.step(r.confirmation())
+	r.ended(Done, r.get(), first)
+}
+
+func TestOnlyAReadWithAWriteBehindItOutlastsItsReign(t *testing.T) {
+	r := newRig(t, false)
+	read, write := r.get(), r.add(1)
+	r.session = 1
+	other := r.get()
+	r.Flush()
+	r.depose()
+	r.ended(Moved, other)
+	r.ended(0, read, write)
+	r.overwrite(true)
+	r.Flush()
+	r.ended(Moved, read, write)
+}
+
+// The write may yet be committed, and the read would see it if it were sent again.
+func TestAReadThatTimesOutWithAWriteBehindItIsUncertain(t *testing.T) {
+	for _, deposed := range []bool{false, true} {
+		r := newRig(t, false)
+		read, refusal, write, last := r.get(), r.remove(0), r.add(1), r.get()
+		if r.Flush(); deposed {
+			r.depose()
+		}
+		r.now += Deadline
+		r.tick()
+		r.ended(Uncertain, read, refusal, write)
+		r.ended(Unavailable, last)
+	}
+}

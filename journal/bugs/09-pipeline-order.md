@@ -1,0 +1,34 @@
+# B09: a pipelined request overtook one that its client would resend
+
+**How it showed.** A pipeline of `GET k` and `INCR k` through go-redis, across a pause of the leader: the `GET` returned what the `INCR` had written, and neither had an error.
+With forty reads of 1 MiB and a `SET` behind them, rueidis needed no fault.
+
+**Cause.** Order was kept only among the requests that a node served. Stock clients resend on `MOVED`, `TRYAGAIN`, `CLUSTERDOWN` and `LOADING` by themselves,
+and a dozen places gave one of these while what followed on the same connection and slot went on.
+
+**Fix.** One rule, in [group/pipeline.go](../../internal/core/group/pipeline.go): a request is turned away only together with all that follows it on its slot.
+
+- *What has yet to run does not.* Every such error passes through `Request.Answer`, which bars the slot on that connection. `front` lifts the bar once the
+  error has been sent, and the client has paused: all that it sent has been taken, up to the end of a command.
+- *What has run cannot be undone,* so the request before it shares its fate. An entry that was proposed after a read confirms it, as it always did a refusal. A deposed leader keeps a read
+  if it keeps the write behind it. At its deadline such a read is `UNCERTAIN`, which no stock client resends.
+
+The two halves are `BarsWhatFollows` and `ReadStaysWithWrite` in [the model](../../spec/README.md#effects).
+
+**What no node can mend.** In each pair of runs a node gets the same bytes at the same times, and must serve the second run.
+
+| The client reorders | The same, from a client that does nothing wrong |
+|---|---|
+| It sends `GET k` and `INCR k`, times out on both, and resends only the `GET`, on a new connection. The `INCR` had been committed, and the `GET` sees it | One client sends the pipeline and dies. Another reads `k`, and must see the `INCR` |
+| It sends `SET k`, and gets `TRYAGAIN` but does not read it yet. After a pause it sends `GET k`, and only then resends the `SET` | It reads the `TRYAGAIN`, gives the `SET` up, and sends `GET k` |
+| It is sent to one node for the first command, and to another for the second, and resends both at once | Two clients send one command each |
+
+To serve nothing more on a slot after an error would mend the second row, and shut out every client that resends on the same connection.
+For the same reason a bar's own `TRYAGAIN` raises no new bar, and a client that never pauses is let in again after 16 MiB and 1 to 2 s.
+
+**Tests.** `group.TestAReadIsAnsweredWithTheWriteThatFollowedIt`, `TestNoRequestPassesOneThatWillBeSentAgain` and `bars_test.go`; `front/order_test.go`;
+on real processes, `TestAPipelinedReadDoesNotSeeTheWriteAfterIt` and `TestAPipelinedReadOfALargeValueSeesNoLaterWrite`.
+The simulator requires of every pipeline that nothing has run behind an answer that a stock client would resend on.
+
+**Cost.** After an error, the rest of that slot's pipeline gets `TRYAGAIN` though it could have run, and a client that shares a busy connection may be told so once more.
+A pipelined read can now be `UNCERTAIN`, and at a deposed leader it waits as long as the write behind it. While a bar stands, its connection costs one more system call a go. No format or protocol changed.
