@@ -7,13 +7,11 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // As TestARefusalIsAnsweredWithTheWriteThatFollowedIt, for a read. Were it sent elsewhere while the write behind it
 // is answered, a stock client would send it again, and it would see that write, with no error.
 func TestAReadIsAnsweredWithTheWriteThatFollowedIt(t *testing.T) {
-	known.Bug(t, 9, `the write that followed it was answered`)
 	for name, depose := range map[string]func(*rig){
 		"the next leader commits the write": func(r *rig) {
 			r.hear(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1, LogTerm: r.last().GetTerm(), Commit: r.last().GetIndex()})
@@ -43,7 +41,6 @@ func TestAReadIsAnsweredWithTheWriteThatFollowedIt(t *testing.T) {
 // can have left the node. Stock clients resend on TRYAGAIN and CLUSTERDOWN by themselves. So if the second is
 // done while the first is refused, they report success for both, and the two took effect in the wrong order.
 func TestNoRequestPassesOneThatWillBeSentAgain(t *testing.T) {
-	known.Bug(t, 9, `will be sent again, but`)
 	stall := func(r *rig) { // another client's entry is not acknowledged, though node 2 is there
 		r.session = 1
 		r.add(100)

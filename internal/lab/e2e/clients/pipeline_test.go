@@ -14,12 +14,10 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Each caller has a key of its own, and pipelines a GET and then an INCR. The GET must not see that INCR.
 func TestAPipelinedReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
-	known.Sometimes(t, 9, `the INCR after it said`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs()})
 	defer stock.Close()
@@ -54,10 +52,9 @@ func TestAPipelinedReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
 	callers.Wait()
 }
 
-// Nothing is wrong with the cluster. The node drops some of the replies with TRYAGAIN, and runs the write
-// behind them. The client sends those reads again by itself, on the same connection, and reports no error.
+// Nothing is wrong with the cluster. The node drops some of the replies with TRYAGAIN, so it must not run the write
+// behind them: the client sends those reads again by itself, on the same connection, and reports no error.
 func TestAPipelinedReadOfALargeValueSeesNoLaterWrite(t *testing.T) {
-	known.Sometimes(t, 9, `what the SET after it wrote`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	store, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: c.Addrs(), DisableCache: true})
 	e2e.NoError(t, err)
