@@ -188,7 +188,7 @@ func (c *conn) unsupported(name string, asSent []byte) {
 func (c *conn) submit(cmd *row, args [][]byte) {
 	l := c.loop
 	op := &l.command
-	*op = command.Command{Keys: op.Keys[:0], Values: op.Values[:0]}
+	defer op.Reset()
 	shape, err := cmd.translate(op, cmd.name, args[1:])
 	if err == nil {
 		err = checkSizes(op)

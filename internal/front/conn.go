@@ -223,6 +223,7 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 		}
 		rest, c.sinceBytes = rest[n:], c.sinceBytes+n
 	}
+	clear(l.args) // each would keep all of its input alive
 	switch {
 	case len(rest) == 0 || c.phase != serving:
 		c.in = nil

@@ -155,6 +155,13 @@ func (c *Command) Append(op Op) Op {
 	return op
 }
 
+// Reset empties c. It keeps its slices, but nothing that they point to.
+func (c *Command) Reset() {
+	clear(c.Keys)
+	clear(c.Values)
+	*c = Command{Keys: c.Keys[:0], Values: c.Values[:0]}
+}
+
 // Decode sets c from op and reports whether op is well formed.
 // It reuses c's slices, and their elements point into op.
 func (c *Command) Decode(op Op) bool {

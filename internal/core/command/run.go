@@ -67,6 +67,9 @@ func (x *Runner) Keys(op Op) [][]byte {
 	return x.command.Keys
 }
 
+// Shed lets go of the buffers that commands reuse, and of the ops that those point into.
+func (x *Runner) Shed() { x.command, x.whole, x.buffer = Command{}, Reply{}, nil }
+
 // begin decodes op, and reports whether it may run.
 func (x *Runner) begin(v view, op Op, r *Reply) bool {
 	if r.Reset(); x.command.Decode(op) {

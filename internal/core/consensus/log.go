@@ -70,6 +70,7 @@ func (l *log) append(entries []*pb.Entry) error {
 	for _, e := range l.entries[kept:] {
 		l.bytes -= e.size()
 	}
+	clear(l.entries[kept:])
 	l.entries = l.entries[:kept]
 	for _, e := range entries {
 		if len(e.Data) > cap(l.chunk)-len(l.chunk) {
@@ -78,6 +79,9 @@ func (l *log) append(entries []*pb.Entry) error {
 		l.chunk = append(l.chunk, e.Data...)
 		added := entry{e.GetTerm(), e.GetType(), l.chunk[len(l.chunk)-len(e.Data):]}
 		l.entries, l.bytes = append(l.entries, added), l.bytes+added.size()
+	}
+	if len(l.chunk) == cap(l.chunk) { // or it would outlast its entries
+		l.chunk = nil
 	}
 	return nil
 }

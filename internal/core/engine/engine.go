@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // The World is what an engine acts on. No call may wait for I/O or call back,
@@ -217,6 +218,7 @@ func (e *Engine) Drain() { e.leaving = true }
 func (e *Engine) Flush() {
 	if e.now.Monotonic >= e.nextTick {
 		e.tick()
+		defer e.shed()
 	}
 	for _, h := range e.touched {
 		h.Flush()
@@ -231,6 +233,16 @@ func (e *Engine) Flush() {
 	e.flushFrames()
 	if len(e.jobs) >= jobsMin {
 		e.flushJobs()
+	}
+}
+
+// shed lets go of the buffers that a burst has swollen, and of the frames that old entries point into.
+func (e *Engine) shed() {
+	e.records, e.message.Entries = wire.Reusable(e.records), nil
+	for _, p := range e.known {
+		if p != nil {
+			p.frame = wire.Reusable(p.frame)
+		}
 	}
 }
 

@@ -136,6 +136,11 @@ func (g *Group) Tick() {
 	g.expireRequests()
 	// Entries are kept for followers that lag, up to the point where a snapshot would be as cheap to send.
 	g.replica.TrimLog(max(g.host.LogBytesMin(), g.Bytes()/4))
+	// A node may have thousands of groups, so none keeps a buffer for longer than a tick.
+	if g.replica.Shed(); g.reign != nil {
+		g.reign.runner.Shed()
+		g.reign.overlay.Shed()
+	}
 }
 
 // HandOver begins to pass the leadership on.

@@ -70,6 +70,8 @@ func (s *State) Apply(entries ...[]byte) {
 		}
 	}
 	s.applyWindow()
+	s.keys.shed()
+	s.retries.shed()
 }
 
 const windowMax = 4 * prefetchMax

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -31,6 +32,7 @@ type change struct {
 const (
 	changeOverheadBytes = 104 // beyond an entry's
 	chunkBytes          = 4 << 10
+	chainsMin           = 8
 	idleChainsMax       = 1024 // an empty layer keeps no more
 )
 
@@ -61,11 +63,20 @@ func (l *layer) add(c change, largeBytes int) {
 	c.key, c.value.Small, c.hash = l.keep(c.key), l.keep(c.value.Small), maphash.Bytes(seed, c.key)
 	c.bytes = int64(entryBytes + recordSize(c.key, c.value.Small) + largeBytes)
 	l.changes, l.bytes = append(l.changes, c), l.bytes+c.bytes
-	unlinked := len(l.changes) - 1
 	if len(l.changes) > len(l.chains) {
-		l.chains, unlinked = make([]int, max(8, 2*len(l.chains))), 0
+		l.rehash()
+	} else {
+		l.link(len(l.changes) - 1)
 	}
-	for i := unlinked; i < len(l.changes); i++ {
+}
+
+func (l *layer) rehash() {
+	l.chains = make([]int, max(chainsMin, 1<<bits.Len(uint(len(l.changes)))))
+	l.link(0)
+}
+
+func (l *layer) link(from int) {
+	for i := from; i < len(l.changes); i++ {
 		chain := l.chain(l.changes[i].hash)
 		l.changes[i].earlier, *chain = *chain, l.dropped+i+1
 	}
@@ -103,5 +114,15 @@ func (l *layer) trim(stamp time.Duration) {
 		if l.chunk = l.chunk[:0]; len(l.chains) > idleChainsMax {
 			*l = layer{}
 		}
+	}
+}
+
+// shed fits the layer to the changes that it has now. The chains show how many it once had.
+func (l *layer) shed() {
+	if len(l.changes) == 0 {
+		*l = layer{}
+	} else if len(l.chains) > chainsMin*len(l.changes) {
+		l.changes = slices.Clone(l.changes)
+		l.rehash()
 	}
 }

@@ -63,3 +63,12 @@ func (o *Overlay) Trim() {
 	o.keys.trim(o.state.now)
 	o.retries.trim(o.state.now)
 }
+
+// Shed lets go of the memory that a burst has left. There must be no draft.
+func (o *Overlay) Shed() {
+	if o.draft, o.buffer = (Draft{}), nil; len(o.entry) == 0 {
+		o.entry = nil
+	}
+	o.keys.shed()
+	o.retries.shed()
+}

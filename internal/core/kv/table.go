@@ -126,6 +126,19 @@ func (t *table) sweep(p *page, by int64) {
 	t.join(t.pageOf(p.low, p.lowKey))
 }
 
+// shed lets go of memory that is out of proportion to what the table holds now.
+func (t *table) shed() {
+	if 16*int64(cap(t.scratch)) > t.bytes {
+		t.scratch = nil
+	}
+	if cap(t.pages) > 4*len(t.pages)+16 {
+		t.pages, t.lows, t.schedule = fitted(t.pages), fitted(t.lows), fitted(t.schedule)
+	}
+}
+
+// fitted is a copy that shares no memory with s, even if that is empty.
+func fitted[S ~[]E, E any](s S) S { return append(S(nil), s...) }
+
 // allowance returns how many pages to sweep now: few enough to cause no stall, and more than
 // were added since the last call, so that sweeping keeps up with any rate of writes.
 func (t *table) allowance() int {

@@ -41,8 +41,9 @@ const (
 // ParseCommand parses the command at the start of in, and returns its
 // arguments and its length in bytes. The length is 0 if the command is not all
 // there yet; a blank line has a length and no arguments. The arguments reuse
-// the memory of args, and point into in.
+// the memory of args, which it clears first, and point into in.
 func ParseCommand(in []byte, args [][]byte) (_ [][]byte, length int, err error) {
+	clear(args)
 	args = args[:0]
 	if len(in) == 0 {
 		return args, 0, nil

@@ -210,13 +210,14 @@ func (t *Transport) adoptOpened() {
 }
 
 // sweep closes inbound streams that have gone quiet: their other end may be gone without a word.
+// It also lets go of the buffers, which a burst may have swollen.
 func (t *Transport) sweep() {
-	t.sweptAt = time.Now()
+	t.sweptAt, t.scratch, t.arrived = time.Now(), nil, append([]Arrival(nil), t.arrived...)
 	for s := range t.open {
 		if s.inbound && !s.heard {
 			t.drop(s)
 		}
-		s.heard = false
+		s.heard, s.buffer, s.taken = false, append([]byte(nil), s.buffer[s.taken:]...), 0
 	}
 }
 

@@ -86,7 +86,7 @@ func (l *Loop) reapLog() {
 }
 
 func (l *Loop) synced(took time.Duration) {
-	l.appender.state = idle
+	l.appender.state, l.appender.frame.records = idle, wire.Reusable(l.appender.frame.records)
 	l.engine.Synced(l.appender.frame.last, took)
 }
 
@@ -99,7 +99,7 @@ func (l *Loop) submitLog() {
 	if a.state != idle || len(a.next.records) == 0 {
 		return
 	}
-	a.frame, a.next = a.next, batches{records: wire.Reusable(a.frame.records)}
+	a.frame, a.next = a.next, batches{records: a.frame.records}
 	a.began, a.unwatched = time.Now(), 0
 	l.disk.Release(a.released)
 	if a.began.Before(a.restUntil) || !l.disk.CanSubmit(a.frame.records) {

@@ -11,13 +11,11 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The slices that are reused for a command's arguments and keys are cut to nothing, but not cleared. So a command with fewer
 // arguments than the one before leaves that one's last in place, and with it the whole buffer that it points into.
 func TestCommandsWithEverFewerArgumentsTakeNoNodePastItsMemory(t *testing.T) {
-	known.Bug(t, 24, `a node has held`)
 	for _, name := range []string{"EXISTS", "NOSUCHCOMMAND"} {
 		t.Run(name, func(t *testing.T) {
 			c, withinBound := e2e.StartLimited(t, 32<<20, lab.Config{Nodes: 1, Groups: 1})
@@ -39,7 +37,6 @@ func TestCommandsWithEverFewerArgumentsTakeNoNodePastItsMemory(t *testing.T) {
 
 // Each group's leader keeps its last command, and its last draft's effects, until the next.
 func TestOneLargeWriteToEachGroupTakesNoNodePastItsMemory(t *testing.T) {
-	known.Bug(t, 24, `a node has held`)
 	c, withinBound := e2e.StartLimited(t, 32<<20, lab.Config{Nodes: 1})
 	addr, value, m := c.Nodes[0].Addr, strings.Repeat("v", 1<<20), placement.Map{Groups: make([]placement.Group, 61)}
 	done := map[placement.GroupID]bool{}
@@ -62,7 +59,6 @@ const smallBoundBytes = 3*smallLimitBytes + 512<<20
 // Scratch slices are reused as s[:0], so what lies past their length still points into old input.
 // Each command that has one argument fewer than the last leaves a whole buffer there, for good.
 func TestEverShorterCommandsPassTheMemoryBound(t *testing.T) {
-	known.Bug(t, 24, `a node has held`)
 	for name, argument := range map[string]string{"PING": strings.Repeat("x", 4000), "EXISTS": "{t}" + strings.Repeat("k", 4000)} {
 		t.Run(name, func(t *testing.T) {
 			c, withinBound := e2e.StartLimited(t, smallLimitBytes, lab.Config{Nodes: 1, Groups: 2, Secure: true})
