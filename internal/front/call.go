@@ -84,6 +84,7 @@ func (k *call) Answered(*group.Request) {
 	}
 	if k.done = true; c.phase == closed {
 		k.release()
+		c.leaveIfDone()
 		return
 	}
 	// A small reply does not ask, but may wait long.
@@ -101,7 +102,8 @@ const keptBytesMax = 2 * callBytesMin
 
 // release recycles the call, with its buffers if they are small.
 func (k *call) release() {
-	if k.replyBytes > 0 {
+	if k.bytes+k.replyBytes > 0 {
+		k.conn.hold(calls, -k.bytes)
 		k.conn.hold(replies, -k.replyBytes)
 	}
 	if k.Reply.Reset(); cap(k.Op)+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {

@@ -380,22 +380,31 @@ func (c *conn) linger() {
 	}
 }
 
+// close leaves the calls that are not done in every account, and the connection with them, until
+// the store has answered them. Otherwise each new connection of its client would start afresh.
 func (c *conn) close() {
 	l := c.loop
-	c.phase, c.in, c.shutOut = closed, nil, 0
+	c.phase, c.in, c.stream, c.shutOut = closed, nil, nil, 0
 	for c.head != nil {
-		// The store still has the calls that are not done: see Answered.
 		if k := c.pop(); k.done {
 			k.release()
 		}
 	}
 	c.hold(buffers, -c.held[buffers])
-	c.hold(sockets, -1)
 	c.dequeue()
 	delete(l.conns, c)
-	l.server.connections.add(c.origin, -1)
 	l.poller.Watch(c.socket, poll.Unwatched)
 	c.socket.Release()
+	l.server.connections.closed.Add(1)
+	c.leaveIfDone()
+}
+
+func (c *conn) leaveIfDone() {
+	if c.held[calls] == 0 {
+		c.hold(sockets, -1)
+		c.server.connections.add(c.origin, -1)
+		c.server.connections.closed.Add(-1)
+	}
 }
 
 func (c *conn) push(k *call) {
@@ -414,6 +423,5 @@ func (c *conn) pop() *call {
 	if c.head, k.next = k.next, nil; c.head == nil {
 		c.tail = nil
 	}
-	c.hold(calls, -k.bytes)
 	return k
 }

@@ -32,10 +32,13 @@ func connectionsMax(wanted int) int {
 
 // A census counts the connections that have logged in. The door keeps it, so that to be refused costs the loop nothing.
 type census struct {
-	all atomic.Int64
-	mu  sync.Mutex
-	of  map[origin]int
+	all    atomic.Int64
+	closed atomic.Int64 // of those, the ones that count only until their calls are answered
+	mu     sync.Mutex
+	of     map[origin]int
 }
+
+func (c *census) open() int { return int(max(0, c.all.Load()-c.closed.Load())) }
 
 func (c *census) add(from origin, n int) (all, own int) {
 	c.mu.Lock()

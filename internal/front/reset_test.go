@@ -4,13 +4,10 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A group with no leader holds each request for 2 s. Those of connections that were reset must still count.
 func TestCallsOfResetConnectionsOverfillEveryPool(t *testing.T) {
-	known.Bug(t, 25, `MiB in flight`)
 	r := newRig(t, Config{})
 	seen, release := r.stall("k")
 	defer release()

@@ -184,5 +184,5 @@ type Stats struct {
 func (s *Server) Stats() Stats {
 	s.waitsMu.Lock()
 	defer s.waitsMu.Unlock()
-	return Stats{int(s.connections.all.Load()), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
+	return Stats{s.connections.open(), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
 }

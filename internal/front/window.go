@@ -16,7 +16,7 @@ const (
 	// of unanswered calls, and so that queue. They must be wide enough to fill a slow network.
 	smallWindow pool = iota
 	largeWindow
-	calls   // taken and not yet replied to
+	calls   // taken and not yet replied to, or for a closed connection not yet answered
 	replies // large ones that wait their turn
 	buffers // with the calls
 	sockets
@@ -67,7 +67,7 @@ type lane struct {
 }
 
 // mayAddLarge has connections take turns, behind so much weight. If all the calls that
-// fill the window have stalled, another group may try one call, since the fault may be only theirs.
+// fill the window have stalled, another group may try one call, since the fault may be only theirs; but only while the pool of calls has room.
 func (c *conn) mayAddLarge(ahead int) bool {
 	l := c.loop
 	if c.fits(largeWindow, l.lanes[c.group].weight, ahead) {
@@ -78,7 +78,7 @@ func (c *conn) mayAddLarge(ahead int) bool {
 			return false
 		}
 	}
-	return true
+	return l.held[calls] < poolBytes[calls]
 }
 
 // unblock wakes, in the order in which they were shut out, as many of each client's connections as there is room for.
@@ -98,13 +98,10 @@ func (l *loop) unblock() {
 
 // weigh is for a command of so many bytes, which is nil if it is unknown.
 func (cmd *row) weigh(bytes int) int {
-	switch {
-	case cmd == nil:
+	if cmd == nil || cmd.translate == nil && cmd.weight == 0 {
 		return 0
-	case cmd.translate == nil:
-		return cmd.weight
 	}
-	return max(bytes, callWeightMin)
+	return max(bytes, cmd.weight, callWeightMin)
 }
 
 // groupOf is 0 for a command that is for no one group.

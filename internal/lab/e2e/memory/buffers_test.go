@@ -56,7 +56,6 @@ func hitAndRun(ctx context.Context, addr string, atOnce int, command []byte) {
 
 // The SCANs of connections that have gone queue for the one lock without limit, each with its keys.
 func TestAbandonedScansPassTheMemoryBound(t *testing.T) {
-	known.Sometimes(t, 25, `SCAN still waited|a node has held`)
 	c, withinBound := e2e.StartLimited(t, smallLimitBytes, lab.Config{Nodes: 1, Groups: 2})
 	n := c.Nodes[0]
 	conn, err := resp.Dialer{}.Dial(t.Context(), n.Addr)
