@@ -276,11 +276,20 @@ func (c *conn) settle() {
 	case c.paused && c.hasRoom():
 		c.loop.enqueue(c)
 	}
-	c.hold(buffers, cap(c.in)+cap(c.socket.Unsent())+c.pipeline.HeldBytes()+c.held[calls]-c.held[buffers])
+	c.countBuffers()
 	if c.place == 0 || len(c.socket.Unsent()) > 0 {
 		c.watch()
 	}
 	c.loop.shed()
+}
+
+// countBuffers counts all that the connection keeps alive, in use or not.
+func (c *conn) countBuffers() {
+	bytes := cap(c.in) + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
+	if secure, ok := c.stream.(security.Conn); ok {
+		bytes += secure.Shed()
+	}
+	c.hold(buffers, bytes-c.held[buffers])
 }
 
 // watch asks the poller for what the connection does not know already.
@@ -342,6 +351,10 @@ func (c *conn) canReply() bool {
 // checkProgress ends a connection whose client has kept it waiting too long.
 // One that is merely idle may stay for ever.
 func (c *conn) checkProgress() {
+	if len(c.socket.Unsent()) > 0 { // the kernel tells of room only once it has much, which a slow reader takes long to make
+		c.writable = true
+		c.loop.enqueue(c)
+	}
 	if c.loop.ticks-c.movedAt <= patienceTicks {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A group with no leader holds each request for 2 s. Those of connections that were reset must still count.
-func TestCallsOfResetConnectionsOverfillEveryPool(t *testing.T) {
+func TestCallsOfResetConnectionsStillCount(t *testing.T) {
 	r := newRig(t, Config{})
 	seen, release := r.stall("k")
 	defer release()

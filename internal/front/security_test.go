@@ -187,3 +187,26 @@ func TestNoRecordIsStrandedWhenAGoEnds(t *testing.T) {
 		u.expect(slices.Repeat([]string{"nil"}, 20)...)
 	}
 }
+
+func TestIdleConnectionsKeepNoRecords(t *testing.T) {
+	const connections = 200
+	node, login := newCredentials(t)
+	login.TLS.DynamicRecordSizingDisabled = true
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users})
+	users := make([]user, connections)
+	for i := range users {
+		users[i] = r.dialWith(login)
+		users[i].play("PING -> PONG")
+	}
+	before := heapBytes(t)
+	for _, u := range users {
+		u.send(encode("SET", "k", bigValue[:50_000]))
+		u.expect("OK")
+	}
+	if each := (heapBytes(t) - before) / connections; each > 4<<10 {
+		t.Errorf("each keeps %d bytes more", each)
+	}
+	for _, u := range users {
+		u.play("PING -> PONG")
+	}
+}

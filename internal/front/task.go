@@ -73,17 +73,32 @@ func (t task) groupsHere() (groups []placement.GroupID, err error) {
 	return groups, nil
 }
 
-// ask reads from a group. One that another node leads gives an empty reply.
+// An allowance is a budget of so many bytes.
+type allowance int
+
+func (a *allowance) Spend(bytes int) bool {
+	*a -= allowance(bytes)
+	return *a >= 0
+}
+
+// taskReplyBytesMax is well above what a group finds for one SCAN, unless keys were made to share a hash.
+const taskReplyBytesMax = 256 << 10
+
+// ask reads from a group. One that another node leads gives an empty reply, and one that is too large is Withheld.
 func (t task) ask(g placement.GroupID, read command.Command) (command.Reply, error) {
 	member, answered := t.member.Load(), make(group.Signal, 1)
 	slot, _ := member.view().Map.SlotsOf(g)
 	r := &group.Request{Group: g, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
+	r.Reply.Budget = new(allowance(taskReplyBytesMax))
 	member.store.Submit(r)
 	switch <-answered; r.Outcome {
 	case group.Moved:
 		return command.Reply{}, nil
 	case group.CutOff:
 		r.Outcome = group.Unavailable // the question is about this node, so no other can answer it
+	}
+	if r.Outcome == group.Done && r.Reply.Withheld {
+		return r.Reply, nil
 	}
 	if why := t.failure(r); why != "" {
 		return command.Reply{}, resp.ServerError(why)
@@ -105,7 +120,10 @@ func dbsize(t task, _ [][]byte) []byte {
 	return resp.AppendInt(nil, keys)
 }
 
-const scanCountMax = 1000
+const (
+	scanCountMax = 1000
+	scanBytesMax = 64 << 10 // of keys, after which it asks no further group
+)
 
 // scan's cursor is a group, above that group's own cursor.
 func scan(t task, args [][]byte) []byte {
@@ -128,14 +146,23 @@ func scan(t task, args [][]byte) []byte {
 		within = 0
 	}
 	var keys []string
-	for count > 0 && len(groups) > 0 {
+	for bytes := 0; count > 0 && bytes < scanBytesMax && len(groups) > 0; {
 		reply, err := t.ask(groups[0], command.Command{Verb: command.Scan, Cursor: within, N: count})
 		if err != nil {
 			return appendResult(nil, err)
 		}
+		if reply.Withheld && bytes > 0 {
+			break
+		} else if reply.Withheld && count > 1 { // the keys before the crowd must not be lost with it
+			count = 1
+			continue
+		} else if reply.Withheld {
+			return appendResult(nil, errCrowded(groups[0], uint64(reply.Int)))
+		}
 		t.matching.Lock()
 		for i := range reply.Len() {
-			if key, _ := reply.Value(i); wanted && matches(pattern, key) {
+			key, _ := reply.Value(i)
+			if bytes += 1 + len(key); wanted && matches(pattern, key) {
 				keys = append(keys, string(key))
 			}
 		}
@@ -149,6 +176,15 @@ func scan(t task, args [][]byte) []byte {
 		cursor = uint64(groups[0])<<kv.CursorBits | within
 	}
 	return resp.AppendCommand(resp.AppendBulk(resp.AppendArray(nil, 2), fmt.Sprint(cursor)), keys...)
+}
+
+// errCrowded is for keys that no cursor can point between, and that are too many for one reply.
+func errCrowded(g placement.GroupID, next uint64) error {
+	if next == 0 {
+		g++
+	}
+	return resp.ServerError(fmt.Sprintf("ERR over 256 KiB of keys at this cursor were made to share one hash, "+
+		"and only 'tappet backup' can list them; to go on without them, scan from %d", uint64(g)<<kv.CursorBits|next))
 }
 
 // scanOptions reports as wanted whether strings are of the type asked for.

@@ -10,7 +10,7 @@ and a dozen places gave one of these while what followed on the same connection 
 
 - *What has yet to run does not.* Every such error passes through `Request.Answer`, which bars the slot on that connection. `front` lifts the bar once the
   error has been sent, and the client has paused: all that it sent has been taken, up to the end of a command.
-- *What has run cannot be undone,* so the request before it shares its fate. An entry that was proposed after a read confirms it, as it always did a refusal. A deposed leader keeps a read
+- *What has run cannot be undone,* so the request before it shares its fate. The entry of a write confirms the read before it, as it always did a refusal. A deposed leader keeps a read
   if it keeps the write behind it. At its deadline such a read is `UNCERTAIN`, which no stock client resends.
 
 The two halves are `BarsWhatFollows` and `ReadStaysWithWrite` in [the model](../../spec/README.md#effects).

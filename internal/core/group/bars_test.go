@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
 // refuse has the engine turn a request away before the group sees it.
@@ -122,4 +123,21 @@ func TestAReadThatTimesOutWithAWriteBehindItIsUncertain(t *testing.T) {
 		r.ended(Uncertain, read, refusal, write)
 		r.ended(Unavailable, last)
 	}
+}
+
+// It learns of its loss with no leader known, and joins requests that came later.
+func TestALostWriteIsAnsweredByItsOwnDeadline(t *testing.T) {
+	r := newRig(t, false)
+	write := r.add(1)
+	r.Flush()
+	r.now += Deadline / 2
+	r.session = 1
+	read := r.get()
+	r.step(r.overwriting(true))
+	r.replica.Flush()
+	r.hear(consensus.Message{Kind: consensus.Vote, Term: r.term() + 1, Transfer: true})
+	r.now += Deadline / 2
+	r.tick()
+	r.ended(Unavailable, write)
+	r.ended(0, read)
 }

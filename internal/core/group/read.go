@@ -27,6 +27,22 @@ func (g *Group) answerConfirmed() {
 	}
 }
 
+// answerFollowed is for the reads that a request of their own stream is about to pass. A committed
+// entry that was proposed after them shows as much as their round would.
+func (g *Group) answerFollowed() {
+	if g.reign == nil {
+		return
+	}
+	all := g.reign.unconfirmed
+	for g.reign.unconfirmed = (queue{}); all.head != nil; {
+		if req := all.pop(); req.after < g.state.Now() && g.reign.latest[streamOf(req)] != nil {
+			g.answer(req, Done)
+		} else {
+			g.reign.unconfirmed.push(req)
+		}
+	}
+}
+
 // unconfirmed is empty between reigns.
 func (g *Group) unconfirmed() *queue {
 	if g.reign == nil {

@@ -105,7 +105,9 @@ func (q *queue) push(req *Request) {
 
 func (q *queue) pop() *Request {
 	req := q.head
-	q.head, req.next = req.next, nil
+	if q.head, req.next = req.next, nil; q.head == nil {
+		q.tail = nil // or it would keep the request alive, and its reply
+	}
 	return req
 }
 

@@ -121,10 +121,12 @@ func (r *rig) latest(kind consensus.Kind) consensus.Message {
 func (r *rig) depose() { r.hear(consensus.Message{Kind: consensus.Heartbeat, Term: r.term() + 1}) }
 
 // overwrite has node 2 lead the next term, and put an entry in place of all that was not applied.
-func (r *rig) overwrite(committed bool) {
+func (r *rig) overwrite(committed bool) { r.hear(r.overwriting(committed)) }
+
+func (r *rig) overwriting(committed bool) consensus.Message {
 	at, term := r.replica.Applied(), r.term()+1
 	entry := &pb.Entry{Term: &term, Index: new(at.Index + 1)}
-	r.hear(consensus.Message{Kind: consensus.Append, Term: term, LogTerm: at.Term, Index: at.Index, Commit: at.Index + wire.Bit(committed), Entries: []*pb.Entry{entry}})
+	return consensus.Message{Kind: consensus.Append, Term: term, LogTerm: at.Term, Index: at.Index, Commit: at.Index + wire.Bit(committed), Entries: []*pb.Entry{entry}}
 }
 
 // elect makes the replica a leader that has yet to commit.

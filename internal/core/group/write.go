@@ -80,11 +80,8 @@ func (g *Group) propose() {
 }
 
 // answerCommitted is for an entry of the given term that has just been applied.
-// It confirms the plain reads that it followed, as a round would.
 func (g *Group) answerCommitted(term uint64) {
-	for reads := g.unconfirmed(); reads.head != nil && reads.head.after < g.state.Now(); {
-		g.answer(reads.pop(), Done)
-	}
+	g.answerFollowed()
 	for req := g.decided.head; req != nil && req.term == term && req.after < g.state.Now(); req = g.decided.head {
 		g.endDecided(g.decided.pop(), Done)
 	}

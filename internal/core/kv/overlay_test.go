@@ -122,3 +122,24 @@ func TestTheGapThatIsGivenUpIsTheNarrowestForItsAge(t *testing.T) {
 		t.Errorf("a backup would not know their age: %v", s.Tokens())
 	}
 }
+
+func TestAnOverlayThatIsNeverEmptyGivesItBackToo(t *testing.T) {
+	s := New()
+	o := NewOverlay(s)
+	d := o.Draft(1)
+	putting(0, 5000, Never)(d)
+	d.Admit()
+	s.Apply(o.Seal())
+	d = o.Draft(2)
+	putting(5000, 5010, Never)(d)
+	d.Admit()
+	o.Trim()
+	if o.Shed(); cap(o.keys.chains)+cap(o.keys.changes) > 100 {
+		t.Errorf("it keeps room for %d changes", cap(o.keys.changes))
+	}
+	for i := 5000; i < 5010; i++ {
+		if _, _, present := o.Draft(3).Get(seat(i)); !present {
+			t.Errorf("it has lost seat %d", i)
+		}
+	}
+}

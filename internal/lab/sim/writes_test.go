@@ -240,6 +240,20 @@ func TestPipelineAcrossAChangeOfLeader(t *testing.T) {
 	})
 }
 
+// The leader hears of neither before it is deposed, and its successor commits the write.
+func TestAReadStaysWithTheWriteBehindIt(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.hold(kind(consensus.AppendReply, consensus.ConfirmReply))
+		calls := c.pipelined(0, history.Get, history.Incr)
+		c.try(c.n1, calls...)
+		c.wait(100 * ms)
+		c.n1.replica(0).Replica().Resign()
+		c.take()
+		c.release()
+		c.expect(c.end(calls[1]).Answered() && c.end(calls[0]).Answered(), "the script is stuck")
+	})
+}
+
 // A write refused for lack of room must not let a read overtake the write before it.
 func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
 	scenario(t, three, func(c stage) {

@@ -95,3 +95,19 @@ func TestACouriersReturnWakesTheLoopAndIsReported(t *testing.T) {
 		t.Errorf("the socket was told %d, after %v", told, waited)
 	}
 }
+
+func TestTheEndOfABacklogCountsForItsWholeBuffer(t *testing.T) {
+	_, s, far := connect(t)
+	s.Write(make([]byte, 64<<20))
+	held := s.HeldBytes()
+	go io.Copy(io.Discard, far)
+	for len(s.Unsent()) > 0 {
+		if s.HeldBytes() != held {
+			t.Fatalf("with %d bytes left, it counts %d of %d", len(s.Unsent()), s.HeldBytes(), held)
+		}
+		s.Drain()
+	}
+	if s.HeldBytes() != 0 {
+		t.Errorf("it still counts %d bytes", s.HeldBytes())
+	}
+}

@@ -21,6 +21,7 @@ type Socket struct {
 	allowance int // how many bytes may yet be read in this turn
 	emptied   bool
 	unsent    []byte // written, but not yet taken by the kernel
+	passed    int    // how much of its buffer lies before that
 	watched   Readiness
 	deferred  bool // to a courier, which may be using the descriptor
 	released  bool
@@ -52,6 +53,9 @@ func (s *Socket) Emptied() bool { return s.emptied }
 
 // Unsent is what the kernel has not yet taken.
 func (s *Socket) Unsent() []byte { return s.unsent }
+
+// HeldBytes is the size of the whole buffer that Unsent lies in.
+func (s *Socket) HeldBytes() int { return s.passed + cap(s.unsent) }
 
 // Detach takes the descriptor away from Go's poller, which would otherwise
 // wake a thread for every packet.
@@ -98,6 +102,9 @@ func (s *Socket) Write(p []byte) (int, error) {
 			return 0, err
 		}
 	}
+	if len(s.unsent)+len(p)-sent > cap(s.unsent) { // it moves to a new buffer
+		s.passed = 0
+	}
 	s.unsent = append(s.unsent, p[sent:]...)
 	return len(p), nil
 }
@@ -112,8 +119,8 @@ func (s *Socket) Drain() (sent int, err error) {
 }
 
 func (s *Socket) advance(sent int) {
-	if s.unsent = s.unsent[sent:]; len(s.unsent) == 0 {
-		s.unsent = nil
+	if s.unsent, s.passed = s.unsent[sent:], s.passed+sent; len(s.unsent) == 0 {
+		s.unsent, s.passed = nil, 0
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const smallLimitBytes = 8 << 20
@@ -54,8 +53,8 @@ func hitAndRun(ctx context.Context, addr string, atOnce int, command []byte) {
 	all.Wait()
 }
 
-// The SCANs of connections that have gone queue for the one lock without limit, each with its keys.
-func TestAbandonedScansPassTheMemoryBound(t *testing.T) {
+// The SCANs of connections that have gone must not queue for the one lock without limit, each with its keys.
+func TestAbandonedScansKeepToTheMemoryBound(t *testing.T) {
 	c, withinBound := e2e.StartLimited(t, smallLimitBytes, lab.Config{Nodes: 1, Groups: 2})
 	n := c.Nodes[0]
 	conn, err := resp.Dialer{}.Dial(t.Context(), n.Addr)
@@ -76,9 +75,8 @@ func TestAbandonedScansPassTheMemoryBound(t *testing.T) {
 	withinBound("SCANs whose connections were reset")
 }
 
-// Only the unsent end of a reply is counted, though it keeps all of the buffer that it lies in.
-func TestNearlyReadRepliesPassTheMemoryBound(t *testing.T) {
-	known.Sometimes(t, 26, `a node has held`)
+// The unsent end of a reply keeps all of the buffer that it lies in.
+func TestNearlyReadRepliesKeepToTheMemoryBound(t *testing.T) {
 	c, withinBound := e2e.StartLimited(t, smallLimitBytes, lab.Config{Nodes: 1, Groups: 2})
 	n := c.Nodes[0]
 	const replyBytes, leftBytes = 8<<20 - 100, 1500 << 10 // the kernel takes about 1.2 MiB of that
@@ -109,8 +107,7 @@ func TestNearlyReadRepliesPassTheMemoryBound(t *testing.T) {
 }
 
 // Only a client that reads no reply for 10 s is to be closed. This one reads a hundred a second.
-func TestASteadyReaderIsClosed(t *testing.T) {
-	known.Sometimes(t, 55, `reply \d+ of 20000`)
+func TestASteadyReaderIsNotClosed(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	conn, err := resp.Dialer{}.Dial(t.Context(), c.Nodes[0].Addr)
 	e2e.NoError(t, err)

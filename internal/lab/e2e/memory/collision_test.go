@@ -73,9 +73,8 @@ func TestATokenReusedWithTheSameFingerprintStopsNoNode(t *testing.T) {
 	}
 }
 
-// A cursor cannot point between keys of one slot and hash, so one SCAN copies all of them, outside every budget.
+// A cursor cannot point between keys of one slot and hash, so one SCAN finds all of them.
 func TestScansOfKeysWithOneHashTakeNoNodePastItsMemory(t *testing.T) {
-	known.Sometimes(t, 27, `after SCANs, a node has held`)
 	const limitBytes, keyBytes = 64 << 20, 4088
 	c, withinBound := e2e.StartLimited(t, limitBytes, lab.Config{Nodes: 1, Groups: 1})
 	addr := c.Nodes[0].Addr
@@ -208,9 +207,8 @@ func TestAReusedTokenIsAcknowledgedAndNotApplied(t *testing.T) {
 	}
 }
 
-// A SCAN copies all keys of one slot and hash, however many they are, and asks no Budget.
-func TestScansOfKeysWithOneHashPassTheMemoryBound(t *testing.T) {
-	known.Sometimes(t, 27, `SCANs with COUNT 1, a node has held`)
+// A SCAN must not copy all keys of one slot and hash, however many they are.
+func TestScansOfKeysWithOneHashKeepToTheMemoryBound(t *testing.T) {
 	c, withinBound := e2e.StartLimited(t, 32<<20, lab.Config{Nodes: 1, Groups: 1})
 	n := c.Nodes[0]
 	conn, err := resp.Dialer{}.Dial(t.Context(), n.Addr)
@@ -234,4 +232,35 @@ func TestScansOfKeysWithOneHashPassTheMemoryBound(t *testing.T) {
 	}
 	all.Wait()
 	withinBound("24 SCANs with COUNT 1")
+}
+
+func TestAScanFindsEveryKeyButThoseThatCrowdOneHash(t *testing.T) {
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2})
+	conn, err := resp.Dialer{}.Dial(t.Context(), c.Nodes[0].Addr)
+	e2e.NoError(t, err)
+	defer conn.Close()
+	const honest = 100
+	mset := []string{"MSET"}
+	for i := range honest {
+		key := slices.Grow(fmt.Appendf(nil, "{t}%d:", i), 4088)[:4088]
+		forge(key, 1<<63)
+		mset = append(mset, string(key), "", fmt.Sprint("{t}seat", i), "")
+	}
+	_, err = conn.Do(t.Context(), mset...)
+	e2e.NoError(t, err)
+
+	found, refusals := 0, 0
+	for cursor, first := "0", true; first || cursor != "0"; first = false {
+		v, err := conn.Do(t.Context(), "SCAN", cursor, "COUNT", "1000")
+		if err != nil {
+			e2e.FailWith(t, err, "share one hash")
+			_, cursor, _ = strings.Cut(err.Error(), "scan from ")
+			refusals++
+		} else {
+			cursor, found = v.Items[0].Text, found+len(v.Items[1].Items)
+		}
+	}
+	if found != honest || refusals != 1 {
+		t.Errorf("it found %d keys of %d, with %d errors", found, honest, refusals)
+	}
 }

@@ -2,19 +2,16 @@ package memory
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
-// The slices that are reused for a command's arguments and keys are cut to nothing, but not cleared. So a command with fewer
-// arguments than the one before leaves that one's last in place, and with it the whole buffer that it points into.
+// A command with fewer arguments than the one before must not leave that one's last in a reused slice: it would keep its whole input alive.
 func TestCommandsWithEverFewerArgumentsTakeNoNodePastItsMemory(t *testing.T) {
 	for _, name := range []string{"EXISTS", "NOSUCHCOMMAND"} {
 		t.Run(name, func(t *testing.T) {
@@ -35,17 +32,12 @@ func TestCommandsWithEverFewerArgumentsTakeNoNodePastItsMemory(t *testing.T) {
 	}
 }
 
-// Each group's leader keeps its last command, and its last draft's effects, until the next.
+// No group may keep its last command, or its effects, until the next.
 func TestOneLargeWriteToEachGroupTakesNoNodePastItsMemory(t *testing.T) {
 	c, withinBound := e2e.StartLimited(t, 32<<20, lab.Config{Nodes: 1})
-	addr, value, m := c.Nodes[0].Addr, strings.Repeat("v", 1<<20), placement.Map{Groups: make([]placement.Group, 61)}
-	done := map[placement.GroupID]bool{}
-	for i := 0; len(done) < m.DataGroups(); i++ {
-		key := strconv.Itoa(i)
-		if g := m.GroupOf(placement.Slot([]byte(key))); !done[g] {
-			done[g] = true
-			_ = e2e.Attempt(t.Context(), resp.Dialer{}, addr, slices.Concat([]string{"MSET"}, slices.Repeat([]string{key, value}, 7), []string{key, ""})...)
-		}
+	addr := c.Nodes[0].Addr
+	for _, key := range aKeyOfEach(60) {
+		_ = e2e.Attempt(t.Context(), resp.Dialer{}, addr, largeWriteOfNothing(key)...)
 	}
 	time.Sleep(3 * time.Second)
 	if err := e2e.Attempt(t.Context(), resp.Dialer{}, addr, "SET", "k", "v"); err != nil {
@@ -56,9 +48,8 @@ func TestOneLargeWriteToEachGroupTakesNoNodePastItsMemory(t *testing.T) {
 
 const smallBoundBytes = 3*smallLimitBytes + 512<<20
 
-// Scratch slices are reused as s[:0], so what lies past their length still points into old input.
-// Each command that has one argument fewer than the last leaves a whole buffer there, for good.
-func TestEverShorterCommandsPassTheMemoryBound(t *testing.T) {
+// The same, by a user who may only read.
+func TestAReadersEverShorterCommandsKeepToTheMemoryBound(t *testing.T) {
 	for name, argument := range map[string]string{"PING": strings.Repeat("x", 4000), "EXISTS": "{t}" + strings.Repeat("k", 4000)} {
 		t.Run(name, func(t *testing.T) {
 			c, withinBound := e2e.StartLimited(t, smallLimitBytes, lab.Config{Nodes: 1, Groups: 2, Secure: true})

@@ -22,12 +22,10 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// What TLS keeps for a connection is in no account, and is never given back. These clients do nothing wrong.
-func TestIdleTLSConnectionsPassTheMemoryBound(t *testing.T) {
-	known.Sometimes(t, 26, `a node has held`)
+// TLS by itself never gives back what it keeps for a connection. These clients do nothing wrong.
+func TestIdleTLSConnectionsKeepToTheMemoryBound(t *testing.T) {
 	const connections = 13_000
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); files.Max < 20_000 {
@@ -103,9 +101,8 @@ func (c *rawTLS) appendHandshake(b, data []byte) []byte {
 	return c.aead.Seal(append(b, header...), nonce, append(slices.Clip(data), 22), header)
 }
 
-// TLS gathers a handshake message of up to 256 KiB, even after the handshake. No account has that, and no timeout ends it.
-func TestHalfHandshakeMessagesPassTheMemoryBound(t *testing.T) {
-	known.Sometimes(t, 26, `a node has held`)
+// TLS gathers a handshake message of up to 256 KiB, even after the handshake, and no timeout ends that.
+func TestHalfHandshakeMessagesKeepToTheMemoryBound(t *testing.T) {
 	c, withinBound := e2e.StartLimited(t, 8<<20, lab.Config{Nodes: 1, Groups: 2, Secure: true})
 	n, reader := c.Nodes[0], e2e.LoginOf(t, c.Credentials, "reader")
 	message := append([]byte{11, 4, 0, 0}, make([]byte, 256<<10-1)...) // a Certificate, but for its last byte

@@ -1,0 +1,51 @@
+package group
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+)
+
+func heapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestAnIdleGroupKeepsNothingOfItsLastWrite(t *testing.T) {
+	const groups, groupBytesMax = 32, 32 << 10
+	for name, write := range map[string]command.Command{
+		"large":  manyTimes(7, 1<<20),
+		"medium": manyTimes(3, 100<<10),
+		"wide":   manyTimes(1000, 1),
+	} {
+		before := heapBytes()
+		rigs := make([]*rig, groups)
+		for i := range rigs {
+			r := newRig(t, false)
+			req := &Request{Op: write.Append(nil), Caller: make(Signal, 1)}
+			r.Submit(req)
+			r.commit()
+			r.ended(Done, req)
+			r.tick()
+			r.sent, r.log, r.replay, rigs[i] = nil, nil, consensus.Replay{}, r
+		}
+		if each := (heapBytes() - before) / groups; each > groupBytesMax {
+			t.Errorf("after a %s write each group keeps %d KiB", name, each>>10)
+		}
+		runtime.KeepAlive(rigs)
+	}
+}
+
+// manyTimes sets one key so often, and then leaves it empty.
+func manyTimes(times, bytes int) command.Command {
+	c, value := command.Command{Verb: command.Set}, make([]byte, bytes)
+	for range times {
+		c.Keys, c.Values = append(c.Keys, []byte("k")), append(c.Values, value)
+	}
+	c.Keys, c.Values = append(c.Keys, []byte("k")), append(c.Values, nil)
+	return c
+}

@@ -1,0 +1,49 @@
+package security
+
+import (
+	"bytes"
+	"crypto/tls"
+	"reflect"
+	"unsafe"
+)
+
+// crypto/tls keeps a connection's input in buffers that only grow: to 40 KiB with ordinary use, and to over 256 KiB at the sender's
+// wish. It has no way to measure or free them, so we reach for its fields. Should a new release of Go change those, Shed does nothing and a test fails.
+var (
+	recordsField   = fieldOf[bytes.Buffer]("rawInput")
+	plainField     = fieldOf[bytes.Reader]("input") // points into the records
+	handshakeField = fieldOf[bytes.Buffer]("hand")
+)
+
+// idleBytesMax is how large a buffer may stay, uncounted, so that small commands allocate nothing.
+const idleBytesMax = 1536
+
+// fieldOf returns nil if there is no such field.
+func fieldOf[T any](name string) func(*tls.Conn) *T {
+	field, found := reflect.TypeFor[tls.Conn]().FieldByName(name)
+	if !found || field.Type != reflect.TypeFor[T]() {
+		return nil
+	}
+	return func(c *tls.Conn) *T { return (*T)(unsafe.Add(unsafe.Pointer(c), field.Offset)) }
+}
+
+// Shed lets go of the buffers of input that are empty, and returns the size of the others. No Read may be under way.
+func (c Conn) Shed() (heldBytes int) {
+	if recordsField == nil || plainField == nil || handshakeField == nil {
+		return 0
+	}
+	plain := plainField(c.Conn)
+	if plain.Len() == 0 {
+		plain.Reset(nil)
+	}
+	for _, buffer := range []*bytes.Buffer{recordsField(c.Conn), handshakeField(c.Conn)} {
+		switch {
+		case buffer.Cap() <= idleBytesMax:
+		case buffer.Len()+plain.Len() == 0:
+			*buffer = bytes.Buffer{}
+		default:
+			heldBytes += buffer.Cap()
+		}
+	}
+	return heldBytes
+}
