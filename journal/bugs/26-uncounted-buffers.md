@@ -12,4 +12,4 @@ The alternatives were a record layer of our own, or closing idle connections.
 **Tests.** `front.TestIdleConnectionsKeepNoRecords`, which also fails if a release of Go changes those fields; `poll.TestTheEndOfABacklogCountsForItsWholeBuffer`;
 on real processes, `tls_test.go` and `TestNearlyReadRepliesKeepToTheMemoryBound`.
 
-**Cost.** With TLS, each go that reads records of over about 1 KiB allocates a buffer for them. IDLECOST
+**Cost.** With TLS, each go that reads records of over about 1 KiB allocates a buffer for them. The 13,000 connections take a node to 164 MiB, or about 11 KiB each, so 40,000 should take about 450 MiB; the limit on open files did not let us try that.
