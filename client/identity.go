@@ -1,16 +1,13 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -26,28 +23,14 @@ const (
 	pollPatience = time.Second
 )
 
-// askCluster returns the mark of the node's cluster.
-func askCluster(conn net.Conn, from *bufio.Reader) (string, error) {
-	r, err := exchange(conn, from, "CLUSTER", "MYID")
-	switch {
-	case err != nil:
-		return "", err
-	case r.kind == '$' && len(r.text) == idDigits:
-		return r.text[nodeDigits:], nil
-	case strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, "NOPERM"):
-		return "", fmt.Errorf("%w: %s", errDenied, r.text)
-	}
-	return "", errors.New(r.text)
-}
-
 // connect opens a connection to a node of the client's cluster.
-func (c *Client) connect(addr string) (net.Conn, *bufio.Reader, error) {
-	conn, from, cluster, err := c.open(c.ctx, addr)
-	if err == nil && cluster != c.cluster {
+func (c *Client) connect(addr string) (*connection, error) {
+	conn, err := c.open(c.ctx, addr)
+	if err == nil && conn.cluster != c.cluster {
 		conn.Close()
-		return nil, nil, fmt.Errorf("%s belongs to another cluster than this client first reached; if that one is gone for good, dial anew", addr)
+		return nil, fmt.Errorf("%s belongs to another cluster than this client first reached; if that one is gone for good, dial anew", addr)
 	}
-	return conn, from, err
+	return conn, err
 }
 
 // chooseCluster polls the seeds until one cluster has more of them than any other.
@@ -85,10 +68,13 @@ func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure e
 	cast := make(chan vote, len(polled))
 	for _, i := range polled {
 		go func() {
-			conn, _, cluster, err := c.open(ctx, seeds[i])
-			if cast <- (vote{cluster, err}); err == nil {
-				conn.Close()
+			conn, err := c.open(ctx, seeds[i])
+			if err != nil {
+				cast <- vote{err: err}
+				return
 			}
+			cast <- vote{cluster: conn.cluster}
+			conn.Close()
 		}()
 	}
 	votes = map[string]int{}

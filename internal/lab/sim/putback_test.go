@@ -13,10 +13,9 @@ import (
 )
 
 // While n3 is down, its groups begin to move off it. Two other nodes then die, and n3 starts without a file.
-// The empty stand-in that it makes has a new id, which no configuration needs. So it retires, and its drop
-// record deletes the real replica, which is still a voter. To put the file back no longer helps.
-func TestAStandInDropsTheReplicaThatIsOutOfSight(t *testing.T) {
-	known.Bug(t, 7, `has dropped groups`)
+// The empty stand-in that it makes has a new id, which no configuration needs. But the real replica is still a voter,
+// and a drop record would delete it.
+func TestAStandInKeepsTheReplicaThatIsOutOfSight(t *testing.T) {
 	for _, part := range []string{"snapshots", "oldest segment"} {
 		for _, story := range []string{"no move (control)", "a move"} {
 			t.Run(part+", "+story, func(t *testing.T) {
@@ -58,10 +57,8 @@ func TestAStandInDropsTheReplicaThatIsOutOfSight(t *testing.T) {
 }
 
 // A sole node is started while the end of its newest log file is missing, as from a copy that had not finished.
-// Its witness shows that. It should change nothing and exit. It begins a new file instead, which does not follow
-// the whole one. So once that is put back, the node refuses to start, and cannot even be vouched for.
-func TestASoleNodeCannotStartOnceTheEndOfItsLogIsPutBack(t *testing.T) {
-	known.Bug(t, 43, `n1 cannot start`)
+// Its witness shows that, so it begins a new file, which does not follow the whole one when that is put back.
+func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
 	for _, story := range []string{"not started meanwhile (control)", "started meanwhile"} {
 		t.Run(story, func(t *testing.T) {
 			scenario(t, one, func(c stage) {
@@ -122,7 +119,7 @@ func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
 				log()[at] ^= 1
 				c.n2.start()
 				c.wait(10 * sec)
-				if leader, _ := c.leader(0); leader == nil {
+				if leader, _ := c.leader(0); leader == nil || !c.end(c.begin(leader, counting)).Answered() {
 					c.violated("two of three nodes have every byte, and nothing was committed meanwhile, but neither serves; n2 is an amnesiac: %v",
 						c.n2.replica(0).Replica().Standing() == recovery.Amnesiac)
 				}
@@ -134,7 +131,7 @@ func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
 // n3 goes back to its first machine, and leads two terms. n1's old log records the copy, in an entry that was never
 // committed, and its report disowns n3. n2 is a suspect by then, so the healed group never has a leader again.
 func TestAnEntryThatWasNeverCommittedDisownsAVoter(t *testing.T) {
-	known.Bug(t, 42, `a healed cluster did not settle`)
+	known.Sometimes(t, 42, `a healed cluster did not settle`) // a seed is another run once any message has another size
 	if _, err := Run(900184317, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}
