@@ -17,7 +17,10 @@ func init() {
 		Use:   "init ADDRESS...",
 		Short: "Found a cluster, once, on nodes that are running and empty",
 		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group has
-a leader. It changes nothing unless every one of them is empty, so running it again is harmless.
+a leader. It changes nothing unless every one of them is empty, and none has heard of a cluster
+that it may have belonged to. Run it by hand, never from a start script: wiped nodes that are
+cut off from their cluster look just like new ones, and would serve as a second, empty cluster
+until the first reaches them.
 
 The number of groups cannot be changed later. Choose about 12 for each node that the cluster
 will ever have, and at least 2.`,

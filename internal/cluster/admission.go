@@ -17,8 +17,6 @@ import (
 
 const (
 	joinEvery = 500 * time.Millisecond
-	// calledWithin is how soon a node that starts hears from those that miss it. They call twice a second.
-	calledWithin = 1500 * time.Millisecond
 	// lingerRounds of joinEvery is how long a removed node stays, as it may be the only one to have the news.
 	lingerRounds = 5
 )
@@ -26,6 +24,11 @@ const (
 // Admission waits until the node belongs to a cluster: by its directory, by
 // founding, by joining through a seed, or by being called for by name.
 func (m *Member) Admission(ctx context.Context) (Admission, error) {
+	if m.stopped != "" {
+		m.config.Log.Error("serving nothing", "reason", m.stopped)
+		<-ctx.Done()
+		return Admission{}, ctx.Err()
+	}
 	if !closed(m.admitted) && m.config.HasData {
 		m.config.Log.Warn("waiting to be let back into a cluster", "reason", m.errNotAdmitted(), "name", m.config.Name, "join", m.config.Seeds)
 	} else if !closed(m.admitted) {
@@ -57,7 +60,7 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 
 // join asks for the map, and then for a place in it, unless the directory has had one.
 func (m *Member) join(ctx context.Context, addr string) error {
-	offered, err := m.ask(ctx, addr, 0, controller.Change{})
+	offered, err := m.offerFrom(ctx, addr)
 	if err != nil {
 		return err
 	}
@@ -65,9 +68,6 @@ func (m *Member) join(ctx context.Context, addr string) error {
 		return m.admit(offered)
 	}
 	c := m.joining(offered, 0)
-	if c.Replaces != 0 {
-		m.missedBy.Store(&Former{offered.Cluster, offered.Present()})
-	}
 	if m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData) {
 		if offered, err = m.ask(ctx, addr, 0, c); err != nil {
 			return fmt.Errorf("group 0 has not let this node in: %w", err)
@@ -110,10 +110,8 @@ func (m *Member) admit(offered *placement.Map) error {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
 	found := offered.Version == 1 && me.Nonce == m.nonce
-	if former := m.missedBy.Load(); found && former != nil && former.Cluster != offered.Cluster { // it may have called since init looked
-		if err := former.Outlives(offered.Nodes); err != nil {
-			return fmt.Errorf("%s %w", m.config.Name, err)
-		}
+	if err := m.missedBy.except(offered.Cluster).Outlive(offered.Nodes); found && err != nil { // one may have called since init looked
+		return fmt.Errorf("%s %w", m.config.Name, err)
 	}
 	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
@@ -122,13 +120,13 @@ func (m *Member) admit(offered *placement.Map) error {
 	return nil
 }
 
-// stay returns an error once the node has been removed, or is found to run twice. But a node that
+// stay returns an error once the node has been removed, or a peer has dismissed it. But a node that
 // takes its successor's calls is a directory that has been put back, and asks for its place again.
 func (m *Member) stay(ctx context.Context) error {
 	for unwanted := 0; pause.Until(ctx, pause.Beat(joinEvery)); unwanted++ {
 		v := m.View()
 		select {
-		case err := <-m.copied:
+		case err := <-m.dismissed:
 			return err
 		case <-m.caller:
 			if c := m.joining(v.Map, v.Self); c.Replaces != 0 && c.Replaces != v.Self {

@@ -118,7 +118,7 @@ func TestANodeThatHasBeenCalledFoundsNoOtherCluster(t *testing.T) {
 		m := open(t, t.TempDir())
 		first := foundWith(t, m.identity().Nonce)
 		_ = m.screen(&hello{Protocol: protocol, Cluster: caller, ToName: "n1"})
-		if id := m.identity(); id.Former.Outlives(first.Nodes) == nil || id.Former.Cluster != caller {
+		if id := m.identity(); id.Formers.Outlive(first.Nodes) == nil || id.Formers[0].Cluster != caller {
 			t.Errorf("called by %q, it says %+v", caller, id)
 		}
 		_ = m.screen(&hello{Protocol: protocol, Cluster: "c", ToName: "n1"})

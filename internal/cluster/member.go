@@ -1,8 +1,8 @@
 // Package cluster makes a process a member of a cluster and keeps it informed.
 //
-// It gets the node its identity (admission.go, record.go), guards the peer port
-// (port.go), and gives packages view (watch.go) and controller (control.go) their
-// clock, store and gossip. None of this is on the path of a request.
+// It gets the node its identity (admission.go, record.go), keeps wiped nodes from serving as another
+// cluster (former.go, second.go), guards the peer port (port.go), and gives packages view (watch.go) and
+// controller (control.go) their clock, store and gossip. None of this is on the path of a request.
 package cluster
 
 import (
@@ -87,8 +87,13 @@ type Member struct {
 	admission Admission
 	gossip    *gossip.Gossip
 	caller    chan string // the address of a member that has called here for whoever bears the name
-	copied    chan error  // a peer's word that this node runs elsewhere too
-	missedBy  atomic.Pointer[Former]
+	stranger  chan string // the address of a node of another cluster that has called here for one of its own
+	dismissed chan error  // a peer's word that this node runs elsewhere too, or that its cluster is a second one
+	missedBy  recollection
+
+	// These are set if the directory is of a second cluster. It is then never admitted.
+	stopped        Second
+	stoppedCluster string
 
 	running    chan struct{} // closed once the next two are set
 	store      Store
@@ -111,7 +116,8 @@ func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
-		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), copied: make(chan error, 1), newMap: make(chan struct{}, 1),
+		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), stranger: make(chan string, 1),
+		dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
 	self, saved, err := readRecord(config.FS, config.Dir)
 	if errors.Is(err, wire.ErrDamaged) {
@@ -132,6 +138,12 @@ func Open(config Config) (*Member, error) {
 	case config.Zone != "" && config.Zone != me.Zone:
 		return nil, fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, config.Zone)
 	}
+	if m.stopped, err = readStop(config.FS, config.Dir); err != nil {
+		return nil, err
+	} else if m.stopped != "" {
+		m.stoppedCluster, m.config.HasData = saved.Cluster, true
+		return m, nil
+	}
 	// The store says best which node this is: it may have been put back since the record was written.
 	m.enter(Admission{Self: cmp.Or(m.place(saved), me).ID, Map: saved})
 	return m, nil
@@ -145,12 +157,16 @@ func (m *Member) errRemoved() error {
 }
 
 func (m *Member) errNotAdmitted() error {
-	switch missedBy := m.missedBy.Load(); {
+	switch formers := m.missedBy.all(); {
+	case m.stopped != "":
+		return m.stopped
 	case m.config.HasData:
 		return fmt.Errorf("the node has data, but %s is missing or damaged; another node will supply it, and a cluster's only node needs it put back, or a backup restored",
 			filepath.Join(m.config.Dir, recordFile))
-	case missedBy != nil:
-		return fmt.Errorf("the node waits for group 0 of cluster %s to let it in; its log says more", missedBy.Cluster)
+	case len(formers) > 0 && len(formers[0].Nodes) == 0:
+		return fmt.Errorf("cluster %s misses a node at this address; to take its place, this one needs its --name, and must reach the others", formers[0].Cluster)
+	case len(formers) > 0:
+		return fmt.Errorf("the node waits for group 0 of cluster %s to let it in; its log says more", formers[0].Cluster)
 	}
 	return errNoCluster
 }
@@ -165,8 +181,8 @@ func (m *Member) enter(a Admission) {
 	close(m.admitted)
 }
 
-// Run keeps the store and the view in step with the cluster, until ctx ends or
-// the node is removed.
+// Run keeps the store and the view in step with the cluster, until ctx ends,
+// the node is removed, or its cluster is found to be a Second.
 func (m *Member) Run(ctx context.Context, store Store) error {
 	m.store, m.controller = store, controller.New(host{m})
 	close(m.running)
@@ -176,6 +192,8 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { m.followMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
+	tasks.Go(func() error { return m.heedStrangers(ctx) })
+	tasks.Go(func() error { return m.heedSeeds(ctx) })
 	return tasks.Wait()
 }
 

@@ -27,9 +27,10 @@ const (
 type purpose string
 
 const (
-	forRaft   purpose = "raft"
-	forGossip purpose = "gossip"
-	forChange purpose = "change" // one request and its answer
+	forRaft    purpose = "raft"
+	forGossip  purpose = "gossip"
+	forChange  purpose = "change"  // one request and its answer
+	forInquiry purpose = "inquiry" // the same, from a node of another cluster that this one has called
 )
 
 type hello struct {
@@ -47,8 +48,10 @@ type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
 	Node    placement.NodeID `json:"node,omitempty"`
-	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
-	Map     []byte           `json:"map,omitempty"`  // after a change
+	Addr    string           `json:"addr,omitempty"`   // the one that the node advertises
+	Map     []byte           `json:"map,omitempty"`    // after a change
+	Rival   *rival           `json:"rival,omitempty"`  // after an inquiry
+	Second  Second           `json:"second,omitempty"` // the error, if the caller's cluster has stopped
 }
 
 var (
@@ -82,6 +85,7 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		}
 		if err != nil {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
+			a.Second, _ = errors.AsType[Second](err)
 		}
 		return errors.Join(err, gossip.WriteFrame(conn, a))
 	})
@@ -107,17 +111,21 @@ func (m *Member) screen(h *hello) error {
 		})
 		return fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
 	}
-	if !closed(m.admitted) {
-		if h.ToName == m.config.Name {
-			// A cluster misses a node of this name: this one, before it lost its disk.
-			m.missedBy.CompareAndSwap(nil, &Former{Cluster: h.Cluster})
-			offer(m.caller, h.FromAddr)
-		}
+	switch {
+	case m.stopped != "" && h.Cluster == m.stoppedCluster:
+		return m.stopped
+	case m.stopped != "":
+		return errors.New(string(m.stopped)) // which must not stop the caller
+	case !closed(m.admitted):
+		m.called(h)
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
 	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == ""
-	if h.Cluster != ours && !newcomer {
+	if h.Cluster != ours && !newcomer && h.Purpose != forInquiry {
+		if h.ToName != "" {
+			offer(m.stranger, h.FromAddr)
+		}
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
 		})
@@ -128,6 +136,8 @@ func (m *Member) screen(h *hello) error {
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	switch self, from := m.admission.Self, m.View().Peer(h.From); {
+	case h.Purpose == forInquiry:
+		return answer{Rival: m.lookout().asRival()}, nil
 	case h.To != 0 && h.To != self || h.From == self:
 		if bearer := m.View().Map.Named(m.config.Name); bearer != nil && bearer.ID == h.To && h.From != self {
 			offer(m.caller, h.FromAddr)
@@ -219,7 +229,9 @@ func (m *Member) ask(ctx context.Context, addr string, to placement.NodeID, c co
 func (m *Member) dialGossip(ctx context.Context, addr string, want placement.NodeID) (net.Conn, placement.NodeID, error) {
 	conn, a, err := m.dial(ctx, addr, hello{Purpose: forGossip, To: want})
 	if a.Refused {
-		offer(m.copied, err)
+		offer(m.dismissed, err)
+	} else if a.Second != "" {
+		offer(m.dismissed, error(a.Second))
 	}
 	return conn, a.Node, err
 }

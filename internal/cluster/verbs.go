@@ -3,8 +3,8 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -18,31 +18,7 @@ import (
 type Identity struct {
 	placement.Node         // with a Nonce only if its directory is empty
 	Cluster        string  `json:"cluster,omitempty"` // that it belongs to
-	Former         *Former `json:"former,omitempty"`
-}
-
-// Former is a cluster that misses a node of an empty one's name.
-type Former struct {
-	Cluster string           `json:"cluster"`
-	Nodes   []placement.Node `json:"nodes,omitempty"` // none, if it has only called
-}
-
-// Outlives returns an error if the former cluster may live on beside one that these empty nodes found. It may be nil.
-func (f *Former) Outlives(founders []placement.Node) error {
-	if f == nil {
-		return nil
-	}
-	survivor := "nodes"
-	if len(f.Nodes) > 0 {
-		i := slices.IndexFunc(f.Nodes, func(n placement.Node) bool {
-			return !slices.ContainsFunc(founders, func(founder placement.Node) bool { return founder.Peer == n.Peer })
-		})
-		if i < 0 {
-			return nil
-		}
-		survivor = "node " + f.Nodes[i].Name
-	}
-	return fmt.Errorf("already belongs to cluster %s, whose %s may still have its data; if that is gone for good, restart the wiped nodes", f.Cluster, survivor)
+	Formers        Formers `json:"formers,omitempty"`
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
@@ -138,6 +114,9 @@ func (m *Member) found(_ context.Context, encoded []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if me := m.place(first); me != nil && me.Nonce != m.nonce {
+		return nil, errors.New("the node has been restarted since init saw it empty")
+	}
 	return nil, m.admit(first)
 }
 
@@ -183,8 +162,11 @@ func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) ver
 	}
 }
 
-// identify first gives any cluster that misses this node the time to call.
+// identify first looks for a cluster that misses this node, and gives any such the time to call.
 func (m *Member) identify(ctx context.Context, _ []byte) (any, error) {
+	if !closed(m.admitted) {
+		m.askSeeds(ctx)
+	}
 	if !pause.Until(ctx, m.opened.Add(calledWithin)) {
 		return nil, ctx.Err()
 	}
@@ -196,7 +178,7 @@ func (m *Member) identity() Identity {
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if !m.config.HasData {
-		id.Nonce, id.Former = m.nonce, m.missedBy.Load()
+		id.Nonce, id.Formers = m.nonce, m.missedBy.all()
 	}
 	return id
 }

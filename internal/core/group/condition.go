@@ -15,6 +15,8 @@ type Condition struct {
 	Restoring     bool `json:"restoring,omitempty"`
 	OutOfMemory   bool `json:"out_of_memory,omitempty"`
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
+
+	Restored bool `json:"restored,omitempty"` // a restore has begun, at some time
 }
 
 // Condition is the zero value unless the replica is Serving.
@@ -22,7 +24,7 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Restored}
 }
 
 // Serves reports whether the group would take any client's write.
@@ -41,5 +43,6 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 // Equal reports whether two conditions say the same.
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
-	return margins && c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
+	refusals := c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
+	return margins && refusals && c.Restored == d.Restored
 }

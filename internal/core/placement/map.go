@@ -10,6 +10,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // NodeID numbers a node within its cluster, from 1. It never passes to another directory. 0 is none.
@@ -36,6 +37,14 @@ type Map struct {
 	Version uint64  `json:"version"` // 1 at founding
 	Nodes   []Node  `json:"nodes"`   // in order of ID, without gaps; see Map.Node
 	Groups  []Group `json:"groups"`  // indexed by GroupID
+
+	Founding Founding `json:"founding,omitzero"` // none, if an earlier version founded it
+}
+
+// A Founding is when and where a cluster began.
+type Founding struct {
+	At    time.Time `json:"at"`    // by the clock of 'tappet init'
+	Peers []string  `json:"peers"` // the founders' peer addresses
 }
 
 // A Node is one directory, and the process that runs on it. Its name is only a label, which a later node may bear too.
@@ -151,7 +160,7 @@ func (m *Map) SlotsOf(g GroupID) (first, last uint16) {
 // Next returns a copy with the next version, for the caller to change. Lists
 // of members are shared with m: replace them, never write to them.
 func (m *Map) Next() *Map {
-	return &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups)}
+	return &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups), m.Founding}
 }
 
 // active returns the nodes that should hold replicas.

@@ -46,11 +46,16 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 	if err != nil {
 		return nil, err
 	}
+	m.Founding.At = time.Now().UTC()
+	for _, n := range nodes {
+		m.Founding.Peers = append(m.Founding.Peers, n.Peer)
+	}
 
-	// The first node goes alone, to decide between two founders. From then on the
-	// map spreads by itself, so the others are told only to save time.
+	// One node goes alone, to decide between two inits, and it is the same in whatever order each was given
+	// the addresses. From then on the map spreads by itself, so the others are told only to save time.
+	decider := slices.Index(nodes, slices.MinFunc(nodes, func(a, b placement.Node) int { return strings.Compare(a.Nonce, b.Nonce) }))
 	encoded := m.Encode()
-	if err := a.Call(ctx, addrs[0], "found", encoded, nil); err != nil {
+	if err := a.Call(ctx, addrs[decider], "found", encoded, nil); err != nil {
 		return nil, err
 	}
 	_ = each(len(addrs), func(i int) error { return a.Call(ctx, addrs[i], "found", encoded, nil) })
@@ -84,7 +89,7 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 		}
 	}
 	for i, id := range ids {
-		if err := id.Former.Outlives(nodes); err != nil {
+		if err := id.Formers.Outlive(nodes); err != nil {
 			return nil, fmt.Errorf("%s %w", addrs[i], err)
 		}
 	}

@@ -3,6 +3,7 @@ package founding
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A machine is retired, and later runs a node of another cluster at the same address. A client that has been
@@ -72,10 +72,9 @@ func bookFor(ctx context.Context, store *client.Client, buyer, seat string) erro
 	return err
 }
 
-// One node founded the cluster, and four joined. Its start script runs init each time, which its help calls harmless.
+// One node founded the cluster, and four joined. Its start script runs init each time.
 // It loses its disk. The other four are a healthy majority throughout.
-func TestInitFoundsASecondCluster(t *testing.T) {
-	known.Sometimes(t, 3, `sold bob`)
+func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T, *lab.Cluster){
 		"the survivors' calls come 2 s late": func(t *testing.T, c *lab.Cluster) { e2e.Cut(t, c.Nodes[1:], c.Nodes[:1]) },
 		"they come at once, to another name": func(_ *testing.T, c *lab.Cluster) { e2e.SetFlag(c.Nodes[0], "--name", "") },
@@ -129,6 +128,64 @@ func TestInitFoundsASecondCluster(t *testing.T) {
 	}
 }
 
+// A second cluster has been founded on a wiped node that was cut off, and has grown, so most of its nodes are never called by the first.
+func TestAllOfASecondClusterStopsForGood(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
+	intact, wiped, survivors := e2e.PlantKeys(t, c), c.Nodes[0], c.Nodes[1:3]
+	for _, n := range survivors {
+		n.Pause()
+	}
+	e2e.NoError(t, wiped.Wipe())
+	e2e.SetFlag(wiped, "--name", "other")
+	e2e.NoError(t, wiped.Start())
+	_, err := c.Tappet(t.Context(), "init", "--groups", "2", wiped.Addr)
+	e2e.NoError(t, err)
+	second := []*lab.Process{&wiped.Process}
+	for _, name := range []string{"m2", "m3"} {
+		addr, err := lab.FreeAddr(0)
+		e2e.NoError(t, err)
+		second = append(second, e2e.StartLoneNode(t, nil, "--name", name, "--listen", addr, "--join", wiped.Peer))
+	}
+	grown := e2e.AwaitStatus(t, wiped, e2e.SettledOn(3))
+
+	for _, n := range survivors {
+		n.Resume()
+	}
+	const why = "founded on wiped nodes"
+	for _, p := range second {
+		e2e.AwaitLog(t, p, why)
+	}
+	for _, n := range grown.Nodes {
+		e2e.RunRefused(t, why, "status", n.Client)
+	}
+	intact()
+
+	c.Each((*lab.Node).Kill)
+	e2e.NoError(t, wiped.Start())
+	e2e.Eventually(t, func() error {
+		if err := wiped.Ready(t.Context()); err == nil || !strings.Contains(err.Error(), why) {
+			return fmt.Errorf("after a restart its readiness is %v", err)
+		}
+		return nil
+	})
+}
+
+// The wiped node has a new peer address, as a container would, so no survivor ever calls it. Its seed is silent during init.
+func TestASecondClusterLearnsOfTheFirstFromItsSeed(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	wiped, seed := c.Nodes[0], c.Nodes[1]
+	seed.Pause()
+	peer, err := lab.FreeAddr(0)
+	e2e.NoError(t, errors.Join(err, wiped.Wipe()))
+	e2e.SetFlag(wiped, "--peer", peer)
+	e2e.SetFlag(wiped, "--join", seed.Peer)
+	e2e.NoError(t, wiped.Start())
+	_, err = c.Tappet(t.Context(), "init", "--groups", "2", wiped.Addr)
+	e2e.NoError(t, err)
+	seed.Resume()
+	e2e.AwaitLog(t, &wiped.Process, "founded on wiped nodes")
+}
+
 // Three disks were lost, and a new cluster is founded on those machines, as the manual says. The old one has stopped for good.
 func TestStatusTakesNoOtherClustersWord(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 2})
@@ -147,4 +204,6 @@ func TestStatusTakesNoOtherClustersWord(t *testing.T) {
 	if out, err := c.Tappet(t.Context(), "status", c.Nodes[4].Addr); err == nil {
 		t.Errorf("no group of the old cluster can take a write, but status exits 0:\n%s", out)
 	}
+	_, err = c.Tappet(t.Context(), "status", c.Nodes[0].Addr) // nor has it stopped the new one
+	e2e.NoError(t, err)
 }

@@ -17,8 +17,7 @@ import (
 )
 
 // Each machine's start script runs init, with the same addresses in an order of its own.
-func TestTwoInitsSplitTheFounders(t *testing.T) {
-	known.Sometimes(t, 44, `now belong to \d clusters`)
+func TestTwoInitsFoundOneCluster(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	for range 5 { // it is a race
 		for _, n := range c.Nodes {

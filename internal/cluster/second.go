@@ -1,0 +1,161 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+// Wiped nodes that no survivor could reach may have founded a second cluster, which sells the first one's
+// seats again. The first goes on calling for them, so a node that a stranger calls asks it what it misses;
+// and in case their addresses are new, a founder asks its seeds too. Addresses are reused, though, so the
+// node takes its own cluster for a second one only if all of these hold:
+//
+//   - The other cluster serves. One that has lost its majority is rightly replaced.
+//   - It is the older.
+//   - It misses nodes just where most of this cluster's founders were, and are; or, if it is a seed's, of their names.
+//   - This cluster has not been restored from a backup, which is an operator's word that it is meant.
+//
+// The node then stops for good, keeps its data, and tells every member that calls it, which does the same.
+
+const (
+	stopFile     = "stopped" // says why
+	inquireEvery = time.Second
+)
+
+// A Second is the error with which a node of a second cluster stops. It is the reason, in words.
+type Second string
+
+func (s Second) Error() string { return string(s) }
+
+// A rival is what a cluster tells a node of another about itself.
+type rival struct {
+	Cluster string           `json:"cluster"`
+	Founded time.Time        `json:"founded,omitzero"`
+	Serves  bool             `json:"serves,omitempty"` // some keys, at least
+	Misses  []placement.Node `json:"misses,omitempty"`
+}
+
+func (l lookout) asRival() *rival {
+	commits := func(lead news.Lead) bool { return lead.Commits }
+	r := &rival{Cluster: l.Map.Cluster, Founded: l.Map.Founding.At, Serves: slices.ContainsFunc(l.leads[placement.Meta+1:], commits)}
+	for _, n := range l.Map.Present() {
+		if p := l.Peer(n.ID); p.Down {
+			r.Misses = append(r.Misses, placement.Node{Name: n.Name, Addrs: p.Addrs})
+		}
+	}
+	return r
+}
+
+// missesOneLike reports whether the node could be one of the rival's own, wiped.
+func (r *rival) missesOneLike(n placement.Node) bool {
+	return slices.ContainsFunc(r.Misses, func(missed placement.Node) bool {
+		return missed.Peer == n.Peer && (missed.Client == n.Client || missed.Name == n.Name)
+	})
+}
+
+// isSecondTo is the rule at the head of this file.
+func (m *Member) isSecondTo(r *rival, seeded bool) bool {
+	l := m.lookout()
+	// A process that has held its address since before the founding needs no clock to know who was there first.
+	older := r.Founded.Before(l.Map.Founding.At) || m.admission.Found && r.missesOneLike(*l.Map.Node(l.Self))
+
+	wiped, present := 0, l.Map.Present()
+	for i, peer := range l.Map.Founding.Peers {
+		byAddress := slices.ContainsFunc(present, func(n placement.Node) bool { return n.Peer == peer && r.missesOneLike(n) })
+		byName := slices.ContainsFunc(r.Misses, func(missed placement.Node) bool { return missed.Name == l.Map.Nodes[i].Name })
+		if byAddress || seeded && byName {
+			wiped++
+		}
+	}
+	// Only a group's leader knows whether it has been restored.
+	restored := slices.ContainsFunc(l.leads, func(lead news.Lead) bool { return lead.Restored })
+	unrestored := !restored && l.asRival().Serves
+
+	return r.Cluster != l.Map.Cluster && r.Serves && older && 2*wiped > len(l.Map.Founding.Peers) && unrestored
+}
+
+// inquire returns the cluster of the node at addr, if that answers, and an error if this one is second to it.
+func (m *Member) inquire(ctx context.Context, addr string, seeded bool) (cluster string, _ error) {
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forInquiry})
+	if err != nil {
+		return "", nil
+	}
+	if conn.Close(); a.Rival == nil {
+		return "", nil
+	}
+	if m.isSecondTo(a.Rival, seeded) {
+		err = Second(fmt.Sprintf("cluster %s has stopped, as it was founded on wiped nodes of cluster %s, which still serves, with a node at %s; "+
+			"see 'A second cluster' in docs/operating.md", m.admission.Map.Cluster, a.Rival.Cluster, addr))
+	}
+	return a.Rival.Cluster, err
+}
+
+func (m *Member) heedStrangers(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case addr := <-m.stranger:
+			if _, err := m.inquire(ctx, addr, false); err != nil {
+				return err
+			}
+			pause.For(ctx, inquireEvery)
+		}
+	}
+}
+
+// heedSeeds has a founder ask each seed in turn, until that turns out to be of its own cluster.
+func (m *Member) heedSeeds(ctx context.Context) error {
+	ours := m.admission.Map
+	if int(m.admission.Self) > len(ours.Founding.Peers) {
+		return nil
+	}
+	seeds := slices.DeleteFunc(slices.Clone(m.config.Seeds), func(seed string) bool { return slices.Contains(ours.Founding.Peers, seed) })
+	for ; len(seeds) > 0 && pause.For(ctx, inquireEvery); seeds = seeds[1:] {
+		cluster, err := m.inquire(ctx, seeds[0], true)
+		if err != nil {
+			return err
+		}
+		if cluster != ours.Cluster {
+			seeds = append(seeds, seeds[0])
+		}
+	}
+	return nil
+}
+
+// Stop keeps the node from serving after any later Open. It is for when Run has returned the reason.
+func (m *Member) Stop(why Second) error {
+	err := wal.WriteFile(m.config.FS, filepath.Join(m.config.Dir, stopFile), "", func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, why)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s; do not start this node again, as it could not note that: %w", string(why), err)
+	}
+	return nil
+}
+
+// readStop returns the reason that Stop was given, if any.
+func readStop(disk wal.FS, dir string) (why Second, _ error) {
+	err := wal.ReadFile(disk, filepath.Join(dir, stopFile), func(r *io.SectionReader) error {
+		text, err := io.ReadAll(io.LimitReader(r, helloBytesMax))
+		why = Second(strings.TrimSpace(string(text)))
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return why, err
+}

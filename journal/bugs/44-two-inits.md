@@ -1,0 +1,11 @@
+# B44: `init` on every machine at once makes five clusters
+
+**How it showed.** Each machine ran `init` with the same addresses in an order of its own. Each node ended in a cluster of its own, and none could serve until all were wiped.
+
+**Cause.** The first address decided between two `init`s, and each had a different first.
+
+**Fix.** The node with the least nonce decides, which is the same one in any order and under any spelling of the addresses. The other `init`s are refused there, before they have changed anything.
+
+**Test.** `e2e.TestTwoInitsFoundOneCluster`.
+
+**Cost.** None. Two `init`s that are given different, overlapping sets of nodes at the same moment can still divide them.
