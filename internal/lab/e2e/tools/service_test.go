@@ -12,12 +12,10 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Go ends with status 2 after a panic or a fatal error, as it does on this signal.
-func TestTheServiceIsNotRestartedAfterACrash(t *testing.T) {
-	known.Bug(t, 22, `RestartPreventExitStatus`)
+func TestTheServiceIsRestartedAfterACrash(t *testing.T) {
 	node := exec.Command(e2e.Binary, e2e.LoneArgs(t)...)
 	log, err := node.StderrPipe()
 	e2e.NoError(t, err)
@@ -35,4 +33,25 @@ func TestTheServiceIsNotRestartedAfterACrash(t *testing.T) {
 			t.Errorf("a node that crashes ends with status %s, and the unit has %s", status, line[0])
 		}
 	}
+	for _, line := range []string{"Restart=always", "StartLimitIntervalSec=0"} {
+		if !slices.Contains(strings.Split(string(unit), "\n"), line) {
+			t.Errorf("without %s, a node may be left down", line)
+		}
+	}
+}
+
+// A reboot empties /run, and Docker would make what is missing there as root.
+func TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot(t *testing.T) {
+	find := func(file, pattern string) []string {
+		text, err := os.ReadFile("../../../../" + file)
+		e2e.NoError(t, err)
+		match := regexp.MustCompile(pattern).FindStringSubmatch(string(text))
+		if match == nil {
+			t.Fatalf("%s has nothing like %s", file, pattern)
+		}
+		return match[1:]
+	}
+	user := find("Dockerfile", `USER (\d+):(\d+)`)
+	recipe := find("docs/operating.md", `(?s)(deploy/\S+) /etc/tmpfiles.d/.*docker run -d --restart unless-stopped .*?src=(/run/\S+),dst=/witness`)
+	find(recipe[0], fmt.Sprintf(`(?m)^d %s 0700 %s %s -$`, recipe[1], user[0], user[1]))
 }

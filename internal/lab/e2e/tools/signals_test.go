@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -142,20 +144,26 @@ func TestStatusFailsAtTheMemoryLimit(t *testing.T) {
 	c.statusSays(n, false, "--memory-bytes")
 }
 
-// roll runs the script in docs/operating.md. A node that it restarts stays down until every group has
-// taken a write without it. Each line that the script prints, the test's own restarts aside, goes to hear.
-func (c watched) roll(nodes []*lab.Node, hear func(line string)) (restarts int) {
+// rollingRestart is the script in docs/operating.md, word for word. Only ssh is a stand-in, with the given body.
+func rollingRestart(t *testing.T, ssh string, addrs ...string) *exec.Cmd {
 	doc, err := os.ReadFile("../../../../docs/operating.md")
-	e2e.NoError(c.t, err)
+	e2e.NoError(t, err)
 	script := regexp.MustCompile("(?s)## A rolling restart.*?```sh\n(.*?)```").FindSubmatch(doc)[1]
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	sh := exec.CommandContext(ctx, "sh", "-c", "ssh() { "+ssh+"; }\n"+string(script))
+	sh.Env = append(os.Environ(), "NODES="+strings.Join(addrs, " "), "no_proxy=*")
+	return sh
+}
+
+// roll runs the script. A node that it restarts stays down until every group has taken a write
+// without it. Each line that the script prints, the test's own restarts aside, goes to hear.
+func (c watched) roll(nodes []*lab.Node, hear func(line string)) (restarts int) {
 	var addrs []string
 	for _, n := range nodes {
 		addrs = append(addrs, n.HTTP)
 	}
-	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
-	defer cancel()
-	sh := exec.CommandContext(ctx, "sh", "-c", "restart() { echo \"$1\"; read restarted; }\n"+string(script))
-	sh.Env = append(os.Environ(), "NODES="+strings.Join(addrs, " "), "no_proxy=*")
+	sh := rollingRestart(c.t, `echo "$node"; read restarted`, addrs...) // all are on one host
 	in, err := sh.StdinPipe()
 	e2e.NoError(c.t, err)
 	out, err := sh.StdoutPipe()
@@ -175,6 +183,30 @@ func (c watched) roll(nodes []*lab.Node, hear func(line string)) (restarts int) 
 	}
 	e2e.NoError(c.t, sh.Wait())
 	return restarts
+}
+
+// Beyond loopback, a node with credentials speaks only TLS.
+func TestTheDocumentedRollingRestartWorksWithCredentials(t *testing.T) {
+	e2e.RequireTool(t, "curl")
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Secure: true})
+	n := c.Nodes[0]
+	n.Stop()
+	_, port, _ := net.SplitHostPort(n.HTTP)
+	e2e.SetFlag(n, "--http", ":"+port)
+	e2e.NoError(t, n.Start())
+	roll := func(ssh string) (string, error) {
+		sh := rollingRestart(t, ssh, "https://"+n.HTTP, "https://localhost:"+port)
+		sh.Env = append(sh.Env, "CURL_CA_BUNDLE="+filepath.Join(c.Credentials.LoginDir("reader"), "ca.crt"))
+		out, err := sh.CombinedOutput()
+		return string(out), err
+	}
+	out, err := roll(`echo "ssh $*"`)
+	if err != nil || !regexp.MustCompile(`(?s)ssh 127.0.0.1 systemctl restart tappet\n.*ssh localhost systemctl restart tappet\n`).MatchString(out) {
+		t.Errorf("%v:\n%s", err, out)
+	}
+	if out, err := roll(`echo "ssh $*"; false`); err == nil || strings.Count(out, "ssh ") != 1 || !strings.Contains(out, "NOT restarted") {
+		t.Errorf("a restart failed, and the script ended with %v:\n%s", err, out)
+	}
 }
 
 func TestTheDocumentedRollingRestartNeverStopsAGroup(t *testing.T) {
