@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"slices"
@@ -31,8 +32,19 @@ type Writer struct {
 	closers     []io.Closer
 }
 
-// Create starts a history in a file, compressed if path ends in ".zst".
+// CheckNew returns an error if path is a file with anything in it. No run can be repeated, so a history never replaces another.
+func CheckNew(path string) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		return fmt.Errorf("%s: %w; remove it, or give the history another name", path, fs.ErrExist)
+	}
+	return nil
+}
+
+// Create starts a history in a new or empty file, compressed if path ends in ".zst".
 func Create(path string) (*Writer, error) {
+	if err := CheckNew(path); err != nil {
+		return nil, err
+	}
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err

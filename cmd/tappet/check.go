@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/internal/lab"
 )
 
 func init() {
@@ -32,6 +33,11 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
   my-test | tappet check --follow --initial any -
   tappet check --clock-error 2ms machine-*.jsonl`,
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			if page != "" {
+				if err := lab.CheckPage(page); err != nil {
+					return exitError{2, err}
+				}
+			}
 			run := check.Files
 			if follow {
 				run = followFile
@@ -51,7 +57,7 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 				_, err = fmt.Println(result)
 			}
 			if page != "" {
-				err = errors.Join(err, writePage(page, result))
+				err = errors.Join(err, lab.WritePage(page, result.WriteHTML))
 			}
 			if status := result.Verdict.ExitStatus(); status != 0 {
 				return exitError{status, err}
@@ -107,12 +113,4 @@ func followFile(ctx context.Context, paths []string, options check.Options) (che
 	}
 	defer file.Close()
 	return check.Follow(ctx, paths[0], file, options)
-}
-
-func writePage(path string, result check.Result) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(result.WriteHTML(file), file.Close())
 }

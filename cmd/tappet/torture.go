@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
 
@@ -74,16 +75,15 @@ func runTorture(cmd *cobra.Command, plan torture.Plan, page string, asJSON bool)
 	if err != nil {
 		return exitError{2, err}
 	}
-	file, err := os.Create(page)
-	if err != nil {
-		return exitError{2, fmt.Errorf("%w; choose another place with --html", err)}
+	if err := lab.CheckPage(page); err != nil {
+		return exitError{2, err}
 	}
 	plan.Progress = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 	report, err := torture.Run(cmd.Context(), plan)
 	if err != nil {
-		return exitError{2, errors.Join(err, file.Close(), os.Remove(page))}
+		return exitError{2, err}
 	}
-	if err = errors.Join(report.WriteHTML(file), file.Close()); asJSON {
+	if err = lab.WritePage(page, report.WriteHTML); asJSON {
 		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(report))
 	} else {
 		fmt.Printf("\n%vThe page: %s\n", report, page)

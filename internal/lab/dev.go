@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -51,8 +52,7 @@ func Dev(ctx context.Context, config Config, serving func(*Cluster), ended func(
 	if err := resume(&config); err != nil {
 		return err
 	}
-	// Whoever waits for the list must not be misled by the last run's.
-	if err := os.Remove(filepath.Join(config.Dir, NodesFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := removeList(filepath.Join(config.Dir, NodesFile)); err != nil {
 		return err
 	}
 
@@ -92,8 +92,8 @@ func resume(config *Config) error {
 		return err
 	}
 	var was shape
-	if err := json.Unmarshal(data, &was); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if json.Unmarshal(data, &was) != nil || was.Nodes < 1 || was.Groups < 1 {
+		return foreign(path)
 	}
 	config.Nodes, config.Groups = cmp.Or(config.Nodes, was.Nodes), cmp.Or(config.Groups, was.Groups)
 	if was != (shape{config.Nodes, config.Groups}) {
@@ -104,14 +104,38 @@ func resume(config *Config) error {
 	return nil
 }
 
-// writeJSON makes the file appear whole.
+// removeList removes the last run's list of nodes, which would mislead whoever waits for this one's.
+func removeList(path string) error {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var records []NodeRecord
+	if json.Unmarshal(data, &records) != nil || len(records) == 0 || !slices.Contains(records[0].Argv, "serve") {
+		return foreign(path)
+	}
+	return os.Remove(path)
+}
+
+func foreign(path string) error {
+	return fmt.Errorf("%s is not one that 'tappet dev' wrote; move it, or choose another --dir", path)
+}
+
+// writeJSON makes the file appear whole, and last through a power cut: a torn one would look foreign.
 func writeJSON(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", append(data, '\n'), 0o644); err != nil {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	_, err = file.Write(append(data, '\n'))
+	if err = errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), path)
 }

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
@@ -47,7 +50,23 @@ func (o *Options) Validate() error {
 	if o.Connections < 1 || o.Processes < 1 || o.Processes > o.Connections {
 		return errors.New("there must be at least one process, and for each a connection to every node")
 	}
-	return errors.Join(o.Plan.Validate(), o.Event.validate())
+	err := errors.Join(o.Plan.Validate(), o.Event.validate())
+	for i := range o.Processes {
+		job := o.share(i)
+		err = errors.Join(err, job.checkFiles())
+	}
+	return err
+}
+
+// checkFiles finds before the run what would keep its history or its page from being written.
+func (j *Job) checkFiles() error {
+	switch err := history.CheckNew(j.History); {
+	case err != nil || j.Page == "":
+		return err
+	case filepath.Clean(j.Page) == filepath.Clean(j.History):
+		return errors.New("the history and the page need a file each")
+	}
+	return lab.CheckPage(j.Page)
 }
 
 // coresMin is for a generator that shares a machine with its servers.
@@ -126,6 +145,9 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 // share returns the ith process's part of the job.
 func (o *Options) share(i int) Job {
 	job := o.Job
+	if o.Processes == 1 {
+		return job
+	}
 	job.Plan.Part, job.Plan.Parts = o.Plan.Part+i*o.Plan.Parts, o.Plan.Parts*o.Processes
 	job.Connections = (o.Connections + i) / o.Processes
 	if job.History != "" {

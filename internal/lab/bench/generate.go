@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -155,8 +153,7 @@ func (r *Result) check(ctx context.Context, referee *judge.Judge) error {
 	if r.Job.Page == "" {
 		return nil
 	}
-	var page bytes.Buffer
-	return errors.Join(v.WriteHTML(&page), os.WriteFile(r.Job.Page, page.Bytes(), 0o644))
+	return lab.WritePage(r.Job.Page, v.WriteHTML)
 }
 
 // numbered turns run.jsonl.zst into run-2.jsonl.zst.

@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/history"
 )
 
 // evidenceBytesMax is the disk that a history may take when nobody asked for it: about three minutes of the peak.
@@ -23,6 +24,9 @@ type file struct {
 }
 
 func create(path string, bytesMax int64) (*file, error) {
+	if err := history.CheckNew(path); err != nil {
+		return nil, err
+	}
 	out, err := os.Create(path)
 	f := &file{File: out, out: out, bytesMax: bytesMax}
 	if err == nil && strings.HasSuffix(path, ".zst") {

@@ -136,8 +136,8 @@ func (p *Plan) settle() error {
 	if p.Progress == nil {
 		p.Progress = func(string, ...any) {}
 	}
-	if used, _ := os.ReadDir(p.Cluster.Dir); len(used) > 0 {
-		return fmt.Errorf("%s is not empty, and faults destroy data: name a new directory", p.Cluster.Dir)
+	if err := lab.RequireEmpty(p.Cluster.Dir); err != nil { // faults destroy data
+		return err
 	}
 	switch {
 	case p.Cluster.Nodes < 5 || p.Cluster.Groups < 1:

@@ -1,7 +1,9 @@
 package torture
 
 import (
+	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -171,5 +173,9 @@ func TestThePageShowsTheCounterexample(t *testing.T) {
 	}
 	if text := page.String(); !strings.Contains(text, "FAILED") || !strings.Contains(text, "seat 14C") || strings.Contains(text, "<seat") {
 		t.Fatal(text)
+	}
+	path := filepath.Join(t.TempDir(), "page.html")
+	if err := errors.Join(lab.WritePage(path, report.WriteHTML), lab.CheckPage(path)); err != nil {
+		t.Errorf("the next run could not replace this one's page: %v", err)
 	}
 }

@@ -41,8 +41,10 @@ func (s Set) LoginDir(name string) string { return filepath.Join(string(s), "log
 // Create makes an authority, a certificate for nodes that clients will reach by
 // those host names or addresses, and the users admin, app and reader.
 func (s Set) Create(hosts ...string) error {
-	if entries, _ := os.ReadDir(string(s)); len(entries) > 0 {
+	if entries, err := os.ReadDir(string(s)); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; choose a new directory, or see 'tappet credentials renew'", s)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if err := checkHosts(hosts); err != nil {
 		return err
