@@ -82,13 +82,14 @@ var (
 // A Client talks to one cluster for all its life: the one that most of Options.Addrs
 // belonged to when it was dialled. It is safe for any number of goroutines.
 type Client struct {
-	options Options
-	cluster string // set before any link is made
-	routes  routes
-	budget  retryBudget
-	pending atomic.Int64  // calls begun and not yet ended
-	refused atomic.Int64  // calls, ever, that an overloaded link did not take
-	busy    chan struct{} // wakes the patrol when pending leaves zero
+	options  Options
+	cluster  string // set before any link is made
+	routes   routes
+	budget   retryBudget
+	pending  atomic.Int64  // calls begun and not yet ended, with the client's own questions
+	admitted atomic.Int64  // the callers' calls that have no result yet
+	refused  atomic.Int64  // calls, ever, that an overloaded link did not take
+	busy     chan struct{} // wakes the patrol when pending leaves zero
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet
@@ -129,6 +130,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 }
 
 // Close ends every call in progress, as not done or unknown, and returns once they have ended.
+// Later calls are not done.
 func (c *Client) Close() {
 	c.closed.Store(true)
 	c.stop()
@@ -149,11 +151,9 @@ func (c *Client) Do(ctx context.Context, command Command) Result {
 // any order; see [Session].
 func (c *Client) Go(call *Call) {
 	now := time.Now()
-	if err := c.begin(call, now); err != nil {
-		c.fail(call, err)
-		return
+	if c.begin(call, now) {
+		c.start(call, now)
 	}
-	c.dispatch(call, now)
 }
 
 // Get reads a key.
