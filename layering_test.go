@@ -50,7 +50,7 @@ var (
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
-	audit   = []string{"audit"} // it knows the store only from its documents
+	audit   = []string{"audit", "client"} // it knows the store only from its documents, and is a user of the client
 	// The client brings neither Raft nor the server into its users' programs.
 	client = []string{"client", "client/booking", "history", "pause", "core/placement", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )

@@ -36,14 +36,27 @@ type node struct {
 	name, addr, peer, http string
 	dir, witness           string
 	args                   []string
+	wrapper                []string // a command that runs it, and leaves it its process id
 	pid                    atomic.Int64
 	exited                 chan struct{}
 	cutAt                  atomic.Int64 // since when it has been on a minority side, or 0
+	shunned                atomic.Bool  // bare clients keep away, while nothing could tell it that it is wrong
 }
 
 var hosts atomic.Int32
 
-func newCluster(name string, size, groups int) *cluster {
+// newCluster founds a cluster, whose nodes all get these flags.
+func newCluster(name string, size, groups int, flags ...string) *cluster {
+	c := emptyCluster(name)
+	c.flags = append(c.flags, flags...)
+	for range size {
+		c.add()
+	}
+	c.found(groups)
+	return c
+}
+
+func emptyCluster(name string) *cluster {
 	c := &cluster{
 		name:      name,
 		host:      fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>8%250, os.Getpid()%256, hosts.Add(1)),
@@ -65,16 +78,22 @@ func newCluster(name string, size, groups int) *cluster {
 		c.tls.RootCAs.AppendCertsFromPEM([]byte(c.secret("app", "ca.crt")))
 		c.password = c.secret("app", "password")
 	}
-	found := []string{"init", "--groups", fmt.Sprint(groups)}
-	for range size {
-		found = append(found, c.add().addr)
-	}
+	return c
+}
+
+func (c *cluster) found(groups int) {
 	for _, n := range c.nodes() {
 		n.await("/healthz")
 	}
-	c.admin(found...)
+	c.admin(append([]string{"init", "--groups", fmt.Sprint(groups)}, addrs(c.nodes())...)...)
 	c.settle("founding")
-	return c
+}
+
+func addrs(nodes []*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.addr)
+	}
+	return all
 }
 
 func (c *cluster) secret(user, file string) string {
@@ -181,7 +200,8 @@ func (n *node) start() {
 	check(os.MkdirAll(n.witness, 0o700))
 	logs := must(os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 	defer logs.Close()
-	cmd := exec.Command(*program, n.args...)
+	argv := slices.Concat(n.wrapper, []string{*program}, n.args)
+	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=3")
 	cmd.Stderr, cmd.SysProcAttr = logs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(cmd.Start())
@@ -192,6 +212,22 @@ func (n *node) start() {
 		_ = cmd.Wait()
 		close(exited)
 	}()
+}
+
+// drop takes a flag and its values from the node's next start.
+func (n *node) drop(flag string) {
+	for i := slices.Index(n.args, flag); i >= 0; i = slices.Index(n.args, flag) {
+		n.args = slices.Delete(n.args, i, i+2)
+	}
+}
+
+// endsWithin says whether the node has ended by then.
+func (n *node) endsWithin(limit time.Duration) bool {
+	select {
+	case <-n.exited:
+	case <-time.After(limit):
+	}
+	return !n.running()
 }
 
 func (n *node) running() bool {

@@ -71,7 +71,10 @@ type status struct {
 		ID, Cell, Leads int
 		Up              bool
 	}
-	Groups []struct{ Members, Voters []int }
+	Groups []struct {
+		Members, Voters []int
+		Term, Live      int
+	}
 }
 
 func (s status) id(n *node) int {

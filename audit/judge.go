@@ -80,7 +80,7 @@ func judge(name string, families [][]*op, seconds float64, faults int64) {
 			second.breach("%s", writeHistory(filepath.Join(scratch, fmt.Sprint(name, i, ".jsonl")), ops))
 		case porcupine.Ok:
 			second.ops.Add(int64(len(ops)))
-			if len(ops) > 50 && mutated.Add(1) <= 200 {
+			if *oneCase == "" && len(ops) > 50 && mutated.Add(1) <= 200 {
 				compare(fmt.Sprint(name, "-mutant-", i), mutate(random(uint64(i)), ops))
 			}
 		}

@@ -30,26 +30,57 @@ type load struct {
 	record   map[string][]*op
 }
 
-func startLoad(c *cluster, rng *rand.Rand) *load {
-	l := &load{router: router{cluster: c}, began: now(), record: map[string][]*op{}}
-	spawn := func(count int, work func(*rand.Rand)) {
-		for range count {
-			own := random(rng.Uint64())
-			l.clients.Go(func() { work(own) })
-		}
+func newLoad(c *cluster) *load {
+	return &load{router: router{cluster: c}, began: now(), record: map[string][]*op{}}
+}
+
+func (l *load) spawn(rng *rand.Rand, count int, work func(*rand.Rand)) {
+	for range count {
+		own := random(rng.Uint64())
+		l.clients.Go(func() { work(own) })
 	}
-	spawn(80, l.book)
-	spawn(200, l.crowd)
-	spawn(4, l.pipeline)
+}
+
+func startLoad(c *cluster, rng *rand.Rand) *load {
+	l := newLoad(c)
+	l.spawn(rng, 80, l.book)
+	l.spawn(rng, 200, l.crowd)
+	l.spawn(rng, 4, l.pipeline)
 	stock := l.stockClient()
-	spawn(16, func(rng *rand.Rand) { l.bookWith(stock, rng) })
+	l.spawn(rng, 16, func(rng *rand.Rand) { l.bookWith(stock, rng) })
 	for i := range 5 {
-		spawn(1, func(rng *rand.Rand) { l.pester(i, rng) })
+		l.spawn(rng, 1, func(rng *rand.Rand) { l.pester(i, rng) })
 	}
 	for i := range uint64(24) {
 		l.clients.Go(func() { l.buy(random(1<<33 + i)) })
 	}
 	return l
+}
+
+// startLightLoad leaves room for several clusters on a small machine. It has the Go client too.
+func startLightLoad(c *cluster, rng *rand.Rand) *load {
+	l := newLoad(c)
+	l.spawn(rng, 4, l.book)
+	l.spawn(rng, 2, l.buy)
+	l.spawn(rng, 8, l.wander)
+	store := l.goClient(nil)
+	l.spawn(rng, 16, func(rng *rand.Rand) {
+		l.every(50*time.Millisecond, func() {
+			l.call(store, pick(rng, 300*time.Millisecond, 8*time.Second), l.draw(rng, rng.IntN(tags)))
+		})
+	})
+	return l
+}
+
+// wander asks any node, whoever leads, so that one which wrongly thinks that it does is found out.
+func (l *load) wander(rng *rand.Rand) {
+	c := l.client(300 * time.Millisecond)
+	defer c.close()
+	l.every(20*time.Millisecond, func() {
+		o := l.draw(rng, rng.IntN(tags))
+		c.attempt(pick(rng, l.nodes()...), []*op{o})
+		l.keep(o)
+	})
 }
 
 func (l *load) stop() (seconds float64) {

@@ -1,5 +1,5 @@
 // Audit attacks the tappet binary as a black box, and checks what clients saw against each promise in the documents.
-// It shares no code with the store or the checker, and needs Linux. See docs/audit.md.
+// It shares no code with the store or the checker, and calls the Go client only as a user would. It needs Linux. See docs/audit.md.
 package main
 
 import (
@@ -20,12 +20,15 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 )
 
-const allParts = "plain,leases,tls,checker,growth,recovery,damage,memory"
+const allParts = "plain,leases,tls,checker,growth,recovery,damage,memory,cases"
 
 var (
 	seed    = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
 	only    = flag.String("only", allParts, "parts to run")
 	match   = flag.String("faults", "", "run only the faults whose names contain this")
+	wanted  = flag.String("cases", "", "run only the cases whose names match this regular expression")
+	atOnce  = flag.Int("at-once", 3, "how many cases run side by side; each needs about two cores")
+	oneCase = flag.String("case", "", "run the case of just this name, in this process")
 	program = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
 
 	scratch string // holds disks, logs and histories; kept if a promise is broken
@@ -45,6 +48,10 @@ func main() {
 		commit = strings.TrimSpace(string(described))
 	}
 	log.Printf("auditing %s in %s", commit, scratch)
+	if *oneCase != "" {
+		runCase(*oneCase)
+		return
+	}
 
 	var parts sync.WaitGroup
 	for i, name := range []string{"plain", "leases", "tls"} {
@@ -71,7 +78,8 @@ func main() {
 		auditMemoryLimit()
 	}
 
-	passed := report(os.Stdout)
+	passed := !strings.Contains(*only, "cases") || auditCases(os.Stdout)
+	passed = report(os.Stdout) && passed
 	fmt.Printf("Porcupine ran out of time on %d more counterexamples\n", undecidedCores.Load())
 	fmt.Printf("commit %s, seed %d, %.0f s\n", commit, *seed, time.Since(began).Seconds())
 	if !passed {
@@ -83,8 +91,7 @@ func main() {
 // auditStore puts one cluster through its faults under load, and then judges the record.
 func auditStore(name string, rng *rand.Rand) {
 	c := newCluster(name, 5, 60)
-	l := startLoad(c, rng)
-	a := &attack{cluster: c, load: l, rng: rng}
+	a := &attack{cluster: c, load: startLoad(c, rng), rng: rng}
 	switch name {
 	case "growth":
 		a.run(a.growthFaults())
@@ -94,16 +101,22 @@ func auditStore(name string, rng *rand.Rand) {
 		a.edges()
 		a.run(a.shuffledFaults())
 	}
+	a.conclude()
+}
+
+// conclude ends the load and the cluster, and judges the record.
+func (a *attack) conclude() {
+	l := a.load
 	seconds := l.stop()
 	// The proxies run in this process. Under a GOMEMLIMIT near this figure, collecting garbage stalls them all.
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	log.Printf("%s: the harness holds %.1f GiB", name, float64(live[0].Value.Uint64())/(1<<30))
+	log.Printf("%s: the harness holds %.1f GiB", a.name, float64(live[0].Value.Uint64())/(1<<30))
 	l.repeatOldTokens()
 	l.readBack()
-	c.close()
+	a.close()
 	l.auditSales()
-	judge(name, l.families(), seconds, a.struck)
+	judge(a.name, l.families(), seconds, a.struck)
 }
 
 // now is the one clock of every history, in nanoseconds.
@@ -114,8 +127,9 @@ func random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(*seed, strea
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
 // tappet runs a subcommand, and returns its output and exit status.
-func tappet(args ...string) (string, int) {
-	cmd := exec.Command(*program, args...)
+func tappet(args ...string) (string, int) { return outcome(exec.Command(*program, args...)) }
+
+func outcome(cmd *exec.Cmd) (string, int) {
 	var stdout, stderr strings.Builder
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	check(cmd.Start())

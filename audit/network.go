@@ -14,15 +14,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A network is a TCP proxy before each node's peer port. It can stall or delay each direction between two nodes.
+// A network is a TCP proxy before each node's peer port. It can stall, delay or narrow each direction between two nodes.
 // Stalled bytes arrive after the healing, as they do with real TCP, unless the connections are reset.
 type network struct {
 	nodes func() []*node
 	links sync.Map // link to time.Duration
 	conns sync.Map // net.Conn to nothing
+	pipes sync.Map // link to *pipe, if it is narrow
 }
 
 type link struct{ from, to *node }
+
+// A pipe is shared by all connections of a link.
+type pipe struct {
+	sync.Mutex
+	bytesPerSecond int
+	freeAt         time.Time
+}
 
 const stalled = time.Duration(-1)
 
@@ -32,6 +40,34 @@ func (w *network) set(from, to []*node, delay time.Duration) {
 			w.links.Store(link{f, t}, delay)
 		}
 	}
+}
+
+func (w *network) narrow(from, to []*node, bytesPerSecond int) {
+	for _, f := range from {
+		for _, t := range to {
+			w.pipes.Store(link{f, t}, &pipe{bytesPerSecond: bytesPerSecond})
+		}
+	}
+}
+
+// read takes bytes from a connection no faster than its link carries them, so that the queue is the sender's.
+func (w *network) read(l link, in net.Conn, buffer []byte) (int, error) {
+	v, narrow := w.pipes.Load(l)
+	if !narrow {
+		return in.Read(buffer)
+	}
+	_ = in.(*net.TCPConn).SetReadBuffer(len(buffer))
+	n, err := in.Read(buffer[:4<<10])
+	p := v.(*pipe)
+	p.Lock()
+	if earliest := time.Now().Add(-10 * time.Millisecond); p.freeAt.Before(earliest) { // so oversleeping costs nothing
+		p.freeAt = earliest
+	}
+	p.freeAt = p.freeAt.Add(time.Duration(n) * time.Second / time.Duration(p.bytesPerSecond))
+	crossed := p.freeAt
+	p.Unlock()
+	time.Sleep(time.Until(crossed))
+	return n, err
 }
 
 func (w *network) split(a, b []*node) {
@@ -50,6 +86,7 @@ func (w *network) heal() {
 		n.cutAt.Store(0)
 	}
 	w.links.Clear()
+	w.pipes.Clear()
 }
 
 func (w *network) reset() {
@@ -92,7 +129,7 @@ func (w *network) carry(l link, in, out net.Conn) {
 	go func() {
 		defer close(queue)
 		for buffer := make([]byte, 64<<10); ; {
-			n, err := in.Read(buffer)
+			n, err := w.read(l, in, buffer)
 			if err != nil {
 				return
 			}

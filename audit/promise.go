@@ -49,6 +49,12 @@ var (
 	hidden     = promised("No client sees part of a restore")
 	bounded    = promised("No client exhausts a node")
 	commands   = promised("Commands, limits and roles are as documented")
+	oneCluster = promised("Two clusters are never taken for one")
+	spared     = promised("No file is harmed that is not Tappet's")
+	goCalls    = promised("The Go client's calls end as documented")
+	steady     = promised("A cluster with no fault, or an even one, keeps its leaders")
+	guarded    = promised("Credentials guard every port, and can be changed")
+	thrifty    = promised("The checker finishes, within its limits")
 	sound      = promised("The checker passes no bad history")
 	complete   = promised("The checker's counterexamples are real")
 	wary       = promised("The checker passes nothing unread or unfinished")
@@ -71,15 +77,17 @@ func (p *promise) breach(format string, args ...any) {
 // report prints the table. In a whole audit, a promise that nothing tested has not passed.
 func report(out io.Writer) (passed bool) {
 	passed = true
-	whole := *match == "" && *only == allParts
+	whole := *match == "" && *wanted == "" && *only == allParts
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tOPERATIONS\tFAULTS\tRESULT")
 	for _, p := range promises {
 		result := "held"
 		if n := p.breaches.Load(); n > 0 {
 			result, passed = fmt.Sprintf("BROKEN (%d)", n), false
+		} else if p.ops.Load() == 0 && !whole {
+			continue
 		} else if p.ops.Load() == 0 {
-			result, passed = "not tested", passed && !whole
+			result, passed = "not tested", false
 		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", p.text, p.ops.Load(), p.faults.Load(), result)
 	}

@@ -139,10 +139,7 @@ func (a *attack) wake(n []*node) {
 	a.served(append(slices.Clone(n[1:]), successor))
 	a.mustRefuse(old)
 	signal(syscall.SIGCONT, old)
-	select {
-	case <-old.exited:
-	case <-time.After(20 * time.Second):
-	}
+	old.endsWithin(20 * time.Second)
 	said := strings.Contains(string(must(os.ReadFile(old.dir+".log"))), "replaced")
 	replaced.faults.Add(1)
 	replaced.expect(!old.running() && said, "%s: %s (running: %v)", a.doing, old.dir, old.running())

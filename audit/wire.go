@@ -21,6 +21,9 @@ type wire struct {
 type serverError string
 
 func (c *cluster) dial(n *node, timeout time.Duration) (*wire, error) {
+	if n.shunned.Load() {
+		return nil, fmt.Errorf("%s is shunned", n.name)
+	}
 	conn, err := net.DialTimeout("tcp", n.addr, timeout)
 	if err != nil {
 		return nil, err

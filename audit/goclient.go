@@ -1,0 +1,171 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	goclient "github.com/harrowgate/tappet/client"
+)
+
+func goClientCases() []trial {
+	return []trial{
+		{"B5 the network repeats the Go client's requests", loaded(3, 2, (*attack).echoes)},
+		{"B23 calls are started from Finished", quiet("case", 1, 1, (*attack).chainedCalls)},
+		{"B23 a long session is closed", quiet("case", 1, 1, (*attack).longSession)},
+	}
+}
+
+func (c *cluster) goClient(dial func(context.Context, string) (net.Conn, error)) *goclient.Client {
+	return must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(c.nodes()), Dial: dial}))
+}
+
+var (
+	kinds      = map[string]goclient.Kind{"get": goclient.Get, "set": goclient.Set, "del": goclient.Del, "incr": goclient.Incr, "expire": goclient.Expire}
+	conditions = map[string]goclient.Condition{"absent": goclient.IfAbsent, "present": goclient.IfPresent, "equals": goclient.IfEquals, "differs": goclient.IfDiffers}
+)
+
+// call has the Go client carry out an op, and records what it says became of it.
+func (l *load) call(store *goclient.Client, patience time.Duration, o *op) error {
+	command := goclient.Command{Kind: kinds[o.Op], Keys: o.Keys, Values: o.Values, Expect: o.Expect, By: o.By,
+		TTL: time.Duration(o.TTL) * time.Millisecond, KeepTTL: o.KeepTTL}
+	if o.Op != "expire" {
+		command.If = conditions[o.If]
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	o.Call = now()
+	r := store.Do(ctx, command)
+	o.Return, o.Outcome, o.resent = now(), "ok", r.Attempts > 1
+	notDone, unknown := errors.Is(r.Err, goclient.ErrNotDone), errors.Is(r.Err, goclient.ErrUnknown)
+	goCalls.expect(notDone == (r.Outcome == goclient.NotDone) && unknown == (r.Outcome == goclient.Unknown), "%v with %v", r.Outcome, r.Err)
+	switch {
+	case unknown:
+		o.Return, o.Outcome = 0, "unknown"
+	case notDone:
+		o.Outcome = "failed"
+	case r.Refused:
+		o.Outcome = "refused"
+	case o.Op == "incr":
+		o.Saw = []*string{new(fmt.Sprint(r.N))}
+	case o.Op == "get":
+		o.Saw = make([]*string, len(r.Saw))
+		for i, v := range r.Saw {
+			if v.Found {
+				o.Saw[i] = &v.Data
+			}
+		}
+	}
+	l.keep(o)
+	return r.Err
+}
+
+// count is an increment of a counter that nothing else touches, so nothing else can explain it.
+func (l *load) count(tag int) *op {
+	return &op{Op: "incr", Keys: []string{fmt.Sprintf("{%d}own:%s/0", tag, l.fresh())}, By: 1}
+}
+
+// An echo is a network that keeps a copy of all that clients send.
+type echo struct {
+	mu     sync.Mutex
+	copies [][]byte
+}
+
+type echoed struct {
+	net.Conn
+	*echo
+}
+
+func (e *echo) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	return echoed{conn, e}, err
+}
+
+func (c echoed) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	c.copies = append(c.copies, slices.Clone(p))
+	c.mu.Unlock()
+	return c.Conn.Write(p)
+}
+
+// repeat delivers every copy to every node.
+func (e *echo) repeat(nodes []*node) (count int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	each(len(nodes), func(i int) {
+		conn := must(net.Dial("tcp", nodes[i].addr))
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(2 * time.Second))
+		go conn.Write(bytes.Join(e.copies, nil))
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	return int64(len(e.copies))
+}
+
+// echoes has calls turned away for 7 s. Some give up, and others are then done. Copies of all their attempts follow.
+func (a *attack) echoes(n []*node) {
+	network := new(echo)
+	var stores []*goclient.Client
+	for range 32 {
+		stores = append(stores, a.goClient(network.dial))
+	}
+	kill(n[1:]...)
+	time.Sleep(3 * time.Second)
+	var calls sync.WaitGroup
+	for tag, store := range stores {
+		patience := pick(a.rng, 300*time.Millisecond, 2500*time.Millisecond, 6*time.Second, 25*time.Second)
+		calls.Go(func() { a.load.call(store, patience, a.load.count(tag)) })
+	}
+	time.Sleep(7 * time.Second)
+	start(n...)
+	calls.Wait()
+	a.settle(a.doing)
+	a.struck += 2 + network.repeat(n)
+}
+
+// chainedCalls keeps just as many calls in progress as PendingMax allows.
+func (a *attack) chainedCalls(n []*node) {
+	const callers, total = 4, 1000
+	store := must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(n), PendingMax: callers}))
+	defer store.Close()
+	var done atomic.Int64
+	var all sync.WaitGroup
+	again := func(call *goclient.Call) {
+		if call.Outcome == goclient.Done && done.Add(1) >= total {
+			all.Done()
+		} else {
+			store.Go(call)
+		}
+	}
+	for range callers {
+		all.Add(1)
+		store.Go(&goclient.Call{Command: goclient.Command{Kind: goclient.Incr, Keys: []string{"k"}}, Finished: again})
+	}
+	all.Wait()
+	goCalls.ops.Add(done.Load())
+	goCalls.expect(a.ask("GET", "k") == fmt.Sprint(done.Load()), "%s: the counter is not %d", a.doing, done.Load())
+}
+
+// longSession queues as many calls as the default allows, for a node that has fallen silent.
+func (a *attack) longSession(n []*node) {
+	const calls = 1_000_000
+	store := must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(n), Timeout: time.Hour}))
+	signal(syscall.SIGSTOP, n...)
+	var ended atomic.Int64
+	session, command, count := store.Session(), goclient.Command{Kind: goclient.Get, Keys: []string{"k"}}, func(*goclient.Call) { ended.Add(1) }
+	for range calls {
+		session.Go(&goclient.Call{Command: command, Finished: count})
+	}
+	store.Close()
+	goCalls.faults.Add(1)
+	goCalls.ops.Add(calls)
+	goCalls.expect(ended.Load() == calls, "%s: Finished was called %d times", a.doing, ended.Load())
+}

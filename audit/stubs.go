@@ -1,0 +1,5 @@
+package main
+
+func slowCases() []trial    { return nil }
+func hostileCases() []trial { return nil }
+func checkerCases() []trial { return nil }
