@@ -214,6 +214,8 @@ func (n *node) start() {
 	}()
 }
 
+func (n *node) flag(name string) string { return n.args[slices.Index(n.args, name)+1] }
+
 // drop takes a flag and its values from the node's next start.
 func (n *node) drop(flag string) {
 	for i := slices.Index(n.args, flag); i >= 0; i = slices.Index(n.args, flag) {

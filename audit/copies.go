@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -61,7 +60,7 @@ func (r *relay) pass(caller net.Conn) {
 	}
 	defer conn.Close()
 	go func() { _, _ = io.Copy(caller, conn); caller.Close() }()
-	for in := (&wire{caller, bufio.NewReader(caller)}); ; {
+	for in := newWire(caller); ; {
 		command, err := in.receive()
 		if err != nil {
 			return
@@ -73,7 +72,7 @@ func (r *relay) pass(caller net.Conn) {
 		if args[0] == "TAPPET" {
 			(*r.see.Load())(args)
 		}
-		_ = (&wire{Conn: conn}).send(args) // the copying sees a broken connection too
+		_ = newWire(conn).send(args) // the copying sees a broken connection too
 	}
 }
 
@@ -82,7 +81,7 @@ func (r *relay) deliver(args []string) {
 	if conn, err := net.Dial("tcp", r.target); err == nil {
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(3 * time.Second))
-		(&wire{conn, bufio.NewReader(conn)}).do(args...)
+		newWire(conn).do(args...)
 	}
 }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,7 +148,7 @@ func auditMemoryLimit() {
 
 // exhaust has 400 clients ask for far more than a node may hold, and read none of it. Another must still be served.
 func (c *cluster) exhaust() {
-	const clients, bound = 400, 3<<20 + 512<<20
+	const clients = 400
 	n := c.nodes()[0]
 	greedy := append([]string{"MGET"}, slices.Repeat([]string{"{e}0"}, 200)...) // 12.5 MiB
 	unfinished := "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$8000000\r\n" + strings.Repeat("v", 7<<20)
@@ -168,11 +167,7 @@ func (c *cluster) exhaust() {
 		got := c.ask("GET", "{e}n")
 		bounded.expect(got == "1" && time.Since(sent) < 5*time.Second, "another client got %s after %v", got, time.Since(sent))
 	}
-	_, peak, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.pid.Load())))), "VmHWM:")
-	var kib int
-	must(fmt.Sscan(peak, &kib))
-	log.Printf("memory: the node held at most %d MiB", kib>>10)
-	bounded.expect(kib<<10 <= bound, "the node held %d MiB", kib>>10)
+	n.expectWithin(1 << 20)
 }
 
 // backUp copies the cluster while a node is killed, and restores the copy into one of another shape. What that holds

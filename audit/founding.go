@@ -119,7 +119,7 @@ func (a *attack) manyInits(n []*node) {
 
 // wipeWithoutTheMap wipes a node of the cell that does not hold group 0, whose other four are sound.
 func (a *attack) wipeWithoutTheMap(n []*node) {
-	s := a.await("a status", func(status) bool { return true })
+	s := a.status()
 	holdsMap := func(m *node) bool { return slices.Contains(s.Groups[0].Members, s.id(m)) }
 	other := slices.DeleteFunc(slices.Clone(n), holdsMap)[0]
 	kill(slices.DeleteFunc(slices.Clone(n), func(m *node) bool { return !holdsMap(m) })[:3]...)

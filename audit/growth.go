@@ -73,7 +73,7 @@ type status struct {
 	}
 	Groups []struct {
 		Members, Voters []int
-		Term, Live      int
+		Term            int
 	}
 }
 
@@ -98,6 +98,17 @@ func (a *attack) await(what string, shows func(status) bool) (s status) {
 	}
 	membership.breach("%s: waited in vain for %s", a.doing, what)
 	return s
+}
+
+func (a *attack) status() status { return a.await("a status", func(status) bool { return true }) }
+
+// byLeading lists the nodes, those that lead most first.
+func (a *attack) byLeading() []*node {
+	leads := map[string]int{}
+	for _, m := range a.status().Nodes {
+		leads[m.Name] = m.Leads
+	}
+	return slices.SortedFunc(slices.Values(a.nodes()), func(x, y *node) int { return leads[y.name] - leads[x.name] })
 }
 
 // join starts more nodes, and returns once groups are moving.
@@ -174,7 +185,7 @@ func (a *attack) removeTooMany(n []*node) {
 func (a *attack) splitAndCrash(two, rest []*node, transient *node) {
 	a.cut(two, append(slices.Clone(rest), transient))
 	a.reached(rest)
-	s := a.await("a status", func(status) bool { return true })
+	s := a.status()
 	log.Printf("%s: %d groups have yet to move at the crash", a.doing, s.Unsettled)
 	kill(a.nodes()...)
 	a.net.heal()
@@ -186,7 +197,7 @@ func (a *attack) splitAndCrash(two, rest []*node, transient *node) {
 // neighbours picks two nodes of one cell.
 func (a *attack) neighbours(n []*node) (two, rest []*node) {
 	cell := map[string]int{}
-	for _, m := range a.await("a status", func(status) bool { return true }).Nodes {
+	for _, m := range a.status().Nodes {
 		cell[m.Name] = m.Cell
 	}
 	for _, m := range n {

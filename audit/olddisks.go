@@ -9,7 +9,7 @@ import (
 // oldDiskCases bring back disks from when their groups were smaller.
 func oldDiskCases() []trial {
 	oldFounder := func(returns func(*attack, *node)) func() {
-		return loaded(1, 2, func(a *attack, n []*node) { a.oldFounder(n[0], returns) })
+		return loaded(1, 10, func(a *attack, n []*node) { a.oldFounder(n[0], returns) })
 	}
 	return []trial{
 		{"B2 a founder's old disk, which can ask the others", oldFounder(func(_ *attack, n *node) { start(n) })},

@@ -11,7 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// pipelineCases leave resending to a stock client, which keeps a pipeline's order only if the nodes let it.
+// pipelineCases resend what was turned away, as stock clients do. That keeps a pipeline's order only if nothing has passed it.
 func pipelineCases() []trial {
 	return []trial{
 		{"B9 large reads are followed by a write", quiet("case", 1, 1, (*attack).largeReads)},
@@ -19,34 +19,30 @@ func pipelineCases() []trial {
 	}
 }
 
-// patientClient never resends for a timeout, after which the order would be up to it alone.
-func (c *cluster) patientClient() *redis.ClusterClient {
-	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs(c.nodes()), ReadTimeout: time.Minute, MaxRedirects: 16})
-}
-
+// largeReads asks for more than a node will queue, and sends again, in order, what was turned away.
 func (a *attack) largeReads([]*node) {
-	ctx, stock := context.Background(), a.patientClient()
-	defer stock.Close()
+	c := a.load.client(10 * time.Second)
+	defer c.close()
+	set := func(value string) *op {
+		return &op{Op: "set", Keys: []string{"{0}k"}, Values: []string{value}, blind: true, token: newToken()}
+	}
 	for range 10 {
-		check(stock.Set(ctx, "k", strings.Repeat("x", 1<<20), 0).Err())
-		pipe := stock.Pipeline()
-		var reads []*redis.StringCmd
-		for range 80 {
-			reads = append(reads, pipe.Get(ctx, "k"))
+		c.perform(0, 10*time.Second, set(strings.Repeat("x", 1<<20)))
+		reads := make([]*op, 80)
+		for i := range reads {
+			reads[i] = &op{Op: "get", Keys: []string{"{0}k"}}
 		}
-		pipe.Set(ctx, "k", "new", 0)
-		_, _ = pipe.Exec(ctx) // each command has its own error
+		c.perform(0, 10*time.Second, append(reads, set("new"))...)
 		for i, read := range reads {
-			if read.Err() == nil {
-				ordered.expect(read.Val() != "new", "%s: read %d saw the write after it", a.doing, i)
-			}
+			ordered.expect(read.Outcome == "ok" && *read.Saw[0] != "new", "%s: read %d is %s, and did not see the old value", a.doing, i, read.Outcome)
 		}
 	}
 }
 
 // pausedPipelines has each caller read its own counter and then add to it.
 func (a *attack) pausedPipelines(n []*node) {
-	ctx, stock := context.Background(), a.patientClient()
+	// It never resends for a timeout, after which the order would be up to it alone.
+	ctx, stock := context.Background(), redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs(n), ReadTimeout: time.Minute})
 	a.load.spawn(a.rng, 16, func(*rand.Rand) {
 		key := fmt.Sprint("counter", a.load.fresh())
 		a.load.every(time.Millisecond, func() {

@@ -77,7 +77,7 @@ func (p *promise) breach(format string, args ...any) {
 // report prints the table. In a whole audit, a promise that nothing tested has not passed.
 func report(out io.Writer) (passed bool) {
 	passed = true
-	whole := *match == "" && *wanted == "" && *only == allParts
+	whole := *match == "" && *wanted == "" && *oneCase == "" && *only == allParts
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tOPERATIONS\tFAULTS\tRESULT")
 	for _, p := range promises {

@@ -70,7 +70,7 @@ func (a *attack) givesWay(n []*node, afflict func(*node) (relieve func())) {
 		from, shown := time.Now(), false
 		for !shown && time.Since(from) < time.Minute {
 			time.Sleep(200 * time.Millisecond)
-			for _, m := range a.await("a status", func(status) bool { return true }).Nodes {
+			for _, m := range a.status().Nodes {
 				shown = shown || m.Name == n[0].name && m.Up && (m.Leads > 0) == want
 			}
 		}

@@ -46,7 +46,7 @@ func mount(nodes ...*node) {
 
 // lateVolumes starts three of seven nodes without their volumes. Only those can bring back the groups that are on all three.
 func (a *attack) lateVolumes(n []*node) {
-	s := a.await("a status", func(status) bool { return true })
+	s := a.status()
 	var late []*node
 	for _, g := range s.Groups[1:] {
 		inMap := func(id int) int { return slices.Index(s.Groups[0].Members, id) }

@@ -17,6 +17,8 @@ type wire struct {
 	in *bufio.Reader
 }
 
+func newWire(conn net.Conn) *wire { return &wire{conn, bufio.NewReader(conn)} }
+
 // A reply is nil, a string, an int64, a []any or a serverError.
 type serverError string
 
@@ -31,7 +33,7 @@ func (c *cluster) dial(n *node, timeout time.Duration) (*wire, error) {
 	if c.tls != nil {
 		conn = tls.Client(conn, c.tls)
 	}
-	w := &wire{conn, bufio.NewReader(conn)}
+	w := newWire(conn)
 	if c.tls != nil {
 		_ = w.SetDeadline(time.Now().Add(timeout))
 		if reply := w.do("AUTH", "app", c.password); reply != "OK" {
