@@ -94,10 +94,43 @@ func (m *Member) Verbs() map[string]verb {
 		"identify": m.identify,
 		"found":    withArg(m.found),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
-		"replicas": running(func(context.Context, []byte) (any, error) { return m.store.Status().Groups, nil }),
+		"replicas": running(m.replicas),
 		"remove":   running(withArg(m.remove)),
-		"vouch":    running(m.vouch),
+		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
+		"vouch":    running(withArg(m.vouch)),
 	}
+}
+
+// An Addressee says whom a request is for, since an address may have passed to another node, of any cluster.
+type Addressee struct {
+	Cluster string           `json:"cluster"`
+	Node    placement.NodeID `json:"node,omitempty"` // 0: any member
+}
+
+func (m *Member) checkAddressee(to Addressee) error {
+	switch v := m.View(); {
+	case to.Cluster != v.Map.Cluster:
+		return fmt.Errorf("the node at this address belongs to another cluster, %s", v.Map.Cluster)
+	case to.Node != 0 && to.Node != v.Self:
+		return fmt.Errorf("the node at this address is now %s@%d", m.config.Name, v.Self)
+	}
+	return nil
+}
+
+// replicas takes an Addressee, unless the caller wants whichever node is here.
+func (m *Member) replicas(_ context.Context, arg []byte) (any, error) {
+	var to *Addressee
+	if len(arg) > 0 {
+		if err := json.Unmarshal(arg, &to); err != nil {
+			return nil, fmt.Errorf("bad argument: %w", err)
+		}
+	}
+	if to != nil {
+		if err := m.checkAddressee(*to); err != nil {
+			return nil, err
+		}
+	}
+	return m.store.Status().Groups, nil
 }
 
 func (m *Member) found(_ context.Context, encoded []byte) (any, error) {
@@ -114,19 +147,29 @@ type Vouched struct {
 	Refused int `json:"refused"` // known to have lost something
 }
 
-// vouch takes the argument true for force.
-func (m *Member) vouch(_ context.Context, arg []byte) (any, error) {
+// A Vouch is an operator's word. It counts once, and only in the process that gave out the ticket:
+// a copy that comes later would speak for a disk that nobody has looked at.
+type Vouch struct {
+	Ticket string `json:"ticket"` // the answer to "ticket"
+	Force  bool   `json:"force"`
+}
+
+func (m *Member) ticket(vouches uint64) string { return fmt.Sprint(m.nonce, "-", vouches) }
+
+func (m *Member) vouch(_ context.Context, word Vouch) (any, error) {
+	if n := m.vouches.Load(); word.Ticket != m.ticket(n) || !m.vouches.CompareAndSwap(n, n+1) {
+		return nil, fmt.Errorf("%s has restarted, or been vouched for, since that word was given; if it still waits and you are still sure, vouch again", m.config.Name)
+	}
 	var v Vouched
-	force := string(arg) == "true"
 	for _, g := range m.store.Status().Groups {
-		if g.Amnesiac && !force {
+		if g.Amnesiac && !word.Force {
 			v.Refused++
 		} else if g.Doubted {
 			v.Trusted++
 		}
 	}
-	m.config.Log.Warn("an operator vouches that this disk is current", "force", force)
-	m.store.Vouch(force)
+	m.config.Log.Warn("an operator vouches that this disk is current", "force", word.Force)
+	m.store.Vouch(word.Force)
 	return v, nil
 }
 
