@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -26,7 +27,7 @@ type trial struct {
 
 func allCases() []trial {
 	return slices.Concat(volumeCases(), foundingCases(), oldDiskCases(), copyCases(), pipelineCases(), goClientCases(),
-		slowCases(), hostileCases(), checkerCases())
+		slowCases(), hostileCases(), upkeepCases(), checkerCases())
 }
 
 // A tally is what a case found out about one promise.
@@ -59,7 +60,7 @@ var firstComplaint = regexp.MustCompile(`(?m)(BROKEN|^panic|^fatal error): .{0,2
 func (t trial) apart(logPath string) string {
 	logs := must(os.Create(logPath))
 	defer logs.Close()
-	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-seed", fmt.Sprint(*seed))
+	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-older", *older, "-seed", fmt.Sprint(*seed))
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+scratch), logs
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	from := time.Now()
@@ -76,7 +77,8 @@ func (t trial) apart(logPath string) string {
 	}
 	result := "held"
 	if err != nil {
-		result = fmt.Sprintf("%s (%s)", firstComplaint.Find(must(os.ReadFile(logPath))), logPath)
+		complaint := firstComplaint.FindString(strings.ReplaceAll(string(must(os.ReadFile(logPath))), scratch+"/", ""))
+		result = fmt.Sprintf("%s (%s)", cmp.Or(complaint, err.Error()), logPath)
 	} else if most.Ops == 0 {
 		result = "not tested"
 	}
@@ -98,18 +100,20 @@ func runCase(name string) {
 	check(os.RemoveAll(scratch))
 }
 
-// loaded tells a story on a new cluster under a light load. It then brings every node back, and judges the record.
 func loaded(size, groups int, story func(a *attack, n []*node), flags ...string) func() {
-	return func() {
-		c, rng := newCluster("case", size, groups, flags...), random(0)
-		a := &attack{cluster: c, load: startLightLoad(c, rng), rng: rng, doing: *oneCase}
-		time.Sleep(2 * time.Second) // for the record to begin, and the founding to end
-		story(a, c.nodes())
-		a.net.heal()
-		start(a.nodes()...)
-		a.settle(a.doing)
-		a.conclude()
-	}
+	return func() { newCluster("case", size, groups, flags...).underLoad(story) }
+}
+
+// underLoad tells a story under a light load. It then brings every node back, and judges the record.
+func (c *cluster) underLoad(story func(a *attack, n []*node)) {
+	rng := random(0)
+	a := &attack{cluster: c, load: startLightLoad(c, rng), rng: rng, doing: *oneCase}
+	time.Sleep(2 * time.Second) // for the record to begin, and the founding to end
+	story(a, c.nodes())
+	a.net.heal()
+	start(a.nodes()...)
+	a.settle(a.doing)
+	a.conclude()
 }
 
 // quiet tells a story that brings its own requests.

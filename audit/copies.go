@@ -26,7 +26,7 @@ func copyCases() []trial {
 		{"B8 each request of a backup is repeated in turn", repeatInBackups},
 		{"B8 two backups are given one directory", twoBackups},
 		{"B11 a copy of a vouch comes after a rollback", loaded(3, 2, (*attack).lateVouch)},
-		{"B52 two nodes fall silent during backups", loaded(5, 12, (*attack).silenceInBackups)},
+		{"P57 two nodes fall silent during backups", loaded(5, 12, (*attack).silenceInBackups)},
 		{"P58 copies of a restore come after sales", lateRestore},
 	}
 }

@@ -30,6 +30,7 @@ var (
 	atOnce  = flag.Int("at-once", 3, "how many cases run side by side; each needs about two cores")
 	oneCase = flag.String("case", "", "run the case of just this name, in this process")
 	program = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
+	older   = flag.String("older", "", "an earlier tappet binary, to try an upgrade from")
 
 	scratch string // holds disks, logs and histories; kept if a promise is broken
 	began   = time.Now()

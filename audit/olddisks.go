@@ -14,7 +14,8 @@ func oldDiskCases() []trial {
 	return []trial{
 		{"B2 a founder's old disk, which can ask the others", oldFounder(func(_ *attack, n *node) { start(n) })},
 		{"B2 a founder's old disk, which the others must call", oldFounder(func(_ *attack, n *node) { n.drop("--join"); start(n) })},
-		{"B2 a founder's old disk, which is alone at first", oldFounder((*attack).returnAlone)},
+		// With no load, what it writes alone comes at the indexes of the sales, and in their term.
+		{"B2 a founder's old disk, which is alone at first", quiet("case", 1, 1, func(a *attack, n []*node) { a.oldFounder(n[0], (*attack).returnAlone) })},
 		{"B12 two old disks from a group of two", loaded(2, 2, (*attack).twoOldVoters)},
 	}
 }

@@ -20,10 +20,10 @@ func slowCases() []trial {
 		{"B33 the Go client in a split, with slow disks", loaded(5, 60, func(a *attack, n []*node) { a.slowDisks(200 * ms); a.goThroughSplit(n) })},
 		{"B33 an election on far links is no overload", quiet("case", 5, 60, (*attack).electionUnderCalls)},
 		{"B35 two laggards are needed on far links", loaded(5, 60, (*attack).laggards, "--log-bytes", "4MiB")},
-		{"B36 two go deaf on far links", loaded(5, 60, func(a *attack, n []*node) {
+		{"P32 two go deaf on far links", loaded(5, 60, func(a *attack, n []*node) {
 			a.failOvers(func() { a.net.set(n, n, 150*ms) }, func(n []*node) { a.net.set(n[2:], n[:2], stalled) })
 		})},
-		{"B37 two die, with round trips of 400 ms", loaded(5, 60, func(a *attack, n []*node) {
+		{"P7 two die, with round trips of 400 ms", loaded(5, 60, func(a *attack, n []*node) {
 			a.failOvers(func() { a.net.set(n, n, 200*ms) }, func(n []*node) { kill(n[:2]...) })
 		})},
 		{"B37 two die, with syncs of 400 ms", loaded(5, 60, func(a *attack, n []*node) {
