@@ -50,7 +50,6 @@ var (
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
-	audit   = []string{"audit", "client"} // it knows the store only from its documents, and is a user of the client
 	// The client brings neither Raft nor the server into its users' programs.
 	client = []string{"client", "client/booking", "history", "pause", "core/placement", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
@@ -76,7 +75,10 @@ func TestImportsPointOneWay(t *testing.T) {
 
 func mayImport(pkg, imported string) bool {
 	leaves := func(set []string) bool { return slices.Contains(set, pkg) && !slices.Contains(set, imported) }
-	return layerOf(imported) > layerOf(pkg) && !leaves(core) && !leaves(checker) && !leaves(audit) && !leaves(client)
+	if pkg == "audit" { // it knows the store only from its documents, and is a user of the client
+		return imported == "client"
+	}
+	return layerOf(imported) > layerOf(pkg) && !leaves(core) && !leaves(checker) && !leaves(client)
 }
 
 func TestTheCoreHasNoIONoClockAndNoGoroutines(t *testing.T) {
