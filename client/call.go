@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -27,43 +25,72 @@ type Call struct {
 	Deadline time.Time
 
 	// Finished is called once, with Result filled in, on a goroutine of the client
-	// or within Go. It may start calls, but must not block.
+	// and never within Go. It may start calls, but must not block, as Do and Close do.
 	Finished func(*Call)
 
 	Result
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
-	ctx       context.Context // only under Do
-	request   request
-	tokenMade time.Time // when the request's token was made
-	slot      uint16
-	deadline  time.Time
-	queuedAt  time.Time        // for its latest attempt
-	setbacks  int              // attempts that ended without an answer to the command
-	restTill  time.Time        // while resting
-	maybe     bool             // some attempt may have been applied
-	cause     error            // of the last setback
-	turn      *turn            // only under Session.Go
-	recorded  func(history.Op) // takes its end, if it is being recorded
+	ctx      context.Context // only under Do
+	request  request
+	slot     uint16
+	deadline time.Time
+	queuedAt time.Time        // for its latest attempt
+	setbacks int              // attempts that ended without an answer to the command
+	restTill time.Time        // while resting
+	maybe    bool             // some attempt, or a copy of one, may have been applied or may yet be
+	cause    error            // of the last setback
+	turn     *turn            // only under Session.Go
+	recorded func(history.Op) // takes its end, if it is being recorded
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
 }
 
-func (c *Client) begin(call *Call, now time.Time) (err error) {
+// begin reports whether the call is now in progress. If not, it is refused.
+func (c *Client) begin(call *Call, now time.Time) bool {
 	call.Result = Result{Saw: call.Saw[:0]}
-	call.setbacks, call.maybe, call.cause, call.tokenMade = 0, false, nil, time.Time{}
+	call.setbacks, call.maybe, call.cause = 0, false, nil
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(c.options.Timeout)
 	}
-	if c.addPending() > c.options.PendingMax {
-		return ErrOverloaded
+	if c.closed.Load() {
+		go call.refuse(ErrClosed) // not pending, or callers who never stop would keep Close waiting
+		return false
 	}
-	if call.slot, err = call.check(); err == nil {
-		call.encode(&call.request)
+	c.addPending()
+	err := c.admit(call)
+	if err != nil {
+		go func() {
+			call.refuse(err)
+			c.pending.Add(-1)
+		}()
 	}
-	return err
+	return err == nil
+}
+
+// admit encodes the call, and gives it one of the PendingMax places. A call that is refused never holds one.
+func (c *Client) admit(call *Call) (err error) {
+	if call.slot, err = call.check(); err != nil {
+		return err
+	}
+	if call.encode(&call.request); !call.request.fits(0, 0) {
+		return errTooLarge
+	}
+	for n := c.admitted.Load(); n < int64(c.options.PendingMax); n = c.admitted.Load() {
+		if c.admitted.CompareAndSwap(n, n+1) {
+			return nil
+		}
+	}
+	return ErrOverloaded
+}
+
+func (call *Call) refuse(cause error) {
+	call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
+	if call.Finished != nil {
+		call.Finished(call)
+	}
 }
 
 func (c *Client) addPending() int {
@@ -87,7 +114,17 @@ func (c *Client) over(call *Call, now time.Time) error {
 	return nil
 }
 
-// dispatch queues the next attempt with the node that is thought to lead the call's slot.
+// start queues a call's first attempt. Another call's end may have led here, and may follow from this
+// one's, without limit. So a call never ends on the stack that starts it.
+func (c *Client) start(call *Call, now time.Time) {
+	if err := c.over(call, now); err != nil {
+		go c.fail(call, err)
+		return
+	}
+	c.send(call, now)
+}
+
+// dispatch queues a call again, or ends it.
 func (c *Client) dispatch(call *Call, now time.Time) {
 	if err := c.over(call, now); err != nil {
 		c.fail(call, err)
@@ -97,32 +134,36 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 		c.fail(call, errors.New("no routes"))
 		return
 	}
+	c.send(call, now)
+}
+
+// send queues an attempt with the node that is thought to lead the call's slot.
+func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
 	c.routes.leader(call.slot).linkFor(call).queue(call)
 }
 
-// A node runs a token only for 30 s, and must answer UNCERTAIN to an older one.
-const unusedTokenAgeMax = 5 * time.Second
-
-// appendAttempt is called as an attempt leaves. A write gets its token only then, and another if that
-// grows old while every attempt is turned away. Once one may have been applied, the token is kept
-// for good, which is what makes a retry apply once.
+// appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.
+//
+// Only an attempt that is marked as its token's first is safe from that: its own connection lets it in once, and no other
+// at all. If it is turned away, its token can never run, and the next attempt begins afresh. After any other end, the
+// token is kept for good, which is what makes a retry apply once, and no error shows that the write is not done.
 //
 // The node need not record a refusal of a token's first attempt. That is safe because a call has one
 // attempt at a time: it makes another only after a reply, or once it has left the last to be ignored.
-func (call *Call) appendAttempt(batch []byte, ticket string, now time.Time, recorder *history.Recorder) []byte {
+func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
 		if recorder != nil && call.raw == nil && call.Kind != TimeToLive { // the format has no place for that
 			call.recorded = recorder.Begin(call.question())
 		}
 	}
-	if call.writes() && !call.maybe && now.After(call.tokenMade.Add(unusedTokenAgeMax)) {
-		call.request.setToken(uuid.Must(uuid.NewV7()))
-		call.tokenMade = now
-		if ticket != "" && call.request.hasRoomForMark() {
-			return call.request.appendFirstTo(batch, ticket)
+	if call.writes() && !call.maybe {
+		call.request.setToken(ticket.nextToken(now))
+		if ticket.marks(&call.request) {
+			return call.request.appendFirstTo(batch, ticket.text)
 		}
+		call.maybe = true
 	}
 	return call.request.appendTo(batch)
 }
@@ -224,11 +265,12 @@ func (c *Client) end(call *Call) {
 	if call.turn != nil {
 		freed = call.turn.end(call)
 	}
+	c.admitted.Add(-1) // so that Finished can start a call in its place
 	if call.Finished != nil {
 		call.Finished(call)
 	}
 	for _, next := range freed {
-		c.dispatch(next, time.Now())
+		c.start(next, time.Now())
 	}
 	c.pending.Add(-1)
 }

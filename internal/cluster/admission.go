@@ -113,7 +113,7 @@ func (m *Member) admit(offered *placement.Map) error {
 	if err := m.missedBy.except(offered.Cluster).Outlive(offered.Nodes); found && err != nil { // one may have called since init looked
 		return fmt.Errorf("%s %w", m.config.Name, err)
 	}
-	if err := writeRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
+	if err := writeFirstRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
 	m.enter(Admission{me.ID, offered, found})
