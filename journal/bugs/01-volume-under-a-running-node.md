@@ -12,6 +12,6 @@ Admission also reads `member` again before it writes one, for files that are cop
 **Tests.** `wal.TestWhatComesToBeAtAPathIsNotTouched`, `cluster.TestARecordThatCameLateIsNotWrittenOver`, `disks.TestANodeEndsOnceItsPathLeadsElsewhere`;
 the original cases, `disks.TestAVolumeThatIsMountedUnderARunningNodeIsKept` and `disks.TestInitSparesVolumesThatCameLate`.
 
-**Cost.** Two open files, and two `stat` calls a second and for each use of a name; none for a frame of the log. A directory cannot be renamed under a running node.
+**Cost.** Two open files, and four `stat` calls a second and for each use of a name; none for a frame of the log. A directory cannot be renamed under a running node.
 A link that leads out of `--dir`, as `store` or as a file in it, is refused: give `--dir` the real place, or mount it.
 For up to a second the node goes on in the covered directory. The volume is then an old or another disk, and is treated as one.

@@ -22,32 +22,16 @@ type Dir struct {
 	path string
 
 	mu   sync.Mutex
-	held map[string]heldDir // by path
-}
-
-type heldDir struct {
-	*os.Root
-	info fs.FileInfo
+	held map[string]*os.Root // by path
 }
 
 // OpenDir opens a directory by its absolute path, which must be clean.
 func OpenDir(path string) (*Dir, error) {
-	top, err := hold(os.OpenRoot(path))
+	top, err := os.OpenRoot(path)
 	if err != nil {
 		return nil, err
 	}
-	return &Dir{path: path, held: map[string]heldDir{path: top}}, nil
-}
-
-func hold(root *os.Root, err error) (heldDir, error) {
-	if err != nil {
-		return heldDir{}, err
-	}
-	info, err := root.Stat(".")
-	if err != nil {
-		return heldDir{}, errors.Join(err, root.Close())
-	}
-	return heldDir{root, info}, nil
+	return &Dir{path: path, held: map[string]*os.Root{path: top}}, nil
 }
 
 // Check returns ErrMoved, or nil. Files that are open go on working, so whoever has some must ask now and then.
@@ -55,12 +39,21 @@ func (d *Dir) Check() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for path, held := range d.held {
-		now, err := os.Stat(path)
-		if gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR); gone || err == nil && !os.SameFile(now, held.info) {
+		if moved(held, path) {
 			return fmt.Errorf("%w: %s is not the one that this process opened. Nothing that is there now was changed; if it is the right one, start the node again", ErrMoved, path)
 		}
 	}
 	return nil
+}
+
+// moved asks about both afresh, as some file systems renumber their files. A disk that cannot answer is for others to report.
+func moved(held *os.Root, path string) bool {
+	ours, heldErr := held.Stat(".")
+	there, pathErr := os.Stat(path)
+	if err := errors.Join(heldErr, pathErr); err != nil {
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	}
+	return !os.SameFile(ours, there)
 }
 
 // has reports whether the path is that of the directory, or of anything in it.
@@ -77,7 +70,7 @@ func (d *Dir) in(dir string, call func(*os.Root) error) error {
 	held, err := d.find(dir)
 	d.mu.Unlock()
 	if err == nil {
-		err = call(held.Root)
+		err = call(held)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", dir, err)
@@ -85,15 +78,15 @@ func (d *Dir) in(dir string, call func(*os.Root) error) error {
 	return nil
 }
 
-func (d *Dir) find(dir string) (heldDir, error) {
+func (d *Dir) find(dir string) (*os.Root, error) {
 	if held, ok := d.held[dir]; ok {
 		return held, nil
 	}
 	parent, err := d.find(filepath.Dir(dir))
 	if err != nil {
-		return heldDir{}, err
+		return nil, err
 	}
-	held, err := hold(parent.OpenRoot(filepath.Base(dir)))
+	held, err := parent.OpenRoot(filepath.Base(dir))
 	if err == nil {
 		d.held[dir] = held
 	}
