@@ -32,7 +32,7 @@ func MakeWitnessDir(dir string) (string, error) {
 		err = makePrivate(path)
 	}
 	if err != nil {
-		return "", fmt.Errorf("cannot keep the witness in %s: %w; remove that, or give --witness-dir a directory "+
+		return "", fmt.Errorf("cannot keep the witness in %s: %w; give --witness-dir a directory "+
 			"on a memory file system that belongs to user %d, and that no other can write to or replace", dir, err, os.Geteuid())
 	}
 	return path, nil
