@@ -20,7 +20,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // forge sets the last 8 bytes of b so that its xxhash is the given one. Every step of that hash can be undone.
