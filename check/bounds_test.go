@@ -3,6 +3,7 @@ package check_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // manyAppends is one client that appends to one key, and perhaps reads it at the end.
@@ -49,7 +49,6 @@ func peakHeap(work func()) uint64 {
 }
 
 func TestRepeatedAppendsKeepToTheMemoryLimit(t *testing.T) {
-	known.Bug(t, 53, `MiB, with a limit of`)
 	ops := manyAppends(8000, func(int) string { return "x" }, true)
 	const limit = 32 << 20
 	peak := peakHeap(func() { check.Ops(t.Context(), ops, check.Options{MemoryBytesMax: limit, Timeout: time.Second}) })
@@ -59,7 +58,6 @@ func TestRepeatedAppendsKeepToTheMemoryLimit(t *testing.T) {
 }
 
 func TestLongKeysCountTowardsTheMemoryOfAStream(t *testing.T) {
-	known.Bug(t, 53, `names alone take`)
 	const limit, keys = 64 << 20, 150_000
 	var b strings.Builder
 	for i := range keys {
@@ -72,7 +70,6 @@ func TestLongKeysCountTowardsTheMemoryOfAStream(t *testing.T) {
 }
 
 func TestTheTimeLimitIsKept(t *testing.T) {
-	known.Sometimes(t, 53, `with a limit of 500ms`)
 	const limit, grace = 500 * time.Millisecond, 4 * time.Second
 	var edn strings.Builder
 	for i := range 600_000 {
@@ -91,9 +88,55 @@ func TestTheTimeLimitIsKept(t *testing.T) {
 	}
 }
 
+func TestAFIFOWithNoWriterKeepsToTheTimeLimit(t *testing.T) {
+	path, options := filepath.Join(t.TempDir(), "fifo"), check.Options{Timeout: 10 * ms}
+	if err := exec.Command("mkfifo", path).Run(); err != nil {
+		t.Skip(err)
+	}
+	whole, wholeErr := check.Files(t.Context(), []string{path}, options)
+	followed, err := check.FollowFile(t.Context(), path, options)
+	if strings.Count(fmt.Sprint(whole, followed), "the time limit") != 2 {
+		t.Error(whole, wholeErr, followed, err)
+	}
+}
+
+func TestAJepsenHistoryKeepsToTheMemoryLimit(t *testing.T) {
+	path := writeFile(t, t.TempDir(), "h", strings.Repeat(ednOp("write", "1", "1"), 20_000))
+	if result, err := check.Files(t.Context(), []string{path}, check.Options{MemoryBytesMax: 8 << 20}); !strings.Contains(result.String(), "read whole") {
+		t.Error(result, err)
+	}
+}
+
+func TestACompressedFileIsFollowedAsItGrows(t *testing.T) {
+	for last, want := range map[string]check.Verdict{"a": check.Valid, "b": check.Invalid} {
+		path := filepath.Join(t.TempDir(), "h.zst")
+		w, err := history.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer w.Close()
+		k, read := []string{"k"}, false
+		w.Write(&history.Op{Kind: history.Set, Keys: k, Values: []string{"a"}, Call: 1, Return: 2, Outcome: history.OK})
+		w.Watermark(3)
+		result, err := check.FollowFile(t.Context(), path, check.Options{Timeout: time.Minute, Progress: func(p check.Progress) {
+			if p.UpTo == nil || read {
+				return
+			}
+			read = true
+			w.Write(&history.Op{Kind: history.Get, Keys: k, Saw: []history.Value{history.Some(last)}, Call: 3, Return: 4, Outcome: history.OK})
+			if w.Watermark(5); want == check.Valid {
+				w.Watermark(history.End)
+				w.Close()
+			}
+		}})
+		if result.Verdict != want || result.Ops != 2 {
+			t.Errorf("want %v: %v\n%s", want, err, result)
+		}
+	}
+}
+
 // Or else --follow takes the file of a slow test for empty, or for cut off.
 func TestAWatermarkReachesACompressedFile(t *testing.T) {
-	known.Bug(t, 54, `still empty`)
 	path := filepath.Join(t.TempDir(), "h.zst")
 	w, err := history.Create(path)
 	if err != nil {

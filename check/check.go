@@ -86,7 +86,7 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	defer c.spool.close()
 	if ctx.Err() != nil {
 		return Result{Unfinished: []Unfinished{{Reason: whyEnded(ctx) + " while the history was being read"}}}, nil
-	} else if errors.Is(err, errSpool) {
+	} else if errors.Is(err, errSpool) || errors.Is(err, errJepsenSize) {
 		return Result{Unfinished: []Unfinished{{Reason: err.Error()}}}, nil
 	} else if err != nil {
 		return Result{}, err

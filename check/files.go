@@ -16,17 +16,23 @@ import (
 
 const standardInput = "-"
 
+// jepsenGrowth is about how many times its size a Jepsen history takes while it is read.
+const jepsenGrowth = 5
+
+var errJepsenSize = errors.New("a Jepsen history is read whole, and this one would pass the memory limit")
+
 // files are an input.
 type files struct {
 	input
-	copies []*os.File // of those that can be read only once
-	format Format
-	timed  bool            // some option is about time
-	jepsen *jepsen.History // if that is what the file is
+	copies      []*os.File // of those that can be read only once
+	format      Format
+	memoryBytes int64
+	timed       bool            // some option is about time
+	jepsen      *jepsen.History // if that is what the file is
 }
 
 func newFiles(paths []string, o Options) *files {
-	in := &files{format: o.Format, copies: make([]*os.File, len(paths))}
+	in := &files{format: o.Format, memoryBytes: cmp.Or(o.MemoryBytesMax, DefaultMemoryBytesMax), copies: make([]*os.File, len(paths))}
 	in.names, in.read, in.timed = paths, in.readPart, o.ClockError != 0 || o.ClockRateError != 0 || o.UnknownWithin != 0
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {
@@ -45,21 +51,38 @@ func (in *files) close() {
 // open returns a part from its start. A pipe is first copied to a temporary file.
 func (in *files) open(ctx context.Context, part int, bytes *atomic.Int64) (_ io.ReadCloser, err error) {
 	if in.copies[part] == nil {
-		file := os.Stdin
-		if in.names[part] != standardInput {
-			if file, err = os.Open(in.names[part]); err != nil {
+		pipe := io.ReadCloser(os.Stdin)
+		if name := in.names[part]; name != standardInput {
+			if pipe, err = open(name); err != nil {
 				return nil, err
+			} else if _, isFile := pipe.(*os.File); isFile {
+				return pipe, nil
 			}
-			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-				return file, nil
-			}
-			defer file.Close()
+			defer pipe.Close()
 		}
-		if in.copies[part], err = copyOf(ctx, counting(file, bytes)); err != nil {
+		if in.copies[part], err = copyOf(ctx, counting(pipe, bytes)); err != nil {
 			return nil, err
 		}
 	}
 	return io.NopCloser(io.NewSectionReader(in.copies[part], 0, math.MaxInt64)), nil
+}
+
+// open returns an *os.File only for a regular file. To open a FIFO is to wait for its writer, so
+// anything else is opened in the background, where the wait cannot outlast a time limit.
+func open(path string) (io.ReadCloser, error) {
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+		return os.Open(path)
+	}
+	out, in := io.Pipe()
+	go func() {
+		file, err := os.Open(path)
+		if err == nil {
+			defer file.Close()
+			_, err = io.Copy(in, file)
+		}
+		in.CloseWithError(err)
+	}()
+	return out, nil
 }
 
 func copyOf(ctx context.Context, pipe io.Reader) (*os.File, error) {
@@ -110,7 +133,9 @@ func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, em
 			return err
 		}
 		if text.Len() > 0 || empty && (in.format == Jepsen || in.format == Detect && jepsen.Detect(b.text)) {
-			text.WriteString(b.text)
+			if text.WriteString(b.text); int64(text.Len()) > in.memoryBytes/jepsenGrowth {
+				return errJepsenSize
+			}
 		} else {
 			emit(b.chunk(part))
 		}
@@ -124,7 +149,7 @@ func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, em
 	case len(in.names) > 1:
 		return fmt.Errorf("%s: a Jepsen history is one file; check one at a time", path)
 	}
-	h, line, err := jepsen.Parse(text.String(), in.timed)
+	h, line, err := jepsen.Parse(ctx, text.String(), in.timed)
 	if err != nil {
 		return &lineError{path, line, err}
 	}

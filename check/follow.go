@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,19 @@ func Follow(ctx context.Context, name string, in io.Reader, options Options) (Re
 	return follow(ctx, name, in, options, pace{every: 200 * time.Millisecond, hindsight: time.Second, shortOps: 100_000})
 }
 
+// FollowFile is Follow for a file or a FIFO; "-" is standard input.
+func FollowFile(ctx context.Context, path string, options Options) (Result, error) {
+	if path == standardInput {
+		return Follow(ctx, path, os.Stdin, options)
+	}
+	in, err := open(path)
+	if err != nil {
+		return Result{}, err
+	}
+	defer in.Close()
+	return Follow(ctx, path, in, options)
+}
+
 // A pace says how eagerly a stream is checked and committed. No verdict is wrong at any pace.
 type pace struct {
 	every time.Duration
@@ -60,6 +74,7 @@ type follower struct {
 	// No operation that can take effect before unread is still to come. Those that must take effect
 	// before checked have an order, unless they were given up.
 	unread, checked       int64
+	keysBytes             int64
 	memoBytes             atomic.Int64
 	packedKeys, packedOps int
 	crowded               bool // so many operations are pending that doubts must give way
@@ -107,8 +122,8 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 const (
 	// batchOpsMax bounds what one check takes on when a stream comes faster than it was recorded.
 	batchOpsMax = 100_000
-	// keyBytes estimates what a key takes besides its memo.
-	keyBytes = 170
+	// keyBytes estimates what a key takes besides its name and its memo.
+	keyBytes = 150
 )
 
 func (f *follower) run(ctx context.Context) error {
@@ -122,7 +137,7 @@ func (f *follower) run(ctx context.Context) error {
 			if f.absorb(b); b.err != nil {
 				return f.finish(ctx, b.err)
 			}
-			if held := int64(len(f.live))*keyBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load(); held > f.MemoryBytesMax/8*7 {
+			if held := f.keysBytes + f.memoBytes.Load() + f.stream.pendingBytes.Load(); held > f.MemoryBytesMax/8*7 {
 				return fmt.Errorf("%s and %s would pass the memory limit; raise it, or write watermarks more often",
 					explain.Plural(len(f.live), "key"), explain.Plural(len(f.pending), "undecided operation"))
 			}
@@ -151,6 +166,7 @@ func (f *follower) absorb(b batch) {
 	}
 	f.names, f.result.Keys = b.names, len(b.names)
 	for len(f.live) < len(f.names) {
+		f.keysBytes += keyBytes + int64(len(f.names[len(f.live)]))
 		f.live = append(f.live, f.newKey())
 	}
 	f.pending = append(f.pending, b.pending...)

@@ -34,10 +34,9 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	if answer.Outcome == search.Ordered {
 		start := c.recorded(c.Initial.Value) // which is absent if keys may start with anything
 		initial := func(key string) replay.Key { return replay.Key{Value: cmp.Or(start, answer.Chosen[key])} }
-		if err := replay.Verify(g.records, initial, answer.Order, c.clock()); err != nil {
+		err := replay.Verify(ctx, g.records, initial, answer.Order, c.clock())
+		if g.valid = err == nil; !g.valid && ctx.Err() == nil {
 			g.gaveUp = "internal error: the replayer rejected the order that the search found: " + err.Error()
-		} else {
-			g.valid = true
 		}
 		return nil
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func (s *windowSolver) settle(ctx context.Context, w *window) (_ *refutation, wh
 		}
 	}()
 	s.load(w)
-	if s.isPlain() && s.replay(search.Answer{Order: s.asRead}) == nil {
+	if s.isPlain() && s.replay(ctx, search.Answer{Order: s.asRead}) == nil {
 		return nil, nil
 	}
 	if deadline, timed := ctx.Deadline(); timed && s.lastAttempt {
@@ -74,7 +75,9 @@ func (s *windowSolver) settle(ctx context.Context, w *window) (_ *refutation, wh
 	for why = new(Unfinished); ; limits.Effort *= effortGrowth {
 		answer := s.problem().Solve(ctx, limits)
 		if answer.Outcome == search.Ordered {
-			if err := s.replay(answer); err != nil {
+			if err := s.replay(ctx, answer); err != nil && ctx.Err() != nil {
+				return nil, &Unfinished{Reason: whyTooHard}
+			} else if err != nil {
 				panic(err)
 			}
 			return nil, nil
@@ -158,7 +161,7 @@ func (s *windowSolver) problem() *search.Problem {
 }
 
 // replay verifies an order, and commits its beginning. If the order is wrong, it changes nothing.
-func (s *windowSolver) replay(answer search.Answer) error {
+func (s *windowSolver) replay(ctx context.Context, answer search.Answer) error {
 	s.order = s.order[:0]
 	for i, key := range answer.Order {
 		if i >= 0 && s.ops[i].standing == spent {
@@ -178,7 +181,7 @@ func (s *windowSolver) replay(answer search.Answer) error {
 	}, s.clock())
 	take := func(steps []orderStep) error {
 		for _, step := range steps {
-			if err := r.Step(step.op, step.key); err != nil {
+			if err := cmp.Or(ctx.Err(), r.Step(step.op, step.key)); err != nil {
 				return err
 			}
 		}

@@ -26,10 +26,17 @@ type Writer struct {
 	mu    sync.Mutex
 	block []byte // nil once closed
 
-	full, spare chan []byte
-	done        chan struct{}
-	err         error // of the background goroutine; read after done
-	closers     []io.Closer
+	full    chan block
+	spare   chan []byte
+	done    chan struct{}
+	err     error // of the background goroutine; read after done
+	closers []io.Closer
+}
+
+// A block is some lines on their way out.
+type block struct {
+	lines  []byte
+	urgent bool // a follower is waiting for them
 }
 
 // CheckNew returns an error if path is a file with anything in it. No run can be repeated, so a history never replaces another.
@@ -60,23 +67,28 @@ func Create(path string) (*Writer, error) {
 }
 
 // NewWriter starts an uncompressed history on out. Close does not close out.
+// If out has a Flush method, that is called at each watermark but the last.
 func NewWriter(out io.Writer) *Writer { return newWriter(out) }
 
 func newWriter(out io.Writer, closers ...io.Closer) *Writer {
 	w := &Writer{
 		block:   []byte{},
-		full:    make(chan []byte, queuedBlocksMax),
+		full:    make(chan block, queuedBlocksMax),
 		spare:   make(chan []byte, queuedBlocksMax+2),
 		done:    make(chan struct{}),
 		closers: closers,
 	}
 	go func() {
 		defer close(w.done)
-		for block := range w.full {
+		buffer, isBuffer := out.(interface{ Flush() error })
+		for b := range w.full {
 			if w.err == nil {
-				_, w.err = out.Write(block)
+				_, w.err = out.Write(b.lines)
 			}
-			w.spare <- block[:0]
+			if w.err == nil && isBuffer && b.urgent {
+				w.err = buffer.Flush()
+			}
+			w.spare <- b.lines[:0]
 		}
 	}()
 	return w
@@ -86,7 +98,7 @@ func newWriter(out io.Writer, closers ...io.Closer) *Writer {
 // It panics after Close: a history with an operation missing can give a wrong verdict.
 func (w *Writer) Write(op *Op) {
 	var scratch [1024]byte
-	w.writeLine(op.appendJSON(scratch[:0]), false)
+	w.writeLine(op.appendJSON(scratch[:0]))
 }
 
 // End is the watermark that says that a history is complete.
@@ -94,31 +106,38 @@ const End = math.MaxInt64
 
 // Watermark says that every operation called before t has been written, and sends on all that
 // has. A check that follows the history blames the store only for what is before the latest.
-func (w *Writer) Watermark(t int64) { w.writeLine(fmt.Appendf(nil, `{"watermark":%d}`, t), true) }
+func (w *Writer) Watermark(t int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.add(fmt.Appendf(nil, `{"watermark":%d}`, t))
+	// A follower stops at the last, so that must come with the end of a compressed file, which Close writes.
+	w.send(t != End)
+}
 
 // Fault records what was done to the store. To record its end, write it again with the same Start.
 func (w *Writer) Fault(f Fault) {
 	line := appendString([]byte(`{"fault":`), f.What)
-	w.writeLine(fmt.Appendf(line, `,"call":%d,"return":%d}`, f.Start, f.End), false)
+	w.writeLine(fmt.Appendf(line, `,"call":%d,"return":%d}`, f.Start, f.End))
 }
 
-func (w *Writer) writeLine(line []byte, flush bool) {
+func (w *Writer) writeLine(line []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.add(line)
+}
+
+func (w *Writer) add(line []byte) {
 	if w.block == nil {
 		panic("history: Write after Close")
 	}
 	if len(w.block)+len(line) >= blockBytes {
-		w.flush()
+		w.send(false)
 	}
 	w.block = append(append(w.block, line...), '\n')
-	if flush {
-		w.flush()
-	}
 }
 
-func (w *Writer) flush() {
-	w.full <- w.block
+func (w *Writer) send(urgent bool) {
+	w.full <- block{w.block, urgent}
 	select {
 	case w.block = <-w.spare:
 	default:
@@ -133,7 +152,7 @@ func (w *Writer) Close() error {
 	if w.block == nil {
 		return w.err
 	}
-	w.full <- w.block
+	w.full <- block{lines: w.block}
 	w.block = nil
 	close(w.full)
 	<-w.done

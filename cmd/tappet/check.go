@@ -104,13 +104,5 @@ func followFile(ctx context.Context, paths []string, options check.Options) (che
 	if len(paths) != 1 || options.Format == check.Jepsen {
 		return check.Result{}, errors.New("--follow takes one stream of JSON Lines; - is standard input")
 	}
-	if paths[0] == "-" {
-		return check.Follow(ctx, "-", os.Stdin, options)
-	}
-	file, err := os.Open(paths[0])
-	if err != nil {
-		return check.Result{}, err
-	}
-	defer file.Close()
-	return check.Follow(ctx, paths[0], file, options)
+	return check.FollowFile(ctx, paths[0], options)
 }

@@ -9,6 +9,7 @@
 package jepsen
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -29,8 +30,8 @@ type History struct {
 
 // Parse reads a whole file. An error comes with its line. If timed, times are each event's :time. Otherwise
 // they are only places in the file, which is Jepsen's own measure.
-func Parse(text string, timed bool) (_ History, line int, _ error) {
-	p := parser{timed: timed, pending: map[int64]invocation{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
+func Parse(ctx context.Context, text string, timed bool) (_ History, line int, _ error) {
+	p := parser{ctx: ctx, timed: timed, pending: map[int64]invocation{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
 	if err := p.parse(text); err != nil {
 		return History{}, p.line, err
 	}
@@ -46,6 +47,7 @@ func Parse(text string, timed bool) (_ History, line int, _ error) {
 type parser struct {
 	History
 	workload
+	ctx     context.Context
 	pending map[int64]invocation // by process
 	line    int
 	timed   bool
@@ -65,6 +67,9 @@ type invocation struct {
 type event map[string]any
 
 func (p *parser) add(e event) error {
+	if err := p.ctx.Err(); err != nil {
+		return err
+	}
 	time, hasTime := e["time"].(int64)
 	if !p.timed {
 		p.time++

@@ -50,6 +50,8 @@ func (p *parser) parseLog(text string) error {
 		p.line++
 		match := logLine.FindStringSubmatch(line)
 		switch {
+		case p.ctx.Err() != nil:
+			return p.ctx.Err()
 		case !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
 			// A value cut short is still a value, so only the newline shows that the line is whole.
 			return errors.New("the line is cut off; if it is whole, end it with a newline")

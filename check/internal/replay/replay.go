@@ -5,6 +5,8 @@
 package replay
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -31,10 +33,10 @@ type Clock struct {
 
 // Verify returns nil if order is a linearization of h, from keys that start as initial says. Each step
 // is the number of an operation, or -1 and a key that expires.
-func Verify(h History, initial func(key string) Key, order iter.Seq2[int, string], clock Clock) error {
+func Verify(ctx context.Context, h History, initial func(key string) Key, order iter.Seq2[int, string], clock Clock) error {
 	r := New(h, initial, clock)
 	for i, key := range order {
-		if err := r.Step(i, key); err != nil {
+		if err := cmp.Or(ctx.Err(), r.Step(i, key)); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func TestWrongOrdersAreRejected(t *testing.T) {
 		{"0124a3", 0, "no expiry"},
 		{"0126a3", 0, "cannot be incremented"},
 	} {
-		err := Verify(h, func(string) Key { return Key{} }, func(yield func(int, string) bool) {
+		err := Verify(t.Context(), h, func(string) Key { return Key{} }, func(yield func(int, string) bool) {
 			for _, step := range c.order {
 				if step == 'a' && !yield(-1, "a") || step != 'a' && !yield(int(step-'0'), "") {
 					return

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"slices"
 
 	"github.com/harrowgate/tappet/history"
@@ -17,13 +18,14 @@ type maker struct{ cell, from int32 }
 //
 // A read of a list thus shows the order of all that is in it. Wherever one append alone can have
 // made a value, it becomes a swap of one value for the next, which the rest of the search is good at.
-func (p *Problem) resolveAppends() {
+// It reports false if it ran out of time or memory.
+func (p *Problem) resolveAppends(ctx context.Context, memoryBytes int64) bool {
 	if len(p.operands) == 0 {
-		return
+		return true
 	}
-	makers := p.listMakers()
+	makers, done := p.listMakers(ctx, memoryBytes)
 	if makers == nil {
-		return
+		return done
 	}
 	written := make([]bool, len(p.values))
 	for _, c := range p.cells {
@@ -59,6 +61,7 @@ func (p *Problem) resolveAppends() {
 			c.effect, c.put = put, p.keys[c.key].junk()
 		}
 	}
+	return true
 }
 
 // swap turns an append into a required swap, if it tests for nothing else.
@@ -81,8 +84,12 @@ func (p *Problem) swap(w *cell, from, to int32, written []bool, makers map[int32
 	return true
 }
 
-// listMakers fills in p.extensions, and returns the makers of each value; nil if nothing is appended.
-func (p *Problem) listMakers() map[int32][]maker {
+// What a maker takes, with the slack of its slice, and what a value that it finds takes in all tables.
+const makerBytes, prefixBytes = 16, 300
+
+// listMakers fills in p.extensions, and returns the makers of each value; nil if nothing is appended,
+// or if it is not done. Where appends repeat, each may have made any prefix of what was read.
+func (p *Problem) listMakers(ctx context.Context, memoryBytes int64) (_ map[int32][]maker, done bool) {
 	appends := map[keyedText][]int32{}
 	lengths := map[int32][]int{} // of each key's suffixes
 	var work []int32
@@ -100,7 +107,7 @@ func (p *Problem) listMakers() map[int32][]maker {
 		}
 	}
 	if len(appends) == 0 {
-		return nil
+		return nil, true
 	}
 	texts, makers := p.spellings(), map[int32][]maker{}
 	p.extensions = map[extension]int32{}
@@ -117,15 +124,21 @@ func (p *Problem) listMakers() map[int32][]maker {
 			if cut < 0 {
 				continue
 			}
-			for _, ci := range appends[keyedText{k, text[cut:]}] {
-				from := p.valueID(k, history.Some(text[:cut]))
-				texts[from], work, makers[v] = text[:cut], append(work, from), append(makers[v], maker{ci, from})
-				p.extensions[extension{from, p.cells[ci].put}] = v
-				if cut == 0 {
-					p.extensions[extension{p.keys[k].absent, p.cells[ci].put}] = v
-				}
+			alike := appends[keyedText{k, text[cut:]}]
+			if len(alike) == 0 {
+				continue
+			} else if memoryBytes -= int64(prefixBytes + makerBytes*len(alike)); memoryBytes < 0 || ctx.Err() != nil {
+				return nil, false
+			}
+			from, operand := p.valueID(k, history.Some(text[:cut])), p.cells[alike[0]].put
+			texts[from], work, p.extensions[extension{from, operand}] = text[:cut], append(work, from), v
+			if cut == 0 {
+				p.extensions[extension{p.keys[k].absent, operand}] = v
+			}
+			for _, ci := range alike {
+				makers[v] = append(makers[v], maker{ci, from})
 			}
 		}
 	}
-	return makers
+	return makers, true
 }

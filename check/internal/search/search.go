@@ -12,7 +12,7 @@ import (
 type Limits struct {
 	// Effort is how much backtracking may pass without getting further, in steps of some 100 ns.
 	Effort int
-	// MemoryBytes is what the states remembered while backtracking may take.
+	// MemoryBytes is what the states remembered while backtracking may take, and likewise the ways to make a list.
 	MemoryBytes int64
 }
 
@@ -54,7 +54,12 @@ func (p *Problem) Solve(ctx context.Context, limits Limits) Answer {
 		return Answer{Outcome: Mixed}
 	}
 	p.writeStarts()
-	p.resolveAppends()
+	if !p.resolveAppends(ctx, limits.MemoryBytes) {
+		if ctx.Err() != nil {
+			return Answer{Outcome: OutOfEffort}
+		}
+		return Answer{Outcome: OutOfMemory}
+	}
 	p.survey()
 	p.narrow()
 	if p.contradiction != nil {

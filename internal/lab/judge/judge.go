@@ -19,6 +19,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -92,6 +94,14 @@ func (j *Judge) Write(lines []byte) (int, error) {
 		_, _ = j.in.Write(lines) // a checker that has seen enough stops reading
 	}
 	return len(lines), j.file.write(lines)
+}
+
+// Flush lets anyone follow a history that was asked for, though it is compressed.
+func (j *Judge) Flush() error {
+	if compressor, is := j.file.out.(*zstd.Encoder); is && !j.Evidence {
+		return compressor.Flush()
+	}
+	return nil
 }
 
 func (j *Judge) follow() (err error) {
