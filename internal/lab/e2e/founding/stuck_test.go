@@ -12,13 +12,11 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // Each machine's start script runs init, with the same addresses in an order of its own.
-func TestTwoInitsSplitTheFounders(t *testing.T) {
-	known.Sometimes(t, 44, `now belong to \d clusters`)
+func TestTwoInitsFoundOneCluster(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	for range 5 { // it is a race
 		for _, n := range c.Nodes {
