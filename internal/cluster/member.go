@@ -192,7 +192,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { m.followMap(ctx); return nil })
-	tasks.Go(func() error { m.askSeeds(ctx); return nil })
+	tasks.Go(func() error { m.confirmSole(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	tasks.Go(func() error { return m.heedStrangers(ctx) })
 	tasks.Go(func() error { return m.heedSeeds(ctx) })

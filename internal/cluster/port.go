@@ -138,7 +138,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	switch self, from := m.admission.Self, m.View().Peer(h.From); {
 	case h.Purpose == forInquiry:
 		return answer{Rival: m.lookout().asRival()}, nil
-	case h.To != 0 && h.To != self || h.From == self:
+	case h.To != 0 && h.To != self || h.From == self && h.Purpose != forChange: // a seed may be its own address, spelt otherwise
 		if bearer := m.View().Map.Named(m.config.Name); bearer != nil && bearer.ID == h.To && h.From != self {
 			offer(m.caller, h.FromAddr)
 		}

@@ -4,40 +4,33 @@ import (
 	"context"
 	"sync"
 
-	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
-// askSeeds is for a node that is the only one by its directory, which may be from before the cluster
-// grew. The store may take its own word for that disk only once every seed has answered.
-func (m *Member) askSeeds(ctx context.Context) {
-	if !m.admission.Map.Sole() {
+// confirmSole is for a node that is the only one by its directory, which may be from before the cluster grew. The store may
+// take its own word for that disk only once every seed has shown a map that is no newer. One with no map may have been wiped.
+func (m *Member) confirmSole(ctx context.Context) {
+	had := m.admission.Map
+	unchanged := func() bool { return m.gossip.News().Map.Version == had.Version }
+	if !had.Sole() {
 		return
 	}
-	stillSole := func() bool { return m.gossip.News().Map.Version == m.admission.Map.Version }
 	var asking sync.WaitGroup
 	for _, seed := range m.config.Seeds {
 		asking.Go(func() {
-			for seed != m.config.Addrs.Peer && stillSole() && !m.askSeed(ctx, seed) && pause.For(ctx, joinEvery) {
+			for seed != m.config.Addrs.Peer && unchanged() {
+				if theirs, err := m.ask(ctx, seed, 0, controller.Change{}); err == nil {
+					m.gossip.Offer(theirs)
+					return
+				} else if !pause.For(ctx, joinEvery) {
+					return
+				}
 			}
 		})
 	}
 	asking.Wait()
-	if ctx.Err() == nil && stillSole() {
+	if ctx.Err() == nil && unchanged() {
 		m.store.Asked()
 	}
-}
-
-// askSeed reports whether a node answered: with a map, or by turning this one away, as one of no cluster or of another does.
-func (m *Member) askSeed(ctx context.Context, seed string) (answered bool) {
-	conn, a, err := m.dial(ctx, seed, hello{Purpose: forChange})
-	if err != nil {
-		return a.Error != ""
-	}
-	conn.Close()
-	theirs, err := placement.Decode(a.Map)
-	if err == nil {
-		m.gossip.Offer(theirs)
-	}
-	return err == nil
 }

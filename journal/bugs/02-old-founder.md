@@ -8,7 +8,7 @@ takes one position for one entry, so the two logs seemed to match.
 
 **Fix.** Rule R8 in [spec/](../../spec/README.md). Both exceptions for a sole voter are deleted: it is a suspect like any other, and one of one is never a quorum.
 
-- *It asks.* A cluster's only node vouches for itself once it has listened for 2 s, every address in `--join` has answered, and nobody has had a newer map.
+- *It asks.* A cluster's only node vouches for itself once it has listened for 2 s, every address in `--join` has shown its map, and nobody has had a newer one.
   It listens after a mere restart too, since a directory that was left on another machine has its witness.
 - *Histories have names.* Such a vouch begins a lineage, which every message carries. Replicas of two lineages neither follow, count nor admit each other.
   A sole leader asks every node that its map comes to name, and stops at the first report of another history.
@@ -29,6 +29,6 @@ those addresses but does not wait for them.) `OnlyIfReached` is this case in the
 **Tests.** `disks.TestAFoundersOldDiskAmongFourThatAreUp`, the original case; `disks.TestAFoundersOldDiskThatReachesNobody`; `sim.TestAnOldFounderHearsOfItsCluster`,
 `sim.TestAFounderGoesBackToTheMachineWhereItWasAlone`; `consensus/lineage_test.go`. Random runs no longer spare a sole founder's disk, and half of those that begin with one node grow and then roll it back.
 
-**Cost.** A single node serves 2 s later after each restart. After a reboot it waits for an operator if `--join` names a node that does not answer, or if its map has another node and a group has not yet
+**Cost.** A single node serves 2 s later after each restart. After a reboot it waits for an operator if `--join` names an address at which no member answers, or if its map has another node and a group has not yet
 reached three voters. The peer protocol is 8: each message has the lineage, which is one byte, or five to six in a cluster that once rebooted as a single node. The log has it in the place of a flag, so
 older directories are read as they are; but an earlier version takes a log with a lineage for damaged.
