@@ -113,16 +113,24 @@ func relayedNode(groups int) (*cluster, *relay) {
 	return c, r
 }
 
-const stockedSeats = 20_000
+const coaches = 40
 
-// stock gives every seat a value. Seats are all of one size, so that a backup with a gap still parses.
+// coach returns 500 seats and their values. All are of one size, so that a backup with a gap still parses.
+func coach(number int, word string) (seats, values []string) {
+	for i := range 500 {
+		seats, values = append(seats, fmt.Sprintf("{%02d}seat:%05d", number, i)), append(values, fmt.Sprintf("%s:%041d", word, i))
+	}
+	return seats, values
+}
+
 func (c *cluster) stock(word string) {
 	w := c.leader("k")
 	defer w.Close()
-	for first := 0; first < stockedSeats; first += 500 {
+	for number := range coaches {
 		args := []string{"MSET"}
-		for i := first; i < first+500; i++ {
-			args = append(args, fmt.Sprintf("{%02d}seat:%05d", first/500, i), fmt.Sprintf("%s:%041d", word, i))
+		seats, values := coach(number, word)
+		for i := range seats {
+			args = append(args, seats[i], values[i])
 		}
 		backups.expect(w.do(args...) == "OK", "the seats cannot be stocked")
 	}
@@ -131,9 +139,11 @@ func (c *cluster) stock(word string) {
 func (c *cluster) expectStock(word, after string) {
 	w := c.leader("k")
 	defer w.Close()
-	for i := range stockedSeats {
-		got := w.do("GET", fmt.Sprintf("{%02d}seat:%05d", i/500, i))
-		backups.expect(got == fmt.Sprintf("%s:%041d", word, i), "after %s, seat %d is %v", after, i, got)
+	for number := range coaches {
+		seats, values := coach(number, word)
+		for i, got := range w.do(append([]string{"MGET"}, seats...)...).([]any) {
+			backups.expect(got == values[i], "after %s, %s is %v", after, seats[i], got)
+		}
 	}
 }
 

@@ -57,6 +57,7 @@ func (a *attack) reusedAddress(n []*node) {
 	retired := n[5]
 	a.admin("node", "remove", n[0].addr, retired.name)
 	a.forget(retired)
+	retired.shunned.Store(true)
 	staging := emptyCluster("staging")
 	defer staging.close()
 	staging.add("--listen", retired.addr, "--name", "staging").addr = retired.addr

@@ -73,7 +73,7 @@ type status struct {
 	}
 	Groups []struct {
 		Members, Voters []int
-		Term            int
+		Term, Live      int
 	}
 }
 

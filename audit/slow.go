@@ -29,6 +29,10 @@ func slowCases() []trial {
 		{"B37 two die, with syncs of 400 ms", loaded(5, 60, func(a *attack, n []*node) {
 			a.slowDisks(400 * ms)
 			a.failOvers(func() {}, func(n []*node) { kill(n[:2]...) })
+			kill(n...)
+			for _, m := range n {
+				m.wrapper = nil
+			}
 		})},
 		{"B37 the power fails, with syncs of 200 ms", loaded(5, 60, func(a *attack, n []*node) {
 			kill(n...)
@@ -61,7 +65,7 @@ func (a *attack) slowDisks(delay time.Duration) {
 	kill(a.nodes()...)
 	slowSyncs(delay, a.nodes()...)
 	start(a.nodes()...)
-	a.settle(a.doing)
+	a.allLive()
 	a.struck += 5
 	from := time.Now()
 	if a.ask("SET", "{e}slow", "x") == "OK" && time.Since(from) < delay {
@@ -80,8 +84,21 @@ func (a *attack) failOvers(slow func(), takeTwo func([]*node)) {
 		a.reached(n[2:])
 		a.net.heal()
 		start(n...)
-		a.settle(a.doing)
+		a.allLive()
 	}
+}
+
+// allLive stands in for settle. A voter that needs a second to store what it is sent is rightly not ready, though it votes.
+func (a *attack) allLive() {
+	time.Sleep(hearsay)
+	a.await("every voter to be live", func(s status) bool {
+		for _, g := range s.Groups {
+			if g.Live < 5 {
+				return false
+			}
+		}
+		return len(s.Groups) > 0
+	})
 }
 
 // goThroughSplit requires that, well into a split, every call of the Go client is done within 5 s.
