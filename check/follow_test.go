@@ -114,6 +114,54 @@ func TestFollowingAgreesWithPorcupine(t *testing.T) {
 	}
 }
 
+func TestTheCoresOfStreamsAndOfCutFilesStandUp(t *testing.T) {
+	dir := t.TempDir()
+	eachSeed(t, 3000, func(seed uint64) (bool, error) {
+		ops, initial := randomHistory(seed)
+		slices.SortStableFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Call, b.Call) })
+		stretched := slices.Clone(ops)
+		inMilliseconds(stretched)
+		stream, options := streamOf(stretched, 1), check.Options{Initial: initial}
+		for i := range ops {
+			ops[i].Line = i + 1
+		}
+		lines := slices.Collect(strings.Lines(stream))
+		path := writeFile(t, dir, fmt.Sprint(seed), strings.Join(lines[:2+2*(int(seed)%len(ops))], ""))
+		defer os.Remove(path)
+		cut, cutErr := check.Files(t.Context(), []string{path}, options)
+		eager, eagerErr := check.FollowEagerly(t.Context(), stream, options, 0)
+		for _, result := range []check.Result{cut, eager} {
+			err := errors.Join(cutErr, eagerErr)
+			if err == nil && result.Verdict == check.Invalid {
+				err = judgeEarlyCore(ops, initial, result)
+			}
+			if err != nil {
+				return false, fmt.Errorf("%w\n%+v\n%s\n%s", err, initial, stream, result)
+			}
+		}
+		return eager.Verdict == check.Invalid, nil
+	})
+}
+
+// judgeEarlyCore is for a core that was found before all was read, and so before a later write gave a key an expiry.
+func judgeEarlyCore(ops []history.Op, initial check.Initial, result check.Result) error {
+	var lines []int
+	var end int64
+	for _, q := range result.Core {
+		lines, end = append(lines, (q.Line+1)/2), max(end, q.Return/1e6) // every other line is a watermark
+	}
+	needed := map[bool]*check.Initial{true: &initial}[result.NeedsInitial]
+	if coreHasOrder(slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool { return op.Call > end }), lines, needed) {
+		return fmt.Errorf("the core %v has an order", lines)
+	}
+	for i, line := range lines {
+		if len(lines) > 1 && !coreHasOrder(ops, slices.Concat(lines[:i], lines[i+1:]), needed) {
+			return fmt.Errorf("the core %v does not need line %d", lines, line)
+		}
+	}
+	return nil
+}
+
 func TestLargeStreamsEndInAVerdict(t *testing.T) {
 	for _, w := range slices.Concat(hotKeys, harder) {
 		t.Run(w.name, func(t *testing.T) {
