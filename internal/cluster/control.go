@@ -53,6 +53,13 @@ func (m *Member) update(ctx context.Context, u *controller.Update) (*placement.M
 	return u.Map, u.Err
 }
 
+// A Leaver is the argument of "remove". Names and addresses pass on, so it has what a late copy cannot mistake.
+type Leaver struct {
+	Cluster string           `json:"cluster"`
+	Node    placement.NodeID `json:"node"`
+	Name    string           `json:"name"`
+}
+
 // A Removal is the answer to "remove". The node is out once a map of this version or later lacks it.
 type Removal struct {
 	Node    placement.NodeID `json:"node"`
@@ -60,15 +67,17 @@ type Removal struct {
 }
 
 // remove begins a node's removal, sitting out an election if the dead node led the meta group.
-func (m *Member) remove(ctx context.Context, name string) (Removal, error) {
+func (m *Member) remove(ctx context.Context, l Leaver) (Removal, error) {
+	if err := m.checkAddressee(Addressee{Cluster: l.Cluster}); err != nil {
+		return Removal{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
 	defer cancel()
 	for {
-		leaving, err := m.request(ctx, controller.Change{Remove: name}, true)
+		leaving, err := m.request(ctx, controller.Change{Remove: fmt.Sprint(l.Name, "@", l.Node)}, true)
 		switch {
 		case err == nil:
-			id, err := leaving.Find(name)
-			return Removal{id, leaving.Version}, err
+			return Removal{l.Node, leaving.Version}, nil
 		case errors.As(err, new(controller.Refusal)):
 			return Removal{}, err
 		case !pause.For(ctx, removeEvery):

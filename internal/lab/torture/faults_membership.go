@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // interruptRejoin strikes again while the victim is on its way back, when its groups
@@ -81,7 +82,8 @@ func (a *attack) replace() string {
 	}
 	crashOne()
 	a.await(a.ctx, "the removal to be accepted", func() error {
-		return a.others[0].administer(a.ctx, "remove", a.victim.Name, nil)
+		_, _, err := admin.Admin{Dialer: a.others[0].dialer}.BeginRemoval(a.ctx, a.others[0].Addr, a.victim.Name)
+		return err
 	})
 	crashOne()
 	gone := awaitNodes(a.victim.Name+" to be removed", func(nodes []cluster.NodeOverview) bool {

@@ -25,6 +25,7 @@ const (
 	callsMax    = 64 // at once
 	callTimeout = 10 * time.Second
 	pollEvery   = 200 * time.Millisecond
+	hearsayMax  = 3 * time.Second // for a node to hear of a new map
 	// startupMax is how long Init waits for a node that has only just been started.
 	startupMax = 10 * time.Second
 )
@@ -96,16 +97,34 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 	return nodes, nil
 }
 
+// BeginRemoval has the cluster start to remove the node that bears the name now, and returns the overview in which it found that.
+func (a Admin) BeginRemoval(ctx context.Context, addr, name string) (_ *cluster.Overview, r cluster.Removal, _ error) {
+	for start := time.Now(); ; {
+		o, err := a.Overview(ctx, addr)
+		if err != nil {
+			return nil, r, err
+		}
+		var present placement.Map
+		for _, n := range o.Nodes {
+			present.Nodes = append(present.Nodes, n.Node)
+		}
+		id, err := present.Find(name)
+		if i := slices.IndexFunc(o.Nodes, func(n cluster.NodeOverview) bool { return n.ID == id }); err == nil {
+			err = a.Call(ctx, addr, "remove", cluster.Leaver{Cluster: o.Cluster, Node: id, Name: o.Nodes[i].Name}, &r)
+			return o, r, err
+		}
+		unheardOf := present.Named(name) == nil // the overview may be from before the node joined
+		if !unheardOf || time.Since(start) > hearsayMax || !pause.For(ctx, pollEvery) {
+			return nil, r, err
+		}
+	}
+}
+
 // Remove moves every replica off the named node, live or dead, and returns once
 // it is out of the cluster. The work goes on if the caller goes away.
 func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error) {
-	o, err := a.Overview(ctx, addr)
+	o, removal, err := a.BeginRemoval(ctx, addr, name)
 	if err != nil {
-		return 0, err
-	}
-	// The overview may be from before the node joined, so only this answer says what to wait for.
-	var removal cluster.Removal
-	if err := a.Call(ctx, addr, "remove", name, &removal); err != nil {
 		return 0, err
 	}
 	// Any node may die meanwhile, and the one that is removed ends itself.

@@ -20,7 +20,7 @@ func TestRemoveDoesNotTakeAnOldMapForTheEnd(t *testing.T) {
 		}
 		return o
 	}
-	script := []any{overview(1, 1), cluster.Removal{Node: 2, Version: 5}, overview(1, 1), overview(5, 1, 2), overview(6, 1)}
+	script := []any{overview(1, 1), overview(2, 1, 2), cluster.Removal{Node: 2, Version: 5}, overview(1, 1), overview(5, 1, 2), overview(6, 1)}
 	answers := make(chan any, len(script))
 	for _, answer := range script {
 		answers <- answer

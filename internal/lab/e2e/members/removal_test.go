@@ -74,7 +74,8 @@ func TestDeadLeadersReportRemovesNoNodeThatIsNeeded(t *testing.T) {
 	}
 
 	hang(left, true) // so that the move back cannot end
-	e2e.NoError(t, admin.Admin{}.Call(t.Context(), watcher.Addr, "remove", sixth.Name, nil))
+	_, _, err = admin.Admin{}.BeginRemoval(t.Context(), watcher.Addr, sixth.Name)
+	e2e.NoError(t, err)
 	e2e.AwaitStatus(t, watcher, func(s *admin.Status) bool { return s.Groups[1].Moving })
 	stayed[1].Kill()
 	sixth.Pause()
@@ -90,5 +91,31 @@ func TestDeadLeadersReportRemovesNoNodeThatIsNeeded(t *testing.T) {
 	sixth.Forgive()
 	if seat := e2e.AskLeader(t, c, "GET", strconv.Itoa(key)); seat.Text != "sold" {
 		t.Errorf("the seat is %v", seat)
+	}
+}
+
+// A node is removed, and its machine joins again under the same name. Then the network repeats the request.
+func TestALateCopyOfARemovalRemovesNobody(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	other := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	via, n, copied := c.Nodes[0], c.Nodes[2], make(chan []string, 1)
+	relay := e2e.RelayTo(t, via.Addr, func(args []string) {
+		if args[1] == "remove" {
+			copied <- args
+		}
+	})
+	e2e.AwaitStatus(t, via, func(s *admin.Status) bool { return s.Version > 1 })
+	_, err := c.Tappet(t.Context(), "node", "remove", relay, n.Name)
+	e2e.NoError(t, err)
+	<-n.Ended()
+	n.Forgive()
+	e2e.NoError(t, errors.Join(n.Wipe(), n.Start()))
+	e2e.AwaitStatus(t, via, e2e.SettledOn(3))
+
+	request := <-copied
+	for _, addr := range []string{via.Addr, other.Nodes[0].Addr} {
+		if reply, err := e2e.AskNode(t, addr, request...); err == nil {
+			t.Errorf("%s took the copy, and answered %s", addr, reply.Text)
+		}
 	}
 }
