@@ -7,22 +7,26 @@ import (
 )
 
 // A wait is part queue and part distance: networks, disks, and all else that a lone call waits for too. Refusing shortens only
-// the queue. So an overloaded link lets itself run empty, times the next call, and allows a short queue on top of that.
+// the queue. The distance is at least as long as the node is silent, and at most as long as a call waits. So an overloaded
+// link lets itself run empty, which shows it, and allows a short queue on top of that.
 const (
 	queueMax      = 500 * time.Millisecond
 	queueAim      = 400 * time.Millisecond
+	distanceMax   = time.Second     // beyond which refusing cannot make calls quick
 	excessMax     = time.Second     // of work; a network that turns slow leaves less
 	limitLasts    = 2 * time.Second // after a refusal
 	distanceLasts = 10 * time.Second
+	rateSpan      = time.Second // covers a node's fits and the silences between them
 	loadInterval  = 100 * time.Millisecond
 	excessFactor  = 16 // an excess is within this factor of the replies: less is chance, and more is a burst or a silent node
 )
 
 type load struct {
-	emptyAt  time.Time     // when a call last found the link empty; zero if it must run empty again
-	distance time.Duration // what that call took
-	rate     float64       // replies a second
-	until    time.Time     // it is overloaded
+	emptyAt  time.Time // when a call last found the link empty; zero if it must run empty again
+	heardAt  time.Time
+	distance time.Duration
+	rate     float64   // replies that the node can give in a second
+	until    time.Time // it is overloaded
 
 	at                      time.Time // the interval began
 	backlog, unmet, replies int
@@ -31,29 +35,38 @@ type load struct {
 
 // judge finds a link overloaded if its queue is long, holds much excess, and is still growing.
 func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unmet int) {
-	if waited >= now.Sub(l.emptyAt) {
-		l.distance = waited // the oldest call is the lone one
+	if replies > 0 {
+		l.heardAt = now
 	}
+	silence := now.Sub(l.heardAt)
+	l.distance = min(max(l.distance, silence), waited)
 	queue := waited - l.distance
 	if queue > queueMax {
 		l.emptyAt = time.Time{}
-	} else if !l.emptyAt.IsZero() && (l.caughtUp(now, backlog) || l.distance > queueMax) {
-		l.until = time.Time{} // refusing is not needed, or cannot make calls quick
+	} else if !l.emptyAt.IsZero() && (l.caughtUp(now, backlog) || l.distance > distanceMax) {
+		l.until = time.Time{}
 	}
 	if l.replies += replies; now.Sub(l.at) < loadInterval {
 		return
 	}
-	if queue > loadInterval {
+	queued, working := queue > loadInterval, silence < queueMax
+	if queued {
 		unmet = max(unmet, l.unmet) // callers who wait for their answers set no new records
 	}
-	if growth := min(backlog-l.backlog, unmet-l.unmet); growth > 0 && growth < l.replies*excessFactor {
+	growth := min(backlog-l.backlog, unmet-l.unmet)
+	if !working {
+		l.excess = 0 // an election, whose backlog says nothing of the callers
+	} else if growth > 0 && growth < max(l.replies, l.answers(loadInterval))*excessFactor {
 		l.excess += growth
-		if queue > queueMax && growth > l.replies/excessFactor && l.excess > l.answers(excessMax)+excessFactor {
-			l.until = now.Add(limitLasts)
-		}
 	}
-	if l.replies > 0 {
-		l.rate = (l.rate*queueAim.Seconds() + float64(l.replies)) / (queueAim + now.Sub(l.at)).Seconds()
+	growing := l.replies/excessFactor < growth && growth < l.replies*excessFactor
+	if growing && queue > queueMax && l.excess > l.answers(excessMax)+excessFactor {
+		l.until = now.Add(limitLasts)
+	}
+	// Few replies show a slow node only while calls queue for it. Otherwise a limit would feed on itself.
+	rate := (l.rate*rateSpan.Seconds() + float64(l.replies)) / (rateSpan + now.Sub(l.at)).Seconds()
+	if rate > l.rate || working && queued {
+		l.rate = rate
 	}
 	l.at, l.backlog, l.unmet, l.replies, l.excess = now, backlog, unmet, 0, min(l.excess, backlog)
 }

@@ -3,13 +3,10 @@ package client
 import (
 	"testing"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // An overload ends, and from then on the node has time to spare. But its writes take 600 ms, and replies come in order.
 func TestALimitEndsThoughOnlyWritesAreSlow(t *testing.T) {
-	known.Bug(t, 48, `calls were refused for`)
 	const overloadEnds, steps = 4000, 124_000
 	for _, writeEvery := range []int{97, 101, 103} {
 		var l load
@@ -50,29 +47,4 @@ func TestALimitEndsThoughOnlyWritesAreSlow(t *testing.T) {
 				writeEvery, (lastRefusal-overloadEnds)/1000, refused, calls)
 		}
 	}
-}
-
-// These are earlier forms of three tests in overload_test.go, each loosened in the commit whose rule failed it.
-func TestOverloadAsItWasOnceTested(t *testing.T) {
-	known.Bug(t, 48, `served:`)
-	// c445a98 made the run 30 s long, and only its last fifth is judged.
-	t.Run("short silences", func(t *testing.T) {
-		fits := func(ms int) int { return []int{180, 0}[ms/400%2] }
-		if o := (model{openLoop(always(200)), fits, always(2), nil}).run(10_000); o.served < 850_000 || o.worstLateWait > 900 {
-			t.Errorf("%+v", o)
-		}
-	})
-	// f07fb4f stopped judging the wait from 500 ms away or more.
-	t.Run("far away", func(t *testing.T) {
-		const capacity, delay = 4, 700
-		if o := (model{openLoop(always(2 * capacity)), always(capacity), always(delay), nil}).run(20_000); o.worstLateWait > delay+550 {
-			t.Errorf("%+v", o)
-		}
-	})
-	// f07fb4f deleted this case.
-	t.Run("after a slow network", func(t *testing.T) {
-		if o := (model{func(ms, _ int) int { return between(0, 8000, 30, 200)(ms) }, always(100), between(0, 4000, 1500, 2), nil}).run(9300); o.refused == 0 {
-			t.Errorf("%+v", o)
-		}
-	})
 }

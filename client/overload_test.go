@@ -105,8 +105,10 @@ func TestOverloadIsSeenThoughTheNodeAnswersInFits(t *testing.T) {
 
 func TestOverloadIsSeenThoughMostOfItComesInShortSilences(t *testing.T) {
 	fits := func(ms int) int { return []int{180, 0}[ms/400%2] }
-	if o := (model{openLoop(always(200)), fits, always(2), nil}).run(30_000); o.served < 2_550_000 || o.worstLateWait > 900 {
-		t.Errorf("%+v", o)
+	for _, steps := range []int{10_000, 30_000} {
+		if o := (model{openLoop(always(200)), fits, always(2), nil}).run(steps); o.served < 85*steps || o.worstLateWait > 900 {
+			t.Errorf("after %d ms: %+v", steps, o)
+		}
 	}
 }
 
@@ -232,14 +234,18 @@ func TestWhatEndsALimit(t *testing.T) {
 	}{
 		"the link is idle":                {time.Second, ms, 0, 0, true},
 		"a full queue was worked off":     {time.Second, 200 * ms, 10 * ms, 10, true},
-		"a lone call is slow":             {600 * ms, ms, 600 * ms, 1000, true},
+		"a lone call is slow":             {1100 * ms, ms, 1100 * ms, 1000, true},
 		"the queue is still half full":    {time.Second, 200 * ms, 200 * ms, 200, false},
 		"the link has only run empty":     {150 * ms, 200 * ms, 10 * ms, 10, false},
 		"the node has answered in a rush": {time.Second, 10 * ms, 10 * ms, 10, false},
 	} {
 		now := time.Now()
 		l := load{at: now, rate: 1000, emptyAt: now.Add(-tc.emptyAgo), until: now.Add(limitLasts - tc.refusedAgo)}
-		if l.judge(now, tc.waited, tc.backlog, 1, 0); l.until.IsZero() != tc.ends {
+		replies := 1
+		if tc.waited == tc.emptyAgo {
+			replies = 0 // the oldest call is the lone one
+		}
+		if l.judge(now, tc.waited, tc.backlog, replies, 0); l.until.IsZero() != tc.ends {
 			t.Errorf("%s: %+v", name, l)
 		}
 	}
@@ -316,7 +322,7 @@ func TestOverloadIsRefusedFromFarAway(t *testing.T) {
 	for _, capacity := range []int{4, 200} {
 		for _, delay := range []int{200, 350, 700} {
 			m := model{openLoop(always(2 * capacity)), always(capacity), always(delay), nil}
-			if o := m.run(20_000); o.served < 16_000*capacity || delay < 500 && o.worstLateWait > delay+550 {
+			if o := m.run(20_000); o.served < 16_000*capacity || o.worstLateWait > delay+550 {
 				t.Errorf("%d a ms, %d ms away: %+v", capacity, delay, o)
 			}
 		}
@@ -335,9 +341,41 @@ func TestALimitEndsOnANetworkThatSlowsUnderIt(t *testing.T) {
 	}
 }
 
-func TestOverloadIsSeenAsSoonAfterABulkLoad(t *testing.T) {
-	offered := func(ms, _ int) int { return between(0, 1, 500_000, between(0, 8000, 0, 200)(ms))(ms) }
-	if o := (model{offered, always(100), always(2), nil}).run(9300); o.refused == 0 {
-		t.Errorf("%+v", o)
+func TestOverloadIsSeenAsSoonWhateverCameBefore(t *testing.T) {
+	rush := func(before func(int) int) func(int, int) int {
+		return func(ms, _ int) int { return between(0, 8000, before(ms), 200)(ms) }
+	}
+	for name, m := range map[string]model{
+		"a bulk load":    {rush(between(0, 1, 500_000, 0)), always(100), always(2), nil},
+		"a slow network": {rush(always(30)), always(100), between(0, 4000, 1500, 2), nil},
+	} {
+		if o := m.run(9300); o.refused == 0 {
+			t.Errorf("after %s: %+v", name, o)
+		}
+	}
+}
+
+func TestNothingIsRefusedOnANetworkThatDeliversInClumps(t *testing.T) {
+	for _, delay := range []int{400, 800, 1500} {
+		for _, every := range []int{50, 150, 450} {
+			clumps := func(ms int) int { return between(0, 10, 3000, between(0, 3000, 3000, 0)(ms))(ms % every) }
+			if o := (model{openLoop(always(30)), clumps, between(0, 3000, 2, delay), nil}).run(10_000); o.refused > 0 {
+				t.Errorf("%d ms away, a clump every %d: %+v", delay, every, o)
+			}
+		}
+	}
+}
+
+func TestNothingIsRefusedInTwoElectionsRunning(t *testing.T) {
+	for _, start := range []int{300, 3000, 3050} {
+		for _, length := range []int{700, 1000, 2000} {
+			second := start + length + 200
+			capacity := func(ms int) int {
+				return between(start, start+length, 0, between(second, second+length, 0, 60)(ms))(ms)
+			}
+			if o := (model{openLoop(always(30)), capacity, always(300), nil}).run(12_000); o.refused > 0 {
+				t.Errorf("of %d ms each, from %d: %+v", length, start, o)
+			}
+		}
 	}
 }

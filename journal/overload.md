@@ -82,7 +82,7 @@ distance out, so a far node was starved. Two questions had been mixed: whether c
 | The node says how long requests wait | Not built. The queue is in sockets and clients, where the node cannot see it. |
 | Time spent unsent behind a window | Not built. The window must follow the distance, which is the same question. |
 | A read that jumps the queue, on its own connection | Built: "client: tell a queue from distance by a read that jumps the queue (an experiment)". It never refuses on a network that slows gradually. But a read does not feel a disk: with the same delay there, it was still refusing at the end of the run, 75 to 85% of all calls. |
-| **Let the link run empty, and time the next call** | Chosen. It is a real call, so nothing extra is sent, and it feels the disk if it is a write ([but not if it is a read](../docs/bugs.md#still-open)). It costs one idle round trip at the start, every 10 s, and whenever the queue is long again. |
+| **Let the link run empty, and time the next call** | Chosen. It is a real call, so nothing extra is sent, and it feels the disk if it is a write (a read did not, so now [any silence counts](bugs/48-client-refuses-a-light-load.md)). It costs one idle round trip at the start, every 10 s, and whenever the queue is long again. |
 
 The limit is what the node answers in that time and 400 ms more. In the model of `client/overload_test.go`:
 

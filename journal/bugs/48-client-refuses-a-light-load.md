@@ -1,0 +1,19 @@
+# B48: the Go client refused for two minutes at 30% load
+
+**How it showed.** An overload ended, but one call in a hundred was a write that took 600 ms. The client went on refusing most
+calls. Three tests of overload had also been loosened, and their old forms failed.
+
+**Cause.** The distance was what one lone call took, and stayed so until the link was next empty. A quick read made the writes' wait
+look like a queue, and a network that had been slow hid a real queue. The rate was measured while the limit itself held it down.
+And what came during a node's short silences was never counted as excess.
+
+**Fix.** No call is special. The distance is at least the node's silence and at most the oldest call's wait, at all times. The rate
+falls only while calls queue. A silence under 500 ms is part of the node's pace, and a longer one clears the excess. A limit ends for
+distance at a second, not at 500 ms, which the old test from 700 ms away requires.
+
+**Tests.** `client.TestALimitEndsThoughOnlyWritesAreSlow`; the three as they were, `TestOverloadIsSeenThoughMostOfItComesInShortSilences`,
+`TestOverloadIsRefusedFromFarAway` and `TestOverloadIsSeenAsSoonWhateverCameBefore`; and against refusing too much,
+`TestNothingIsRefusedOnANetworkThatDeliversInClumps` and `TestNothingIsRefusedInTwoElectionsRunning`.
+
+**Cost.** Under a limit, a node that answers in fits has a longer queue: in the model, 0.54 s against 0.39 with silences of 300 ms.
+Silences of 400 ms with little between them look like overload, and can begin a limit.
