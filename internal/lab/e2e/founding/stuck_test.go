@@ -12,13 +12,11 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // Each machine's start script runs init, with the same addresses in an order of its own.
-func TestTwoInitsSplitTheFounders(t *testing.T) {
-	known.Sometimes(t, 44, `now belong to \d clusters`)
+func TestTwoInitsFoundOneCluster(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	for range 5 { // it is a race
 		for _, n := range c.Nodes {
@@ -47,9 +45,8 @@ func TestTwoInitsSplitTheFounders(t *testing.T) {
 	}
 }
 
-// The witness directory is first tried after `init` has been recorded. Whatever ends a founder then, it never founds its groups.
-func TestAFounderThatEndsEarlyIsStuckForGood(t *testing.T) {
-	known.Bug(t, 44, `the cluster does not serve`)
+// The witness directory must be tried before `init` is recorded: a founder that ended after that would never found its groups.
+func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 	dir := t.TempDir()
 	witness := filepath.Join(dir, "witness")
 	e2e.NoError(t, os.WriteFile(witness, nil, 0o600)) // as a directory of another user would, this makes it unusable
