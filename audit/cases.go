@@ -26,7 +26,7 @@ type trial struct {
 }
 
 func allCases() []trial {
-	return slices.Concat(volumeCases(), foundingCases(), oldDiskCases(), copyCases(), pipelineCases(), goClientCases(),
+	return slices.Concat(labCases(), volumeCases(), foundingCases(), oldDiskCases(), copyCases(), pipelineCases(), goClientCases(),
 		slowCases(), hostileCases(), upkeepCases(), checkerCases())
 }
 

@@ -26,6 +26,7 @@ func copyCases() []trial {
 		{"B8 each request of a backup is repeated in turn", repeatInBackups},
 		{"B8 two backups are given one directory", twoBackups},
 		{"B11 a copy of a vouch comes after a rollback", loaded(3, 2, (*attack).lateVouch)},
+		{"B60 a copy of a removal comes after the name is reused", loaded(6, 6, (*attack).lateRemoval)},
 		{"P57 two nodes fall silent during backups", loaded(5, 12, (*attack).silenceInBackups)},
 		{"P58 copies of a restore come after sales", lateRestore},
 	}
@@ -269,6 +270,19 @@ func (a *attack) lateVouch(n []*node) {
 	catchesUp.faults.Add(1)
 	a.struck += 5 + int64(copies)
 	a.stillSold(catchesUp, sold, 5*time.Second, n[0], n[2])
+}
+
+// lateRemoval removes a node, whose machine then joins again under its name.
+func (a *attack) lateRemoval(n []*node) {
+	r := newRelay(n[0].addr)
+	repeat := r.keepCopies()
+	a.admin("node", "remove", r.addr, n[5].name)
+	kill(n[5])
+	wipe(n[5])
+	start(n[5])
+	a.moved()
+	a.struck += int64(repeat())
+	membership.expect(!n[5].endsWithin(10*time.Second), "%s: the new node was removed", a.doing)
 }
 
 // collide reuses tokens for other commands, with and without GET. Each must get an error, and no node may end.

@@ -37,6 +37,8 @@ func hostileCases() []trial {
 		{"B24 each group gets one large write", limited(60, (*attack).largeWrites)},
 		{"B25 scans are abandoned", limited(2, (*attack).abandonScans)},
 		{"B26 replies are read nearly to their ends", limited(2, (*attack).nearlyRead)},
+		{"P60 one large group is rewritten", quiet("case", 1, 60, (*attack).rewriteOneGroup, "--memory-bytes", "320MiB")},
+		{"B55 a client reads slowly", quiet("case", 1, 2, (*attack).readSlowly)},
 		{"P63 strangers flood every port", quiet("tls", 3, 12, (*attack).strangers, "--memory-bytes", fmt.Sprint(smallLimitBytes))},
 		{"P64 every port is guarded", quiet("tls", 1, 2, (*attack).doors)},
 		{"P65 users and the authority change", quiet("tls", 3, 6, (*attack).changeLocks)},
@@ -126,6 +128,43 @@ func (a *attack) nearlyRead(n *node) {
 	})
 	for _, conn := range conns {
 		conn.Close()
+	}
+}
+
+// rewriteOneGroup overwrites the values of one slot, which take 80% of the limit, while its snapshots are saved.
+func (a *attack) rewriteOneGroup(n []*node) {
+	const limitBytes, valueBytes = 320 << 20, 64 << 10
+	value := strings.Repeat("v", valueBytes)
+	crowd(32, 15*time.Second, func() {
+		w := a.leader("{e}")
+		defer w.Close()
+		for range 20 {
+			if w.do("SET", fmt.Sprint("{e}", bounded.ops.Add(1)%(limitBytes/10*8/valueBytes)), value) != "OK" {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	})
+	time.Sleep(10 * time.Second)
+	got := a.ask("SET", "{e}seat", "sold")
+	bounded.expect(got == "OK", "%s: the load has gone, and a write gets %s", a.doing, got)
+	n[0].expectWithin(limitBytes)
+}
+
+// readSlowly reads a hundred replies a second for 25 s. Only one that reads none for 10 s may be closed.
+func (a *attack) readSlowly([]*node) {
+	const count = 20_000
+	w, value := a.leader("k"), strings.Repeat("v", 500)
+	defer w.Close()
+	w.do("SET", "k", value)
+	go w.send(slices.Repeat([][]string{{"GET", "k"}}, count)...)
+	for i, from := 0, time.Now(); i < count; i++ {
+		reply, err := w.receive()
+		if bounded.expect(reply == value, "%s: reply %d is %.80v (%v)", a.doing, i, reply, err); reply != value {
+			return
+		}
+		if time.Since(from) < 25*time.Second {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 }
 

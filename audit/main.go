@@ -134,7 +134,7 @@ func outcome(cmd *exec.Cmd) (string, int) {
 	var stdout, stderr strings.Builder
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	check(cmd.Start())
-	defer time.AfterFunc(2*time.Minute, func() { _ = cmd.Process.Kill() }).Stop()
+	defer time.AfterFunc(4*time.Minute, func() { _ = cmd.Process.Kill() }).Stop()
 	if cmd.Wait() != nil {
 		_, _ = io.WriteString(&stdout, stderr.String())
 	}

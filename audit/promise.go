@@ -54,6 +54,7 @@ var (
 	goCalls    = promised("The Go client's calls end as documented")
 	steady     = promised("A cluster with no fault, or an even one, keeps its leaders")
 	guarded    = promised("Credentials guard every port, and can be changed")
+	judges     = promised("Torture and bench give true verdicts")
 	thrifty    = promised("The checker finishes, within its limits")
 	sound      = promised("The checker passes no bad history")
 	complete   = promised("The checker's counterexamples are real")

@@ -19,6 +19,7 @@ func slowCases() []trial {
 		{"B33 the Go client in a split, with far links", loaded(5, 60, func(a *attack, n []*node) { a.net.set(n, n, 125*ms); a.goThroughSplit(n) })},
 		{"B33 the Go client in a split, with slow disks", loaded(5, 60, func(a *attack, n []*node) { a.slowDisks(200 * ms); a.goThroughSplit(n) })},
 		{"B33 an election on far links is no overload", quiet("case", 5, 60, (*attack).electionUnderCalls)},
+		{"B34 a follower returns to a busy group", quiet("case", 5, 1, (*attack).busyReturn, "--log-bytes", "64MiB")},
 		{"B35 two laggards are needed on far links", loaded(5, 60, (*attack).laggards, "--log-bytes", "4MiB")},
 		{"P32 two go deaf on far links", loaded(5, 60, func(a *attack, n []*node) {
 			a.failOvers(func() { a.net.set(n, n, 150*ms) }, func(n []*node) { a.net.set(n[2:], n[:2], stalled) })
@@ -185,6 +186,21 @@ func (a *attack) thinReturn(n []*node) {
 	start(n[4])
 	unaided.faults.Add(2)
 	time.Sleep(hearsay)
+	a.settle(a.doing)
+}
+
+// busyReturn wipes a node of a group that holds 12 MB, and takes 1.3 MB a second. Its link carries 3.
+func (a *attack) busyReturn(n []*node) {
+	for i := range 12 {
+		a.ask("SET", fmt.Sprint("{e}", i), strings.Repeat(newToken(), 28_000))
+	}
+	defer a.trickle(100 * time.Millisecond)()
+	last := a.byLeading()[4:]
+	kill(last...)
+	wipe(last[0])
+	a.net.narrow(n, last, 3_000_000)
+	start(last...)
+	unaided.faults.Add(2)
 	a.settle(a.doing)
 }
 

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -13,7 +14,9 @@ import (
 // upkeepCases are an operator's everyday deeds and slips.
 func upkeepCases() []trial {
 	cases := []trial{
-		{"P72 each zone is lost in turn", loseZones},
+		{"B45 newcomers die before they have a group", loaded(5, 6, (*attack).deadNewcomers)},
+		{"B50 each zone is lost after a replacement", func() { loseZones(true) }},
+		{"P72 each zone is lost in turn", func() { loseZones(false) }},
 		{"P74 a directory and its copy run at once", loaded(5, 6, (*attack).runCopy)},
 		{"P75 nobody reads standard error", loaded(3, 60, (*attack).blockLogs)},
 		{"P79 dev resumes, and demo passes", tryOut},
@@ -24,15 +27,48 @@ func upkeepCases() []trial {
 	return cases
 }
 
-func loseZones() {
+// deadNewcomers gives up five machines that joined, but to which nothing could be copied.
+func (a *attack) deadNewcomers(n []*node) {
+	var newcomers []*node
+	for range 5 {
+		newcomers = append(newcomers, a.add())
+	}
+	a.await("the newcomers to join", func(s status) bool { return len(s.Nodes) == 10 })
+	a.net.split(n, newcomers)
+	a.await("moves to begin", func(s status) bool { return s.Unsettled > 0 })
+	var removals sync.WaitGroup
+	for _, m := range newcomers {
+		a.forget(m)
+		a.struck++
+	}
+	time.Sleep(hearsay)
+	for _, m := range newcomers {
+		removals.Go(func() {
+			out, status := outcome(exec.Command("timeout", "60", *program, "node", "remove", n[0].addr, m.name))
+			membership.expect(status == 0, "%s: %s", a.doing, out[max(0, len(out)-400):])
+		})
+	}
+	removals.Wait()
+}
+
+// loseZones has zones of 4, 3 and 3 nodes. A replacement makes them 3, 4 and 3.
+func loseZones(replace bool) {
 	c := emptyCluster("case")
-	for i := range 10 {
-		c.add("--zone", fmt.Sprint(i%3))
+	for _, zone := range "aaaabbbccc" {
+		c.add("--zone", string(zone))
 	}
 	c.found(12)
 	c.underLoad(func(a *attack, n []*node) {
-		for zone := range 3 {
-			inZone := func(m *node) bool { return m.flag("--zone") == fmt.Sprint(zone) }
+		if replace {
+			a.forget(n[0])
+			a.add("--name", n[0].name, "--zone", "b").await("/readyz")
+			a.moved()
+			time.Sleep(10 * time.Second) // for the zones to be mixed again
+			a.moved()
+			n = a.nodes()
+		}
+		for _, zone := range []string{"a", "b", "c"} {
+			inZone := func(m *node) bool { return m.flag("--zone") == zone }
 			kill(slices.DeleteFunc(slices.Clone(n), func(m *node) bool { return !inZone(m) })...)
 			a.struck++
 			a.reached(slices.DeleteFunc(slices.Clone(n), inZone))
