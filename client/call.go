@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -56,16 +57,16 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 		call.deadline = now.Add(c.options.Timeout)
 	}
 	if c.closed.Load() {
-		go call.refuse(ErrClosed) // not pending, or callers who never stop would keep Close waiting
+		later(func() { call.refuse(ErrClosed) }) // not pending, or callers who never stop would keep Close waiting
 		return false
 	}
 	c.addPending()
 	err := c.admit(call)
 	if err != nil {
-		go func() {
+		later(func() {
 			call.refuse(err)
 			c.pending.Add(-1)
-		}()
+		})
 	}
 	return err == nil
 }
@@ -114,11 +115,19 @@ func (c *Client) over(call *Call, now time.Time) error {
 	return nil
 }
 
-// start queues a call's first attempt. Another call's end may have led here, and may follow from this
-// one's, without limit. So a call never ends on the stack that starts it.
+// later ends a call that could not be started. One call's end may start another, without limit, so none
+// ends on the stack that starts it. It yields first, or such a chain would keep the CPU from the links.
+func later(end func()) {
+	go func() {
+		runtime.Gosched()
+		end()
+	}()
+}
+
+// start queues a call's first attempt.
 func (c *Client) start(call *Call, now time.Time) {
 	if err := c.over(call, now); err != nil {
-		go c.fail(call, err)
+		later(func() { c.fail(call, err) })
 		return
 	}
 	c.send(call, now)
@@ -270,7 +279,11 @@ func (c *Client) end(call *Call) {
 		call.Finished(call)
 	}
 	for _, next := range freed {
-		c.start(next, time.Now())
+		if now := time.Now(); c.over(next, now) != nil {
+			go c.dispatch(next, now) // its end frees the next; that chain is finite, so it need not yield
+		} else {
+			c.send(next, now)
+		}
 	}
 	c.pending.Add(-1)
 }
