@@ -46,6 +46,7 @@ const (
 	oneVote    = "a node has one vote"
 	leaderSits = "a leader is a voter"
 	upToDate   = "a disk that has not gone back is not outdated"
+	disowns    = "no record that can never be committed disowns"
 	heals      = "every replica can become sound"
 	trueAcks   = "acknowledgements are true"
 )
@@ -122,6 +123,7 @@ var rules = []struct {
 	{size{"OutdatedNeverConfirm", reads.forked(), aFork + "Writes=1 Rounds=true"}, confirmed},
 	{size{"OutdatedByWholeLog", members.forked(), aFork + "Seals=true IndexMax=3 Writes=1"}, stays},
 	{size{"OutdatedTurnsAmnesiac", recovery.forked(), aFork + "IndexMax=3 Writes=2 CalmUntil=3"}, stays},
+	{size{"OnlyLaterLogsOutdate", recovery.forked(), aFork}, disowns},
 	{size{"OutdatedSuspectDraws", healing, seals + "Reboots=1 Deceits=1"}, heals},
 	{size{"HeartbeatNamesTerm", recovery, "Deceits=1"}, applies},
 	{size{"SnapshotSparesLog", recovery, "LateSnapshots=true TermMax=3 IndexMax=3 Writes=1"}, stays},

@@ -249,7 +249,7 @@ func TestASuspectsAcknowledgementOfAnEarlierTermIsNotTallied(t *testing.T) {
 	r.expect(r.Leads() && !r.Idle(), "the entry was committed")
 }
 
-func TestAnAmnesiacIsCreditedWithWhatItAcknowledgedOnceAQuorumHasBeenHeard(t *testing.T) {
+func TestAnAmnesiacIsCreditedWithWhatItAcknowledgedOnceTheGroupHasCommittedWithoutIt(t *testing.T) {
 	r := newRig(t, 3)
 	r.win()
 	before := r.tracked(3).Match
@@ -258,8 +258,11 @@ func TestAnAmnesiacIsCreditedWithWhatItAcknowledgedOnceAQuorumHasBeenHeard(t *te
 	r.propose()
 	r.commitWith(2)
 	r.hear(ack)
-	r.expect(r.tracked(3).Match == before, "it was credited before a round")
-	r.confirm(r.lead.round, 2)
+	r.confirm(r.NextRound(), 2)
+	r.hear(ack)
+	r.expect(r.tracked(3).Match == before, "it was credited before a commit")
+	r.tick(1)
+	r.commitWith(2)
 	r.hear(ack)
 	r.expect(r.tracked(3).Match == ack.Index, "it acknowledged %d, and is credited with %d", ack.Index, r.tracked(3).Match)
 }

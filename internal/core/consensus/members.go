@@ -29,7 +29,7 @@ func (r *Replica) changeMembers() {
 	}
 	if change, ok := r.config.Next(r.id, r.target, r.progress); ok {
 		r.proposeChange(change)
-	} else if !slices.Equal(r.generations(), r.recorded) {
+	} else if !slices.Equal(r.generations(), r.recorded) || slices.ContainsFunc(r.lead.followers, r.awaitsEntry) {
 		r.proposeChange(membership.Change{Step: membership.Seal})
 	} else if r.lead.ticks%goalTicks == 0 {
 		for i := range r.lead.followers {
@@ -38,17 +38,17 @@ func (r *Replica) changeMembers() {
 	}
 }
 
-// awaitsRound reports whether a follower is an amnesiac, and no quorum has been heard since. Its generation
-// and its acknowledgements are ignored meanwhile, for either would disown a file that is put back.
-func (r *Replica) awaitsRound(f follower) bool {
-	return f.recordAfter != 0 && f.recordAfter > r.Confirmed()
-}
+// awaitsCommit reports whether a follower is an amnesiac, and the group has yet to show that it can commit without it.
+// Its generation and its acknowledgements are ignored meanwhile, for either would disown a file that is put back.
+func (r *Replica) awaitsCommit(f follower) bool { return f.recordAfter > r.commit }
+
+func (r *Replica) awaitsEntry(f follower) bool { return f.recordAfter > r.log.last().Index }
 
 func (r *Replica) hearGeneration(f *follower, mark recovery.Mark) {
 	if mark.Standing != recovery.Amnesiac {
 		f.recordAfter = 0
 	} else if mark.Generation != f.generation {
-		f.recordAfter = r.NextRound()
+		f.recordAfter = r.log.last().Index + 1
 	}
 	f.generation = mark.Generation
 }
@@ -57,7 +57,7 @@ func (r *Replica) hearGeneration(f *follower, mark recovery.Mark) {
 func (r *Replica) generations() membership.Generations {
 	generations := r.recorded.With(r.id, r.mark().Generation)
 	for _, f := range r.lead.followers {
-		if !r.awaitsRound(f) {
+		if !r.awaitsCommit(f) {
 			generations = generations.With(f.id, f.generation)
 		}
 	}

@@ -34,7 +34,7 @@ const (
 	Confirm      Kind = iota + 32 // "is Term still the newest?" Index is the round
 	ConfirmReply                  // "it is"
 	Ask                           // "who are the members? Make me one, if I should be"
-	Report                        // the answer: Term, Config and Leader
+	Report                        // the answer: Term, Config, Leader, and the LogTerm of its last entry
 )
 
 var raftTypes = [...]pb.MessageType{

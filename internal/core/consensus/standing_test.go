@@ -268,7 +268,11 @@ func TestAReplicaThatIsToldOfALaterCopyCountsOnFromThat(t *testing.T) {
 	r := newRig(t, 3)
 	config := r.config
 	config.Generations = config.Generations.With(r.id, later)
-	r.hear(Message{Kind: Report, From: 2, Term: 1, Config: &config})
+	r.follow(2, entry{})
+	r.Lost(2)
+	r.hear(Message{Kind: Report, From: 2, Term: 2, LogTerm: 1, Config: &config})
+	r.expect(r.standing == recovery.Sound, "a log of an earlier term has disowned it")
+	r.hear(Message{Kind: Report, From: 2, Term: 2, LogTerm: 2, Config: &config})
 	r.expect(r.standing == recovery.Amnesiac && r.generation.After(later), "it has standing %d and generation %x", r.standing, r.generation)
 }
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // While n3 is down, its groups begin to move off it. Two other nodes then die, and n3 starts without a file.
@@ -87,10 +87,9 @@ func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
 	}
 }
 
-// A round is confirmed without a disk. So a leader that has long been unable to commit without n2, as n3's disk takes
-// no writes, still disowns n2's damaged disk. That does not count once it is mended, and the group stays stopped.
-func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
-	known.Bug(t, 42, `neither serves`)
+// A round is confirmed without a disk, so it does not show that the leader can do without n2. If n3's disk takes
+// no writes it cannot, and must not disown n2's damaged disk, which is then mended (B42).
+func TestALeaderThatCannotCommitDisownsNoDamagedDisk(t *testing.T) {
 	for _, n3 := range []string{"is down (control)", "takes no writes"} {
 		t.Run("n3 "+n3, func(t *testing.T) {
 			scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
@@ -128,10 +127,40 @@ func TestALeaderThatCannotCommitDisownsADamagedDisk(t *testing.T) {
 	}
 }
 
-// n3 goes back to its first machine, and leads two terms. n1's old log records the copy, in an entry that was never
-// committed, and its report disowns n3. n2 is a suspect by then, so the healed group never has a leader again.
-func TestAnEntryThatWasNeverCommittedDisownsAVoter(t *testing.T) {
-	known.Sometimes(t, 42, `a healed cluster did not settle`) // a seed is another run once any message has another size
+// n3 goes back to its first machine, and catches up. n1's old log records the copy, in an entry that was never
+// committed. If its report disowned n3, the group would never have a leader again, as n2 is a suspect by then (B42).
+func TestAnEntryThatWasNeverCommittedDisownsNobody(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.set(c.n1, "old")
+		c.n3.kill()
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+		c.hold(changesMembers)
+		c.n3.restartWith(newDirectory())
+		c.awaitMessage(changesMembers)
+		c.wait(10 * ms)
+		each((*machine).kill, c.n1, c.n3)
+		c.take()
+		c.release()
+
+		c.n3.fs.root.put(witnessRoot[1:], witness)
+		c.n3.noteReturn()
+		c.n3.swapDirectory(directory)
+		c.set(c.elected(c.n2, c.n3), "acknowledged")
+		c.wait(100 * ms)
+
+		c.n2.reboot()
+		c.hold(kind(consensus.PreVote))
+		c.n1.start()
+		c.wait(3 * sec)
+		c.take()
+		c.release()
+		c.n2.start()
+		c.do(c.elected(c.machines...), reading)
+	})
+}
+
+// The run that first showed it. A seed is another run once any message has another size.
+func TestTheSeedOfAnEntryThatWasNeverCommitted(t *testing.T) {
 	if _, err := Run(900184317, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}
