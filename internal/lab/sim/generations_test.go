@@ -229,15 +229,15 @@ func TestFourOfFiveServeThoughOneWasAnAmnesiacAMomentAgo(t *testing.T) {
 		c.wait(200 * ms)
 		c.n4.rollBack()
 		c.n4.start()
-		before := c.ledgers[0].top
-		c.hold(kind(consensus.AppendReply).from(c.n2, c.n3, c.n5))
+		before := c.ledgers[0].top + 1 // the leader first commits an entry without n4
+		c.hold(kind(consensus.AppendReply).from(c.n2, c.n3, c.n5).unless(func(m *consensus.Message) bool { return m.Index <= before }))
 		c.wait(500 * ms) // n4 gets the record
 		acknowledge := c.take()
 		c.hold(pattern(func(m *consensus.Message) bool { return m.Commit > before }).to(c.n4), kind(consensus.Report).to(c.n4))
 		acknowledge()
 		c.await("its record to be committed", func() bool { return c.ledgers[0].top > before })
 		c.wait(300 * ms)
-		c.expect(c.status(c.n4).Amnesiac, "the script is stuck: n4 is sound")
+		c.expect(c.status(c.n4).Amnesiac && len(c.ledgers[0].config.Generations) == 1, "the script is stuck: n4 is sound, or has no record")
 		others := c.allBut(c.n4)
 		each((*machine).reboot, others...)
 		each((*machine).start, others...)
