@@ -31,14 +31,14 @@ func foundingCases() []trial {
 func (a *attack) refound(prepare func(a *attack, founder *node)) {
 	n := a.grow()
 	a.allLead()
-	founder, sold := n[0], a.sellEverywhere()
+	founder, usual, sold := n[0], slices.Clone(n[0].args), a.sellEverywhere()
 	kill(founder)
 	wipe(founder)
 	founder.drop("--join")
 	prepare(a, founder)
 	start(founder)
 	founder.await("/healthz")
-	_, status := a.try("init", "--groups", "6", "--timeout", "10s", founder.addr)
+	a.try("init", "--groups", "6", "--timeout", "10s", founder.addr)
 	a.net.heal()
 	time.Sleep(3 * time.Second)
 	founder.shunned.Store(false)
@@ -46,10 +46,9 @@ func (a *attack) refound(prepare func(a *attack, founder *node)) {
 	a.struck += 2
 	a.stillSold(oneCluster, sold, 2*time.Second, n...)
 	a.served(n[1:]) // the second cluster must not stop the first
-	if status == 0 || !founder.running() {
-		kill(founder)
-		wipe(founder)
-	}
+	kill(founder)
+	wipe(founder)
+	founder.args = usual
 }
 
 // reusedAddress retires a machine, which then runs another cluster. The Go client has had its address all along.
