@@ -14,6 +14,7 @@
 | a group's queues | the last request, with its reply | cleared |
 | a replica's record, and last message each way | 512 KiB, and the entries that those point to | dropped at each tick |
 | the log's chunk, and entries that were overwritten | its last large entry | let go with the entry |
+| the applied log, for followers that lag | 1 MiB in each group | 64 MiB in all, by default |
 | a table's scratch page and list of pages | 32 KiB, and its greatest length | dropped when out of proportion |
 | the engine's batch, frames and last message | the largest of each, and old frames | dropped at a tick, if over 512 KiB |
 | a peer's input and output | up to 13 MiB for each stream | dropped every 10 s |
@@ -21,7 +22,7 @@
 
 One remains: a group's shelf of large values keeps 12 bytes for each that it once held at one time, which is about 1% of its greatest size.
 
-**Tests.** `group.TestAnIdleGroupKeepsNothingOfItsLastWrite`, `kv.TestAnOverlayThatIsNeverEmptyGivesItBackToo`; on real processes, `scratch_test.go`
+**Tests.** `group.TestAnIdleGroupKeepsNothingOfItsLastWrite`, `kv.TestAnOverlayThatIsNeverEmptyGivesItBackToo`, `engine.TestManyGroupsKeepNoMoreLogThanAFew`; on real processes, `scratch_test.go`
 and `TestAWriteSucceedsOnceEachKindOfLoadHasGone`.
 
-**Cost.** A busy group allocates its buffers anew fifty times a second. No format or protocol changed.
+**Cost.** A busy group allocates its buffers anew fifty times a second. On a node with over 64 replicas, a follower that lags needs a snapshot sooner. No format or protocol changed.

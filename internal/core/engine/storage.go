@@ -76,7 +76,8 @@ func (h host) DiscardSnapshots(group placement.GroupID, index uint64) {
 	h.discards = append(h.discards, discard{h.batch, group, index})
 }
 
-func (h host) LogBytesMin() int64 { return h.Config.LogBytesMin / 64 }
+// LogBytesMin is one replica's part of what all of them keep in memory, however many they are.
+func (h host) LogBytesMin() int64 { return h.Config.LogBytesMin / int64(max(64, len(h.replicas))) }
 
 // ReserveLog serves the groups in order. Were they to share alike, none might get enough.
 func (h host) ReserveLog(bytes int64) bool {

@@ -281,3 +281,11 @@ func TestSlowSyncsCountInTheWait(t *testing.T) {
 		t.Errorf("a write would wait %v", wait)
 	}
 }
+
+func TestManyGroupsKeepNoMoreLogThanAFew(t *testing.T) {
+	e := newCell(300).members[0].engine
+	e.Config.LogBytesMin = 64 << 20
+	if all := int64(len(e.replicas)) * (host{e}).LogBytesMin(); all > 64<<20 {
+		t.Errorf("%d replicas keep %d MiB", len(e.replicas), all>>20)
+	}
+}
