@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -109,6 +111,11 @@ func (m *machine) launch(found bool) {
 		m.mark("died while recovering")
 		return
 	}
+	if errors.Is(err, wire.ErrDamaged) && m.plan.Sole() && !s.plan.Sole() { // its operator knows that this is not the only copy
+		m.wipe()
+		m.start()
+		return
+	}
 	if err != nil {
 		if !diskFault(err) {
 			s.violated("%v cannot start: %v", m, err)
@@ -123,6 +130,7 @@ func (m *machine) launch(found bool) {
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), Found: found,
+		Asking: !s.scripted && m.lost,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))
 	p.reviewMemory()
