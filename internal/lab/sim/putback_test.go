@@ -56,6 +56,38 @@ func TestAStandInKeepsTheReplicaThatIsOutOfSight(t *testing.T) {
 	}
 }
 
+// The group moves off n3, and back again while n2 is down. n3 then starts without its snapshot, and with the first map. So n2's
+// word that the group has left is the newest that it has, and its stand-in retires. The real replica must not go with that.
+func TestAStandInThatIsMisledDropsNothing(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		first, n4 := c.plan, c.spare()
+		c.set(c.n1, "sold")
+		c.move(c.n1, c.n2, n4)
+		c.await("n3 to retire", func() bool { return c.n3.replica(0) == nil })
+		c.wait(sec)
+		c.n2.kill()
+		stale := c.n2.plan
+		c.move(c.n1, c.n3, n4)
+		c.wait(3 * sec)
+		each((*machine).kill, c.n1, n4)
+
+		c.n3.tamper("lost its snapshot", everyGroup)
+		store := c.n3.fs.find(storeDir)
+		name := store.names()[slices.IndexFunc(store.names(), func(name string) bool { return strings.HasSuffix(name, ".snapshot") })]
+		snapshot := store.take(name)
+		c.n2.plan, c.n3.plan = stale, first
+		each((*machine).start, c.n2, c.n3)
+		c.await("the stand-in to retire", func() bool { return c.n3.replica(0) == nil })
+		c.wait(sec)
+		each((*machine).kill, c.n2, c.n3)
+
+		store.put(name, snapshot)
+		c.n3.plan = c.plan
+		each((*machine).start, c.n3, n4)
+		c.allServe()
+	})
+}
+
 // A sole node is started while the end of its newest log file is missing, as from a copy that had not finished.
 // Its witness shows that, so it begins a new file, which does not follow the whole one when that is put back.
 func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
