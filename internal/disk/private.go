@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
 // Whoever can change the witness directory can have the node write through a link, or trust an old disk.
@@ -27,7 +29,7 @@ func MakeWitnessDir(dir string) (string, error) {
 	if dir == "" {
 		dir = defaultWitnessDir()
 	}
-	path, err := filepath.Abs(dir)
+	path, err := wal.Abs(dir)
 	if err == nil {
 		err = makePrivate(path)
 	}
@@ -85,7 +87,8 @@ func makeWay(path string, links int) (s step, err error) {
 	if err != nil {
 		return s, err
 	}
-	if above.Mode()&othersWrite != 0 && above.Mode()&fs.ModeSticky == 0 && !above.sheltered {
+	shared := above.Mode()&othersWrite != 0 && !above.sheltered
+	if shared && above.Mode()&fs.ModeSticky == 0 {
 		return s, fmt.Errorf("other users can write to %s", parent)
 	}
 	made := os.Mkdir(path, 0o700)
@@ -93,8 +96,11 @@ func makeWay(path string, links int) (s step, err error) {
 		return s, errors.Join(made, err)
 	}
 	s.sheltered = above.sheltered || above.Mode()&othersEnter == 0
-	switch owner := statOf(s).Uid; {
-	case owner != 0 && int(owner) != os.Geteuid() && owner != statOf(top).Uid: // in a user namespace, root has another number
+	owner := statOf(s).Uid
+	// In a user namespace root has another number, but so has every other user. It is believed only where they can make nothing.
+	roots := owner == 0 || owner == statOf(top).Uid && !shared
+	switch {
+	case !roots && int(owner) != os.Geteuid():
 		return s, fmt.Errorf("%s belongs to user %d", path, owner)
 	case s.IsDir():
 		return s, nil

@@ -15,3 +15,7 @@ the original cases, `disks.TestAVolumeThatIsMountedUnderARunningNodeIsKept` and 
 **Cost.** Two open files, and four `stat` calls a second and for each use of a name; none for a frame of the log. A directory cannot be renamed under a running node.
 A link that leads out of `--dir`, as `store` or as a file in it, is refused: give `--dir` the real place, or mount it.
 For up to a second the node goes on in the covered directory. The volume is then an old or another disk, and is treated as one.
+
+**Review.** An independent review followed every use of a name by a node, and found no way to touch what comes late. But the fix had made a relative `--dir` absolute by `$PWD`,
+which may go through a link: `../data` became another, empty directory, and a node ended when the link was switched to the next release. `wal.Abs` now starts from where the process really is
+(`wal.TestARelativePathGoesThroughNoLinkThatLedHere`). A `store` that is a link is now refused in plain words.

@@ -14,3 +14,7 @@ A directory that is set aside is named for its cluster, so a later cluster on th
 `sim.TestAStandInKeepsTheReplicaThatIsOutOfSight`, with a planted bug, and `loop.TestTidyKeepsTheFilesOfAGroupThatWaitsForThem`.
 
 **Cost.** Disk is freed later: a move that is stuck anywhere keeps what was set aside. What an earlier version set aside must be deleted by hand.
+
+**Review.** An independent review still had a stand-in drop the real replica: the group had left and come back, the node's `member` was from before that, and the only peer that
+answered was from in between. No report can be shown to be the newest, so a stand-in that has stored nothing now writes no drop record, and the log is kept while the map gives the node the group
+(`sim.TestAStandInThatIsMisledDropsNothing`, with a planted bug). A node that is misled so, and whose lost records are of a second life of the group there, can still give those up.

@@ -12,6 +12,8 @@ We did not split the frame. One frame is one batch, whole or absent, and the wit
 "only the last frame can be torn" all rest on that; one record can be over 4 GiB too. That such a frame takes too much memory is B28.
 The other lengths of 32 bits, on peers' links and in checked streams, are of pieces that their readers bound.
 
-**Test.** `wal.TestAFrameOver4GiBIsAcknowledgedAndLost`, which now also fails if the frame is refused.
+**Test.** `wal.TestAFrameOver4GiBIsKept`, which now also fails if the frame is refused.
 
 **Cost.** None. Every frame under 4 GiB has the same bytes as before, so older directories are read as they were.
+
+**Review.** An independent review read the new header against the old, and went through the other lengths of 32 bits on disk. It found nothing. The changed test is stricter than it was.

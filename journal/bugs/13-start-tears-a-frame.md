@@ -15,3 +15,6 @@ was for, and a planted bug shows that it fails with a cached read. `disk.TestWha
 
 **Cost.** A restart reads the log from the disk even where the cache had it. Frames were already written past the cache.
 On macOS, where nothing is dropped, this trusts that a failed sync leaves no clean page behind; that was not tried.
+
+**Review.** An independent review went through a death or a failed sync at each step of a frame, with direct and with cached reads, and looked for anything else that is written in place.
+It found nothing. The changed test still requires the sync, and the simulator's new case covers what the write was for.

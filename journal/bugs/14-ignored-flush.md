@@ -13,3 +13,5 @@ request without it, is believed. On any other the first write is reported as uns
 
 The default build answers no client under that gVisor, and so acknowledges nothing. A trace shows a thread that waits on an epoll set
 sleeping on while a set nested in it is ready. `-tags poll` nests none, and the manual now says to use it there.
+
+**Review.** An independent review went through each answer that a system could give to the probe, and found none after which an unflushed write counts as durable.

@@ -12,3 +12,5 @@ before the node joins. Leftovers are cleared only once the directory is known to
 
 **Cost.** A node that has lost its `identity` and also has a stray file in `store` waits for an operator to move that out.
 A file that bears one of the node's own names, such as `member`, cannot be told from a damaged one.
+
+**Review.** An independent review went through what a node removes or renames, and found nothing more. A new file system that is mounted at `store` itself is refused for its `lost+found`; it never worked.

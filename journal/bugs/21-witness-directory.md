@@ -11,3 +11,6 @@ The data directory follows no link that leads out of it either ([B01](01-volume-
 **Tests.** `disk.TestAWitnessDirectoryMustBeSafelyTheNodesOwn`, `wal.TestNoLinkLeadsOutOfADirectory`; `disks.TestAWitnessDirectoryOfAnotherUserIsRefused`, the original case.
 
 **Cost.** A shared directory such as `/dev/shm` itself is refused: name one inside it. Another user can still keep a node from starting on the default, by making it first; the error says to give `--witness-dir`.
+
+**Review.** An independent review found that in a user namespace, where root and all other users have one number, another user's link in `/dev/shm` passed for root's, and could be switched after the check.
+That number is now believed only in a directory that others cannot write to (`disk.TestAUserNamespaceHidesNoOtherUser`). POSIX access lists open no way, as their mask shows in the group's bits.

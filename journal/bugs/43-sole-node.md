@@ -10,3 +10,5 @@ A sole node that is not founding exits if its `store` is missing or empty, and c
 **Tests.** The original cases: `sim.TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack`, `disks.TestASoleNodeDoesNotStartWithoutItsStore`.
 
 **Cost.** None.
+
+**Review.** An independent review read the rule against further starts, a reboot and a second missing file, and found no case in which the node serves unvouched. A sole founder that ends before its first frames is [B44](44-two-inits.md).

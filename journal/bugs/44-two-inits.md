@@ -9,3 +9,7 @@
 **Test.** `e2e.TestTwoInitsFoundOneCluster`.
 
 **Cost.** None. Two `init`s that are given different, overlapping sets of nodes at the same moment can still divide them.
+
+**Still open.** Only the process that `init` asked may found. If half or more of a group's founders end before their first frames are saved, it never has a majority, `init` does not
+succeed, and every node must be emptied. `founding.TestFoundersThatEndBeforeTheirFirstFramesFoundLater` is marked as a known bug. To let a later process found would be wrong: a `member` file
+with no replicas beside it is also what a founder leaves that has voted and then lost its `store`. And to save the replicas first only moves the moment, as founders may end before they have saved anything.

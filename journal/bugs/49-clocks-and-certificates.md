@@ -11,3 +11,5 @@ judges as of that one's first day. Both ends of a peer's connection now use this
 
 **Cost.** A node cannot tell an expired certificate of its own from a clock that is ahead. So it starts with one, warns, and takes any peer whose certificate
 was still valid when its own was made. Clients go by their own clocks, and refuse it. To shut out a leaked key, change the authority, as before.
+
+**Review.** An independent review found that both ends still check the authority, the name and the uses, and that a stranger's dates can only move the time forward. It found no hole beyond the cost above.

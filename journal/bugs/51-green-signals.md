@@ -12,3 +12,5 @@ A leader's margin counts the voters that it reaches, and not whether those reach
 **Tests.** `monitor.TestAClusterThatHasStoppedWhollyPages`. `TestAHubSaysThatItsGroupCouldSpareIt` is marked as a known bug.
 
 **Cost.** A cluster that waits over a minute for `tappet init` pages.
+
+**Review.** An independent review read the rule, and found it right. Beside a second cluster, one whose targets have all left the scrape list pages nobody, for it looks like one that was retired.

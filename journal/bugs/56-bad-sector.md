@@ -10,3 +10,5 @@
 seen to hold one group, and one was lost. The first run, on a busy machine, lost one frame and six groups; what that frame held was not looked at.
 
 **Cost.** As B13's. A file system that refuses direct reads still loses a folio.
+
+**Review.** An independent review read the way of a file of odd length, of a refused direct read and of a short one, and found nothing. It did not run the case that needs FUSE.

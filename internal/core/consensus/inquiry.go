@@ -98,7 +98,9 @@ func (r *Replica) Retire() bool {
 	if !r.dismissed || r.target.Has(r.host.Self()) {
 		return false
 	}
-	r.write(DropRecord(r.group))
-	r.host.DiscardSnapshots(r.group, r.applied.Index+1)
+	if r.config.Index > 0 { // or it has stored nothing, and could drop only a replica that it stands in for
+		r.write(DropRecord(r.group))
+		r.host.DiscardSnapshots(r.group, r.applied.Index+1)
+	}
 	return true
 }

@@ -141,7 +141,7 @@ func (e *Engine) keepsLog() bool {
 		return false
 	}
 	for id, g := range e.Map.Groups {
-		if h := e.byGroup[id]; h != nil && h.Replica().BaseBatch() == 0 || h == nil && slices.Contains(g.Former, e.Self) {
+		if h := e.byGroup[id]; h != nil && h.Replica().BaseBatch() == 0 || h == nil && slices.Contains(g.Holders(), e.Self) {
 			return true
 		}
 	}

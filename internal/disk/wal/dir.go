@@ -25,7 +25,16 @@ type Dir struct {
 	held map[string]*os.Root // by path
 }
 
-// OpenDir opens a directory by its absolute path, which must be clean.
+// Abs starts from where the process is, as the system does. filepath.Abs starts from $PWD, which may go through links.
+func Abs(path string) (string, error) {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path), nil
+	}
+	here, err := syscall.Getwd()
+	return filepath.Join(here, path), os.NewSyscallError("getwd", err)
+}
+
+// OpenDir opens a directory by a path that Abs has returned.
 func OpenDir(path string) (*Dir, error) {
 	top, err := os.OpenRoot(path)
 	if err != nil {
@@ -89,6 +98,8 @@ func (d *Dir) find(dir string) (*os.Root, error) {
 	held, err := parent.OpenRoot(filepath.Base(dir))
 	if err == nil {
 		d.held[dir] = held
+	} else if target, notLink := parent.Readlink(filepath.Base(dir)); notLink == nil {
+		return nil, fmt.Errorf("it is a link to %s, which is not followed (%v): put the directory itself there, or mount it", target, err)
 	}
 	return held, err
 }

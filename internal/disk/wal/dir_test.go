@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -76,6 +77,35 @@ func TestNoLinkLeadsOutOfADirectory(t *testing.T) {
 	for _, name := range []string{top + "/dir/file", store + "/link"} {
 		if _, err := d.Open(name, true); err == nil {
 			t.Errorf("it opened %s", name)
+		}
+	}
+}
+
+// A start script has gone to its release by a link, which the next release will take over.
+func TestARelativePathGoesThroughNoLinkThatLedHere(t *testing.T) {
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	if err = errors.Join(err, os.MkdirAll(top+"/releases/5", 0o700), os.Symlink("releases/5", top+"/current")); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(top + "/current")
+	for path, want := range map[string]string{"data": "/releases/5/data", "../data": "/releases/data", top + "/current/": "/current"} {
+		if got, err := Abs(path); got != top+want || err != nil {
+			t.Errorf("%s is %s (%v), not %s", path, got, err, top+want)
+		}
+	}
+}
+
+// One whose target is missing must not pass for a directory that has yet to be made.
+func TestALinkInPlaceOfADirectoryIsRefusedInPlainWords(t *testing.T) {
+	for _, target := range []string{t.TempDir(), "missing"} {
+		top := t.TempDir()
+		d, err := OpenDir(top)
+		if err = errors.Join(err, os.Symlink(target, top+"/store")); err != nil {
+			t.Fatal(err)
+		}
+		defer d.Close()
+		if _, err := d.List(top + "/store"); err == nil || errors.Is(err, os.ErrNotExist) || !strings.Contains(err.Error(), "is a link to "+target) {
+			t.Errorf("a link to %s gave %v", target, err)
 		}
 	}
 }

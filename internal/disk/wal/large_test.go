@@ -30,7 +30,7 @@ func (f sparseFile) WriteAt(p []byte, at int64) (int, error) {
 }
 
 // `vouch --force` restates all of a node's replicas in one frame. This needs about 5 GB of memory.
-func TestAFrameOver4GiBIsAcknowledgedAndLost(t *testing.T) {
+func TestAFrameOver4GiBIsKept(t *testing.T) {
 	const size = 4<<30 + 1000
 	data, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil || testing.Short() {

@@ -36,6 +36,9 @@ func TestAStandInKeepsTheReplicaThatIsOutOfSight(t *testing.T) {
 					c.n3.start()
 					c.n3.tell(c.plan)
 					c.wait(3 * sec)
+					for g := range c.groups {
+						c.expect(c.n3.replica(g) != nil, "nothing on n3 says that group %d still waits for it", g)
+					}
 
 					putBack()
 					c.n3.start()

@@ -2,6 +2,7 @@ package founding
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -76,5 +78,34 @@ func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 	again, _ := run("init", "--groups", "2", addrs[0])
 	if status, err := run("status", addrs[0]); err != nil {
 		t.Errorf("the fault is mended and no disk was lost, but the cluster does not serve.\ninit: %s\n%s", again, status)
+	}
+}
+
+// Only the process that `init` asked may found. A witness directory that goes bad ends it between its record and its first frames, as a crash could.
+func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
+	known.Bug(t, 44, `the cluster does not serve`)
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	found := func() {
+		_, _ = c.Tappet(t.Context(), append([]string{"init", "--groups", "2", "--timeout", "4s"}, c.Addrs()...)...)
+	}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Wipe())
+	}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Start())
+		e2e.Eventually(t, func() error { return admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, nil) })
+		e2e.NoError(t, errors.Join(os.RemoveAll(n.WitnessDir), os.WriteFile(n.WitnessDir, nil, 0o600)))
+	}
+	found()
+	c.Each((*lab.Node).Kill)
+	for _, n := range c.Nodes {
+		n.Forgive()
+		e2e.NoError(t, errors.Join(os.Remove(n.WitnessDir), n.Start()))
+	}
+	found()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if err := c.WaitServing(ctx); err != nil {
+		t.Errorf("no disk was lost, but the cluster does not serve: %v", err)
 	}
 }
