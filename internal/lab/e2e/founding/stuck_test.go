@@ -83,7 +83,7 @@ func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 
 // Only the process that `init` asked may found. A witness directory that goes bad ends it between its record and its first frames, as a crash could.
 func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
-	known.Bug(t, 44, `the cluster does not serve`)
+	known.Sometimes(t, 44, `the cluster does not serve`) // on a busy machine the first init may time out before it has begun
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	found := func() {
 		_, _ = c.Tappet(t.Context(), append([]string{"init", "--groups", "2", "--timeout", "4s"}, c.Addrs()...)...)
