@@ -140,6 +140,17 @@ func TestTheLogIsKeptWhileAGroupMayBeOutOfSightInIt(t *testing.T) {
 	}
 }
 
+// A stand-in can retire on a report whose target the node's map has yet to hear of.
+func TestTheLogIsKeptForAGroupThatTheMapStillGivesTheNode(t *testing.T) {
+	s := newShelf(t)
+	e, next := s.engine, s.engine.Map.Next()
+	next.Groups = append(next.Groups, placement.Group{Members: []placement.NodeID{1}})
+	e.Map, e.byGroup, e.Incomplete = next, append(e.byGroup, nil), true
+	if !e.keepsLog() {
+		t.Error("the log may be released")
+	}
+}
+
 // Under a light load, the log would otherwise grow to many times its allowance.
 func TestPaddingCountsAsLog(t *testing.T) {
 	s := newShelf(t)
