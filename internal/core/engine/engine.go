@@ -329,13 +329,14 @@ type Status struct {
 	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
 	SyncTime time.Duration `json:"sync_time"` // spent on them
 	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
+	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
 	Disk     Space         `json:"disk"`
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
-	s.Disk = e.space
+	s.Local, s.Disk = e.policy.Health(e.Self).Local, e.space
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.full() && h.id != placement.Meta

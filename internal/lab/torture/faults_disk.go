@@ -2,15 +2,21 @@ package torture
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/lab/fault"
 )
 
@@ -20,6 +26,10 @@ func (a *attack) ailDisk(edit func(*fault.Conditions), symptom fault.Symptom) st
 	i := a.impose(a.ctx, on(a.victim, edit))
 	defer i.lift()
 	a.wait(outageMax)
+	return a.gaveWay(i, symptom, moved)
+}
+
+func (a *attack) gaveWay(i imposition, symptom fault.Symptom, moved func() string) string {
 	led := len(a.ledBy(a.victim))
 	a.promises.badDisk.check(led == 0 || a.ctx.Err() != nil, "%s still led %d groups after %v", a.victim.Name, led, outageMax)
 	if i.felt(symptom) == "" {
@@ -28,10 +38,70 @@ func (a *attack) ailDisk(edit func(*fault.Conditions), symptom fault.Symptom) st
 	return moved()
 }
 
+const (
+	slowerBy     = 3               // than a majority, as docs/operating.md has it. It must not follow the store's own constant
+	syncDelayMax = 2 * time.Second // such a disk is bad, however slow the others are
+)
+
+// slowDisk makes sure that the disk is slow beside the others'. On a busy machine they may wait as long, and
+// an evenly slow cluster must change no leaders. So a victim that leads on for that reason gets a slower disk.
 func (a *attack) slowDisk() string {
+	moved := a.watchLeaders(a.victim)
 	delay := a.between(20*time.Millisecond, 100*time.Millisecond)
 	a.describe("%s, %v", a.victim.Name, delay)
-	return a.ailDisk(func(c *fault.Conditions) { c.SyncDelay = delay }, fault.DiskSlowed)
+	for {
+		slowed := delay
+		i := a.impose(a.ctx, on(a.victim, func(c *fault.Conditions) { c.SyncDelay = slowed }))
+		defer i.lift()
+		peers := a.watchPeers(outageMax)
+		if delay = slower(slowed, peers); delay == slowed || len(a.ledBy(a.victim)) == 0 || a.ctx.Err() != nil {
+			return a.gaveWay(i, fault.DiskSlowed, moved)
+		}
+		a.describe("%s; beside peers at %v, %v", a.detail, peers, delay)
+	}
+}
+
+// slower returns a delay that stands out from the peers' wait: the same one, if that does.
+func slower(delay, peers time.Duration) time.Duration {
+	if delay > slowerBy*peers {
+		return delay
+	}
+	return min((slowerBy+1)*peers, syncDelayMax)
+}
+
+// watchPeers waits, and returns the worst that the quickest majority of the others waited meanwhile for their own turns and disks.
+func (a *attack) watchPeers(d time.Duration) (worst time.Duration) {
+	const every = time.Second // a node remembers for longer
+	start := time.Now()
+	for until := every; until <= d; until += every {
+		second, cancel := context.WithDeadline(a.ctx, start.Add(until))
+		waits := make([]time.Duration, len(a.others))
+		var asking sync.WaitGroup
+		for i, m := range a.others {
+			asking.Go(func() { waits[i] = m.localWait(second) })
+		}
+		asking.Wait()
+		<-second.Done()
+		cancel()
+		slices.Sort(waits)
+		worst = max(worst, waits[membership.Majority(len(waits)+1)-1])
+	}
+	return worst
+}
+
+var localWaitLine = regexp.MustCompile(`(?m)^tappet_local_wait_seconds (.+)$`)
+
+// localWait is an hour if the node does not answer, as it is if its disk does not.
+func (m *member) localWait(ctx context.Context) time.Duration {
+	page, err := m.Fetch(ctx, "/metrics")
+	if err != nil {
+		return time.Hour
+	}
+	var seconds float64 // a node that does not say is no excuse
+	if line := localWaitLine.FindSubmatch(page); line != nil {
+		seconds, _ = strconv.ParseFloat(string(line[1]), 64)
+	}
+	return time.Duration(seconds * float64(time.Second)).Round(100 * time.Microsecond)
 }
 
 func (a *attack) hangDisk() string {

@@ -179,3 +179,15 @@ func TestThePageShowsTheCounterexample(t *testing.T) {
 		t.Errorf("the next run could not replace this one's page: %v", err)
 	}
 }
+
+func TestADiskIsSlowedFurtherOnlyIfItDoesNotStandOut(t *testing.T) {
+	const ms = time.Millisecond
+	for _, tc := range []struct{ delay, peers, want time.Duration }{
+		{20 * ms, 0, 20 * ms}, {20 * ms, 6 * ms, 20 * ms}, {30 * ms, 10 * ms, 40 * ms}, {50 * ms, 150 * ms, 600 * ms},
+		{50 * ms, time.Hour, syncDelayMax}, {syncDelayMax, time.Hour, syncDelayMax},
+	} {
+		if got := slower(tc.delay, tc.peers); got != tc.want {
+			t.Errorf("%v beside peers at %v: got %v, want %v", tc.delay, tc.peers, got, tc.want)
+		}
+	}
+}

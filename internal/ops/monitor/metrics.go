@@ -57,6 +57,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 
 	out.gauge("unfit", "1 while the node avoids leading, as a peer would do much better, or for a shutdown.", bit(s.Node.Unfit != ""))
 	out.gauge("commit_wait_seconds", "How long a write has lately waited here, or would if the node led; 3600 if it could commit none.", s.Node.Wait.Seconds())
+	out.gauge("local_wait_seconds", "The longest wait for the node's own turn and disk in the last 1.3 s; 3600 if its disk has stopped.", s.Node.Local.Seconds())
 	out.gauge("data_bytes", "Keys, values and retry records in all of the node's replicas.", float64(s.Node.Bytes))
 	out.gauge("data_limit_bytes", "The memory limit on tappet_data_bytes.", float64(s.MemoryBytesMax))
 	if disk := s.Node.Disk; disk.SizeBytes > 0 {
