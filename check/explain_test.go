@@ -39,6 +39,7 @@ func drawFaulty(r *rand.Rand) shape {
 }
 
 func TestNoPlantedFaultIsMisnamed(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	named := map[fault]map[string]int{}
 	eachSeed(t, 5000, func(seed uint64) (bool, error) {

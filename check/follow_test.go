@@ -84,6 +84,7 @@ func TestClockErrorsAndDeadlinesMeanWhatTheySay(t *testing.T) {
 }
 
 func TestFollowingAgreesWithPorcupine(t *testing.T) {
+	t.Parallel()
 	var undecided atomic.Uint64
 	eachSeed(t, 5000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
@@ -115,6 +116,7 @@ func TestFollowingAgreesWithPorcupine(t *testing.T) {
 }
 
 func TestTheCoresOfStreamsAndOfCutFilesStandUp(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	eachSeed(t, 3000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
@@ -163,6 +165,7 @@ func judgeEarlyCore(ops []history.Op, initial check.Initial, result check.Result
 }
 
 func TestLargeStreamsEndInAVerdict(t *testing.T) {
+	t.Parallel()
 	for _, w := range slices.Concat(hotKeys, harder) {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
@@ -282,6 +285,7 @@ func TestAPartyExpiresAfterOneOfItsSeatsHasLeftIt(t *testing.T) {
 }
 
 func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
+	t.Parallel()
 	lines := slices.Collect(strings.Lines(streamOf(synth.Workload{Ops: 2000, Clients: 20}.History(), 20)))
 	var unexplained int
 	for cut := 20; cut < len(lines); cut += 10 {
@@ -416,6 +420,7 @@ func TestACoreOfAStreamIsMinimalAsItIsQuoted(t *testing.T) {
 
 // The window has no order and no short proof of that, and the stream stays open and busy.
 func TestAHardWindowIsGivenUpAloudAndHoldsUpNobody(t *testing.T) {
+	t.Parallel()
 	hard := pigeonholes("hard")
 	first := strings.Replace(streamOf(hard, len(hard)), endMark, `{"watermark":1000}`+"\n", 1)
 	const read = `{"op":"get","keys":["k"],"saw":[null],"call":1000,"return":1000,"outcome":"ok"}` + "\n"

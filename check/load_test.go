@@ -58,6 +58,7 @@ func wantCore(t *testing.T, ops []history.Op, culprits ...int) {
 }
 
 func TestLargeHistoriesEndInAVerdict(t *testing.T) {
+	t.Parallel()
 	for _, w := range slices.Concat(hotKeys, harder) {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()

@@ -210,6 +210,7 @@ func eachSeed(t *testing.T, count uint64, test func(seed uint64) (invalid bool, 
 }
 
 func TestAgreesWithPorcupine(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 70_000, func(seed uint64) (bool, error) {
 		ops, initial := randomHistory(seed)
 		result, err := check.Ops(t.Context(), ops, check.Options{Initial: initial})

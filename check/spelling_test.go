@@ -94,6 +94,7 @@ func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
 
 		{"indexes out of order", edn("1", "invoke", "read", "nil, :index 2") + write("1, :index 0") + edn("1", "ok", "read", "nil, :index 3"), "sort the events"},
 		{"times out of order", edn("1", "invoke", "read", "nil, :time 30") + write("1, :time 10") + edn("1", "ok", "read", "nil, :time 40"), "sort the events"},
+		{"times out of order, and only some indexes", edn("0", "invoke", "write", "1, :time 30, :index 0") + edn("0", "ok", "write", "1, :time 40, :index 1") + read("1, :time 20"), "sort the events"},
 		{"times that are not whole", write("1, :time 3.5") + ednOp("read", "nil, :time 1.5", "1, :time 2.5"), "must be a 64-bit integer"},
 		{"indexes in quotes", write(`1, :index "3"`) + read("1"), "must be a 64-bit integer"},
 
@@ -112,6 +113,8 @@ func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
 		{"JSON in a log", log + `{"op":"get","keys":["register"]}` + "\n", "looks like an operation"},
 		{"EDN in a log", log + read("2"), "looks like an operation"},
 		{"a key and a value in a log", "0 :invoke :write \"x\" 1\n0 :ok :write \"x\" 1\n1 :invoke :read \"x\" nil\n1 :ok :read \"x\" 2\n", "what follows the value"},
+		{"a discarded write in a log", log + "#_ 0 :invoke :write 7\n1 :invoke :read nil\n1 :ok :read 7\n", "struck out"},
+		{"a write in a comment of a log", log + "; 0 :invoke :write 7\n1 :invoke :read nil\n1 :ok :read 7\n", "struck out"},
 		{"words after a bracket", log + "1 :invoke :read nil\n1 :ok :read 1] 2\n", "expected a process"},
 		{"a lost newline", log + "1 :invoke :read nil\n:nemesis :info :start nil 1 :ok :read 2\n", "two operations"},
 		{"the failure of another cas", log + "0 :invoke :cas [1 2]\n0 :fail :cas [3 4]\n", "not what process 0 invoked"},

@@ -122,12 +122,12 @@ func (p *parser) checkOrder(e event) error {
 			return fmt.Errorf(":%s is %v, but must be a 64-bit integer", name, e[name])
 		}
 	}
-	if index, has := e["index"].(int64); has {
+	index, indexed := e["index"].(int64)
+	if indexed {
 		if index <= p.index {
 			return fmt.Errorf(":index %d follows %d; sort the events by :index", index, p.index)
 		}
 		p.index = index
-		return nil
 	}
 	time, has := e["time"].(int64)
 	if !has {
@@ -137,7 +137,7 @@ func (p *parser) checkOrder(e event) error {
 	if e["type"] != edn.Keyword("invoke") {
 		own, other = other, own
 	}
-	if time < *other {
+	if time < *other && !indexed {
 		return fmt.Errorf(":time %d follows %d; sort the events, or give each an :index if this order is right", time, *other)
 	}
 	*own = max(*own, time)

@@ -19,6 +19,7 @@ var (
 	logLine = regexp.MustCompile(`(?:^|\s)(\d+|:nemesis)\s+:(invoke|ok|fail|info)\b\s*(.*)`)
 	// A log's other lines are skipped, but to skip an operation could make a bad history pass.
 	strayEvent = regexp.MustCompile(`:(invoke|ok|fail|info)\s+:|^\s*\{\s*"|:type\s+:(invoke|ok)\b`)
+	struckOut  = regexp.MustCompile(`^\s*[;#]`)
 
 	ednSpace = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
 	ednTag   = regexp.MustCompile(`^(?:#[A-Za-z][\w./-]*\s*)?`)
@@ -61,6 +62,8 @@ func (p *parser) parseLog(text string) error {
 			return errors.New("this looks like two operations; give each a line")
 		case match == nil || match[1] == ":nemesis":
 			continue
+		case struckOut.MatchString(line):
+			return errors.New("this operation is struck out, but may yet have happened; remove the mark or the line")
 		}
 		words, err := ednWords(match[1] + " " + match[3])
 		if err != nil || len(words) < 3 {
