@@ -5,10 +5,13 @@ after a reboot Docker would make `/run/tappet` again as root's, in which the nod
 
 **Cause.** An exit status cannot tell what trying again will mend; and nothing made the witness directory at boot.
 
-**Fix.** The unit restarts a node whatever ended it, and has no limit on starts, which would have left one down after five quick failures.
+**Fix.** The unit restarts a node whatever ended it, but for its removal, and has no limit on starts, which would have left one down after five quick failures.
 The recipe has `--restart unless-stopped`, and a `tmpfiles.d` rule makes the directory for user 65532. It is given by `--mount`, which never makes one.
 
 **Tests.** `tools.TestTheServiceIsRestartedAfterACrash` and `tools.TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot`. They read the shipped files.
 Neither systemd nor Docker was itself run.
 
-**Cost.** A node with a bad flag, or one that was removed, logs its error every second until its unit is disabled.
+**Cost.** A node with a bad flag logs its error every second until that is mended.
+
+**Review.** An independent review found that a removed or replaced node was restarted for ever, as it had been before. Once its directory was deleted, as its own error advises,
+it would join again unasked. Such a node now ends with status 3, not 1, and the unit leaves it down: `tools.TestTheServiceLeavesARemovedNodeDown`. Docker cannot tell statuses apart, so there the container must be removed first.

@@ -1,6 +1,8 @@
 package tools
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
@@ -54,4 +57,22 @@ func TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot(t *testing.T) {
 	user := find("Dockerfile", `USER (\d+):(\d+)`)
 	recipe := find("docs/operating.md", `(?s)(deploy/\S+) /etc/tmpfiles.d/.*docker run -d --restart unless-stopped .*?src=(/run/\S+),dst=/witness`)
 	find(recipe[0], fmt.Sprintf(`(?m)^d %s 0700 %s %s -$`, recipe[1], user[0], user[1]))
+}
+
+// Or else it would join again, unasked, a second after its directory was deleted.
+func TestTheServiceLeavesARemovedNodeDown(t *testing.T) {
+	c, err := lab.Start(t.Context(), lab.Config{Binary: e2e.Binary, Dir: t.TempDir(), Nodes: 2, Groups: 1})
+	e2e.NoError(t, err)
+	defer c.Close()
+	leaving := c.Nodes[1]
+	_, err = c.Tappet(t.Context(), "node", "remove", c.Nodes[0].Addr, leaving.Name)
+	e2e.NoError(t, err)
+	_ = leaving.Await(t.Context(), func(context.Context) error { return errors.New("it still runs") })
+
+	unit, err := os.ReadFile("../../../../deploy/tappet.service")
+	e2e.NoError(t, err)
+	status := regexp.MustCompile(`ended with exit status (\d+)`).FindStringSubmatch(fmt.Sprint(c.Crashed()))
+	if status == nil || !strings.Contains(string(unit), "\nRestartPreventExitStatus="+status[1]+"\n") {
+		t.Errorf("the unit would start it again: %v", c.Crashed())
+	}
 }
