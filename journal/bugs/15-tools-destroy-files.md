@@ -13,3 +13,5 @@ A page replaces only a page, and `dev` only its own list. A history replaces not
 **Tests.** `tools.TestToolsLeaveAloneFilesThatTheyDidNotMake`, which has the reproduction's three cases, and `lab.TestAPageReplacesOnlyAPage`.
 
 **Cost.** To record again under one name, remove the last history first.
+
+**Review.** An independent review read each place that creates or replaces a file, and checked that pages of the earlier build and of `torture` are still replaced. It found nothing.

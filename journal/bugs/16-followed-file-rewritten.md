@@ -10,3 +10,5 @@ since a file can be emptied and filled between two looks. A file that differs, h
 **Test.** `check.TestAFileThatChangesUnderItsFollowerGetsNoVerdict`, which has the reproduction's two cases, and three more.
 
 **Cost.** A followed file is read twice, which delays the verdict. Pipes, which `bench` and `torture` use, are not affected.
+
+**Review.** An independent review read the follower for a verdict that escapes the second reading, and found none. If the time limit passes during that reading, the verdict is inconclusive.

@@ -14,3 +14,5 @@ inconclusive. The same part twice, or parts of different plans, exit 2. An unche
 With the load running throughout, CI's plan of every fault passed: 1.7M requests in 9 minutes.
 
 **Cost.** A load draws at most a minute of requests beforehand, so a longer `bench` at a low rate draws the rest as it goes.
+
+**Review.** An independent review merged two real generators, in different time zones and with different numbers of processes, and found both cases of the reproduction in the new test, with exact statuses. The reproduction of torture showed [B61](61-slow-disk-on-a-busy-machine.md).

@@ -8,3 +8,5 @@
 
 **Cost.** A recorder that writes watermarks must write the last, or a fault after its latest is inconclusive. An older history with `"saw":null` in a
 writing step is refused, with an error that says what to write. `bench` needs Redis 5, for a script that writes after it has read the clock.
+
+**Review.** An independent review checked our own recorders against the new rule. The one in the tests on real processes wrote no last watermark, so a late fault would have been only inconclusive; it does now. The test of Redis again fails in CI if Redis is missing.

@@ -7,3 +7,5 @@
 | A count that an increment had left was called a phantom | The explanation took only numbers of 62 bits for numbers, to keep its sums from overflowing | Whether an increment can leave a value needs no sum, so any of 64 bits will do | `TestALargeCountThatAnIncrementLeftIsNoPhantom` |
 
 **Cost.** A stream's counterexample may be shrunk twice.
+
+**Review.** An independent review read the matching of quotes and the second shrinking, and found each case of the reproduction in a test at least as strict. It found nothing wrong.

@@ -10,3 +10,5 @@
 | A Jepsen file of any size was read into memory | Nothing counted it | Beyond a fifth of `--memory` it is inconclusive | `TestAJepsenHistoryKeepsToTheMemoryLimit` |
 
 **Cost.** Such histories are inconclusive, where before they were decided beyond the limit. `--memory` is still an estimate that is planned for, and not a measurement.
+
+**Review.** An independent review tried millions of nested tags, discards and brackets in EDN, in JSON and in a field of one's own. Each exits 2, with no crash.

@@ -9,3 +9,5 @@
 **Tests.** `check.TestAWatermarkReachesACompressedFile` and `check.TestACompressedFileIsFollowedAsItGrows`.
 
 **Cost.** A slow history compresses a little less well.
+
+**Review.** An independent review followed the compressed history of a real `bench` from its run to its close. It was valid.

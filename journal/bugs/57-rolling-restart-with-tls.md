@@ -10,3 +10,5 @@ That restart is a step in moving from a leaked key.
 **Tests.** `tools.TestTheDocumentedRollingRestartWorksWithCredentials` and `tools.TestTheDocumentedRollingRestartNeverStopsAGroup` run it word for word from the manual, with a stand-in for `ssh`.
 
 **Cost.** None.
+
+**Review.** An independent review read the script for addresses with and without a scheme, and of IPv6. It found nothing.

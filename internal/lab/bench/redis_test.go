@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -17,7 +18,7 @@ import (
 
 // One Redis with no fault runs one command or script at a time, so it is linearizable.
 func TestOneSoundRedisIsNotBlamedForTornParties(t *testing.T) {
-	if _, err := exec.LookPath("redis-server"); err != nil {
+	if _, err := exec.LookPath("redis-server"); err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
 	addr, err := lab.FreeAddr(0)

@@ -81,6 +81,7 @@ func WhileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	_, err = run.Sweep(t.Context())
 	NoError(t, err)
 	NoError(t, run.Audit())
+	w.Watermark(history.End)
 	NoError(t, w.Close())
 	if result, err := check.Files(t.Context(), []string{path}, check.Options{}); err != nil || result.Verdict != check.Valid {
 		t.Fatal(result, err)
