@@ -116,7 +116,9 @@ func (r *Replica) Retire() bool {
 	if movedOff := r.dismissed && !r.target.Has(r.host.Self()); !movedOff && !r.outgrown {
 		return false
 	}
-	r.write(DropRecord(r.group))
-	r.host.DiscardSnapshots(r.group, r.applied.Index+1)
+	if r.config.Index > 0 { // or it has stored nothing, and could drop only a replica that it stands in for
+		r.write(DropRecord(r.group))
+		r.host.DiscardSnapshots(r.group, r.applied.Index+1)
+	}
 	return true
 }
