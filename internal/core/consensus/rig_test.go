@@ -32,6 +32,7 @@ type rig struct {
 	overdue bool             // every peer is
 	late    placement.NodeID // this one is
 	unfit   placement.NodeID
+	healths map[placement.NodeID]Health // in place of those
 
 	records       [][]byte                  // one batch each
 	doubts        map[int]recovery.Standing // by the record that they follow
@@ -68,11 +69,18 @@ const catchUpBytesMax = 8 << 20
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return !r.busy }
 
+func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config) bool {
+	return r.Health(node).Stores
+}
+
 func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
 	return r.overdue || node == r.late
 }
 
 func (r *rig) Health(node placement.NodeID) Health {
+	if health, ok := r.healths[node]; ok {
+		return health
+	}
 	return Health{Linked: node != r.deaf, Congested: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
@@ -152,4 +153,27 @@ func TestAnUnfitRivalIsHeardOnlyOnceTheOthersHaveHadTheirTurn(t *testing.T) {
 	r.follow(r.term + 1)
 	r.Lost(2)
 	r.expect(answers(Vote, VoteReply, 2), "an election that is under way was held up")
+}
+
+// If both went on, they would split the vote of a bare majority, again and again on a slow network.
+func TestOfTwoRivalsThatCouldWinOneWithdraws(t *testing.T) {
+	fit, resting, cutOff := Health{Linked: true, Fit: true}, Health{Linked: true, Stores: true}, Health{Linked: true}
+	for name, tc := range map[string]struct {
+		own, rivals Health
+		preferred   placement.NodeID
+		withdraws   bool
+	}{
+		"both fit, and it comes first":        {fit, fit, 1, false},
+		"both fit, and the rival comes first": {fit, fit, 2, true},
+		"only the rival is fit":               {resting, fit, 1, true},
+		"only it is fit":                      {fit, resting, 2, false},
+		"both rest, and it comes first":       {resting, resting, 1, false},
+		"both rest, and the rival does":       {resting, resting, 2, true},
+		"the rival could not win":             {resting, cutOff, 2, false},
+	} {
+		r := newRig(t, 3)
+		r.wanted.Leader, r.healths = tc.preferred, map[placement.NodeID]Health{1: tc.own, 2: tc.rivals}
+		r.standAside(2)
+		r.expect(r.withdrawn == tc.withdraws, "%s: it withdrew: %v", name, r.withdrawn)
+	}
 }

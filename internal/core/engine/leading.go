@@ -79,3 +79,7 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 func (h host) Overdue(node placement.NodeID, c *membership.Config) bool {
 	return h.policy.Overdue(node, c)
 }
+
+func (h host) CouldCommit(node placement.NodeID, c *membership.Config) bool {
+	return h.policy.CouldCommit(node, c)
+}

@@ -188,3 +188,5 @@ func (r *rig) found(read *Request, want string) {
 }
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return true }
+
+func (r *rig) CouldCommit(placement.NodeID, *membership.Config) bool { return true }

@@ -329,6 +329,11 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 	return consensus.Health{Linked: peer.linked(), Congested: p.Now < peer.congestedUntil, Stores: peer.local < never, Fit: peer.willing(), Local: peer.local}
 }
 
+// CouldCommit reports whether a peer could lead these voters, willing or not.
+func (p *Policy) CouldCommit(node placement.NodeID, c *membership.Config) bool {
+	return p.peer(node).linked() && p.peer(node).estimate(node, c) < never
+}
+
 // Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.
 func (p *Policy) Overdue(node placement.NodeID, c *membership.Config) bool {
 	peer := p.peer(node)

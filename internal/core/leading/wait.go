@@ -31,16 +31,6 @@ func (s *series) note(delay time.Duration) { s[0] = max(s[0], delay) }
 func (s *series) shift()                   { copy(s[1:], s[:]); s[0] = 0 }
 func (s *series) worst() time.Duration     { return slices.Max(s[:]) }
 
-// least passes over the stretches in which nothing was timed, as before a start.
-func (s *series) least() (least time.Duration) {
-	for _, delay := range s {
-		if least == 0 || delay != 0 && delay < least {
-			least = delay
-		}
-	}
-	return least
-}
-
 type measure struct {
 	present   report // its waits at this tick
 	own       report // and at their worst lately, for its peers
@@ -118,7 +108,7 @@ func (p *Policy) sample() {
 	var trips []time.Duration
 	for _, peer := range p.neighbours {
 		if peer.trips.shift(); peer.linked() {
-			trips = append(trips, peer.trips.least())
+			trips = append(trips, peer.trip)
 		}
 	}
 	p.roundTrip = middle(trips)

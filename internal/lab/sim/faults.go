@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
@@ -57,6 +59,7 @@ var clusterFaults = []fault{
 			s.fray(m)
 		}
 	},
+	(*simulation).slowAll,
 	func(s *simulation, m *machine) { s.addNode() },
 	func(s *simulation, m *machine) { s.removeNode(m) },
 	func(s *simulation, m *machine) { s.addNode(); s.removeNode(m) },
@@ -157,6 +160,20 @@ func (s *simulation) fray(m *machine) {
 	s.note("%v frayed: %+v", m, frayed)
 	s.setLinks(m, frayed)
 	s.later(func() { s.mendLinks(m) })
+}
+
+// slowAll slows every disk or every link, or both by half as much, for the rest of the spell.
+func (s *simulation) slowAll(*machine) {
+	s.marks["whole cluster slowed"]++
+	disks, share := oneOf(s.dice, 0, 0.5, 1), oneOf(s.dice, leasedShare, promptShare, 1)
+	sync, delay := time.Duration(share*disks*float64(syncMax)), time.Duration(share*(1-disks)*float64(roundTripMax/2))
+	s.note("all slowed: syncs of %v, hops %v longer", sync, delay)
+	for _, m := range s.machines {
+		m.syncTime = max(s.sync, sync)
+		for _, other := range s.machines {
+			s.link(m, other).delay = delay
+		}
+	}
 }
 
 // throttle narrows a machine's uplink to about what the load needs, or well below.

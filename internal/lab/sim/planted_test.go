@@ -301,7 +301,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/election.go", "r.withdrawn = r.withdrawn ||", "r.withdrawn = r.withdrawn || !BUG &&",
 		"RivalsOnASlowNetworkDoNotSplitTheVote", "the vote was split"},
 	{"withdrawing for a rival that cannot win",
-		"core/consensus/election.go", "r.host.Health(rival.Node()).Fit", "(BUG || r.host.Health(rival.Node()).Fit)",
+		"core/consensus/election.go", "CouldCommit(rival.Node(), &r.config))", "CouldCommit(rival.Node(), &r.config)) || BUG && r.order(rival) < r.order(r.id)",
 		"NobodyWithdrawsForARivalThatCannotWin", "reaches no majority"},
 	{"loyalty to a leader that stands again",
 		"core/consensus/inquiry.go", "m.From == r.leader", "!BUG && m.From == r.leader",

@@ -16,6 +16,12 @@ import (
 const (
 	serviceLimit = 5 * sec
 	surveyEvery  = 100 * ms
+
+	// A quorum may be this slow in one way, or partly so in both. The shares add up, as the times of a failover do.
+	syncMax      = 500 * ms
+	roundTripMax = 400 * ms
+	// Beyond these shares, a second attempt at an election uses up the 5 s, so a quorum gets twice that.
+	promptShare, leasedShare = 0.7, 0.4
 )
 
 // A nodeSet has a bit for each node.
@@ -34,8 +40,13 @@ func (set nodeSet) size() int   { return bits.OnesCount32(uint32(set)) }
 // A survey is the state of the cluster at one instant.
 type survey struct {
 	at      time.Duration
-	inTouch [machinesMax + 1]nodeSet // of each machine that is well, itself included
-	needs   [][]need                 // by group
+	inTouch [machinesMax + 1]nodeSet                        // of each machine that is well, itself included
+	reaches [machinesMax + 1]nodeSet                        // of each that runs, however badly
+	syncs   [machinesMax + 1]time.Duration                  // that a fault has slowed
+	hops    [machinesMax + 1][machinesMax + 1]time.Duration // what a fault has added
+	copying bool                                            // a snapshot is on its way
+	moving  []bool                                          // by group
+	needs   [][]need                                        // by group
 }
 
 // A need is one set of voters, and where those of them are that have their data.
@@ -57,27 +68,68 @@ func (v *survey) entitles(g int, set nodeSet) bool {
 			return false
 		}
 	}
+	// A slow quorum has no time for a snapshot, or for a second failover that a move or another machine causes.
+	if v.slowness(set) > 0 && (v.copying || v.moving[g] || v.heardBy(set)&^set != 0) {
+		return false
+	}
 	return !slices.ContainsFunc(v.needs[g], func(n need) bool { return !n.metBy(set) })
+}
+
+func (v *survey) heardBy(set nodeSet) (heard nodeSet) {
+	for id, reached := range v.reaches {
+		if reached&set != 0 {
+			heard |= 1 << id
+		}
+	}
+	return heard
+}
+
+// slowness adds up the shares of syncMax and roundTripMax that the machines' slowest disk and slowest link take.
+func (v *survey) slowness(set nodeSet) float64 {
+	var sync, hop time.Duration
+	for from := range v.syncs {
+		for to := range v.syncs {
+			if set&(1<<from) != 0 && set&(1<<to) != 0 {
+				sync, hop = max(sync, v.syncs[from]), max(hop, v.hops[from][to])
+			}
+		}
+	}
+	return float64(sync)/float64(syncMax) + float64(2*hop)/float64(roundTripMax)
 }
 
 func (m *machine) well() bool {
 	p := m.process
 	runs := p != nil && p.paused == nil && !p.draining && m.cpuWait == 0
-	return runs && !m.diskHangs && !m.fs.full && m.syncTime == m.sim.sync
+	return runs && !m.diskHangs && !m.fs.full
 }
 
 func (l *link) sound() bool {
-	prompt := l.straggle == 0 && l.delay == 0 && l.bytesPerSecond == 0
-	return prompt && !l.cut && l.loss == 0
+	return l.straggle == 0 && l.bytesPerSecond == 0 && !l.cut && l.loss == 0
 }
 
 func (s *simulation) survey() *survey {
 	v := &survey{at: s.now, needs: make([][]need, s.groups)}
 	well := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return !m.well() || len(s.withheld) > 0 })
 	for _, m := range well {
+		if m.syncTime != s.sync {
+			v.syncs[m.id] = m.syncTime
+		}
 		for _, other := range well {
 			if m == other || s.link(m, other).sound() {
 				v.inTouch[m.id] |= other.bit()
+			}
+			if m != other {
+				v.hops[m.id][other.id] = s.link(m, other).delay
+			}
+		}
+	}
+	for _, m := range s.machines {
+		if p := m.process; p != nil && p.paused == nil {
+			v.copying = v.copying || p.transfers > 0
+			for _, other := range s.machines {
+				if !s.link(m, other).cut {
+					v.reaches[m.id] |= other.bit()
+				}
 			}
 		}
 	}
@@ -96,43 +148,53 @@ func (s *simulation) survey() *survey {
 			}
 			v.needs[g] = append(v.needs[g], n)
 		}
+		v.moving = append(v.moving, len(v.needs[g]) > 1 || len(s.plan.Groups[g].Former) > 0)
 	}
 	return v
 }
 
 func (s *simulation) startJudge() {
 	var recent []*survey
+	share := promptShare
+	if s.leases > 0 {
+		share = leasedShare
+	}
 	s.every(surveyEvery, func() {
 		if s.lulled {
 			recent = nil
 			return
 		}
-		recent = append(recent, s.survey())
-		if s.now-recent[0].at < serviceLimit {
-			return
+		if recent = append(recent, s.survey()); s.now-recent[0].at > 2*serviceLimit {
+			recent = recent[1:]
 		}
-		for g, l := range s.ledgers {
-			if l.servedAt() < recent[0].at {
-				s.auditExcuse(g, recent)
-			}
-		}
-		recent = recent[1:]
+		s.auditExcuses(recent, serviceLimit, share)
+		s.auditExcuses(recent, 2*serviceLimit, 1)
 	})
 }
 
 // servedAt is the time since which the group has answered both a read and a write.
 func (l *ledger) servedAt() time.Duration { return min(l.readAt, l.wroteAt) }
 
-// auditExcuse requires that no set of machines was a quorum of the group in all of the surveys.
-func (s *simulation) auditExcuse(g int, surveys []*survey) {
-	if set := s.quorumIn(g, surveys...); set != 0 {
-		quorum := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return set&m.bit() == 0 })
-		s.violated("a quorum did not serve within 5 s: group %d had %v since %v\n%s", g, quorum, surveys[0].at, s.describe())
+// auditExcuses requires, of each group that has not served within the limit, that no set of machines was a quorum of it throughout.
+func (s *simulation) auditExcuses(surveys []*survey, limit time.Duration, slownessMax float64) {
+	n := int(limit/surveyEvery) + 1
+	if len(surveys) < n {
+		return
+	}
+	surveys = surveys[len(surveys)-n:]
+	for g, l := range s.ledgers {
+		if l.servedAt() >= surveys[0].at {
+			continue
+		}
+		if set := s.quorumIn(g, slownessMax, surveys...); set != 0 {
+			quorum := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return set&m.bit() == 0 })
+			s.violated("a quorum did not serve within %v s: group %d had %v since %v\n%s", limit.Seconds(), g, quorum, surveys[0].at, s.describe())
+		}
 	}
 }
 
 // quorumIn returns machines that were a quorum of the group in each survey, and have run ever since; or none.
-func (s *simulation) quorumIn(g int, surveys ...*survey) nodeSet {
+func (s *simulation) quorumIn(g int, slownessMax float64, surveys ...*survey) nodeSet {
 	var all nodeSet
 	for _, m := range s.machines {
 		if m.replica(g) != nil && m.process.runningSince <= surveys[0].at {
@@ -140,7 +202,7 @@ func (s *simulation) quorumIn(g int, surveys ...*survey) nodeSet {
 		}
 	}
 	for set := all; set != 0; set = (set - 1) & all {
-		if !slices.ContainsFunc(surveys, func(v *survey) bool { return !v.entitles(g, set) }) {
+		if !slices.ContainsFunc(surveys, func(v *survey) bool { return !v.entitles(g, set) || v.slowness(set) > slownessMax }) {
 			return set
 		}
 	}
@@ -152,10 +214,10 @@ func (s *simulation) persist() {
 	s.spell++
 	s.release()
 	since := s.now
-	s.within(2*serviceLimit, surveyEvery, func() bool {
+	s.within(3*serviceLimit, surveyEvery, func() bool {
 		v := s.survey()
 		for g, l := range s.ledgers {
-			if l.servedAt() < since+sec/2 && s.quorumIn(g, v) != 0 {
+			if l.servedAt() < since+sec/2 && s.quorumIn(g, 1, v) != 0 {
 				return false
 			}
 		}
@@ -194,6 +256,9 @@ func (s *simulation) abandon(g int, spared ...*machine) {
 		} else {
 			oneOf(s.dice, m.kill, m.kill, m.reboot)()
 		}
+	}
+	if s.chance(0.15) {
+		s.slowAll(nil)
 	}
 	if v.entitles(g, quorum) {
 		s.marks["left with a bare quorum"]++

@@ -31,7 +31,7 @@ func audience() io.Writer {
 
 // mustHappen is what a few hundred seeds have to bring about, or they test too little.
 var mustHappen = []string{
-	"killed", "lost power", "whole cluster stopped", "paused", "ran short of CPU", "drains", "minority harried", "ruined",
+	"killed", "lost power", "whole cluster stopped", "whole cluster slowed", "paused", "ran short of CPU", "drains", "minority harried", "ruined",
 	"died while appending", "died while saving a snapshot", "died while recovering",
 	"disk hangs", "found its disk full", "ended by a failed fsync", "frame submitted",
 	"wiped", "rolled back", "had a bit flipped", "lost part of its directory", "got that part back", "saw that its disk was bad", "suspect elected",
