@@ -17,7 +17,7 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 				withSeed(t, seed+1)
-				TestALargeProbeIsNotRepeatedForEveryHeartbeat(t)
+				largeProbes(t, func(c stage) { c.servesFor(8*sec, 1) })
 			})
 		}
 	})

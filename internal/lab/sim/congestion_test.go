@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
 // A congested link is no dead one, and is not always its sender's fault.
@@ -223,14 +224,35 @@ func TestLeadersDoNotResignForAMajorityThatHasFallenSilent(t *testing.T) {
 }
 
 // Two go just after all have resigned. Only those with the large entries can then win, and each probes with its own.
-func TestALargeProbeIsNotRepeatedForEveryHeartbeat(t *testing.T) {
+func largeProbes(t *testing.T, watch func(c stage)) {
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		c.narrow(200_000, c.machines...)
 		c.after(1700*ms, func() { each((*machine).kill, c.n4, c.n5) })
 		c.writeToEach(320_000, 0, 1, 2, 3, 4)
-		c.servesFor(8*sec, 1)
+		watch(c)
 	})
+}
+
+// The 5 s count from the failure here. TestScenariosHoldWithOtherSeeds counts them from the large writes.
+func TestALargeProbeIsNotRepeatedForEveryHeartbeat(t *testing.T) {
+	for seed := range uint64(8) {
+		withSeed(t, seed+1)
+		largeProbes(t, func(c stage) {
+			sent := map[[4]uint64]bool{}
+			c.hold(func(m *consensus.Message) bool { // it only watches
+				if probe := [...]uint64{uint64(m.Group), m.Term, uint64(m.To), m.Index}; len(m.Entries) == 1 && len(m.Entries[0].Data) > 320_000 {
+					c.expect(!sent[probe], "a large probe was repeated: %v", m)
+					sent[probe] = true
+				}
+				return false
+			})
+			_, stop := c.anyWrite(1)
+			c.wait(1700 * ms)
+			stop()
+			c.servesFor(8*sec, 1)
+		})
+	}
 }
 
 // A follower refuses nothing, so it can still make the majority.
