@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
 )
