@@ -32,7 +32,9 @@ import (
 )
 
 // formatVersion covers the log's frames, records and effects, and the snapshots' framing.
-const formatVersion = 5
+// A directory is read from oldestFormat on, and marked with this one before its log is added to: an
+// earlier version would take the new records for damage, and set them aside.
+const formatVersion, oldestFormat = 6, 5
 
 const putBackAdvice = "If a file is missing, stop the node and put it back"
 
@@ -141,6 +143,12 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.weighDamage(standing, read); err != nil {
 		return nil, nil, err
 	}
+	if who.Format != formatVersion {
+		who.Format = formatVersion
+		if err := d.writeJSON(identityFile, who); err != nil {
+			return nil, nil, err
+		}
+	}
 	if err := d.judge(standing, witnessed, read); err != nil {
 		return nil, nil, err
 	}
@@ -198,9 +206,9 @@ func (d *Disk) identify() (who identity, err error) {
 		return who, err
 	case !used(names):
 		who = identity{Format: formatVersion, Owner: Owner{d.Cluster, d.Node}, ID: fmt.Sprintf("%016x", d.Random())}
-	case who.Format != formatVersion:
-		return who, fmt.Errorf("%s is in format %d, and this program reads only format %d: "+
-			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", d.Dir, who.Format, formatVersion)
+	case who.Format < oldestFormat || who.Format > formatVersion:
+		return who, fmt.Errorf("%s is in format %d, and this program reads only formats %d to %d: "+
+			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", d.Dir, who.Format, oldestFormat, formatVersion)
 	case who.Cluster != d.Cluster || who.Node != d.Node:
 		return who, fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)

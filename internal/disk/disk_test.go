@@ -127,6 +127,22 @@ func TestAnotherNodesDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
+// The version that wrote format 5 reads no other, and would take a lineage for damage (B2).
+func TestADirectoryOfTheLastFormatIsReadAndMarked(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	var who identity
+	r.must(d.readJSON(identityFile, &who))
+	who.Format = 5
+	r.must(d.writeJSON(identityFile, who))
+
+	standings := r.standings()
+	if r.must(d.readJSON(identityFile, &who)); standings != "1:sound" || who.Format == 5 {
+		t.Errorf("it has %q, in format %d", standings, who.Format)
+	}
+}
+
 func TestDamageIsKeptAndIsAnErrorInTheOnlyCopy(t *testing.T) {
 	for _, tc := range []struct {
 		file, aside string
