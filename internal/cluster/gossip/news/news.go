@@ -87,9 +87,12 @@ func NewBoard(self placement.NodeID, addrs placement.Addrs, m *placement.Map, se
 // Map returns the newest map.
 func (b *Board) Map() *placement.Map { return b.m }
 
-// Adopt keeps the map if it is newer, and reports whether it was.
+// Adopt keeps the map if it is newer, and reports whether it was. A founder's old disk
+// that has admitted nodes of its own makes maps of another history, which are not.
 func (b *Board) Adopt(m *placement.Map) bool {
-	newer := m.Cluster == b.m.Cluster && m.Version > b.m.Version
+	sameNode := func(a, b placement.Node) bool { return a.Nonce == b.Nonce }
+	known := m.Nodes[:min(len(m.Nodes), len(b.m.Nodes))]
+	newer := m.Cluster == b.m.Cluster && m.Version > b.m.Version && slices.EqualFunc(known, b.m.Nodes, sameNode)
 	if newer {
 		b.m = m
 	}
