@@ -11,6 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 const (
@@ -138,4 +141,25 @@ func writeJSON(path string, value any) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return os.Rename(file.Name(), path)
+}
+
+// vouchForPair is the operator whom two nodes wait for after a reboot. While both run, and neither knows of another
+// node, that is safe unless both directories went back, which no number of nodes would notice.
+func (c *Cluster) vouchForPair(ctx context.Context) error {
+	var operator admin.Admin
+	for _, n := range c.Nodes {
+		var o *cluster.Overview
+		if err := n.Await(ctx, func(ctx context.Context) (err error) {
+			o, err = operator.Overview(ctx, n.Addr)
+			return err
+		}); err != nil || len(o.Nodes) != 2 {
+			return err
+		}
+	}
+	for _, n := range c.Nodes {
+		if _, err := operator.Vouch(ctx, n.Addr, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
