@@ -12,8 +12,7 @@ takes one position for one entry, so the two logs seemed to match.
   It listens after a mere restart too, since a directory that was left on another machine has its witness.
 - *Histories have names.* Such a vouch begins a lineage, which every message carries. Replicas of two lineages neither follow, count nor admit each other.
   A sole leader asks every node that its map comes to name, and stops at the first report of another history.
-- A replica of an earlier lineage is as a rule just old, and an empty one takes its place. Any other has served alone, and is kept for the operator. The order is that of a count of starts in doubt. So
-  a disk that served alone is replaced too, if the cluster itself began as a single node that rebooted more often after the copy was taken, or on another machine.
+- A history remembers where it left each of its last 64 lineages. A replica whose whole log lies before that point is just old, and an empty one takes its place. Any other is kept for the operator.
 
 The model finds the bug without `SoleVoterIsDoubted`, and [lineage.murphi](../../spec/lineage.murphi) shows each part of R8 to be needed.
 
@@ -30,5 +29,16 @@ those addresses but does not wait for them.) `OnlyIfReached` is this case in the
 `sim.TestAFounderGoesBackToTheMachineWhereItWasAlone`; `consensus/lineage_test.go`. Random runs no longer spare a sole founder's disk, and half of those that begin with one node grow and then roll it back.
 
 **Cost.** A single node serves 2 s later after each restart. After a reboot it waits for an operator if `--join` names an address at which no member answers, or if its map has another node and a group has not yet
-reached three voters. The peer protocol is 8: each message has the lineage, which is one byte, or five to six in a cluster that once rebooted as a single node. The log has it in the place of a flag, so
-older directories are read as they are; but an earlier version takes a log with a lineage for damaged.
+reached three voters. The peer protocol is 8: each message has the lineage, which is one byte, or five to six in a cluster that once rebooted as a single node. The directory's format is 6.
+One of format 5 is read as it is, and marked at the first start; an earlier version then refuses it, untouched.
+
+**Review.** An independent review found these holes, all mended.
+
+- *An only copy was deleted.* Lineages were ordered by a count, and the earlier gave way. So if a cluster had grown from an old copy, the newest directory was emptied once it was put back.
+  Now the other history must hold the whole log (`TestASoleLeaderStopsOnHearingOfAnotherHistory`). That also keeps a sole voter from stopping at a report from its own past (`TestItsOwnPastDoesNotStopASoleVoter`).
+  The model does not give up logs, so this part is tested and argued only.
+- *A stale read.* A directory that was left behind, with its witness, stood after 2 s though it was hearing from its cluster, if their map took that long to save (`sim.TestAFounderThatHearsOfANewerMapGoesOnListening`).
+- *An earlier version* took a lineage for damage, and would set the store aside (`disk.TestADirectoryOfTheLastFormatIsReadAndMarked`; tried with the real one too).
+- *Maps mixed.* A stray that admitted nodes of its own could give the true cluster its map (`news.TestOnlyAMapOfTheSameHistoryIsAdopted`).
+
+Such a stray and its nodes still go on as a second cluster after they meet the first, as neither can show that it is the true one. That is part of the case that cannot be mended.

@@ -17,4 +17,11 @@ A directory that is set aside is named for its cluster, so a later cluster on th
 
 **Review.** An independent review still had a stand-in drop the real replica: the group had left and come back, the node's `member` was from before that, and the only peer that
 answered was from in between. No report can be shown to be the newest, so a stand-in that has stored nothing now writes no drop record, and the log is kept while the map gives the node the group
-(`sim.TestAStandInThatIsMisledDropsNothing`, with a planted bug). A node that is misled so, and whose lost records are of a second life of the group there, can still give those up.
+(`sim.TestAStandInThatIsMisledDropsNothing`, with a planted bug).
+
+A second review had an interrupted replica do the same to a later life of its group, in the missing end of the log (`sim.TestAnInterruptedReplicaThatIsMisledDropsNothing`). Now no replica that lives only in
+memory writes a drop record. The cost: if a group has left a node that comes back on an old disk, its snapshot stays there until the group returns. The log is also kept while any peer has a newer
+map (`engine.TestTheLogIsKeptWhileAPeerHasANewerMap`).
+
+One case is open. A file is missing, `member` has gone back to before that group came, and the node serves other groups among nodes whose maps are all as old. It then releases the log
+(`sim.TestAnOldMapAmongOldMapsKeepsTheLog`, marked as expected to fail).

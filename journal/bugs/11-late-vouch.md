@@ -12,3 +12,5 @@ later in the same process.
 **Tests.** `cluster.TestAVouchCountsOnceAndInOneProcess`; `disks.TestALateCopyOfAVouchCountsForNothing`, the original case.
 
 **Cost.** One more round trip. The command and the node must be of one version: a node refuses the earlier form.
+
+**Review.** An independent review went through repeated and late copies of both requests, a restart between them, and two operators at once. It found nothing.

@@ -17,3 +17,6 @@ rule closes that gap: the record must be in some log before it can be committed.
 **Tests.** `sim.TestAnEntryThatWasNeverCommittedDisownsNobody`, which scripts the seed; `sim.TestALeaderThatCannotCommitDisownsNoDamagedDisk`.
 
 **Cost.** An amnesiac waits for a commit in place of a round, which is one sync more. A report has one more field in use, within peer protocol 8.
+
+**Review.** An independent review found no other case. The one that is left loses no data, and `sim.TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk` shows it, marked as expected to fail. To ignore a record
+until it is known to be committed would not do: whoever holds it may never hear of the commit (R5).

@@ -62,7 +62,7 @@ func (r *Replica) onAsk(m *Message) {
 	if m.From == r.leader {
 		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
 	}
-	report := Message{Kind: Report, To: m.From, Term: r.term, LogTerm: r.log.last().Term, Config: new(r.config), Leader: r.leader}
+	report := Message{Kind: Report, To: m.From, Term: r.term, LogTerm: r.log.last().Term, Config: new(r.config), Leader: r.leader, Ancestry: r.ancestry}
 	report.Config.Generations = r.recorded // so that an outdated asker can tell its operator why nobody counts it
 	r.send(report)
 	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() && !r.foreign(m) {
@@ -118,7 +118,7 @@ func (r *Replica) Retire() bool {
 	if movedOff := r.dismissed && !r.target.Has(r.host.Self()); !movedOff && !r.outgrown {
 		return false
 	}
-	if r.config.Index > 0 { // or it has stored nothing, and could drop only a replica that it stands in for
+	if !r.provisional() { // or the record would also end a better replica that is out of sight
 		r.write(DropRecord(r.group))
 		r.host.DiscardSnapshots(r.group, r.applied.Index+1)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
@@ -82,13 +83,14 @@ func TestAnotherLineageIsNeverFollowedCountedOrAdmitted(t *testing.T) {
 
 func TestASoleLeaderStopsOnHearingOfAnotherHistory(t *testing.T) {
 	for name, tc := range map[string]struct {
-		theirs  func(own membership.Generation) membership.Generation
-		retires bool
+		theirs func(own membership.Generation) membership.Generation
+		lacks  uint64 // entries at the end of this log
 	}{
-		"the same lineage": {func(own membership.Generation) membership.Generation { return own }, false},
-		"an earlier one":   {func(membership.Generation) membership.Generation { return 0 }, false},
-		"a rival":          {func(own membership.Generation) membership.Generation { return own ^ 1 }, false},
-		"a later one":      {func(own membership.Generation) membership.Generation { return own.Next(0) }, true},
+		"the same lineage":                  {func(own membership.Generation) membership.Generation { return own }, 1},
+		"an earlier one":                    {func(membership.Generation) membership.Generation { return 0 }, 1},
+		"a rival":                           {func(own membership.Generation) membership.Generation { return own ^ 1 }, 1},
+		"a later one":                       {func(own membership.Generation) membership.Generation { return own.Next(0) }, 0},
+		"a later one, begun on an old copy": {func(own membership.Generation) membership.Generation { return own.Next(0) }, 1},
 	} {
 		r := newRig(t, 1)
 		r.rebootAlone()
@@ -98,10 +100,36 @@ func TestASoleLeaderStopsOnHearingOfAnotherHistory(t *testing.T) {
 		r.want(1, 2, 3)
 		r.tick(askTicks)
 		r.expect(len(r.take(Ask)) == 2, "%s: it does not ask the nodes that it has heard of", name)
-		r.hear(grown(tc.theirs(r.lineage)))
+		report := grown(tc.theirs(r.lineage))
+		report.Ancestry = Ancestry{{0, 99}, {r.lineage, r.log.last().Index - tc.lacks}}
+		r.hear(report)
 		r.expect(!r.Leads() && r.replay()[7].standing == recovery.Amnesiac, "%s: it goes on, or would after a restart", name)
-		r.expect(r.Retire() == tc.retires, "%s: that it gives up its data is not %v", name, tc.retires)
+		r.expect(r.Retire() == (tc.lacks == 0), "%s: the others lack %d of its entries, and that it gives them up is %v", name, tc.lacks, r.outgrown)
 	}
+}
+
+// A node comes back that has been down since before the group shrank to one.
+func TestItsOwnPastDoesNotStopASoleVoter(t *testing.T) {
+	r := newRig(t, 1)
+	past := grown(0)
+	past.Config.Index = r.log.last().Index
+	r.rebootAlone()
+	r.want(1, 2)
+	r.hear(past)
+	r.expect(r.Serving(), "it has stopped")
+}
+
+func TestAnAncestryIsBoundedAndOutlivesACheckpoint(t *testing.T) {
+	r := newRig(t, 1)
+	for range forksMax + 1 {
+		r.rebootAlone()
+	}
+	had := r.ancestry
+	r.Checkpointed(r.Checkpoint(), true)
+	r.restart()
+	r.hear(Message{Kind: Ask, From: 2})
+	told := r.take(Report)[0].Ancestry
+	r.expect(len(had) == forksMax && had[0].lineage != 0 && slices.Equal(told, had), "it had %v, and tells of %v", had, told)
 }
 
 func TestAnEmptyReplicaTakesItsGroupsLineage(t *testing.T) {
@@ -109,6 +137,7 @@ func TestAnEmptyReplicaTakesItsGroupsLineage(t *testing.T) {
 	r.records = nil
 	r.Replica = New(r, r, Empty(7, 1, 5), r.plan)
 	config := &membership.Config{Term: 2, Index: 9, Voters: []membership.ID{2}, Learners: []membership.ID{r.id}}
-	r.Install(&Message{Kind: Install, From: 2, To: r.id, Lineage: later, Term: 2, LogTerm: 2, Index: 9, Config: config})
-	r.expect(r.replay()[7].lineage == later, "its disk has the lineage %x", r.replay()[7].lineage)
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Lineage: later, Term: 2, LogTerm: 2, Index: 9, Config: config, Ancestry: Ancestry{{0, 5}}})
+	s := r.replay()[7]
+	r.expect(s.lineage == later && s.ancestry.includes(0, 5), "its disk has the lineage %x, after %v", s.lineage, s.ancestry)
 }

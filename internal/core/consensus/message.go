@@ -69,6 +69,7 @@ type Message struct {
 	Entries  []*pb.Entry
 	Config   *membership.Config
 	Leader   membership.ID
+	Ancestry Ancestry // the sender's, with Config
 }
 
 // leads reports whether m is a leader's sign of life. Its Hint is then the leader's tick.
@@ -100,7 +101,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Append:
 		b = appendEntries(b, m.Entries)
 	case Install, Report:
-		b = wire.AppendUints(m.Config.Append(b), uint64(m.Leader))
+		b = m.Ancestry.append(wire.AppendUints(m.Config.Append(b), uint64(m.Leader)))
 	}
 	return b
 }
@@ -122,7 +123,7 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	case Append:
 		m.Entries = decodeEntries(spare, d, m.Index+1)
 	case Install, Report:
-		m.Config, m.Leader = new(membership.DecodeConfig(d)), membership.ID(d.Uint())
+		m.Config, m.Leader, m.Ancestry = new(membership.DecodeConfig(d)), membership.ID(d.Uint()), decodeAncestry(d)
 	}
 	// The library would take a message without a term for one of its own.
 	ofRaft := m.Kind >= Append && m.Kind <= Install && m.Term != 0

@@ -21,6 +21,7 @@ const (
 	recordEntries             // term, vote, commit, lineage and new entries
 	recordStanding            // a new standing and generation
 	recordDrop                // the replica is gone
+	recordAncestry            // follows a base, or a new lineage
 )
 
 // kept is the part of a replica that outlives its process.
@@ -29,6 +30,7 @@ type kept struct {
 	standing     recovery.Standing
 	generation   membership.Generation
 	lineage      membership.Generation // see lineage.go
+	ancestry     Ancestry
 	term, commit uint64
 	vote         membership.ID
 	snapshot     Position // where the snapshot file ends and the log's records take over
@@ -134,6 +136,12 @@ func (r *Replica) writeEntries(entries []*pb.Entry) {
 	}
 }
 
+func (r *Replica) writeAncestry() {
+	if !r.provisional() && len(r.ancestry) > 0 {
+		r.write(r.ancestry.append(r.record(recordAncestry)))
+	}
+}
+
 // writeBase restates the replica on top of a snapshot that is already on disk.
 func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
@@ -142,6 +150,7 @@ func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 		r.settledBy = r.written
 	}
 	r.snapshot, r.baseBatch = snapshot, r.written
+	r.writeAncestry()
 	r.host.DiscardSnapshots(r.group, snapshot.Index)
 }
 
@@ -168,6 +177,8 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 		err = s.replayProgress(&d)
 	case kind == recordStanding:
 		s.standing, s.generation = DecodeStanding(&d), membership.Generation(d.Uint())
+	case kind == recordAncestry:
+		s.ancestry = decodeAncestry(&d)
 	default:
 		d.Fail()
 	}

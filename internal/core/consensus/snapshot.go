@@ -98,7 +98,7 @@ func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
 	maps.DeleteFunc(r.snapshots, func(id membership.ID, _ transfer) bool { return !r.config.Has(id) })
 	r.snapshots[to] = transfer{r.applied.Index, true}
 	r.host.SendSnapshot(new(r.signed(Message{
-		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: new(r.config),
+		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: new(r.config), Ancestry: r.ancestry,
 	})))
 }
 
@@ -138,7 +138,8 @@ func (r *Replica) Install(m *Message) {
 	r.endRun()
 	leader := r.leader
 	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
-		r.applied, r.log, r.saving, r.lineage = at, log{base: at}, nil, m.Lineage
+		r.applied, r.log, r.saving = at, log{base: at}, nil
+		r.lineage, r.ancestry = m.Lineage, m.Ancestry
 		r.setConfig(*m.Config)
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)

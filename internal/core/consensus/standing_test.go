@@ -278,5 +278,5 @@ func TestAReplicaThatIsToldOfALaterCopyCountsOnFromThat(t *testing.T) {
 
 func TestARecordOfAnUnknownKindIsRefused(t *testing.T) {
 	r := newRig(t, 3)
-	r.expect(r.replay().Add(9, []byte{recordDrop + 1, 7, 0, 0}) != nil, "it was taken for another")
+	r.expect(r.replay().Add(9, []byte{recordAncestry + 1, 7, 0, 0}) != nil, "it was taken for another")
 }

@@ -227,7 +227,7 @@ func (e *Engine) takeOwnWord() {
 	}
 	version := e.soleBy.Version
 	e.soleBy = nil
-	if e.Map.Version > version || slices.ContainsFunc(e.known, func(p *peer) bool { return p != nil && p.mapVersion > version }) {
+	if e.Map.Version > version || e.heardOfMapAfter(version) {
 		return
 	}
 	for _, h := range e.replicas {

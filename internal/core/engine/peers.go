@@ -95,6 +95,11 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 	p := e.peer(from)
 	p.header, p.heardAt = heard, e.now.Monotonic
 	e.policy.Hear(from, heard.leading, e.now.Monotonic)
+	if heard.mapVersion > e.Map.Version && e.Map.Sole() {
+		for _, h := range e.replicas {
+			h.Replica().HearOfNewerMap()
+		}
+	}
 	for m := &e.message; d.More(); {
 		if err := m.Decode(&d); err != nil {
 			return err
@@ -118,6 +123,11 @@ func (e *Engine) Lost(node placement.NodeID) {
 	for _, h := range e.replicas {
 		e.touch(h.id).Replica().Lost(node)
 	}
+}
+
+// heardOfMapAfter reports whether any node, linked or not, had a newer map when it was last heard.
+func (e *Engine) heardOfMapAfter(version uint64) bool {
+	return slices.ContainsFunc(e.known, func(p *peer) bool { return p != nil && p.mapVersion > version })
 }
 
 func (e *Engine) mapIsOld() bool {

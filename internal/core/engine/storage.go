@@ -141,6 +141,9 @@ func (e *Engine) keepsLog() bool {
 	if !e.Incomplete {
 		return false
 	}
+	if e.heardOfMapAfter(e.Map.Version) { // by which a group may have come back
+		return true
+	}
 	for id, g := range e.Map.Groups {
 		if h := e.byGroup[id]; h != nil && h.Replica().BaseBatch() == 0 || h == nil && slices.Contains(g.Holders(), e.Self) {
 			return true

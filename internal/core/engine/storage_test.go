@@ -151,6 +151,15 @@ func TestTheLogIsKeptForAGroupThatTheMapStillGivesTheNode(t *testing.T) {
 	}
 }
 
+// The node's record of the map has gone back, to before a group came that is now out of sight.
+func TestTheLogIsKeptWhileAPeerHasANewerMap(t *testing.T) {
+	e := newShelf(t).engine
+	e.Incomplete, e.peer(2).mapVersion = true, e.Map.Version+1
+	if !e.keepsLog() {
+		t.Error("the log may be released")
+	}
+}
+
 // Under a light load, the log would otherwise grow to many times its allowance.
 func TestPaddingCountsAsLog(t *testing.T) {
 	s := newShelf(t)

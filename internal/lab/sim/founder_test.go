@@ -53,21 +53,25 @@ func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
 	}
 }
 
-// The founder moved while it was alone, and goes back to its first machine, whose witness vouches for what was left there.
+// leaveAndGoBack has the founder move while it is alone, grow, and go back to its first machine, whose witness vouches for what was left there.
+func (c stage) leaveAndGoBack() {
+	c.set(c.n1, "old")
+	c.n1.kill()
+	directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
+	c.n1.restartWith(newDirectory())
+	c.elected(c.n1)
+	c.growToFive()
+
+	c.n1.kill()
+	c.n1.fs.root.put(witnessRoot[1:], witness)
+	c.n1.plan = plan
+	c.n1.noteReturn()
+	c.n1.swapDirectory(directory)
+}
+
 func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
 	scenario(t, one, func(c stage) {
-		c.set(c.n1, "old")
-		c.n1.kill()
-		directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
-		c.n1.restartWith(newDirectory())
-		c.elected(c.n1)
-		c.growToFive()
-
-		c.n1.kill()
-		c.n1.fs.root.put(witnessRoot[1:], witness)
-		c.n1.plan = plan
-		c.n1.noteReturn()
-		c.n1.swapDirectory(directory)
+		c.leaveAndGoBack()
 		c.keepReading(c.n1, 4*sec)
 		c.wait(sec)
 		c.n1.tell(c.plan)
@@ -98,4 +102,35 @@ func TestAFounderThatKnowsOfAnotherNodeDoesNotTakeItsOwnWord(t *testing.T) {
 		c.leaderless(c.n1)
 		c.asksToBeVouchedFor(c.n1)
 	})
+}
+
+// It hears the others at once, but a slow disk keeps it from saving their map, and so from knowing whom to ask.
+func TestAFounderThatHearsOfANewerMapGoesOnListening(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.leaveAndGoBack()
+		c.keepReading(c.n1, 8*sec)
+		c.wait(5 * sec)
+		c.n1.tell(c.plan)
+		c.awaitVoting(c.n1)
+	})
+}
+
+// The guide lets an operator vouch for the old one of two, beside a current one that runs.
+func TestTheOldOneOfTwoMayBeVouchedFor(t *testing.T) {
+	for _, story := range []string{"it led", "it followed"} {
+		t.Run(story, func(t *testing.T) {
+			scenario(t, with(three, func(s *settings) { s.nodes = 2 }), func(c stage) {
+				old := map[string]*machine{"it led": c.n1, "it followed": c.n2}[story]
+				old.backUp()
+				c.n1.kill() // so that it forgets a vote too
+				c.n1.start()
+				c.await("n1 to lead", func() bool { return c.status(c.n1).Serving })
+				c.set(c.n1, "acknowledged")
+				c.rollBackUnseen(old)
+				c.leaderless(c.machines...)
+				old.process.vouch(old.process.engine.Vouch)
+				c.do(c.elected(c.machines...), reading)
+			})
+		})
+	}
 }

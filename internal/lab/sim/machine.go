@@ -10,7 +10,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
-	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -126,7 +125,7 @@ func (m *machine) launch(found bool) {
 	m.scarred = d.Incomplete() && (m.lost || m.scarred)
 	s.auditRecovery(m, d.LastBatch())
 	m.clock.setAt, m.clock.reading = s.now, s.upTo(10*sec) // a new process has a new origin
-	p := &process{machine: m, disk: d, runningSince: s.now, applied: make([]consensus.Position, s.groups), ids: make([]membership.ID, s.groups)}
+	p := &process{machine: m, disk: d, runningSince: s.now, applied: make([]consensus.Position, s.groups), kept: make([]*consensus.Replica, s.groups)}
 	m.process = p
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), Found: found,

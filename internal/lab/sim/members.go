@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -59,20 +60,19 @@ func (l *ledger) countsOn() []membership.ID {
 
 // auditKept notices a replica that a running process has given up.
 func (s *simulation) auditKept(p *process, g int) {
-	var id membership.ID
+	var has *consensus.Replica
 	if r := p.replica(g); r != nil {
-		id = r.Replica().ID()
+		has = r.Replica()
 	}
-	if had := p.ids[g]; had != id && had != 0 {
+	if had := p.kept[g]; had != has && had != nil {
 		p.mark("deleted a replica")
-		outgrown := s.nodes == 1 && had == membership.Founder(1) && p.lost // its disk may be of an earlier lineage
-		if outgrown {
+		if had.Outgrown() && had.ID() == membership.Founder(1) && s.nodes == 1 && p.lost {
 			p.mark("gave up an earlier lineage")
-		} else if slices.Contains(s.ledgers[g].countsOn(), had) {
-			s.violated("a replica was deleted too soon: group %d needs %v\n%s", g, had, s.describe())
+		} else if slices.Contains(s.ledgers[g].countsOn(), had.ID()) {
+			s.violated("a replica was deleted too soon: group %d needs %v\n%s", g, had.ID(), s.describe())
 		}
 	}
-	p.ids[g] = id
+	p.kept[g] = has
 }
 
 // auditMap sees every map that a controller spreads.

@@ -187,11 +187,14 @@ var plantedBugs = []plantedBug{
 		"core/recovery/tally.go", "needed := Quorum(len(voters))", "needed := Quorum(len(voters))\nif BUG && len(voters) == 2 { needed = 2 }",
 		"AnOldDirectoryBesideOneDeceiverOfTwoVoters/2", "two leaders in a term"},
 	{"a sole node that does not mind what it hears",
-		"core/engine/engine.go", "p != nil && p.mapVersion > version", "p != nil && p.mapVersion > version && !BUG",
+		"core/engine/peers.go", "p != nil && p.mapVersion > version", "p != nil && p.mapVersion > version && !BUG",
 		"AnOldFounderHearsOfItsCluster/1", secondHistory},
 	{"a sole voter that does not listen",
 		"core/consensus/replica.go", "if !r.listening() {", "if !r.listening() || BUG {",
 		"AFounderGoesBackToTheMachineWhereItWasAlone", secondHistory},
+	{stopsListening,
+		"core/engine/peers.go", "h.Replica().HearOfNewerMap()", "if !BUG { h.Replica().HearOfNewerMap() }",
+		"AFounderThatHearsOfANewerMapGoesOnListening", secondHistory},
 	{"a quorum that needs its suspect",
 		"core/recovery/tally.go", "int { return n/2 + 2", "int { if BUG { return n/2 + 1 }; return n/2 + 2",
 		"ThreeOfFiveCannotRuleOutARollback", lost},
@@ -291,7 +294,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/inquiry.go", "!m.Config.NeedsNode(r.host.Self())", "(BUG && !m.Config.Needs(r.id) || !m.Config.NeedsNode(r.host.Self()))",
 		"AStandInKeepsTheReplicaThatIsOutOfSight/snapshots,_a_move", "still waits for it"},
 	{"a stand-in that drops what it never stored",
-		"core/consensus/inquiry.go", "if r.config.Index > 0 {", "if BUG || r.config.Index > 0 {",
+		"core/consensus/inquiry.go", "if !r.provisional() {", "if BUG || !r.provisional() {",
 		"AStandInThatIsMisledDropsNothing", "does not serve"},
 	{lateFramesHeeded,
 		"core/consensus/election.go", "return r.host.Overdue(", "return !BUG && r.host.Overdue(",
@@ -391,20 +394,22 @@ const (
 	neverGivesWay    = "a leader that sees no rival"
 	neverHangsUp     = "a queue left behind"
 	judgedByItsCell  = "a node that is willing only if its cell has a majority"
+	stopsListening   = "a sole voter that stops listening before the map has come"
 )
 
 // In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
 var covered = map[string]string{
-	"one voter removed without joint consensus": "two of two with a suspect|" + noGuards,
-	"loyalty to stragglers":                     lateFramesHeeded,
-	"promises to stragglers":                    lateFramesHeeded,
-	neverResigns:                                lateFramesHeeded,
-	neverHangsUp:                                lateFramesHeeded,
-	lateFramesHeeded:                            neverResigns,
-	"a leader that waits for suspects":          neverGivesWay,
-	"a leader that stays with no quorum":        neverGivesWay,
-	"loyalty to a leader that stands again":     neverHangsUp,
-	"former members counted as lost peers":      judgedByItsCell,
+	"a sole node that does not mind what it hears": stopsListening,
+	"one voter removed without joint consensus":    "two of two with a suspect|" + noGuards,
+	"loyalty to stragglers":                        lateFramesHeeded,
+	"promises to stragglers":                       lateFramesHeeded,
+	neverResigns:                                   lateFramesHeeded,
+	neverHangsUp:                                   lateFramesHeeded,
+	lateFramesHeeded:                               neverResigns,
+	"a leader that waits for suspects":             neverGivesWay,
+	"a leader that stays with no quorum":           neverGivesWay,
+	"loyalty to a leader that stands again":        neverHangsUp,
+	"former members counted as lost peers":         judgedByItsCell,
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -39,7 +38,7 @@ type process struct {
 	draining     bool
 	outstanding  []*attempt
 	applied      []consensus.Position // by group, as last audited
-	ids          []membership.ID      // likewise
+	kept         []*consensus.Replica // likewise
 	transfers    int
 
 	records         []byte // that wait for the disk

@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // While n3 is down, its groups begin to move off it. Two other nodes then die, and n3 starts without a file.
@@ -91,6 +92,80 @@ func TestAStandInThatIsMisledDropsNothing(t *testing.T) {
 	})
 }
 
+// Likewise, but it is the end of the log that n3 lacks, with the group's return in it. What it can see is the group's first
+// life there, which has ended. A drop record for that would end the second too.
+func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
+	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+		first, n4 := c.plan, c.spare()
+		c.set(c.n1, "sold")
+		c.wait(50 * ms)
+		store, name := c.n3.fs.find(storeDir), c.n3.segments()[0]
+		part := store.entries[name].copy()
+		c.move(c.n1, c.n2, n4)
+		c.await("n3 to retire", func() bool { return c.n3.replica(0) == nil })
+		c.wait(sec)
+		c.n2.kill()
+		stale := c.n2.plan
+		c.move(c.n1, c.n3, n4)
+		c.wait(3 * sec)
+		each((*machine).kill, c.n1, n4)
+
+		c.n3.tamper("lost the end of its log", everyGroup)
+		whole := store.entries[name].copy()
+		store.put(name, part)
+		c.n2.plan, c.n3.plan = stale, first
+		each((*machine).start, c.n2, c.n3)
+		c.await("the old replica to retire", func() bool { return c.n3.replica(0) == nil })
+		c.wait(sec)
+		each((*machine).kill, c.n2, c.n3)
+
+		store.put(name, whole)
+		c.n3.plan = c.plan
+		each((*machine).start, c.n3, n4)
+		c.n3.process.vouch(c.n3.process.engine.ForceVouch)
+		c.allServe()
+	})
+}
+
+// As with a misled stand-in, but n3's old map shows the move as over, and another group goes on among nodes that know no better.
+// Nothing tells n3 that the group has come back, so it releases the log that the missing snapshot needs.
+func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) {
+	known.Bug(t, 7, `group 0 does not serve`)
+	scenario(t, with(three, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
+		n4 := c.spare()
+		c.set(c.n1, "sold")
+		c.move(c.n1, c.n2, n4)
+		c.await("n3 to retire", func() bool { return c.n3.replica(0) == nil })
+		stale := c.plan.Next()
+		stale.Groups[0].Former = nil
+		c.publish(stale)
+		c.n2.tell(stale)
+		c.wait(sec)
+		c.n2.kill()
+		c.move(c.n1, c.n3, n4)
+		c.wait(3 * sec)
+		each((*machine).kill, c.n1, n4)
+
+		c.n3.tamper("lost its snapshot", everyGroup)
+		store := c.n3.fs.find(storeDir)
+		name := store.names()[slices.IndexFunc(store.names(), func(name string) bool { return strings.HasPrefix(name, "0-") })]
+		snapshot := store.take(name)
+		c.wait(sec) // a frame that is still on its way would tell it
+		c.n2.plan, c.n3.plan = stale, stale
+		each((*machine).start, c.n2, c.n3)
+		c.wait(3 * sec)
+		for range 500 {
+			c.offer(1)
+		}
+		each((*machine).kill, c.n2, c.n3)
+
+		store.put(name, snapshot)
+		c.n3.plan = c.plan
+		each((*machine).start, c.n2, c.n3, n4)
+		c.allServe()
+	})
+}
+
 // A sole node is started while the end of its newest log file is missing, as from a copy that had not finished.
 // Its witness shows that, so it begins a new file, which does not follow the whole one when that is put back.
 func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
@@ -160,6 +235,37 @@ func TestALeaderThatCannotCommitDisownsNoDamagedDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader commits an entry without n2, and loses its quorum before it can commit n2's record. That is in its
+// log all the same, and disowns n2's disk once it is mended: see journal/bugs/42-disowned-too-soon.md.
+func TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk(t *testing.T) {
+	known.Bug(t, 42, `serves after 5 s`)
+	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+		log := func() []byte { return c.n2.fs.find(storeDir).entries[c.n2.segments()[0]].cached }
+		c.set(c.n1, "old")
+		c.wait(300 * ms)
+		before, at := slices.Clone(log()), 0
+		c.busy(c.n1, 3)
+		c.wait(20 * ms)
+		c.n2.tamper("has a bad sector", everyGroup)
+		for log()[at] == before[at] {
+			at++
+		}
+		log()[at] ^= 1
+		next := c.ledgers[0].top + 1
+		c.hold(kind(consensus.AppendReply).from(c.n3).unless(func(m *consensus.Message) bool { return m.Index <= next }))
+		c.n2.start()
+		c.await("one more commit", func() bool { return c.ledgers[0].top == next })
+		c.wait(100 * ms)
+		each((*machine).kill, c.n2, c.n3)
+		c.take()
+		c.release()
+		log()[at] ^= 1
+		c.n2.start()
+		c.wait(5 * sec)
+		c.do(c.elected(c.n1, c.n2), counting)
+	})
 }
 
 // n3 goes back to its first machine, and catches up. n1's old log records the copy, in an entry that was never
