@@ -140,6 +140,8 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	}
 	c.server.commands.Add(1)
 	switch {
+	case cmd != nil && cmd.name == "first" && !c.admitFirst(args): // before any refusal that a copy might be spared
+		c.refuse(errNotFirst.Error())
 	case cmd == nil || c.inMulti && cmd.name != "quit":
 		c.unsupported(string(name), args[0])
 	case cmd.role > c.role:
@@ -192,9 +194,6 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	shape, err := cmd.translate(op, cmd.name, args[1:])
 	if err == nil {
 		err = checkSizes(op)
-	}
-	if err == nil && op.First {
-		err = c.admitFirst(args[1], op.Token)
 	}
 	if err != nil {
 		c.refuse(err.Error())

@@ -363,9 +363,9 @@ func (c *conn) checkProgress() {
 		c.close()
 	case c.phase == finishing: // waits for the store
 	case unread:
-		c.fail("ERR closing a connection whose replies were not read; later commands were not run")
+		c.fail(resp.Closing + " whose replies were not read; later commands were not run")
 	case len(c.in) > 0 && !c.paused:
-		c.fail("ERR closing a connection that was too slow to finish its command")
+		c.fail(resp.Closing + " that was too slow to finish its command")
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -49,6 +50,28 @@ func TestRoles(t *testing.T) {
 		TAPPET x -> NOPERM…
 		AUTH a $A -> OK
 		TAPPET x -> "1"`))
+}
+
+// A refusal that may pass must use up the attempt, as any other answer does.
+func TestAFirstAttemptRunsOnlyOnceThoughItsUsersRoleChanges(t *testing.T) {
+	var users security.Users
+	reader := resp.Dialer{Username: "r", Password: users.Add("r", security.ReadOnly)}
+	writer := users.Add("w", security.ReadWrite)
+	c := newRig(t, Config{Users: func() *security.Users { return &users }}).dialWith(reader)
+	c.send(encode("CLIENT", "TICKET"))
+	token := func() string { return uuid.Must(uuid.NewV7()).String() }
+	words := strings.NewReplacer("$T", strings.Trim(c.reply(), `"`), "$A", token(), "$B", token(), "$C", token(), "$R", reader.Password, "$W", writer)
+	c.play(words.Replace(`
+		FIRST $T ONCE n $A INCR n -> NOPERM…
+		AUTH w $W -> OK
+		FIRST $T ONCE n $A INCR n -> UNCERTAIN…
+		MULTI -> ERR…
+		FIRST $T ONCE n $B INCR n -> ERR…
+		DISCARD -> ERR…
+		FIRST $T ONCE n $B INCR n -> UNCERTAIN…
+		FIRST $T ONCE n $C INCR n -> 1
+		AUTH r $R -> OK
+		FIRST $T ONCE n $C INCR n -> UNCERTAIN…`))
 }
 
 func TestStrangersGetLittleTimeAndMemory(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/rand"
 
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -115,12 +114,21 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 }
 
 // admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.
-func (c *conn) admitFirst(ticket []byte, token kv.Token) error {
-	if c.ticket == "" || c.ticket != string(ticket) || bytes.Compare(token[:], c.first[:]) <= 0 {
-		return errNotFirst
+// One that is malformed can never run, and is let in to be told so.
+func (c *conn) admitFirst(args [][]byte) bool {
+	var w word
+	if len(args) < 5 || string(w.of(args[2])) != "once" {
+		return true
+	}
+	token, err := parseToken(args[4])
+	if err != nil {
+		return true
+	}
+	if c.ticket == "" || c.ticket != string(args[1]) || bytes.Compare(token[:], c.first[:]) <= 0 {
+		return false
 	}
 	c.first = token
-	return nil
+	return true
 }
 
 func ping(_ *conn, args [][]byte, b []byte) []byte {

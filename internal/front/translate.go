@@ -317,19 +317,23 @@ func first(op *command.Command, name string, args [][]byte) (shape, error) {
 	return once(op, name, args[2:])
 }
 
-func setToken(op *command.Command, text []byte) error {
+func setToken(op *command.Command, text []byte) (err error) {
 	if op.Token != (kv.Token{}) {
 		return errOnceTarget
 	}
+	op.Token, err = parseToken(text)
+	return err
+}
+
+func parseToken(text []byte) (token kv.Token, err error) {
 	if len(text) != 36 || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' || text[14] != '7' {
-		return errToken
+		return token, errToken
 	}
-	token := op.Token[:0]
+	parsed := token[:0]
 	for _, digits := range [...][]byte{text[:8], text[9:13], text[14:18], text[19:23], text[24:]} {
-		var err error
-		if token, err = hex.AppendDecode(token, digits); err != nil {
-			return errToken
+		if parsed, err = hex.AppendDecode(parsed, digits); err != nil {
+			return token, errToken
 		}
 	}
-	return nil
+	return token, nil
 }

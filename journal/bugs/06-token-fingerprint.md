@@ -18,3 +18,6 @@ records as plain bytes, and are read as before.
 
 **Cost.** 25 bytes more for each record, in memory and in the log, and a SHA-256 of each write with a token. A resend across the
 upgrade gets `UNCERTAIN`, and not its first reply.
+
+**Review.** An independent review ran ten kinds of write with tokens on three nodes of 8d8a9ea: refusals, errors, and old values of up to 300 kB. It resent them after an upgrade,
+and after a restore of that build's backup, and it resent this build's to that one. Each got `UNCERTAIN`, and none ran again. It found no record that ends a node.

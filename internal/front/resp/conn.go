@@ -22,6 +22,9 @@ type Conn struct {
 	Replies *Reader
 }
 
+// Closing begins the error that a node sends, after the replies that it owes, to a client that has kept it waiting.
+const Closing = "ERR closing a connection"
+
 // A ServerError is an error reply.
 type ServerError string
 
