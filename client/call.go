@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,13 +57,13 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 		call.deadline = now.Add(c.options.Timeout)
 	}
 	if c.closed.Load() {
-		later(func() { call.refuse(ErrClosed) }) // not pending, or callers who never stop would keep Close waiting
+		c.endings.add(func() { call.refuse(ErrClosed) }) // not pending, or callers who never stop would keep Close waiting
 		return false
 	}
 	c.addPending()
 	err := c.admit(call)
 	if err != nil {
-		later(func() {
+		c.endings.add(func() {
 			call.refuse(err)
 			c.pending.Add(-1)
 		})
@@ -115,19 +115,43 @@ func (c *Client) over(call *Call, now time.Time) error {
 	return nil
 }
 
-// later ends a call that could not be started. One call's end may start another, without limit, so none
-// ends on the stack that starts it. It yields first, or such a chain would keep the CPU from the links.
-func later(end func()) {
-	go func() {
-		runtime.Gosched()
-		end()
-	}()
+// endings are those of calls that could not be started. One call's end may start another, without
+// limit, so none ends on the stack that starts it. They wait here, for one goroutine at most.
+type endings struct {
+	mu      sync.Mutex
+	waiting []func()
+	running bool
+}
+
+func (e *endings) add(end func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.waiting = append(e.waiting, end)
+	if !e.running {
+		e.running = true
+		go e.run()
+	}
+}
+
+func (e *endings) run() {
+	for batch := e.take(); len(batch) > 0; batch = e.take() {
+		for _, end := range batch {
+			end()
+		}
+	}
+}
+
+func (e *endings) take() (batch []func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	batch, e.waiting, e.running = e.waiting, nil, len(e.waiting) > 0
+	return batch
 }
 
 // start queues a call's first attempt.
 func (c *Client) start(call *Call, now time.Time) {
 	if err := c.over(call, now); err != nil {
-		later(func() { c.fail(call, err) })
+		c.endings.add(func() { c.fail(call, err) })
 		return
 	}
 	c.send(call, now)
@@ -211,7 +235,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "ERR", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM":
+	case "ERR", "OOM", "CROSSSLOT", "NOPERM":
 		c.fail(call, cause)
 		return
 	default: // nothing is promised about a code we do not know
@@ -280,7 +304,7 @@ func (c *Client) end(call *Call) {
 	}
 	for _, next := range freed {
 		if now := time.Now(); c.over(next, now) != nil {
-			go c.dispatch(next, now) // its end frees the next; that chain is finite, so it need not yield
+			go c.dispatch(next, now) // its end frees the next; Close waits for that chain, so it does not queue among the endings
 		} else {
 			c.send(next, now)
 		}

@@ -39,6 +39,8 @@ func TestOutcomes(t *testing.T) {
 		{"never answered", write, []string{goSilent}, Unknown},
 		{"turned away after a lost reply", write, []string{hangUp, "-CLUSTERDOWN x"}, Unknown},
 		{"rejected after an uncertain attempt", write, []string{"-UNCERTAIN x", "-OOM x"}, Unknown},
+		{"logged out, perhaps after a copy has run", write, []string{"-NOAUTH x"}, Unknown},
+		{"dropped, perhaps after a copy has run", write, []string{"-ERR closing a connection x", "-OOM x"}, Unknown},
 		{"an error with no promise", write, []string{"-NOVEL x"}, Unknown},
 		{"a reply that does not fit", write, []string{"*0"}, Unknown},
 		{"a read is never unknown", read, []string{goSilent}, NotDone},

@@ -71,6 +71,22 @@ func TestCallersWhoNeverGiveUp(t *testing.T) {
 	all.Wait()
 }
 
+// A caller starts calls faster than its Finished takes their refusals.
+func TestRefusedCallsTakeNoGoroutineEach(t *testing.T) {
+	const calls = 20_000
+	c := startFake(t, 1, inTurn(goSilent)).dial(t, Options{PendingMax: 1})
+	var tally sync.Mutex
+	before := runtime.NumGoroutine()
+	tally.Lock()
+	defer tally.Unlock()
+	for range calls {
+		c.Go(&Call{Command: write, Finished: func(*Call) { tally.Lock(); defer tally.Unlock() }})
+	}
+	if n := runtime.NumGoroutine() - before; n > calls/10 {
+		t.Errorf("%d calls took %d goroutines", calls, n)
+	}
+}
+
 // Each call that ends frees the next of its session, which is over too.
 func TestCloseWithALongSession(t *testing.T) {
 	const calls = 1_000_000 // the default PendingMax allows them

@@ -58,6 +58,8 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 		l.excess = 0 // an election, whose backlog says nothing of the callers
 	} else if growth > 0 && growth < max(l.replies, l.answers(loadInterval))*excessFactor {
 		l.excess += growth
+	} else if met := l.unmet - unmet; met > 0 {
+		l.excess = max(0, l.excess-met) // or, on a long link, each short silence would add to the last
 	}
 	growing := l.replies/excessFactor < growth && growth < l.replies*excessFactor
 	if growing && queue > queueMax && l.excess > l.answers(excessMax)+excessFactor {

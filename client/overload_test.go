@@ -234,7 +234,8 @@ func TestWhatEndsALimit(t *testing.T) {
 	}{
 		"the link is idle":                {time.Second, ms, 0, 0, true},
 		"a full queue was worked off":     {time.Second, 200 * ms, 10 * ms, 10, true},
-		"a lone call is slow":             {1100 * ms, ms, 1100 * ms, 1000, true},
+		"a lone call is slow":             {1010 * ms, ms, 1010 * ms, 1000, true},
+		"one is a little less slow":       {990 * ms, ms, 990 * ms, 1000, false},
 		"the queue is still half full":    {time.Second, 200 * ms, 200 * ms, 200, false},
 		"the link has only run empty":     {150 * ms, 200 * ms, 10 * ms, 10, false},
 		"the node has answered in a rush": {time.Second, 10 * ms, 10 * ms, 10, false},
@@ -362,6 +363,16 @@ func TestNothingIsRefusedOnANetworkThatDeliversInClumps(t *testing.T) {
 			if o := (model{openLoop(always(30)), clumps, between(0, 3000, 2, delay), nil}).run(10_000); o.refused > 0 {
 				t.Errorf("%d ms away, a clump every %d: %+v", delay, every, o)
 			}
+		}
+	}
+}
+
+// The node has time to spare, and makes up for each silence before the next.
+func TestShortSilencesDoNotAddUpOnASlowNetwork(t *testing.T) {
+	fits := func(ms int) int { return between(0, 1000, 5, 0)(ms % 1450) }
+	for _, delay := range []int{700, 800, 1100} {
+		if o := (model{openLoop(always(2)), fits, between(0, 4000, 100, delay), nil}).run(30_000); o.refused > 0 {
+			t.Errorf("%d ms away: %+v", delay, o)
 		}
 	}
 }

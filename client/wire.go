@@ -116,6 +116,11 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 	return err
 }
 
+// endsConnection reports whether these are a node's last words. They answer no attempt: a copy of the next may have run just before.
+func (r *reply) endsConnection() bool {
+	return r.kind == '-' && (strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, resp.Closing))
+}
+
 // refusal is for the answer to a question of the client's own.
 func (r *reply) refusal() error {
 	if strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, "NOPERM") {

@@ -15,3 +15,5 @@ back, between 150 ms and 2.5 s. Errors teach it nothing, as a node that is cut o
 reproductions in `e2e/slow/client_test.go`.
 
 **Cost.** A slow node that falls silent is left after twice its usual wait, and not after 150 ms.
+
+**Review.** An independent review read the rule for deep pipelines, trickling nodes and long idleness, ran the reproductions again, and found nothing.

@@ -10,3 +10,5 @@ second ahead of the clock is replaced.
 **Tests.** `client.TestTokensAfterTheClientsClockLeaps`, `client.TestTokensFollowAClockThatWasSetRight`, `client.TestAConnectionsTokensRiseThroughASmallStepBack`.
 
 **Cost.** When the clock is set back by over a second, the client reconnects, and resends what was unanswered.
+
+**Review.** An independent review read it for leaps in both directions, also with writes under way, and found nothing.

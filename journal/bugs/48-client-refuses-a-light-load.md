@@ -17,3 +17,8 @@ distance at a second, not at 500 ms, which the old test from 700 ms away require
 
 **Cost.** Under a limit, a node that answers in fits has a longer queue: in the model, 0.54 s against 0.39 with silences of 300 ms.
 Silences of 400 ms with little between them look like overload, and can begin a limit.
+
+**Review.** An independent review found the three tests to be as they were. One row of `TestWhatEndsALimit` ended a limit at 600 ms, which the test from 700 ms away
+forbids; two rows now hold the second from both sides. In 700 random models, no limit outlasted its overload by more than 11 s. But in 10 with no overload, where a node fell silent again and again and the network
+then slowed, calls were refused for up to 19 s, and by the old rule never: each silence added to the excess, and nothing took it off. Now what is made up for is taken off
+(`TestShortSilencesDoNotAddUpOnASlowNetwork`), and overload is seen as before. Three remain, where a silence and the slowing together come to 0.7 to 1 s: about 3% of the calls of 30 s are refused, within 6 s.
