@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -208,5 +209,51 @@ func TestIdleConnectionsKeepNoRecords(t *testing.T) {
 	}
 	for _, u := range users {
 		u.play("PING -> PONG")
+	}
+}
+
+// logInOver puts TLS on a connection, whatever name it asks for.
+func (r *rig) logInOver(wire net.Conn, login resp.Dialer) user {
+	config := login.TLS.Clone()
+	config.InsecureSkipVerify = true
+	secure := tls.Client(wire, config)
+	u := user{&resp.Conn{Conn: secure, Replies: resp.NewReader(secure)}, r.t}
+	u.send(encode("AUTH", login.Username, login.Password))
+	u.expect("OK")
+	return u
+}
+
+func TestWhatIsKeptOfALongHelloIsCounted(t *testing.T) {
+	const connections = 200
+	keeps := func(pad func(*tls.Config)) (counted, uncounted int) {
+		node, login := newCredentials(t)
+		pad(login.TLS)
+		r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users})
+		r.setIntercept(func(*group.Request) bool {
+			counted = r.loop.held[buffers]
+			return false
+		})
+		before := heapBytes(t)
+		for range connections {
+			u := r.logInOver(r.dial(), login)
+			u.send("GET k\r\n")
+			u.expect("nil")
+		}
+		r.setIntercept(nil)
+		return counted / connections, (heapBytes(t) - before - counted) / connections
+	}
+	counted, usual := keeps(func(*tls.Config) {})
+	if counted > 100 {
+		t.Errorf("an ordinary idle connection counts for %d bytes", counted)
+	}
+	for what, pad := range map[string]func(*tls.Config){
+		"a long name": func(c *tls.Config) { c.ServerName = bigValue[:24_000] },
+		"many protocols": func(c *tls.Config) {
+			c.MinVersion, c.MaxVersion, c.NextProtos = tls.VersionTLS12, tls.VersionTLS12, slices.Repeat([]string{bigValue[:240]}, 100)
+		},
+	} {
+		if _, uncounted := keeps(pad); uncounted > usual+12<<10 {
+			t.Errorf("with %s, a connection keeps %d bytes that are not counted; an ordinary one keeps %d", what, uncounted, usual)
+		}
 	}
 }

@@ -26,3 +26,6 @@ One remains: a group's shelf of large values keeps 12 bytes for each that it onc
 and `TestAWriteSucceedsOnceEachKindOfLoadHasGone`.
 
 **Cost.** A busy group allocates its buffers anew fifty times a second. On a node with over 64 replicas, a follower that lags needs a snapshot sooner. No format or protocol changed.
+
+**Review.** An independent review asked whether the smaller log brings back B34. In the simulator, with 16 KiB for a group (as with 4,096 of them), writes of up to 10 MB a second
+and transfers of up to 4 s, a follower caught up after at most three snapshots, and needed none afterwards.

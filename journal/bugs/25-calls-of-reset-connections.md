@@ -12,3 +12,5 @@ however large its arguments were, and while groups stalled each could try one la
 
 **Cost.** A client at its limit of connections that resets them can open new ones only once their calls are answered, which takes up to 2 s.
 While 64 MiB of calls are stalled, a large write to a sound group waits with them.
+
+**Review.** An independent review read the accounts of a closed connection, for its calls, tasks and bars, and found nothing that is left counted or is counted twice.

@@ -13,3 +13,7 @@ The alternatives were a record layer of our own, or closing idle connections.
 on real processes, `tls_test.go` and `TestNearlyReadRepliesKeepToTheMemoryBound`.
 
 **Cost.** With TLS, each go that reads records of over about 1 KiB allocates a buffer for them. The 13,000 connections take a node to 164 MiB, or about 11 KiB each, so 40,000 should take about 450 MiB; the limit on open files did not let us try that.
+
+**Review.** An independent review found one more thing that nothing counted. `crypto/tls` keeps the name in a client's hello, and before version 1.3 the whole hello, so a reader could make each idle connection
+keep 24 KB more. What a hello has beyond 2 KiB now counts among the clients' buffers (`TestWhatIsKeptOfALongHelloIsCounted`). It also read each use of the three fields in Go 1.26: only the loop
+touches them after the handshake, and a buffer is dropped only when nothing in it is unread. If a field changes its name or type, nothing is touched or counted, and tests fail.

@@ -10,3 +10,6 @@ A wider cursor would not help: it must mean the same on every replica, so its ha
 **Tests.** `TestScansOfKeysWithOneHashTakeNoNodePastItsMemory`, `TestScansOfKeysWithOneHashKeepToTheMemoryBound` and `TestAScanFindsEveryKeyButThoseThatCrowdOneHash`.
 
 **Cost.** Keys that were forged so cannot be listed by `SCAN`, and whoever may write can make others' scans meet that error. They can still be read, deleted and backed up.
+
+**Review.** An independent review read the scan, and found no way to hide a key in silence: one that shares the forged hash is left out with the crowd, behind the error.
+Honest keys stay under the budget, and backups do not scan. A stock client's iterator stops at the error.

@@ -9,3 +9,5 @@
 **Test.** `TestASteadyReaderIsNotClosed`.
 
 **Cost.** One system call a second for each such connection. A client still has to read enough in 10 s for its own kernel to ask for more.
+
+**Review.** An independent review read the retry at each tick, and found no fault: only bytes that the kernel takes count as progress, so a client that reads nothing is still closed.

@@ -18,6 +18,8 @@ var (
 // idleBytesMax is how large a buffer may stay, uncounted, so that small commands allocate nothing.
 const idleBytesMax = 1536
 
+const usualHelloBytesMax = 2 << 10
+
 // fieldOf returns nil if there is no such field.
 func fieldOf[T any](name string) func(*tls.Conn) *T {
 	field, found := reflect.TypeFor[tls.Conn]().FieldByName(name)
@@ -27,7 +29,16 @@ func fieldOf[T any](name string) func(*tls.Conn) *T {
 	return func(c *tls.Conn) *T { return (*T)(unsafe.Add(unsafe.Pointer(c), field.Offset)) }
 }
 
-// Shed lets go of the buffers of input that are empty, and returns the size of the others. No Read may be under way.
+// excessOfHello is for a handshake that has just ended, and says by how much the caller's hello was longer than is usual.
+// crypto/tls keeps the name in it for good, and before version 1.3 all of it.
+func excessOfHello(c *tls.Conn) int {
+	if handshakeField == nil {
+		return 0
+	}
+	return max(0, handshakeField(c).Cap()-usualHelloBytesMax)
+}
+
+// Shed lets go of the buffers of input that are empty, and returns the size of what is left. No Read may be under way.
 func (c Conn) Shed() (heldBytes int) {
 	if recordsField == nil || plainField == nil || handshakeField == nil {
 		return 0
@@ -45,5 +56,8 @@ func (c Conn) Shed() (heldBytes int) {
 			heldBytes += buffer.Cap()
 		}
 	}
-	return heldBytes
+	return heldBytes + c.helloBytes
 }
+
+// MidRecord reports whether part of a record has arrived that Read has yet to yield.
+func (c Conn) MidRecord() bool { return recordsField != nil && recordsField(c.Conn).Len() > 0 }

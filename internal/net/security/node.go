@@ -206,7 +206,7 @@ func (n *Node) PeerPort() *Port {
 
 // ToPeer secures a connection to a peer port. The handshake comes with its first use.
 func (n *Node) ToPeer(conn net.Conn) net.Conn {
-	return Conn{tls.Client(conn, n.current.Load().toPeers)}
+	return Conn{Conn: tls.Client(conn, n.current.Load().toPeers)}
 }
 
 func parseAuthority(pem []byte) (*x509.CertPool, error) {

@@ -23,11 +23,14 @@ func (p *Port) Secure(conn net.Conn) (net.Conn, error) {
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		io.WriteString(conn, p.advice)
 	}
-	return Conn{secure}, err
+	return Conn{secure, excessOfHello(secure)}, err
 }
 
 // A Conn is TLS, at either end.
-type Conn struct{ *tls.Conn }
+type Conn struct {
+	*tls.Conn
+	helloBytes int // see excessOfHello
+}
 
 // Close leaves out TLS's farewell, which can wait 5 s for a caller that has
 // hung. All our protocols are framed, so a message cut short is noticed anyway.
