@@ -92,6 +92,7 @@ func (k *call) Answered(*group.Request) {
 		k.bytes += bytes
 		c.hold(calls, bytes)
 	}
+	c.checkBar(&k.Request)
 	if k == c.head || c.paused {
 		c.loop.enqueue(c)
 	}

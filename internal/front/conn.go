@@ -26,10 +26,9 @@ const (
 	connUnsentBytesMax = 16 << 20
 )
 
-// See liftBars.
 const (
-	barTicksMax = 2
-	barBytesMax = 16 << 20 // more than the kernels at both ends hold
+	catchUpTicksMax = 2 // see catchesUp
+	barTicksMax     = 3 // see checkBar; it outlasts the 2 s for which an election may keep the rest of a pipeline unread
 )
 
 type phase uint8
@@ -60,8 +59,8 @@ type conn struct {
 	inAt, readableAt time.Duration // when that was seen to have arrived, and the socket's
 	head, tail       *call         // taken and not yet replied to, oldest first
 
-	pipeline           group.Pipeline
-	toldAt, sinceBytes int // the tick at which a barring error was written, and the traffic since
+	pipeline          group.Pipeline
+	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
 
 	share
 	origin origin
@@ -136,20 +135,34 @@ func (c *conn) serve(until time.Duration) {
 		c.close()
 		return
 	}
-	if barred {
-		c.liftBars()
-	} else {
+	if !barred {
 		c.read(until)
+	} else if c.atRest() {
+		c.pipeline.Lift()
 	}
 	c.settle()
 }
 
-// liftBars waits for a pause in the client's sending, since the rest of a long pipeline may still be on its way.
-// A client that has not paused for so long, and so many bytes, is taken to read its replies as it goes.
-func (c *conn) liftBars() {
-	atRest := len(c.in) == 0 && !c.readable && len(c.socket.Unsent()) == 0
-	if atRest || c.loop.ticks-c.toldAt >= barTicksMax && c.sinceBytes >= barBytesMax {
-		c.pipeline.Lift()
+// atRest reports a pause in the client's sending. Without one, the rest of a pipeline may still be on its way.
+func (c *conn) atRest() bool {
+	if secure, ok := c.stream.(security.Conn); ok && secure.MidRecord() {
+		return false
+	}
+	return len(c.in) == 0 && !c.readable && len(c.socket.Unsent()) == 0
+}
+
+// catchesUp has replies wait while a bar stands and there is more to take. A busy
+// client sends more for each reply, so otherwise it would never come to rest.
+func (c *conn) catchesUp() bool {
+	return c.pipeline.Barred() && c.phase == serving && (c.paused || c.readable) &&
+		!c.mustReply() && c.loop.ticks-c.repliedAt < catchUpTicksMax
+}
+
+// checkBar ends a connection that is shut out of a slot because it never rests. To let it in could split a pipeline.
+func (c *conn) checkBar(answered *group.Request) {
+	if c.phase == serving && c.loop.ticks-c.toldAt >= barTicksMax && c.pipeline.ShutsOut(answered) {
+		c.loop.warn(c, "it has not paused since a command was turned away, so its order cannot be kept")
+		c.finish()
 	}
 }
 
@@ -221,7 +234,7 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 			c.paused = true
 			break
 		}
-		rest, c.sinceBytes = rest[n:], c.sinceBytes+n
+		rest = rest[n:]
 	}
 	clear(l.args) // each would keep all of its input alive
 	switch {
@@ -246,11 +259,13 @@ func (c *conn) progress() {
 // hasRoom is false only while the connection has calls or a backlog, whose
 // progress will queue it again.
 func (c *conn) hasRoom() bool {
-	if c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil {
-		return false
-	}
-	return c.mayAdd(smallWindow) && c.mayAdd(calls) && c.held[calls] < connCallBytesMax &&
-		c.held[replies] < connReplyBytesMax/2 && len(c.socket.Unsent()) < connUnsentBytesMax
+	return !c.mustReply() && c.mayAdd(smallWindow) && len(c.socket.Unsent()) < connUnsentBytesMax
+}
+
+// mustReply reports whether only writing replies can make room for more commands.
+func (c *conn) mustReply() bool {
+	return c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil ||
+		!c.mayAdd(calls) || c.held[calls] >= connCallBytesMax || c.held[replies] >= connReplyBytesMax/2
 }
 
 // settle ends the connection's go, and queues it for another if it has more to do.
@@ -267,7 +282,7 @@ func (c *conn) settle() {
 	}
 
 	switch {
-	case c.canReply(), !c.paused && c.readable:
+	case c.canReply() && !c.catchesUp(), !c.paused && c.readable:
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut > 0:
 		if !c.blocked {
@@ -308,7 +323,7 @@ func (c *conn) watch() {
 
 // reply writes one go's worth of the replies that are ready and have none before them that is not.
 func (c *conn) reply() error {
-	if !c.canReply() {
+	if !c.canReply() || c.catchesUp() {
 		return nil
 	}
 	l := c.loop
@@ -325,8 +340,8 @@ func (c *conn) reply() error {
 	if cap(out) <= 2*valueBytesMax {
 		l.out = out
 	}
-	if c.sinceBytes += len(out); !told {
-		c.toldAt, c.sinceBytes = l.ticks, 0
+	if c.repliedAt = l.ticks; !told {
+		c.toldAt = l.ticks
 	}
 	c.progress()
 	l.chargeBytes(len(out))
@@ -353,6 +368,8 @@ func (c *conn) canReply() bool {
 func (c *conn) checkProgress() {
 	if len(c.socket.Unsent()) > 0 { // the kernel tells of room only once it has much, which a slow reader takes long to make
 		c.writable = true
+	}
+	if c.writable || c.canReply() {
 		c.loop.enqueue(c)
 	}
 	if c.loop.ticks-c.movedAt <= patienceTicks {

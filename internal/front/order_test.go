@@ -1,12 +1,15 @@
 package front
 
 import (
-	"io"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // busyOnce turns the first request away, and from then on heeds bars as a group does.
@@ -49,20 +52,100 @@ func TestTheRestOfAPipelineIsBarredThoughTheErrorHasLeft(t *testing.T) {
 	u.play("GET k -> nil")
 }
 
-func TestAClientThatNeverPausesIsNotBarredForGood(t *testing.T) {
+// Each GET is sent with an INCR behind it, and the node is never at the end of a command. It
+// must neither keep the client out for good, nor let it in between the two.
+func TestAClientThatNeverPausesIsNeitherBarredForGoodNorSplit(t *testing.T) {
 	r := newRig(t, Config{tick: shortTick})
 	r.busyOnce()
 	u := r.dial()
-	set := encode("SET", "k", bigValue)
-	u.send(set + set[:1])
-	refusals := 0
-	for ; strings.HasPrefix(u.reply(), "TRYAGAIN"); refusals++ {
-		_, err := io.WriteString(u, set[1:]+set[:1])
-		must(t, err)
+	u.send("GET k\r\nINCR")
+	u.expect("TRYAGAIN…")
+	for start := time.Now(); time.Since(start) < 20*time.Second; {
+		u.send(" k\r\nGET k\r\nINCR")
+		for range 2 {
+			if reply := u.reply(); reply == "EOF" {
+				r.dial().play("GET k -> nil")
+				return
+			} else if !strings.HasPrefix(reply, "TRYAGAIN") {
+				t.Fatalf("a command behind a GET that was turned away got %.20s", reply)
+			}
+		}
 	}
-	if refusals*len(set) < barBytesMax {
-		t.Errorf("the bar stood for only %d commands", refusals)
+	t.Error("it is still shut out")
+}
+
+// The client sends a command for each reply, and is so far ahead that the node always has some to take.
+func TestABusyClientIsLetInAgainOnItsConnection(t *testing.T) {
+	const depth = 2000
+	r := newRig(t, Config{tick: time.Hour})
+	var arrived atomic.Int64
+	r.setIntercept(func(req *group.Request) bool {
+		if arrived.Add(1) > 1 {
+			time.Sleep(time.Microsecond)
+			return req.EndIfBarred()
+		}
+		req.Answer(group.Busy, 0)
+		return true
+	})
+	u := r.dial()
+	u.send(strings.Repeat("GET k\r\n", depth))
+	for refused := 0; u.reply() != "nil"; refused++ {
+		if refused > 10*depth {
+			t.Fatalf("it is shut out after %d commands", refused)
+		}
+		u.send("GET k\r\n")
 	}
+}
+
+// The node cannot catch up with the client, as the rest is for a group that has stalled.
+func TestRepliesDoNotWaitLongForAPause(t *testing.T) {
+	r := newRig(t, Config{tick: shortTick})
+	r.setIntercept(func(req *group.Request) bool {
+		if req.Op.Writes() {
+			req.Answer(group.Busy, 0)
+		} else {
+			r.held = append(r.held, req)
+		}
+		return true
+	})
+	defer r.setIntercept(nil)
+	u := r.dial()
+	u.send("INCR k\r\n" + strings.Repeat("GET k\r\n", resp.PipelineDepthMax+1000))
+	u.expect("TRYAGAIN…")
+}
+
+// A holder keeps back the last byte that was written, while it is on.
+type holder struct {
+	net.Conn
+	on   bool
+	kept []byte
+}
+
+func (h *holder) Write(p []byte) (int, error) {
+	h.kept = append(h.kept, p...)
+	n := len(h.kept)
+	if h.on {
+		n--
+	}
+	_, err := h.Conn.Write(h.kept[:n])
+	h.kept = h.kept[n:]
+	return len(p), err
+}
+
+// Each record ends with a command, and the next has begun when the error leaves.
+func TestHalfARecordIsNoPause(t *testing.T) {
+	node, login := newCredentials(t)
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users})
+	wire := &holder{Conn: r.dial()}
+	u := r.logInOver(wire, login)
+	r.busyOnce()
+	wire.on = true
+	u.send("GET k\r\n")
+	u.send("INCR k\r\n")
+	u.expect("TRYAGAIN…")
+	wire.on = false
+	u.send("PING\r\n")
+	u.expect("TRYAGAIN…", "PONG")
 }
 
 func TestAPipelineThatBeganBeforeTheClusterIsBarred(t *testing.T) {

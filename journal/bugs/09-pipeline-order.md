@@ -9,7 +9,8 @@ and a dozen places gave one of these while what followed on the same connection 
 **Fix.** One rule, in [group/pipeline.go](../../internal/core/group/pipeline.go): a request is turned away only together with all that follows it on its slot.
 
 - *What has yet to run does not.* Every such error passes through `Request.Answer`, which bars the slot on that connection. `front` lifts the bar once the
-  error has been sent, and the client has paused: all that it sent has been taken, up to the end of a command.
+  error has been sent, and the client has paused: all that it sent has been taken, up to the end of a command. While a bar stands the node takes input before it replies,
+  which brings a busy client to a pause. If none has come 2 to 3 s after the error, the next request that meets the bar ends the connection.
 - *What has run cannot be undone,* so the request before it shares its fate. The entry of a write confirms the read before it, as it always did a refusal. A deposed leader keeps a read
   if it keeps the write behind it. At its deadline such a read is `UNCERTAIN`, which no stock client resends.
 
@@ -24,11 +25,20 @@ The two halves are `BarsWhatFollows` and `ReadStaysWithWrite` in [the model](../
 | It is sent to one node for the first command, and to another for the second, and resends both at once | Two clients send one command each |
 
 To serve nothing more on a slot after an error would mend the second row, and shut out every client that resends on the same connection.
-For the same reason a bar's own `TRYAGAIN` raises no new bar, and a client that never pauses is let in again after 16 MiB and 1 to 2 s.
+For the same reason a bar's own `TRYAGAIN` raises no new bar. The node sees a pause wherever its input runs out at the end of a command, also if that is the network's doing.
 
 **Tests.** `group.TestAReadIsAnsweredWithTheWriteThatFollowedIt`, `TestNoRequestPassesOneThatWillBeSentAgain` and `bars_test.go`; `front/order_test.go`;
 on real processes, `TestAPipelinedReadDoesNotSeeTheWriteAfterIt` and `TestAPipelinedReadOfALargeValueSeesNoLaterWrite`.
 The simulator requires of every pipeline that nothing has run behind an answer that a stock client would resend on.
 
 **Cost.** After an error, the rest of that slot's pipeline gets `TRYAGAIN` though it could have run, and a client that shares a busy connection may be told so once more.
-A pipelined read can now be `UNCERTAIN`, and at a deposed leader it waits as long as the write behind it. While a bar stands, its connection costs one more system call a go. No format or protocol changed.
+A pipelined read can now be `UNCERTAIN`, and at a deposed leader it waits as long as the write behind it. While a bar stands, its connection costs one more system call a go. Its replies come in bursts meanwhile, at most 2 s apart.
+A client that is too far ahead to be caught up with (8 MiB of commands, or 32,000) loses its connection, and a stock client may then resend by itself. No format or protocol changed.
+
+**Review.** An independent review read every path to an error, and found none that says "not applied" of a write that ran. It found three faults in how bars were lifted, all mended:
+
+- A client that never paused was let in after 16 MiB, at whatever point, and so between a `GET` that it would resend and the `INCR` behind it. Now it is never let in without a pause
+  (`TestAClientThatNeverPausesIsNeitherBarredForGoodNorSplit`, which replaces a test that required the old way).
+- On a saturated node a shared connection never pauses. After one `TRYAGAIN`, rueidis with 1,000 goroutines was shut out of that slot for over 12 s, against a store slowed to 35,000 requests a second.
+  Now it is let in after 60 ms, or 1 s with 20,000 commands in flight (`TestABusyClientIsLetInAgainOnItsConnection`, `TestRepliesDoNotWaitLongForAPause`).
+- Half a TLS record passed for a pause (`TestHalfARecordIsNoPause`).

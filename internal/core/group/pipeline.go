@@ -53,11 +53,19 @@ func (p *Pipeline) Barred() bool { return p.standing > 0 }
 // Told reports whether Lift may have something to do.
 func (p *Pipeline) Told() bool { return len(p.told) > 0 }
 
+// ShutsOut reports whether a request was turned away by a bar that waits only for Lift.
+func (p *Pipeline) ShutsOut(req *Request) bool { return req.Outcome == Busy && p.liftable(req.Slot) }
+
+func (p *Pipeline) liftable(slot uint16) bool {
+	b := p.bars[slot]
+	return b.until == untilLifted && b.raisedBy <= p.replied
+}
+
 // Lift lets requests that are added from now on pass the errors that have been sent. It is for when the
 // client may have seen those, and all that it is known to have sent before has been added.
 func (p *Pipeline) Lift() {
 	for _, slot := range p.told {
-		if b := p.bars[slot]; b.until == untilLifted && b.raisedBy <= p.replied {
+		if p.liftable(slot) {
 			p.bars[slot], p.liftedAt = bar{until: p.added}, p.added
 			p.standing--
 		}
