@@ -139,7 +139,7 @@ func Open(config Config) (*Member, error) {
 	case config.Zone != "" && config.Zone != me.Zone:
 		return nil, fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, config.Zone)
 	}
-	if m.stopped, err = readStop(config.FS, config.Dir); err != nil {
+	if m.stopped, err = readStop(config.FS, config.Dir, saved.Cluster); err != nil {
 		return nil, err
 	} else if m.stopped != "" {
 		m.stoppedCluster, m.config.HasData = saved.Cluster, true

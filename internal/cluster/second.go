@@ -24,13 +24,14 @@ import (
 //
 //   - The other cluster serves. One that has lost its majority is rightly replaced.
 //   - It is the older.
-//   - It misses nodes just where most of this cluster's founders were, and are; or, if it is a seed's, of their names.
+//   - It misses nodes just where most of this cluster's founders began, and still run; or, if it is a seed's, of their
+//     names. A later node at such an address does not count: the other cluster may have come and gone in between.
 //   - This cluster has not been restored from a backup, which is an operator's word that it is meant.
 //
 // The node then stops for good, keeps its data, and tells every member that calls it, which does the same.
 
 const (
-	stopFile     = "stopped" // says why
+	stopFile     = "stopped" // names the cluster, and says why on the next line
 	inquireEvery = time.Second
 )
 
@@ -68,13 +69,16 @@ func (r *rival) missesOneLike(n placement.Node) bool {
 // isSecondTo is the rule at the head of this file.
 func (m *Member) isSecondTo(r *rival, seeded bool) bool {
 	l := m.lookout()
-	// A process that has held its address since before the founding needs no clock to know who was there first.
-	older := r.Founded.Before(l.Map.Founding.At) || m.admission.Found && r.missesOneLike(*l.Map.Node(l.Self))
+	// A process that has had its address and its seeds since before the founding needs no clock to know who was there first.
+	sawFounding := m.admission.Found && (seeded || r.missesOneLike(*l.Map.Node(l.Self)))
+	older := sawFounding || r.Founded.Before(l.Map.Founding.At)
 
-	wiped, present := 0, l.Map.Present()
+	wiped := 0
 	for i, peer := range l.Map.Founding.Peers {
-		byAddress := slices.ContainsFunc(present, func(n placement.Node) bool { return n.Peer == peer && r.missesOneLike(n) })
-		byName := slices.ContainsFunc(r.Misses, func(missed placement.Node) bool { return missed.Name == l.Map.Nodes[i].Name })
+		founder := l.Map.Nodes[i]
+		now := l.Peer(founder.ID)
+		byAddress := !now.Down && now.Peer == peer && r.missesOneLike(founder)
+		byName := slices.ContainsFunc(r.Misses, func(missed placement.Node) bool { return missed.Name == founder.Name })
 		if byAddress || seeded && byName {
 			wiped++
 		}
@@ -116,10 +120,11 @@ func (m *Member) heedStrangers(ctx context.Context) error {
 	}
 }
 
-// heedSeeds has a founder ask each seed in turn, until that turns out to be of its own cluster.
+// heedSeeds has a founder ask each seed in turn, until that turns out to be of its own cluster. A restart forgets
+// which did. So if others have joined, it asks none: any may have been one of those, and have passed to a stranger.
 func (m *Member) heedSeeds(ctx context.Context) error {
 	ours := m.admission.Map
-	if int(m.admission.Self) > len(ours.Founding.Peers) {
+	if len(ours.Nodes) > len(ours.Founding.Peers) {
 		return nil
 	}
 	seeds := slices.DeleteFunc(slices.Clone(m.config.Seeds), func(seed string) bool { return slices.Contains(ours.Founding.Peers, seed) })
@@ -138,7 +143,7 @@ func (m *Member) heedSeeds(ctx context.Context) error {
 // Stop keeps the node from serving after any later Open. It is for when Run has returned the reason.
 func (m *Member) Stop(why Second) error {
 	err := wal.WriteFile(m.config.FS, filepath.Join(m.config.Dir, stopFile), "", func(w io.Writer) error {
-		_, err := fmt.Fprintln(w, why)
+		_, err := fmt.Fprintf(w, "%s\n%s\n", m.admission.Map.Cluster, why)
 		return err
 	})
 	if err != nil {
@@ -147,11 +152,13 @@ func (m *Member) Stop(why Second) error {
 	return nil
 }
 
-// readStop returns the reason that Stop was given, if any.
-func readStop(disk wal.FS, dir string) (why Second, _ error) {
+// readStop returns the reason that Stop was given, if any. A note is void if another cluster's files have been put beside it.
+func readStop(disk wal.FS, dir, cluster string) (why Second, _ error) {
 	err := wal.ReadFile(disk, filepath.Join(dir, stopFile), func(r *io.SectionReader) error {
 		text, err := io.ReadAll(io.LimitReader(r, helloBytesMax))
-		why = Second(strings.TrimSpace(string(text)))
+		if reason, ours := strings.CutPrefix(string(text), cluster+"\n"); ours {
+			why = Second(strings.TrimSpace(reason))
+		}
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
@@ -13,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
 func TestANodeThatIsCalledByAnotherNameFoundsNoCluster(t *testing.T) {
@@ -76,6 +78,10 @@ func TestOnlyASecondClusterStops(t *testing.T) {
 		{"most were the other's", func(m *meeting) { m.rival.Misses = m.rival.Misses[:3] }, true},
 		{"an earlier version founded the other", func(m *meeting) { m.rival.Founded = time.Time{} }, true},
 		{"init's clock was behind", func(m *meeting) { m.rival.Founded, m.admission.Found = founded.Add(time.Hour), true }, true},
+		{"that, and they had other addresses", func(m *meeting) {
+			moved(m)
+			m.rival.Founded, m.admission.Found, m.seeded = founded.Add(time.Hour), true, true
+		}, true},
 
 		{"the other is stale", func(m *meeting) { m.rival.Serves = false }, false},
 		{"the other is the second", func(m *meeting) { m.rival.Founded = founded.Add(time.Hour) }, false},
@@ -83,6 +89,20 @@ func TestOnlyASecondClusterStops(t *testing.T) {
 		{"only the names are the same", moved, false},
 		{"only the peer ports were reused", eachMissed(func(n *placement.Node) { n.Name, n.Client = "before", "elsewhere" }), false},
 		{"it has moved there since its founding", func(m *meeting) { m.View().Map.Founding.Peers = []string{"a", "b", "c"} }, false},
+		{"later nodes have its founders' addresses", func(m *meeting) {
+			ours := m.View().Map
+			for _, n := range ours.Present()[2:] {
+				ours.Nodes[n.ID-1].State = placement.Removed
+				n.ID += 3
+				ours.Nodes = append(ours.Nodes, n)
+			}
+			m.view.Store(placement.NewView(ours, 1))
+		}, false},
+		{"most of its founders are down, so the other may have been there since", func(m *meeting) {
+			for i := range 3 {
+				m.View().Peers[2+i].Down = true
+			}
+		}, false},
 		{"it has been restored", func(m *meeting) { m.condition.Restored = true }, false},
 		{"it cannot yet tell whether it has", func(m *meeting) { m.condition = group.Condition{} }, false},
 	} {
@@ -120,5 +140,47 @@ func TestAStoppedNodeStopsOnlyItsOwnCluster(t *testing.T) {
 		if err := m.screen(&hello{Protocol: protocol, Cluster: cluster, ToName: "n1"}); err == nil || errors.As(err, new(Second)) != stops {
 			t.Errorf("it tells a node of cluster %q: %#v", cluster, err)
 		}
+	}
+}
+
+// The first cluster's files are copied back over those of the second, which leaves the note behind.
+func TestANoteStopsNoClusterButItsOwn(t *testing.T) {
+	dir, first := t.TempDir(), foundWith(t, "")
+	first.Cluster = "first"
+	m := open(t, dir)
+	if err := errors.Join(m.admit(foundWith(t, m.nonce)), m.Stop("it is the second"), writeRecord(wal.OS{}, dir, 1, first)); err != nil {
+		t.Fatal(err)
+	}
+	if err := open(t, dir).screen(&hello{Protocol: protocol, Cluster: "first", ToName: "n1"}); err != nil {
+		t.Errorf("it tells the first cluster's nodes: %#v", err)
+	}
+}
+
+// The seed was one of the nodes that joined later. It has been retired, and an older
+// cluster, which names its nodes in the same way, has its address and misses a node.
+func TestASeedThatMayHaveBeenOurOwnStopsNobody(t *testing.T) {
+	for founders, stops := range map[int]bool{5: true, 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			m, ours := open(t, t.TempDir()), foundWith(t, "")
+			ours.Founding = placement.Founding{At: time.Now(), Peers: make([]string, founders)}
+			m.enter(Admission{Self: 1, Map: ours}) // as after a restart
+			m.gossip.Report([]news.Claim{{Group: 1, Term: 2, Condition: group.Condition{Margin: consensus.Margin{Commits: true}}}})
+			m.config.Seeds = []string{"seed"}
+			m.config.Dial = func(context.Context, string) (net.Conn, error) {
+				near, far := net.Pipe()
+				go func() {
+					_ = gossip.ReadFrame(far, new(hello), helloBytesMax)
+					_ = gossip.WriteFrame(far, answer{Rival: &rival{Cluster: "old", Serves: true, Misses: []placement.Node{
+						{Name: "n1", Addrs: placement.Addrs{Peer: "a"}}, {Name: "n2", Addrs: placement.Addrs{Peer: "b"}}, {Name: "n3", Addrs: placement.Addrs{Peer: "c"}},
+					}}})
+				}()
+				return near, nil
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if err := m.heedSeeds(ctx); (err != nil) != stops {
+				t.Errorf("with %d founders among five nodes: %v", founders, err)
+			}
+		})
 	}
 }

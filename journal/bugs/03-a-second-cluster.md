@@ -14,7 +14,7 @@ only logged the other's calls.
   A node that stops keeps its data, notes the reason on disk, gives it to operators, and tells each member that calls, which stops too.
 - The help of `init` no longer calls a repeat harmless.
 
-**What cannot be mended.** In each pair, the new cluster's nodes start empty, with the same flags, and get the same messages.
+**What cannot be mended.** In each pair, the cluster's nodes start empty, with the same flags, and get the same messages.
 
 | It should refuse or stop | It should serve | So |
 |---|---|---|
@@ -22,9 +22,12 @@ only logged the other's calls.
 | Three of five are wiped, and a script runs `init`. The other two call later | Three disks were lost, and the operator starts afresh. The other two are switched on later | A cluster that serves nothing stops nobody |
 | `init` is given one wiped node and two new ones | One of three new machines has the address of another cluster's dead node | Fewer than most founders stop nobody |
 | All founders are wiped nodes of a cluster that serves | All are new, with the addresses of dead nodes that a serving cluster has not removed | It stops: that loses nothing and can be undone, and a seat sold twice cannot |
+| It is the second, its `init` had a clock that was behind, and it has been restarted | It is the first. Its founder was started without its volume, where a script founded another, which grew; then the volume was mounted | The clocks decide, so a wrong one may spare a second, or stop a first that was away like this |
+| It has new addresses, has grown and been restarted, and then its seed answers | Its seed was a node of its own, which the founder never reached under that spelling, and has passed to another cluster with like names | A cluster that has grown asks no seeds after a restart |
+| The first calls with other credentials | Somebody calls who has none | It believes neither |
+| An earlier version founded it on wiped nodes | An earlier version founded it elsewhere, and it has moved to dead nodes' addresses | Its map does not say where it began, so it never stops |
 
-Which is older goes by the clocks of the two `init`s, unless the founding process still runs: it has held its address since before the founding.
-Clusters with different credentials cannot hear each other, and one that an earlier version founded has no record of its founders, and never stops.
+No clock is needed while the founding process still runs: it has had its address and its seeds since before the founding.
 
 **Tests.** In `cluster`: `TestANodeThatIsCalledByAnotherNameFoundsNoCluster`, `TestANodeWhoseSeedHasAClusterFoundsNone`, `TestOnlyASecondClusterStops`,
 `TestAStoppedNodeStopsOnlyItsOwnCluster`. In `e2e`: `TestNoSecondClusterSellsTheSeatsAgain`, `TestAllOfASecondClusterStopsForGood`,
@@ -32,3 +35,14 @@ Clusters with different credentials cannot hear each other, and one that an earl
 
 **Cost.** `init` waits up to 2 s for a silent seed, and is refused at an address that another cluster still calls. The map, the hello and a leader's
 condition gain fields, which earlier versions ignore; such a version also ignores the file `stopped`.
+
+**Review.** An independent review found three ways to stop an innocent cluster where there was evidence against it, and one to spare a second. All are mended.
+- Any node at a founder's address counted, and so did a dead founder. So once the wiped machine had rejoined the first cluster, what was left of the second could stop the first, if its
+  clock had been behind; and so could any older cluster that had used the address in between. Only the founder itself counts now, while it runs there (`TestOnlyASecondClusterStops`).
+- After every restart a founder asked its seeds again. If one had passed to an older cluster with like names, a mere restart there stopped this one (`TestASeedThatMayHaveBeenOurOwnStopsNobody`).
+- The file `stopped` named no cluster. Left beside the first cluster's files, it stopped all of that (`TestANoteStopsNoClusterButItsOwn`).
+- A founding process that met the first through a seed still went by the clocks.
+
+The fourth pair above stands: after a power cut, a script may run `init` before the survivors are back, which looks just like a stale cluster that is switched on later. `e2e.TestAStopCanBeUndone`
+takes the manual's way out, through TLS. An earlier version answers no inquiry, so it stops nobody until it is upgraded. The audit had expected a wiped node with neither its name nor a seed to rejoin, which
+no document promised; it now requires that `init` is refused, and that the name alone brings the node back.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -168,6 +170,38 @@ func TestAllOfASecondClusterStopsForGood(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// No node can know that the second cluster was meant, so the operator does as the manual says. All goes through TLS.
+func TestAStopCanBeUndone(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Secure: true, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
+	reused, older := c.Nodes[0], c.Nodes[1:]
+	for _, n := range older {
+		n.Pause()
+	}
+	e2e.NoError(t, errors.Join(reused.Wipe(), reused.Start()))
+	_, err := c.Tappet(t.Context(), "init", "--groups", "2", reused.Addr)
+	e2e.NoError(t, err)
+	options := c.ClientOptions()
+	options.Addrs = []string{reused.Addr}
+	store, err := client.Dial(t.Context(), options)
+	e2e.NoError(t, err)
+	defer store.Close()
+	e2e.NoError(t, bookFor(t.Context(), store, "ann", "seat"))
+
+	for _, n := range older {
+		n.Resume()
+	}
+	e2e.Eventually(t, func() error {
+		if _, err := c.Tappet(t.Context(), "status", reused.Addr); err == nil || !strings.Contains(err.Error(), "founded on wiped nodes") {
+			return fmt.Errorf("its status is %v", err)
+		}
+		return nil
+	})
+
+	c.Each((*lab.Node).Kill)
+	e2e.NoError(t, errors.Join(os.Remove(filepath.Join(reused.Dir, "stopped")), reused.Start(), reused.Await(t.Context(), reused.Ready)))
+	e2e.WantSeats(t, store, booking.Sold, "ann", "seat")
 }
 
 // The wiped node has a new peer address, as a container would, so no survivor ever calls it. Its seed is silent during init.
