@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,9 @@ const (
 	// A node's id is its number and then its cluster's mark, in hex digits.
 	nodeDigits, idDigits = 8, 40
 
-	seedsPolledMax = 5
+	// This many seeds are asked first. If they all agree, and promptly, the rest are spared.
+	sampleSeeds    = 5
+	samplePatience = 250 * time.Millisecond
 	// pollPatience is how long the other seeds get once one has answered, unless most agree sooner.
 	pollPatience = time.Second
 )
@@ -55,7 +56,7 @@ func (c *Client) chooseCluster(ctx context.Context) error {
 	}
 }
 
-// pollSeeds counts some of the seeds by their clusters, and says why one of the rest did not answer.
+// pollSeeds counts the seeds by their clusters, and says why one of the rest did not answer.
 func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -64,34 +65,45 @@ func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure e
 		err     error
 	}
 	seeds := c.options.Addrs
-	polled := rand.Perm(len(seeds))[:min(len(seeds), seedsPolledMax)]
-	cast := make(chan vote, len(polled))
-	for _, i := range polled {
-		go func() {
-			conn, err := c.open(ctx, seeds[i])
-			if err != nil {
-				cast <- vote{err: err}
-				return
-			}
-			cast <- vote{cluster: conn.cluster}
-			conn.Close()
-		}()
+	unasked, cast := rand.Perm(len(seeds)), make(chan vote, len(seeds))
+	ask := func(more int) {
+		for _, i := range unasked[:more] {
+			go func() {
+				conn, err := c.open(ctx, seeds[i])
+				if err != nil {
+					cast <- vote{err: err}
+					return
+				}
+				cast <- vote{cluster: conn.cluster}
+				conn.Close()
+			}()
+		}
+		unasked = unasked[more:]
 	}
+	ask(min(len(seeds), sampleSeeds))
+
 	votes = map[string]int{}
 	var closing <-chan time.Time
-	for range polled {
+	for heard, slow := 0, time.After(samplePatience); heard < len(seeds); {
 		select {
 		case <-closing:
 			return votes, nil
+		case <-slow:
+			ask(len(unasked))
 		case v := <-cast:
-			if errors.Is(v.err, errDenied) {
+			if heard++; v.err == nil {
+				votes[v.cluster]++
+			} else if failure == nil || errors.Is(v.err, errDenied) {
 				failure = v.err
 			}
-			if v.err != nil {
-				failure = cmp.Or(failure, v.err)
-			} else if votes[v.cluster]++; 2*votes[v.cluster] > len(polled) {
+			unanimous := votes[v.cluster] == heard
+			if 2*votes[v.cluster] > len(seeds) || unanimous && heard == sampleSeeds {
 				return votes, nil
-			} else if closing == nil {
+			}
+			if !unanimous {
+				ask(len(unasked))
+			}
+			if closing == nil && len(votes) > 0 {
 				closing = time.After(pollPatience)
 			}
 		}

@@ -48,3 +48,30 @@ func TestDialChoosesTheClusterOfMostSeeds(t *testing.T) {
 		t.Errorf("with one seed of each, Dial returned %v", err)
 	}
 }
+
+// Of many seeds, most lead nowhere any more.
+func TestDialCountsEverySeed(t *testing.T) {
+	ours, other, retired := startFake(t, 2, inTurn(":2")), startOtherFake(t), make([]string, 17)
+	for range 40 {
+		c, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, ours.addrs, retired)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n, err := c.Incr(t.Context(), "sales")
+		if c.Close(); n != 2 {
+			t.Fatalf("got %d, %v", n, err)
+		}
+	}
+}
+
+// One seed has passed to a cluster with other passwords.
+func TestDialIsNotDeniedByAnotherCluster(t *testing.T) {
+	ours, other := startFake(t, 2, inTurn("+OK")), startFake(t, 1, inTurn("-WRONGPASS"))
+	for range 40 {
+		c, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, ours.addrs), Password: "ours"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Close()
+	}
+}

@@ -141,9 +141,9 @@ func (r *routes) discover(ctx context.Context) error {
 		})
 		select {
 		case last = <-answers:
-			if last == nil || errors.Is(last, errDenied) {
+			if last == nil {
 				r.discovered.Store(true)
-				return last
+				return nil
 			}
 			<-pace.C
 		case <-pace.C:
