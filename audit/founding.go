@@ -10,15 +10,9 @@ import (
 
 // foundingCases try to have two clusters taken for one.
 func foundingCases() []trial {
-	refound := func(prepare func(a *attack, founder *node)) func() {
-		return loaded(1, 6, func(a *attack, _ []*node) { a.refound(prepare) })
-	}
 	return []trial{
-		{"B3 init on a wiped founder under another name", refound(func(_ *attack, founder *node) { founder.drop("--name") })},
-		{"B3 init on a wiped founder that is called late", refound(func(a *attack, founder *node) {
-			founder.shunned.Store(true)
-			a.net.split([]*node{founder}, a.nodes())
-		})},
+		{"B3 init on a wiped founder under another name", loaded(1, 6, (*attack).refoundRenamed)},
+		{"B3 init on a wiped founder that is called late", loaded(1, 6, (*attack).refoundCutOff)},
 		{"B4 another cluster takes a retired address", loaded(6, 12, (*attack).reusedAddress)},
 		{"B4 status of a dead cluster beside its successor", quiet("case", 5, 2, (*attack).statusOfTheDead)},
 		{"B44 every machine runs init", quiet("case", 5, 6, (*attack).manyInits)},
@@ -26,19 +20,36 @@ func foundingCases() []trial {
 	}
 }
 
+// refoundRenamed lets the survivors call at once, so init must be refused. Only a node that is given its name or a seed
+// is promised a place, so the operator then gives it its name, and nothing else.
+func (a *attack) refoundRenamed(n []*node) {
+	founder := n[0]
+	founded := a.refound(func() { founder.drop("--name") })
+	oneCluster.expect(!founded, "%s: init was not refused", a.doing)
+	kill(founder)
+	founder.args = append(founder.args, "--name", founder.name)
+}
+
+func (a *attack) refoundCutOff(n []*node) {
+	a.refound(func() {
+		n[0].shunned.Store(true)
+		a.net.split(n[:1], a.nodes())
+	})
+}
+
 // refound wipes the node that founded a cluster of five, and runs its start script again. Nothing may answer for a
 // second cluster once the survivors can be heard. The Go client, which knows the first, is judged all the time.
-func (a *attack) refound(prepare func(a *attack, founder *node)) {
+func (a *attack) refound(prepare func()) (founded bool) {
 	n := a.grow()
 	a.allLead()
-	founder, usual, sold := n[0], slices.Clone(n[0].args), a.sellEverywhere()
+	founder, sold := n[0], a.sellEverywhere()
 	kill(founder)
 	wipe(founder)
 	founder.drop("--join")
-	prepare(a, founder)
+	prepare()
 	start(founder)
 	founder.await("/healthz")
-	a.try("init", "--groups", "6", "--timeout", "10s", founder.addr)
+	_, status := a.try("init", "--groups", "6", "--timeout", "10s", founder.addr)
 	a.net.heal()
 	time.Sleep(3 * time.Second)
 	founder.shunned.Store(false)
@@ -46,9 +57,11 @@ func (a *attack) refound(prepare func(a *attack, founder *node)) {
 	a.struck += 2
 	a.stillSold(oneCluster, sold, 2*time.Second, n...)
 	a.served(n[1:]) // the second cluster must not stop the first
-	kill(founder)
-	wipe(founder)
-	founder.args = usual
+	if status == 0 || !founder.running() {
+		kill(founder)
+		wipe(founder)
+	}
+	return status == 0
 }
 
 // reusedAddress retires a machine, which then runs another cluster. The Go client has had its address all along.
