@@ -19,3 +19,6 @@ cannot be told from a whole one: a group that never had those keys gives the ver
 
 **Cost.** The node hashes what it sends, and keeps up to 16 chunks (4 MiB) for 10 s. The caller hashes each file twice more. `TAPPET backup` has
 changed, so the command and the nodes must be of one version; either mix is refused with an error that says so.
+
+**Review.** An independent review read it for a directory that is deleted or taken at each step, a crash between a file's claim and its renaming, and a late first request that freezes the
+group again under the same name, which the checksum catches. It found no way to a wrong "Saved".

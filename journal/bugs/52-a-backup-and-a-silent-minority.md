@@ -10,3 +10,5 @@ again, and two such calls used up its patience.
 **Test.** `e2e.TestABackupOutlastsASilentMinority`.
 
 **Cost.** Five overviews for each retry, instead of one.
+
+**Review.** An independent review read it for silent, cut-off and foreign nodes among the five, and found nothing.

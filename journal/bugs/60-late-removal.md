@@ -20,3 +20,5 @@ name. A copy of the request then removed the new node, and would do the same in 
 **Test.** `e2e.TestALateCopyOfARemovalRemovesNobody`.
 
 **Cost.** The node that is asked must have heard of the one to remove; the command waits 3 s for that. The command and the nodes must be of one version.
+
+**Review.** An independent review read it for a stale overview, a name that two nodes bear, and a mix of versions, which is refused. It found nothing, and the tests that were changed are as strict.

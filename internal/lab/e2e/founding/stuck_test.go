@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -44,6 +45,45 @@ func TestTwoInitsFoundOneCluster(t *testing.T) {
 		if len(clusters) > 1 {
 			t.Fatalf("the nodes now belong to %d clusters, for good: %v", len(clusters), clusters)
 		}
+	}
+}
+
+// One init is given two nodes. Just as it has found both empty, another is given the one that does not decide.
+func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
+	known.Bug(t, 44, `can never serve`)
+	c := e2e.StartCluster(t, lab.Config{Nodes: 2, Groups: 2})
+	nonces := map[*lab.Node]string{}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Wipe())
+	}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Start())
+	}
+	for _, n := range c.Nodes {
+		var id cluster.Identity
+		e2e.Eventually(t, func() error { return admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, &id) })
+		nonces[n] = id.Nonce
+	}
+	decider, shared := c.Nodes[0], c.Nodes[1]
+	if nonces[shared] < nonces[decider] {
+		decider, shared = shared, decider
+	}
+	relay := e2e.RelayTo(t, decider.Addr, func(args []string) {
+		if args[1] == "found" {
+			_, _ = c.Tappet(t.Context(), "init", "--groups", "2", shared.Addr)
+		}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, _ = admin.Admin{Progress: func(string) { cancel() }}.Init(ctx, []string{relay, shared.Addr}, 2)
+
+	in := func(n *lab.Node) string {
+		var id cluster.Identity
+		e2e.NoError(t, admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, &id))
+		return id.Cluster
+	}
+	if stuck := in(decider); stuck != "" && stuck != in(shared) {
+		t.Errorf("%s belongs to cluster %s, which can never serve without %s", decider.Name, stuck, shared.Name)
 	}
 }
 
