@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"net"
 	"strings"
@@ -98,11 +99,13 @@ func (f *fakeCluster) commands() []string {
 }
 
 func (f *fakeCluster) dial(t testing.TB, options Options) *Client {
-	options.Addrs = f.addrs
+	forCalls := options.Timeout // which may be too short for dialling on a busy machine
+	options.Addrs, options.Timeout = f.addrs, 0
 	c, err := Dial(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
+	c.options.Timeout = cmp.Or(forCalls, c.options.Timeout)
 	t.Cleanup(c.Close)
 	return c
 }
