@@ -57,6 +57,9 @@ func (m *Map) StartMoves(v *View) {
 		if slices.Equal(g.Members, members) || v.downs(arriving...) > 0 || !v.MajorityUp(members) {
 			continue
 		}
+		if len(members) < len(g.Members) && m.Newcomers() > 0 {
+			continue // one of those is about to fill the place, and four voters can lose only one
+		}
 		if g.Moving() {
 			// Only losing a member is reason to change course.
 			if slices.ContainsFunc(g.Members, leaving) {

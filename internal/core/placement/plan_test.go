@@ -196,6 +196,21 @@ func TestRetireRefusesToCostAMajority(t *testing.T) {
 	}
 }
 
+func TestNoGroupShrinksWhileANewcomerWaitsForItsCell(t *testing.T) {
+	m := found(t, 5, 1, 4).Next()
+	if err := m.Retire(m.Node(5).Name, viewWithDown(m)); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.Add(Node{Name: "successor"}); err != nil {
+		t.Fatal(err)
+	}
+	if m.StartMoves(viewWithDown(m)); m.Moving() > 0 {
+		t.Errorf("the groups are now %v", m.Groups)
+	}
+	m, _ = settle(t, m)
+	checkShape(t, m)
+}
+
 func TestLeadersFollowLoadAndIgnoreNoise(t *testing.T) {
 	m := found(t, 5, 1, 60)
 	v, r := NewView(m, 1), rand.New(rand.NewPCG(1, 1))
