@@ -12,3 +12,7 @@ the size of the data, and nothing while the node is short of memory. Groups draw
 **Tests.** `sim.TestAFollowerTakesSnapshotsForEver`, `engine.TestTheLogThatIsKeptForCatchingUpIsBoundedForAllGroupsTogether`.
 
 **Cost.** That memory, while a follower catches up. A group that logs more than the whole allowance during one transfer still needs another.
+
+**Review.** An independent review read what a follower with a hung disk does to the allowance. It holds its share until the allowance is used up, and its groups then let go for good,
+so memory stays bounded. If those groups fall idle first, their share stays taken until that follower is mended or stopped, and another may need further snapshots meanwhile.
+That was left: to let go whenever a disk stalls would bring back this bug for a follower that stalls as it saves a snapshot.

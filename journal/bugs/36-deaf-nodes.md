@@ -9,3 +9,5 @@
 **Test.** `sim.TestDeafNodesKeepAMajorityFromStanding`.
 
 **Cost.** None.
+
+**Review.** An independent review read the timer for another way to put off an attempt without end, and found none: the wait for disks starts anew only with a new term, which a deaf node cannot begin.

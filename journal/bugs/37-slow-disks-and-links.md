@@ -36,3 +36,9 @@ After a power cut every node must first sync its doubt, which is one step more.
 times its typical length, so "500 ms" means up to 750. The judge allows 5 s up to syncs of 350 ms, round trips of 280 ms, or a mix of the two (with leases, 200 and 160 ms), and 10 s up to 500 and 400 ms.
 At those last figures about one slowed spell in 300 needed over 5 s: a lease, a slow clock or one split vote takes the second that is left. A slow quorum is excused while a
 snapshot is on its way, while its group moves, and while it hears a machine that is not well, as each of those may cost a second failover.
+
+**Review.** An independent review read the changes for safety, with leases, suspects and a crash before the sync, and found no fault. A pre-vote or a refusal moves no tally of votes
+or acknowledgements and no commit index; a replica's vote for itself still waits for its disk; and to withdraw only drops messages. Where nothing is slowed, the judge is as strict as it was.
+
+The bug is **partly open**, which `sim.TestTheSlowestClustersServeWithin5sOfAPowerCut` shows. On 12 seeds each, after a split and after a power cut, round trips of 400 ms took up to 4.4 s. Syncs of 500 ms took
+as long, or 5.8 s with leases. Both together took 4.8 to 8.2 s, and once 11.9 s, for three elections.

@@ -14,3 +14,6 @@
 `TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce`, `TestSeedsThatOnceMissedThe5s`.
 
 **Cost.** The successor of a leader with one bad link may send a snapshot that is already under way.
+
+**Review.** An independent review found no wrong answer that staying could give, as reads are confirmed and writes counted as before. A leader that hears no quorum still resigns, so the operator is still told when to vouch.
+On real connections the sick leader's snapshots could keep out its successor's: see [B35](35-two-laggards.md).

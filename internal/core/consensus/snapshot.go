@@ -5,9 +5,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A Checkpoint is a position at which the machine's state is being saved.
@@ -91,7 +93,16 @@ func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
 }
 
 func (r *Replica) canSendSnapshot(to membership.ID) bool {
-	return r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && !r.margin().Commits)
+	return r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && r.awaitsSnapshots())
+}
+
+// awaitsSnapshots reports whether the group has stalled, or has no majority without them. One that is merely slow would be slower still behind many.
+func (r *Replica) awaitsSnapshots() bool {
+	return r.Stalled() || r.config.Reached(func(id membership.ID) uint64 {
+		health, p := r.host.Health(id.Node()), r.tracked(id)
+		hasLog := p.State != tracker.StateSnapshot && p.Next > r.log.base.Index
+		return wire.Bit(health.Linked && health.Stores && hasLog && r.roll.Latest(id) == recovery.Sound)
+	}) == 0
 }
 
 func (r *Replica) sendSnapshot(to membership.ID, term uint64) {

@@ -200,6 +200,22 @@ func TestTheLogIsKeptFromTheSnapshotThatALiveFollowerIsTaking(t *testing.T) {
 	r.expect(r.log.bytes <= catchUpBytesMax, "it keeps %d bytes", r.log.bytes)
 }
 
+func TestSnapshotsAreUrgentOnlyForAGroupThatHasStopped(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	r.commitWith(2)
+	r.TrimLog(0)
+	r.hear(Message{Kind: AppendReply, From: 3, Term: r.term, Index: r.applied.Index, Hint: 1, Reject: true})
+	r.expect(!r.awaitsSnapshots(), "node 2 makes a majority")
+	r.deaf = 2
+	r.expect(r.awaitsSnapshots(), "only node 3 could make a majority")
+	r.deaf = 0
+	r.propose()
+	r.beat(stallTicks+1, 2)
+	r.expect(r.awaitsSnapshots(), "node 2 seems well, but acknowledges nothing")
+}
+
 func TestASnapshotReplacesEntriesThatTheLibraryHasYetToSee(t *testing.T) {
 	r := newRig(t, 3)
 	r.follow(2)

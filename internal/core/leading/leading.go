@@ -105,6 +105,7 @@ type Policy struct {
 	lostAt       time.Duration // the latest group, in a way that begins a rest
 	rested       time.Duration // the length of the latest rest
 	welcomeAt    time.Duration // when the rest and the probation are both over
+	waived       time.Duration // the welcomeAt of a rest that too many others' outlast
 	seats        []seat        // indexed by group
 }
 
@@ -236,7 +237,12 @@ func (p *Policy) standAside(outdone bool, replicas []Replica) {
 	worseOff := func(peer *peer) bool {
 		return peer.heard() && (peer.rest > p.own.rest || worse(peer.local, p.own.local))
 	}
-	if n := len(p.cell.Voters); p.own.rest > 0 && p.count(worseOff) >= n-membership.Majority(n) {
+	minority := len(p.cell.Voters) - membership.Majority(len(p.cell.Voters))
+	// Those that began together each take the others for later. Were they to rest again on hearing otherwise, that would never end.
+	if p.count(func(peer *peer) bool { return peer.heard() && peer.rest > p.own.rest }) >= minority {
+		p.waived = p.welcomeAt
+	}
+	if p.waived == p.welcomeAt || p.count(worseOff) >= minority {
 		p.own.rest = 0
 	}
 	commits := func(c *membership.Config) bool { return p.present.estimate(p.self, c) < never }

@@ -191,6 +191,23 @@ func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
 	})
 }
 
+// All five resign at once, and each hears of the others' rests a moment late.
+func TestNodesThatRestTogetherDoNotKeepChangingTheirMinds(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.spread()
+		c.narrow(50_000, c.machines...)
+		c.writeToEach(400_000, 0, 1, 2, 3, 4)
+		changes, was := 0, ""
+		c.within(10*sec, 10*ms, func() bool {
+			if now := c.n1.process.engine.Status().Unfit; now != was {
+				changes, was = changes+1, now
+			}
+			return false
+		})
+		c.expect(changes <= 10, "n1 changed its mind %d times", changes)
+	})
+}
+
 // Unlike those of the next test, these nodes are silent only to the leader.
 func TestALeaderThatHearsOnlyPartsGivesWayInAPartialSplit(t *testing.T) {
 	for _, nodes := range []int{3, 5} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func withSeed(t *testing.T, seed uint64) {
@@ -223,25 +224,75 @@ func TestGroupsThatWaitForSnapshotsDoNotTakeTurns(t *testing.T) {
 	})
 }
 
+// The others are a majority without n5, though each write takes long, or has to wait for a new leader's first entry.
+func TestSnapshotsThatNoMajorityNeedsTakeTurns(t *testing.T) {
+	for name, trouble := range map[string]func(c stage){
+		"slow disks": func(c stage) { each(func(m *machine) { m.syncTime = 300 * ms }, c.allBut(c.n5)...) },
+		"a failover": func(c stage) { c.n1.kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.groups, s.logBytes, s.sync = 30, 4<<10, 10*ms }), func(c stage) {
+				c.n5.kill()
+				stop := c.writeEvery(100*ms, 100)
+				c.wait(sec)
+				c.transfer = sec
+				c.n5.start()
+				c.wait(500 * ms)
+				trouble(c)
+				c.within(5*sec, ms, func() bool {
+					for _, m := range c.machines {
+						if p := m.process; p != nil {
+							c.expect(p.transfers <= 2, "%v sends %d snapshots at once", m, p.transfers)
+						}
+					}
+					return false
+				})
+				stop()
+				c.transfer = 0
+			})
+		})
+	}
+}
+
 // The nodes have timed no disk and no link when they first stand.
 func TestASlowClusterServesWithin5sOfAPowerCut(t *testing.T) {
 	for _, slow := range []struct{ sync, delay time.Duration }{{350 * ms, 0}, {ms, 200 * ms}, {200 * ms, 100 * ms}} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint(slow, seed+1), func(t *testing.T) {
 				withSeed(t, seed+1)
-				scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
-					each(func(m *machine) { m.syncTime = slow.sync }, c.machines...)
-					c.delayAll(slow.delay)
-					stop := c.writeEvery(200*ms, 1)
-					c.wait(2 * sec)
-					stop()
-					each((*machine).reboot, c.machines...)
-					each((*machine).start, c.machines...)
-					stop = c.writeEvery(50*ms, 1)
-					c.wait(6 * sec)
-					c.within5s(stop())
-				})
+				powerCut(t, with(roomy, func(s *settings) { s.groups = 5 }), slow.sync, slow.delay)
 			})
 		}
 	}
+}
+
+// A failover's syncs and round trips follow one another. Near syncMax they leave no time for a lease or a second attempt, and with roundTripMax too, none for the first.
+func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
+	known.Bug(t, 37, `acknowledged no write for`)
+	for name, slow := range map[string]struct {
+		delay  time.Duration
+		leases float64
+	}{"disks, with leases": {0, 1}, "disks and links": {roundTripMax / 2, 0}} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(name, " ", seed+1), func(t *testing.T) {
+				withSeed(t, seed+1)
+				powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, slow.leases }), syncMax, slow.delay)
+			})
+		}
+	}
+}
+
+func powerCut(t *testing.T, set settings, sync, delay time.Duration) {
+	scenario(t, set, func(c stage) {
+		each(func(m *machine) { m.syncTime = sync }, c.machines...)
+		c.delayAll(delay)
+		stop := c.writeEvery(200*ms, 1)
+		c.wait(2 * sec)
+		stop()
+		each((*machine).reboot, c.machines...)
+		each((*machine).start, c.machines...)
+		stop = c.writeEvery(50*ms, 1)
+		c.wait(6 * sec)
+		c.within5s(stop())
+	})
 }

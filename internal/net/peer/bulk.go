@@ -12,7 +12,9 @@ import (
 const (
 	headBytesMax = 64 << 10
 	// A sender that gives up tries again, while its last body may still be in memory, waiting for a hung disk.
-	bulksMax = 16 // being received at once
+	bulksMax = 16 // being received from one sender at once
+	// So many of those places are the sender's own, so that a sick one holds up no other. The rest are shared.
+	ownBulks = 2
 )
 
 // SendBulk sends a short head and a body of any size, and returns once the
@@ -38,7 +40,11 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	ctx, cancel := context.WithTimeout(t.ctx, idleTimeout)
 	defer cancel()
+	known, _ := t.ownBulks.LoadOrStore(from, make(chan struct{}, ownBulks))
+	own := known.(chan struct{})
 	select {
+	case own <- struct{}{}:
+		defer func() { <-own }()
 	case t.bulks <- struct{}{}:
 		defer func() { <-t.bulks }()
 	case <-ctx.Done():

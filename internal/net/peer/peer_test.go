@@ -175,6 +175,32 @@ func TestBodiesDoNotPileUpBehindAHungDisk(t *testing.T) {
 	}
 }
 
+// Node 1's uplink is thin, and its successor as leader has the same snapshots to send.
+func TestOneSendersBodiesDoNotKeepOutAnothers(t *testing.T) {
+	p := newPair(t)
+	entered, crawl := make(chan struct{}, 2*bulksMax), make(chan struct{})
+	defer close(crawl)
+	p.receiver.Bulk = func(from placement.NodeID, _ []byte, body io.Reader) error {
+		if from == 1 {
+			entered <- struct{}{}
+			<-crawl
+		}
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}
+	for range cap(entered) {
+		go p.sender.SendBulk(2, nil, strings.NewReader("state"))
+	}
+	for range bulksMax {
+		<-entered
+	}
+	successor := p.sender.Config
+	successor.Self = 3
+	if err := New(t.Context(), successor).SendBulk(2, nil, strings.NewReader("state")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
 	speaking := func(v byte) string { return magic + string([]byte{v, forFrames, 1, 0}) }
