@@ -77,7 +77,8 @@ func (a *attack) twoOldVoters(n []*node) {
 	copyDisk(n[1])
 	reboot(n[1])
 	start(n[1])
-	if !n[1].await("/readyz") {
+	time.Sleep(2 * hearsay)
+	if !n[1].says("/readyz") {
 		log.Printf("%s: the move waits for an operator, which is safe", a.doing)
 		a.vouch(n)
 		return

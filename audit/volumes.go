@@ -139,6 +139,7 @@ var logWrite = regexp.MustCompile(`pwrite64\(\d+<.*/(store/[^/]*\.log)>, .*, \d+
 // tornStart sees where a start first writes to the log. It then goes back to the disk as it was, and tears that write.
 func (a *attack) tornStart(n []*node) {
 	sole, trace := n[0], filepath.Join(a.dir, "trace")
+	sole.drop("--join") // after a reboot it would rightly wait for those addresses, at which nothing runs
 	time.Sleep(2 * time.Second)
 	sold := a.sellEverywhere()
 	last := a.load.sale(0)
@@ -162,7 +163,9 @@ func (a *attack) tornStart(n []*node) {
 	}
 	kept.faults.Add(2)
 	start(sole)
-	a.settle(a.doing)
+	if !a.settle(a.doing) {
+		return
+	}
 	for tag, keys := range sold {
 		o := &op{Op: "get", Keys: keys}
 		a.load.client(time.Second).perform(tag, 0, o)
