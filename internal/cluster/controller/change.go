@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -17,12 +18,13 @@ type Change struct {
 
 // Request returns the update that carries out the change.
 func (c *Controller) Request(change Change) *Update {
-	return c.Edit(func(next *placement.Map) error { return change.apply(c.host.View(), next) })
+	return c.Edit(func(next *placement.Map) error { return change.apply(c.host.View(), c.host.News(), next) })
 }
 
-func (c Change) apply(v *placement.View, next *placement.Map) error {
+func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) error {
 	if c.Join == nil {
-		return next.Retire(c.Remove, v)
+		leads := heard.Leads()
+		return next.Retire(c.Remove, v, func(g placement.GroupID) bool { return leads[g].Commits && !v.Peer(leads[g].Node).Down })
 	}
 	switch bearer := cmp.Or(next.Named(c.Join.Name), &placement.Node{}); {
 	case bearer.ID != c.Replaces:

@@ -37,9 +37,12 @@ func (l *layout) suggest(g GroupID) []NodeID {
 	cost := func(id NodeID) []int {
 		down, held := l.v.downs(id), 2*l.held[id]
 		if slices.Contains(now, id) {
-			// A member that is down keeps its place until an operator removes it.
+			// A member that is down keeps its place until an operator removes it, unless it has yet to take that place.
 			// One that holds just one more than another is not worth a move.
-			down, held = 0, held-3
+			held -= 3
+			if !l.m.Groups[g].awaits(id) {
+				down = 0
+			}
 			if g == Meta {
 				held = -1
 			}

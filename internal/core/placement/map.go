@@ -92,6 +92,9 @@ func (g *Group) Has(id NodeID) bool { return slices.Contains(g.Members, id) }
 // Moving reports whether the group may not have reached its members yet.
 func (g *Group) Moving() bool { return len(g.Former) > 0 }
 
+// awaits reports whether a member is on its way in.
+func (g *Group) awaits(id NodeID) bool { return g.Moving() && !slices.Contains(g.Former, id) }
+
 // Holders returns the nodes that have, or may still have, a replica.
 func (g *Group) Holders() []NodeID { return append(without(g.Former, g.Members...), g.Members...) }
 

@@ -59,8 +59,9 @@ func (m *Map) Replace(old, by NodeID) {
 }
 
 // Retire marks the named node as leaving, unless one of its groups would be
-// left without a majority of nodes that are up in v.
-func (m *Map) Retire(name string, v *View) error {
+// left without a majority of nodes that are up in v. The map cannot tell how far a
+// move has come, so commits says whether a group that is moving still works.
+func (m *Map) Retire(name string, v *View, commits func(GroupID) bool) error {
 	id, err := m.Find(name)
 	if err != nil || m.Node(id).State == Leaving {
 		return err
@@ -72,10 +73,12 @@ func (m *Map) Retire(name string, v *View) error {
 	after.Node(id).State = Leaving
 	after.ArrangeCells()
 	after.finish(v)
-	for g := range m.Groups {
-		now, members := m.Groups[g].Members, after.Groups[g].Members
+	for g, group := range m.Groups {
+		now, members := group.Members, after.Groups[g].Members
 		switch {
-		case slices.Contains(now, id) && !v.MajorityUp(now):
+		case v.Peer(id).Down && (!group.Has(id) || group.Moving() && commits(GroupID(g))):
+			// The group does without the node already, and StartMoves sends it nowhere that lacks a majority.
+		case group.Has(id) && !v.MajorityUp(now):
 			return fmt.Errorf("group %d has lost its majority, and cannot change members without one; bring its nodes back first", g)
 		case !slices.Equal(now, members) && !v.MajorityUp(members):
 			return fmt.Errorf("removing %s would cost group %d its majority; first add a node, or bring back or remove those that are down", name, g)

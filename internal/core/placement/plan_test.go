@@ -29,6 +29,8 @@ func viewWithDown(m *Map, down ...NodeID) *View {
 	return v
 }
 
+func noneCommits(GroupID) bool { return false }
+
 // settle plays the controller, and groups that finish each move in one round.
 func settle(t *testing.T, m *Map, down ...NodeID) (_ *Map, replicasMoved int) {
 	t.Helper()
@@ -148,7 +150,7 @@ func TestRandomJoinsAndRemovalsSettle(t *testing.T) {
 			active := m.active()
 			if r.IntN(2) == 0 && len(active) > 1 {
 				gone := m.Node(active[r.IntN(len(active))]).Name
-				if err := m.Retire(gone, NewView(m, 1)); err != nil {
+				if err := m.Retire(gone, NewView(m, 1), noneCommits); err != nil {
 					t.Fatal(err)
 				}
 				if m, _ = settle(t, m); m.Named(gone) != nil {
@@ -168,7 +170,7 @@ func TestRandomJoinsAndRemovalsSettle(t *testing.T) {
 func TestDeadNodeIsReplaced(t *testing.T) {
 	m := found(t, 5, 1, 60).Next()
 	m.Add(Node{Name: "new"})
-	if err := m.Retire("n2", viewWithDown(m, 2)); err != nil {
+	if err := m.Retire("n2", viewWithDown(m, 2), noneCommits); err != nil {
 		t.Fatal(err)
 	}
 	m, moved := settle(t, m, 2)
@@ -189,7 +191,7 @@ func TestRetireRefusesToCostAMajority(t *testing.T) {
 		{1, nil, "last node"},
 	} {
 		m := found(t, c.nodes, 1, 6).Next()
-		err := m.Retire("n1", viewWithDown(m, c.down...))
+		err := m.Retire("n1", viewWithDown(m, c.down...), noneCommits)
 		if err == nil || !strings.Contains(err.Error(), c.want) || m.Node(1).State != Active {
 			t.Errorf("with %v of %d down: %v", c.down, c.nodes, err)
 		}

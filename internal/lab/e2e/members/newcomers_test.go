@@ -10,13 +10,11 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // A second cell joins, but a firewall lets nothing be copied to it, and its machines are given up. No group has lost a voter.
-func TestNewcomersThatDiedCannotBeRemoved(t *testing.T) {
-	known.Sometimes(t, 45, `every group has five live voters, but`)
+func TestNewcomersThatDiedCanBeRemoved(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	for _, n := range c.Nodes {
 		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1}))
