@@ -137,6 +137,9 @@ func printStatus(out io.Writer, s *admin.Status) {
 	if s.Unsettled > 0 {
 		fmt.Fprintf(out, "%d groups have yet to finish moving.\n", s.Unsettled)
 	}
+	if n := s.Exposed(); n > 0 {
+		fmt.Fprintf(out, "The loss of one zone would stop %d groups. It takes three zones or more, of nearly equal size, to outlive one.\n", n)
+	}
 	if atRisk > 0 {
 		fmt.Fprintf(out, "One more failure would stop %d groups.\n", atRisk)
 	}

@@ -77,6 +77,8 @@ func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
 	return r.overdue || node == r.late
 }
 
+func (r *rig) Zone(placement.NodeID) string { return "" }
+
 func (r *rig) Health(node placement.NodeID) Health {
 	if health, ok := r.healths[node]; ok {
 		return health

@@ -63,6 +63,8 @@ func (e *Engine) tickPolicy() {
 	}
 }
 
+func (h host) Zone(node placement.NodeID) string { return h.Map.Zone(node) }
+
 func (h host) Health(node placement.NodeID) consensus.Health {
 	its := h.policy.Health(node)
 	if node == h.Self() {

@@ -64,6 +64,8 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
+func (r *rig) Zone(placement.NodeID) string { return "" }
+
 func (r *rig) Health(node placement.NodeID) consensus.Health {
 	return consensus.Health{Linked: !r.unlinked[node], Fit: true, Leases: r.leases, Wall: r.walls[node]}
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -47,49 +48,68 @@ func (c *Config) Admit(id ID, target Target) (change Change, ok bool) {
 
 // Next returns the leader's next step towards the target, if there is one to take now.
 // A leader never removes itself: it hands over first.
-func (c *Config) Next(leader ID, target Target, progress func(ID) Progress) (change Change, ok bool) {
+func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress func(ID) Progress) (change Change, ok bool) {
 	switch {
 	case c.Joint():
 		return Change{Step: LeaveJoint}, true
 	case len(c.Former) > 0 || target.Epoch > c.Target.Epoch:
 		return Change{Step: Seal}, true
 	}
-	surplus := c.surplusVoter(leader, target, progress)
 	for _, learner := range c.Learners {
 		if !target.Has(learner.Node()) || progress(learner).Lost {
 			return Change{Step: RemoveLearner, Remove: learner}, true
 		}
-		swap := Change{Step: EnterJoint, Add: learner, Remove: on(learner.Node(), c.Voters)}
-		if swap.Remove == 0 {
-			swap.Remove = surplus
-		}
-		if progress(learner).CaughtUp && swap.Remove != leader && c.survives(swap, progress) {
-			return swap, true
-		}
-	}
-	shrink := Change{Step: EnterJoint, Remove: surplus}
-	vacant := func(node placement.NodeID) bool { return on(node, c.Voters) == 0 }
-	return shrink, surplus != 0 && !slices.ContainsFunc(target.Nodes, vacant) && c.survives(shrink, progress)
-}
-
-// surplusVoter returns a voter that the target has no place for, a dead one first; or 0.
-func (c *Config) surplusVoter(leader ID, target Target, progress func(ID) Progress) (found ID) {
-	for _, id := range c.Voters {
-		if id == leader || target.Has(id.Node()) {
+		if !progress(learner).CaughtUp {
 			continue
 		}
-		if found == 0 || !progress(id).Live {
-			found = id
+		places := []ID{on(learner.Node(), c.Voters)}
+		if places[0] == 0 {
+			places = c.surplusVoters(leader, learner, target, zones, progress)
+		}
+		for _, place := range places {
+			swap := Change{Step: EnterJoint, Add: learner, Remove: place}
+			if place != leader && c.survives(swap, progress) && !c.exposes(swap, target, zones, progress) {
+				return swap, true
+			}
 		}
 	}
-	return found
+	shrink := Change{Step: EnterJoint, Remove: c.surplusVoters(leader, 0, target, zones, progress)[0]}
+	vacant := func(node placement.NodeID) bool { return on(node, c.Voters) == 0 }
+	return shrink, shrink.Remove != 0 && !slices.ContainsFunc(target.Nodes, vacant) && c.survives(shrink, progress)
+}
+
+// surplusVoters lists the voters that the target has no place for, or else just 0. The dead
+// come first, and then those whose zones would be fullest once the newcomer, if any, has joined.
+func (c *Config) surplusVoters(leader, newcomer ID, target Target, zones placement.Zones, progress func(ID) Progress) []ID {
+	surplus := slices.DeleteFunc(slices.Clone(c.Voters), func(id ID) bool { return id == leader || target.Has(id.Node()) })
+	if len(surplus) == 0 {
+		return []ID{0}
+	}
+	all := Nodes(c.votersAfter(Change{Add: newcomer}))
+	slices.SortStableFunc(surplus, func(a, b ID) int {
+		return cmp.Or(cmp.Compare(wire.Bit(progress(a).Live), wire.Bit(progress(b).Live)), zones.Beside(all, b.Node())-zones.Beside(all, a.Node()))
+	})
+	return surplus
 }
 
 // survives reports whether a majority of the voters after the change is live.
 func (c *Config) survives(change Change, progress func(ID) Progress) bool {
-	gone := func(id ID) bool { return id == 0 || id == change.Remove }
-	after := Config{Voters: slices.DeleteFunc(append(slices.Clone(c.Voters), change.Add), gone)}
+	after := Config{Voters: c.votersAfter(change)}
 	return after.Reached(func(id ID) uint64 { return wire.Bit(progress(id).Live) }) == 1
+}
+
+// exposes reports whether a swap would needlessly let the loss of one zone stop the group. Another learner can
+// go first, or the leader hand over and give up its own place. But a voter that is lost is no help in any zone,
+// and a group that grows has no choice: four voters in three zones cannot be spread.
+func (c *Config) exposes(swap Change, target Target, zones placement.Zones, progress func(ID) Progress) bool {
+	if len(c.Voters) < len(target.Nodes) || swap.Remove != 0 && progress(swap.Remove).Lost {
+		return false
+	}
+	return zones.Spread(Nodes(c.Voters)) && zones.Spread(target.Nodes) && !zones.Spread(Nodes(c.votersAfter(swap)))
+}
+
+func (c *Config) votersAfter(change Change) []ID {
+	return slices.DeleteFunc(append(slices.Clone(c.Voters), change.Add), func(id ID) bool { return id == 0 || id == change.Remove })
 }
 
 // on returns the one of the IDs that is on the node, or 0.

@@ -3,6 +3,8 @@ package membership
 import (
 	"slices"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestAdmit(t *testing.T) {
@@ -63,7 +65,7 @@ func TestNext(t *testing.T) {
 		"shrinking that leaves a few up": {voters: []ID{1, 2, 3, 4}, target: nodes{1, 2, 3}, dead: []ID{2}, want: swap(0, 4)},
 	} {
 		c := Config{Voters: tc.voters, Outgoing: tc.outgoing, Learners: tc.learners, Former: tc.former}
-		got, ok := c.Next(1, Target{tc.epoch, tc.target}, func(id ID) Progress {
+		got, ok := c.Next(1, Target{tc.epoch, tc.target}, func(placement.NodeID) string { return "" }, func(id ID) Progress {
 			return Progress{Live: !slices.Contains(tc.dead, id), Lost: slices.Contains(tc.lost, id), CaughtUp: !slices.Contains(tc.behind, id)}
 		})
 		if ok != (tc.want != Change{}) || ok && got != tc.want {

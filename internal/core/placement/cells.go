@@ -59,22 +59,41 @@ func (m *Map) ArrangeCells() {
 	}
 }
 
-// mixZones swaps nodes between cells wherever that leaves fewer pairs of nodes
-// sharing both a cell and a zone, and reports whether it swapped any.
+// mixZones swaps nodes between cells wherever that leaves the two a smaller shortfall, or else the same
+// one and fewer pairs of nodes sharing both a cell and a zone. It reports whether it swapped any.
 func (m *Map) mixZones(cells [][]NodeID) (swapped bool) {
 	for c, one := range cells {
 		for _, other := range cells[:c] {
+			short := m.shortfall(one) + m.shortfall(other)
 			for i := range one {
 				for j := range other {
 					a, b := one[i], other[j]
-					if m.inZone(one, a)+m.inZone(other, b)-2 > m.inZone(other, a)+m.inZone(one, b) {
-						one[i], other[j], swapped = b, a, true
+					fewerPairs := m.inZone(one, a)+m.inZone(other, b)-2 > m.inZone(other, a)+m.inZone(one, b)
+					if m.Zone(a) == m.Zone(b) || short == 0 && !fewerPairs {
+						continue
+					}
+					one[i], other[j] = b, a
+					if after := m.shortfall(one) + m.shortfall(other); after < short || after == short && fewerPairs {
+						short, swapped = after, true
+					} else {
+						one[i], other[j] = a, b
 					}
 				}
 			}
 		}
 	}
 	return swapped
+}
+
+// shortfall counts the replicas of a group that the cell cannot seat without giving some zone a majority.
+func (m *Map) shortfall(cell []NodeID) int {
+	seats := 0
+	for i, id := range cell {
+		if m.inZone(cell[:i], id) < Replicas/2 {
+			seats++
+		}
+	}
+	return max(0, Replicas-seats)
 }
 
 // cells returns the active nodes of each cell that has any.

@@ -176,15 +176,15 @@ func (m *Map) active() (ids []NodeID) {
 	return ids
 }
 
-// inZone counts those of the nodes that are in the same zone as id.
-func (m *Map) inZone(nodes []NodeID, id NodeID) (n int) {
-	for _, other := range nodes {
-		if m.Node(other).Zone == m.Node(id).Zone {
-			n++
-		}
+// Zone returns a node's zone: "" if it has none, or if this version lacks the node.
+func (m *Map) Zone(id NodeID) string {
+	if n := m.Node(id); n != nil {
+		return n.Zone
 	}
-	return n
+	return ""
 }
+
+func (m *Map) inZone(nodes []NodeID, id NodeID) int { return Zones(m.Zone).Beside(nodes, id) }
 
 // without returns a copy of the nodes that lacks the given ones.
 func without(nodes []NodeID, drop ...NodeID) []NodeID {

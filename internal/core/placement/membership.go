@@ -43,8 +43,8 @@ func (m *Map) Add(n Node) error {
 	return nil
 }
 
-// Replace moves every replica of a node to one that the map gives none, and has the first leave. Nothing
-// else moves, and no group shrinks. As in any move, each group keeps its old voter until the new one has caught up.
+// Replace moves every replica of a node to one that the map gives none, and has the first leave. No group shrinks, and nothing
+// else moves unless the zones must be mixed again. As in any move, each group keeps its old voter until the new one has caught up.
 func (m *Map) Replace(old, by NodeID) {
 	from, to := m.Node(old), m.Node(by)
 	to.Zone, to.Cell, to.State, from.State = cmp.Or(to.Zone, from.Zone), from.Cell, from.State, Leaving
@@ -55,6 +55,9 @@ func (m *Map) Replace(old, by NodeID) {
 		if g.Leader == old {
 			g.Leader = by
 		}
+	}
+	if to.Zone != from.Zone {
+		m.ArrangeCells()
 	}
 }
 

@@ -54,6 +54,20 @@ func (s *Status) Restoring() int {
 	return count(s.Groups, func(g GroupStatus) bool { return g.Restoring })
 }
 
+// Exposed counts the groups that the loss of one zone would stop, where they are or where they are going.
+// A cluster with only one zone, or none, has asked for no better.
+func (s *Status) Exposed() int {
+	zoneOf := map[placement.NodeID]string{}
+	for _, n := range s.Nodes {
+		zoneOf[n.ID] = n.Zone
+	}
+	if !slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Zone != s.Nodes[0].Zone }) {
+		return 0
+	}
+	zones := placement.Zones(func(id placement.NodeID) string { return zoneOf[id] })
+	return count(s.Groups, func(g GroupStatus) bool { return !zones.Spread(g.Voters) || !zones.Spread(g.Members) })
+}
+
 // Status asks the node at addr about the cluster, and then every node about itself.
 func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 	o, err := a.Overview(ctx, addr)

@@ -10,13 +10,11 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // Three zones, and a second cell joins. Copying is slow to all but zone a. That zone is then lost, and no other.
-func TestAMovingGroupDoesNotOutliveAZone(t *testing.T) {
-	known.Sometimes(t, 50, `reads got no answer in 15 s`)
+func TestAMovingGroupOutlivesAZone(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 12, Prepare: func(n *lab.Node) { inThreeZones(n); e2e.WithFaults(n) }})
 	for range 5 {
 		_, err := c.Add(t.Context())
@@ -42,7 +40,6 @@ func TestAMovingGroupDoesNotOutliveAZone(t *testing.T) {
 
 // Zones of 4, 3 and 3 become 3, 4 and 3, as a machine is replaced under its name. Then the largest is lost.
 func TestAClusterOutlivesAZoneAfterAReplacement(t *testing.T) {
-	known.Sometimes(t, 50, `without zone b`)
 	zones := map[string]string{"n1": "a", "n2": "a", "n3": "a", "n4": "a", "n5": "b", "n6": "b", "n7": "b", "n8": "c", "n9": "c", "n10": "c", "n11": "b"}
 	zoneOf := func(n *lab.Node) string { return zones[filepath.Base(n.Dir)] }
 	c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: 6, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--zone", zoneOf(n)) }})
