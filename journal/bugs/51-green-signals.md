@@ -1,4 +1,4 @@
-# B51: a cluster that had stopped wholly paged nobody, and a hub says that it can be spared
+# B51: a cluster that had stopped wholly paged nobody, and a hub said that it could be spared
 
 **How it showed.** With two clusters in one Prometheus, one died; or the only nodes that answered had loaded no store. No alert paged.
 And where one node alone reaches the others, its `/ok-to-stop` says yes.
@@ -7,10 +7,11 @@ And where one node alone reaches the others, its `/ok-to-stop` says yes.
 A leader's margin counts the voters that it reaches, and not whether those reach each other.
 
 **Fix.** `TappetSilent` pages for each job that is still scraped, has had a Tappet node within a week, and now has none that reports on groups.
-**The hub is still open.**
+A leader says that its group has a node to spare only if another able voter reports that it could commit without the leader.
 
-**Tests.** `monitor.TestAClusterThatHasStoppedWhollyPages`. `TestAHubSaysThatItsGroupCouldSpareIt` is marked as a known bug.
+**Tests.** `monitor.TestAClusterThatHasStoppedWhollyPages`. `sim.TestAHubSaysThatItsGroupCannotSpareIt`.
 
-**Cost.** A cluster that waits over a minute for `tappet init` pages.
+**Cost.** A cluster that waits over a minute for `tappet init` pages. While a group depends on its leader in this way, `/ok-to-stop` says no of its other voters too.
+Only the first loss is judged by the links between followers, so a spare of 2 may be 1.
 
-**Review.** An independent review read the rule, and found it right. Beside a second cluster, one whose targets have all left the scrape list pages nobody, for it looks like one that was retired.
+**Review.** An independent review read the alert's rule, and found it right. Beside a second cluster, one whose targets have all left the scrape list pages nobody, for it looks like one that was retired.

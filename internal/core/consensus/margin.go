@@ -98,7 +98,11 @@ func (r *Replica) marginWith(able []membership.ID) (m Margin) {
 	}
 	spare := min(surplus(c.Voters, able), surplus(c.Outgoing, able))
 	m.Commits = spare >= 0 && r.Wait() < dueTicks*TickInterval
-	if m.Commits {
+	// The voters that it reaches may not reach each other.
+	carriesOn := func(id membership.ID) bool {
+		return id != r.id && c.Votes(id) && r.host.CouldCommit(id.Node(), c, r.id.Node())
+	}
+	if m.Commits && slices.ContainsFunc(able, carriesOn) {
 		// This leader does without the former voters, but the election of the next may need them.
 		m.Spare = max(0, min(spare, surplus(c.Former, able)))
 	}

@@ -69,7 +69,7 @@ const catchUpBytesMax = 8 << 20
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return !r.busy }
 
-func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config) bool {
+func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config, _ ...placement.NodeID) bool {
 	return r.Health(node).Stores
 }
 

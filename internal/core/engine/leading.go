@@ -82,6 +82,6 @@ func (h host) Overdue(node placement.NodeID, c *membership.Config) bool {
 	return h.policy.Overdue(node, c)
 }
 
-func (h host) CouldCommit(node placement.NodeID, c *membership.Config) bool {
-	return h.policy.CouldCommit(node, c)
+func (h host) CouldCommit(node placement.NodeID, c *membership.Config, without ...placement.NodeID) bool {
+	return h.policy.CouldCommit(node, c, without...)
 }

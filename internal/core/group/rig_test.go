@@ -191,4 +191,6 @@ func (r *rig) found(read *Request, want string) {
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return true }
 
-func (r *rig) CouldCommit(placement.NodeID, *membership.Config) bool { return true }
+func (r *rig) CouldCommit(placement.NodeID, *membership.Config, ...placement.NodeID) bool {
+	return true
+}

@@ -329,9 +329,9 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 	return consensus.Health{Linked: peer.linked(), Congested: p.Now < peer.congestedUntil, Stores: peer.local < never, Fit: peer.willing(), Local: peer.local}
 }
 
-// CouldCommit reports whether a peer could lead these voters, willing or not.
-func (p *Policy) CouldCommit(node placement.NodeID, c *membership.Config) bool {
-	return p.peer(node).linked() && p.peer(node).estimate(node, c) < never
+// CouldCommit reports whether a peer could lead these voters without those nodes, willing or not.
+func (p *Policy) CouldCommit(node placement.NodeID, c *membership.Config, without ...placement.NodeID) bool {
+	return p.peer(node).linked() && p.peer(node).estimate(node, c, without...) < never
 }
 
 // Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.

@@ -1,14 +1,9 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
-)
+import "testing"
 
 // Only n1 reaches anyone, so the group could not lose n1.
-func TestAHubSaysThatItsGroupCouldSpareIt(t *testing.T) {
-	known.Bug(t, 51, `the leader says`)
+func TestAHubSaysThatItsGroupCannotSpareIt(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.cut(c.allBut(c.n1), c.allBut(c.n1))
 		c.wait(6 * sec)
