@@ -14,3 +14,8 @@ The peers' wait is a new gauge, `tappet_local_wait_seconds`. The simulator's sce
 A store that was altered to put up with 150 ms still failed, at 50 ms.
 
 **Cost.** Where the peers had one bad moment, a store that is late in giving way is judged on a slower disk than was drawn.
+
+**Review.** An independent review read the new judging against the old, and against `leading`'s rule, and accepts it. The draw and the 5 s are unchanged; the majority and the factor
+are the documented ones; each retry raises the delay by a third or more, so it ends; and a victim that never gives way always fails. Beside quiet peers it is the old test.
+It is more lenient only as the cost says, and a bad moment includes the 1.3 s before the fault, and half the peers taking over 1 s to serve their metrics.
+The exit status 3 of a removed node (B22) and the further refusals of Jepsen input (B17) were read too, and nothing was found.
