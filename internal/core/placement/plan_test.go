@@ -200,7 +200,7 @@ func TestRetireRefusesToCostAMajority(t *testing.T) {
 
 func TestNoGroupShrinksWhileANewcomerWaitsForItsCell(t *testing.T) {
 	m := found(t, 5, 1, 4).Next()
-	if err := m.Retire(m.Node(5).Name, viewWithDown(m)); err != nil {
+	if err := m.Retire(m.Node(5).Name, viewWithDown(m), noneCommits); err != nil {
 		t.Fatal(err)
 	}
 	if err := m.Add(Node{Name: "successor"}); err != nil {
