@@ -131,16 +131,27 @@ func (c *conn) serve(until time.Duration) {
 		c.expectInput()
 		c.read(until)
 	}
-	if c.drain() != nil || c.reply() != nil {
+	if c.drain() != nil {
 		c.close()
 		return
 	}
-	if !barred {
+	c.liftAtRest() // before more replies make a new backlog
+	if c.reply() != nil {
+		c.close()
+		return
+	}
+	if barred {
+		c.liftAtRest()
+	} else {
 		c.read(until)
-	} else if c.atRest() {
-		c.pipeline.Lift()
 	}
 	c.settle()
+}
+
+func (c *conn) liftAtRest() {
+	if c.pipeline.Told() && c.atRest() {
+		c.pipeline.Lift()
+	}
 }
 
 // atRest reports a pause in the client's sending. Without one, the rest of a pipeline may still be on its way.
@@ -151,11 +162,11 @@ func (c *conn) atRest() bool {
 	return len(c.in) == 0 && !c.readable && len(c.socket.Unsent()) == 0
 }
 
-// catchesUp has replies wait while a bar stands and there is more to take. A busy
-// client sends more for each reply, so otherwise it would never come to rest.
+// catchesUp has replies wait while a bar stands and there is more to take, or a backlog in which its
+// error may be. A busy client sends more for each reply, so otherwise it would never come to rest.
 func (c *conn) catchesUp() bool {
-	return c.pipeline.Barred() && c.phase == serving && (c.paused || c.readable) &&
-		!c.mustReply() && c.loop.ticks-c.repliedAt < catchUpTicksMax
+	behind := c.pipeline.Barred() && (c.paused || c.readable) || c.pipeline.Told() && len(c.socket.Unsent()) > 0
+	return behind && c.phase == serving && !c.mustReply() && c.loop.ticks-c.repliedAt < catchUpTicksMax
 }
 
 // checkBar ends a connection that is shut out of a slot because it never rests. To let it in could split a pipeline.

@@ -159,3 +159,36 @@ func TestAPipelineThatBeganBeforeTheClusterIsBarred(t *testing.T) {
 	u.expect("TRYAGAIN…")
 	u.play("GET k -> nil")
 }
+
+// The client pauses after each command, but asks for large values faster than the network brings them. So replies always wait to be sent.
+func TestAClientWithABacklogOfRepliesIsLetInAgain(t *testing.T) {
+	const depth = 4
+	r := newRig(t, Config{tick: time.Hour})
+	r.narrow()
+	u := r.dial()
+	must(t, u.Conn.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
+	u.send(encode("SET", "big", bigValue) + strings.Repeat("GET big\r\n", depth))
+	u.expect("OK")
+	var turnedAway bool
+	r.setIntercept(func(req *group.Request) bool {
+		if turnedAway || !req.Op.Writes() {
+			return req.EndIfBarred()
+		}
+		turnedAway = true
+		req.Answer(group.Busy, 0)
+		return true
+	})
+	u.send("SET k 1\r\n")
+	for refused := 0; refused < 10; {
+		switch reply := u.reply(); {
+		case reply == "OK":
+			return
+		case strings.HasPrefix(reply, "TRYAGAIN"):
+			refused++
+			u.send("SET k 1\r\n")
+		default:
+			u.send("GET big\r\n")
+		}
+	}
+	t.Error("it is still shut out")
+}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -24,6 +26,7 @@ type rig struct {
 	*Server
 	t    testing.TB
 	addr string
+	port *net.TCPListener
 	view *placement.View
 	stop func() // returns once Serve has
 
@@ -65,7 +68,7 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	endLoop := r.runWith(r.turn)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	r.addr = listener.Addr().String()
+	r.addr, r.port = listener.Addr().String(), listener.(*net.TCPListener)
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error, 1)
 	go func() { served <- r.Serve(ctx, listener) }()
@@ -146,6 +149,14 @@ func (r *rig) stall(key string) (seen func() int, release func()) {
 		r.setIntercept(nil)
 		r.config.Poller.Wake()
 	}
+}
+
+// narrow has the kernel take little at a time from the connections to come, as on a slow network.
+func (r *rig) narrow() {
+	raw, err := r.port.SyscallConn()
+	must(r.t, err)
+	must(r.t, raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, 128<<10) }))
+	must(r.t, err)
 }
 
 // A user is a test's end of a connection.

@@ -33,7 +33,7 @@ The simulator requires of every pipeline that nothing has run behind an answer t
 
 **Cost.** After an error, the rest of that slot's pipeline gets `TRYAGAIN` though it could have run, and a client that shares a busy connection may be told so once more.
 A pipelined read can now be `UNCERTAIN`, and at a deposed leader it waits as long as the write behind it. While a bar stands, its connection costs one more system call a go. Its replies come in bursts meanwhile, at most 2 s apart.
-A client that is too far ahead to be caught up with (8 MiB of commands, or 32,000) loses its connection, and a stock client may then resend by itself. No format or protocol changed.
+A client that is too far ahead to be caught up with (8 MiB of commands, or 32,000, or 16 MiB of replies, or a `SCAN` that always waits behind another) loses its connection, and a stock client may then resend by itself. No format or protocol changed.
 
 **Review.** An independent review read every path to an error, and found none that says "not applied" of a write that ran. It found three faults in how bars were lifted, all mended:
 
@@ -42,3 +42,7 @@ A client that is too far ahead to be caught up with (8 MiB of commands, or 32,00
 - On a saturated node a shared connection never pauses. After one `TRYAGAIN`, rueidis with 1,000 goroutines was shut out of that slot for over 12 s, against a store slowed to 35,000 requests a second.
   Now it is let in after 60 ms, or 1 s with 20,000 commands in flight (`TestABusyClientIsLetInAgainOnItsConnection`, `TestRepliesDoNotWaitLongForAPause`).
 - Half a TLS record passed for a pause (`TestHalfARecordIsNoPause`).
+
+A second review read those mends, and found the new test stricter than the old. It found one more fault. A bar is lifted only while no reply waits to be sent, and the node made a new backlog before it looked.
+So a client that kept a slow network full of large values was shut out of the slot, and then closed, however often it paused. Now further replies wait until the backlog has left, and the node looks then
+(`TestAClientWithABacklogOfRepliesIsLetInAgain`).
