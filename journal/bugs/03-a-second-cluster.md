@@ -24,10 +24,11 @@ only logged the other's calls.
 | All founders are wiped nodes of a cluster that serves | All are new, with the addresses of dead nodes that a serving cluster has not removed | It stops: that loses nothing and can be undone, and a seat sold twice cannot |
 | It is the second, its `init` had a clock that was behind, and it has been restarted | It is the first. Its founder was started without its volume, where a script founded another, which grew; then the volume was mounted | The clocks decide, so a wrong one may spare a second, or stop a first that was away like this |
 | It has new addresses, has grown and been restarted, and then its seed answers | Its seed was a node of its own, which the founder never reached under that spelling, and has passed to another cluster with like names | A cluster that has grown asks no seeds after a restart |
+| Its founding process still runs, its `init` had a clock that was behind, and then its seed answers | It is the first. A seed never joined it, and has passed to a younger cluster that misses nodes of its founders' names | It stops, whatever the clocks say |
 | The first calls with other credentials | Somebody calls who has none | It believes neither |
 | An earlier version founded it on wiped nodes | An earlier version founded it elsewhere, and it has moved to dead nodes' addresses | Its map does not say where it began, so it never stops |
 
-No clock is needed while the founding process still runs: it has had its address and its seeds since before the founding.
+No clock is used while the founding process still runs. It has had its address since before the founding, so a cluster that misses a node there is the older; a seed's is only taken to be.
 
 **Tests.** In `cluster`: `TestANodeThatIsCalledByAnotherNameFoundsNoCluster`, `TestANodeWhoseSeedHasAClusterFoundsNone`, `TestOnlyASecondClusterStops`,
 `TestAStoppedNodeStopsOnlyItsOwnCluster`. In `e2e`: `TestNoSecondClusterSellsTheSeatsAgain`, `TestAllOfASecondClusterStopsForGood`,
@@ -46,3 +47,6 @@ condition gain fields, which earlier versions ignore; such a version also ignore
 The fourth pair above stands: after a power cut, a script may run `init` before the survivors are back, which looks just like a stale cluster that is switched on later. `e2e.TestAStopCanBeUndone`
 takes the manual's way out, through TLS. An earlier version answers no inquiry, so it stops nobody until it is upgraded. The audit had expected a wiped node with neither its name nor a seed to rejoin, which
 no document promised; it now requires that `init` is refused, and that the name alone brings the node back.
+
+A second review read those mends, and found the audit's new check as strict in all that is promised. A seed does not prove which cluster is older, so that is now among the pairs.
+And as only a running founder counts, a second cluster goes on if most of its founders are down or have been replaced by the time that the first calls.

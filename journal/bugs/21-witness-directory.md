@@ -14,3 +14,4 @@ The data directory follows no link that leads out of it either ([B01](01-volume-
 
 **Review.** An independent review found that in a user namespace, where root and all other users have one number, another user's link in `/dev/shm` passed for root's, and could be switched after the check.
 That number is now believed only in a directory that others cannot write to (`disk.TestAUserNamespaceHidesNoOtherUser`). POSIX access lists open no way, as their mask shows in the group's bits.
+A second review found nothing to mend. In such a namespace, another user's own directory, such as a home, still looks like root's: do not name a path through one.
