@@ -69,13 +69,15 @@ const catchUpBytesMax = 8 << 20
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return !r.busy }
 
-func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config) bool {
+func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config, _ ...placement.NodeID) bool {
 	return r.Health(node).Stores
 }
 
 func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
 	return r.overdue || node == r.late
 }
+
+func (r *rig) Zone(placement.NodeID) string { return "" }
 
 func (r *rig) Health(node placement.NodeID) Health {
 	if health, ok := r.healths[node]; ok {

@@ -63,6 +63,8 @@ func (e *Engine) tickPolicy() {
 	}
 }
 
+func (h host) Zone(node placement.NodeID) string { return h.Map.Zone(node) }
+
 func (h host) Health(node placement.NodeID) consensus.Health {
 	its := h.policy.Health(node)
 	if node == h.Self() {
@@ -80,6 +82,6 @@ func (h host) Overdue(node placement.NodeID, c *membership.Config) bool {
 	return h.policy.Overdue(node, c)
 }
 
-func (h host) CouldCommit(node placement.NodeID, c *membership.Config) bool {
-	return h.policy.CouldCommit(node, c)
+func (h host) CouldCommit(node placement.NodeID, c *membership.Config, without ...placement.NodeID) bool {
+	return h.policy.CouldCommit(node, c, without...)
 }

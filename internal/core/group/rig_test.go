@@ -64,6 +64,8 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
+func (r *rig) Zone(placement.NodeID) string { return "" }
+
 func (r *rig) Health(node placement.NodeID) consensus.Health {
 	return consensus.Health{Linked: !r.unlinked[node], Fit: true, Leases: r.leases, Wall: r.walls[node]}
 }
@@ -189,4 +191,6 @@ func (r *rig) found(read *Request, want string) {
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return true }
 
-func (r *rig) CouldCommit(placement.NodeID, *membership.Config) bool { return true }
+func (r *rig) CouldCommit(placement.NodeID, *membership.Config, ...placement.NodeID) bool {
+	return true
+}
