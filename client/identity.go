@@ -34,18 +34,19 @@ func (c *Client) connect(addr string) (*connection, error) {
 	return conn, err
 }
 
-// chooseCluster polls the seeds until one cluster has more of them than any other.
+// chooseCluster polls the seeds until one cluster has more of them than any other. Those that deny
+// access name no cluster, but may all be of the one that is meant, so they count as one.
 func (c *Client) chooseCluster(ctx context.Context) error {
 	for {
-		votes, err := c.pollSeeds(ctx)
+		votes, denials, err := c.pollSeeds(ctx)
 		ranked := slices.SortedFunc(maps.Keys(votes), func(a, b string) int { return votes[b] - votes[a] })
 		switch {
 		case len(ranked) > 1 && votes[ranked[0]] == votes[ranked[1]]:
 			return errors.New("they belong to different clusters; give the addresses of one")
-		case len(ranked) > 0:
+		case len(ranked) > 0 && votes[ranked[0]] > denials:
 			c.cluster = ranked[0]
 			return nil
-		case errors.Is(err, errDenied):
+		case denials > 0:
 			return err
 		}
 		select {
@@ -56,8 +57,8 @@ func (c *Client) chooseCluster(ctx context.Context) error {
 	}
 }
 
-// pollSeeds counts the seeds by their clusters, and says why one of the rest did not answer.
-func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure error) {
+// pollSeeds counts the seeds by their clusters, and those that deny access. It says why one of the rest did not answer.
+func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, denials int, failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type vote struct {
@@ -87,18 +88,20 @@ func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure e
 	for heard, slow := 0, time.After(samplePatience); heard < len(seeds); {
 		select {
 		case <-closing:
-			return votes, nil
+			return votes, denials, failure
 		case <-slow:
 			ask(len(unasked))
 		case v := <-cast:
 			if heard++; v.err == nil {
 				votes[v.cluster]++
-			} else if failure == nil || errors.Is(v.err, errDenied) {
+			} else if errors.Is(v.err, errDenied) {
+				denials, failure = denials+1, v.err
+			} else if failure == nil {
 				failure = v.err
 			}
 			unanimous := votes[v.cluster] == heard
 			if 2*votes[v.cluster] > len(seeds) || unanimous && heard == sampleSeeds {
-				return votes, nil
+				return votes, denials, failure
 			}
 			if !unanimous {
 				ask(len(unasked))
@@ -108,5 +111,5 @@ func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, failure e
 			}
 		}
 	}
-	return votes, failure
+	return votes, denials, failure
 }

@@ -75,3 +75,26 @@ func TestDialIsNotDeniedByAnotherCluster(t *testing.T) {
 		c.Close()
 	}
 }
+
+// The password is out of date, and one seed has passed to a cluster that takes it.
+func TestDialDoesNotTakeAStrangerForItsPassword(t *testing.T) {
+	for _, seeds := range []int{1, 2, 8} {
+		ours, other := startFake(t, seeds, inTurn("-WRONGPASS")), startOtherFake(t)
+		c, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, ours.addrs), Password: "old"})
+		if err == nil {
+			c.Close()
+		}
+		if !errors.Is(err, errDenied) {
+			t.Errorf("with %d seeds that refuse and one that does not, Dial returned %v", seeds, err)
+		}
+	}
+}
+
+func TestANodeThatIsFullDoesNotDenyDial(t *testing.T) {
+	full, free := startFake(t, 2, inTurn("-ERR max number of clients reached")), startFake(t, 1, inTurn("+OK"))
+	c, err := Dial(t.Context(), Options{Addrs: slices.Concat(full.addrs, free.addrs), Password: "ours"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Close()
+}

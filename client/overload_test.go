@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A model is one link in steps of a millisecond. Each function gives its value at a step.
@@ -374,6 +375,15 @@ func TestShortSilencesDoNotAddUpOnASlowNetwork(t *testing.T) {
 		if o := (model{openLoop(always(2)), fits, between(0, 4000, 100, delay), nil}).run(30_000); o.refused > 0 {
 			t.Errorf("%d ms away: %+v", delay, o)
 		}
+	}
+}
+
+// The node could serve nearly twice the load, silences and all.
+func TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence(t *testing.T) {
+	known.Bug(t, 48, `\d+ calls were refused with no overload`)
+	fits := func(ms int) int { return between(0, 1000, 5, 0)(ms % 1400) }
+	if o := (model{openLoop(always(2)), fits, between(0, 4300, 100, 600), nil}).run(15_000); o.refused > 0 {
+		t.Errorf("%d calls were refused with no overload: %+v", o.refused, o)
 	}
 }
 

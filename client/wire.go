@@ -123,7 +123,8 @@ func (r *reply) endsConnection() bool {
 
 // refusal is for the answer to a question of the client's own.
 func (r *reply) refusal() error {
-	if strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, "NOPERM") {
+	switch code, _, _ := strings.Cut(r.text, " "); code {
+	case "NOAUTH", "NOPERM", "WRONGPASS":
 		return fmt.Errorf("%w: %s", errDenied, r.text)
 	}
 	return errors.New(r.text)

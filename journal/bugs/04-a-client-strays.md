@@ -25,4 +25,6 @@ A client does not follow a restore into a new cluster at the same addresses: the
 
 **Review.** An independent review found that `Dial` counted only five seeds, so among many retired ones a single stranger could win (`TestDialCountsEverySeed`); and that a
 stranger with other passwords made it fail at random (`TestDialIsNotDeniedByAnotherCluster`). Both are mended. Every role may ask `CLUSTER MYID`, the mark does not depend on addresses, and `bench` drives Redis with another client.
-A second review found nothing to mend. A seed that refuses the password counts as one that does not answer, so if the meant cluster refuses it and a stranger accepts it, `Dial` takes the stranger.
+A second review found that a seed that refused the password counted as one that did not answer, so if the meant cluster refused it and a stranger accepted it, `Dial` took the stranger.
+Such seeds now count together as one more cluster (`TestDialDoesNotTakeAStrangerForItsPassword`), and a node that is merely full is not among them (`TestANodeThatIsFullDoesNotDenyDial`).
+So a new password can be dialled with only once most of the seeds that answer know it.

@@ -21,3 +21,4 @@ of an attempt that got `NOPERM` ran once the user could write, and an attempt go
 refusal (`front.TestAFirstAttemptRunsOnlyOnceThoughItsUsersRoleChanges`). And the client took the error with which a node hangs up for the answer to its next attempt, of
 which a copy may have run just before. That is now a lost connection (`client.TestOutcomes`), so a call whose user is removed meanwhile fails only at its deadline.
 Reading found no way past the pipeline's bar, a restart, a replayed connection, a session, or the limits on size.
+A second review read these mends, and found nothing to change.

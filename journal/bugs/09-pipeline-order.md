@@ -46,3 +46,4 @@ A client that is too far ahead to be caught up with (8 MiB of commands, or 32,00
 A second review read those mends, and found the new test stricter than the old. It found one more fault. A bar is lifted only while no reply waits to be sent, and the node made a new backlog before it looked.
 So a client that kept a slow network full of large values was shut out of the slot, and then closed, however often it paused. Now further replies wait until the backlog has left, and the node looks then
 (`TestAClientWithABacklogOfRepliesIsLetInAgain`).
+A third review read that mend, and found no new way to lift a bar without a pause, or to hold replies for good.

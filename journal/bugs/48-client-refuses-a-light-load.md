@@ -22,3 +22,6 @@ Silences of 400 ms with little between them look like overload, and can begin a 
 forbids; two rows now hold the second from both sides. In 700 random models, no limit outlasted its overload by more than 11 s. But in 10 with no overload, where a node fell silent again and again and the network
 then slowed, calls were refused for up to 19 s, and by the old rule never: each silence added to the excess, and nothing took it off. Now what is made up for is taken off
 (`TestShortSilencesDoNotAddUpOnASlowNetwork`), and overload is seen as before. Three remain, where a silence and the slowing together come to 0.7 to 1 s: about 3% of the calls of 30 s are refused, within 6 s.
+
+A second review found that this remainder is common where it was sought: in a grid of 810 models with silences of 300 to 450 ms and a network that slows by 400 to 900 ms, at least 70 refuse, up to an eighth of the calls of 15 s.
+It is still open (`TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence`, marked as a known bug).

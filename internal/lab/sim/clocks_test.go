@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // once makes a write with a token, and reports whether it ran.
@@ -110,5 +112,23 @@ func TestALeaderSaysWhenItRefusesTokens(t *testing.T) {
 			c.wait(4 * sec)
 			says(c, false, "once it has passed")
 		})
+	})
+}
+
+func TestANewLeaderStillSaysThatTokensAreRefused(t *testing.T) {
+	known.Bug(t, 64, `the new leader says that it takes tokens`)
+	scenario(t, three, func(c stage) {
+		refuses := func(m *machine) bool {
+			_, ran := c.once(m)
+			c.expect(!ran, "a token ran")
+			return c.status(m).RefusesTokens
+		}
+		c.setAllWalls(40*sec, 0)
+		c.wait(sec)
+		refuses(c.n1)
+		c.wait(3 * sec)
+		c.expect(refuses(c.n1), "the first leader raises no alarm")
+		c.move(c.n2, c.n1, c.n3)
+		c.expect(refuses(c.elected(c.n2)), "the new leader says that it takes tokens, though none has run")
 	})
 }
