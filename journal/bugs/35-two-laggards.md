@@ -20,3 +20,5 @@ still go two at a time, so a node that returns to a sound cluster fills no link.
   Each sender now has two places of its own, and 14 are shared (`peer.TestOneSendersBodiesDoNotKeepOutAnothers`). So up to 14 bodies, and two for each sender, can wait for a hung disk.
 - Any group whose write had waited 500 ms, or whose leader was new, counted as stopped. It then sent at once snapshots that no majority needed
   (`sim.TestSnapshotsThatNoMajorityNeedsTakeTurns`, `consensus.TestSnapshotsAreUrgentOnlyForAGroupThatHasStopped`).
+
+A second review read both mends, and found no fault. A voter that is wrongly taken to have the log delays the urgent snapshots by no more than the stall of 1.2 s.

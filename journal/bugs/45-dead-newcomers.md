@@ -12,3 +12,7 @@ A node that is up, or whose group has stopped, is refused as before, and no move
 **Tests.** `placement.TestDeadNewcomersCanBeRemoved` (45 shapes), `TestRetireRefusesAmidMovesToo`, `members.TestNewcomersThatDiedCanBeRemoved`.
 
 **Cost.** None. Where the dead still fill a cell, the first removal waits for the others, as it does for any two dead nodes in one cell.
+
+**Review.** An independent review found no way for a removal to cost a majority or data. A leader's word may be stale, but it only lets the node be marked as leaving:
+the node votes until each group's log lets it go, and both the map and the group still check for a live majority before each step.
+6,000 random runs of joins, deaths, removals and replacements amid moves all came to an end.

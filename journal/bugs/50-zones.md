@@ -19,3 +19,8 @@ and on real processes `members.TestAMovingGroupOutlivesAZone` and `TestAClusterO
 **What is left.** Voters change one at a time, so between three and five a group has four, which three zones cannot spread.
 A voter that has been silent for 3 s gives its place to any zone, since a live voter is worth more; so does one that is replaced by name.
 The cells are always as many as the nodes allow, though fewer could sometimes spread zones that are very unequal. Cells that an earlier build mixed badly stay so until a node joins or leaves.
+
+**Review.** An independent review found no new fault. Of 1.5 million random moves, with dead voters, dead learners and dead zones, each that would end without regard to zones also ends with it.
+Arranging 1,000 nodes took 70 to 250 ms, where it had taken 40 to 80. Giving a dead voter's place to any zone leaves no fewer live voters after the loss of a zone than before.
+In two cases the zones would allow better, and each has a test that is marked as a known bug: `membership.TestAGroupThatGrowsFromThreeToFiveOutlivesAZone`
+and `controller.TestCellsThatAnEarlierBuildMixedBadlyAreMixedAgain`.

@@ -15,3 +15,5 @@ A leader says that its group has a node to spare only if another able voter repo
 Only the first loss is judged by the links between followers, so a spare of 2 may be 1.
 
 **Review.** An independent review read the alert's rule, and found it right. Beside a second cluster, one whose targets have all left the scrape list pages nobody, for it looks like one that was retired.
+
+Another read the hub's fix for flicker. The word of any one follower is enough, and followers time their links by the same rule as the leader, so the spare drops only when all of them lack a majority at once.

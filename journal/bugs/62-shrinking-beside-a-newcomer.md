@@ -10,3 +10,5 @@ A moment later the groups shrank to n1 to n4, before anyone had missed n4. One w
 **Test.** `placement.TestNoGroupShrinksWhileANewcomerWaitsForItsCell`. The seed passes.
 
 **Cost.** A removal from five nodes or fewer waits until no node has joined for 2 s. One that has no successor still leaves four voters.
+
+**Review.** An independent review found that the wait always ends: a newcomer gets its cell after 2 s even if it has died, and can then be removed.

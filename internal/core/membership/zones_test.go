@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Learners catch up in any order, and the leader hands over as late as it can.
@@ -66,5 +67,19 @@ func TestOnlyALostVoterGivesItsPlaceToAFullZone(t *testing.T) {
 		if want := map[bool]ID{false: 2, true: 5}[lost]; change.Remove != want {
 			t.Errorf("with 5 silent, and lost %v: %+v", lost, change)
 		}
+	}
+}
+
+// Both learners have caught up, so one joint change could take the group from three voters to five.
+func TestAGroupThatGrowsFromThreeToFiveOutlivesAZone(t *testing.T) {
+	known.Bug(t, 50, `would not outlive a zone`)
+	zones := placement.Zones(func(n placement.NodeID) string { return "-abcab"[n : n+1] })
+	c := Config{Voters: []ID{1, 2, 3}, Learners: []ID{4, 5}}
+	change, ok := c.Next(1, Target{Nodes: nodes{1, 2, 3, 4, 5}}, zones, func(ID) Progress { return Progress{Live: true, CaughtUp: true} })
+	if !ok {
+		t.Fatal("the group does not grow")
+	}
+	if voters := c.votersAfter(change); !zones.Spread(Nodes(voters)) {
+		t.Errorf("the voters %v would not outlive a zone", voters)
 	}
 }
