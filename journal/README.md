@@ -2,6 +2,7 @@
 
 One page for each key decision: the problem, what was tried and what it measured, and why the choice fell as it did.
 Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) says what holds now.
+[bugs/](bugs/) has a page for each numbered bug: how it showed, its cause, the fix, and what that cost.
 
 | Being right | |
 |---|---|

@@ -83,4 +83,4 @@ all go by number. Only group 0 gives out numbers, and a group takes members only
 | The map keeps a spare number for each node | Two empty directories can both take it. And each group would need a second source of targets, with epochs that the map does not order |
 | The directory draws its own number, and each group's log takes it in | This would do both. But numbers are 16 bits of every Raft id, and index the map and every view. It needs new formats, the second source of targets, and a change to the model |
 
-Only the first was tried. `e2e.TestAWipedNodeSaysThatItWaitsForGroup0` shows that the node says what it waits for, and needs no operator once group 0 is back.
+Only the first was tried. `founding.TestAWipedNodeSaysThatItWaitsForGroup0` shows that the node says what it waits for, and needs no operator once group 0 is back.

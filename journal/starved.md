@@ -2,7 +2,7 @@
 
 ## The problem
 
-`e2e.TestStrangersTakeNoMemoryLeadershipOrMetrics` and `tortured.Test500MillisecondsOfDrift` each failed once, at a load of 70 on 32 cores. The output
+`strangers.TestStrangersTakeNoMemoryLeadershipOrMetrics` and `tortured.Test500MillisecondsOfDrift` each failed once, at a load of 70 on 32 cores. The output
 was lost, so what failed then can only be inferred. We ran both again and again with `taskset` on five cores, beside each other or other tests, 10 to 15 busy loops,
 and a process that synced 1 MiB ten times a second.
 

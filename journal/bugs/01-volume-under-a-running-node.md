@@ -1,4 +1,4 @@
-# B01: a volume that was mounted under a running node was overwritten
+# B1: a volume that was mounted under a running node was overwritten
 
 **How it showed.** Three nodes were started without their volumes, which were then mounted, as the manual said. The nodes wrote their
 own files over the only copies: 257 of 600 sold seats could not be read. `init` likewise replaced the `member` files of volumes that came late.

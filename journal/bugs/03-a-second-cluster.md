@@ -1,4 +1,4 @@
-# B03: `init` founds a second cluster beside a healthy one
+# B3: `init` founds a second cluster beside a healthy one
 
 **How it showed.** A founder lost its disk, and its start script ran `init` again. If the survivors' calls came late, or it had
 another name, it founded an empty cluster, which sold the sold seats again. Both stayed green for good.
@@ -44,7 +44,7 @@ condition gain fields, which earlier versions ignore; such a version also ignore
 - The file `stopped` named no cluster. Left beside the first cluster's files, it stopped all of that (`TestANoteStopsNoClusterButItsOwn`).
 - A founding process that met the first through a seed still went by the clocks.
 
-The fourth pair above stands: after a power cut, a script may run `init` before the survivors are back, which looks just like a stale cluster that is switched on later. `e2e.TestAStopCanBeUndone`
+The fourth pair above stands: after a power cut, a script may run `init` before the survivors are back, which looks just like a stale cluster that is switched on later. `founding.TestAStopCanBeUndone`
 takes the manual's way out, through TLS. An earlier version answers no inquiry, so it stops nobody until it is upgraded. The audit had expected a wiped node with neither its name nor a seed to rejoin, which
 no document promised; it now requires that `init` is refused, and that the name alone brings the node back.
 

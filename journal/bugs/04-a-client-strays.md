@@ -1,4 +1,4 @@
-# B04: The Go client strays into another cluster, and `status` takes another's word
+# B4: the Go client strays into another cluster, and `status` takes another's word
 
 **How it showed.** A retired machine ran a node of another cluster at its old address, which a client still had among its seeds.
 In a rolling restart the client asked it for routes, and sold seats there that it had sold before. And `tappet status` of a dead
@@ -18,7 +18,7 @@ the other seeds are retired; in the other, the meant cluster is down. The client
 know better, every `Dial` would have to call every seed. A stock client checks nothing, and sends a node the same bytes whichever cluster it means.
 
 **Tests.** `client.TestARedirectionToAnotherClusterIsNotFollowed`, `TestAClusterThatIsFoundedAtTheSameAddressIsAnother`,
-`TestDialChoosesTheClusterOfMostSeeds`; `e2e.TestAClientKeepsToItsCluster`, `TestStatusTakesNoOtherClustersWord`.
+`TestDialChoosesTheClusterOfMostSeeds`; `founding.TestAClientKeepsToItsCluster`, `TestStatusTakesNoOtherClustersWord`.
 
 **Cost.** One round trip for each new connection. `Dial` opens five more, or one for each seed if those do not agree, and waits up to 1 s if half of them or more are silent.
 A client does not follow a restore into a new cluster at the same addresses: the program must dial anew.

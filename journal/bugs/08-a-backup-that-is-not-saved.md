@@ -1,4 +1,4 @@
-# B08: A backup that says "Saved" is not
+# B8: a backup that says "Saved" is not
 
 **How it showed.** Two backups that were given one directory wrote over each other's files. And a request that the network
 repeated took 256 KiB out of a file, which still verified where the records were of one size.

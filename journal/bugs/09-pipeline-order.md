@@ -1,4 +1,4 @@
-# B09: a pipelined request overtook one that its client would resend
+# B9: a pipelined request overtook one that its client would resend
 
 **How it showed.** A pipeline of `GET k` and `INCR k` through go-redis, across a pause of the leader: the `GET` returned what the `INCR` had written, and neither had an error.
 With forty reads of 1 MiB and a `SET` behind them, rueidis needed no fault.

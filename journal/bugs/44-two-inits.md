@@ -6,7 +6,7 @@
 
 **Fix.** The node with the least nonce decides, which is the same one in any order and under any spelling of the addresses. The other `init`s are refused there, before they have changed anything.
 
-**Test.** `e2e.TestTwoInitsFoundOneCluster`.
+**Test.** `founding.TestTwoInitsFoundOneCluster`.
 
 **Cost.** None. Two `init`s that are given different, overlapping sets of nodes at the same moment can still divide them, so that one of the clusters never serves, and its nodes must be
 emptied. No data is lost. `founding.TestInitsOnOverlappingNodesLeaveNoneStuck` is marked as a known bug; to mend it, `init` would have to reserve every node before it founds on any.

@@ -1,4 +1,4 @@
-# B52: A backup fails when two of five nodes fall silent
+# B52: a backup fails when two of five nodes fall silent
 
 **How it showed.** With two nodes paused, the other three served every group within 5 s, but the backup gave up.
 
@@ -7,7 +7,7 @@ again, and two such calls used up its patience.
 
 **Fix.** It asks five nodes at once, and believes the answer with the group's latest term. So a node that is cut off, and still names the old leader, does not mislead it either. A restore shares the code.
 
-**Test.** `e2e.TestABackupOutlastsASilentMinority`.
+**Test.** `backups.TestABackupOutlastsASilentMinority`.
 
 **Cost.** Five overviews for each retry, instead of one.
 

@@ -1,4 +1,4 @@
-# B60: A late copy of `node remove` removes a later node of that name
+# B60: a late copy of `node remove` removes a later node of that name
 
 **How it showed.** In going through the `TAPPET` verbs after B8 and B11. A node was removed, and its machine joined again under its
 name. A copy of the request then removed the new node, and would do the same in another cluster at that address.
@@ -17,7 +17,7 @@ name. A copy of the request then removed the new node, and would do the same in 
 | `backup` | see B8. A very late first request freezes a group again, which is dropped after 10 s |
 | `restore` | names the cluster and the backup, and each group's log goes through a restore once. If the command was given up, a late first request still closes an empty group, as a slow one would |
 
-**Test.** `e2e.TestALateCopyOfARemovalRemovesNobody`.
+**Test.** `members.TestALateCopyOfARemovalRemovesNobody`.
 
 **Cost.** The node that is asked must have heard of the one to remove; the command waits 3 s for that. The command and the nodes must be of one version.
 
