@@ -86,6 +86,11 @@ func (m *Member) remove(ctx context.Context, l Leaver) (Removal, error) {
 	}
 }
 
+// LatestMap reads the map from the meta group.
+func (m *Member) LatestMap(ctx context.Context) (*placement.Map, error) {
+	return m.request(ctx, controller.Change{Read: true}, true)
+}
+
 // request carries out a change, and returns a map that has it. Whoever has it first may
 // forward it to the node that is thought to lead the meta group.
 func (m *Member) request(ctx context.Context, c controller.Change, mayForward bool) (*placement.Map, error) {

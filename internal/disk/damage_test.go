@@ -175,3 +175,16 @@ func TestAStartThatMissesAnythingIsIncomplete(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNewestMapIsKnownWithoutTheLog(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	for i, version := range []uint64{7, 3} {
+		d.SeeMap(version)
+		r.must(store(d, 1, uint64(2+i)))
+	}
+	r.must(os.Remove(r.segment(1)))
+	if d, _ = r.start(); d.MapSeen() != 7 {
+		t.Errorf("it has seen map %d", d.MapSeen())
+	}
+}

@@ -1,7 +1,7 @@
 // Package disk keeps a node's replicas in a directory, and decides at each
 // start how far that directory can be believed.
 //
-//	identity          format version, cluster, node, and a random id
+//	identity          format version, cluster, node, a random id, and the newest map heard of
 //	starts            where the log ended at each start that no witness vouched for
 //	0000…01.log …     the write-ahead log of all groups
 //	7-1234.snapshot   group 7's state at index 1234
@@ -62,6 +62,7 @@ type Config struct {
 // A Disk's log is for one goroutine at a time; its snapshots, for any.
 type Disk struct {
 	Config
+	who     identity // as it is on the disk
 	log     *wal.Log
 	witness *witness
 	saves   atomic.Uint64
@@ -82,6 +83,8 @@ type identity struct {
 	ID     string `json:"id"`
 	Logged bool   `json:"logged"` // the log has had a frame
 	Newest uint64 `json:"newest"` // of its segments
+	// Map is the highest version heard of before any frame. It is not in the log, where it could go missing with them.
+	Map uint64 `json:"map"`
 }
 
 const identityFile = "identity"
@@ -115,10 +118,10 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 			d.Close()
 		}
 	}()
-	who, err := d.identify()
-	if err != nil {
+	if d.who, err = d.identify(); err != nil {
 		return nil, nil, err
 	}
+	who := &d.who
 	if d.witness, err = openWitness(&c, who.ID); err != nil {
 		return nil, nil, fmt.Errorf("the witness directory must be writable: %w", err)
 	}
@@ -183,6 +186,9 @@ func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *readi
 	d.head.doubt = standing
 	return d.Append(d.LastBatch()+1, nil)
 }
+
+// MapSeen is the highest version that SeeMap was given before an append, by any process.
+func (d *Disk) MapSeen() uint64 { return d.who.Map }
 
 // Incomplete reports whether the start missed something, which may yet turn up.
 func (d *Disk) Incomplete() bool { return d.incomplete }

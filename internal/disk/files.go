@@ -70,16 +70,25 @@ func (c *Config) setAsidePrefix() string {
 	return fmt.Sprintf("%s%s-%08x-", c.Dir, setAside, wire.Checksum(0, []byte(c.Cluster)))
 }
 
-// DeleteSetAside deletes the directories that could not be read, and returns their paths. That is safe
-// once no group can need a replica that was in them. What others have put there stays.
-func (d *Disk) DeleteSetAside() (deleted []string, err error) {
+// SetAside returns the paths of the directories that could not be read.
+func (d *Disk) SetAside() (paths []string, err error) {
 	parent := filepath.Dir(d.Dir)
 	names, err := d.FS.List(parent)
 	for _, name := range names {
 		path := filepath.Join(parent, name)
 		if end, ok := strings.CutPrefix(path, d.setAsidePrefix()); ok && setAsideEnd.MatchString(end) {
-			deleted, err = append(deleted, path), errors.Join(err, d.removeOurs(path))
+			paths = append(paths, path)
 		}
+	}
+	return paths, err
+}
+
+// DeleteSetAside deletes them, and returns their paths. That is safe once no group
+// can need a replica that was in them. What others have put there stays.
+func (d *Disk) DeleteSetAside() (deleted []string, err error) {
+	deleted, err = d.SetAside()
+	for _, path := range deleted {
+		err = errors.Join(err, d.removeOurs(path))
 	}
 	return deleted, err
 }

@@ -23,5 +23,15 @@ A second review had an interrupted replica do the same to a later life of its gr
 memory writes a drop record. The cost: if a group has left a node that comes back on an old disk, its snapshot stays there until the group returns. The log is also kept while any peer has a newer
 map (`engine.TestTheLogIsKeptWhileAPeerHasANewerMap`).
 
-One case is open. A file is missing, `member` has gone back to before that group came, and the node serves other groups among nodes whose maps are all as old. It then releases the log
-(`sim.TestAnOldMapAmongOldMapsKeepsTheLog`, marked as expected to fail).
+**The root.** One case was left: a file is missing, `member` has gone back to before that group came, and the node serves other groups among nodes whose maps are all as old. It released the log.
+Each of these trusted a map to say what a disk holds, with nothing to show that the map was as new as the disk. Now that is shown first:
+
+- The log. `identity` records the newest version that the node has heard of, from its map, a peer or a group's log, before the next frame is written. After a start that missed something, the log is kept
+  until the map is as new as that. The rule about a peer's newer map is part of this one (`sim.TestAnOldMapAmongOldMapsKeepsTheLog`, with a planted bug;
+  `engine.TestTheLogIsKeptUntilTheMapIsAsNewAsTheDisk`, `disk.TestTheNewestMapIsKnownWithoutTheLog`).
+- What was set aside has usually lost its `identity`, so `tidy` reads the map from group 0, and goes by none that is older (`loop.TestTidyGoesByNoMapThatMayBeOld`).
+
+*Cost.* Format 6 has one more field; a directory of format 5 has no record until its first frame in format 6. Each new map delays one frame on every node by a small file and two syncs, and on a full
+disk that frame waits for room. What was set aside stays while group 0 does not serve. A request for a change has one more field, `read`.
+
+*Limit.* If `identity` has gone back together with `member`, and no peer in sight is newer, the node does not know of the newer map.

@@ -14,6 +14,8 @@ type Change struct {
 	// Replaces is the node that bore the joiner's name when it asked, so a request that comes late replaces nobody.
 	Replaces placement.NodeID `json:"replaces,omitempty"`
 	Remove   string           `json:"remove,omitempty"` // a name, as Map.Find takes it
+	// Read changes nothing, but is answered from the meta group and not from gossip.
+	Read bool `json:"read,omitempty"`
 }
 
 // Request returns the update that carries out the change.
@@ -22,6 +24,9 @@ func (c *Controller) Request(change Change) *Update {
 }
 
 func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) error {
+	if c.Read {
+		return nil
+	}
 	if c.Join == nil {
 		leads := heard.Leads()
 		return next.Retire(c.Remove, v, func(g placement.GroupID) bool { return leads[g].Commits && !v.Peer(leads[g].Node).Down })

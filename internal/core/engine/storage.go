@@ -135,13 +135,28 @@ func (e *Engine) padding(frameBytes int) int {
 	return (block - frameBytes%block) % block
 }
 
+// NewestMap is the highest version that the node has ever heard of. An older map cannot say which groups
+// the disk holds, so the disk must record this before each batch.
+func (e *Engine) NewestMap() uint64 {
+	e.MapSeen = max(e.MapSeen, e.Map.Version)
+	for _, p := range e.known {
+		if p != nil {
+			e.MapSeen = max(e.MapSeen, p.mapVersion)
+		}
+	}
+	for _, h := range e.replicas { // a group's log may be ahead of every map in sight
+		e.MapSeen = max(e.MapSeen, h.Replica().Config().Target.Epoch)
+	}
+	return e.MapSeen
+}
+
 // keepsLog reports whether the log may have the only copy of a group: the start
 // missed something, and a group has since neither been copied here nor moved off.
 func (e *Engine) keepsLog() bool {
 	if !e.Incomplete {
 		return false
 	}
-	if e.heardOfMapAfter(e.Map.Version) { // by which a group may have come back
+	if e.Map.Version < e.NewestMap() { // by which a group may have come back
 		return true
 	}
 	for id, g := range e.Map.Groups {

@@ -309,3 +309,14 @@ func TestManyGroupsKeepNoMoreLogThanAFew(t *testing.T) {
 		t.Errorf("%d replicas keep %d MiB", len(e.replicas), all>>20)
 	}
 }
+
+func TestTheLogIsKeptUntilTheMapIsAsNewAsTheDisk(t *testing.T) {
+	e := newShelf(t).engine
+	next := e.Map.Next()
+	if e.Incomplete, e.MapSeen = true, next.Version; !e.keepsLog() {
+		t.Error("the log may be released")
+	}
+	if e.SetMap(next); e.keepsLog() {
+		t.Error("the log is kept for good")
+	}
+}

@@ -153,6 +153,7 @@ func (p *process) Release(batch uint64) { p.released = batch }
 func (p *process) appendGathered() {
 	if !p.appending && len(p.records) > 0 {
 		p.disk.Release(p.released)
+		p.disk.SeeMap(p.engine.NewestMap())
 		p.append(p.batch, p.records, p.sim.about(p.syncTime))
 		p.appending, p.records = true, nil
 	}

@@ -128,9 +128,8 @@ func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
 }
 
 // As with a misled stand-in, but n3's old map shows the move as over, and another group goes on among nodes that know no better.
-// Nothing tells n3 that the group has come back, so it releases the log that the missing snapshot needs.
+// Only its store can tell n3 that the map is old. It must not release the log that the missing snapshot needs.
 func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) {
-	known.Bug(t, 7, `group 0 does not serve`)
 	scenario(t, with(three, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
 		n4 := c.spare()
 		c.set(c.n1, "sold")

@@ -67,6 +67,8 @@ type Config struct {
 	Gauge    Gauge  // nil for the real one
 
 	LeadersChanged func() // Status has news of them; it must not block
+	// LatestMap returns a map that is no older than any that was committed before the call.
+	LatestMap func(context.Context) (*placement.Map, error)
 
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default
@@ -131,7 +133,7 @@ func Open(c Config) (*Loop, error) {
 	l.inbox.wake = c.Poller.Wake
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
-		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(),
+		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(),
 		Found: c.Found, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
@@ -188,10 +190,16 @@ func (l *Loop) logWaits() {
 
 // tidy deletes the damaged files that were set aside, once each group's log has had the node vote again.
 // It waits out every move: a group that is leaving may need those files, and the node may have no replica to say so.
+// The files cannot say which map they have seen, so it goes by none that is older than group 0's.
 func (l *Loop) tidy() {
+	if paths, _ := l.disk.SetAside(); len(paths) == 0 {
+		return
+	}
 	behind := func(g group.Status) bool { return !g.Voting || !g.Settled || g.Leader == 0 }
 	for pause.Until(l.ctx, pause.Beat(waitLogInterval)) {
-		if s := l.status.Load(); len(s.Groups) == 0 || slices.ContainsFunc(s.Groups, behind) || s.plan.Moving() > 0 {
+		latest, err := l.config.LatestMap(l.ctx)
+		s := l.status.Load()
+		if err != nil || s.plan.Version < latest.Version || s.plan.Moving() > 0 || len(s.Groups) == 0 || slices.ContainsFunc(s.Groups, behind) {
 			continue
 		}
 		if deleted, err := l.disk.DeleteSetAside(); len(deleted) > 0 {

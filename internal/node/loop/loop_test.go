@@ -73,8 +73,10 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 		c.Fatal(err)
 	}
 	c.Cleanup(poller.Close)
+	m := c.m
 	config := loop.Config{
 		LeadersChanged: func() {},
+		LatestMap:      func(context.Context) (*placement.Map, error) { return m, nil },
 		Poller:         poller, Clients: nobody{},
 		Dir: c.path("data", id), WitnessDir: c.path("witness", id), Self: id, Map: c.m, Found: found, Listener: l,
 		Dial: func(ctx context.Context, to placement.NodeID) (net.Conn, error) {

@@ -1,6 +1,7 @@
 package loop_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -62,6 +63,35 @@ func TestTidyKeepsTheFilesOfAGroupThatWaitsForThem(t *testing.T) {
 			c.m = after
 			c.start(3, false)
 			c.verify(20)
+		})
+	}
+}
+
+// Node 3 has caught up in all that its map gives it. But a newer map may give it a group that is only in the old files.
+func TestTidyGoesByNoMapThatMayBeOld(t *testing.T) {
+	for story, failure := range map[string]error{"group 0 has a newer map": nil, "group 0 does not answer": errors.New("no leader")} {
+		t.Run(story, func(t *testing.T) {
+			c := newClusterOf(t, 3, func(*loop.Config) {})
+			c.write(0, groups)
+			c.stops[3]()
+			store := filepath.Join(c.path("data", 3), "store")
+			if err := os.Remove(filepath.Join(store, "identity")); err != nil {
+				t.Fatal(err)
+			}
+			c.adjust = func(config *loop.Config) {
+				config.LatestMap = func(context.Context) (*placement.Map, error) {
+					if failure != nil {
+						return nil, failure
+					}
+					return c.m.Next(), nil
+				}
+			}
+			c.start(3, false)
+			c.await(3, "its votes", func(s group.Status) bool { return s.Voting && s.Settled })
+			time.Sleep(6 * time.Second) // for a round of tidying
+			if aside, _ := filepath.Glob(store + ".set-aside-*"); len(aside) == 0 {
+				t.Error("the old files are gone")
+			}
 		})
 	}
 }
