@@ -129,7 +129,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.tickLinks()
 	p.tickMeasure(replicas)
 
-	outdone := p.outdone()
+	outdone := p.outdone(replicas)
 	p.standAside(outdone, replicas)
 	quota := p.quota(outdone, len(replicas))
 	leads, lost := false, false
@@ -161,13 +161,21 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 }
 
 // outdone reports whether the node has a rival, and has had one in most of the latest stretches of time. One bad moment costs nothing.
-func (p *Policy) outdone() bool {
+func (p *Policy) outdone(replicas []Replica) bool {
 	// What has not answered yet may only be slow, and no slower than at the peers.
-	if wait := min(p.wait, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) {
+	if wait := min(p.wait, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) && !p.rivalledInAGroup(replicas, wait) {
 		return false
 	}
 	p.beaten |= 1
 	return bits.OnesCount8(p.beaten) > stretches/2
+}
+
+// rivalledInAGroup is for a cell that has no majority without this node. If the cell is larger than a group, that may still have one.
+// Otherwise the cell decides: between distant sites, every node might lead some group that would be quicker elsewhere.
+func (p *Policy) rivalledInAGroup(replicas []Replica, wait time.Duration) bool {
+	return p.count((*peer).heard) < membership.Majority(len(p.cell.Voters)) && slices.ContainsFunc(replicas, func(r Replica) bool {
+		return r.Leads() && p.hasRival(r.Config(), min(wait, p.present.estimate(p.self, r.Config())))
+	})
 }
 
 // resigns is for when a hand-over would not get through either.
