@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // "The majority side serves again within 5 seconds." The cluster holds next to nothing, but every sync takes 200 ms.
@@ -41,6 +42,22 @@ func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
 // "The majority side serves again within 5 seconds." Two nodes miss some writes, and return just as two others fail.
 // No disk is lost, nothing reboots, the data is a few MB, and round trips take 125 to 250 ms.
 func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
+	laggards{missedRounds: 100, valueBytes: 1000, delay: 125 * time.Millisecond}.serveInTime(t)
+}
+
+// With 16 MB of data each snapshot takes several round trips, of 250 ms on average. A receiver takes in 16 of the 60 at a time.
+func TestThreeThatRestartWithTwoLaggardsServeInTime(t *testing.T) {
+	known.Sometimes(t, 65, `every group had taken a write only after`)
+	laggards{missedRounds: 3, valueBytes: 40_000, delay: 165 * time.Millisecond, thirdRestarts: true}.serveInTime(t)
+}
+
+type laggards struct {
+	missedRounds, valueBytes int
+	delay                    time.Duration
+	thirdRestarts            bool
+}
+
+func (l laggards) serveInTime(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Flags: []string{"--log-bytes", "4MiB"}, Prepare: e2e.WithFaults})
 	store := e2e.DialStore(t, c, client.Options{})
 	const keys = 400
@@ -61,15 +78,19 @@ func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
 	}
 	c.Nodes[3].Kill()
 	c.Nodes[4].Kill()
-	for range 100 {
-		writeAll(10*time.Second, strings.Repeat("x", 1000))
+	for range l.missedRounds {
+		writeAll(10*time.Second, strings.Repeat("x", l.valueBytes))
 		time.Sleep(50 * time.Millisecond)
 	}
 	for _, n := range c.Nodes {
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, Delay: 125 * time.Millisecond}))
+		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, Delay: l.delay}))
 	}
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()
+	if l.thirdRestarts {
+		c.Nodes[2].Kill()
+		e2e.NoError(t, c.Nodes[2].Start())
+	}
 	e2e.NoError(t, c.Nodes[3].Start())
 	e2e.NoError(t, c.Nodes[4].Start())
 	start := time.Now()

@@ -1,0 +1,29 @@
+# B65: Three of five, two of them behind, need over 6 s on long links
+
+**Open.** It costs time, and no answer is wrong. It is what is left of [B35](35-two-laggards.md).
+
+**How it showed.** Round trips take 250 ms, and there are 60 groups. Two nodes are cut off for 4 s under load, all five are killed, and those two return with one other.
+In three runs the last group served 6.1 to 6.2 s after the start, and the Go client after 6.2 to 6.7 s. On `8d8a9ea` it was 22.5 s.
+
+**The trace,** from a build of `6112ff9` that logged each step. Only one node has the log, so it must lead, and send each of the others 58 snapshots.
+
+| Until | Took | What |
+|---|---|---|
+| 1.3 s | 1.3 s | The nodes connect and hear each other. Pre-votes and votes |
+| 1.6 s | 0.25 s | The leader finds what the others lack, and begins all 116 transfers |
+| 3.1 s | 1.5 s | New connections open, and the first snapshots arrive: 16 at a time for each receiver |
+| 5.0 s | 1.9 s | **Three more waves,** at 3.7, 4.4 and 5.0 s. The last straggler arrives at 5.3 s |
+| 5.4 s | 0.4 s | The snapshots are acknowledged, and the leader's first entry commits |
+| 6.3 s | 0.9 s | A group whose preferred leader is up is **handed over at once**, and pauses again. The last serves at 6.6 s |
+
+**Cause.** A leader sends up to 64 urgent snapshots at once, but a receiver reads only 16 (`bulksMax` in `internal/net/peer`). A transfer's window opens only as its chunks are acknowledged,
+so one that waits for a place gains nothing meanwhile, and then holds the place for 2.5 round trips. A hand-over comes on top, before the requests that waited have been served.
+With G groups behind and round trips of R, that is about 18 R + 2.5 R × (⌈G/16⌉ − 1): 6.4 s here. Larger snapshots make each wave longer.
+
+**A trial.** With `bulksMax` at 64, and nothing else changed, the waves were gone. In one run the last group served after 4.5 s, and the Go client after 4.6 s, though one of its calls still took 5.08 s.
+It was not kept. The places are all that bounds a receiver's memory while its disk hangs, and a body may be of any size, so that bound would be four times as high.
+
+**What a fix needs.** The receiver should count bytes as well as bodies, as the sender does. For some slack, a group that has only just got its majority should serve for a while before it is handed over.
+
+**Test.** `slow.TestThreeThatRestartWithTwoLaggardsServeInTime`, marked as expected to fail on some runs. A run of its case took 5.8 s, and 4.3 s with the trial.
+The simulator cannot show it, as its receivers take any number of snapshots at once.
