@@ -85,7 +85,11 @@ func (a *attack) failOvers(slow func(), takeTwo func([]*node)) {
 		a.reached(n[2:])
 		a.net.heal()
 		start(n...)
-		a.allLive()
+		if n[0].wrapper == nil {
+			a.settle(a.doing)
+		} else { // its syncs are slow
+			a.allLive()
+		}
 	}
 }
 

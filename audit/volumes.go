@@ -19,6 +19,7 @@ func volumeCases() []trial {
 		{"B1 init meets volumes that came late", loaded(5, 6, (*attack).initOverVolumes)},
 		{"B7 a file is missing while its groups move away", loaded(5, 6, (*attack).missingWhileMoving, "--log-bytes", "1MiB")},
 		{"B13 the power fails during a start", quiet("case", 1, 2, (*attack).tornStart)},
+		{"P39 a sole node reboots, and its seeds are gone", quiet("case", 1, 2, (*attack).soleReboot)},
 		{"B15 the directory has another program's store", quiet("case", 3, 2, (*attack).foreignStore)},
 		{"B15 tools are pointed at files that they did not make", foreignFiles},
 		{"B21 another user made the witness directory", quiet("case", 1, 2, (*attack).foreignWitness)},
@@ -139,7 +140,7 @@ var logWrite = regexp.MustCompile(`pwrite64\(\d+<.*/(store/[^/]*\.log)>, .*, \d+
 // tornStart sees where a start first writes to the log. It then goes back to the disk as it was, and tears that write.
 func (a *attack) tornStart(n []*node) {
 	sole, trace := n[0], filepath.Join(a.dir, "trace")
-	sole.drop("--join") // after a reboot it would rightly wait for those addresses, at which nothing runs
+	sole.drop("--join") // after a reboot it would wait for those addresses, at which nothing runs: see soleReboot
 	time.Sleep(2 * time.Second)
 	sold := a.sellEverywhere()
 	last := a.load.sale(0)
@@ -171,6 +172,15 @@ func (a *attack) tornStart(n []*node) {
 		a.load.client(time.Second).perform(tag, 0, o)
 		kept.expect(o.Outcome == "ok" && !slices.Contains(o.Saw, nil), "%s: %s is lost", a.doing, keys[0])
 	}
+}
+
+// soleReboot requires that a sole node needs no operator, though nothing runs at its --join addresses.
+func (a *attack) soleReboot(n []*node) {
+	kill(n...)
+	reboot(n...)
+	start(n...)
+	unaided.faults.Add(1)
+	a.settle(a.doing)
 }
 
 const foreignText = `{"client":1,"op":"set","keys":["k"],"values":["v"],"call":1,"return":2,"outcome":"ok"}` + "\n"
