@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // busyOnce turns the first request away, and from then on heeds bars as a group does.
@@ -50,6 +51,30 @@ func TestTheRestOfAPipelineIsBarredThoughTheErrorHasLeft(t *testing.T) {
 	u.send(" k\r\n")
 	u.expect("TRYAGAIN…", "TRYAGAIN…")
 	u.play("GET k -> nil")
+}
+
+// A long pipeline is turned away in parts, and the group's answer may change between them. Here it has
+// done so before either error has left. A client would resend the parts to two nodes at once.
+func TestRequestsThatWaitTogetherAreSentToOneNode(t *testing.T) {
+	known.Bug(t, 9, "the pipeline is split")
+	for _, outcome := range []group.Outcome{group.CutOff, group.Unavailable} {
+		r := newRig(t, Config{})
+		var first *group.Request
+		r.setIntercept(func(req *group.Request) bool {
+			if first == nil {
+				first = req
+			} else {
+				first.Answer(outcome, 2)
+				req.Answer(group.Moved, 3)
+			}
+			return true
+		})
+		u := r.dial()
+		u.send("GET k\r\nINCR k\r\n")
+		if read, write := u.reply(), u.reply(); read != write {
+			t.Errorf("the pipeline is split: the GET got %s, and the INCR %s", read, write)
+		}
+	}
 }
 
 // Each GET is sent with an INCR behind it, and the node is never at the end of a command. It

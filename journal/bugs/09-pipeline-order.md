@@ -22,7 +22,7 @@ The two halves are `BarsWhatFollows` and `ReadStaysWithWrite` in [the model](../
 |---|---|
 | It sends `GET k` and `INCR k`, times out on both, and resends only the `GET`, on a new connection. The `INCR` had been committed, and the `GET` sees it | One client sends the pipeline and dies. Another reads `k`, and must see the `INCR` |
 | It sends `SET k`, and gets `TRYAGAIN` but does not read it yet. After a pause it sends `GET k`, and only then resends the `SET` | It reads the `TRYAGAIN`, gives the `SET` up, and sends `GET k` |
-| It is sent to one node for the first command, and to another for the second, and resends both at once | Two clients send one command each |
+| It is sent to one node for the first command, and after a pause to another for the second, and resends both at once | Two clients send one command each |
 
 To serve nothing more on a slot after an error would mend the second row, and shut out every client that resends on the same connection.
 For the same reason a bar's own `TRYAGAIN` raises no new bar. The node sees a pause wherever its input runs out at the end of a command, also if that is the network's doing.
@@ -47,3 +47,31 @@ A second review read those mends, and found the new test stricter than the old. 
 So a client that kept a slow network full of large values was shut out of the slot, and then closed, however often it paused. Now further replies wait until the backlog has left, and the node looks then
 (`TestAClientWithABacklogOfRepliesIsLetInAgain`).
 A third review read that mend, and found no new way to lift a bar without a pause, or to hold replies for good.
+
+## What is left
+
+**Still open: a node can split a pipeline that it turns away.** The rule says that the rest is turned away too, but not that it is sent to the same place.
+If the node's answer changes part of the way through, from `CLUSTERDOWN` to `MOVED` or from one address to another, go-redis resends the parts to two nodes at once.
+The later part may then run first, with no error and no timeout. P22 excepts what a client resends to different nodes, but here one node told it to, and need not have.
+`front.TestRequestsThatWaitTogetherAreSentToOneNode` shows it, and is marked as expected to fail.
+
+An independent review found this on `6112ff9`. It recorded the connection, node and replies of every attempt that go-redis made under the outside auditor,
+with 24 clients (16 in the last run). Each pipeline was of `GET k` and `ONCE … INCR k`. The first three runs have the seeds of the audit's *mixed 1*, *lines* and *one*; a seed does not fix the timing.
+
+| Faults | Seed | Commands | Timeout | Pipelines | Reordered after a timeout | After a broken connection | After a split by the node |
+|---|---|---|---|---|---|---|---|
+| As *mixed 1* | 537139243 | 16 | 500 ms | 68,256 | 65 | 1 | 0 |
+| As *lines* | 171388267 | 16 | 500 ms | 27,386 | 9 | 6 | 0 |
+| As *one*, with right clocks | 560223039 | 16 | 500 ms | 11,915 | 82 | 0 | 0 |
+| Pauses, splits, restarts, hung disks | 90418 | 16 | 500 ms | 22,577 | 2 | 0 | 0 |
+| The same | 90417 | 16 | 10 s | 27,477 | 0 | 0 | 0 |
+| Splits, deposed leaders, restarts | 90419 | 1,500 | 10 s | 6,172 | 0 | 0 | **3** |
+
+- **The 165 short ones are all the first row of the table above.** In every pair that was out of order, a resent `GET` saw a later `INCR`,
+  which had gone out in an earlier attempt whose replies were lost. No two writes changed places, and no read missed an earlier write.
+- **The rule itself held.** In 10,156 attempts a command was turned away, and every reply behind it turned its command away too.
+- **The 3 long ones were split.** Each had been sent in one write. Twice a deposed leader named one node for 392 commands, and another for those behind them. Once a node that was starting said
+  `CLUSTERDOWN` to 1,070 commands and `MOVED` to 430, which ran first. In all, 46 long attempts got two such answers. So did 2 short ones, from a node that was starting, which did no harm.
+
+The likely mend is for a bar to keep its first error, address and all, and to give that to every request that it covers. It was not tried, as it is more than a few sure lines:
+the address is chosen only as each reply is written, and a connection that never pauses must not be sent to a dead node for good.
