@@ -9,6 +9,7 @@ var lineage = model{"lineage"}
 
 const (
 	oneLog   = "two histories never pass for one log"
+	keptAll  = "a log is given up only if the other history has it all"
 	holdsOff = "an old disk that is reached does not serve"
 )
 
@@ -23,6 +24,7 @@ func TestEachRuleOfLineagesIsNeeded(t *testing.T) {
 		{"OwnWordBeginsLineage", oneLog},
 		{"LineagesDiffer", oneLog},
 		{"IgnoresOtherLineages", oneLog},
+		{"GivesWayByAncestry", keptAll},
 		{"OnlyIfReached", holdsOff},
 	}
 	for _, s := range switches {

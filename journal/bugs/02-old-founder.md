@@ -36,9 +36,14 @@ One of format 5 is read as it is, and marked at the first start; an earlier vers
 
 - *An only copy was deleted.* Lineages were ordered by a count, and the earlier gave way. So if a cluster had grown from an old copy, the newest directory was emptied once it was put back.
   Now the other history must hold the whole log (`TestASoleLeaderStopsOnHearingOfAnotherHistory`). That also keeps a sole voter from stopping at a report from its own past (`TestItsOwnPastDoesNotStopASoleVoter`).
-  The model does not give up logs, so this part is tested and argued only.
+  The model finds it without `GivesWayByAncestry`.
 - *A stale read.* A directory that was left behind, with its witness, stood after 2 s though it was hearing from its cluster, if their map took that long to save (`sim.TestAFounderThatHearsOfANewerMapGoesOnListening`).
 - *An earlier version* took a lineage for damage, and would set the store aside (`disk.TestADirectoryOfTheLastFormatIsReadAndMarked`; tried with the real one too).
 - *Maps mixed.* A stray that admitted nodes of its own could give the true cluster its map (`news.TestOnlyAMapOfTheSameHistoryIsAdopted`).
 
-Such a stray and its nodes still go on as a second cluster after they meet the first, as neither can show that it is the true one. That is part of the case that cannot be mended.
+Such a stray and its nodes still go on as a second cluster after they meet the first, as neither can show that it is the true one. That is part of the case that cannot be mended
+(`disks.TestAnOldFounderWithNodesOfItsOwnStops`, marked as expected to fail).
+
+A second review read those mends, and found two more stale reads from a directory that was left behind. It stood after 2 s if its map already had a newcomer, or if it was cut off after hearing
+of a newer map. Now any sole voter that has heard of one listens until it has it (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). The cost: if a founder crashed just before saving a map,
+and the only node that has it goes for good between calling and passing it on, the founder needs another restart. An ancestry goes by index, and R8 now says what that assumes.

@@ -220,6 +220,15 @@ func (e *Engine) vouch(worst recovery.Standing) {
 // Asked says that nobody who was asked has a newer map.
 func (e *Engine) Asked() { e.Asking = false }
 
+// awaitMap is R8: a sole voter that has started does not stand while the node lacks a map that it has heard of.
+func (e *Engine) awaitMap() {
+	if e.heardOfMapAfter(e.Map.Version) {
+		for _, h := range e.replicas {
+			h.Replica().HearOfNewerMap()
+		}
+	}
+}
+
 // takeOwnWord is R8: a cluster's only node vouches for itself, unless it has heard that it is not the only one.
 func (e *Engine) takeOwnWord() {
 	if e.soleBy == nil || e.Asking || e.ticks < consensus.ListenTicks {
@@ -274,6 +283,7 @@ func (e *Engine) tick() {
 	e.tickPolicy()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
+	e.awaitMap() // before the tick at which listening might end
 	e.ticks++
 	before, outgrown := len(e.replicas), false
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {

@@ -95,11 +95,6 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 	p := e.peer(from)
 	p.header, p.heardAt = heard, e.now.Monotonic
 	e.policy.Hear(from, heard.leading, e.now.Monotonic)
-	if heard.mapVersion > e.Map.Version && e.Map.Sole() {
-		for _, h := range e.replicas {
-			h.Replica().HearOfNewerMap()
-		}
-	}
 	for m := &e.message; d.More(); {
 		if err := m.Decode(&d); err != nil {
 			return err

@@ -59,6 +59,9 @@ func (c stage) leaveAndGoBack() {
 	c.n1.kill()
 	directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
 	c.n1.restartWith(newDirectory())
+	if !plan.Sole() {
+		c.n1.process.vouch(c.n1.process.engine.Vouch)
+	}
 	c.elected(c.n1)
 	c.growToFive()
 
@@ -113,6 +116,30 @@ func TestAFounderThatHearsOfANewerMapGoesOnListening(t *testing.T) {
 		c.n1.tell(c.plan)
 		c.awaitVoting(c.n1)
 	})
+}
+
+// Likewise, but it was left with a newcomer in its map, whom no group had yet; or it is cut off before the map has come.
+func TestAFounderThatHasHeardOfANewerMapWaitsForIt(t *testing.T) {
+	for story, newcomer := range map[string]bool{"a newcomer": true, "cut off": false} {
+		t.Run(story, func(t *testing.T) {
+			scenario(t, one, func(c stage) {
+				if newcomer {
+					c.spare()
+					c.n1.tell(c.plan)
+				}
+				c.leaveAndGoBack()
+				c.keepReading(c.n1, 6*sec)
+				c.wait(sec)
+				if !newcomer {
+					c.split(c.n1)
+				}
+				c.wait(5 * sec)
+				c.heal()
+				c.n1.tell(c.plan)
+				c.awaitVoting(c.n1)
+			})
+		})
+	}
 }
 
 // The guide lets an operator vouch for the old one of two, beside a current one that runs.

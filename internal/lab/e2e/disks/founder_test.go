@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A founder's old disk starts while the cluster that it grew into is stopped. It waits if --join names one of the others.
@@ -45,4 +46,34 @@ func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 	e2e.AwaitStatus(t, c.Nodes[1], e2e.SettledOn(3))
 	e2e.AwaitPreferredLeaders(t, c)
 	e2e.ReadEverywhere(t, c, time.Minute, "sold")
+}
+
+// Likewise, but it admits a node before the others are back. Its map is then of another history than theirs, and names none of them.
+func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
+	known.Sometimes(t, 2, `the old founder still serves its past`)
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	founder, backup := c.Nodes[0], t.TempDir()
+	growTo := func(nodes int) {
+		_, err := c.Add(t.Context())
+		e2e.NoError(t, err)
+		e2e.AwaitStatus(t, founder, e2e.SettledOn(nodes))
+	}
+	e2e.AskLeader(t, c, "SET", "seat", "free")
+	founder.Kill()
+	e2e.NoError(t, errors.Join(os.CopyFS(backup, os.DirFS(founder.Dir)), founder.Start(), c.WaitServing(t.Context())))
+	growTo(2)
+	growTo(3)
+	e2e.AskLeader(t, c, "SET", "seat", "sold")
+	c.Each((*lab.Node).Kill)
+
+	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start(), c.WaitServing(t.Context())))
+	growTo(2)
+	e2e.NoError(t, errors.Join(c.Nodes[1].Start(), c.Nodes[2].Start()))
+	time.Sleep(5 * time.Second) // they call twice a second
+	for range 20 {
+		if v, err := e2e.AskNode(t, founder.Addr, "GET", "seat"); err == nil && v.Text == "free" {
+			t.Fatal("the old founder still serves its past")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
