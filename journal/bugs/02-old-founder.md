@@ -46,4 +46,7 @@ Such a stray and its nodes still go on as a second cluster after they meet the f
 
 A second review read those mends, and found two more stale reads from a directory that was left behind. It stood after 2 s if its map already had a newcomer, or if it was cut off after hearing
 of a newer map. Now any sole voter that has heard of one listens until it has it (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). The cost: if a founder crashed just before saving a map,
-and the only node that has it goes for good between calling and passing it on, the founder needs another restart. An ancestry goes by index, and R8 now says what that assumes.
+and the only node that has it goes for good between calling and passing it on, the founder needs another restart.
+
+An ancestry goes by index, and R8 now says what that assumes. Where it failed, a stray could have had the true cluster's replicas delete their logs. Now no sole voter's word does that
+(`TestASoleVotersWordDeletesNoLogOfALargerGroup`). By reading, such a stray could still do it after admitting nodes of its own, and takes the cluster's reports for its own past.

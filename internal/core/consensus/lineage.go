@@ -103,10 +103,12 @@ func (r *Replica) onForeignReport(m *Message) {
 		return
 	}
 	r.process()
-	switch {
+	switch alone := r.config.Alone(r.id); {
+	case !alone && m.Config.Alone(m.From): // the sender may be the stray, with other entries at these positions
+		return
 	case m.Ancestry.includes(r.lineage, r.log.last().Index):
 		r.outgrown = true
-	case r.config.Alone(r.id) || m.Config.Has(r.id): // or the sender is the stray, and lists only itself
+	case alone || m.Config.Has(r.id):
 		r.strayed = true
 	default:
 		return

@@ -119,6 +119,14 @@ func TestItsOwnPastDoesNotStopASoleVoter(t *testing.T) {
 	r.expect(r.Serving(), "it has stopped")
 }
 
+// The stray served on in its group's lineage, from a directory that was left behind, and then rebooted. So it has the positions of this log, but not its entries.
+func TestASoleVotersWordDeletesNoLogOfALargerGroup(t *testing.T) {
+	r := newRig(t, 3)
+	r.hear(Message{Kind: Report, From: 2, Term: 9, Lineage: later, Ancestry: Ancestry{{0, 99}},
+		Config: &membership.Config{Term: 1, Index: 1, Voters: []membership.ID{2}}})
+	r.expect(!r.Retire() && r.standing == recovery.Sound, "it gave way")
+}
+
 func TestAnAncestryIsBoundedAndOutlivesACheckpoint(t *testing.T) {
 	r := newRig(t, 1)
 	for range forksMax + 1 {
