@@ -134,7 +134,7 @@ func TestAFounderThatHasHeardOfANewerMapWaitsForIt(t *testing.T) {
 					c.split(c.n1)
 				}
 				c.wait(5 * sec)
-				c.heal()
+				c.reconnect()
 				c.n1.tell(c.plan)
 				c.awaitVoting(c.n1)
 			})
