@@ -17,4 +17,4 @@ Over 160 runs of the second test's script, at several rates and sizes, the longe
 **Cost.** Such a node stands aside in all its groups, as any slow node does, even those that cannot do without it. Nothing changes in a cell of five whose groups are not moving.
 
 **The limit.** Peers that are heard count, however slow they are. If the cell's majority needs one of those, the node still resigns only for a stall.
-To judge by groups always would be worse: between distant sites, every node may lead some group that would be quicker elsewhere.
+To judge by groups always could be worse: between distant sites, every node may lead some group that would be quicker elsewhere.
