@@ -129,7 +129,15 @@ func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
 
 // As with a misled stand-in, but n3's old map shows the move as over, and another group goes on among nodes that know no better.
 // Only its store can tell n3 that the map is old. It must not release the log that the missing snapshot needs.
-func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) {
+func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) { startAmongOldMaps(t, false) }
+
+// The same, but the file that would tell it has gone back with the map.
+func TestAnOldIdentityAmongOldMapsKeepsTheLog(t *testing.T) {
+	known.Bug(t, 7, `group 0 does not serve`)
+	startAmongOldMaps(t, true)
+}
+
+func startAmongOldMaps(t *testing.T, identityGoesBack bool) {
 	scenario(t, with(three, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
 		n4 := c.spare()
 		c.set(c.n1, "sold")
@@ -141,14 +149,18 @@ func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) {
 		c.n2.tell(stale)
 		c.wait(sec)
 		c.n2.kill()
+		store := c.n3.fs.find(storeDir)
+		identity := store.entries["identity"].copy()
 		c.move(c.n1, c.n3, n4)
 		c.wait(3 * sec)
 		each((*machine).kill, c.n1, n4)
 
 		c.n3.tamper("lost its snapshot", everyGroup)
-		store := c.n3.fs.find(storeDir)
 		name := store.names()[slices.IndexFunc(store.names(), func(name string) bool { return strings.HasPrefix(name, "0-") })]
 		snapshot := store.take(name)
+		if identityGoesBack {
+			store.put("identity", identity)
+		}
 		c.wait(sec) // a frame that is still on its way would tell it
 		c.n2.plan, c.n3.plan = stale, stale
 		each((*machine).start, c.n2, c.n3)
