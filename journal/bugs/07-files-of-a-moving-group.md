@@ -34,4 +34,11 @@ Each of these trusted a map to say what a disk holds, with nothing to show that 
 *Cost.* Format 6 has one more field; a directory of format 5 has no record until its first frame in format 6. Each new map delays one frame on every node by a small file and two syncs, and on a full
 disk that frame waits for room. What was set aside stays while group 0 does not serve. A request for a change has one more field, `read`.
 
-*Limit.* If `identity` has gone back together with `member`, and no peer in sight is newer, the node does not know of the newer map.
+*Limit.* If `identity` has gone back together with `member`, and no peer in sight is newer, the node does not know of the newer map, and releases the log that the missing file needs
+(`sim.TestAnOldIdentityAmongOldMapsKeepsTheLog`, marked as expected to fail). Nor does it at the first start of a directory in format 5.
+
+**Review.** A third review found no wrong answer or lost data that this mend adds. It tried a crash at each step of rewriting `identity` (`sim.TestCrashAtEveryStepOfRecordingAMap`) and a move off a full
+disk (`sim.TestAGroupMovesOffAFullDisk`), and read for races with the worker. A version that no map reaches keeps the log only after a start that missed something, until `vouch --force`.
+
+It did find a cost in time, which the simulator does not count unless it is asked to. If a new map comes during a failover, with syncs of 350 ms, the worst of 24 seeds took 6.1 s where it had taken 3.0; with syncs of 200 ms, 2.4 s for 1.9.
+That is counted with [B37](37-slow-disks-and-links.md) (`sim.TestSlowDisksServeWithin5sThoughTheMapChanges`, marked as expected to fail). The mend stays, since lost data is worse.

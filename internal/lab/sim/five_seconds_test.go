@@ -282,6 +282,28 @@ func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
 	}
 }
 
+// The frame after a new map takes three syncs, which a failover on slow disks has no time for.
+func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
+	known.Bug(t, 37, `acknowledged no write for`)
+	for seed := range uint64(24) {
+		withSeed(t, seed+1)
+		scenario(t, with(roomy, func(s *settings) { s.groups, s.timesMaps = 5, true }), func(c stage) {
+			c.spread()
+			each(func(m *machine) { m.syncTime = 350 * ms }, c.machines...)
+			c.wait(5 * sec)
+			stop := c.writeEvery(100*ms, 1)
+			c.wait(3 * sec)
+			c.split(c.n1, c.n2)
+			c.wait(time.Duration(seed) * 80 * ms)
+			next := c.plan.Next()
+			c.publish(next)
+			each(func(m *machine) { m.tell(next) }, c.machines...)
+			c.wait(8 * sec)
+			c.within5s(stop())
+		})
+	}
+}
+
 func powerCut(t *testing.T, set settings, sync, delay time.Duration) {
 	scenario(t, set, func(c stage) {
 		each(func(m *machine) { m.syncTime = sync }, c.machines...)

@@ -91,6 +91,40 @@ func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
 	}
 }
 
+func TestCrashAtEveryStepOfRecordingAMap(t *testing.T) {
+	for step := 1; step <= 8; step++ {
+		for _, die := range []func(*machine){(*machine).kill, (*machine).reboot} {
+			scenario(t, three, func(c stage) {
+				c.set(c.n1, "sold")
+				c.wait(50 * ms)
+				c.n3.dieAfter(step, die)
+				c.spare()
+				c.n3.tell(c.plan)
+				for c.n3.process != nil {
+					c.busy(c.n1, 1)
+				}
+				c.n3.start()
+				c.expect(c.n3.process.disk.LastBatch() > 1 && !c.n3.process.disk.Incomplete(), "n3 has lost some of its store")
+			})
+		}
+	}
+}
+
+// n3 cannot record the new map, so it writes nothing. The others do without it.
+func TestAGroupMovesOffAFullDisk(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.set(c.n1, "sold")
+		c.n3.fs.full = true
+		n4 := c.spare()
+		c.move(c.n1, c.n2, n4)
+		c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
+		c.set(c.n1, "resold")
+		c.expect(c.marks["found its disk full"] > 0, "n3 needed no room")
+		c.n3.fs.full = false
+		c.await("n3 to retire", func() bool { return c.n3.replica(0) == nil })
+	})
+}
+
 func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.n1.fs.full, c.n2.fs.full = true, true
