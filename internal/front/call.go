@@ -2,6 +2,7 @@ package front
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -118,7 +119,9 @@ func (k *call) release() {
 func (k *call) partlyShown() bool { return k.shown > 0 && k.shown < k.Reply.Len() }
 
 func (k *call) appendReply(b []byte) []byte {
-	if k.shape == verbatim {
+	if k.shape == verbatim && k.Outcome != 0 { // it came before the cluster
+		return resp.AppendError(b, k.Refusal(errNoCluster))
+	} else if k.shape == verbatim {
 		return append(b, k.text...)
 	}
 	if why := k.conn.loop.server.failure(&k.Request); why != "" {
@@ -163,9 +166,23 @@ func (k *call) appendValue(b []byte, i int) []byte {
 	return k.version.AppendNull(b)
 }
 
-// failure returns the error for an answered request, or "". Clients resend on
-// every code but UNCERTAIN, so that is the one for any outcome not listed.
+// failure returns the error to send for an answered request, or "", and counts it.
 func (s *Server) failure(r *group.Request) string {
+	why := s.ownFailure(r)
+	if why == "" {
+		return ""
+	}
+	if why = r.Refusal(why); strings.HasPrefix(why, "MOVED") {
+		s.moved.Add(1)
+	} else if r.Outcome != group.Done || r.Reply.Err == command.OK {
+		s.failed.Add(1)
+	}
+	return why
+}
+
+// ownFailure takes no account of the request's pipeline. Clients resend on
+// every code but UNCERTAIN, so that is the one for any outcome not listed.
+func (s *Server) ownFailure(r *group.Request) string {
 	switch {
 	case r.Outcome == group.Done && r.Reply.Err != command.OK:
 		return r.Reply.Err.String()
@@ -174,11 +191,9 @@ func (s *Server) failure(r *group.Request) string {
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
-			s.moved.Add(1)
 			return fmt.Sprintf("MOVED %d %s", r.Slot, addr)
 		}
 	}
-	s.failed.Add(1)
 	switch r.Outcome {
 	case group.Done:
 		if r.Op.Writes() {

@@ -211,7 +211,7 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	c.pipeline.Add(&k.Request)
 	member := l.server.member.Load()
 	if member == nil {
-		k.shape, k.text = verbatim, resp.AppendError(k.text, errNoCluster)
+		k.shape = verbatim
 		c.push(k)
 		k.Answer(group.Unavailable, 0)
 		return

@@ -10,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // busyOnce turns the first request away, and from then on heeds bars as a group does.
@@ -56,7 +55,6 @@ func TestTheRestOfAPipelineIsBarredThoughTheErrorHasLeft(t *testing.T) {
 // A long pipeline is turned away in parts, and the group's answer may change between them. Here it has
 // done so before either error has left. A client would resend the parts to two nodes at once.
 func TestRequestsThatWaitTogetherAreSentToOneNode(t *testing.T) {
-	known.Bug(t, 9, "the pipeline is split")
 	for _, outcome := range []group.Outcome{group.CutOff, group.Unavailable} {
 		r := newRig(t, Config{})
 		var first *group.Request
@@ -75,6 +73,63 @@ func TestRequestsThatWaitTogetherAreSentToOneNode(t *testing.T) {
 			t.Errorf("the pipeline is split: the GET got %s, and the INCR %s", read, write)
 		}
 	}
+}
+
+func TestABarKeepsItsFirstErrorUntilAPause(t *testing.T) {
+	r := newRig(t, Config{})
+	leader := placement.NodeID(2)
+	r.setIntercept(func(req *group.Request) bool {
+		if !req.EndIfBarred() {
+			req.Answer(group.Moved, leader)
+			leader = 3
+		}
+		return true
+	})
+	u := r.dial()
+	u.send("GET foo\r\nINCR")
+	u.expect("MOVED 12182 10.0.0.2:7001")
+	u.send(" foo\r\n")
+	u.expect("MOVED 12182 10.0.0.2:7001")
+	u.play("GET foo -> MOVED 12182 10.0.0.3:7001")
+}
+
+// A follower turns each request away by itself, without a look at the bar.
+func TestAClientThatNeverPausesIsNotSentToOneNodeForGood(t *testing.T) {
+	r := newRig(t, Config{tick: shortTick})
+	leader := placement.NodeID(2)
+	r.setIntercept(func(req *group.Request) bool {
+		req.Answer(group.Moved, leader)
+		leader = 3
+		return true
+	})
+	u := r.dial()
+	u.send("GET foo\r\nGET")
+	for start := time.Now(); time.Since(start) < 20*time.Second; u.send(" foo\r\nGET") {
+		if reply := u.reply(); reply == "EOF" {
+			return
+		} else if reply != "MOVED 12182 10.0.0.2:7001" {
+			t.Fatalf("the pipeline is split: a later command got %s", reply)
+		}
+	}
+	t.Error("it is still sent to the old leader")
+}
+
+// UNCERTAIN and OOM neither stand in for an error that clients resend on, nor give way to one.
+func TestABarChangesTheMeaningOfNoError(t *testing.T) {
+	r := newRig(t, Config{})
+	outcomes := []group.Outcome{group.Uncertain, group.Full, group.Unavailable, group.Uncertain, group.Full, group.Busy}
+	var waiting []*group.Request
+	r.setIntercept(func(req *group.Request) bool {
+		if waiting = append(waiting, req); len(waiting) == len(outcomes) {
+			for i, outcome := range outcomes {
+				waiting[i].Answer(outcome, 0)
+			}
+		}
+		return true
+	})
+	u := r.dial()
+	u.send(strings.Repeat("INCR k\r\n", len(outcomes)))
+	u.expect("UNCERTAIN…", "OOM…", "CLUSTERDOWN…", "UNCERTAIN…", "OOM…", "CLUSTERDOWN…")
 }
 
 // Each GET is sent with an INCR behind it, and the node is never at the end of a command. It
@@ -181,7 +236,7 @@ func TestAPipelineThatBeganBeforeTheClusterIsBarred(t *testing.T) {
 	u.expect("CLUSTERDOWN this node is starting…")
 	r.Attach(r, func() *placement.View { return r.view })
 	u.send(" k\r\n")
-	u.expect("TRYAGAIN…")
+	u.expect("CLUSTERDOWN this node is starting…")
 	u.play("GET k -> nil")
 }
 

@@ -25,13 +25,13 @@ The two halves are `BarsWhatFollows` and `ReadStaysWithWrite` in [the model](../
 | It is sent to one node for the first command, and after a pause to another for the second, and resends both at once | Two clients send one command each |
 
 To serve nothing more on a slot after an error would mend the second row, and shut out every client that resends on the same connection.
-For the same reason a bar's own `TRYAGAIN` raises no new bar. The node sees a pause wherever its input runs out at the end of a command, also if that is the network's doing.
+For the same reason a bar's own error raises no new bar. The node sees a pause wherever its input runs out at the end of a command, also if that is the network's doing.
 
 **Tests.** `group.TestAReadIsAnsweredWithTheWriteThatFollowedIt`, `TestNoRequestPassesOneThatWillBeSentAgain` and `bars_test.go`; `front/order_test.go`;
 on real processes, `TestAPipelinedReadDoesNotSeeTheWriteAfterIt` and `TestAPipelinedReadOfALargeValueSeesNoLaterWrite`.
 The simulator requires of every pipeline that nothing has run behind an answer that a stock client would resend on.
 
-**Cost.** After an error, the rest of that slot's pipeline gets `TRYAGAIN` though it could have run, and a client that shares a busy connection may be told so once more.
+**Cost.** After an error, the rest of that slot's pipeline is turned away though it could have run, and a client that shares a busy connection may be told so once more.
 A pipelined read can now be `UNCERTAIN`, and at a deposed leader it waits as long as the write behind it. While a bar stands, its connection costs one more system call a go. Its replies come in bursts meanwhile, at most 2 s apart.
 A client that is too far ahead to be caught up with (8 MiB of commands, or 32,000, or 16 MiB of replies, or a `SCAN` that always waits behind another) loses its connection, and a stock client may then resend by itself. No format or protocol changed.
 
@@ -50,10 +50,10 @@ A third review read that mend, and found no new way to lift a bar without a paus
 
 ## What is left
 
-**Still open: a node can split a pipeline that it turns away.** The rule says that the rest is turned away too, but not that it is sent to the same place.
-If the node's answer changes part of the way through, from `CLUSTERDOWN` to `MOVED` or from one address to another, go-redis resends the parts to two nodes at once.
-The later part may then run first, with no error and no timeout. P22 excepts what a client resends to different nodes, but here one node told it to, and need not have.
-`front.TestRequestsThatWaitTogetherAreSentToOneNode` shows it, and is marked as expected to fail.
+**Mended last: a node could split a pipeline that it turned away.** The rule said that the rest is turned away too, but not that it is sent to the same place.
+If the node's answer changed part of the way through, from `CLUSTERDOWN` to `MOVED` or from one address to another, go-redis resent the parts to two nodes at once.
+The later part could then run first, with no error and no timeout. P22 excepts what a client resends to different nodes, but here one node told it to, and need not have.
+`front.TestRequestsThatWaitTogetherAreSentToOneNode` shows it.
 
 An independent review found this on `6112ff9`. It recorded the connection, node and replies of every attempt that go-redis made under the outside auditor,
 with 24 clients (16 in the last run). Each pipeline was of `GET k` and `ONCE … INCR k`. The first three runs have the seeds of the audit's *mixed 1*, *lines* and *one*; a seed does not fix the timing.
@@ -73,5 +73,12 @@ with 24 clients (16 in the last run). Each pipeline was of `GET k` and `ONCE …
 - **The 3 long ones were split.** Each had been sent in one write. Twice a deposed leader named one node for 392 commands, and another for those behind them. Once a node that was starting said
   `CLUSTERDOWN` to 1,070 commands and `MOVED` to 430, which ran first. In all, 46 long attempts got two such answers. So did 2 short ones, from a node that was starting, which did no harm.
 
-The likely mend is for a bar to keep its first error, address and all, and to give that to every request that it covers. It was not tried, as it is more than a few sure lines:
-the address is chosen only as each reply is written, and a connection that never pauses must not be sent to a dead node for good.
+**The mend.** A bar keeps the first error that is sent under it, address and all, and gives that to every request that it covers (`Request.Refusal`).
+Only errors that say "not applied, send it again" stand in for one another; `UNCERTAIN` and `OOM` are left alone (`TestABarChangesTheMeaningOfNoError`).
+What comes after a pause gets a fresh answer (`TestABarKeepsItsFirstErrorUntilAPause`). That holds even if the bar still stands, as at a follower, where each request raises it anew.
+A connection that never pauses is closed after 2 to 3 s, and not sent to a dead node for good (`TestAClientThatNeverPausesIsNotSentToOneNodeForGood`).
+`TestAPipelineThatBeganBeforeTheClusterIsBarred` now requires the first error again, where it required `TRYAGAIN`.
+
+**Its cost.** An address may be out of date for as long as its bar stands. A connection that never pauses is now closed by a follower too. A bar is counted as 160 bytes, not 64.
+
+**Not shown.** The traced runs were not repeated with the mend. A pipeline in which the node sees a pause can still get two answers: that is the third row of the first table.

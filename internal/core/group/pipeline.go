@@ -12,6 +12,7 @@ import (
 //   - What has yet to run is kept from running by a bar on the slot, which stands until the client has been told.
 //   - If what follows has run already, the request shares its fate: both are done, or both are bounced, or
 //     the request is Uncertain, which no client resends by itself. See endReign and giveUp.
+//   - All that one bar turns away gets the same error, or the client would resend the parts to different nodes. See Refusal.
 //
 // It is for the node's loop alone. The zero value is ready.
 type Pipeline struct {
@@ -23,11 +24,16 @@ type Pipeline struct {
 }
 
 // A bar keeps a slot's requests from running, up to a place.
-type bar struct{ raisedBy, until uint64 }
+type bar struct {
+	raisedBy, until uint64
+
+	refusal      string // the first error that was sent,
+	refusalUntil uint64 // and the last place that gets it; a bar may be raised again before that is replied to
+}
 
 const (
 	untilLifted = math.MaxUint64
-	barBytes    = 64 // with its share of the map
+	barBytes    = 160 // with its refusal, and its share of the map
 )
 
 // Add gives a request the next place.
@@ -53,8 +59,10 @@ func (p *Pipeline) Barred() bool { return p.standing > 0 }
 // Told reports whether Lift may have something to do.
 func (p *Pipeline) Told() bool { return len(p.told) > 0 }
 
-// ShutsOut reports whether a request was turned away by a bar that waits only for Lift.
-func (p *Pipeline) ShutsOut(req *Request) bool { return req.Outcome == Busy && p.liftable(req.Slot) }
+// ShutsOut reports whether a request was turned away by a bar that waits only for Lift, or will get an earlier one's refusal for want of it.
+func (p *Pipeline) ShutsOut(req *Request) bool {
+	return req.Outcome == Busy && p.liftable(req.Slot) || req.turnedAway() && p.bars[req.Slot].refusalUntil == untilLifted
+}
 
 func (p *Pipeline) liftable(slot uint16) bool {
 	b := p.bars[slot]
@@ -65,10 +73,13 @@ func (p *Pipeline) liftable(slot uint16) bool {
 // client may have seen those, and all that it is known to have sent before has been added.
 func (p *Pipeline) Lift() {
 	for _, slot := range p.told {
+		b := p.bars[slot]
 		if p.liftable(slot) {
-			p.bars[slot], p.liftedAt = bar{until: p.added}, p.added
+			b.raisedBy, b.until, p.liftedAt = 0, p.added, p.added
 			p.standing--
 		}
+		b.refusalUntil = min(b.refusalUntil, p.added) // even if the bar stands: at a follower each request raises it anew
+		p.bars[slot] = b
 	}
 	p.told = nil
 	p.forget()
@@ -96,7 +107,39 @@ func (req *Request) bar() {
 	if b.until != untilLifted {
 		p.standing++
 	}
-	p.bars[req.Slot] = bar{max(b.raisedBy, req.place), untilLifted}
+	b.raisedBy, b.until = max(b.raisedBy, req.place), untilLifted
+	p.bars[req.Slot] = b
+}
+
+// Refusal returns the error to send for a request, given its own. It is called in the order of replies, before Replied.
+// Only errors that say "not applied, send it again" stand in for one another.
+func (req *Request) Refusal(own string) string {
+	p := req.pipeline
+	if p == nil || !req.turnedAway() {
+		return own
+	}
+	b, barred := p.bars[req.Slot]
+	if !barred {
+		return own
+	}
+	if req.place > b.refusalUntil {
+		b.refusal, b.refusalUntil = own, b.until
+		p.bars[req.Slot] = b
+		if b.until == untilLifted {
+			p.told = append(p.told, req.Slot)
+		}
+	}
+	return b.refusal
+}
+
+func (req *Request) turnedAway() bool {
+	switch req.Outcome {
+	case Moved, Unavailable, CutOff, Busy:
+		return true
+	case Done:
+		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Op.Writes()
+	}
+	return false
 }
 
 // barIfInVain is for a request that has just run. Its reply may be an error of the kind that clients resend on.
