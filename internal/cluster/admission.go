@@ -89,7 +89,7 @@ func (m *Member) joining(in *placement.Map, self placement.NodeID) (c controller
 func (m *Member) place(in *placement.Map) *placement.Node {
 	for _, n := range in.Nodes {
 		owns := m.config.Owner == disk.Owner{Cluster: in.Cluster, Node: n.ID}
-		if n.Nonce == m.nonce || owns && n.Name == m.config.Name {
+		if n.Nonce == m.nonce && n.State != placement.Removed || owns && n.Name == m.config.Name {
 			return &n
 		}
 	}

@@ -49,4 +49,13 @@ of a newer map. Now any sole voter that has heard of one listens until it has it
 and the only node that has it goes for good between calling and passing it on, the founder needs another restart.
 
 An ancestry goes by index, and R8 now says what that assumes. Where it failed, a stray could have had the true cluster's replicas delete their logs. Now no sole voter's word does that
-(`TestASoleVotersWordDeletesNoLogOfALargerGroup`). By reading, such a stray could still do it after admitting nodes of its own, and takes the cluster's reports for its own past.
+(`TestASoleVotersWordDeletesNoLogOfALargerGroup`). By reading, such a stray takes the cluster's reports for its own past.
+
+A third review read those mends, and found no new bug in them: a node that has left never comes back under its number, so an honest group needs no report that is now ignored. It showed three more holes.
+
+- *Mended: maps mixed again.* A removal erased the node's nonce, so the map of a stray that had admitted and removed nodes passed for the cluster's, whose nodes would then stop as removed.
+  The nonce now stays, at some 30 bytes of map for each removed node (`news.TestTheMapOfAStrayThatRemovedItsNodesIsNotAdopted`). Removals made by an earlier version still have none.
+- *Open: lost data.* A stray that served on in the cluster's lineage, rebooted and admitted nodes makes true replicas give up their logs (`consensus.TestAStrayWithNodesOfItsOwnDeletesNoLog`, marked as expected to fail).
+  Left to try: a hash of the log in each fork; or let only a sole voter give up its log, and leave any other for the operator.
+- *Open: a stale read.* A directory that was left behind gets the newer map, hears from none of the nodes in it, and stands 2 s later (`sim.TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand`, marked likewise).
+  Left to try: a sole voter turns amnesiac if its map has ended a move that its log lacks (M2). That must spare a log that is not yet applied, and one that an operator has vouched for by force.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -125,6 +126,26 @@ func TestASoleVotersWordDeletesNoLogOfALargerGroup(t *testing.T) {
 	r.hear(Message{Kind: Report, From: 2, Term: 9, Lineage: later, Ancestry: Ancestry{{0, 99}},
 		Config: &membership.Config{Term: 1, Index: 1, Voters: []membership.ID{2}}})
 	r.expect(!r.Retire() && r.standing == recovery.Sound, "it gave way")
+}
+
+// Likewise, but the stray has admitted a node, which has the number of one of this group's.
+func TestAStrayWithNodesOfItsOwnDeletesNoLog(t *testing.T) {
+	known.Bug(t, 2, `it gave up a log that the stray lacks`)
+	stray := newRig(t, 1)
+	stray.tick(2 * retryTicks)
+	for range 20 {
+		stray.propose()
+	}
+	stray.rebootAlone()
+
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	r.hear(r.ackOf(3))
+	r.expect(r.commit == r.log.last().Index, "the write was not committed")
+	r.hear(Message{Kind: Report, From: membership.NewID(2, 9), Term: stray.term, Lineage: stray.lineage, Ancestry: stray.ancestry,
+		Config: &membership.Config{Term: stray.term, Index: stray.log.last().Index + 3, Voters: []membership.ID{1, membership.NewID(2, 9)}}})
+	r.expect(!r.Retire(), "it gave up a log that the stray lacks")
 }
 
 func TestAnAncestryIsBoundedAndOutlivesACheckpoint(t *testing.T) {

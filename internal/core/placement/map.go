@@ -57,6 +57,7 @@ type Node struct {
 	// Addrs are the addresses last recorded. A View has the current ones.
 	Addrs
 	// Nonce names the process that made the directory a node. No other can take this place.
+	// It outlasts a removal, since it also tells two histories of a cluster apart.
 	Nonce string `json:"nonce,omitempty"`
 }
 

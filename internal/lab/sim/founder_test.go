@@ -142,6 +142,21 @@ func TestAFounderThatHasHeardOfANewerMapWaitsForIt(t *testing.T) {
 	}
 }
 
+// Likewise, but it is cut off just as the map has come, so none of those that it asks can answer.
+func TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand(t *testing.T) {
+	known.Bug(t, 2, `a stale read`)
+	scenario(t, one, func(c stage) {
+		c.leaveAndGoBack()
+		c.keepReading(c.n1, 6*sec)
+		c.wait(sec)
+		c.split(c.n1)
+		c.n1.tell(c.plan)
+		c.wait(5 * sec)
+		c.heal()
+		c.awaitVoting(c.n1)
+	})
+}
+
 // The guide lets an operator vouch for the old one of two, beside a current one that runs.
 func TestTheOldOneOfTwoMayBeVouchedFor(t *testing.T) {
 	for _, story := range []string{"it led", "it followed"} {

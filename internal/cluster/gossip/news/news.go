@@ -90,7 +90,7 @@ func (b *Board) Map() *placement.Map { return b.m }
 // Adopt keeps the map if it is newer, and reports whether it was. A founder's old disk
 // that has admitted nodes of its own makes maps of another history, which are not.
 func (b *Board) Adopt(m *placement.Map) bool {
-	sameNode := func(a, b placement.Node) bool { return a.Nonce == b.Nonce || a.Nonce == "" } // a removal erases it
+	sameNode := func(a, b placement.Node) bool { return a.Nonce == b.Nonce || a.Nonce == "" } // an earlier version erased it on removal
 	known := m.Nodes[:min(len(m.Nodes), len(b.m.Nodes))]
 	newer := m.Cluster == b.m.Cluster && m.Version > b.m.Version && slices.EqualFunc(known, b.m.Nodes, sameNode)
 	if newer {

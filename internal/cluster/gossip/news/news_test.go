@@ -21,3 +21,25 @@ func TestOnlyAMapOfTheSameHistoryIsAdopted(t *testing.T) {
 		}
 	}
 }
+
+// The cluster's own nodes would take themselves for the removed ones, and stop.
+func TestTheMapOfAStrayThatRemovedItsNodesIsNotAdopted(t *testing.T) {
+	grown := func(nonce string) *placement.Map {
+		m, err := placement.Found("c", []placement.Node{{Name: "n1", Nonce: "a"}}, 1)
+		if err == nil {
+			err = m.Add(placement.Node{ID: 2, Name: "n2", Nonce: nonce, Addrs: placement.Addrs{Client: "n2:1", Peer: "n2:2"}})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return m
+	}
+	for nonce, want := range map[string]bool{"b": true, "x": false} {
+		shrunk := grown(nonce).Next()
+		shrunk.Node(2).State = placement.Leaving
+		shrunk.FinishMoves(make([]placement.Sighting, len(shrunk.Groups)))
+		if got := NewBoard(2, placement.Addrs{}, grown("b"), 0).Adopt(shrunk); got != want || !shrunk.Sole() {
+			t.Errorf("that node b adopts a map with %+v in its place is %v", *shrunk.Node(2), got)
+		}
+	}
+}
