@@ -36,9 +36,26 @@ One of format 5 is read as it is, and marked at the first start; an earlier vers
 
 - *An only copy was deleted.* Lineages were ordered by a count, and the earlier gave way. So if a cluster had grown from an old copy, the newest directory was emptied once it was put back.
   Now the other history must hold the whole log (`TestASoleLeaderStopsOnHearingOfAnotherHistory`). That also keeps a sole voter from stopping at a report from its own past (`TestItsOwnPastDoesNotStopASoleVoter`).
-  The model does not give up logs, so this part is tested and argued only.
+  The model finds it without `GivesWayByAncestry`.
 - *A stale read.* A directory that was left behind, with its witness, stood after 2 s though it was hearing from its cluster, if their map took that long to save (`sim.TestAFounderThatHearsOfANewerMapGoesOnListening`).
 - *An earlier version* took a lineage for damage, and would set the store aside (`disk.TestADirectoryOfTheLastFormatIsReadAndMarked`; tried with the real one too).
 - *Maps mixed.* A stray that admitted nodes of its own could give the true cluster its map (`news.TestOnlyAMapOfTheSameHistoryIsAdopted`).
 
-Such a stray and its nodes still go on as a second cluster after they meet the first, as neither can show that it is the true one. That is part of the case that cannot be mended.
+Such a stray and its nodes still go on as a second cluster after they meet the first, as neither can show that it is the true one. That is part of the case that cannot be mended
+(`disks.TestAnOldFounderWithNodesOfItsOwnStops`, marked as expected to fail).
+
+A second review read those mends, and found two more stale reads from a directory that was left behind. It stood after 2 s if its map already had a newcomer, or if it was cut off after hearing
+of a newer map. Now any sole voter that has heard of one listens until it has it (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). The cost: if a founder crashed just before saving a map,
+and the only node that has it goes for good between calling and passing it on, the founder needs another restart.
+
+An ancestry goes by index, and R8 now says what that assumes. Where it failed, a stray could have had the true cluster's replicas delete their logs. Now no sole voter's word does that
+(`TestASoleVotersWordDeletesNoLogOfALargerGroup`). By reading, such a stray takes the cluster's reports for its own past.
+
+A third review read those mends, and found no new bug in them: a node that has left never comes back under its number, so an honest group needs no report that is now ignored. It showed three more holes.
+
+- *Mended: maps mixed again.* A removal erased the node's nonce, so the map of a stray that had admitted and removed nodes passed for the cluster's, whose nodes would then stop as removed.
+  The nonce now stays, at some 30 bytes of map for each removed node (`news.TestTheMapOfAStrayThatRemovedItsNodesIsNotAdopted`). Removals made by an earlier version still have none.
+- *Open: lost data.* A stray that served on in the cluster's lineage, rebooted and admitted nodes makes true replicas give up their logs (`consensus.TestAStrayWithNodesOfItsOwnDeletesNoLog`, marked as expected to fail).
+  Left to try: a hash of the log in each fork; or let only a sole voter give up its log, and leave any other for the operator.
+- *Open: a stale read.* A directory that was left behind gets the newer map, hears from none of the nodes in it, and stands 2 s later (`sim.TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand`, marked likewise).
+  Left to try: a sole voter turns amnesiac if its map has ended a move that its log lacks (M2). That must spare a log that is not yet applied, and one that an operator has vouched for by force.
