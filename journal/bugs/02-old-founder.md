@@ -59,3 +59,7 @@ A third review read those mends, and found no new bug in them: a node that has l
   Left to try: a hash of the log in each fork; or let only a sole voter give up its log, and leave any other for the operator.
 - *Open: a stale read.* A directory that was left behind gets the newer map, hears from none of the nodes in it, and stands 2 s later (`sim.TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand`, marked likewise).
   Left to try: a sole voter turns amnesiac if its map has ended a move that its log lacks (M2). That must spare a log that is not yet applied, and one that an operator has vouched for by force.
+
+**Review.** An independent review read every use of a nonce, and found no new bug in keeping that of a removed node. A removed directory that is put back is known by its number and name, as before, and
+`init` reads only first maps and the nonces of empty nodes. Maps are stored and gossiped whole, so a nonce that an earlier version erased stays erased in every later map, and `Adopt` accepts those.
+The review ran the unit tests of `news`, `placement` and `controller`, and no real processes.

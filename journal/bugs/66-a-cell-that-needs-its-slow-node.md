@@ -18,3 +18,10 @@ Over 160 runs of the second test's script, at several rates and sizes, the longe
 
 **The limit.** Peers that are heard count, however slow they are. If the cell's majority needs one of those, the node still resigns only for a stall.
 To judge by groups always could be worse: between distant sites, every node may lead some group that would be quicker elsewhere.
+
+**Review.** An independent review saw both tests fail without the fix, and ran 48 half-down cells of six to nine nodes, with uneven links, for 90 s each, with and without it.
+No group that had a majority was left without a leader. But leaders that never changed now do, in 20 of the 48, and the longest gap between writes rose from 0.6 s to 1.4 s (2.0 s in six runs of seven minutes).
+
+*Open:* a group may then change leader 17 times in five minutes, where the guarantees say about twice a minute (`TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute`, marked as expected to fail; it passes without the fix).
+By reading, the group comes back at the very end of the probation, so its loss comes too late for `rest` to take it for a relapse. Left to try: count a loss just after the probation as one.
+The fix stays, since a group that stops for over 5 s, or is slow for good, is worse.

@@ -2,7 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A cell of six that has lost two nodes has no majority without a third. A group that has lost only one of its five has.
@@ -40,4 +43,37 @@ func TestAThinUplinkDoesNotStopAGroupThoughItsCellNeedsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// n1 has slow links, and is preferred in one group, which can do without it. Its cell cannot.
+func TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute(t *testing.T) {
+	known.Bug(t, 66, `changed leader \d+ times`)
+	scenario(t, with(five, func(s *settings) { s.groups = 9 }), func(c stage) {
+		c.growCell()
+		next := c.plan.Next()
+		for g := range 8 {
+			next.Groups[g].Leader = c.n2.id
+		}
+		c.publish(next) // group 8 is the last to come back in a probation
+		each(func(m *machine) { m.tell(next) }, c.machines...)
+		c.wait(8 * sec)
+		each((*machine).kill, c.n3, c.machines[5])
+		for _, peer := range c.allBut(c.n1) {
+			c.link(c.n1, peer).delay, c.link(peer, c.n1).delay = 100*ms, 100*ms
+		}
+		c.writeEvery(200*ms, 20)
+		c.wait(60 * sec)
+		leaders, changes := make([]*machine, c.groups), make([]int, c.groups)
+		for range 3000 {
+			c.wait(100 * ms)
+			for g, was := range leaders {
+				if leader, _ := c.leader(g); leader != nil && leader != was {
+					if leaders[g] = leader; was != nil {
+						changes[g]++
+					}
+				}
+			}
+		}
+		c.expect(slices.Max(changes) <= 12, "a group changed leader %d times in five minutes", slices.Max(changes))
+	})
 }
