@@ -132,6 +132,25 @@ func TestABarChangesTheMeaningOfNoError(t *testing.T) {
 	u.expect("UNCERTAIN…", "OOM…", "CLUSTERDOWN…", "UNCERTAIN…", "OOM…", "CLUSTERDOWN…")
 }
 
+// The write has run, so it must not be given the error before it. The read has changed nothing, and may be.
+func TestAWriteWhoseReplyWasDroppedStaysUncertainUnderABar(t *testing.T) {
+	r := newRig(t, Config{})
+	var waiting []*group.Request
+	r.setIntercept(func(req *group.Request) bool {
+		if waiting = append(waiting, req); len(waiting) == 3 {
+			waiting[0].Answer(group.Moved, 2)
+			for _, ran := range waiting[1:] {
+				ran.Reply.Withheld = true
+				ran.Answer(group.Done, 0)
+			}
+		}
+		return true
+	})
+	u := r.dial()
+	u.send("GET k\r\nSET k 1 GET\r\nGET k\r\n")
+	u.expect("MOVED…", "UNCERTAIN…", "MOVED…")
+}
+
 // Each GET is sent with an INCR behind it, and the node is never at the end of a command. It
 // must neither keep the client out for good, nor let it in between the two.
 func TestAClientThatNeverPausesIsNeitherBarredForGoodNorSplit(t *testing.T) {

@@ -81,4 +81,9 @@ A connection that never pauses is closed after 2 to 3 s, and not sent to a dead 
 
 **Its cost.** An address may be out of date for as long as its bar stands. A connection that never pauses is now closed by a follower too. A bar is counted as 160 bytes, not 64.
 
-**Not shown.** The traced runs were not repeated with the mend. A pipeline in which the node sees a pause can still get two answers: that is the third row of the first table.
+**Review.** An independent review read this mend, and found no new fault. It ran seed 90419 again on `f1db700`, for 130 s of splits, deposed leaders and restarts, with 16 clients and a timeout of 10 s.
+Of 13,946 pipelines of 1,500 commands none was reordered, and of 630 attempts that were turned away none got two different errors. No node closed a connection for want of a pause.
+Against a slowed stand-in for a follower, rueidis with up to 20,000 goroutines kept its one connection, and had the new address within 20 ms; a plain client 40,000 commands ahead had it in 0.3 s.
+A write that has run never takes a bar's error (`TestAWriteWhoseReplyWasDroppedStaysUncertainUnderABar`). The changed test is as strict as before: it fails if no bar is raised.
+
+**Not shown.** The five runs of short pipelines were not repeated with the mend. A pipeline in which the node sees a pause can still get two answers: that is the third row of the first table.
