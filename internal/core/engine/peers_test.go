@@ -18,12 +18,10 @@ type switchboard struct {
 	shelf
 	frames      []int // the length of each
 	reconnected []placement.NodeID
-	hungUp      []placement.NodeID
 }
 
 func (s *switchboard) Send(_ placement.NodeID, frame []byte)   { s.frames = append(s.frames, len(frame)) }
 func (s *switchboard) Reconnect(to placement.NodeID)           { s.reconnected = append(s.reconnected, to) }
-func (s *switchboard) Hangup(to placement.NodeID)              { s.hungUp = append(s.hungUp, to) }
 func (s *switchboard) Transfer(*consensus.Message, *kv.Frozen) {}
 
 func newSwitchboard() *switchboard {
@@ -38,7 +36,7 @@ func newSwitchboard() *switchboard {
 }
 
 func frameOf(messages ...consensus.Message) []byte {
-	frame := header{}.append(make([]byte, 4)) // behind a head that says nothing
+	frame := header{}.append(nil)
 	for _, m := range messages {
 		frame = m.Append(frame)
 	}
@@ -79,19 +77,16 @@ func TestANodeWhoseDiskIsFarBehindTakesNoEntriesButStillListens(t *testing.T) {
 
 func TestATurnSendsAPeerOneFrameUnlessThatIsFull(t *testing.T) {
 	s := newSwitchboard()
-	send := func(bytes int) {
+	for _, bytes := range []int{10, 10, frameBytesFull} {
 		host{s.engine}.Send(&consensus.Message{Kind: consensus.Append, To: 2, Entries: []*pb.Entry{{Data: make([]byte, bytes)}}})
 	}
-	for _, bytes := range []int{10, 10, 450} {
-		send(bytes)
-	}
 	early := len(s.frames)
-	if s.engine.Flush(); early != 1 || len(s.frames) != 1 {
+	if s.engine.Flush(); early != 1 || len(s.frames) != 1 || len(s.engine.addressed) > 0 {
 		t.Errorf("it sent frames of %v bytes, %d of them early", s.frames, early)
 	}
 }
 
-func TestOnlyALinkThatIsSilentIsMadeAnew(t *testing.T) {
+func TestOnlyALinkThatIsSilentAndStuckIsMadeAnew(t *testing.T) {
 	s := newSwitchboard()
 	e, next := s.engine, s.engine.Map.Next()
 	next.Groups[0].Former = []placement.NodeID{4, 2}
@@ -99,7 +94,7 @@ func TestOnlyALinkThatIsSilentIsMadeAnew(t *testing.T) {
 	const ticks = 130 // over two seconds
 	for range ticks {
 		e.Begin(Time{Monotonic: e.NextTick()})
-		_, _ = e.Receive(2, frameOf()), e.Receive(3, frameOf())
+		_, _ = e.Receive(2, frameOf()), e.Receive(3, nil)
 		e.Flush()
 	}
 	if !slices.Equal(s.reconnected, []placement.NodeID{4, 4}) {
@@ -112,18 +107,6 @@ func TestOnlyALinkThatIsSilentIsMadeAnew(t *testing.T) {
 	old := e.mapIsOld()
 	if e.Lost(2); !old || e.mapIsOld() {
 		t.Errorf("its map is old by a peer's word: %v; and once that is lost: %v", old, e.mapIsOld())
-	}
-}
-
-// A silent peer may only be paused, with the frames in its hands.
-func TestAStreamIsThrownAwayIfItsPeerIsHeardButAcknowledgesNothing(t *testing.T) {
-	s := newSwitchboard()
-	for e := s.engine; e.ticks < 75; e.Flush() {
-		e.Begin(Time{Monotonic: e.NextTick()})
-		_ = e.Receive(2, frameOf())
-	}
-	if !slices.Equal(s.hungUp, []placement.NodeID{2}) {
-		t.Errorf("it hung up on %v", s.hungUp)
 	}
 }
 
