@@ -176,3 +176,27 @@ func TestTheOldOneOfTwoMayBeVouchedFor(t *testing.T) {
 		})
 	}
 }
+
+// n1 has its own disk and is its group's only voter, so it is a quorum. Only n2 has the newest map, and its frames say so.
+func TestASoleVoterThatHearsOfANewerMapServesWithin5s(t *testing.T) {
+	known.Bug(t, 69, `n1 does not serve 5 s after its start`)
+	for story, then := range map[string]func(c stage, n2 *machine){
+		"the map never comes": func(c stage, n2 *machine) { n2.kill() },
+		"the map comes late":  func(c stage, n2 *machine) { c.after(3*sec, func() { c.n1.tell(c.plan) }) },
+	} {
+		t.Run(story, func(t *testing.T) {
+			scenario(t, one, func(c stage) {
+				c.set(c.n1, "acknowledged")
+				n2 := c.spare()
+				c.n1.tell(c.plan)
+				c.wait(sec)
+				c.n1.kill()
+				c.move(c.n1, n2)
+				c.n1.start()
+				c.wait(500 * ms)
+				then(c, n2)
+				c.expect(c.within(4500*ms, ms, func() bool { return c.status(c.n1).Serving }), "n1 does not serve 5 s after its start")
+			})
+		})
+	}
+}
