@@ -205,7 +205,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case group.Busy:
 		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
 	case group.Full:
-		return "OOM the node is at its memory limit; reads and deletes still work"
+		return "OOM a node of this slot's group is at its memory limit; reads and deletes still work"
 	}
 	if !r.Op.Writes() {
 		return "UNCERTAIN this read was not confirmed in time, and what follows it in the pipeline may take effect; a resend could see that"

@@ -105,6 +105,8 @@ type Engine struct {
 	leaving bool
 	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
 	space   Space
+
+	overfull []placement.NodeID // see weighNeighbours
 }
 
 type hosted struct {
@@ -307,6 +309,7 @@ func (e *Engine) tick() {
 		e.findNeighbours()
 	}
 	e.takeOwnWord()
+	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
 	}
@@ -351,7 +354,7 @@ func (e *Engine) Status() *Status {
 	s.Local, s.Disk = e.policy.Health(e.Self).Local, e.space
 	for _, h := range e.replicas {
 		g := h.Status()
-		g.OutOfMemory = e.full() && h.id != placement.Meta
+		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
 	}
 	return s
@@ -366,8 +369,8 @@ func (h host) Ticks() int             { return h.ticks }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }
 
-func (h host) Full() (full bool, recordBytesMax int64) {
-	return h.full(), h.MemoryBytesMax / int64(2*len(h.replicas))
+func (h host) Full(id placement.GroupID) (full bool, recordBytesMax int64) {
+	return h.fullFor(id), h.MemoryBytesMax / int64(2*len(h.replicas))
 }
 
 // jobsMin is how many jobs are worth waking another thread for before the next tick.

@@ -18,14 +18,15 @@ type header struct {
 	leases     bool
 	wall       int64
 	mapVersion uint64
+	holdings   *holdings // only now and then
 }
 
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(h.leading.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion)
+	return h.holdings.append(wire.AppendUints(h.leading.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion))
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{leading.DecodeHeader(d), d.Bool(), int64(d.Uint()), d.Uint()}
+	return header{leading.DecodeHeader(d), d.Bool(), int64(d.Uint()), d.Uint(), decodeHoldings(d)}
 }
 
 // Messages returns a decoder of the messages in a frame, for whoever watches the network.
@@ -38,6 +39,7 @@ func Messages(frame []byte) wire.Decoder {
 type peer struct {
 	header // the last one heard
 	id     placement.NodeID
+	weighed
 	// heardAt lets its wall clock be carried forward while it is silent.
 	heardAt   time.Duration
 	transfers []transfer
@@ -93,6 +95,9 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 		return d.Err()
 	}
 	p := e.peer(from)
+	if heard.holdings != nil {
+		p.told = *heard.holdings
+	}
 	p.header, p.heardAt = heard, e.now.Monotonic
 	e.policy.Hear(from, heard.leading, e.now.Monotonic)
 	for m := &e.message; d.More(); {
@@ -139,7 +144,7 @@ func (h host) Send(m *consensus.Message) {
 
 func (e *Engine) beginFrame(p *peer) {
 	if len(p.frame) == 0 {
-		p.frame = header{e.policy.HeaderFor(p.id, e.now.Monotonic), e.Leases, e.now.Wall, e.Map.Version}.append(p.frame)
+		p.frame = header{e.policy.HeaderFor(p.id, e.now.Monotonic), e.Leases, e.now.Wall, e.Map.Version, e.holdingsFor(p)}.append(p.frame)
 		e.addressed = append(e.addressed, p)
 	}
 }

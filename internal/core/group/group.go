@@ -25,8 +25,8 @@ type Host interface {
 	AwaitAside()
 	// LogBytesMin is how much of its applied log a replica keeps at least.
 	LogBytesMin() int64
-	// Full reports whether the node is out of memory, and how much a group's retry records may take even so.
-	Full() (full bool, recordBytesMax int64)
+	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
+	Full(placement.GroupID) (full bool, recordBytesMax int64)
 }
 
 // A Group is one replica, its state, and the requests that wait on it.

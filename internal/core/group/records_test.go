@@ -7,13 +7,11 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// "What is remembered of a token takes memory for about a minute at most." Once the writes have stopped, lapsed
-// records are swept at 8 pages a tick, which is about 13,000 a second, however many there are.
+// "What is remembered of a token takes memory for about a minute at most." That must hold
+// however many there are, and once the writes that made them have stopped.
 func TestRecordsGiveTheirMemoryBackWithinAboutAMinute(t *testing.T) {
-	known.Bug(t, 30, `records took memory until`)
 	const perSecond, burst = 100_000, 25 * time.Second
 	r := newRig(t, false)
 	turn := func() {

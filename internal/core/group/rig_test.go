@@ -59,7 +59,7 @@ func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
 func (r *rig) Aside(job func())                           { r.asides++; job() }
 func (r *rig) AwaitAside()                                {}
-func (r *rig) Full() (bool, int64)                        { return r.full, 1000 }
+func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }

@@ -54,7 +54,7 @@ func (g *Group) decide(req *Request) {
 
 // lacksRoomFor lets a full node go on deleting, and refusing, while their retry records are few.
 func (g *Group) lacksRoomFor(draft *kv.Draft) bool {
-	full, recordBytesMax := g.host.Full()
+	full, recordBytesMax := g.host.Full(g.replica.Group())
 	grows := draft.Adds() || draft.Records() && g.reign.overlay.RecordBytes() > recordBytesMax
 	return full && grows && g.replica.Group() != placement.Meta
 }

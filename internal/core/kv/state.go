@@ -59,14 +59,15 @@ func (s *State) Expiring() int { return s.keys.expiring }
 func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes + s.shelf.bytes }
 
 func (s *State) advance(to time.Duration) {
-	s.now = max(s.now, to)
+	passed := max(0, to-s.now)
+	s.now += passed
 	s.ran.closeDue(s.now.Milliseconds())
-	s.sweep(&s.keys)
-	s.sweep(&s.retries)
+	s.sweep(&s.keys, passed)
+	s.sweep(&s.retries, passed)
 }
 
-func (s *State) sweep(t *table) {
-	for n := t.allowance(); n > 0 && s.expired(t.schedule.soonest()); n-- {
+func (s *State) sweep(t *table, passed time.Duration) {
+	for n := t.allowance(passed); n > 0 && s.expired(t.schedule.soonest()); n-- {
 		t.sweep(t.schedule[0], s.now.Milliseconds())
 	}
 }

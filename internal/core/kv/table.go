@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"iter"
 	"slices"
+	"time"
 )
 
 // A table is a sorted run of small pages: a B+tree of height two. Its user gives each key a rank,
@@ -139,10 +140,16 @@ func (t *table) shed() {
 // fitted is a copy that shares no memory with s, even if that is empty.
 func fitted[S ~[]E, E any](s S) S { return append(S(nil), s...) }
 
-// allowance returns how many pages to sweep now: few enough to cause no stall, and more than
-// were added since the last call, so that sweeping keeps up with any rate of writes.
-func (t *table) allowance() int {
-	pages := 8 + 2*t.splits
+const (
+	sweepTime     = 10 * time.Second // for all of a table's pages, at the pace of its present size
+	sweepPagesMax = 512              // at once, for that reason
+)
+
+// allowance returns how many pages to sweep now: few enough to cause no stall, and more than were added since the last
+// call, so that sweeping keeps up with any rate of writes. Once those stop, it goes by the log time that has passed.
+func (t *table) allowance(passed time.Duration) int {
+	due := time.Duration(len(t.pages)) * min(passed, 2*tickGapMin) / sweepTime
+	pages := 8 + 2*t.splits + min(int(due), sweepPagesMax)
 	t.splits = 0
 	return pages
 }

@@ -27,10 +27,8 @@ import (
 
 var limitMiB = flag.Int64("cell-limit-mib", 8, "each node's limit in TestUnevenWrites…; at 128 the process passes its bound too")
 
-// Only a leader's own memory can refuse a write. In a cell of over five nodes, a full node goes on storing what
-// each peer with room accepts, though all have the same limit. So its data alone can pass three times the limit.
+// In a cell of over five nodes, a full node has peers with room, and must store whatever they accept as leaders.
 func TestUnevenWritesTakeNoNodeFarPastItsLimit(t *testing.T) {
-	known.Sometimes(t, 30, `MiB of data, and its limit is`)
 	limit := *limitMiB << 20
 	c, withinBound := e2e.StartLimited(t, limit, lab.Config{Nodes: 9})
 	o, err := admin.Admin{}.Overview(t.Context(), c.Addrs()[0])
