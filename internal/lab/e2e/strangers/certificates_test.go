@@ -18,7 +18,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -73,7 +72,6 @@ func showCertificates(ctx context.Context, t *testing.T, n *lab.Node, connection
 
 // Strangers are to get about 96 MiB. The collector is made eager, so that what is resident is what is held.
 func TestStrangersPassTheirAllowanceOfMemory(t *testing.T) {
-	known.Sometimes(t, 31, `strangers took \d+ MiB`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2, Secure: true, Prepare: func(n *lab.Node) { n.Env = []string{"GOGC=25"} }})
 	n := c.Nodes[0]
 	before := n.PeakMemoryBytes()
