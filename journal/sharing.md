@@ -112,5 +112,4 @@ A bystander's p99 was 32 ms beside 64 writers of 1 MiB, and 46 beside 500 of 16 
   With 16 KiB it spends 12% in `front`, 32% sending to four peers, and a quarter copying each value about ten times.
 - **Within a client, shares go by connection,** and a client with many addresses has many shares.
 - **A node that is busy can take itself for short of CPU,** and give groups away. Wide reads lengthen its turns and leave its peers idle; on the swamped machine they caused up to 12 elections, before keys were charged by their cost. A write of 7 MiB is one long turn whatever the parts are.
-- **Each part of a turn looks at every connection that waits with a large command,** for about 90 ns each. Beyond some 16,000 that leaves time for one go. No more than 13,000 have been tried.
 - **A node meets overload by not reading.** Only [the client can refuse it](overload.md#the-client-sees-a-backlog-grow).

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"container/list"
 	"errors"
 	"io"
 	"time"
@@ -52,7 +53,6 @@ type conn struct {
 	awaitsTail         bool // its next command runs alone
 	paused             bool // in starts with a command for which there was no time or no room
 	shutOut            int  // the weight of that command, if it waits for other large ones
-	blocked            bool // it is in loop.blocked
 	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
 	in               []byte        // read and not yet taken
@@ -65,6 +65,8 @@ type conn struct {
 	share
 	origin origin
 	group  placement.GroupID // of its latest large command
+	line   *line             // in which it waits with that, or nil
+	inLine *list.Element
 
 	session uint64
 	ticket  string   // for FIRST; no other connection ever has the same
@@ -296,9 +298,7 @@ func (c *conn) settle() {
 	case c.canReply() && !c.catchesUp(), !c.paused && c.readable:
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut > 0:
-		if !c.blocked {
-			c.blocked, c.loop.blocked = true, append(c.loop.blocked, c)
-		}
+		c.block()
 	case c.paused && c.hasRoom():
 		c.loop.enqueue(c)
 	}
@@ -433,6 +433,7 @@ func (c *conn) close() {
 	}
 	c.hold(buffers, -c.held[buffers])
 	c.dequeue()
+	c.leaveLine()
 	delete(l.conns, c)
 	l.poller.Watch(c.socket, poll.Unwatched)
 	c.socket.Release()

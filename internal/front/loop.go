@@ -37,7 +37,8 @@ type loop struct {
 	share
 	clients map[origin]*share
 	conns   map[*conn]bool
-	blocked []*conn // shut out of the large window
+	blocked []*line // of those that are shut out of the large window; the longest unserved first
+	lines   map[lineKey]*line
 	lanes   map[placement.GroupID]lane
 	owed    time.Duration // all that has been charged for bytes
 
@@ -68,7 +69,7 @@ type inbox struct {
 func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}),
-		clients: map[origin]*share{}, conns: map[*conn]bool{}, lanes: map[placement.GroupID]lane{},
+		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
 	}
 }
 

@@ -73,8 +73,8 @@ func (s *share) settleIn() {
 func (l *loop) serve(part time.Duration) {
 	defer l.poller.Dispatch()
 	l.written = 0
-	end := l.spent() + max(part, goTime)
-	for l.unblock(); l.now+l.owed < end && len(l.ready) > 0; {
+	l.unblock()
+	for end := l.spent() + max(part, goTime); l.now+l.owed < end && len(l.ready) > 0; {
 		c := l.next()
 		began, owed := l.now, l.owed
 		c.serve(min(began+owed+goTime, end))

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -81,19 +82,59 @@ func (c *conn) mayAddLarge(ahead int) bool {
 	return l.held[calls] < poolBytes[calls]
 }
 
-// unblock wakes, in the order in which they were shut out, as many of each client's connections as there is room for.
+// A line is one client's connections that wait with a large command for one group, in the order in which they were shut out.
+// If there is no room for the first, there is none for the rest, so a crowd costs a turn no more than one connection.
+type line struct {
+	lineKey
+	conns list.List
+}
+
+type lineKey struct {
+	client *share
+	group  placement.GroupID
+}
+
+// block puts a connection in line, unless it is in the right one already.
+func (c *conn) block() {
+	l, key := c.loop, lineKey{c.parent, c.group}
+	if l.lines[key] == nil {
+		l.lines[key] = &line{lineKey: key}
+		l.blocked = append(l.blocked, l.lines[key])
+	}
+	if right := l.lines[key]; c.line != right {
+		c.leaveLine()
+		c.line, c.inLine = right, right.conns.PushBack(c)
+	}
+}
+
+func (c *conn) leaveLine() {
+	if c.line != nil {
+		c.line.conns.Remove(c.inLine)
+		c.line, c.inLine = nil, nil
+	}
+}
+
+// unblock wakes as many of each client's connections as there is room for. The lines take turns.
 func (l *loop) unblock() {
 	if len(l.blocked) == 0 {
 		return
 	}
-	woken := map[*share]int{}
-	l.blocked = slices.DeleteFunc(l.blocked, func(c *conn) bool {
-		if c.blocked = c.shutOut > 0 && !c.mayAddLarge(woken[c.parent]); !c.blocked {
+	woken, waiting := map[*share]int{}, 0
+	for i := 0; i < len(l.blocked); i++ {
+		next := l.blocked[i]
+		if next.conns.Len() == 0 {
+			delete(l.lines, next.lineKey)
+		} else if c := next.conns.Front().Value.(*conn); c.shutOut > 0 && !c.mayAddLarge(woken[c.parent]) {
+			l.blocked[waiting] = next
+			waiting++
+		} else {
 			woken[c.parent] += c.shutOut
+			c.leaveLine()
 			l.enqueue(c)
+			l.blocked = append(l.blocked, next)
 		}
-		return !c.blocked
-	})
+	}
+	l.blocked = slices.Delete(l.blocked, waiting, len(l.blocked))
 }
 
 // weigh is for a command of so many bytes, which is nil if it is unknown.

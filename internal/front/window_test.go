@@ -219,14 +219,54 @@ func TestOnlyAsManyAreWokenAsThereIsRoomFor(t *testing.T) {
 	l := newCrowdedLoop()
 	l.arrive(66).fill(1, weight, windowBytes/weight-10)
 	l.next()
+	var all []*conn
 	for _, host := range append(slices.Repeat([]byte{66}, 500), 1) {
-		c := l.arrive(host)
-		c.dequeue()
-		c.group, c.shutOut, l.blocked = 1, weight, append(l.blocked, c)
+		all = append(all, l.shutOut(host, 1, weight))
 	}
-	first, other := l.blocked[0], l.blocked[500]
-	if l.unblock(); len(l.blocked) != 490 || first.place == 0 || other.place == 0 {
-		t.Errorf("%d still wait; the first and the other client's are at %d and %d", len(l.blocked), first.place, other.place)
+	first, other := all[0], all[500]
+	l.unblock()
+	if waiting := slices.DeleteFunc(all, func(c *conn) bool { return c.line == nil }); len(waiting) != 490 || first.place == 0 || other.place == 0 {
+		t.Errorf("%d still wait; the first and the other client's are at %d and %d", len(waiting), first.place, other.place)
+	}
+}
+
+// shutOut is a new connection that waits with a large command.
+func (l *loop) shutOut(host byte, group placement.GroupID, weight int) *conn {
+	c := l.arrive(host)
+	c.dequeue()
+	c.group, c.shutOut = group, weight
+	c.block()
+	return c
+}
+
+// The quickest of many tries is compared, so a busy machine makes no difference.
+func TestACrowdThatWaitsForTheWindowCostsATurnNothing(t *testing.T) {
+	cost := func(crowd int) time.Duration {
+		l, least := newCrowdedLoop(), time.Hour
+		l.arrive(66).fill(1, 16<<10, math.MaxInt)
+		for range crowd {
+			l.shutOut(66, 1, 2<<10)
+		}
+		for range 200 {
+			start := time.Now()
+			l.unblock()
+			least = min(least, time.Since(start))
+		}
+		return least
+	}
+	if few, many := cost(100), cost(40_000); many > 20*few+10*time.Microsecond {
+		t.Errorf("each part of a turn spends %v on 100 that wait, and %v on 40,000", few, many)
+	}
+}
+
+func TestAWaitingConnectionIsInTheLineOfItsLatestCommand(t *testing.T) {
+	l := newCrowdedLoop()
+	l.arrive(66).fill(1, 16<<10, math.MaxInt)
+	stalled, moved := l.shutOut(66, 1, 2<<10), l.shutOut(66, 1, 2<<10)
+	moved.group = 2
+	moved.block()
+	if l.unblock(); stalled.place != 0 || moved.place == 0 {
+		t.Errorf("the one for the stalled group is at %d, and the other at %d", stalled.place, moved.place)
 	}
 }
 
