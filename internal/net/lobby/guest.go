@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +17,8 @@ const (
 	guestBytesMax = 32 << 10
 	readBytesMin  = 512
 
+	retryMin, retryMax = time.Millisecond, 100 * time.Millisecond // of a write
+
 	pollPeerClosed = 0x2000 // POLLRDHUP, which only Linux names
 )
 
@@ -26,7 +27,8 @@ var errTooMuch = errors.New("the connection sent too much before it logged in")
 // A Guest is a connection in the lobby, and once admitted an ordinary one.
 // Until then it is for one goroutine, but for Close.
 type Guest struct {
-	net.Conn
+	socket
+	trust    func(netip.Prefix) // tells the listener of a login
 	lobby    *Lobby
 	address  netip.Prefix
 	admitted atomic.Bool
@@ -46,7 +48,10 @@ type Guest struct {
 }
 
 func (l *Lobby) newGuest(conn net.Conn, address netip.Prefix) *Guest {
-	return &Guest{Conn: conn, lobby: l, address: address, woken: make(chan struct{}, 1)}
+	return &Guest{
+		socket: socket{conn: conn, local: conn.LocalAddr(), remote: conn.RemoteAddr()},
+		trust:  func(netip.Prefix) {}, lobby: l, address: address, woken: make(chan struct{}, 1),
+	}
 }
 
 // visit puts off the greeting, and the buffers that come with it, until there is input and a turn for it.
@@ -79,6 +84,7 @@ func (g *Guest) Admit() {
 		return
 	}
 	g.SetDeadline(time.Time{})
+	g.trust(g.address)
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -90,6 +96,7 @@ func (g *Guest) Admit() {
 // Recognize is for a guest that has proved itself, but whose work nothing else would bound.
 // It starts afresh, with room and time that no stranger can take.
 func (g *Guest) Recognize() {
+	g.trust(g.address)
 	if g.depart() {
 		g.enter(g.lobby.users, greetedBytes+parsedFactor*g.read)
 	}
@@ -99,7 +106,7 @@ func (g *Guest) Recognize() {
 
 func (g *Guest) Read(p []byte) (int, error) {
 	if g.admitted.Load() {
-		return g.Conn.Read(p)
+		return g.current().Read(p)
 	}
 	if g.read >= guestBytesMax {
 		return 0, errTooMuch
@@ -110,51 +117,47 @@ func (g *Guest) Read(p []byte) (int, error) {
 	if err := g.takeTurn(); err != nil {
 		return 0, err
 	}
-	n, err := g.Conn.Read(p[:min(len(p), guestBytesMax-g.read)])
+	n, err := g.current().Read(p[:min(len(p), guestBytesMax-g.read)])
 	g.read += max(n, readBytesMin)
 	g.Hold(parsedFactor * n)
 	return n, err
 }
 
-func (g *Guest) Write(p []byte) (sent int, err error) {
+// Write tries again later while the kernel has no room. To wait for that would take a socket that is not muted.
+func (g *Guest) Write(p []byte) (sent int, _ error) {
 	if g.admitted.Load() {
-		return g.Conn.Write(p)
+		return g.current().Write(p)
 	}
-	_ = g.raw().Write(func(fd uintptr) bool {
-		n, _ := unix.Write(int(fd), p) // whatever goes wrong does so again below
-		sent = max(n, 0)
-		return true
-	})
-	if sent == len(p) {
-		return sent, nil
+	for pause, held := retryMin, false; ; pause, held = min(2*pause, retryMax), true {
+		n, err := g.writeNow(p[sent:])
+		if sent += n; err != nil || sent == len(p) {
+			return sent, err
+		}
+		if n > 0 {
+			pause = retryMin
+		}
+		if !held {
+			g.Hold(len(p))
+		}
+		g.mute()
+		g.endTurn()
+		time.Sleep(pause)
+		if err := g.takeTurn(); err != nil {
+			return sent, err
+		}
 	}
-	g.Hold(len(p))
-	g.endTurn()
-	n, err := g.Conn.Write(p[sent:])
-	return sent + n, errors.Join(err, g.takeTurn())
 }
 
 // Close may be called from any goroutine.
 func (g *Guest) Close() error {
 	defer g.depart() // its descriptor counts until it is gone
-	return g.Conn.Close()
+	return g.close()
 }
 
 func (g *Guest) depart() bool {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
 	return g.lobby.leave(g)
-}
-
-// CloseWrite ends the stream in one direction.
-func (g *Guest) CloseWrite() error { return g.Conn.(*net.TCPConn).CloseWrite() }
-
-// SyscallConn lets an admitted guest's descriptor be taken over.
-func (g *Guest) SyscallConn() (syscall.RawConn, error) { return g.Conn.(*net.TCPConn).SyscallConn() }
-
-func (g *Guest) raw() syscall.RawConn {
-	raw, _ := g.SyscallConn() // even of a closed connection
-	return raw
 }
 
 // awaitInput keeps the turn only if there is no need to wait.
@@ -181,12 +184,17 @@ func (g *Guest) shows(event int16) (yes bool) {
 
 // takeTurn returns at once if the guest has one.
 func (g *Guest) takeTurn() error {
+	defer g.unmute()
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if g.present() && g.turnBegan.IsZero() {
 		l.request(g)
+		waits := g.waiting
 		l.mu.Unlock()
+		if waits {
+			g.mute()
+		}
 		<-g.woken
 		l.mu.Lock()
 	}

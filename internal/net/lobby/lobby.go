@@ -92,19 +92,21 @@ func (l *Lobby) Serve(ctx context.Context, p Port) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	port := l.newPort(&l.strangers)
+	rationed := tcp.Ration(p.Listener, l.accepts)
 	if !p.Open {
-		p.Listener = tcp.Ration(p.Listener, l.accepts)
+		p.Listener = rationed
 	}
 	context.AfterFunc(ctx, func() { p.Listener.Close() })
 	for {
 		conn, err := p.Listener.Accept()
 		switch {
 		case err == nil && p.Open:
-			g := &Guest{Conn: conn, lobby: l}
+			g := l.newGuest(conn, netip.Prefix{})
 			g.admitted.Store(true)
 			p.Greet(g)
 		case err == nil:
 			g := l.newGuest(conn, tcp.Source(conn))
+			g.trust = rationed.Trust
 			g.enter(port, 0)
 			greetings.Go(func() { g.visit(ctx, p) })
 		case ctx.Err() != nil:

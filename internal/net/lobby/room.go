@@ -64,7 +64,7 @@ func (g *Guest) Hold(bytes int) {
 		l.complaints.Do(func() {
 			l.log.Warn("too many connections have yet to log in; closing some", "port", victim.LocalAddr(), "from", victim.RemoteAddr())
 		})
-		victim.Conn.Close()
+		victim.close()
 	}
 }
 

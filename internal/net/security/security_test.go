@@ -116,6 +116,15 @@ func TestAChainIsFollowedOnlyFromTheAuthority(t *testing.T) {
 		t.Error("a chain with a gap passed")
 	}
 
+	// TLS would keep it for as long as the caller puts off its proof. A node's own file may have one, which it does not show.
+	strayed := append(slices.Clone(ours), foreign[1])
+	if verify(strayed, authority, time.Now()) == nil {
+		t.Error("a chain with a stranger's certificate in it passed")
+	}
+	if shown, _ := withoutStrays(strayed, authority); !slices.Equal(shown, ours) {
+		t.Errorf("a node shows %d certificates, not %d", len(shown), len(ours))
+	}
+
 	// A check would crash on a key that is not one.
 	for _, c := range foreign {
 		c.PublicKey = (*ecdsa.PublicKey)(nil)

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -10,55 +11,123 @@ import (
 )
 
 const (
-	arrivalsMax = 32 // of one address in a second, while the ration is short
-	ignoredMax  = 64
+	arrivalsMax = 32  // of one address in a second, while the ration is short
+	excessMax   = 128 // beyond those, before it is barred
+	barSeconds  = 20
+	refusalsPer = 8 // cost as much as one connection that is let in
+
+	ignoredMax = 64
+	trustedMax = 1 << 16
 )
 
-// Ration returns a listener that accepts so many connections a second, and up to a second's worth at once.
+// A Rationed listener accepts so many connections a second, and up to a second's worth at once.
 //
 // The rest wait in the kernel, which has one queue for all addresses: whoever filled it would keep everyone out.
 // So once half the ration is gone, an address that keeps coming is ignored for the rest of a second. Its SYNs are
 // dropped, which costs this process nothing, and an honest client only the wait until TCP sends them again.
-func Ration(l net.Listener, perSecond int) net.Listener {
-	return &rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
-}
-
-type rationed struct {
+//
+// But an address is seen only at the head of that queue, by when it may have filled it. So one that comes far too often,
+// and from which nobody has logged in, is barred: it is ignored for much longer, and what it has in the queue is thrown out.
+type Rationed struct {
 	net.Listener
-	ration *rate.Limiter
+	ration *rate.Limiter // in refusals
 
-	mu       sync.Mutex
-	arrivals map[netip.Prefix]int
-	ignored  []netip.Prefix
+	mu      sync.Mutex
+	callers map[netip.Prefix]*caller // nil while there are none, and no timer runs
+	ignored []netip.Prefix
+	trusted map[netip.Prefix]bool
 }
 
-func (l *rationed) Accept() (net.Conn, error) {
-	time.Sleep(l.ration.Reserve().Delay())
-	conn, err := l.Listener.Accept()
-	if err == nil && l.ration.Tokens() < float64(l.ration.Burst())/2 {
-		l.count(Source(conn))
+type caller struct {
+	arrivals    int // in this second
+	excess      int
+	secondsLeft int // until its excess is forgotten
+}
+
+func (c *caller) barred() bool { return c.excess >= excessMax }
+
+// Ration takes over a listener.
+func Ration(l net.Listener, perSecond int) *Rationed {
+	refusals := perSecond * refusalsPer
+	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}}
+}
+
+// Accept returns the next connection that is not from a barred address.
+func (l *Rationed) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.admits(Source(conn)) {
+			l.spend(refusalsPer)
+			return conn, nil
+		}
+		conn.(interface{ SetLinger(int) error }).SetLinger(0) // so that the kernel keeps nothing of it either
+		conn.Close()
+		l.spend(1)
 	}
-	return conn, err
 }
 
-func (l *rationed) count(source netip.Prefix) {
+func (l *Rationed) spend(refusals int) { time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay()) }
+
+// Trust says that someone has logged in from the address. However many more come from there, they may be honest.
+func (l *Rationed) Trust(source netip.Prefix) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.arrivals == nil {
-		l.arrivals = map[netip.Prefix]int{}
-		time.AfterFunc(time.Second, l.forget)
+	if len(l.trusted) == trustedMax {
+		clear(l.trusted)
 	}
-	if l.arrivals[source]++; l.arrivals[source] == arrivalsMax && len(l.ignored) < ignoredMax {
+	l.trusted[source] = true
+	if c := l.callers[source]; c != nil {
+		c.excess, c.secondsLeft = 0, 0
+	}
+}
+
+func (l *Rationed) admits(source netip.Prefix) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.callers[source]
+	if c != nil && c.barred() {
+		return false
+	}
+	if l.ration.Tokens() >= float64(l.ration.Burst())/2 {
+		return true
+	}
+	if l.callers == nil {
+		l.callers = map[netip.Prefix]*caller{}
+		time.AfterFunc(time.Second, l.endSecond)
+	}
+	if c == nil {
+		c = new(caller)
+		l.callers[source] = c
+	}
+	if c.arrivals++; c.arrivals == arrivalsMax && len(l.ignored) < ignoredMax {
 		l.ignored = append(l.ignored, source)
 		ignore(l.Listener, l.ignored)
 	}
+	if c.arrivals > arrivalsMax && !l.trusted[source] {
+		c.excess, c.secondsLeft = c.excess+1, barSeconds
+	}
+	return true
 }
 
-func (l *rationed) forget() {
+func (l *Rationed) endSecond() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.arrivals, l.ignored = nil, nil
-	ignore(l.Listener, nil)
+	l.ignored = nil
+	maps.DeleteFunc(l.callers, func(source netip.Prefix, c *caller) bool {
+		c.arrivals, c.secondsLeft = 0, c.secondsLeft-1
+		if c.secondsLeft > 0 && c.barred() && len(l.ignored) < ignoredMax {
+			l.ignored = append(l.ignored, source)
+		}
+		return c.secondsLeft <= 0
+	})
+	if ignore(l.Listener, l.ignored); len(l.callers) == 0 {
+		l.callers = nil
+	} else {
+		time.AfterFunc(time.Second, l.endSecond)
+	}
 }
 
 // Source is where a connection comes from. It takes an IPv6 network for one address, as one machine may have all of it.

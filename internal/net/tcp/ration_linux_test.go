@@ -4,7 +4,9 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -47,7 +49,7 @@ func TestOnlyAnIgnoredAddressIsKeptOut(t *testing.T) {
 }
 
 func TestAnAddressThatKeepsComingIsIgnoredForAWhile(t *testing.T) {
-	l := Ration(listen(t), 100).(*rationed)
+	l := Ration(listen(t), 100)
 	for arrivals := 0; connects(t, l, "127.0.0.66", 500*time.Millisecond); arrivals++ {
 		conn, err := l.Accept()
 		if err != nil || arrivals == 1000 {
@@ -60,4 +62,65 @@ func TestAnAddressThatKeepsComingIsIgnoredForAWhile(t *testing.T) {
 			t.Errorf("%s cannot get in", from)
 		}
 	}
+}
+
+// backlog is a kernel's queue that already holds these callers. It ends when it is empty.
+type backlog struct {
+	*net.TCPListener // for the filter
+	queue            []string
+}
+
+type queued struct {
+	*net.TCPConn
+	from string
+}
+
+func (b *backlog) Accept() (net.Conn, error) {
+	if len(b.queue) == 0 {
+		return nil, net.ErrClosed
+	}
+	conn := queued{new(net.TCPConn), b.queue[0]}
+	b.queue = b.queue[1:]
+	return conn, nil
+}
+
+func (q queued) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(q.from)} }
+
+// drain returns how many were let in from each address.
+func drain(l *Rationed) map[string]int {
+	let := map[string]int{}
+	for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+		let[Source(conn).Addr().String()]++
+	}
+	return let
+}
+
+func TestWhatABarredAddressHasQueuedIsThrownOut(t *testing.T) {
+	const perSecond, each = 1250, 4096
+	port := listen(t)
+	synctest.Test(t, func(t *testing.T) {
+		b := &backlog{TCPListener: port.(*net.TCPListener)}
+		l := Ration(b, perSecond)
+		l.Trust(netip.MustParsePrefix("10.0.0.1/32"))
+		for _, from := range []string{"10.0.0.66", "10.0.0.67", "10.0.0.68", "10.0.0.69"} {
+			b.queue = append(slices.Repeat([]string{from}, each), "10.0.0.2")
+			start := time.Now()
+			if let := drain(l); let["10.0.0.2"] != 1 || time.Since(start) > time.Second {
+				t.Errorf("behind %s, these were let in after %v: %v", from, time.Since(start), let)
+			}
+		}
+		b.queue = slices.Repeat([]string{"10.0.0.1"}, each)
+		if let := drain(l); let["10.0.0.1"] != each {
+			t.Errorf("of a rush from where someone has logged in, these were let in: %v", let)
+		}
+		time.Sleep(barSeconds / 2 * time.Second)
+		if l.mu.Lock(); len(l.ignored) != 4 {
+			t.Errorf("these are ignored: %v", l.ignored)
+		}
+		l.mu.Unlock()
+		time.Sleep(barSeconds * time.Second)
+		if b.queue = []string{"10.0.0.66"}; drain(l)["10.0.0.66"] != 1 || len(l.ignored) > 0 {
+			t.Errorf("the bar has not ended, and these are ignored: %v", l.ignored)
+		}
+	})
 }

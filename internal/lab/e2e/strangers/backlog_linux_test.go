@@ -14,7 +14,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // knock connects and resets until the test ends, from each of so many addresses for half a second in turn.
@@ -39,7 +38,6 @@ func knock(t *testing.T, addr string, addresses int) {
 
 // One address is the control: the same flood, and the same load on the machine.
 func TestFourAddressesKeepClientsOut(t *testing.T) {
-	known.Sometimes(t, 32, `logins from another address`)
 	for _, addresses := range []int{1, 4} {
 		t.Run(fmt.Sprint(addresses), func(t *testing.T) {
 			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2, Secure: true})
@@ -65,7 +63,6 @@ func TestFourAddressesKeepClientsOut(t *testing.T) {
 }
 
 func TestEightAddressesKeepAMajorityApart(t *testing.T) {
-	known.Sometimes(t, 32, `did not serve for`)
 	for _, addresses := range []int{1, 8} {
 		t.Run(fmt.Sprint(addresses), func(t *testing.T) {
 			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 3, Secure: true})
