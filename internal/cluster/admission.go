@@ -19,6 +19,8 @@ const (
 	joinEvery = 500 * time.Millisecond
 	// lingerRounds of joinEvery is how long a removed node stays, as it may be the only one to have the news.
 	lingerRounds = 5
+	// vacantRounds is how long a successor must be down to lose its place to the node that it replaced. A restart takes less.
+	vacantRounds = 24
 )
 
 // Admission waits until the node belongs to a cluster: by its directory, by
@@ -120,24 +122,32 @@ func (m *Member) admit(offered *placement.Map) error {
 	return nil
 }
 
-// stay returns an error once the node has been removed, or a peer has dismissed it. But a node that
-// takes its successor's calls is a directory that has been put back, and asks for its place again.
+// stay returns an error once the node has been removed, or a peer has dismissed it. But a node that has been
+// replaced may be a directory that is put back. So it stays while its successor is down, and asks
+// for its place again if that lasts, or at once if the successor's calls come here.
 func (m *Member) stay(ctx context.Context) error {
-	for unwanted := 0; pause.Until(ctx, pause.Beat(joinEvery)); unwanted++ {
+	for unwanted, vacant := 0, 0; pause.Until(ctx, pause.Beat(joinEvery)); {
 		v := m.View()
+		successor := v.Map.Named(m.config.Name)
+		replaced := successor != nil && successor.ID != v.Self
+		missed := replaced && successor.State == placement.Active && v.Peer(successor.ID).Down
+		if vacant++; !missed || v.Peer(v.Leaders[placement.Meta]).Down { // one that is cut off misses everybody
+			vacant = 0
+		}
+		called := false
 		select {
 		case err := <-m.dismissed:
 			return err
 		case <-m.caller:
-			if c := m.joining(v.Map, v.Self); c.Replaces != 0 && c.Replaces != v.Self {
-				_, _ = m.request(ctx, c, true) // if that fails, the calls go on
-			}
-			unwanted = 0
+			called = true
 		default:
 		}
-		if v.Map.Node(v.Self).State != placement.Removed {
+		if replaced && called || vacant >= vacantRounds {
+			_, _ = m.request(ctx, m.joining(v.Map, v.Self), true) // if that fails, it asks again
+		}
+		if unwanted++; missed || called || v.Map.Node(v.Self).State != placement.Removed {
 			unwanted = 0
-		} else if unwanted == lingerRounds {
+		} else if unwanted > lingerRounds {
 			return m.errRemoved()
 		}
 	}

@@ -155,7 +155,7 @@ type Removed struct{ error }
 
 func (m *Member) errRemoved() error {
 	if by := m.View().Map.Named(m.config.Name); by != nil {
-		return Removed{fmt.Errorf("%s has been replaced by the directory at %s; if that is gone, start this one at its address, or else delete %s", by.Name, by.Peer, m.config.Dir)}
+		return Removed{fmt.Errorf("%s has been replaced by the directory at %s; to use this machine again, delete %s", by.Name, by.Peer, m.config.Dir)}
 	}
 	return Removed{fmt.Errorf("%s was removed from its cluster; to use this machine again, delete %s", m.config.Name, m.config.Dir)}
 }

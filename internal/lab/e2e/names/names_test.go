@@ -227,7 +227,7 @@ func moveAddresses(n *lab.Node) {
 	}
 }
 
-// A node was started without its volume, which then turns up at another address.
+// A node was started without its volume, which then turns up at another address while that node still runs.
 func TestAReplacedDirectorySaysWhereItsPlaceIs(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
@@ -236,15 +236,16 @@ func TestAReplacedDirectorySaysWhereItsPlaceIs(t *testing.T) {
 	e2e.SetFlag(n, "--dir", t.TempDir())
 	e2e.NoError(t, n.Start())
 	e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return e2e.SettledOn(5)(s) && s.Nodes[4].ID == 6 })
-	n.Kill()
-	e2e.SetFlag(n, "--dir", n.Dir)
-	moveAddresses(n)
-	e2e.NoError(t, n.Start())
-	exitsAsReplaced(t, n)
-	if !strings.Contains(n.LogTail(1), n.Peer) {
-		t.Errorf("its last words do not name its successor's address: %s", n.LogTail(1))
+	old := &lab.Node{Process: lab.Process{Name: n.Name, Dir: n.Dir, Log: n.Log + ".old", Argv: slices.Clone(home)}}
+	t.Cleanup(old.Kill)
+	moveAddresses(old)
+	e2e.NoError(t, old.Start())
+	exitsAsReplaced(t, old)
+	if !strings.Contains(old.LogTail(1), n.Peer) {
+		t.Errorf("its last words do not name its successor's address: %s", old.LogTail(1))
 	}
 
+	n.Kill()
 	n.Argv = home
 	e2e.NoError(t, n.Start())
 	e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return e2e.SettledOn(5)(s) && s.Nodes[2].ID == 3 })

@@ -68,7 +68,6 @@ func isWholeAgain(t *testing.T, c *lab.Cluster, n *lab.Node) {
 
 // "Its addresses may change at any restart", as a container's do. The empty directory is gone for good.
 func TestADirectoryIsPutBackAtANewAddress(t *testing.T) {
-	known.Bug(t, 46, `only four live voters`)
 	c, n, _ := replacedForAWhile(t)
 	moveAddresses(n)
 	e2e.NoError(t, n.Start())
@@ -77,7 +76,6 @@ func TestADirectoryIsPutBackAtANewAddress(t *testing.T) {
 
 // It is then started where it was told to be, and its peers' calls take 4 s to arrive.
 func TestADirectoryThatIsPutBackIsCalledLate(t *testing.T) {
-	known.Sometimes(t, 46, `only four live voters`)
 	c, n, home := replacedForAWhile(t)
 	moveAddresses(n)
 	e2e.NoError(t, n.Start())
