@@ -25,8 +25,8 @@ cluster. Every other process joins empty, as a learner. The map may therefore tr
 One trap followed. A slow founder that heard of version 2 first would join empty, and if three of a cell did, their groups would never
 start. So the map is not changed until every group has been seen with a leader.
 
-If a majority of a cell dies in the moment between `init`'s two steps, its groups never start, and `init` says that they have no leader.
-Nothing has been stored yet: wipe the nodes and begin again.
+Founders that died in the middle of `init` used to leave groups that never started. So `init` now reserves each directory first, and the right to found
+stays with that until its first vote ([B44](bugs/44-two-inits.md)).
 
 ## Getting a name back
 

@@ -24,8 +24,8 @@ old one's host name, the old one never noticed.
 2. It is refused while that node is up. That catches a slip, and nothing rests on it.
 3. A directory's store says which node it is, whatever its record does. If neither can, it goes by rule 1, under a name that is borne, and sets its files aside.
 4. A node is not ready until it votes in each group that it takes over.
-5. A removed node exits. It is removed only when every log has let it go, so it is never needed.
-6. A replaced node that takes the calls meant for its successor asks for its place back, by rule 1.
+5. A removed node exits, unless it has a successor that is down. It is removed only when every log has let it go, so it is never needed.
+6. A replaced node that takes the calls meant for its successor, or misses that for 12 s, asks for its place back, by rule 1 ([B46](bugs/46-put-back.md)).
 7. A node that still answers at one address is turned away at any other, and exits there.
 
 `node remove` refuses a name that two nodes bear, and takes `NAME@NUMBER`.

@@ -87,11 +87,11 @@ func (m *Member) joining(in *placement.Map, self placement.NodeID) (c controller
 	return c
 }
 
-// place returns the node that this process asked for, or whose replicas it has; or nil.
+// place returns the node that this process asked for, or whose replicas or reservation it has; or nil.
 func (m *Member) place(in *placement.Map) *placement.Node {
 	for _, n := range in.Nodes {
 		owns := m.config.Owner == disk.Owner{Cluster: in.Cluster, Node: n.ID}
-		if n.Nonce == m.nonce && n.State != placement.Removed || owns && n.Name == m.config.Name {
+		if n.Nonce == m.nonce && n.State != placement.Removed || owns && n.Name == m.config.Name || m.reserved.Load().has(in, &n) {
 			return &n
 		}
 	}
@@ -102,8 +102,8 @@ func (m *Member) admit(offered *placement.Map) error {
 	m.admitting.Lock()
 	defer m.admitting.Unlock()
 	if closed(m.admitted) {
-		if ours := m.admission.Map.Cluster; ours != offered.Cluster {
-			return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, ours)
+		if m.admission.Map.Cluster != offered.Cluster {
+			return m.errBelongs()
 		}
 		return nil
 	}
@@ -111,15 +111,25 @@ func (m *Member) admit(offered *placement.Map) error {
 	if me == nil {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
-	found := offered.Version == 1 && me.Nonce == m.nonce
-	if err := m.missedBy.except(offered.Cluster).Outlive(offered.Nodes); found && err != nil { // one may have called since init looked
-		return fmt.Errorf("%s %w", m.config.Name, err)
+	a := m.admissionAs(me, offered)
+	if err := m.checkFormers(offered); a.Found && err != nil {
+		return err
 	}
 	if err := writeFirstRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
-	m.enter(Admission{me.ID, offered, found})
+	m.enter(a)
 	return nil
+}
+
+func (m *Member) admissionAs(me *placement.Node, in *placement.Map) Admission {
+	seenEmpty := in.Version == 1 && me.Nonce == m.nonce
+	late := !seenEmpty && m.reserved.Load().has(in, me)
+	return Admission{Self: me.ID, Map: in, Found: seenEmpty || late, Late: late}
+}
+
+func (m *Member) errBelongs() error {
+	return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, m.admission.Map.Cluster)
 }
 
 // stay returns an error once the node has been removed, or a peer has dismissed it. But a node that has been

@@ -1,6 +1,6 @@
 // Package cluster makes a process a member of a cluster and keeps it informed.
 //
-// It gets the node its identity (admission.go, record.go), keeps wiped nodes from serving as another
+// It gets the node its identity (founding.go, admission.go, record.go), keeps wiped nodes from serving as another
 // cluster (former.go, second.go), guards the peer port (port.go), and gives packages view (watch.go) and
 // controller (control.go) their clock, store and gossip. None of this is on the path of a request.
 package cluster
@@ -36,8 +36,9 @@ import (
 
 // Config describes the process.
 type Config struct {
-	FS  wal.FS
-	Dir string
+	FS         wal.FS
+	Dir        string
+	WitnessDir string // which must exist
 	// Name is the node's label. An empty directory replaces the node that bears it, if that is down.
 	// Default: the one in Dir, or else the peer address.
 	Name  string
@@ -69,9 +70,9 @@ type Store interface {
 type Admission struct {
 	Self placement.NodeID
 	Map  *placement.Map
-	// Found is true only in a process that the founder itself saw to be empty.
-	// Its replicas have promised nothing yet, so they may begin as voters.
-	Found bool
+	// Found is true only in a process that init itself saw to be empty, or else, if Late, that has found that one's
+	// reservation. Its replicas have promised nothing yet, so they may begin as voters.
+	Found, Late bool
 }
 
 // A Member is this process as the cluster knows it. Open it, start Serve, wait
@@ -79,9 +80,10 @@ type Admission struct {
 type Member struct {
 	config Config
 	opened time.Time
-	// nonce is drawn by this process. No other can have it, so no other can
-	// take the place that this one is given, or found the same replicas again.
-	nonce string
+	// nonce is drawn by this process. No other can have it, so without its reservation no other
+	// can take the place that this one is given, or found the same replicas again.
+	nonce    string
+	reserved atomic.Pointer[reservation]
 
 	admitting sync.Mutex
 	admitted  chan struct{} // closed once the next two are set
@@ -120,6 +122,9 @@ func Open(config Config) (*Member, error) {
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), stranger: make(chan string, 1),
 		dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
+	if err := m.readReservation(); err != nil {
+		return nil, err
+	}
 	self, saved, err := readRecord(config.FS, config.Dir)
 	if errors.Is(err, wire.ErrDamaged) {
 		config.Log.Warn("the record of this node's identity is damaged; it will be fetched again from the other nodes", "reason", err)
@@ -146,7 +151,7 @@ func Open(config Config) (*Member, error) {
 		return m, nil
 	}
 	// The store says best which node this is: it may have been put back since the record was written.
-	m.enter(Admission{Self: cmp.Or(m.place(saved), me).ID, Map: saved})
+	m.enter(m.admissionAs(cmp.Or(m.place(saved), me), saved))
 	return m, nil
 }
 

@@ -27,7 +27,10 @@ const (
 
 // readRecord returns no map, and no error, if there is no record.
 func readRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, error) {
-	path := filepath.Join(dir, recordFile)
+	return readPlace(disk, filepath.Join(dir, recordFile))
+}
+
+func readPlace(disk wal.FS, path string) (placement.NodeID, *placement.Map, error) {
 	var b []byte
 	err := wal.ReadFile(disk, path, func(r *io.SectionReader) (err error) {
 		b, err = io.ReadAll(r)
@@ -64,11 +67,15 @@ func writeFirstRecord(disk wal.FS, dir string, self placement.NodeID, m *placeme
 
 // writeRecord replaces the record, so that a crash leaves the old one or the new.
 func writeRecord(disk wal.FS, dir string, self placement.NodeID, m *placement.Map) error {
+	return writePlace(disk, filepath.Join(dir, recordFile), self, m)
+}
+
+func writePlace(disk wal.FS, path string, self placement.NodeID, m *placement.Map) error {
 	b := binary.BigEndian.AppendUint16([]byte{0, 0, 0, 0, recordFormat}, uint16(self))
 	b = append(b, m.Encode()...)
 	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[4:]))
 
-	return wal.WriteFile(disk, filepath.Join(dir, recordFile), "", func(w io.Writer) error {
+	return wal.WriteFile(disk, path, "", func(w io.Writer) error {
 		_, err := w.Write(b)
 		return err
 	})

@@ -71,7 +71,7 @@ func (m *Member) isSecondTo(r *rival, seeded bool) bool {
 	l := m.lookout()
 	// A process that has had its address since before the founding needs no clock to know who was there first.
 	// Nor does it trust one against a seed's cluster: that may be the younger, but a stop can be undone.
-	sawFounding := m.admission.Found && (seeded || r.missesOneLike(*l.Map.Node(l.Self)))
+	sawFounding := m.admission.Found && !m.admission.Late && (seeded || r.missesOneLike(*l.Map.Node(l.Self)))
 	older := sawFounding || r.Founded.Before(l.Map.Founding.At)
 
 	wiped := 0

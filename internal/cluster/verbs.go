@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -68,6 +67,8 @@ func (m *Member) Verbs() map[string]verb {
 	}
 	return map[string]verb{
 		"identify": m.identify,
+		"reserve":  withArg(m.reserve),
+		"release":  withArg(m.release),
 		"found":    withArg(m.found),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(m.replicas),
@@ -107,17 +108,6 @@ func (m *Member) replicas(_ context.Context, arg []byte) (any, error) {
 		}
 	}
 	return m.store.Status().Groups, nil
-}
-
-func (m *Member) found(_ context.Context, encoded []byte) (any, error) {
-	first, err := placement.Decode(encoded)
-	if err != nil {
-		return nil, err
-	}
-	if me := m.place(first); me != nil && me.Nonce != m.nonce {
-		return nil, errors.New("the node has been restarted since init saw it empty")
-	}
-	return nil, m.admit(first)
 }
 
 // Vouched is the answer to "vouch", in groups.

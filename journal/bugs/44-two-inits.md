@@ -1,18 +1,22 @@
-# B44: `init` on every machine at once makes five clusters
+# B44: founding got stuck until every node was emptied
 
-**How it showed.** Each machine ran `init` with the same addresses in an order of its own. Each node ended in a cluster of its own, and none could serve until all were wiped.
+**How it showed.** No data was lost, but nodes belonged to a cluster that could never serve:
 
-**Cause.** The first address decided between two `init`s, and each had a different first.
+1. Each machine ran `init` with the same addresses in an order of its own, and each node ended in a cluster of its own.
+2. Two `init`s that shared only some of their nodes divided them.
+3. Half or more of a group's founders ended before their first frames were saved.
 
-**Fix.** The node with the least nonce decides, which is the same one in any order and under any spelling of the addresses. The other `init`s are refused there, before they have changed anything.
+**Cause.** `init` founded on one node while it had no hold on the others. And only the process that it had asked could found: a `member` file
+with no replicas beside it is also what a founder leaves that has voted and then lost its `store`.
 
-**Test.** `founding.TestTwoInitsFoundOneCluster`.
+**Fix.** `init` reserves every node before it founds on any, and releases them if it cannot. The node with the least nonce goes first at both steps, which is the same one in any order
+and under any spelling of the addresses. A reservation keeps other `init`s off for 30 s. It is also a file, `reserved`, which is deleted after the first frame is synced and before the engine hears of that,
+so before any vote. A later process that finds the file, and has the first map, founds. The file could come back with a rollback, so the witness notes that it was spent; and since a
+reboot loses that note, the later process founds as a suspect.
 
-**Cost.** None. Two `init`s that are given different, overlapping sets of nodes at the same moment can still divide them, so that one of the clusters never serves, and its nodes must be
-emptied. No data is lost. `founding.TestInitsOnOverlappingNodesLeaveNoneStuck` is marked as a known bug; to mend it, `init` would have to reserve every node before it founds on any.
+**Tests.** `founding.TestTwoInitsFoundOneCluster`, `TestInitsOnOverlappingNodesLeaveNoneStuck`, `TestFoundersThatEndBeforeTheirFirstFramesFoundLater`, `TestFoundersThatEndDuringInitNeedNoOperator`;
+`cluster.TestALaterProcessFoundsOnlyByAReservationThatWasNeverSpent`, `TestAReservationKeepsOtherInitsOffForAWhile`.
 
-**Still open.** Only the process that `init` asked may found. If half or more of a group's founders end before their first frames are saved, it never has a majority, `init` does not
-succeed, and every node must be emptied. `founding.TestFoundersThatEndBeforeTheirFirstFramesFoundLater` is marked as a known bug. To let a later process found would be wrong: a `member` file
-with no replicas beside it is also what a founder leaves that has voted and then lost its `store`. And to save the replicas first only moves the moment, as founders may end before they have saved anything.
-
-**Review.** An independent review found no order in which `init`s on the same nodes divide them, and wrote the test for overlapping ones.
+**Cost.** `init` takes two more calls and five more syncs in a row, and it and the nodes must be of one version. One that is killed between its steps keeps others off for 30 s. Two that overlap may both
+fail, with nothing changed. Founders that ended count as rebooted, so a cluster of two then needs a vouch. A reservation lapses, or a dead `init` would hold its nodes for good. So a node that is restarted, or is out of the
+first founder's reach for 30 s, can still be given to another `init`, as a wiped one can (B3).

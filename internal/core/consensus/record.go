@@ -197,10 +197,13 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 		if standing == recovery.Amnesiac {
 			rec.Interrupt(group)
 		} else {
-			s.standing = max(s.standing, standing)
+			s.Doubt(standing)
 		}
 	}
 }
+
+// Doubt makes the replica no better than the standing.
+func (s *Stored) Doubt(standing recovery.Standing) { s.standing = max(s.standing, standing) }
 
 // Interrupt says that some of a group's records are lost. Unless a later base restates the
 // replica, it stays as it was before them, like a disk that is known to have gone back.

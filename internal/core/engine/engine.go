@@ -65,8 +65,8 @@ type Config struct {
 	// MapSeen is what NewestMap was when the disk was last written.
 	MapSeen uint64
 	// Found creates the cluster's first replicas. Only the one process that
-	// was asked to found it may say so; any other joins empty.
-	Found bool
+	// was asked to found it may say so, or a Late one if that promised nothing; any other joins empty.
+	Found, Late bool
 	// Asking means that other nodes are being asked for a newer map, until Asked is called.
 	Asking bool
 	// Leases lets leaders answer reads without asking, at the price of an
@@ -127,7 +127,11 @@ func New(c Config, now Time) *Engine {
 	}
 	for id, g := range c.Map.Groups {
 		if c.Found && c.Map.Version == 1 && len(c.Stored) == 0 && g.Has(c.Self) {
-			e.start(group.Load(consensus.Founding(placement.GroupID(id), c.Self, g), kv.New()))
+			first := consensus.Founding(placement.GroupID(id), c.Self, g)
+			if c.Late { // its disk may have gone back to before it first founded
+				first.Doubt(recovery.Suspect)
+			}
+			e.start(group.Load(first, kv.New()))
 		}
 	}
 	e.SetMap(c.Map)

@@ -86,6 +86,14 @@ func (l *Loop) reapLog() {
 }
 
 func (l *Loop) synced(took time.Duration) {
+	if first := l.config.FirstSync; first != nil {
+		if err := first(); err != nil {
+			l.appender.state = withWorker // for good
+			l.stop(err)
+			return
+		}
+		l.config.FirstSync = nil
+	}
 	l.appender.state, l.appender.frame.records = idle, wire.Reusable(l.appender.frame.records)
 	l.engine.Synced(l.appender.frame.last, took)
 }

@@ -54,9 +54,10 @@ type Config struct {
 	WitnessDir string // "" for a folder on the memory file system
 	Self       placement.NodeID
 	Map        *placement.Map
-	// Found is true only in the process that was asked to found the cluster.
-	Found  bool
-	Asking bool // see engine.Config
+
+	Found, Late, Asking bool // see engine.Config
+	// FirstSync, if set, is called before the engine hears that anything is on the disk, and so before it promises anything.
+	FirstSync func() error
 
 	Poller   *poll.Poller // the loop's, during Run
 	Clients  Clients      // whose sockets it watches too
@@ -134,7 +135,7 @@ func Open(c Config) (*Loop, error) {
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(),
-		Found: c.Found, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		Found: c.Found, Late: c.Late, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))

@@ -24,6 +24,7 @@ import (
 const (
 	callsMax    = 64 // at once
 	callTimeout = 10 * time.Second
+	releaseMax  = 2 * time.Second
 	pollEvery   = 200 * time.Millisecond
 	hearsayMax  = 3 * time.Second // for a node to hear of a new map
 	// startupMax is how long Init waits for a node that has only just been started.
@@ -52,14 +53,9 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 		m.Founding.Peers = append(m.Founding.Peers, n.Peer)
 	}
 
-	// One node goes alone, to decide between two inits, and it is the same in whatever order each was given
-	// the addresses. From then on the map spreads by itself, so the others are told only to save time.
-	decider := slices.Index(nodes, slices.MinFunc(nodes, func(a, b placement.Node) int { return strings.Compare(a.Nonce, b.Nonce) }))
-	encoded := m.Encode()
-	if err := a.Call(ctx, addrs[decider], "found", encoded, nil); err != nil {
+	if err := a.found(ctx, addrs, m); err != nil {
 		return nil, err
 	}
-	_ = each(len(addrs), func(i int) error { return a.Call(ctx, addrs[i], "found", encoded, nil) })
 
 	return m, a.await(ctx, m.Cluster, addrs, func(o *cluster.Overview) (string, bool) {
 		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
@@ -67,6 +63,34 @@ func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement
 		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),
 			led == groups && o.Groups[placement.Meta].Commits
 	})
+}
+
+// found reserves every node, and only then founds. One node goes first at both steps, to decide between two
+// inits, and it is the same in whatever order each was given the addresses.
+func (a Admin) found(ctx context.Context, addrs []string, m *placement.Map) error {
+	decider := addrs[slices.MinFunc(m.Nodes, func(a, b placement.Node) int { return strings.Compare(a.Nonce, b.Nonce) }).ID-1]
+	others := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == decider })
+	encoded := m.Encode()
+
+	reserving, cancel := context.WithTimeout(ctx, cluster.ReservedFor-callTimeout)
+	defer cancel()
+	err := a.Call(reserving, decider, "reserve", encoded, nil)
+	if err == nil {
+		err = each(len(others), func(i int) error { return a.Call(reserving, others[i], "reserve", encoded, nil) })
+	}
+	if err != nil {
+		releasing, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseMax)
+		defer cancel()
+		_ = each(len(addrs), func(i int) error { return a.Call(releasing, addrs[i], "release", m.Cluster, nil) }) // or they lapse
+		return fmt.Errorf("%w (nothing was changed)", err)
+	}
+
+	if err := a.Call(ctx, decider, "found", encoded, nil); err != nil {
+		return err
+	}
+	// From now on the map spreads by itself, so the others are told only to save time.
+	_ = each(len(others), func(i int) error { return a.Call(ctx, others[i], "found", encoded, nil) })
+	return nil
 }
 
 // founders returns the nodes at the addresses, if they are empty, and no cluster that misses one of them may live on.

@@ -2,6 +2,7 @@ package founding
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
@@ -14,7 +15,6 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -50,7 +50,6 @@ func TestTwoInitsFoundOneCluster(t *testing.T) {
 
 // One init is given two nodes. Just as it has found both empty, another is given the one that does not decide.
 func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
-	known.Bug(t, 44, `can never serve`)
 	c := e2e.StartCluster(t, lab.Config{Nodes: 2, Groups: 2})
 	nonces := map[*lab.Node]string{}
 	for _, n := range c.Nodes {
@@ -121,9 +120,8 @@ func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 	}
 }
 
-// Only the process that `init` asked may found. A witness directory that goes bad ends it between its record and its first frames, as a crash could.
+// A witness directory that goes bad ends each founder between its record and its first frames, as a crash could.
 func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
-	known.Sometimes(t, 44, `the cluster does not serve`) // on a busy machine the first init may time out before it has begun
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	found := func() {
 		_, _ = c.Tappet(t.Context(), append([]string{"init", "--groups", "2", "--timeout", "4s"}, c.Addrs()...)...)
@@ -147,5 +145,45 @@ func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
 	defer cancel()
 	if err := c.WaitServing(ctx); err != nil {
 		t.Errorf("no disk was lost, but the cluster does not serve: %v", err)
+	}
+}
+
+// All nodes have been reserved, and all but the one that decides end before they hear of the founding. The only node of a cluster ends just after.
+func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
+	for _, nodes := range []int{1, 5} {
+		c := e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 2})
+		c.Each(func(n *lab.Node) { _ = n.Wipe() })
+		var addrs []string
+		var once sync.Once
+		ctx, giveUp := context.WithCancel(t.Context())
+		for _, n := range c.Nodes {
+			e2e.NoError(t, n.Start())
+			e2e.Eventually(t, func() error { return admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, nil) })
+			addrs = append(addrs, e2e.RelayTo(t, n.Addr, func(args []string) {
+				if args[1] == "found" {
+					once.Do(func() {
+						defer giveUp()
+						for _, other := range c.Nodes {
+							if other != n {
+								other.Kill()
+							}
+						}
+						_ = errors.Join(os.RemoveAll(n.WitnessDir), os.WriteFile(n.WitnessDir, nil, 0o600))
+						_ = admin.Admin{}.Call(t.Context(), n.Addr, "found", json.RawMessage(args[2]), nil)
+						n.Kill()
+						n.Forgive()
+						_ = os.Remove(n.WitnessDir)
+					})
+				}
+			}))
+		}
+		_, _ = admin.Admin{}.Init(ctx, addrs, 2)
+		once.Do(func() { t.Fatal("init founded on no node") })
+		giveUp()
+		for _, n := range c.Nodes {
+			e2e.NoError(t, n.Start())
+		}
+		e2e.NoError(t, c.WaitServing(t.Context()))
+		e2e.PlantKeys(t, c)()
 	}
 }

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+func restart(t *testing.T, m *Member) *Member {
+	t.Helper()
+	later, err := Open(m.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return later
+}
+
+func reserved(t *testing.T) (*Member, *placement.Map) {
+	t.Helper()
+	m := open(t, t.TempDir())
+	m.config.WitnessDir = t.TempDir()
+	first := foundWith(t, m.nonce)
+	if _, err := m.reserve(t.Context(), first.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	return m, first
+}
+
+func TestALaterProcessFoundsOnlyByAReservationThatWasNeverSpent(t *testing.T) {
+	for story, tc := range map[string]struct {
+		meanwhile func(*Member, *placement.Map) error
+		founds    bool
+	}{
+		"it ended at once":          {func(*Member, *placement.Map) error { return nil }, true},
+		"it ended after its record": {(*Member).admit, true},
+		"it was released": {func(m *Member, first *placement.Map) error {
+			_, err := m.release(t.Context(), first.Cluster)
+			return err
+		}, false},
+		"the founding is over": {func(_ *Member, first *placement.Map) error { first.Version++; return nil }, false},
+		"it voted, and rebooted": {func(m *Member, _ *placement.Map) error {
+			defer os.RemoveAll(m.config.WitnessDir)
+			return m.SpendReservation()
+		}, false},
+		"it voted, and was rolled back": {func(m *Member, _ *placement.Map) error {
+			before, _ := os.ReadFile(m.reservationPath())
+			defer os.WriteFile(m.reservationPath(), before, 0o600)
+			return m.SpendReservation()
+		}, false},
+	} {
+		m, first := reserved(t)
+		if err := tc.meanwhile(m, first); err != nil {
+			t.Fatal(err)
+		}
+		later := restart(t, m)
+		if err := later.admit(first); later.admission.Found != tc.founds || later.admission.Late != tc.founds {
+			t.Errorf("%s, and the next process has %+v: %v", story, later.admission, err)
+		}
+	}
+}
+
+func TestAReservationKeepsOtherInitsOffForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, first := reserved(t)
+		first.Cluster = "other"
+		_, _ = m.release(t.Context(), first.Cluster)
+		if _, err := m.reserve(t.Context(), first.Encode()); err == nil {
+			t.Error("two inits have the node at once")
+		}
+		time.Sleep(ReservedFor)
+		if _, err := m.reserve(t.Context(), first.Encode()); err != nil {
+			t.Errorf("an init that has died keeps it: %v", err)
+		}
+		if _, err := restart(t, m).reserve(t.Context(), first.Encode()); err == nil {
+			t.Error("a late copy has reserved another process")
+		}
+	})
+}
