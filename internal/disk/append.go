@@ -12,8 +12,7 @@ import (
 const submitBytesMax = 256 << 10
 
 type appending struct {
-	head    head   // of the next frame
-	mapSeen uint64 // to be recorded before it
+	head head // of the next frame
 
 	// The frame that is being written, and what it is made of.
 	frame   []byte
@@ -40,28 +39,15 @@ func (d *Disk) doWithoutQueue(reason error) {
 // LastBatch is the newest durable batch.
 func (d *Disk) LastBatch() uint64 { return d.log.Last().Batch }
 
-// SeeMap has the next Append first record that there is a map of this version. The first goes without saying.
-func (d *Disk) SeeMap(version uint64) { d.mapSeen = version }
-
-func (d *Disk) mapIsRecorded() bool { return d.mapSeen <= max(1, d.who.Map) }
-
 // Append makes the records durable as the given batch. After an error that is
 // not ErrFatal it may be called again, with the same records and perhaps more.
 func (d *Disk) Append(batch uint64, records []byte) error {
-	if !d.mapIsRecorded() {
-		who := d.who
-		who.Map = d.mapSeen
-		if err := d.writeJSON(identityFile, who); err != nil {
-			return err
-		}
-		d.who = who
-	}
 	return d.finish(d.log.Append(batch, d.begin(records)))
 }
 
 // CanSubmit reports whether the records could be written with nobody waiting.
 func (d *Disk) CanSubmit(records []byte) bool {
-	return d.queues && d.mapIsRecorded() && len(records) <= submitBytesMax && d.log.Overwrites(len(d.head.append(d.frame[:0]))+len(records))
+	return d.queues && len(records) <= submitBytesMax && d.log.Overwrites(len(d.head.append(d.frame[:0]))+len(records))
 }
 
 // Submit begins an Append that CanSubmit has allowed. No other may be begun until Reap is done.

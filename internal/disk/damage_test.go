@@ -176,15 +176,16 @@ func TestAStartThatMissesAnythingIsIncomplete(t *testing.T) {
 	}
 }
 
-func TestTheNewestMapIsKnownWithoutTheLog(t *testing.T) {
+// An earlier build of this format kept the version of a map there.
+func TestAnIdentityWithAnotherFieldIsRead(t *testing.T) {
 	r := newRig(t)
 	d, _ := r.start()
-	for i, version := range []uint64{7, 3} {
-		d.SeeMap(version)
-		r.must(store(d, 1, uint64(2+i)))
-	}
-	r.must(os.Remove(r.segment(1)))
-	if d, _ = r.start(); d.MapSeen() != 7 {
-		t.Errorf("it has seen map %d", d.MapSeen())
+	r.must(store(d, 1, 2))
+	r.must(d.writeJSON(identityFile, struct {
+		identity
+		Map int `json:"map"`
+	}{d.who, 7}))
+	if d, stored := r.start(); d.Incomplete() || len(stored) != 1 {
+		t.Errorf("it has %d groups; incomplete: %v", len(stored), d.Incomplete())
 	}
 }

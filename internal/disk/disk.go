@@ -83,8 +83,6 @@ type identity struct {
 	ID     string `json:"id"`
 	Logged bool   `json:"logged"` // the log has had a frame
 	Newest uint64 `json:"newest"` // of its segments
-	// Map is the highest version heard of before any frame. It is not in the log, where it could go missing with them.
-	Map uint64 `json:"map"`
 }
 
 const identityFile = "identity"
@@ -186,9 +184,6 @@ func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *readi
 	d.head.doubt = standing
 	return d.Append(d.LastBatch()+1, nil)
 }
-
-// MapSeen is the highest version that SeeMap was given before an append, by any process.
-func (d *Disk) MapSeen() uint64 { return d.who.Map }
 
 // Incomplete reports whether the start missed something, which may yet turn up.
 func (d *Disk) Incomplete() bool { return d.incomplete }

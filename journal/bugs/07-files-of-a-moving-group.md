@@ -24,21 +24,14 @@ memory writes a drop record. The cost: if a group has left a node that comes bac
 map (`engine.TestTheLogIsKeptWhileAPeerHasANewerMap`).
 
 **The root.** One case was left: a file is missing, `member` has gone back to before that group came, and the node serves other groups among nodes whose maps are all as old. It released the log.
-Each of these trusted a map to say what a disk holds, with nothing to show that the map was as new as the disk. Now that is shown first:
+Each of these trusted a map to say what a disk holds, with nothing to show that the map was as new as the disk.
 
-- The log. `identity` records the newest version that the node has heard of, from its map, a peer or a group's log, before the next frame is written. After a start that missed something, the log is kept
-  until the map is as new as that. The rule about a peer's newer map is part of this one (`sim.TestAnOldMapAmongOldMapsKeepsTheLog`, with a planted bug;
-  `engine.TestTheLogIsKeptUntilTheMapIsAsNewAsTheDisk`, `disk.TestTheNewestMapIsKnownWithoutTheLog`).
-- What was set aside has usually lost its `identity`, so `tidy` reads the map from group 0, and goes by none that is older (`loop.TestTidyGoesByNoMapThatMayBeOld`).
+A first mend recorded the newest version in `identity`. But that file can go back too, and its two syncs after each new map took a failover on slow disks to 6.1 s. It is deleted.
+No file can show that a map is new, so the log and what was set aside now have one rule: *after a start that missed something, nothing is deleted by a map that is older than one read from group 0 since.*
+That also replaces the rule about a peer's newer map.
 
-*Cost.* Format 6 has one more field; a directory of format 5 has no record until its first frame in format 6. Each new map delays one frame on every node by a small file and two syncs, and on a full
-disk that frame waits for room. What was set aside stays while group 0 does not serve. A request for a change has one more field, `read`.
+*Tests.* `sim.TestAnOldMapAmongOldMapsKeepsTheLog`, with a planted bug; `sim.TestAnOldIdentityAmongOldMapsKeepsTheLog` and `sim.TestSlowDisksServeWithin5sThoughTheMapChanges`, which both failed with the first mend;
+`engine.TestTheLogIsKeptUntilTheMapIsAsNewAsGroup0s`, `loop.TestTidyGoesByNoMapThatMayBeOld`.
 
-*Limit.* If `identity` has gone back together with `member`, and no peer in sight is newer, the node does not know of the newer map, and releases the log that the missing file needs
-(`sim.TestAnOldIdentityAmongOldMapsKeepsTheLog`, marked as expected to fail). Nor does it at the first start of a directory in format 5.
-
-**Review.** A third review found no wrong answer or lost data that this mend adds. It tried a crash at each step of rewriting `identity` (`sim.TestCrashAtEveryStepOfRecordingAMap`) and a move off a full
-disk (`sim.TestAGroupMovesOffAFullDisk`), and read for races with the worker. A version that no map reaches keeps the log only after a start that missed something, until `vouch --force`.
-
-It did find a cost in time, which the simulator does not count unless it is asked to. If a new map comes during a failover, with syncs of 350 ms, the worst of 24 seeds took 6.1 s where it had taken 3.0; with syncs of 200 ms, 2.4 s for 1.9.
-That is counted with [B37](37-slow-disks-and-links.md) (`sim.TestSlowDisksServeWithin5sThoughTheMapChanges`, marked as expected to fail). The mend stays, since lost data is worse.
+*Cost.* After such a start, the log grows and what was set aside stays for as long as group 0 does not serve, or until `vouch --force`. A request for a change has one more field, `read`.
+The format is unchanged: the field `map` of an `identity` is ignored (`disk.TestAnIdentityWithAnotherFieldIsRead`).

@@ -62,8 +62,6 @@ type Config struct {
 	LastBatch uint64
 	// Incomplete means that the disk may hold more, out of sight.
 	Incomplete bool
-	// MapSeen is what NewestMap was when the disk was last written.
-	MapSeen uint64
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so; any other joins empty.
 	Found bool

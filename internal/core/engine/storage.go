@@ -34,6 +34,7 @@ type storage struct {
 	unsynced      []unsyncedBatch
 	unsyncedBytes int
 	discards      []discard
+	mapShown      uint64 // see MapShown
 
 	syncs    uint64
 	syncTime time.Duration
@@ -135,20 +136,9 @@ func (e *Engine) padding(frameBytes int) int {
 	return (block - frameBytes%block) % block
 }
 
-// NewestMap is the highest version that the node has ever heard of. An older map cannot say which groups
-// the disk holds, so the disk must record this before each batch.
-func (e *Engine) NewestMap() uint64 {
-	e.MapSeen = max(e.MapSeen, e.Map.Version)
-	for _, p := range e.known {
-		if p != nil {
-			e.MapSeen = max(e.MapSeen, p.mapVersion)
-		}
-	}
-	for _, h := range e.replicas { // a group's log may be ahead of every map in sight
-		e.MapSeen = max(e.MapSeen, h.Replica().Config().Target.Epoch)
-	}
-	return e.MapSeen
-}
+// MapShown gives the version that a read of group 0 has returned, since this process started.
+// No file can show that a map is new enough to say which groups the disk holds: it may have gone back with the map.
+func (e *Engine) MapShown(version uint64) { e.mapShown = version }
 
 // keepsLog reports whether the log may have the only copy of a group: the start
 // missed something, and a group has since neither been copied here nor moved off.
@@ -156,7 +146,7 @@ func (e *Engine) keepsLog() bool {
 	if !e.Incomplete {
 		return false
 	}
-	if e.Map.Version < e.NewestMap() { // by which a group may have come back
+	if e.mapShown == 0 || e.Map.Version < e.mapShown { // a group may have come back by a map that the node lacks
 		return true
 	}
 	for id, g := range e.Map.Groups {

@@ -132,6 +132,7 @@ func TestTheLogIsKeptWhileAGroupMayBeOutOfSightInIt(t *testing.T) {
 		next.Groups = append(next.Groups, tc.third)
 		e.byGroup, e.Incomplete = append(e.byGroup, nil), tc.incomplete
 		e.SetMap(next)
+		e.MapShown(next.Version)
 		s.checkpoint(0)
 		s.sync(s.checkpoint(1))
 		if kept := s.released == 1; kept != tc.kept || e.Incomplete != kept {
@@ -146,16 +147,7 @@ func TestTheLogIsKeptForAGroupThatTheMapStillGivesTheNode(t *testing.T) {
 	e, next := s.engine, s.engine.Map.Next()
 	next.Groups = append(next.Groups, placement.Group{Members: []placement.NodeID{1}})
 	e.Map, e.byGroup, e.Incomplete = next, append(e.byGroup, nil), true
-	if !e.keepsLog() {
-		t.Error("the log may be released")
-	}
-}
-
-// The node's record of the map has gone back, to before a group came that is now out of sight.
-func TestTheLogIsKeptWhileAPeerHasANewerMap(t *testing.T) {
-	e := newShelf(t).engine
-	e.Incomplete, e.peer(2).mapVersion = true, e.Map.Version+1
-	if !e.keepsLog() {
+	if e.MapShown(next.Version); !e.keepsLog() {
 		t.Error("the log may be released")
 	}
 }
@@ -310,10 +302,13 @@ func TestManyGroupsKeepNoMoreLogThanAFew(t *testing.T) {
 	}
 }
 
-func TestTheLogIsKeptUntilTheMapIsAsNewAsTheDisk(t *testing.T) {
+func TestTheLogIsKeptUntilTheMapIsAsNewAsGroup0s(t *testing.T) {
 	e := newShelf(t).engine
 	next := e.Map.Next()
-	if e.Incomplete, e.MapSeen = true, next.Version; !e.keepsLog() {
+	if e.Incomplete = true; !e.keepsLog() {
+		t.Error("the log may be released before group 0 has answered")
+	}
+	if e.MapShown(next.Version); !e.keepsLog() {
 		t.Error("the log may be released")
 	}
 	if e.SetMap(next); e.keepsLog() {

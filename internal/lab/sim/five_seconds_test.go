@@ -282,12 +282,11 @@ func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
 	}
 }
 
-// The frame after a new map takes three syncs, which a failover on slow disks has no time for.
+// A failover on slow disks has no time for a frame that a new map delays.
 func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
-	known.Bug(t, 37, `acknowledged no write for`)
 	for seed := range uint64(24) {
 		withSeed(t, seed+1)
-		scenario(t, with(roomy, func(s *settings) { s.groups, s.timesMaps = 5, true }), func(c stage) {
+		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 			c.spread()
 			each(func(m *machine) { m.syncTime = 350 * ms }, c.machines...)
 			c.wait(5 * sec)

@@ -154,6 +154,17 @@ func (p *process) followMap() {
 	})
 }
 
+// showMap stands in for a read of the map from group 0, which a script does not keep there.
+func (p *process) showMap() {
+	p.unpaused(500*ms, func() {
+		if leader, _ := p.sim.leader(0); leader != nil && !p.sim.link(leader, p.machine).cut {
+			p.input(func() { p.engine.MapShown(p.sim.plan.Version) })
+		} else {
+			p.showMap()
+		}
+	})
+}
+
 // removed reports whether the machine has been told that it was.
 func (m *machine) removed() bool { return m.plan.Node(m.id).State == placement.Removed }
 

@@ -153,12 +153,7 @@ func (p *process) Release(batch uint64) { p.released = batch }
 func (p *process) appendGathered() {
 	if !p.appending && len(p.records) > 0 {
 		p.disk.Release(p.released)
-		version, took := p.engine.NewestMap(), p.sim.about(p.syncTime)
-		if p.sim.timesMaps && version > max(1, p.disk.MapSeen()) {
-			took *= 3
-		}
-		p.disk.SeeMap(version)
-		p.append(p.batch, p.records, took)
+		p.append(p.batch, p.records, p.sim.about(p.syncTime))
 		p.appending, p.records = true, nil
 	}
 }

@@ -128,14 +128,11 @@ func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
 }
 
 // As with a misled stand-in, but n3's old map shows the move as over, and another group goes on among nodes that know no better.
-// Only its store can tell n3 that the map is old. It must not release the log that the missing snapshot needs.
+// Only group 0 could tell n3 that the map is old. It must not release the log that the missing snapshot needs.
 func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) { startAmongOldMaps(t, false) }
 
-// The same, but the file that would tell it has gone back with the map.
-func TestAnOldIdentityAmongOldMapsKeepsTheLog(t *testing.T) {
-	known.Bug(t, 7, `group 0 does not serve`)
-	startAmongOldMaps(t, true)
-}
+// The same, but its identity has gone back with the map.
+func TestAnOldIdentityAmongOldMapsKeepsTheLog(t *testing.T) { startAmongOldMaps(t, true) }
 
 func startAmongOldMaps(t *testing.T, identityGoesBack bool) {
 	scenario(t, with(three, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {

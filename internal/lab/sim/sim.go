@@ -38,7 +38,6 @@ type settings struct {
 	buffer        time.Duration // the longest that a frame waits behind its sender's snapshots
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
 	drift         float64       // how far a monotonic clock's rate may be from 1
-	timesMaps     bool          // the two syncs that record a new map before a frame take time too
 }
 
 type simulation struct {

@@ -91,26 +91,7 @@ func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
 	}
 }
 
-func TestCrashAtEveryStepOfRecordingAMap(t *testing.T) {
-	for step := 1; step <= 8; step++ {
-		for _, die := range []func(*machine){(*machine).kill, (*machine).reboot} {
-			scenario(t, three, func(c stage) {
-				c.set(c.n1, "sold")
-				c.wait(50 * ms)
-				c.n3.dieAfter(step, die)
-				c.spare()
-				c.n3.tell(c.plan)
-				for c.n3.process != nil {
-					c.busy(c.n1, 1)
-				}
-				c.n3.start()
-				c.expect(c.n3.process.disk.LastBatch() > 1 && !c.n3.process.disk.Incomplete(), "n3 has lost some of its store")
-			})
-		}
-	}
-}
-
-// n3 cannot record the new map, so it writes nothing. The others do without it.
+// n3 may be unable to write anything. The others do without it.
 func TestAGroupMovesOffAFullDisk(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.set(c.n1, "sold")

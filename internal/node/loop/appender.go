@@ -102,7 +102,6 @@ func (l *Loop) submitLog() {
 	a.frame, a.next = a.next, batches{records: a.frame.records}
 	a.began, a.unwatched = time.Now(), 0
 	l.disk.Release(a.released)
-	l.disk.SeeMap(l.engine.NewestMap())
 	if a.began.Before(a.restUntil) || !l.disk.CanSubmit(a.frame.records) {
 		l.leaveToWorker()
 		return

@@ -35,6 +35,7 @@ const (
 	statusInterval    = 50 * time.Millisecond
 	statusIntervalMin = 5 * time.Millisecond
 	waitLogInterval   = 5 * time.Second
+	showMapInterval   = 500 * time.Millisecond
 )
 
 // A Clock reads a node's monotonic and wall clocks.
@@ -133,7 +134,7 @@ func Open(c Config) (*Loop, error) {
 	l.inbox.wake = c.Poller.Wake
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
-		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(),
+		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(),
 		Found: c.Found, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
@@ -159,6 +160,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	l.workers.Go(func() { l.transport.Serve(l.config.Listener) })
 	l.workers.Go(l.logWaits)
 	l.workers.Go(l.tidy)
+	l.workers.Go(l.showMap)
 	l.workers.Go(l.watchSpace)
 	l.host(l.takeTurns)
 	refuse(append(l.posted.requests, l.inbox.close()...))
@@ -184,6 +186,16 @@ func (l *Loop) logWaits() {
 		delete(waiting, "")
 		for reason, groups := range waiting {
 			l.config.Log.Warn("waiting "+reason, "groups", groups)
+		}
+	}
+}
+
+// showMap reads the map from group 0 after a start that missed something. The engine keeps its log until then.
+func (l *Loop) showMap() {
+	for l.disk.Incomplete() && pause.For(l.ctx, showMapInterval) {
+		if latest, err := l.config.LatestMap(l.ctx); err == nil {
+			l.inbox.addEvent(func(e *engine.Engine) { e.MapShown(latest.Version) })
+			return
 		}
 	}
 }
