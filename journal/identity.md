@@ -72,7 +72,7 @@ used to be let in by a lookup, and now needs a change of the map, a way back fro
 
 Each wipe uses one of 65,534 node numbers, leaves a short entry in the map, and changes `CLUSTER MYID`.
 
-And a wiped node waits while group 0 cannot commit, even if its own groups could mend it. It used not to, and we found no simple way to have that back.
+And a wiped node waited while group 0 could not commit, even if its own groups could mend it. At first we found no simple way round that.
 An empty directory cannot tell a wiped disk from a machine that will wake. If one does wake, the two need different numbers, for routes, health and gossip
 all go by number. Only group 0 gives out numbers, and a group takes members only from the map.
 
@@ -83,4 +83,4 @@ all go by number. Only group 0 gives out numbers, and a group takes members only
 | The map keeps a spare number for each node | Two empty directories can both take it. And each group would need a second source of targets, with epochs that the map does not order |
 | The directory draws its own number, and each group's log takes it in | This would do both. But numbers are 16 bits of every Raft id, and index the map and every view. It needs new formats, the second source of targets, and a change to the model |
 
-Only the first was tried. `founding.TestAWipedNodeSaysThatItWaitsForGroup0` shows that the node says what it waits for, and needs no operator once group 0 is back.
+The first was tried, and failed. [B46](bugs/46-put-back.md) took the second, with one rule for who wins. `founding.TestAWipedNodeSaysThatItWaitsForGroup0` shows that the node says what it waits for at first, and needs no operator once group 0 is back.

@@ -12,8 +12,8 @@ import (
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
-// A node is its directory. An empty one is always a new node, and its name only says whose groups are
-// to move to it. So two machines under one name are two nodes, and each votes wherever a log says so.
+// A node is its directory. An empty one is a new node, and its name only says whose groups are to move to it.
+// So two machines under one name are two nodes, and each votes wherever a log says so. But see twin.go.
 
 const (
 	joinEvery = 500 * time.Millisecond
@@ -71,7 +71,14 @@ func (m *Member) join(ctx context.Context, addr string) error {
 	}
 	c := m.joining(offered, 0)
 	if m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData) {
-		if offered, err = m.ask(ctx, addr, 0, c); err != nil {
+		changed, err := m.ask(ctx, addr, 0, c)
+		switch {
+		case err == nil:
+			offered = changed
+		case m.keepNumber(ctx, addr, c, err):
+			m.config.Log.Warn("group 0 is down, so this node keeps the number of the one that it replaces", "id", c.Replaces)
+			return m.admitAs(offered.Node(c.Replaces), offered)
+		default:
 			return fmt.Errorf("group 0 has not let this node in: %w", err)
 		}
 	}
@@ -98,7 +105,9 @@ func (m *Member) place(in *placement.Map) *placement.Node {
 	return nil
 }
 
-func (m *Member) admit(offered *placement.Map) error {
+func (m *Member) admit(offered *placement.Map) error { return m.admitAs(m.place(offered), offered) }
+
+func (m *Member) admitAs(me *placement.Node, offered *placement.Map) error {
 	m.admitting.Lock()
 	defer m.admitting.Unlock()
 	if closed(m.admitted) {
@@ -107,7 +116,6 @@ func (m *Member) admit(offered *placement.Map) error {
 		}
 		return nil
 	}
-	me := m.place(offered)
 	if me == nil {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
@@ -148,6 +156,10 @@ func (m *Member) stay(ctx context.Context) error {
 		select {
 		case err := <-m.dismissed:
 			return err
+		case addr := <-m.twin:
+			if err := m.heedTwin(ctx, addr); err != nil {
+				return err
+			}
 		case <-m.caller:
 			called = true
 		default:

@@ -242,6 +242,7 @@ func TestOnlyAnAnswerFromAnotherProcessShowsACopy(t *testing.T) {
 		if err := m.admit(first); err != nil {
 			t.Fatal(err)
 		}
+		m.store = &reporting{}
 		close(m.running)
 		m.config.Dial = func(context.Context, string) (net.Conn, error) {
 			near, far := net.Pipe()

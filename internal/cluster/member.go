@@ -1,6 +1,6 @@
 // Package cluster makes a process a member of a cluster and keeps it informed.
 //
-// It gets the node its identity (founding.go, admission.go, record.go), keeps wiped nodes from serving as another
+// It gets the node its identity (founding.go, admission.go, twin.go, record.go), keeps wiped nodes from serving as another
 // cluster (former.go, second.go), guards the peer port (port.go), and gives packages view (watch.go) and
 // controller (control.go) their clock, store and gossip. None of this is on the path of a request.
 package cluster
@@ -91,8 +91,11 @@ type Member struct {
 	gossip    *gossip.Gossip
 	caller    chan string // the address of a member that has called here for whoever bears the name
 	stranger  chan string // the address of a node of another cluster that has called here for one of its own
+	twin      chan string // the address in a report of this node that another process has made
 	dismissed chan error  // a peer's word that this node runs elsewhere too, or that its cluster is a second one
 	missedBy  recollection
+
+	unheardSince time.Time // since when group 0 has not answered its request to join
 
 	// These are set if the directory is of a second cluster. It is then never admitted.
 	stopped        Second
@@ -120,7 +123,7 @@ func Open(config Config) (*Member, error) {
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), stranger: make(chan string, 1),
-		dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
+		twin: make(chan string, 1), dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
 	if err := m.readReservation(); err != nil {
 		return nil, err
@@ -185,6 +188,7 @@ func (m *Member) enter(a Admission) {
 	m.admission = a
 	m.gossip = gossip.New(gossip.Config{
 		Self: a.Self, Addrs: m.config.Addrs, Map: a.Map, Seeds: m.config.Seeds, Dial: m.dialGossip, Log: m.config.Log,
+		Outbid: func(by placement.Addrs) { offer(m.twin, by.Peer) },
 	})
 	m.view.Store(placement.NewView(a.Map, a.Self))
 	close(m.admitted)

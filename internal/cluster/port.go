@@ -19,7 +19,6 @@ import (
 const (
 	protocol       = 4
 	helloTimeout   = 5 * time.Second
-	probeTimeout   = time.Second // all that a node loses by coming back at a new address
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
 )
@@ -42,6 +41,11 @@ type hello struct {
 	To       placement.NodeID  `json:"to,omitempty"` // 0: any member
 	ToName   string            `json:"to_name,omitempty"`
 	Change   controller.Change `json:"change,omitzero"`
+
+	// See twin.go.
+	Keep       placement.NodeID `json:"keep,omitempty"` // the number that an empty directory would keep
+	Caller     twin             `json:"caller,omitzero"`
+	Challenger twin             `json:"challenger,omitzero"`
 }
 
 type answer struct {
@@ -52,6 +56,10 @@ type answer struct {
 	Map     []byte           `json:"map,omitempty"`    // after a change
 	Rival   *rival           `json:"rival,omitempty"`  // after an inquiry
 	Second  Second           `json:"second,omitempty"` // the error, if the caller's cluster has stopped
+
+	Nonce    string `json:"nonce,omitempty"` // of the process, after a change
+	MayKeep  bool   `json:"may_keep,omitempty"`
+	GivesWay bool   `json:"gives_way,omitempty"`
 }
 
 var (
@@ -121,7 +129,7 @@ func (m *Member) screen(h *hello) error {
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
-	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == ""
+	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == "" && h.Challenger == twin{}
 	if h.Cluster != ours && !newcomer && h.Purpose != forInquiry {
 		if h.ToName != "" {
 			offer(m.stranger, h.FromAddr)
@@ -135,7 +143,7 @@ func (m *Member) screen(h *hello) error {
 }
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
-	switch self, from := m.admission.Self, m.View().Peer(h.From); {
+	switch self := m.admission.Self; {
 	case h.Purpose == forInquiry:
 		return answer{Rival: m.lookout().asRival()}, nil
 	case h.To != 0 && h.To != self || h.From == self && h.Purpose != forChange: // a seed may be its own address, spelt otherwise
@@ -143,30 +151,19 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
+	case h.Keep != 0:
+		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
 		changed, err := m.request(ctx, h.Change, h.To == 0)
 		if err != nil {
 			return answer{}, err
 		}
-		return answer{Addr: m.config.Addrs.Peer, Map: changed.Encode()}, nil
+		return answer{Addr: m.config.Addrs.Peer, Nonce: m.nonce, GivesWay: h.Challenger != twin{} && m.givesWay(h.Challenger), Map: changed.Encode()}, nil
 	case !closed(m.running):
 		return answer{}, errStarting
-	case !from.Down && from.Peer != h.FromAddr && m.alsoRunsAt(ctx, from.Peer, h):
-		return answer{}, controller.Refuse("this node already runs at " + from.Peer + ", on a copy of its directory; keep only one of the two")
 	default:
-		return answer{Node: self}, nil
+		return answer{Node: self}, m.checkForTwin(ctx, h)
 	}
-}
-
-// alsoRunsAt reports whether the caller's node answers at an address, and not because that is another spelling of the caller's.
-func (m *Member) alsoRunsAt(ctx context.Context, addr string, caller *hello) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	conn, a, err := m.dial(ctx, addr, hello{Purpose: forChange, To: caller.From})
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil && a.Addr != caller.FromAddr
 }
 
 // dial connects to a peer port and says hello. The caller closes the connection.
@@ -174,6 +171,9 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 	h.Protocol, h.FromAddr = protocol, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
 		h.Cluster, h.From = v.Map.Cluster, v.Self
+		if h.Purpose == forRaft || h.Purpose == forGossip {
+			h.Caller = m.asTwin()
+		}
 		if to := v.Map.Node(h.To); to != nil {
 			h.ToName = to.Name
 		}

@@ -1,4 +1,6 @@
-# B46: a directory that was put back exited, and left its groups a voter short
+# B46: groups were left a voter short by a node that could have caught up
+
+## A directory that was put back exited
 
 **How it showed.** A node was started without its volume, and the empty directory replaced it. The real one was then started at a new address, as in a container, or
 its peers' calls took 4 s to arrive. It exited as replaced, and its successor was gone for good.
@@ -11,3 +13,18 @@ nowhere before it has caught up.
 **Tests.** `names.TestADirectoryIsPutBackAtANewAddress`, `names.TestADirectoryThatIsPutBackIsCalledLate`. `names.TestAReplacedDirectorySaysWhereItsPlaceIs` required the exit with the successor gone, and now requires it with the successor up.
 
 **Cost.** An old machine that wakes while its successor is down for over 12 s looks just like a directory that is put back. It takes its place, and the successor exits when it returns.
+
+## A wiped node waited for group 0
+
+**How it showed.** Group 0 had lost its majority. A node of another cell was wiped, and stayed empty, though its own groups served.
+
+**Cause.** Only group 0 gives out numbers. A wiped node once kept its number, but an old machine that woke could then shut out its successor, and stop a cell ([identity.md](../identity.md)).
+
+**Fix.** After 10 s without group 0 it keeps the number, if that node is down and all of its groups commit without it. Its replicas are empty and have new ids, as after the loss of `store`, so nothing
+changes in who counts. If the old directory wakes, the one that has committed more in the same groups stays, whichever came first. Of two that advertise one address, the one that it leads to stays. A peer compares them when
+one calls, and a node does when gossip has a report of it that it did not make.
+
+**Tests.** `names.TestAWipedNodeCatchesUpWithoutGroup0`, `names.TestTheOldMachineWakesBesideASuccessorWithItsNumber`; `cluster.TestANumberIsKeptOnlyWhereNoGroupWaitsForTheOldDirectory`, `TestANodeGivesWayOnlyToATwinThatIsFurtherOn`.
+
+**Cost.** A hello and its answer have more fields, which an earlier build ignores. Two directories with one number cannot both vote. So if the old one wakes while groups are divided between them, in the middle of the copy, and two
+others of a group are down as well, that group waits for one of those. Had the old one stayed dead, it would have waited too.

@@ -72,7 +72,7 @@ func startOnLoopback(b *testing.B, size int) (all []*Gossip) {
 			}
 			return conn, want, err
 		}
-		g := New(Config{n.ID, n.Addrs, m, nil, dial, slog.New(slog.DiscardHandler)})
+		g := New(Config{n.ID, n.Addrs, m, nil, dial, nil, slog.New(slog.DiscardHandler)})
 		go func() {
 			for conn, err := listeners[i].Accept(); err == nil; conn, err = listeners[i].Accept() {
 				var from placement.NodeID

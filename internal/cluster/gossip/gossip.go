@@ -33,7 +33,9 @@ type Config struct {
 	// Dial connects to a member of this cluster, and says which it reached.
 	// If want is not 0, it must be that one.
 	Dial func(ctx context.Context, addr string, want placement.NodeID) (net.Conn, placement.NodeID, error)
-	Log  *slog.Logger
+	// Outbid, if set, is told of each later report of this node than its own: that of an earlier life, or of a twin. It must not block.
+	Outbid func(by placement.Addrs)
+	Log    *slog.Logger
 }
 
 // Gossip is one node's part. Its methods may be called from any goroutine.

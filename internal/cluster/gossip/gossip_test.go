@@ -72,7 +72,7 @@ func (w *world) start(id placement.NodeID, addr string, seeds ...string) *life {
 		}
 		return nil, 0, errors.New("nobody there")
 	}
-	l.Gossip = New(Config{id, placement.Addrs{Peer: addr}, w.m, seeds, dial, slog.New(slog.DiscardHandler)})
+	l.Gossip = New(Config{id, placement.Addrs{Peer: addr}, w.m, seeds, dial, nil, slog.New(slog.DiscardHandler)})
 	w.mu.Lock()
 	w.nodes[id] = l
 	w.mu.Unlock()

@@ -143,6 +143,11 @@ func (g *Gossip) receive(l *link, msg *message) (err error) {
 	fresh := false
 	for _, s := range msg.reports {
 		l.seqs[s.node] = max(l.seqs[s.node], s.seq)
+		if s.node == g.config.Self && s.seq > g.reports[s.node].seq && g.config.Outbid != nil {
+			if r, err := s.open(); err == nil {
+				g.config.Outbid(r.Addrs)
+			}
+		}
 		if !g.board.Offered(s.node, s.seq) {
 			continue
 		}

@@ -26,13 +26,18 @@ func takeOver(t *testing.T, c *lab.Cluster, old *lab.Node) *lab.Node {
 
 func exitsAsReplaced(t *testing.T, old *lab.Node) {
 	t.Helper()
+	exitsSaying(t, old, "has been replaced")
+}
+
+func exitsSaying(t *testing.T, old *lab.Node, why string) {
+	t.Helper()
 	select {
 	case <-old.Ended():
 	case <-time.After(30 * time.Second):
 		t.Fatal("the old machine goes on")
 	}
 	old.Forgive()
-	if !strings.Contains(old.LogTail(3), "has been replaced") {
+	if !strings.Contains(old.LogTail(3), why) {
 		t.Fatalf("the old machine did not say why it ended:\n%s", old.LogTail(10))
 	}
 }

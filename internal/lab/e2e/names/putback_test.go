@@ -2,6 +2,7 @@ package names
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -25,7 +25,6 @@ func within(limit time.Duration, try func() error) (err error) {
 
 // Group 0 has lost its majority. A node of the other cell is wiped, and the other four of that cell are sound.
 func TestAWipedNodeCatchesUpWithoutGroup0(t *testing.T) {
-	known.Bug(t, 46, `waits for group 0`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	time.Sleep(2 * time.Second) // for a round of the controller, which ends the founding
 	wiped := c.Nodes[9]
@@ -94,4 +93,38 @@ func TestADirectoryThatIsPutBackIsCalledLate(t *testing.T) {
 		e2e.NoError(t, fault.Impose(other.Dir+".faults", fault.Conditions{Serial: 2}))
 	}
 	isWholeAgain(t, c, n)
+}
+
+// The successor came while group 0 was down, so it has the old machine's number. Two others of the cell are down, so its groups
+// need it. It is away just as the old machine wakes: at an address of its own, and then under a host name that has moved.
+func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
+	intact, n := e2e.PlantKeys(t, c), c.Nodes[9]
+	for _, n := range append(c.Nodes[:3:3], n) {
+		n.Kill()
+	}
+	old := &lab.Node{Process: lab.Process{Name: n.Name, Dir: n.Dir + ".old", Log: n.Log + ".old", Argv: slices.Clone(n.Argv)}}
+	t.Cleanup(old.Kill)
+	e2e.SetFlag(old, "--dir", old.Dir)
+	moveAddresses(old)
+	e2e.NoError(t, errors.Join(os.Rename(n.Dir, old.Dir), n.Start()))
+	e2e.AwaitLog(t, &n.Process, "keeps the number")
+	for _, n := range c.Nodes[:3] {
+		e2e.NoError(t, n.Start())
+	}
+	e2e.NoError(t, c.WaitServing(t.Context()))
+	c.Nodes[7].Kill()
+	c.Nodes[8].Kill()
+
+	for range 2 {
+		n.Kill()
+		e2e.NoError(t, old.Start())
+		time.Sleep(3 * time.Second) // for its peers to take it for the node
+		e2e.NoError(t, n.Start())
+		e2e.SetEverywhere(t, c, 5*time.Second, "still served")
+		exitsSaying(t, old, "one that has replaced it")
+		e2e.SetFlag(old, "--advertise-client", n.Addr)
+		e2e.SetFlag(old, "--advertise-peer", n.Peer)
+	}
+	intact()
 }
