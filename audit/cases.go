@@ -27,7 +27,7 @@ type trial struct {
 
 func allCases() []trial {
 	return slices.Concat(labCases(), volumeCases(), foundingCases(), oldDiskCases(), copyCases(), pipelineCases(), goClientCases(),
-		slowCases(), hostileCases(), upkeepCases(), checkerCases())
+		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases())
 }
 
 // A tally is what a case found out about one promise.

@@ -84,13 +84,17 @@ func auditDamage() {
 }
 
 // flipIn flips one bit of a text, in the log that holds it.
-func flipIn(n *node, text string) {
+func flipIn(n *node, text string) (mend func()) {
 	for _, path := range must(filepath.Glob(n.dir + "/store/*.log")) {
 		data := must(os.ReadFile(path))
 		if at := bytes.Index(data, []byte(text)); at >= 0 {
-			data[at] ^= 1
-			check(os.WriteFile(path, data, 0o600))
-			return
+			put := func(b byte) {
+				file := must(os.OpenFile(path, os.O_WRONLY, 0))
+				defer file.Close()
+				must(file.WriteAt([]byte{b}, int64(at)))
+			}
+			put(data[at] ^ 1)
+			return func() { put(data[at]) }
 		}
 	}
 	panic(n.dir + " has no log with " + text)

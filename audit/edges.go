@@ -29,6 +29,14 @@ func (c *cluster) leader(key string) *wire {
 	panic("no node answers for " + key)
 }
 
+// leaderOf waits for groups to reach their preferred leaders first.
+func (c *cluster) leaderOf(key string) *node {
+	time.Sleep(hearsay)
+	w := c.leader(key)
+	defer w.Close()
+	return c.nodes()[slices.Index(addrs(c.nodes()), w.RemoteAddr().String())]
+}
+
 // ask sends one command on the tag {e}, again if it was certainly not applied because leadership moved.
 func (c *cluster) ask(args ...string) (reply string) {
 	for range 10 {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,9 @@ import (
 func goClientCases() []trial {
 	return []trial{
 		{"B5 the network repeats the Go client's requests", loaded(3, 2, (*attack).echoes)},
+		{"B48 the network slows after short silences", quiet("case", 1, 1, (*attack).slowAfterSilences)},
+		{"B58 the Go client cannot reach one node", loaded(5, 6, (*attack).unreached)},
+		{"B58 one node's address for clients leads nowhere", quiet("case", 5, 6, (*attack).misaddressed)},
 		{"B23 calls are started from Finished", quiet("case", 1, 1, (*attack).chainedCalls)},
 		{"B23 a long session is closed", quiet("case", 1, 1, (*attack).longSession)},
 	}
@@ -129,6 +133,83 @@ func (a *attack) echoes(n []*node) {
 	calls.Wait()
 	a.settle(a.doing)
 	a.struck += 2 + network.repeat(n)
+}
+
+// slowAfterSilences starts 500 calls a second, where 1,250 could be answered. The node is silent for 400 ms of every 1,400, and
+// the network comes to take 500 ms longer. Each client has that happen at another point of the cycle.
+func (a *attack) slowAfterSilences(n []*node) {
+	const ms = time.Millisecond
+	a.ask("SET", "{e}k", strings.Repeat("v", 1000))
+	var all sync.WaitGroup
+	finished := func(call *goclient.Call) {
+		goCalls.expect(!errors.Is(call.Err, goclient.ErrOverloaded), "%s: %v", a.doing, call.Err)
+		all.Done()
+	}
+	from := time.Now()
+	for slowsAt := 3200 * ms; slowsAt < 4600*ms; slowsAt += 100 * ms {
+		far, user := new(network), []*node{{}}
+		far.narrow(n, user, 1250*1000)
+		far.set(user, n, 100*ms)
+		time.AfterFunc(slowsAt, func() { far.set(user, n, 600*ms) })
+		store := a.goClient(func(ctx context.Context, addr string) (net.Conn, error) {
+			out, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			near, in := net.Pipe()
+			if err == nil {
+				go far.carry(link{user[0], n[0]}, in, out)
+				go far.carry(link{n[0], user[0]}, out, in)
+			}
+			return near, err
+		})
+		all.Go(func() {
+			for i := int(time.Since(from) / (2 * ms)); time.Since(from) < 15*time.Second; time.Sleep(5 * ms) {
+				for ; i < int(time.Since(from)/(2*ms)); i++ {
+					all.Add(1)
+					store.Go(&goclient.Call{Command: goclient.Command{Kind: goclient.Get, Keys: []string{"{e}k"}}, Finished: finished})
+				}
+			}
+		})
+	}
+	for at := 2400 * ms; at < 15*time.Second; at += 1400 * ms {
+		time.Sleep(time.Until(from.Add(at)))
+		signal(syscall.SIGSTOP, n...)
+		time.Sleep(400 * ms)
+		signal(syscall.SIGCONT, n...)
+		goCalls.faults.Add(1)
+	}
+	all.Wait()
+}
+
+// unreached gives a client that has yet to meet the cluster no way to one node, which its peers do reach.
+func (a *attack) unreached(n []*node) {
+	a.allLead()
+	lost := a.byLeading()[0]
+	a.callsEverywhere(a.goClient(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == lost.addr {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}))
+}
+
+func (a *attack) misaddressed([]*node) {
+	lost := a.byLeading()[0]
+	kill(lost)
+	lost.args = append(lost.args, "--advertise-client", a.host+":21400")
+	start(lost)
+	time.Sleep(15 * time.Second) // for it to be handed its groups
+	a.reached(a.byLeading())
+}
+
+func (a *attack) callsEverywhere(store *goclient.Client) {
+	a.struck++
+	var calls sync.WaitGroup
+	for tag := range tags {
+		calls.Go(func() {
+			err := a.load.call(store, 5*time.Second, a.load.count(tag))
+			goCalls.expect(err == nil, "%s: %v", a.doing, err)
+		})
+	}
+	calls.Wait()
 }
 
 // chainedCalls keeps just as many calls in progress as PendingMax allows.

@@ -47,10 +47,14 @@ func hostileCases() []trial {
 
 // expectWithin holds the most memory that a process has ever had to the bound for its limit.
 func (n *node) expectWithin(limitBytes int) {
+	bounded.expect(n.peakBytes() <= 3*limitBytes+512<<20, "%s held %d MiB", n.dir, n.peakBytes()>>20)
+}
+
+func (n *node) peakBytes() int {
 	_, peak, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.pid.Load())))), "VmHWM:")
 	var kib int
 	must(fmt.Sscan(peak, &kib))
-	bounded.expect(kib<<10 <= 3*limitBytes+512<<20, "%s held %d MiB", n.dir, kib>>10)
+	return kib << 10
 }
 
 func (a *attack) everFewer(*node) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"os"
@@ -21,6 +22,7 @@ type network struct {
 	links sync.Map // link to time.Duration
 	conns sync.Map // net.Conn to nothing
 	pipes sync.Map // link to *pipe, if it is narrow
+	mtus  sync.Map // *node to the most bytes that it can send at once
 }
 
 type link struct{ from, to *node }
@@ -87,6 +89,7 @@ func (w *network) heal() {
 	}
 	w.links.Clear()
 	w.pipes.Clear()
+	w.mtus.Clear()
 }
 
 func (w *network) reset() {
@@ -131,6 +134,10 @@ func (w *network) carry(l link, in, out net.Conn) {
 		for buffer := make([]byte, 64<<10); ; {
 			n, err := w.read(l, in, buffer)
 			if err != nil {
+				return
+			}
+			if most, ok := w.mtus.Load(l.from); ok && n > most.(int) { // nothing passes a packet that is lost for good
+				_, _ = io.Copy(io.Discard, in)
 				return
 			}
 			queue <- chunk{bytes.Clone(buffer[:n]), time.Now().Add(w.delay(l))}

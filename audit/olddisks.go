@@ -2,7 +2,7 @@ package main
 
 import (
 	"fmt"
-	"log"
+	"slices"
 	"time"
 )
 
@@ -16,6 +16,8 @@ func oldDiskCases() []trial {
 		{"B2 a founder's old disk, which the others must call", oldFounder(func(_ *attack, n *node) { n.drop("--join"); start(n) })},
 		// With no load, what it writes alone comes at the indexes of the sales, and in their term.
 		{"B2 a founder's old disk, which is alone at first", quiet("case", 1, 1, func(a *attack, n []*node) { a.oldFounder(n[0], (*attack).returnAlone) })},
+		{"B2 a founder's old machine lets in a node of its own", quiet("case", 1, 1, (*attack).strayFounder)},
+		{"B2 a founder's old machine gets the map, and no more", quiet("case", 1, 1, (*attack).leftBehind)},
 		{"B12 two old disks from a group of two", loaded(2, 2, (*attack).twoOldVoters)},
 	}
 }
@@ -78,11 +80,7 @@ func (a *attack) twoOldVoters(n []*node) {
 	reboot(n[1])
 	start(n[1])
 	time.Sleep(2 * hearsay)
-	if !n[1].says("/readyz") {
-		log.Printf("%s: the move waits for an operator, which is safe", a.doing)
-		a.vouch(n)
-		return
-	}
+	a.vouch(n[1:]) // if the move waits for that
 	all := a.grow()
 	sold := a.sellEverywhere()
 	kill(n...)
@@ -94,4 +92,71 @@ func (a *attack) twoOldVoters(n []*node) {
 	a.struck += 4
 	catchesUp.faults.Add(2)
 	a.stillSold(catchesUp, sold, 6*time.Second, n...)
+	catchesUp.expect(n[0].running() && n[1].running(), "%s: the two were not there to be asked", a.doing)
+}
+
+// strayFounder starts a copy of a founder's machine while its cluster of three is down. That writes more than they have,
+// reboots, and lets in a node of its own. Once the others are back it must not serve its past, nor cost them their logs.
+func (a *attack) strayFounder(n []*node) {
+	founder := n[0]
+	founder.drop("--join")
+	copyDisk(founder)
+	others := []*node{a.add(), a.add()}
+	a.voting(3)
+	sold := a.sellEverywhere()
+	kill(a.nodes()...)
+	rollBack(founder)
+	replaceDir(founder.witness, founder.dir+".witness")
+	start(founder)
+	for range 3000 {
+		a.ask("INCR", "{e}alone")
+	}
+	kill(founder)
+	reboot(founder)
+	start(founder)
+	founder.await("/readyz")
+	own := a.add()
+	a.voting(2)
+	start(others...)
+	catchesUp.faults.Add(3)
+	time.Sleep(hearsay)
+	a.stillSold(catchesUp, sold, 2*time.Second, a.nodes()...)
+	a.forget(own)
+	a.forget(founder)
+	unaided.expect(others[0].running() && others[1].running(), "%s: a node of the true cluster has ended", a.doing)
+	start(others...)
+	_, ok := a.serving(others)
+	kept.expect(ok, "%s: two of the three do not serve", a.doing)
+	a.stillSold(kept, sold, time.Second, others...)
+}
+
+func (a *attack) voting(voters int) {
+	a.await("groups to grow", func(s status) bool {
+		return len(s.Nodes) == voters && s.Unsettled == 0 && len(s.Groups[0].Voters) == voters && len(s.Groups[1].Voters) == voters
+	})
+}
+
+// leftBehind moves a sole node to another machine, and grows the cluster. The first machine is then started again. It reaches
+// only nodes that have the map but not its group, so it learns that the group has grown, and hears from none of the voters.
+func (a *attack) leftBehind(n []*node) {
+	founder := n[0]
+	founder.drop("--join")
+	kill(founder)
+	copyDisk(founder)
+	reboot(founder)
+	start(founder)
+	founder.await("/readyz")
+	for range 8 {
+		a.add()
+	}
+	a.moved()
+	sold, s := a.sellEverywhere(), a.status()
+	members := slices.DeleteFunc(slices.Clone(a.nodes()), func(m *node) bool { return !slices.Contains(s.Groups[1].Members, s.id(m)) })
+	kill(founder)
+	rollBack(founder)
+	replaceDir(founder.witness, founder.dir+".witness")
+	a.net.split(n, members)
+	start(founder)
+	catchesUp.faults.Add(2)
+	a.stillSold(catchesUp, sold, 8*time.Second, founder)
 }

@@ -29,6 +29,7 @@ var (
 	hotFresh   = promised("200 clients on one key never read stale: zone test")
 	once       = promised("A resent write takes effect once")
 	refusal    = promised("An error other than UNCERTAIN was not applied")
+	prompt     = promised("A request is answered within 2 s")
 	ordered    = promised("A pipeline keeps its order")
 	parties    = promised("A party is whole, and its hold never ends early")
 	soldOnce   = promised("No seat is sold twice, and what a buyer is told is final")

@@ -106,12 +106,14 @@ func (a *attack) hangAndReboot(n []*node, count int) {
 	signals.expect(n[0].turnsUnready(), "%s: %s is ready, and its disk hangs", a.doing, n[0].dir)
 }
 
-// hang has strace hold up every sync of these nodes, until release is called. Their other calls are slower too.
-func hang(nodes ...*node) (release func()) {
+func hang(nodes ...*node) (release func()) { return delaySyncs(10*time.Minute, nodes...) }
+
+// delaySyncs has strace hold up every sync of running nodes, until release is called. Their other calls are slower too.
+func delaySyncs(delay time.Duration, nodes ...*node) (release func()) {
 	var tracers []*exec.Cmd
 	for _, n := range nodes {
 		cmd := exec.Command("strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(n.pid.Load()),
-			"-e", "trace=fsync,fdatasync,io_submit", "-e", "inject=fsync,fdatasync,io_submit:delay_enter=600s")
+			"-e", "trace=fsync,fdatasync,io_submit", "-e", fmt.Sprintf("inject=fsync,fdatasync,io_submit:delay_enter=%dms", delay.Milliseconds()))
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		says := must(cmd.StderrPipe())
 		check(cmd.Start())
@@ -123,7 +125,7 @@ func hang(nodes ...*node) (release func()) {
 	}
 	return func() {
 		for _, cmd := range tracers {
-			check(cmd.Process.Kill())
+			_ = cmd.Process.Kill() // it ends with its node
 			_ = cmd.Wait()
 		}
 	}

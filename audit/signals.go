@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"log"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -10,6 +13,84 @@ const (
 	leadersWord = 2 * time.Second
 	hearsay     = 5 * time.Second
 )
+
+func signalCases() []trial {
+	return []trial{
+		{"B64 tokens are refused, and the leader changes", quiet("case", 3, 1, (*attack).refusedTokens)},
+		{"B70 requests wait for disks that hang", quiet("case", 3, 6, (*attack).lateAnswers)},
+		{"P54 two die among slow disks", quiet("case", 5, 12, (*attack).greenOnSlowDisks)},
+		{"P54 slow disks come to hang", quiet("case", 5, 6, (*attack).slowThenHung)},
+	}
+}
+
+// refusedTokens sends only tokens that are an hour old, which is how the nodes see it if their own clocks are ahead.
+func (a *attack) refusedTokens(n []*node) {
+	leader := a.leaderOf("{0}")
+	go crowd(1, time.Minute, func() {
+		c, o := a.load.client(time.Second), a.load.count(0)
+		defer c.close()
+		o.token = tokenAt(time.Now().Add(-time.Hour))
+		c.perform(0, 0, o)
+		time.Sleep(20 * time.Millisecond)
+	})
+	time.Sleep(2 * leadersWord)
+	a.exitStatus(1, n)
+	signal(syscall.SIGTERM, leader)
+	signals.faults.Add(1)
+	crowd(1, hearsay, func() { a.exitStatus(1, n) })
+}
+
+// lateAnswers times writes that cannot be committed, on connections that are open.
+func (a *attack) lateAnswers(n []*node) {
+	time.Sleep(hearsay) // for groups to reach their preferred leaders
+	var wires []*wire
+	for tag := range 32 {
+		wires = append(wires, a.leader(fmt.Sprint(tag)))
+	}
+	defer hang(n...)()
+	prompt.faults.Add(3)
+	var writers sync.WaitGroup
+	for tag, w := range wires {
+		writers.Go(func() {
+			from, got := time.Now(), w.do("SET", fmt.Sprint(tag), "v")
+			prompt.expect(time.Since(from) <= 2*time.Second, "%s: %v came after %v", a.doing, got, time.Since(from))
+		})
+		time.Sleep(7 * time.Millisecond)
+	}
+	writers.Wait()
+}
+
+// greenOnSlowDisks requires that every group takes a write as soon as status says so again, but for the 2 s and the write's own syncs.
+func (a *attack) greenOnSlowDisks(n []*node) {
+	const sync = 300 * time.Millisecond
+	a.slowDisks(sync)
+	for range 3 {
+		n, from := a.byLeading(), time.Now()
+		kill(n[:2]...)
+		signals.faults.Add(2)
+		for status := 1; status != 0 && time.Since(from) < 20*time.Second; {
+			_, status = a.try("status", n[2].addr)
+		}
+		green, took := time.Since(from), a.sellAll(n[2:])
+		log.Printf("%s: green after %v, and served %v later", a.doing, green, took)
+		signals.expect(took < leadersWord+2*sync, "%s: status was green, and a write then took %v", a.doing, took)
+		start(n...)
+		a.allLive()
+	}
+}
+
+// slowThenHung requires that leaders which have learnt to be patient still own up in time.
+func (a *attack) slowThenHung(n []*node) {
+	release := delaySyncs(300*time.Millisecond, n...)
+	stop := a.trickle(time.Second)
+	defer stop()
+	time.Sleep(8 * time.Second)
+	release()
+	defer hang(a.byLeading()[2:]...)()
+	signals.faults.Add(3)
+	time.Sleep(leadersWord)
+	crowd(1, 4*time.Second, func() { a.exitStatus(1, n) })
+}
 
 func (a *attack) signalFaults() []fault {
 	return []fault{

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,14 +36,10 @@ func slowCases() []trial {
 				m.wrapper = nil
 			}
 		})},
-		{"B37 the power fails, with syncs of 200 ms", loaded(5, 60, func(a *attack, n []*node) {
-			kill(n...)
-			reboot(n...)
-			slowSyncs(200*ms, n...)
-			start(n...)
-			a.struck += 5
-			a.reached(n)
-		})},
+		{"B37 the power fails, with syncs of 200 ms", loaded(5, 60, slowPowerCut(200*ms))},
+		{"B67 the power fails, with syncs of 300 ms", loaded(5, 60, slowPowerCut(300*ms))},
+		{"B65 three restart on far links, and two are behind", loaded(5, 60, (*attack).farRestart, "--log-bytes", "1MiB")},
+		{"B59 a node's large packets are lost", quiet("case", 5, 12, (*attack).wrongMTU)},
 		{"B39 a follower returns over a link with room", quiet("case", 5, 12, (*attack).thinReturn, "--log-bytes", "64MiB")},
 		{"B40 a large write on thin links", quiet("case", 5, 5, (*attack).thinLargeWrite)},
 		{"P35 a far node rests before it leads again", loaded(5, 60, (*attack).rests)},
@@ -57,9 +54,13 @@ func slowCases() []trial {
 // asynchronous writes, whose ends it could not delay.
 func slowSyncs(delay time.Duration, nodes ...*node) {
 	for _, n := range nodes {
-		n.wrapper = []string{"strace", "-D", "-f", "--seccomp-bpf", "-qq", "-o", os.DevNull, "-e", "trace=io_setup,fsync,fdatasync",
-			"-e", "inject=io_setup:error=ENOSYS", "-e", fmt.Sprintf("inject=fsync,fdatasync:delay_exit=%dms", delay.Milliseconds())}
+		n.wrapper = traced("-e", "trace=io_setup,fsync,fdatasync",
+			"-e", "inject=io_setup:error=ENOSYS", "-e", fmt.Sprintf("inject=fsync,fdatasync:delay_exit=%dms", delay.Milliseconds()))
 	}
+}
+
+func traced(flags ...string) []string {
+	return append([]string{"strace", "-D", "-f", "--seccomp-bpf", "-qq", "-o", os.DevNull}, flags...)
 }
 
 func (a *attack) slowDisks(delay time.Duration) {
@@ -71,6 +72,17 @@ func (a *attack) slowDisks(delay time.Duration) {
 	from := time.Now()
 	if a.ask("SET", "{e}slow", "x") == "OK" && time.Since(from) < delay {
 		panic("the disks are not slow")
+	}
+}
+
+func slowPowerCut(delay time.Duration) func(*attack, []*node) {
+	return func(a *attack, n []*node) {
+		kill(n...)
+		reboot(n...)
+		slowSyncs(delay, n...)
+		start(n...)
+		a.struck += 5
+		a.reached(n)
 	}
 }
 
@@ -179,6 +191,44 @@ func (a *attack) laggards(n []*node) {
 	start(n[3:]...)
 	a.struck += 4
 	a.reached(n[2:])
+}
+
+// farRestart leaves one node of three with the log, which must send the others a snapshot of every group: 16 MB in all.
+func (a *attack) farRestart(n []*node) {
+	kill(n[3:]...)
+	each(tags, func(tag int) {
+		key, c := fmt.Sprintf("{%d}ballast", tag), a.load.client(time.Second)
+		defer c.close()
+		c.perform(tag, 10*time.Second, &op{Op: "set", Keys: []string{key}, Values: []string{strings.Repeat("v", 125_000)}, token: newToken(), blind: true})
+	})
+	time.Sleep(2 * time.Second) // for the log to be replaced by snapshots
+	kill(n...)
+	a.net.set(n, n, 125*time.Millisecond)
+	start(n[2:]...)
+	a.struck += 5
+	a.reached(n[2:])
+}
+
+// wrongMTU loses a node's large packets. Once its groups have gone, so do the large writes, but it must rest all the same.
+func (a *attack) wrongMTU(n []*node) {
+	a.allLead()
+	stop, from := a.trickle(time.Second), time.Now()
+	a.net.mtus.Store(n[0], 900)
+	yields.faults.Add(1)
+	for n[0].leading() > 0 && time.Since(from) < hearsay {
+		time.Sleep(50 * time.Millisecond)
+	}
+	stop()
+	lost := time.Now()
+	yields.expect(n[0].leading() == 0, "%s: it keeps its groups", a.doing)
+	for ; time.Since(lost) < 22*time.Second; time.Sleep(200 * time.Millisecond) {
+		yields.expect(n[0].leading() == 0, "%s: it leads again after %v", a.doing, time.Since(lost))
+	}
+}
+
+// leading counts the groups with keys that a node itself says that it leads.
+func (n *node) leading() (groups int) {
+	return len(regexp.MustCompile(`(?m)^tappet_replica_leading\{group="[1-9]\d*"\} 1`).FindAllString(n.metrics(), -1))
 }
 
 // thinReturn writes 300 kB a second, of which one node misses 10 s. Each link to it carries twice its share.

@@ -18,6 +18,9 @@ func volumeCases() []trial {
 		{"B1 volumes are mounted under running nodes", loaded(7, 12, (*attack).lateVolumes, "--log-bytes", "1MiB")},
 		{"B1 init meets volumes that came late", loaded(5, 6, (*attack).initOverVolumes)},
 		{"B7 a file is missing while its groups move away", loaded(5, 6, (*attack).missingWhileMoving, "--log-bytes", "1MiB")},
+		{"P51 a file is missing, and the maps are old", quiet("case", 6, 12, (*attack).missingAmongOldMaps, "--log-bytes", "1MiB")},
+		{"B42 a disk is damaged beside one that hangs", mendedDisk((*attack).besideAHungDisk)},
+		{"B42 a disk is damaged, and a quorum lasts for one commit", mendedDisk((*attack).forOneCommit)},
 		{"B13 the power fails during a start", quiet("case", 1, 2, (*attack).tornStart)},
 		{"P39 a sole node reboots, and its seeds are gone", quiet("case", 1, 2, (*attack).soleReboot)},
 		{"B15 the directory has another program's store", quiet("case", 3, 2, (*attack).foreignStore)},
@@ -116,15 +119,11 @@ func (a *attack) missingWhileMoving(n []*node) {
 	_ = removal.Wait()
 	kill(n[:2]...)
 	hidden := must(filepath.Glob(n[2].dir + "/store/*.snapshot"))
-	for _, path := range hidden {
-		check(os.Rename(path, filepath.Join(a.dir, filepath.Base(path))))
-	}
+	putBack := a.hide(hidden)
 	start(n[2])
 	time.Sleep(4 * time.Second)
 	kill(n[2])
-	for _, path := range hidden {
-		check(os.Rename(filepath.Join(a.dir, filepath.Base(path)), path))
-	}
+	putBack()
 	start(n[2])
 	_, ok := a.serving(n[2:])
 	contained.expect(ok && len(hidden) > 0, "%s: %d files were put back, and three of five do not serve", a.doing, len(hidden))
@@ -133,6 +132,100 @@ func (a *attack) missingWhileMoving(n []*node) {
 	start(n...)
 	a.await("the node to leave the map", func(s status) bool { return len(s.Nodes) == 5 })
 	a.forget(n[2])
+}
+
+// missingAmongOldMaps takes the small files of three nodes back to before a removal gave them more groups. One also starts
+// without those groups' snapshots, and takes writes for the rest. Once all is put back, three of five have all their files.
+func (a *attack) missingAmongOldMaps(n []*node) {
+	swap := func(from, to string) {
+		for _, m := range n[:3] {
+			for _, name := range []string{"member", "store/identity"} {
+				aside := filepath.Join(a.dir, m.name+"-"+filepath.Base(name))
+				check(os.WriteFile(aside+to, must(os.ReadFile(filepath.Join(m.dir, name))), 0o600))
+				if from != "" {
+					check(os.WriteFile(filepath.Join(m.dir, name), must(os.ReadFile(aside+from)), 0o600))
+				}
+			}
+		}
+	}
+	before := a.status()
+	swap("", ".old")
+	a.remove([]*node{n[5], n[4], n[3], n[2], n[1], n[0]}, func() {})
+	a.fillLogs(2 * time.Second)
+	sold := a.sellEverywhere()
+	kill(n...)
+	swap(".old", ".new")
+	var hidden []string
+	for id, g := range before.Groups {
+		if !slices.Contains(g.Members, before.id(n[0])) {
+			hidden = append(hidden, must(filepath.Glob(fmt.Sprintf("%s/store/%d-*.snapshot", n[0].dir, id)))...)
+		}
+	}
+	putBack := a.hide(hidden)
+	start(n[:3]...)
+	time.Sleep(3 * time.Second)
+	a.fillLogs(6 * time.Second)
+	kill(n...)
+	putBack()
+	start(n[:4]...)
+	contained.faults.Add(4)
+	a.net.split(n[2:3], n) // the fourth has the map, and the first is needed
+	_, ok := a.serving([]*node{n[0], n[1], n[3]})
+	contained.expect(ok && len(hidden) > 0, "%s: %d files were put back, and three of five do not serve", a.doing, len(hidden))
+	a.stillSold(contained, sold, time.Second, n[:2]...)
+}
+
+func (a *attack) hide(paths []string) (putBack func()) {
+	for _, path := range paths {
+		check(os.Rename(path, filepath.Join(a.dir, filepath.Base(path))))
+	}
+	return func() {
+		for _, path := range paths {
+			check(os.Rename(filepath.Join(a.dir, filepath.Base(path)), path))
+		}
+	}
+}
+
+// mendedDisk has one follower of three run with a bad bit for a while. The other then dies, and the bit is put right.
+// The two that are left have every byte, so they must serve with no operator.
+func mendedDisk(run func(a *attack, leader, damaged, other *node)) func() {
+	return quiet("case", 3, 1, func(a *attack, n []*node) {
+		value, leader := newToken(), a.leaderOf("{e}")
+		n = slices.DeleteFunc(slices.Clone(n), func(m *node) bool { return m == leader })
+		for _, v := range []string{value, "later", "last"} {
+			a.ask("SET", "{e}seat", v)
+			time.Sleep(300 * time.Millisecond)
+		}
+		kill(n[0])
+		mend := flipIn(n[0], value)
+		run(a, leader, n[0], n[1])
+		kill(n...)
+		mend()
+		start(n[0])
+		contained.faults.Add(3)
+		_, ok := a.serving(a.nodes())
+		contained.expect(ok, "%s: two of three have every byte, and do not serve", a.doing)
+	})
+}
+
+func (a *attack) besideAHungDisk(_, damaged, other *node) {
+	defer hang(other)()
+	time.Sleep(hearsay)
+	start(damaged)
+	time.Sleep(hearsay)
+	signal(syscall.SIGKILL, other)
+}
+
+func (a *attack) forOneCommit(leader, damaged, other *node) {
+	applied := func() float64 { return leader.metric(`tappet_replica_applied_index{group="1"}`) }
+	a.net.set([]*node{other}, []*node{leader}, 250*time.Millisecond)
+	before := applied()
+	start(damaged)
+	for from := time.Now(); applied() == before && time.Since(from) < hearsay; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	a.net.split([]*node{other}, []*node{leader})
+	time.Sleep(200 * time.Millisecond)
 }
 
 var logWrite = regexp.MustCompile(`pwrite64\(\d+<.*/(store/[^/]*\.log)>, .*, \d+, (\d+)|aio_fildes=\d+<.*/(store/[^/]*\.log)>.*aio_offset=(\d+)`)
