@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 )
 
-const allParts = "plain,leases,tls,checker,growth,recovery,damage,memory,cases"
+const allParts = "plain,leases,tls,checker,growth,recovery,recovery-leases,damage,memory,cases"
 
 var (
 	seed    = flag.Uint64("seed", 1, "chooses the order of faults, their victims, the load and the crafted histories")
@@ -56,30 +57,32 @@ func main() {
 
 	var parts sync.WaitGroup
 	for i, name := range []string{"plain", "leases", "tls"} {
-		if strings.Contains(*only, name) {
+		if chosen(name) {
 			parts.Go(func() { auditStore(name, random(uint64(i))) })
 		}
 	}
-	if strings.Contains(*only, "checker") {
+	if chosen("checker") {
 		parts.Go(auditChecker)
 	}
 	parts.Wait()
-	if strings.Contains(*only, "growth") {
+	if chosen("growth") {
 		parts.Go(func() { auditStore("growth", random(3)) })
 	}
-	if strings.Contains(*only, "recovery") {
+	if chosen("recovery") {
 		parts.Go(func() { auditStore("recovery", random(4)) })
+	}
+	if chosen("recovery-leases") {
 		parts.Go(func() { auditStore("recovery-leases", random(5)) })
 	}
-	if strings.Contains(*only, "damage") {
+	if chosen("damage") {
 		parts.Go(auditDamage)
 	}
 	parts.Wait()
-	if strings.Contains(*only, "memory") {
+	if chosen("memory") {
 		auditMemoryLimit()
 	}
 
-	passed := !strings.Contains(*only, "cases") || auditCases(os.Stdout)
+	passed := !chosen("cases") || auditCases(os.Stdout)
 	passed = report(os.Stdout) && passed
 	fmt.Printf("Porcupine ran out of time on %d more counterexamples\n", undecidedCores.Load())
 	fmt.Printf("commit %s, seed %d, %.0f s\n", commit, *seed, time.Since(began).Seconds())
@@ -88,6 +91,8 @@ func main() {
 	}
 	check(os.RemoveAll(scratch))
 }
+
+func chosen(part string) bool { return slices.Contains(strings.Split(*only, ","), part) }
 
 // auditStore puts one cluster through its faults under load, and then judges the record.
 func auditStore(name string, rng *rand.Rand) {
