@@ -23,6 +23,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -53,8 +55,9 @@ type Config struct {
 	// Sole means that no other node has a copy, so to lose a group is an error.
 	Sole         bool
 	SegmentBytes int64
-	BlockBytes   int // see wal.Config
-	Loaders      int // groups loaded at once
+	BlockBytes   int  // see wal.Config
+	Loaders      int  // groups loaded at once
+	Serial       bool // FS takes one call at a time, so a start's syncs follow one another
 	Random       func() uint64
 	Log          *slog.Logger
 }
@@ -146,6 +149,9 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.weighDamage(standing, read); err != nil {
 		return nil, nil, err
 	}
+	if err := d.settle(standing, read.end); err != nil {
+		return nil, nil, err
+	}
 	if who.Format != formatVersion {
 		who.Format = formatVersion
 		if err := d.writeJSON(identityFile, who); err != nil {
@@ -170,6 +176,35 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	return d, groups, err
 }
 
+// settle makes durable all that the start has found, as the process that made it may have died before it could, and
+// notes a run that is to begin. The first frame waits for all of that, but no part for another: a slow disk has no time for it.
+func (d *Disk) settle(standing recovery.Standing, found end) error {
+	parent := filepath.Dir(d.Dir)
+	steps := []func() error{
+		d.log.SyncReplayed,
+		func() error { return d.FS.SyncDir(d.Dir) },
+		func() error { return d.FS.SyncDir(parent) },
+	}
+	for dir := parent; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		steps = append(steps, func() error {
+			_ = d.FS.SyncDir(filepath.Dir(dir)) // one that cannot be opened was not made by this user
+			return nil
+		})
+	}
+	if standing != recovery.Sound {
+		steps = append(steps, func() error { return d.beginRun(found) })
+	}
+	var all errgroup.Group
+	for _, step := range steps {
+		if !d.Serial {
+			all.Go(step)
+		} else if err := step(); err != nil {
+			return err
+		}
+	}
+	return all.Wait()
+}
+
 // judge puts any doubt on the disk before the witness speaks for that disk again.
 func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *reading) error {
 	if standing == recovery.Sound {
@@ -181,7 +216,6 @@ func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *readi
 			d.Log.Error("this is not the disk that the node last ran on, by its witness; the node will not count until it has caught up", "dir", d.Dir, "witness_dir", d.WitnessDir)
 		}
 	}
-	d.beginRun(read.end)
 	read.replicas.Doubt(standing)
 	d.head.doubt = standing
 	return d.Append(d.LastBatch()+1, nil)
@@ -196,14 +230,6 @@ func (d *Disk) Incomplete() bool { return d.incomplete }
 // identify returns the directory's identity, after making the directory if it is new.
 func (d *Disk) identify() (who identity, err error) {
 	if err := d.FS.MkdirAll(d.Dir); err != nil {
-		return who, err
-	}
-	// At every start: the process that made the path may have died before it got this far.
-	parent := filepath.Dir(d.Dir)
-	for dir := parent; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		_ = d.FS.SyncDir(filepath.Dir(dir)) // one that cannot be opened was not made by this user
-	}
-	if err := d.FS.SyncDir(parent); err != nil {
 		return who, err
 	}
 	names, who, err := d.look()

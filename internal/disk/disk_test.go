@@ -86,10 +86,10 @@ func TestWhatIsReliedOnIsSyncedFirst(t *testing.T) {
 	r.must(r.live())
 	story := strings.ReplaceAll(strings.Join(r.calls, "\n"), "/parent/store/000000000000000", "")
 	for why, want := range map[string]string{
-		"each directory on the path":           `SyncDir \n(SyncDir .*\n)*SyncDir /parent\n`,
+		"each directory on the path":           `\A(?:[^W].*\n|Write .*tmp\n)*SyncDir /parent\nSyncDir \n`,
 		"a file, before it gets its name":      `Sync (.*/identity.tmp)\nRename .*\nSyncDir /parent/store\n`,
 		"each deletion, so that no gap opens":  `Remove 1.log\nSyncDir /parent/store\nRemove 2.log\nSyncDir /parent/store\n`,
-		"the last frame, which a start trusts": `Read 8.log\nOpen 8.log\nSync 8.log\nSyncDir /parent/store\nOpen 8.log\n`,
+		"the last frame, which a start trusts": `Read 8.log\n(Open 8.log\n)+Sync 8.log\nSyncDir /parent/store\n`,
 	} {
 		if !regexp.MustCompile(want).MatchString(story) {
 			t.Errorf("%s: no %q in\n%s", why, want, story)

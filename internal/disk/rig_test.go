@@ -39,7 +39,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, root: t.TempDir()}
 	r.Config = Config{
 		FS: spy{wal.OS{}, r}, Dir: r.root + "/parent/store", WitnessDir: r.root + "/run", Cluster: "c", Node: 1,
-		SegmentBytes: 512, BlockBytes: 512, Loaders: 1, Random: rand.New(rand.NewPCG(1, 1)).Uint64, Log: slog.New(slog.NewTextHandler(&r.logs, nil)),
+		SegmentBytes: 512, BlockBytes: 512, Loaders: 1, Serial: true, Random: rand.New(rand.NewPCG(1, 1)).Uint64, Log: slog.New(slog.NewTextHandler(&r.logs, nil)),
 	}
 	return r
 }

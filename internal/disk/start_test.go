@@ -1,28 +1,78 @@
 package disk
 
 import (
-	"strings"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
-// The guarantees allow syncs of 350 ms, and a failover takes 1 s and six of them. After a power cut, those of the start come first.
-func TestAStartOnASlowDiskLeavesTimeForAnElection(t *testing.T) {
-	known.Bug(t, 67, `syncs leave no time`)
-	r := newRig(t)
-	d, _ := r.start()
-	r.must(store(d, 1, 2))
-	r.calls = nil
-	r.start()
-	syncs := 0
-	for _, call := range r.calls {
-		if strings.HasPrefix(call, "Sync") {
-			syncs++
-		}
+const slowSync = 350 * time.Millisecond
+
+// A slowFS takes that long for each sync, and notes when the latest of each name was over.
+type slowFS struct {
+	wal.OS
+	synced *sync.Map
+}
+
+type slowFile struct {
+	wal.File
+	fs   slowFS
+	name string
+}
+
+func (slowFS) NewQueue() (wal.Queue, error) { return idleQueue{}, nil }
+
+func (s slowFS) Open(name string, create bool) (wal.File, error) {
+	f, err := s.OS.Open(name, create)
+	if err != nil {
+		return nil, err
 	}
-	if took := time.Second + time.Duration(syncs+6)*350*time.Millisecond; took > 5*time.Second {
-		t.Errorf("the start's %d syncs leave no time: it would serve after %v", syncs, took)
+	return slowFile{f, s, name}, nil
+}
+
+func (s slowFS) SyncDir(name string) error {
+	time.Sleep(slowSync)
+	s.synced.Store(name, time.Now())
+	return nil
+}
+
+func (f slowFile) Sync() error { return f.fs.SyncDir(f.name) }
+
+// A failover takes 1 s and six syncs. After a power cut, those of the start come first.
+func TestAStartOnASlowDiskLeavesTimeForAnElection(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.SegmentBytes = 1 << 20
+			d, _ := r.start()
+			r.must(store(d, 1, 2))
+			relied, syncsMax := []string{r.segment(1)}, time.Duration(1)
+			if rebooted {
+				r.must(os.RemoveAll(r.WitnessDir))
+				syncsMax = 3
+			}
+			files, began := slowFS{synced: &sync.Map{}}, time.Now()
+			r.FS, r.Serial = files, false
+			r.start()
+			if took := time.Since(began); took > syncsMax*slowSync {
+				t.Errorf("after a reboot (%v), the start makes %d syncs in a row", rebooted, took/slowSync)
+			}
+			for dir := r.Dir; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+				relied = append(relied, dir)
+			}
+			frameAt, _ := files.synced.Load(r.segment(1))
+			for i, name := range relied {
+				if at, ok := files.synced.Load(name); !ok {
+					t.Errorf("%s was not synced", name)
+				} else if rebooted && i > 0 && at.(time.Time).After(frameAt.(time.Time).Add(-slowSync)) {
+					t.Errorf("the run's first frame did not wait for %s", name)
+				}
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"path/filepath"
 	"slices"
@@ -94,9 +95,13 @@ func (d *Disk) startsUpTo(run uint32) (starts []start) {
 	return starts[:1+slices.IndexFunc(starts, func(s start) bool { return s.Run == run })]
 }
 
-func (d *Disk) beginRun(after end) {
+// beginRun reports only a failed sync, which the system may have told to nobody else.
+func (d *Disk) beginRun(after end) error {
 	starts := d.startsUpTo(d.head.run)
 	d.head.run = uint32(d.Random())
 	starts = append(starts, start{d.head.run, after})
-	_ = d.writeJSON(startsFile, starts[max(0, len(starts)-startsMax):])
+	if err := d.writeJSON(startsFile, starts[max(0, len(starts)-startsMax):]); errors.Is(err, wal.ErrSync) {
+		return err
+	}
+	return nil
 }

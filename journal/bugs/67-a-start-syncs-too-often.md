@@ -8,7 +8,11 @@ A trace of a sole node's start shows which: one for each directory above the nod
 The arithmetic of [B37](37-slow-disks-and-links.md) allows for one, and the simulator's power cuts meet the 5 s. `8d8a9ea` makes the same syncs.
 The other 3.0 s were not traced, so it is not known whether a later fix or the busy machine took the case over the limit.
 
-**Fix.** None yet: the bug is **open**. Left to try: sync the path only until the directory has its identity, or sync its parts at once.
+**Fix.** No sync is left out, but those that do not depend on each other are made at once: every directory on the path, the store's, the newest frame's file, and `starts`.
+The witness's note and the run's first frame still wait for all of them. That is one sync's time if the witness vouches, and three after a reboot, at any depth.
+A failed sync of `starts` now ends the start, as the system might report it to that call alone.
 
-**Test.** `disk.TestAStartOnASlowDiskLeavesTimeForAnElection`, marked as expected to fail. It counts syncs, and does not time them.
-By that arithmetic, a node in `/var/lib/tappet` makes nine, and misses the 5 s with syncs of over about 270 ms.
+**Tests.** `disk.TestAStartOnASlowDiskLeavesTimeForAnElection` counted syncs, and allowed five. It now times them, allows one and three, and requires that each was made before the first frame.
+`disk.TestWhatIsReliedOnIsSyncedFirst` has the new order.
+
+**Cost.** None. A device that takes syncs strictly one at a time, even of directories that have not changed, gains nothing.

@@ -21,6 +21,7 @@ type Reader interface {
 }
 
 // Open replays the log in the directory, which must exist, and readies it for appending. It changes nothing.
+// What it has replayed may not be relied on before SyncReplayed, and a sync of the directory.
 func Open(config Config, reader Reader) (*Log, error) {
 	r := &replay{Log: &Log{Config: config}, reader: reader}
 	names, err := r.FS.List(r.Dir)
@@ -50,7 +51,7 @@ func Open(config Config, reader Reader) (*Log, error) {
 	if !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
 		missing = r.Newest
 	}
-	if missing > r.newest {
+	if missing > r.replayed {
 		reader.Gap(r.damage(missing, "it is missing"))
 	} else if missing != 0 { // the frames after it show whether it held any
 		reader.Beheaded(r.damage(missing, "it is missing"))
@@ -61,8 +62,10 @@ func Open(config Config, reader Reader) (*Log, error) {
 	for i := len(r.segments) - 2; i >= 0; i-- { // one that was put back may have higher batches than the next
 		r.segments[i].lastBatch = min(r.segments[i].lastBatch, r.segments[i+1].lastBatch)
 	}
-	if err := r.resume(); err != nil {
-		return nil, err
+	if len(r.segments) > 0 && !r.current().flawed {
+		if r.file, err = r.FS.Open(r.path(r.current().number), false); err != nil {
+			return nil, err
+		}
 	}
 	return r.Log, nil
 }
@@ -75,9 +78,8 @@ type replay struct {
 	contents   []byte // of one segment
 	unreadable []int  // the offsets of its bad blocks, which read as zeros
 
-	first  uint64 // the segments of the oldest frame,
-	newest uint64 // and of the newest
-	hidden error  // a bad sector is where the frame after that would be
+	first  uint64 // the segment of the oldest frame
+	hidden error  // a bad sector is where the frame after the newest would be
 }
 
 // The log is read uncached, so that a frame whose sync failed is not taken for one that a sync would keep.
@@ -134,7 +136,7 @@ func (r *replay) scan(number uint64) error {
 		}
 		r.first, r.last, r.oldest, r.hidden = cmp.Or(r.first, number), f.Mark, number-uint64(f.reach), nil
 		at += r.frameBytes(len(f.data))
-		r.newest, end = number, at
+		r.replayed, end = number, at
 	}
 	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
 	r.offset, r.fileBytes = int64(end), int64(len(r.contents))
@@ -146,24 +148,15 @@ func (r *replay) scan(number uint64) error {
 	return nil
 }
 
-// resume makes sure that what was replayed is durable: the process may have died before it synced its last frame.
+// SyncReplayed makes the newest frame durable: the process that wrote it may have died before it could.
 // No frame is written again, for a loss of power could then tear one that has been acknowledged.
-func (r *replay) resume() error {
-	if len(r.segments) == 0 {
+func (l *Log) SyncReplayed() error {
+	if l.replayed == 0 {
 		return nil
 	}
-	if r.newest != 0 {
-		f, err := r.FS.Open(r.path(r.newest), false)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
-			return err
-		}
+	f, err := l.FS.Open(l.path(l.replayed), false)
+	if err != nil {
+		return err
 	}
-	err := r.FS.SyncDir(r.Dir)
-	if last := r.segments[len(r.segments)-1]; err == nil && !last.flawed {
-		r.file, err = r.FS.Open(r.path(last.number), false)
-	}
-	return err
+	return errors.Join(f.Sync(), f.Close())
 }

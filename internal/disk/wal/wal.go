@@ -48,6 +48,7 @@ type Log struct {
 	offset    int64
 	fileBytes int64
 	last      Mark
+	replayed  uint64 // the segment of the newest frame that Open found
 	released  uint64 // batches before this are no longer needed
 	oldest    uint64 // the first segment that is needed, as the newest frame says
 	buffer    []byte // Blocks

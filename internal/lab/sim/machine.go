@@ -144,7 +144,7 @@ func (m *machine) diskConfig(plan *placement.Map) disk.Config {
 	return disk.Config{
 		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
 		Cluster: plan.Cluster, Node: m.id, Groups: plan.GroupsOn(m.id), Sole: plan.Sole(),
-		SegmentBytes: 4 * m.sim.logBytes, BlockBytes: sectorBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
+		SegmentBytes: 4 * m.sim.logBytes, BlockBytes: sectorBytes, Loaders: 1, Serial: true, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
 	}
 }
 
