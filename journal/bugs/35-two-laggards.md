@@ -5,19 +5,19 @@
 **Cause.** A leader sent a peer two snapshots at a time. Each takes about five round trips however small it is, and 60 groups took turns.
 
 **Fix.** A group that has no majority without snapshots, or has stalled for 1.2 s, does not wait its turn: up to 64 snapshots, of 32 MiB together, go to a voter at once. Groups that serve
-still go two at a time, so a node that returns to a sound cluster fills no link. The receiver takes in 16 of them at a time.
+still go two at a time, so a node that returns to a sound cluster fills no link. The receiver took in 16 of them at a time, until [B65](65-sixteen-snapshots-at-a-time.md).
 
 **Tests.** `sim.TestGroupsThatWaitForSnapshotsDoNotTakeTurns`, `slow.TestAMajorityWithTwoLaggardsServesInTime`, `engine.TestUrgentTransfersAreBoundedInNumberAndInBytes`.
 
 **Cost.** The receiver holds up to 32 MiB more for each sender. Each transfer keeps at least 32 KiB in flight, so a thin link may queue up to 2 MiB for a peer while groups are stopped.
 
 **The limit.** What a majority lacks must cross its links. A node that sends D bytes to each of two peers, over an uplink of B a second, needs 2D/B:
-3.2 s for 200 MB at 1 Gbit/s. On long links, each 16 snapshots or 32 MiB also takes five round trips, and one more for each doubling of a snapshot beyond 32 KiB.
+3.2 s for 200 MB at 1 Gbit/s. On long links, each 64 snapshots or 32 MiB also takes five round trips, and one more for each doubling of a snapshot beyond 32 KiB.
 
 **Review.** An independent review found two holes, both mended.
 
 - A receiver had 16 places for all senders. One with a thin uplink could now take them all, and keep out its successor's snapshots for as long as its own crawled.
-  Each sender now has two places of its own, and 14 are shared (`peer.TestOneSendersBodiesDoNotKeepOutAnothers`). So up to 14 bodies, and two for each sender, can wait for a hung disk.
+  Each sender now has places of its own (`peer.TestOneSendersBodiesDoNotKeepOutAnothers`).
 - Any group whose write had waited 500 ms, or whose leader was new, counted as stopped. It then sent at once snapshots that no majority needed
   (`sim.TestSnapshotsThatNoMajorityNeedsTakeTurns`, `consensus.TestSnapshotsAreUrgentOnlyForAGroupThatHasStopped`).
 

@@ -1,6 +1,6 @@
 # B65: Three of five, two of them behind, need over 6 s on long links
 
-**Open.** It costs time, and no answer is wrong. It is what is left of [B35](35-two-laggards.md).
+It cost time, and no answer was wrong. It was what was left of [B35](35-two-laggards.md).
 
 **How it showed.** Round trips take 250 ms, and there are 60 groups. Two nodes are cut off for 4 s under load, all five are killed, and those two return with one other.
 In three runs the last group served 6.1 to 6.2 s after the start, and the Go client after 6.2 to 6.7 s. On `8d8a9ea` it was 22.5 s.
@@ -20,10 +20,9 @@ In three runs the last group served 6.1 to 6.2 s after the start, and the Go cli
 so one that waits for a place gains nothing meanwhile, and then holds the place for 2.5 round trips. A hand-over comes on top, before the requests that waited have been served.
 With G groups behind and round trips of R, that is about 18 R + 2.5 R × (⌈G/16⌉ − 1): 6.4 s here. Larger snapshots make each wave longer.
 
-**A trial.** With `bulksMax` at 64, and nothing else changed, the waves were gone. In one run the last group served after 4.5 s, and the Go client after 4.6 s, though one of its calls still took 5.08 s.
-It was not kept. The places are all that bounds a receiver's memory while its disk hangs, and a body may be of any size, so that bound would be four times as high.
+**Fix.** The receiver counts bytes, as the sender does. From each sender it takes up to 64 bodies at once, of 32 MiB together, and two more of any size. A body pays for each chunk
+before it is read, and goes on as one of the two if it cannot, so some always get to their end. Nothing is shared between senders any more.
 
-**What a fix needs.** The receiver should count bytes as well as bodies, as the sender does. For some slack, a group that has only just got its majority should serve for a while before it is handed over.
+**Tests.** `slow.TestThreeThatRestartWithTwoLaggardsServeInTime`, `peer.TestBodiesDoNotPileUpBehindAHungDisk`, `peer.TestTheBytesBehindAHungDiskAreBounded`.
 
-**Test.** `slow.TestThreeThatRestartWithTwoLaggardsServeInTime`, marked as expected to fail on some runs. A run of its case took 5.8 s, and 4.3 s with the trial.
-The simulator cannot show it, as its receivers take any number of snapshots at once.
+**Cost.** Behind a hung disk, up to 32 MiB of snapshots wait for each sender, in place of 14 of any size for all. The protocol is the same.

@@ -3,18 +3,21 @@ package peer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
+// A sender that gives up tries again, while its last body may still be in memory, waiting for a hung disk.
+// So the receiver has limits of its own. They are for each sender, so that a sick one holds up no other.
 const (
-	headBytesMax = 64 << 10
-	// A sender that gives up tries again, while its last body may still be in memory, waiting for a hung disk.
-	bulksMax = 16 // being received from one sender at once
-	// So many of those places are the sender's own, so that a sick one holds up no other. The rest are shared.
-	ownBulks = 2
+	headBytesMax  = 64 << 10
+	bulksMax      = 64       // being received at once
+	bulkBytesMax  = 32 << 20 // of those, all together,
+	largeBulksMax = 2        // but for so many, which may be of any size
 )
 
 // SendBulk sends a short head and a body of any size, and returns once the
@@ -38,19 +41,18 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 }
 
 func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
-	ctx, cancel := context.WithTimeout(t.ctx, idleTimeout)
-	defer cancel()
-	known, _ := t.ownBulks.LoadOrStore(from, make(chan struct{}, ownBulks))
-	own := known.(chan struct{})
+	known, _ := t.rooms.LoadOrStore(from, newRoom())
+	room := known.(*room)
 	select {
-	case own <- struct{}{}:
-		defer func() { <-own }()
-	case t.bulks <- struct{}{}:
-		defer func() { <-t.bulks }()
-	case <-ctx.Done():
-		return ctx.Err()
+	case room.bodies <- struct{}{}:
+		defer func() { <-room.bodies }()
+	case <-time.After(idleTimeout):
+		return errNoRoom
+	case <-t.ctx.Done():
+		return t.ctx.Err()
 	}
-	c := &acknowledger{conn: conn}
+	c := &lodger{ctx: t.ctx, room: room, from: &acknowledger{conn: conn}}
+	defer c.leave()
 	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), headBytesMax))
 	if err != nil {
 		return err
@@ -60,4 +62,63 @@ func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	}
 	_, err = conn.Write([]byte{bulkAccepted})
 	return err
+}
+
+var errNoRoom = errors.New("earlier snapshots are still being taken in")
+
+// A room is the memory for one sender's bodies. Each channel holds one for each that is taken.
+type room struct{ bodies, chunks, large chan struct{} }
+
+func newRoom() *room {
+	return &room{make(chan struct{}, bulksMax), make(chan struct{}, bulkBytesMax/chunkBytes), make(chan struct{}, largeBulksMax)}
+}
+
+// A lodger takes room for each chunk before it reads it. If there is none, it goes on as a large body, so some always get to their end.
+type lodger struct {
+	ctx          context.Context
+	room         *room
+	from         *acknowledger
+	read, chunks int
+	large        bool
+}
+
+func (l *lodger) Read(p []byte) (int, error) {
+	if !l.large && l.read == l.chunks*chunkBytes {
+		if err := l.grow(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := l.from.Read(p) // which stops at the end of a chunk
+	l.read += n
+	return n, err
+}
+
+func (l *lodger) grow() error {
+	select {
+	case l.room.chunks <- struct{}{}:
+		l.chunks++
+		return nil
+	default:
+	}
+	select {
+	case l.room.chunks <- struct{}{}:
+		l.chunks++
+	case l.room.large <- struct{}{}:
+		l.leave()
+		l.large = true
+	case <-time.After(idleTimeout):
+		return errNoRoom
+	case <-l.ctx.Done():
+		return l.ctx.Err()
+	}
+	return nil
+}
+
+func (l *lodger) leave() {
+	for ; l.chunks > 0; l.chunks-- {
+		<-l.room.chunks
+	}
+	if l.large {
+		<-l.room.large
+	}
 }

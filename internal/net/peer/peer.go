@@ -55,9 +55,8 @@ type Transport struct {
 	Config
 	ctx     context.Context
 	dialers sync.WaitGroup
-	bulks   chan struct{} // holds one for each that is being received in a shared place
 
-	ownBulks, baselines sync.Map // by node
+	rooms, baselines sync.Map // by node
 
 	mu     sync.Mutex
 	opened []*stream // for the loop to adopt
@@ -67,7 +66,7 @@ type Transport struct {
 
 // New returns a Transport that stops opening connections when ctx ends.
 func New(ctx context.Context, c Config) *Transport {
-	return &Transport{Config: c, ctx: ctx, bulks: make(chan struct{}, bulksMax-ownBulks), streams: newStreams()}
+	return &Transport{Config: c, ctx: ctx, streams: newStreams()}
 }
 
 // Serve accepts connections until the context ends, and then closes the listener.

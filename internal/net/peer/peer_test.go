@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -224,4 +225,37 @@ func FuzzCutFrame(f *testing.F) {
 			t.Fatalf("cut %q from %q", frame, input)
 		}
 	})
+}
+
+// Large bodies are read to their ends, and then wait for a hung disk.
+func TestTheBytesBehindAHungDiskAreBounded(t *testing.T) {
+	const bodyBytes, bodies = bulkBytesMax / 4, 10
+	p := newPair(t)
+	var held atomic.Int64
+	whole, disk := make(chan struct{}, bodies), make(chan struct{})
+	p.receiver.Bulk = func(_ placement.NodeID, _ []byte, body io.Reader) (err error) {
+		for n := int64(0); err == nil; held.Add(n) {
+			n, err = io.CopyN(io.Discard, body, chunkBytes)
+		}
+		whole <- struct{}{}
+		<-disk
+		return nil
+	}
+	sent, body := make(chan error, bodies), make([]byte, bodyBytes)
+	for range bodies {
+		go func() { sent <- p.sender.SendBulk(2, nil, bytes.NewReader(body)) }()
+	}
+	for range largeBulksMax {
+		<-whole
+	}
+	time.Sleep(300 * time.Millisecond)
+	if held := held.Load(); held > bulkBytesMax+largeBulksMax*bodyBytes {
+		t.Errorf("%d bytes are held", held)
+	}
+	close(disk)
+	for range bodies {
+		if err := <-sent; err != nil {
+			t.Error(err)
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // "The majority side serves again within 5 seconds." The cluster holds next to nothing, but every sync takes 200 ms.
@@ -45,9 +44,8 @@ func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
 	laggards{missedRounds: 100, valueBytes: 1000, delay: 125 * time.Millisecond}.serveInTime(t)
 }
 
-// With 16 MB of data each snapshot takes several round trips, of 250 ms on average. A receiver takes in 16 of the 60 at a time.
+// With 16 MB of data each snapshot takes several round trips, of 250 ms on average. So a receiver must take in all 60 at once.
 func TestThreeThatRestartWithTwoLaggardsServeInTime(t *testing.T) {
-	known.Sometimes(t, 65, `every group had taken a write only after`)
 	laggards{missedRounds: 3, valueBytes: 40_000, delay: 165 * time.Millisecond, thirdRestarts: true}.serveInTime(t)
 }
 
