@@ -6,11 +6,13 @@ held to four cores, both failed at the first try, while the same flood from one 
 **Cause.** An address is seen only when its connections are accepted, by when it has filled the kernel's queue of 4,096. Those were then let in at the ration's pace, which takes 0.8 s with four cores
 and 3.3 s with one. And each second the address was forgotten.
 
-**Fix.** An address that comes 128 times more than it takes to be ignored, and from which nobody has logged in, is barred for 20 s. The kernel drops its SYNs, and what it has
-in the queue is reset at an eighth of the cost to the ration. So filling the queue once costs a port about 670 connections of its ration in 20 s, where it cost 4,096 in one.
+**Fix.** An address that comes 128 times more than it takes to be ignored, and from which nobody has logged in, is barred. What it has in the queue is reset, at an eighth of the cost to the ration,
+so a full queue is gone in 0.1 to 0.4 s. And of all barred addresses only one a second is heard again, so together they can fill it no more often than one could.
+A plain bar of 20 s was tried first. It shut out whoever shared the address, and the floods of an older test.
 
 **Tests.** `tcp.TestWhatABarredAddressHasQueuedIsThrownOut` has a queue and a clock of its own. `strangers.TestFourAddressesKeepClientsOut`, `strangers.TestEightAddressesKeepAMajorityApart`.
 
-**Cost.** An honest client that shares a flood's address, from which nobody has yet logged in, may wait 20 s at a time. A rush from a new address may have connections reset until its first login, which ends the bar.
+**Cost.** Until someone has logged in from it, an honest client that shares a flood's address may be reset, and waits a second more for each other hostile address. So may a rush from a new address, until its first login.
 
-**What it does not cover.** Dozens of addresses, as the guarantee says: by the figures above, about 35 for each core. And addresses from which someone has logged in are treated as before.
+**What it does not cover.** Dozens of addresses, as the guarantee says: each may come 32 times a second unbarred, which adds up to the ration at about 40 for each core, and the filter holds 64.
+Addresses from which someone has logged in are treated as before.

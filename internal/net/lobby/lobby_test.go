@@ -484,23 +484,3 @@ func TestTheFirstInLineIsEvictedOnlyIfItIsSlow(t *testing.T) {
 		})
 	}
 }
-
-func TestTheLobbyIsBusyOnlyWhileGuestsTakeMuchTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := newLobby()
-		port := l.newPort(&l.strangers)
-		for _, c := range []struct {
-			every time.Duration
-			busy  bool
-		}{{time.Second, false}, {10 * handshake, true}, {time.Second, false}} {
-			for start := time.Now(); time.Since(start) < 2*busyMax; time.Sleep(c.every) {
-				g := l.arrive(port, 1)
-				g.shake(0)
-				g.Close()
-			}
-			if l.Busy() != c.busy {
-				t.Errorf("with a guest every %v, it is busy: %v", c.every, l.Busy())
-			}
-		}
-	})
-}

@@ -1,9 +1,6 @@
 package lobby
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// creditMax is also a window: the work that honest guests may have under way before any is refunded.
@@ -12,9 +9,6 @@ const (
 	wakeTime = 20 * time.Microsecond
 	// A turn that lasts this long is over: its guest is stuck, or the process was paused.
 	turnMax = 100 * time.Millisecond
-	// The lobby is busy while turns take over one part in so many of a core, and for a few seconds more.
-	busyParts        = 50
-	busyMin, busyMax = time.Second, 5 * time.Second
 )
 
 // Turns share out time. Only a few guests run at once, so they never queue for the processors ahead of
@@ -25,18 +19,7 @@ type turns struct {
 	share    float64 // of one core
 	credit   time.Duration
 	earnedAt time.Time
-	alarm    *time.Timer               // for when there is credit again
-	calmAt   atomic.Pointer[time.Time] // each turn puts it off
-}
-
-// Busy reports whether guests have lately taken enough time to be felt by whoever shares their threads.
-func (l *Lobby) Busy() bool { return l.untilCalm() > busyMin }
-
-func (l *Lobby) untilCalm() time.Duration {
-	if at := l.calmAt.Load(); at != nil {
-		return max(0, time.Until(*at))
-	}
-	return 0
+	alarm    *time.Timer // for when there is credit again
 }
 
 // request has the guest woken when its turn comes, or when it leaves.
@@ -95,7 +78,6 @@ func (l *Lobby) endTurn(g *Guest) {
 		g.self.parent, g.self.ticket, g.since = next, min(g.self.ticket, ^g.self.ticket), time.Now()
 	}
 	l.credit -= cost
-	l.calmAt.Store(new(time.Now().Add(min(l.untilCalm()+busyParts*cost, busyMax))))
 	l.free++
 	l.grant()
 }

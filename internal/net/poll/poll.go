@@ -41,10 +41,6 @@ const unnoticedMax = time.Millisecond
 
 // A Poller is for one goroutine, but for Wake.
 type Poller struct {
-	// Apart, if set, says when even an idle loop must keep a thread to itself, which costs more. A parked one
-	// wakes on whichever is free, and on a busy machine the kernel holds back a thread that has just done other work.
-	Apart func() bool
-
 	set     *set
 	sockets []*Socket // by descriptor
 	state   atomic.Int32
@@ -95,8 +91,7 @@ func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readab
 // Wait begins the next turn. It returns once it has told some sockets that they
 // are ready, after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration) {
-	apart := p.Apart != nil && p.Apart()
-	keepThread(apart || p.idleTime < p.pace)
+	keepThread(p.idleTime < p.pace)
 	now := time.Now()
 	due, took := now.Add(timeout), now.Sub(p.turnAt)
 	if !p.wokeAt.IsZero() && now.Sub(p.wokeAt) > unnoticedMax {
@@ -108,7 +103,7 @@ func (p *Poller) Wait(timeout time.Duration) {
 		doze(rest)
 		now = time.Now()
 	}
-	p.await(due, apart)
+	p.await(due)
 	p.state.Store(awake)
 	p.turnAt = time.Now()
 	p.idleTime += (min(p.turnAt.Sub(now), 8*dozeMax) - p.idleTime) / 8
@@ -125,18 +120,14 @@ func keepThread(busy bool) {
 }
 
 // await collects the sockets that are ready.
-func (p *Poller) await(due time.Time, apart bool) {
+func (p *Poller) await(due time.Time) {
 	var first time.Duration
 	left := time.Until(due)
 	sleeps := left > 0 && p.state.CompareAndSwap(awake, asleep)
 	if sleeps && left > dozeMax && p.idleTime < dozeMax {
 		first = dozeMax
 	}
-	switch {
-	case p.set.collect(first) || !sleeps:
-	case apart:
-		p.set.sleep(max(time.Until(due), 0))
-	default:
+	if !p.set.collect(first) && sleeps {
 		keepThread(false)
 		p.set.park(max(time.Until(due), 1)) // 0 would turn the alarm off
 		p.wokeAt = time.Now()

@@ -107,13 +107,6 @@ func (s *set) park(timeout time.Duration) {
 	s.collect(0)
 }
 
-// sleep is park on the caller's own thread.
-func (s *set) sleep(timeout time.Duration) {
-	limit := unix.NsecToTimespec(int64(timeout))
-	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, &limit, nil) // an interrupted sleep is only a short one
-	s.collect(0)
-}
-
 // doze is a Nap of which, as with collect, the scheduler is not told.
 func doze(d time.Duration) {
 	timeout := unix.NsecToTimespec(int64(d))

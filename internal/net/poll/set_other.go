@@ -51,7 +51,6 @@ func (s *set) report(report func(fd int, is Readiness)) {
 
 func (s *set) collect(timeout time.Duration) bool { return s.poll(int(timeout.Milliseconds())) }
 func (s *set) park(timeout time.Duration)         { s.poll(1 + int(timeout.Milliseconds())) }
-func (s *set) sleep(timeout time.Duration)        { s.park(timeout) }
 func (s *set) interrupt()                         { s.button.Write([]byte{0}) }
 
 func doze(d time.Duration) { Nap(d) }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 const (
 	arrivalsMax = 32  // of one address in a second, while the ration is short
 	excessMax   = 128 // beyond those, before it is barred
-	barSeconds  = 20
-	refusalsPer = 8 // cost as much as one connection that is let in
+	barSeconds  = 20  // of being heard, and keeping within bounds
+	refusalsPer = 8   // cost as much as one connection that is let in
 
 	ignoredMax = 64
 	trustedMax = 1 << 16
@@ -27,19 +28,20 @@ const (
 // dropped, which costs this process nothing, and an honest client only the wait until TCP sends them again.
 //
 // But an address is seen only at the head of that queue, by when it may have filled it. So one that comes far too often,
-// and from which nobody has logged in, is barred: it is ignored for much longer, and what it has in the queue is thrown out.
+// and from which nobody has logged in, is barred: what it has in the queue is thrown out, and of all
+// that are barred, only one a second is heard again.
 type Rationed struct {
 	net.Listener
 	ration *rate.Limiter // in refusals
 
 	mu      sync.Mutex
 	callers map[netip.Prefix]*caller // nil while there are none, and no timer runs
-	ignored []netip.Prefix
+	ignored []netip.Prefix           // the longest first
 	trusted map[netip.Prefix]bool
 }
 
 type caller struct {
-	arrivals    int // in this second
+	arrivals    int // in this second, and while it stays ignored
 	excess      int
 	secondsLeft int // until its excess is forgotten
 }
@@ -52,7 +54,7 @@ func Ration(l net.Listener, perSecond int) *Rationed {
 	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}}
 }
 
-// Accept returns the next connection that is not from a barred address.
+// Accept returns the next connection that is not thrown out.
 func (l *Rationed) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
@@ -88,7 +90,8 @@ func (l *Rationed) admits(source netip.Prefix) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := l.callers[source]
-	if c != nil && c.barred() {
+	if c != nil && c.barred() && c.arrivals >= arrivalsMax {
+		c.secondsLeft = barSeconds
 		return false
 	}
 	if l.ration.Tokens() >= float64(l.ration.Burst())/2 {
@@ -115,12 +118,13 @@ func (l *Rationed) admits(source netip.Prefix) bool {
 func (l *Rationed) endSecond() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.ignored = nil
+	l.ignored = slices.DeleteFunc(l.ignored, func(source netip.Prefix) bool { return !l.callers[source].barred() })
+	l.ignored = slices.Delete(l.ignored, 0, min(1, len(l.ignored)))
 	maps.DeleteFunc(l.callers, func(source netip.Prefix, c *caller) bool {
-		c.arrivals, c.secondsLeft = 0, c.secondsLeft-1
-		if c.secondsLeft > 0 && c.barred() && len(l.ignored) < ignoredMax {
-			l.ignored = append(l.ignored, source)
+		if slices.Contains(l.ignored, source) {
+			return false
 		}
+		c.arrivals, c.secondsLeft = 0, c.secondsLeft-1
 		return c.secondsLeft <= 0
 	})
 	if ignore(l.Listener, l.ignored); len(l.callers) == 0 {

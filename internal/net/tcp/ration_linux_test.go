@@ -109,18 +109,27 @@ func TestWhatABarredAddressHasQueuedIsThrownOut(t *testing.T) {
 				t.Errorf("behind %s, these were let in after %v: %v", from, time.Since(start), let)
 			}
 		}
+		ignored := func() int {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return len(l.ignored)
+		}
+		if ignored() < 2 {
+			t.Errorf("only %d are still ignored", ignored())
+		}
+		for left := ignored(); left > 0; left-- {
+			if time.Sleep(time.Second); ignored() != left-1 {
+				t.Errorf("of %d that were ignored, %d are a second later", left, ignored())
+			}
+		}
 		b.queue = slices.Repeat([]string{"10.0.0.1"}, each)
 		if let := drain(l); let["10.0.0.1"] != each {
 			t.Errorf("of a rush from where someone has logged in, these were let in: %v", let)
 		}
-		time.Sleep(barSeconds / 2 * time.Second)
-		if l.mu.Lock(); len(l.ignored) != 4 {
-			t.Errorf("these are ignored: %v", l.ignored)
+		time.Sleep(2 * barSeconds * time.Second)
+		if l.mu.Lock(); len(l.callers) > 0 {
+			t.Errorf("%d addresses are remembered", len(l.callers))
 		}
 		l.mu.Unlock()
-		time.Sleep(barSeconds * time.Second)
-		if b.queue = []string{"10.0.0.66"}; drain(l)["10.0.0.66"] != 1 || len(l.ignored) > 0 {
-			t.Errorf("the bar has not ended, and these are ignored: %v", l.ignored)
-		}
 	})
 }
