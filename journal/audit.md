@@ -1,6 +1,7 @@
 # Auditing from outside
 
 [docs/audit.md](../docs/audit.md) says what the audit checks now. This is what it found on the way, and where it was itself wrong.
+[audit-first-fixes.md](audit-first-fixes.md) has the runs that followed `8d8a9ea`.
 
 The store's own tests share their authors' blind spots. So the harness was written from the requirements and the documents alone, with its own
 clients, recorder and faults, and judges each record twice: by `tappet check`, and by Porcupine with a model of its own.
