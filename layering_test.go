@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
-	{"core/group", "core/leading", "core/command/commandtest"},
+	{"core/group", "core/leading", "core/link", "core/command/commandtest"},
 	{"core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
@@ -46,7 +46,7 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/group", "core/leading", "core/consensus", "core/recovery", "core/membership", "core/command", "core/kv", "core/placement", "wire",
+		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/kv", "core/placement", "wire",
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}

@@ -2,6 +2,8 @@
 
 This replaces the rules of [health.md](health.md) and [slow-nodes.md](slow-nodes.md). Those pages still say what each fault taught us.
 
+Rule 4, and the guesses under [Congestion](#congestion), have since made way for bounded links: see [B39](bugs/39-queues-feed-themselves.md) and [B40](bugs/40-large-writes.md).
+
 ## The problem
 
 Seventeen rules decided when a leader gave way, in three packages. Each had come with a failing test, and each knew one cause.

@@ -8,7 +8,7 @@
 
 **Test.** `sim.TestNodesThatRestTogetherDoNotKeepChangingTheirMinds`.
 
-**Cost.** If three or more begin at one moment, none may rest. B40's `TestThreeSoundNodesStopAfterLargeEntries` passed with this fix alone, but on only two seeds of eight, so it keeps its mark.
+**Cost.** If three or more begin at one moment, none may rest. B40's `TestThreeSoundNodesServeAfterLargeEntries` passed with this fix alone, but on only two seeds of eight.
 
 **Review.** An independent review found no fault. A rest is waived only while that one lasts: the next group that the node loses begins another.
 In a cell of three or four, two that begin at one moment are enough for neither to rest.

@@ -203,6 +203,20 @@ func TestAFollowerIgnoresWhatWasOvertakenOrHasWaitedInAQueue(t *testing.T) {
 	r.expect(r.vote == 3, "it ignores all that has waited, not only a leader's word")
 }
 
+// Heartbeats pass the appends that wait for a full link.
+func TestAnAppendThatWasOvertakenIsTakenButIsNoSignOfLife(t *testing.T) {
+	r := newRig(t, 3)
+	r.hear(Message{Kind: Heartbeat, From: 2, Term: 2, Hint: 5})
+	r.tick(patienceTicks - 1)
+	before := r.LogEnd()
+	r.hear(r.next(0, entry{}))
+	r.expect(r.LogEnd().Index == before.Index+1, "it did not take the entry")
+	r.tick(1)
+	r.expect(r.leader == 0, "it took that for a sign of life")
+	r.hear(r.next(0, entry{}))
+	r.expect(r.leader == 0, "a straggler made it loyal again")
+}
+
 func TestALeaderThatAsksWhoLeadsHasSteppedDown(t *testing.T) {
 	r := newRig(t, 3)
 	r.follow(2)

@@ -13,8 +13,9 @@ import (
 // the last, the one replica whose log could win might think itself no voter.
 
 const (
-	askTicks    = 5
-	rumourTicks = 25 // a reported leader is believed this long
+	askTicks      = 5
+	askAgainTicks = 20 // after the first few: groups that all asked often would fill a thin link, and keep each other from electing
+	rumourTicks   = 25 // a reported leader is believed this long
 )
 
 type inquiry struct {
@@ -38,7 +39,8 @@ func (r *Replica) tickInquiry() {
 	}
 	// One that is to stay gives an election its time first. One that is not has clients to send elsewhere.
 	patient := r.lostTicks == 0 && r.target.Has(r.host.Self())
-	if r.lostTicks%askTicks == 0 && !patient {
+	due := r.lostTicks%askAgainTicks == 0 || r.lostTicks < askAgainTicks && r.lostTicks%askTicks == 0
+	if due && !patient {
 		r.ask(r.acquaintances())
 	}
 	r.lostTicks++

@@ -173,30 +173,6 @@ func TestAStalledLeaderJudgesSilenceByTheLengthOfItsStall(t *testing.T) {
 	r.expect(!r.Leads(), "a long stall made it wait for more than a timeout")
 }
 
-func TestALeaderWaitsForAFollowerWhileItsLinkIsCongested(t *testing.T) {
-	r := newRig(t, 3)
-	r.win()
-	r.propose()
-	r.deaf = 2
-	r.tick(10 * stallTicks)
-	r.expect(r.Leads(), "it gave up on a follower that is up")
-	r.expect(!r.Idle(), "waiting for it counted as its acknowledgement")
-	r.deaf = 0
-	r.tick(1)
-	r.expect(!r.Leads(), "it waits for one that may never hear it")
-}
-
-func TestAFollowerWaitsForACongestedLeaderUntilItIsOverdue(t *testing.T) {
-	r := newRig(t, 3)
-	r.hear(Message{Kind: Heartbeat, From: 2, Term: r.term + 1})
-	r.deaf = 2
-	r.tick(10 * patienceTicks)
-	r.expect(r.leader == 2, "it gave up on a leader whose frame is on its way")
-	r.overdue = true
-	r.tick(1)
-	r.expect(r.leader == 0, "it waits for a leader that it could do without")
-}
-
 func TestOnePauseIsNoStall(t *testing.T) {
 	r := newRig(t, 3)
 	r.win()
@@ -302,34 +278,4 @@ func TestOnlyAServingLeaderHandsOverOrResignsAndOnlyToOneThatCouldSucceed(t *tes
 		r.HandOver(to)
 	}
 	r.expect(r.lead.successor == 3, "it hands over to %v", r.lead.successor)
-}
-
-func TestOnlyAProbeOnACongestedLinkWaitsToBeRepeated(t *testing.T) {
-	r := newRig(t, 3)
-	r.win()
-	r.propose()
-	resent := func() bool {
-		r.sent = nil
-		r.hear(Message{Kind: HeartbeatReply, From: 2, Term: r.term})
-		return slices.ContainsFunc(r.take(Append), func(m Message) bool { return m.To == 2 })
-	}
-	wait := func(ticks int) {
-		for range ticks {
-			r.tick(1)
-			r.commitWith(3)
-		}
-	}
-	r.deaf = 2
-	r.expect(resent(), "it did not look for lost entries")
-	r.stir().ReportUnreachable(2)
-	for range 2 {
-		r.expect(!resent(), "it repeated a probe that may be on its way")
-		wait(electionTicks - 1)
-		r.expect(!resent(), "it did not wait for long enough")
-		wait(1)
-		r.expect(resent(), "it never repeats a probe")
-	}
-	r.expect(!resent(), "it repeated a probe that may be on its way")
-	r.deaf = 0
-	r.expect(resent(), "it waits though the link is free")
 }

@@ -29,8 +29,7 @@ type rig struct {
 	leases, impatient, slowDisk, busy bool
 
 	deaf    placement.NodeID // it is heard, but does not hear
-	overdue bool             // every peer is
-	late    placement.NodeID // this one is
+	late    placement.NodeID // is overdue
 	unfit   placement.NodeID
 	healths map[placement.NodeID]Health // in place of those
 
@@ -74,7 +73,7 @@ func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config, _ ...plac
 }
 
 func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
-	return r.overdue || node == r.late
+	return node == r.late
 }
 
 func (r *rig) Zone(placement.NodeID) string { return "" }
@@ -83,7 +82,7 @@ func (r *rig) Health(node placement.NodeID) Health {
 	if health, ok := r.healths[node]; ok {
 		return health
 	}
-	return Health{Linked: node != r.deaf, Congested: node == r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
+	return Health{Linked: node != r.deaf, Stores: true, Fit: node != r.unfit, Leases: r.leases}
 }
 
 func (r *rig) Send(m *Message) { r.sent, r.said[m.String()] = append(r.sent, *m), true }

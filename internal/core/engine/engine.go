@@ -1,7 +1,7 @@
 // Package engine is all of one node's replicas, run in turns on one thread.
 //
 // A turn is Begin, any inputs, and Flush. Whatever the replicas have to say in
-// a turn leaves as one frame for each peer and one batch for the disk, so the
+// a turn leaves as one frame for each peer, if its link has room, and one batch for the disk, so the
 // busier a node is, the less each operation costs.
 //
 // The engine has no I/O, no clock and no goroutines. Package loop gives it the
@@ -17,6 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/leading"
+	"github.com/harrowgate/tappet/internal/core/link"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -27,7 +28,10 @@ import (
 type World interface {
 	// Send may lose, delay, repeat and reorder whole frames.
 	Send(to placement.NodeID, frame []byte)
-	leading.Host
+	// Reconnect hints that the connection to a node may be dead without knowing it.
+	Reconnect(placement.NodeID)
+	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
+	Hangup(placement.NodeID)
 	// Transfer takes a snapshot to the node of install.To, which saves it and
 	// calls Install. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
@@ -38,6 +42,8 @@ type World interface {
 
 	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length.
 	Append(batch uint64, records []byte)
+	// Probe has a few bytes written and synced, and leads to Probed.
+	Probe()
 	// Release gives up the log before the batch.
 	Release(batch uint64)
 	// Save writes a snapshot file and leads to Saved.
@@ -80,6 +86,8 @@ type Config struct {
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
 	Random         func() uint64
 	Log            *slog.Logger
+	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
+	Watch func(*consensus.Message)
 }
 
 // An Engine is for one goroutine at a time.
@@ -117,7 +125,7 @@ type hosted struct {
 // New starts the stored replicas and makes those that are missing. It begins a turn.
 func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
-	e.policy = leading.New(c.World, c.Self, len(c.Map.Groups))
+	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	if c.Map.Sole() {
 		e.soleBy = c.Map
@@ -181,7 +189,7 @@ func (e *Engine) submit(req *group.Request) {
 	switch h := e.touch(req.Group); {
 	case h == nil:
 		req.Answer(group.Moved, 0)
-	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
+	case req.Op.Writes() && (e.backedUp() && h.Replica().Leads() || e.policy.TooLarge(len(req.Op))):
 		req.Answer(group.Busy, 0)
 	default:
 		h.Submit(req)
@@ -259,13 +267,18 @@ func (e *Engine) Flush() {
 		h.Flush()
 		h.touched = false
 		if leader := h.Replica().Leader(); leader != h.leader {
+			if h.leader == e.Self {
+				for _, l := range e.links {
+					l.Deposed(h.id)
+				}
+			}
 			h.leader, e.newLeaders = leader, e.newLeaders+1
 		}
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
 	e.flushRecords()
-	e.flushFrames()
+	link.Flush(e.links, e.now.Monotonic)
 	if len(e.jobs) >= jobsMin {
 		e.flushJobs()
 	}
@@ -274,14 +287,13 @@ func (e *Engine) Flush() {
 // shed lets go of the buffers that a burst has swollen, and of the frames that old entries point into.
 func (e *Engine) shed() {
 	e.records, e.message.Entries = wire.Reusable(e.records), nil
-	for _, p := range e.known {
-		if p != nil {
-			p.frame = wire.Reusable(p.frame)
-		}
+	for _, l := range e.links {
+		l.Shed()
 	}
 }
 
 func (e *Engine) tick() {
+	e.tickLinks()
 	e.tickPolicy()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
@@ -357,7 +369,7 @@ func (e *Engine) Status() *Status {
 	return s
 }
 
-// host shows an engine to its replicas.
+// host shows an engine to its replicas and its policy.
 type host struct{ *Engine }
 
 func (h host) Self() placement.NodeID { return h.Config.Self }

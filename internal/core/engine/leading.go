@@ -58,9 +58,20 @@ func (e *Engine) tickPolicy() {
 	}
 	for _, p := range e.neighbours {
 		if e.policy.Greets(p.id) {
-			e.beginFrame(p)
+			p.link.Greet()
 		}
 	}
+}
+
+func (h host) Probe()                               { h.World.Probe() }
+func (h host) Pad(node placement.NodeID, bytes int) { h.peer(node).link.Pad(bytes) }
+
+func (h host) Rate(node placement.NodeID) int { return h.peer(node).link.Rate() }
+
+func (h host) Unanswered(node placement.NodeID) time.Duration { return h.peer(node).link.Unanswered() }
+
+func (h host) Backlog(node placement.NodeID, group placement.GroupID) int {
+	return h.peer(node).link.Backlog(group)
 }
 
 func (h host) Zone(node placement.NodeID) string { return h.Map.Zone(node) }

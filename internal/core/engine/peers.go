@@ -6,13 +6,12 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/leading"
+	"github.com/harrowgate/tappet/internal/core/link"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-const frameBytesFull = 1 << 20 // a frame this large is sent without waiting for the turn's end
-
-// A frame is a header about its sender, and then messages.
+// A frame is the head that its link gives it, a header about its sender, and then messages.
 type header struct {
 	leading    leading.Header
 	leases     bool
@@ -28,11 +27,12 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{leading.DecodeHeader(d), d.Bool(), int64(d.Uint()), d.Uint()}
 }
 
-// Messages returns a decoder of the messages in a frame, for whoever watches the network.
-func Messages(frame []byte) wire.Decoder {
+// Messages returns a decoder of the messages that a frame completes, for whoever watches the network.
+func Messages(frame []byte, pieces *link.Assembler) wire.Decoder {
 	d := wire.NewDecoder(frame)
+	head := link.DecodeHead(&d)
 	decodeHeader(&d)
-	return d
+	return wire.NewDecoder(slices.Concat(pieces.Assemble(head), d.Rest()))
 }
 
 type peer struct {
@@ -41,13 +41,13 @@ type peer struct {
 	// heardAt lets its wall clock be carried forward while it is silent.
 	heardAt   time.Duration
 	transfers []transfer
-	frame     []byte // being filled
+	link      *link.Link
 }
 
 type peers struct {
-	known      []*peer // indexed by node
-	neighbours []*peer // those that share a group with this node
-	addressed  []*peer // this turn
+	known      []*peer      // indexed by node
+	neighbours []*peer      // those that share a group with this node
+	links      []*link.Link // to all that are known
 }
 
 func (e *Engine) peer(id placement.NodeID) *peer {
@@ -55,7 +55,8 @@ func (e *Engine) peer(id placement.NodeID) *peer {
 		e.known = append(e.known, nil)
 	}
 	if e.known[id] == nil {
-		e.known[id] = &peer{id: id}
+		e.known[id] = &peer{id: id, link: link.New(route{e, id})}
+		e.links = append(e.links, e.known[id].link)
 	}
 	return e.known[id]
 }
@@ -81,26 +82,33 @@ func (e *Engine) othersAmong(nodes []placement.NodeID) []placement.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), func(id placement.NodeID) bool { return id == e.Self })
 }
 
-// Receive takes in a peer's frame, which must stay untouched until Flush. Nil says that part of one has come.
+// Receive takes in a peer's frame, which must stay untouched until Flush.
 func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
-	if frame == nil {
-		e.policy.HearPart(from)
-		return nil
-	}
 	d := wire.NewDecoder(frame)
-	heard := decodeHeader(&d)
+	head, heard := link.DecodeHead(&d), decodeHeader(&d)
 	if d.Err() != nil {
 		return d.Err()
 	}
 	p := e.peer(from)
 	p.header, p.heardAt = heard, e.now.Monotonic
-	e.policy.Hear(from, heard.leading, e.now.Monotonic)
+	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
+	p.link.Hear(head, len(frame), trip, transit, timed)
+	if err := e.step(p, wire.NewDecoder(p.link.Assemble(head))); err != nil {
+		return err
+	}
+	return e.step(p, d)
+}
+
+func (e *Engine) step(from *peer, d wire.Decoder) error {
 	for m := &e.message; d.More(); {
 		if err := m.Decode(&d); err != nil {
 			return err
 		}
-		if m.From.Node() != from || m.To.Node() != e.Self || from == e.Self {
+		if m.From.Node() != from.id || m.To.Node() != e.Self || from.id == e.Self {
 			return wire.ErrMalformed
+		}
+		if m.Kind == consensus.AppendReply && !m.Reject {
+			from.link.Acknowledged(m)
 		}
 		if len(m.Entries) > 0 && e.backedUp() {
 			continue // the leader will send them again
@@ -130,30 +138,40 @@ func (e *Engine) mapIsOld() bool {
 }
 
 func (h host) Send(m *consensus.Message) {
-	p := h.peer(m.To.Node())
-	h.beginFrame(p)
-	if p.frame = m.Append(p.frame); len(p.frame) >= frameBytesFull {
-		h.sendFrame(p)
+	if h.Watch != nil {
+		h.Watch(m)
+	}
+	h.peer(m.To.Node()).link.Send(m)
+}
+
+func (e *Engine) tickLinks() {
+	for _, p := range e.known {
+		if p != nil && p.link.Tick(e.policy.Hears(p.id)) {
+			host{e}.Hangup(p.id)
+		}
 	}
 }
 
-func (e *Engine) beginFrame(p *peer) {
-	if len(p.frame) == 0 {
-		p.frame = header{e.policy.HeaderFor(p.id, e.now.Monotonic), e.Leases, e.now.Wall, e.Map.Version}.append(p.frame)
-		e.addressed = append(e.addressed, p)
-	}
+func (h host) Hangup(node placement.NodeID) {
+	h.World.Hangup(node)
+	h.peer(node).link.Reset()
 }
 
-func (e *Engine) sendFrame(p *peer) {
-	if len(p.frame) > 0 {
-		e.World.Send(p.id, p.frame)
-		p.frame = p.frame[:0]
-	}
+// Reconnect leaves the window as it is: the old connection lasts until there is a new one.
+func (h host) Reconnect(node placement.NodeID) {
+	h.World.Reconnect(node)
+	h.peer(node).link.Clear()
 }
 
-func (e *Engine) flushFrames() {
-	for _, p := range e.addressed {
-		e.sendFrame(p)
-	}
-	e.addressed = e.addressed[:0]
+// A route shows an engine to one of its links.
+type route struct {
+	*Engine
+	to placement.NodeID
+}
+
+func (r route) Now() time.Duration { return r.now.Monotonic }
+func (r route) Send(frame []byte)  { r.World.Send(r.to, frame) }
+
+func (r route) AppendHeader(frame []byte) []byte {
+	return header{r.policy.HeaderFor(r.to, r.now.Monotonic), r.Leases, r.now.Wall, r.Map.Version}.append(frame)
 }

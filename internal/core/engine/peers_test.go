@@ -18,10 +18,12 @@ type switchboard struct {
 	shelf
 	frames      []int // the length of each
 	reconnected []placement.NodeID
+	hungUp      []placement.NodeID
 }
 
 func (s *switchboard) Send(_ placement.NodeID, frame []byte)   { s.frames = append(s.frames, len(frame)) }
 func (s *switchboard) Reconnect(to placement.NodeID)           { s.reconnected = append(s.reconnected, to) }
+func (s *switchboard) Hangup(to placement.NodeID)              { s.hungUp = append(s.hungUp, to) }
 func (s *switchboard) Transfer(*consensus.Message, *kv.Frozen) {}
 
 func newSwitchboard() *switchboard {
@@ -36,7 +38,7 @@ func newSwitchboard() *switchboard {
 }
 
 func frameOf(messages ...consensus.Message) []byte {
-	frame := header{}.append(nil)
+	frame := header{}.append(make([]byte, 4)) // behind a head that says nothing
 	for _, m := range messages {
 		frame = m.Append(frame)
 	}
@@ -77,16 +79,19 @@ func TestANodeWhoseDiskIsFarBehindTakesNoEntriesButStillListens(t *testing.T) {
 
 func TestATurnSendsAPeerOneFrameUnlessThatIsFull(t *testing.T) {
 	s := newSwitchboard()
-	for _, bytes := range []int{10, 10, frameBytesFull} {
+	send := func(bytes int) {
 		host{s.engine}.Send(&consensus.Message{Kind: consensus.Append, To: 2, Entries: []*pb.Entry{{Data: make([]byte, bytes)}}})
 	}
+	for _, bytes := range []int{10, 10, 450} {
+		send(bytes)
+	}
 	early := len(s.frames)
-	if s.engine.Flush(); early != 1 || len(s.frames) != 1 || len(s.engine.addressed) > 0 {
+	if s.engine.Flush(); early != 1 || len(s.frames) != 1 {
 		t.Errorf("it sent frames of %v bytes, %d of them early", s.frames, early)
 	}
 }
 
-func TestOnlyALinkThatIsSilentAndStuckIsMadeAnew(t *testing.T) {
+func TestOnlyALinkThatIsSilentIsMadeAnew(t *testing.T) {
 	s := newSwitchboard()
 	e, next := s.engine, s.engine.Map.Next()
 	next.Groups[0].Former = []placement.NodeID{4, 2}
@@ -94,7 +99,7 @@ func TestOnlyALinkThatIsSilentAndStuckIsMadeAnew(t *testing.T) {
 	const ticks = 130 // over two seconds
 	for range ticks {
 		e.Begin(Time{Monotonic: e.NextTick()})
-		_, _ = e.Receive(2, frameOf()), e.Receive(3, nil)
+		_, _ = e.Receive(2, frameOf()), e.Receive(3, frameOf())
 		e.Flush()
 	}
 	if !slices.Equal(s.reconnected, []placement.NodeID{4, 4}) {
@@ -107,6 +112,18 @@ func TestOnlyALinkThatIsSilentAndStuckIsMadeAnew(t *testing.T) {
 	old := e.mapIsOld()
 	if e.Lost(2); !old || e.mapIsOld() {
 		t.Errorf("its map is old by a peer's word: %v; and once that is lost: %v", old, e.mapIsOld())
+	}
+}
+
+// A silent peer may only be paused, with the frames in its hands.
+func TestAStreamIsThrownAwayIfItsPeerIsHeardButAcknowledgesNothing(t *testing.T) {
+	s := newSwitchboard()
+	for e := s.engine; e.ticks < 75; e.Flush() {
+		e.Begin(Time{Monotonic: e.NextTick()})
+		_ = e.Receive(2, frameOf())
+	}
+	if !slices.Equal(s.hungUp, []placement.NodeID{2}) {
+		t.Errorf("it hung up on %v", s.hungUp)
 	}
 }
 

@@ -6,11 +6,11 @@
 //  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
 //     So does one whose own turn and disk take three times as long as those of a majority that could do
 //     without it, and one that must refuse writes that a peer could take, even with its help.
-//  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have.
+//  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have, or are full.
+//     Full links are compared with links under the same load (load.go).
 //  3. A node that has lost a group in these ways, or against its will, rests, and then takes its
 //     groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
-//  4. Silence on a congested link means nothing. But a follower that could do without its
-//     leader does not wait for one whose frames come far too late, and ignores them.
+//  4. A follower that could do without its leader ignores frames from it that come far too late.
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 //
 // It can only have a replica hand over or resign, and say who is willing to lead, which
@@ -34,15 +34,12 @@ const (
 	margin    = 3                     // by this factor a rival is quicker
 	// stuck is a delay at which a link or a disk counts as giving no service.
 	stuck = 500 * time.Millisecond
-	// A large frame may be as slow on any rival's links, and no idle link shows that. So it gets this
-	// long before it is thrown away with its leader. Any longer would keep one whose own uplink is thin.
-	graceTime = 3 * stuck
-	// Nodes that have fallen silent may be so only to this one. A stall this long no longer takes them for gone.
-	silenceTime = 5 * stuck
 
 	// A node sheds groups in steps. One takes so many ticks at a wait that is barely too long, and an eighth of that at twice the wait.
 	stepTicks = 150
-	stepsMax  = 60 // for all the groups that it has a replica of
+	// A wait that is only a little too long is noisy, and must not bring two steps together.
+	mildWait, mildPause = 4 * tolerated, 220 * time.Millisecond
+	stepsMax            = 60 // for all the groups that it has a replica of
 
 	steadyTime = 2 * time.Second // a successor has been willing for so long, and a group tries one no more often
 
@@ -59,6 +56,14 @@ type Host interface {
 	Reconnect(placement.NodeID)
 	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
 	Hangup(placement.NodeID)
+	// Unanswered is how long a node has kept the acknowledgement of a frame waiting.
+	Unanswered(placement.NodeID) time.Duration
+	// Rate is how many bytes a second a node has just acknowledged.
+	Rate(placement.NodeID) int
+	// Backlog is how many bytes are in flight to a node, if a group's entries wait behind those and they are moving; or 0.
+	Backlog(placement.NodeID, placement.GroupID) int
+	// Pad has the link to a node carry so many bytes of nothing.
+	Pad(to placement.NodeID, bytes int)
 }
 
 // A Replica is all that the policy sees of a group, and all that it can ask of it.
@@ -97,11 +102,13 @@ type Policy struct {
 	Circumstances
 	measure
 	links
+	loads
 
 	reason       string        // for standing aside; "" if it is willing to lead
 	outdoneUntil time.Duration // so that a noisy measure does not make that flicker
 	beaten       uint8         // a bit for each of the latest stretches in which it had a rival
 	arrears      float64       // of a step
+	steppedAt    time.Duration
 	lostAt       time.Duration // the latest group, in a way that begins a rest
 	rested       time.Duration // the length of the latest rest
 	welcomeAt    time.Duration // when the rest and the probation are both over
@@ -116,6 +123,7 @@ type seat struct {
 
 	applied   consensus.Position
 	appliedAt time.Duration
+	crossedAt time.Duration // its entries were last seen to wait for full links; see load.go
 }
 
 // New returns the policy of a node that has just started.
@@ -127,6 +135,7 @@ func New(host Host, self placement.NodeID, groups int) *Policy {
 func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.Circumstances = c
 	p.tickLinks()
+	p.tickLoad(replicas)
 	p.tickMeasure(replicas)
 
 	outdone := p.outdone(replicas)
@@ -183,11 +192,14 @@ func (p *Policy) resigns(r Replica, outdone bool) bool {
 	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), p.awaited()...) {
 		return true
 	}
+	if r.Stalled() && p.outcarried(r) {
+		return true
+	}
 	if !outdone {
 		return false
 	}
 	wait := p.present.toMajority(p.self, r.Config())
-	return wait >= stuck && p.hasRival(r.Config(), wait, p.excused...)
+	return (wait >= stuck || p.jammed) && p.hasRival(r.Config(), wait)
 }
 
 // awaited lists the nodes that a rival would have to wait for as well. That includes those that are
@@ -195,10 +207,10 @@ func (p *Policy) resigns(r Replica, outdone bool) bool {
 func (p *Policy) awaited() []placement.NodeID {
 	for _, l := range p.own.links {
 		if l.wait >= stuck && p.count(func(peer *peer) bool { return peer.heard() && worse(l.wait, peer.to(l.to)) }) > 0 {
-			return p.excused
+			return nil
 		}
 	}
-	return slices.Concat(p.Copying, p.excused)
+	return p.Copying
 }
 
 func worse(wait, than time.Duration) bool { return wait >= tolerated && wait > margin*than }
@@ -210,16 +222,8 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 	}
 	without = append(slices.Clip(without), p.self)
 	for _, id := range c.Members() {
-		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && (peer.heard() || p.Now < peer.congestedUntil) {
-			// Its report may have sat in a jam. If our link has grown slower since, so may its others have.
-			// But while only parts of a frame come, no better one will: it must be believed, except of those that have fallen silent.
-			grown, without := time.Duration(1), without
-			if peer.heard() {
-				grown = max(1, peer.trip/max(1, peer.to(p.self)))
-			} else if wait < silenceTime {
-				without = slices.Concat(without, p.silent)
-			}
-			quicker := worse(wait/grown, peer.estimate(peer.id, c, without...))
+		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
+			quicker := worse(wait, peer.estimate(peer.id, c, without...))
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
 			}
@@ -281,10 +285,15 @@ func (p *Policy) quota(outdone bool, groups int) int {
 	if p.Refuses {
 		return groups
 	}
-	wait := max(p.wait, p.achieved.worst()) // a write that is waiting now may have only begun to
+	wait := max(p.wait, p.achieved.most()) // a write that is waiting now may have only begun to
 	p.arrears += math.Pow(float64(min(wait, stuck))/float64(tolerated), 3) / stepTicks
 	steps := int(p.arrears)
-	p.arrears -= float64(steps)
+	if steps == 0 || wait < mildWait && p.Now < p.steppedAt+mildPause {
+		return 0
+	} else if wait < mildWait {
+		steps = 1
+	}
+	p.arrears, p.steppedAt = min(p.arrears-float64(steps), 1), p.Now
 	return steps * max(1, groups/stepsMax)
 }
 
@@ -340,7 +349,7 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", Local: p.own.local, RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	return consensus.Health{Linked: peer.linked(), Congested: p.Now < peer.congestedUntil, Stores: peer.local < never, Fit: peer.willing(), Local: peer.local}
+	return consensus.Health{Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing(), Local: peer.local}
 }
 
 // CouldCommit reports whether a peer could lead these voters without those nodes, willing or not.
@@ -348,12 +357,8 @@ func (p *Policy) CouldCommit(node placement.NodeID, c *membership.Config, withou
 	return p.peer(node).linked() && p.peer(node).estimate(node, c, without...) < never
 }
 
-// Overdue is rule 4. Only the wait behind other frames counts, so none is late merely for its size.
+// Overdue is rule 4. Only a link that has shrunk under what was in flight makes frames so late, and their sender may have frozen since.
 func (p *Policy) Overdue(node placement.NodeID, c *membership.Config) bool {
-	peer := p.peer(node)
-	queued := peer.trip - peer.gap
-	if !peer.heard() {
-		queued = never
-	}
-	return queued >= 2*stuck && p.Now >= peer.excusedUntil && worse(queued, p.present.estimate(p.self, c, node))
+	trip := p.peer(node).trip
+	return trip >= 2*stuck && worse(trip, p.present.estimate(p.self, c, node))
 }

@@ -18,29 +18,34 @@ type cell struct {
 	policies [6]*Policy
 	states   [6]Circumstances
 	cut      [6][6]bool
-	trickles [6][6]bool // only parts of a frame get through
 	config   membership.Config
 	now      time.Duration
 
-	resigned   bool
-	reconnects int
-	wait       time.Duration
+	resigned bool
+	backlog  [6]int // of node 1, for each peer
+	padded   int    // bytes, by all
+	wait     time.Duration
 }
 
-func (c *cell) Reconnect(placement.NodeID)   { c.reconnects++ }
-func (*cell) Applied() consensus.Position    { return consensus.Position{} }
-func (*cell) Probe()                         {}
-func (*cell) Hangup(placement.NodeID)        {}
-func (*cell) Group() placement.GroupID       { return 0 }
-func (c *cell) Config() *membership.Config   { return &c.config }
-func (c *cell) Leads() bool                  { return !c.resigned }
-func (c *cell) Wait() time.Duration          { return c.wait }
-func (c *cell) Stalled() bool                { return c.wait > time.Second }
-func (*cell) Preferred() placement.NodeID    { return 1 }
-func (*cell) Going() bool                    { return false }
-func (*cell) Successors() []placement.NodeID { return nil }
-func (*cell) HandOver(placement.NodeID)      {}
-func (c *cell) Resign()                      { c.resigned = true }
+func (c *cell) Backlog(to placement.NodeID, _ placement.GroupID) int { return c.backlog[to] }
+func (c *cell) Pad(_ placement.NodeID, bytes int)                    { c.padded += bytes }
+
+func (*cell) Rate(placement.NodeID) int                 { return 0 }
+func (*cell) Unanswered(placement.NodeID) time.Duration { return 0 }
+func (*cell) Reconnect(placement.NodeID)                {}
+func (*cell) Applied() consensus.Position               { return consensus.Position{} }
+func (*cell) Probe()                                    {}
+func (*cell) Hangup(placement.NodeID)                   {}
+func (*cell) Group() placement.GroupID                  { return 0 }
+func (c *cell) Config() *membership.Config              { return &c.config }
+func (c *cell) Leads() bool                             { return !c.resigned }
+func (c *cell) Wait() time.Duration                     { return c.wait }
+func (c *cell) Stalled() bool                           { return c.wait > time.Second }
+func (*cell) Preferred() placement.NodeID               { return 1 }
+func (*cell) Going() bool                               { return false }
+func (*cell) Successors() []placement.NodeID            { return nil }
+func (*cell) HandOver(placement.NodeID)                 {}
+func (c *cell) Resign()                                 { c.resigned = true }
 
 var all = nodes{1, 2, 3, 4, 5}
 
@@ -64,9 +69,7 @@ func (c *cell) run(length time.Duration) {
 			p.Tick(c.states[n], []Replica{c}[:wire.Bit(n == 1)])
 			p.Probed(time.Millisecond)
 			for _, to := range all {
-				if c.trickles[n][to] {
-					c.policies[to].HearPart(n)
-				} else if to != n && !c.cut[n][to] && !c.cut[to][n] {
+				if to != n && !c.cut[n][to] && !c.cut[to][n] {
 					d := wire.NewDecoder(p.HeaderFor(to, c.now).Append(nil))
 					c.policies[to].Hear(n, DecodeHeader(&d), c.now)
 				}
@@ -161,35 +164,39 @@ func TestALateLeaderIsIgnoredOnlyByVotersThatCanDoWithoutIt(t *testing.T) {
 	}
 }
 
-// To dial again would throw the frame away.
-func TestBothEndsKnowThatAFrameIsCrossing(t *testing.T) {
-	c := newCell()
-	congested := func() (sender, receiver bool) {
-		return c.policies[1].Health(2).Congested, c.policies[2].Health(1).Congested
-	}
-	c.trickles[1][2] = true
-	c.run(time.Minute)
-	if sender, receiver := congested(); !sender || !receiver || c.reconnects > 0 {
-		t.Errorf("while it moves, congested: %v, %v; %d reconnects", sender, receiver, c.reconnects)
-	}
-	c.trickles[1][2], c.cut[1][2] = false, true
-	c.run(2 * time.Second)
-	if sender, receiver := congested(); sender || receiver || c.reconnects != 2 {
-		t.Errorf("once it has stopped, congested: %v, %v; %d reconnects", sender, receiver, c.reconnects)
+func TestAGroupWaitsForEntriesThatAreCrossingButNotForEver(t *testing.T) {
+	for name, tc := range map[string]struct {
+		backlog [6]int
+		waits   time.Duration
+	}{
+		"links that it needs":            {[6]int{2: 1000, 1000, 1000}, crossingTime},
+		"links that it could do without": {[6]int{2: 1000, 1000}, time.Second},
+	} {
+		c := newCell()
+		for c.backlog = tc.backlog; !c.resigned && c.wait < time.Minute; c.run(consensus.TickInterval) {
+			c.wait += consensus.TickInterval
+		}
+		if c.wait < tc.waits || c.wait > tc.waits+stuck {
+			t.Errorf("%s: it resigned after %v", name, c.wait)
+		}
 	}
 }
 
-// A large frame on a quick link comes in parts too, and a dead node's last bytes excuse nothing.
-func TestPartsCountOnlyOnALinkThatIsSilentAndOpen(t *testing.T) {
+func TestPeersPadTheirLinksNowAndThenWhileALeaderWaitsForItsOwn(t *testing.T) {
 	c := newCell()
-	p := c.policies[2]
-	if p.HearPart(1); p.Health(1).Congested {
-		t.Error("a link that brings whole frames is congested")
+	c.backlog, c.wait = [6]int{2: 1000, 1000, 1000, 1000}, time.Millisecond
+	if c.run(time.Second); c.padded > 0 {
+		t.Error("they pad for a leader that is quick")
 	}
-	c.trickles[1][2] = true
-	c.run(time.Second)
-	if p.Lost(1); p.Health(1).Congested {
-		t.Error("a link that has closed is congested")
+	c.states[1].Unsynced = 2 * tolerated
+	if c.run(paddingPause); c.padded != 4*3*6000 {
+		t.Errorf("four peers padded their links to each other with %d bytes", c.padded)
+	}
+	c.backlog = [6]int{}
+	c.run(stuck)
+	c.padded = 0
+	if c.run(5 * time.Second); c.padded > 0 {
+		t.Error("they go on padding")
 	}
 }
 

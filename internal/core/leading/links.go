@@ -16,37 +16,39 @@ const (
 
 // A report is what a node says of itself.
 type report struct {
-	willing  bool // to lead
-	roomy    bool
-	reversed bool          // the order in which it takes its groups back
-	rest     time.Duration // what is left of it, and of the probation
-	local    time.Duration // the wait for its own turn and disk
-	links    []link
+	willing       bool // to lead
+	roomy         bool
+	reversed      bool          // the order in which it takes its groups back
+	rest          time.Duration // what is left of it, and of the probation
+	local         time.Duration // the wait for its own turn and disk
+	load          int           // bytes in flight on a full link for which its writes wait; see load.go
+	writeBytesMax int           // that its links could carry, if they have just failed to; or 0
+	links         []link
 }
 
 // A link is the wait for one peer's acknowledgement.
 type link struct {
 	to   placement.NodeID
 	wait time.Duration
+	rate int // bytes a second that it has been seen to carry
 }
 
-// A Header is at the head of every frame, so it is timed in the very queue that entries take.
+// A Header is at the head of every frame, so it is timed on the very link that entries take.
 type Header struct {
 	// sent is by the sender's clock, and echo by the receiver's: the last sent that
 	// was heard, plus how long ago.
 	sent, echo time.Duration
-	deaf       bool    // the sender no longer hears the receiver,
-	partly     bool    // but for parts of a frame
+	deaf       bool    // the sender no longer hears the receiver
 	report     *report // only in a greeting
 }
 
 // Append appends the encoding of h to b.
 func (h Header) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.partly), wire.Bit(h.report != nil))
+	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil))
 	if r := h.report; r != nil {
-		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(len(r.links)))
+		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(r.load), uint64(r.writeBytesMax), uint64(len(r.links)))
 		for _, l := range r.links {
-			b = wire.AppendUints(b, uint64(l.to), micros(l.wait))
+			b = wire.AppendUints(b, uint64(l.to), micros(l.wait), uint64(l.rate>>10))
 		}
 	}
 	return b
@@ -56,13 +58,13 @@ func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
 
 // DecodeHeader is the inverse of Header.Append.
 func DecodeHeader(d *wire.Decoder) Header {
-	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool(), partly: d.Bool()}
+	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool()}
 	if d.Bool() {
 		duration := func() time.Duration { return time.Duration(min(d.Uint(), micros(never))) * time.Microsecond }
-		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration()}
+		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration(), load: int(min(d.Uint(), loadBytesMax)), writeBytesMax: int(d.Uint())}
 		h.report.links = make([]link, d.Count())
 		for i := range h.report.links {
-			h.report.links[i] = link{placement.NodeID(d.Uint()), duration()}
+			h.report.links[i] = link{placement.NodeID(d.Uint()), duration(), int(d.Uint() << 10)}
 		}
 	}
 	return h
@@ -73,17 +75,14 @@ type peer struct {
 	report // the last one heard
 
 	sent, heardAt             time.Duration // its latest frame,
-	trip, gap                 time.Duration // that one's round trip, and the time since the one before
+	trip                      time.Duration // and that one's round trip
 	deaf                      bool          // to this node
 	quietTicks, unlinkedTicks int
 	willingSince              time.Duration // it has been heard, and willing, from then until heardAt
 
-	clearAt        time.Duration // the link last worked both ways, with no long wait
-	congestedUntil time.Duration // bytes get through, but a message would wait long behind them
-	excusedUntil   time.Duration // see graceTime
-
 	owed  bool // a report
-	trips series
+	trips series[time.Duration]
+	rates series[int]
 }
 
 func (p *peer) heard() bool   { return p.quietTicks < quietTicksMax }
@@ -92,11 +91,9 @@ func (p *peer) willing() bool { return p.linked() && p.report.willing }
 func (p *peer) steady() bool  { return p.heardAt-p.willingSince >= steadyTime }
 
 type links struct {
-	known      []*peer            // indexed by node
-	neighbours []*peer            // those that share a group with this node
-	cell       membership.Config  // this node, and those of them that are to go on doing so; the rest may have left already
-	excused    []placement.NodeID // neighbours, at this tick
-	silent     []placement.NodeID // those from which not a byte comes
+	known      []*peer           // indexed by node
+	neighbours []*peer           // those that share a group with this node
+	cell       membership.Config // this node, and those of them that are to go on doing so; the rest may have left already
 	ticks      int
 }
 
@@ -127,7 +124,7 @@ func (l *links) Greets(node placement.NodeID) bool { return l.peer(node).owed }
 // HeaderFor begins a frame. It is valid until the next Tick.
 func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 	peer := p.peer(node)
-	h := Header{sent: now, deaf: !peer.heard(), partly: !peer.heard() && now < peer.congestedUntil}
+	h := Header{sent: now, deaf: !peer.heard()}
 	if peer.sent != 0 && !h.deaf {
 		h.echo = peer.sent + now - peer.heardAt
 	}
@@ -137,8 +134,8 @@ func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 	return h
 }
 
-// Hear takes in the header of a peer's frame.
-func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) {
+// Hear takes in the header of a peer's frame, and returns what link.Hear needs to know of its timing.
+func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) (trip, transit time.Duration, timed bool) {
 	peer := p.peer(from)
 	if !peer.heard() || !peer.report.willing || peer.heardAt == 0 {
 		peer.willingSince = now
@@ -146,47 +143,26 @@ func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) {
 	if h.report != nil {
 		peer.report = *h.report
 	}
-	peer.sent, peer.heardAt, peer.gap, peer.quietTicks, peer.deaf, peer.trip = h.sent, now, now-peer.heardAt, 0, h.deaf, 0
+	peer.sent, peer.heardAt, peer.quietTicks, peer.deaf, peer.trip = h.sent, now, 0, h.deaf, 0
 	if h.echo != 0 {
 		peer.trip = max(0, now-h.echo)
 	}
-	if h.partly || peer.trip >= stuck {
-		peer.congestedUntil = now + stuck
-	} else if !h.deaf && now >= p.outdoneUntil { // a node that stands aside gets no new grace
-		peer.clearAt = now
-	}
+	return peer.trip, now - h.sent, h.echo != 0
 }
 
-// HearPart notes that more of a frame has come. That matters only if no whole one has for a while.
-func (p *Policy) HearPart(from placement.NodeID) {
-	if peer := p.peer(from); !peer.heard() {
-		peer.congestedUntil = p.Now + stuck
-	}
-}
+// Hears reports whether a node's frames are coming.
+func (l *links) Hears(node placement.NodeID) bool { return l.peer(node).heard() }
 
 // Lost says that a node's connection has closed.
-func (l *links) Lost(node placement.NodeID) {
-	l.peer(node).quietTicks, l.peer(node).congestedUntil = quietTicksMax, 0
-}
+func (l *links) Lost(node placement.NodeID) { l.peer(node).quietTicks = quietTicksMax }
 
 func (p *Policy) tickLinks() {
 	if p.ticks++; p.ticks%greetTicks == 0 {
 		p.greetAll()
 	}
-	p.excused, p.silent = p.excused[:0], p.silent[:0]
 	for _, peer := range p.neighbours {
 		peer.quietTicks++
-		congested := p.Now < peer.congestedUntil
-		if congested && !peer.linked() {
-			peer.excusedUntil = peer.clearAt + graceTime
-		}
-		if p.Now < peer.excusedUntil {
-			p.excused = append(p.excused, peer.id)
-		}
-		if !congested && !peer.heard() {
-			p.silent = append(p.silent, peer.id)
-		}
-		if peer.unlinkedTicks++; peer.linked() || congested {
+		if peer.unlinkedTicks++; peer.linked() {
 			peer.unlinkedTicks = 0
 		} else if peer.unlinkedTicks%reconnectTicks == 0 {
 			p.host.Reconnect(peer.id) // after a split, TCP alone would back off for many seconds

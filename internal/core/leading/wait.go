@@ -24,12 +24,12 @@ const (
 	probeTime  = time.Second // the longest that a disk goes untried
 )
 
-// A series is the worst that a delay has been in each of the latest stretches of sampleTime, and so far in this one.
-type series [stretches]time.Duration
+// A series is the most that a figure has been in each of the latest stretches of sampleTime, and so far in this one.
+type series[T time.Duration | int] [stretches]T
 
-func (s *series) note(delay time.Duration) { s[0] = max(s[0], delay) }
-func (s *series) shift()                   { copy(s[1:], s[:]); s[0] = 0 }
-func (s *series) worst() time.Duration     { return slices.Max(s[:]) }
+func (s *series[T]) note(figure T) { s[0] = max(s[0], figure) }
+func (s *series[T]) shift()        { copy(s[1:], s[:]); s[0] = 0 }
+func (s *series[T]) most() T       { return slices.Max(s[:]) }
 
 type measure struct {
 	present   report // its waits at this tick
@@ -37,7 +37,7 @@ type measure struct {
 	wait      time.Duration
 	roundTrip time.Duration // over the middle one of the links that work, for the timing of elections
 
-	locals, achieved series
+	locals, achieved series[time.Duration]
 	sampledAt        time.Duration
 	late, lateness   time.Duration // of its ticks, added up: in this stretch, and in the last
 
@@ -71,16 +71,17 @@ func (p *Policy) tickMeasure(replicas []Replica) {
 	p.own.roomy = p.Roomy
 	p.present.links, p.own.links = p.present.links[:0], p.own.links[:0]
 	for _, peer := range p.neighbours {
-		trip := peer.trip
+		trip := max(peer.trip, p.host.Unanswered(peer.id))
 		if !peer.linked() {
 			trip = never
 		}
 		present, worst := track(&peer.trips, trip)
-		p.present.links = append(p.present.links, link{peer.id, min(never, present+peer.local)})
+		p.present.links = append(p.present.links, link{to: peer.id, wait: min(never, present+peer.local)})
 		if peer.heardAt == 0 { // a node that has just started knows nothing of its links, and must not pass for a rival
 			worst = never
 		}
-		p.own.links = append(p.own.links, link{peer.id, min(never, worst+peer.local)})
+		peer.rates.note(p.host.Rate(peer.id))
+		p.own.links = append(p.own.links, link{peer.id, min(never, worst+peer.local), peer.rates.most()})
 	}
 
 	p.wait = p.present.estimate(p.self, &p.cell)
@@ -92,12 +93,12 @@ func (p *Policy) tickMeasure(replicas []Replica) {
 }
 
 // track does not remember what has stopped altogether, so that it counts again as soon as it is back.
-func track(s *series, delay time.Duration) (present, worst time.Duration) {
+func track(s *series[time.Duration], delay time.Duration) (present, worst time.Duration) {
 	if delay >= never {
 		return never, never
 	}
 	s.note(delay)
-	return delay, s.worst()
+	return delay, s.most()
 }
 
 func (p *Policy) sample() {
@@ -107,6 +108,7 @@ func (p *Policy) sample() {
 	p.achieved.shift()
 	var trips []time.Duration
 	for _, peer := range p.neighbours {
+		peer.rates.shift()
 		if peer.trips.shift(); peer.linked() {
 			trips = append(trips, peer.trip)
 		}
@@ -141,13 +143,22 @@ func (p *Policy) middleWait(replicas []Replica) time.Duration {
 	return middle(waits)
 }
 
-// waited is how long a group has waited for its next commit. The queue behind that is its own load, which any leader would have.
-func (p *Policy) waited(r Replica) time.Duration {
+// sinceCommit is how long a group has waited for its next commit. The queue behind that is its own load, which any leader would have.
+func (p *Policy) sinceCommit(r Replica) time.Duration {
 	s := &p.seats[r.Group()]
 	if s.applied != r.Applied() {
 		s.applied, s.appliedAt = r.Applied(), p.Now
 	}
 	return min(r.Wait(), p.Now-s.appliedAt)
+}
+
+// waited leaves out the time that its entries take to cross, too, up to crossingTime.
+func (p *Policy) waited(r Replica) time.Duration {
+	wait := p.sinceCommit(r)
+	if wait < crossingTime {
+		wait = min(wait, p.Now-p.seats[r.Group()].crossedAt)
+	}
+	return wait
 }
 
 func middle(delays []time.Duration) time.Duration {

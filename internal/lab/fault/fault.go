@@ -34,6 +34,7 @@ type Conditions struct {
 	DropRate       float64       // the share of writes that are lost, and stall the stream until resent
 	ResetRate      float64       // the share of writes at which a stream breaks
 	BytesPerSecond int           // that each stream carries at most; 0 for no limit
+	Trickles       bool          // what is queued under that limit keeps its pace when the limit is lifted
 
 	SyncDelay time.Duration
 	DiskHung  bool

@@ -79,8 +79,9 @@ type conn struct {
 
 // A packet with no data is the end of the stream.
 type packet struct {
-	data []byte
-	due  time.Time
+	data      []byte
+	due       time.Time
+	throttled bool // so it goes as soon as the link is mended
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -119,6 +120,8 @@ func (c *conn) Write(p []byte) (int, error) {
 		c.in.feel(s, Delayed)
 		queued := max(0, time.Until(c.busyUntil)) + time.Duration(len(p))*time.Second/time.Duration(s.BytesPerSecond)
 		c.busyUntil, delay = time.Now().Add(queued), delay+queued
+	} else {
+		c.busyUntil = time.Time{}
 	}
 	if delay == 0 && len(c.held) == 0 && c.err == nil && !slices.Contains(s.Cut, c.to) {
 		err := c.Conn.SetWriteDeadline(c.deadline)
@@ -140,7 +143,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.err != nil || len(p) == 0 {
 		return 0, c.err
 	}
-	c.hold(packet{slices.Clone(p), time.Now().Add(delay)})
+	c.hold(packet{slices.Clone(p), time.Now().Add(delay), s.BytesPerSecond > 0 && !s.Trickles})
 	return len(p), nil
 }
 
@@ -153,7 +156,9 @@ func (c *conn) hold(p packet) {
 
 func (c *conn) deliver(p packet) {
 	for {
-		time.Sleep(time.Until(p.due))
+		for time.Now().Before(p.due) && (!p.throttled || c.in.current.Load().BytesPerSecond > 0) {
+			time.Sleep(min(time.Until(p.due), pollInterval))
+		}
 		for s := c.in.current.Load(); slices.Contains(s.Cut, c.to); s = c.in.current.Load() {
 			c.in.feel(s, Blocked)
 			<-s.over

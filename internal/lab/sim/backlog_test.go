@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
-// These pass with the one seed that is ever run. The first fails with every second seed.
+// These once passed only with the seed that was ever run.
 func TestScenariosHoldWithOtherSeeds(t *testing.T) {
-	known.Bug(t, 40, `acknowledged no write for|\d elections`)
 	t.Run("large probe", func(t *testing.T) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
@@ -21,16 +20,28 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 			})
 		}
 	})
+	for name, test := range map[string]func(*testing.T){
+		"slow on every link": TestAWriteThatIsSlowOnEveryLinkGetsThrough,
+		"never free":         TestALeaderWhoseUplinkIsNeverFreeGivesWay,
+		"thin downlink":      TestALeaderWithAThinDownlinkGivesWay,
+		"resigning together": TestLeadersThatResignTogetherAreNotElectedAgain,
+		"three sound nodes":  TestThreeSoundNodesServeAfterLargeEntries,
+	} {
+		for seed := uint64(2); seed <= 4; seed++ {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				withSeed(t, seed)
+				test(t)
+			})
+		}
+	}
 	t.Run("even overload", func(t *testing.T) {
 		withSeed(t, 17)
 		TestAnEvenlyOverloadedClusterChangesNoLeaders(t)
 	})
 }
 
-// The link to n5 has room for twice the writes. Its leader sends so much at once that
-// all comes over a second late, and n5 throws it away. No fault is left.
-func TestAReturningFollowerNeverCatchesUpThoughItsLinkHasRoom(t *testing.T) {
-	known.Bug(t, 39, `lacks \d+ entries`)
+// The link to n5 has room for twice the writes. A leader that sent all that n5 lacks at once would have it come too late to be heeded.
+func TestAReturningFollowerCatchesUpIfItsLinkHasRoom(t *testing.T) {
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 12, 64<<20 }), func(c stage) {
 		c.link(c.n1, c.n5).bytesPerSecond = 660_000
 		stop := c.writeEvery(40*ms, 1000)
@@ -45,10 +56,9 @@ func TestAReturningFollowerNeverCatchesUpThoughItsLinkHasRoom(t *testing.T) {
 	})
 }
 
-// n3's uplink carries heartbeats and a trickle of writes, as the first case shows. But after a rush of reads its old
-// answers must all cross first, and meanwhile the groups that have no leader ask and report faster than it drains.
-func TestABacklogStopsAMajorityAfterTheLoadHasGone(t *testing.T) {
-	known.Bug(t, 39, `acknowledged no write for`)
+// n3's uplink carries heartbeats and a trickle of writes, as the first case shows. After a rush of reads,
+// neither its old answers nor the questions of groups that have no leader may keep its votes waiting.
+func TestABacklogEndsWithItsLoad(t *testing.T) {
 	for _, rush := range []time.Duration{0, 10 * sec} {
 		t.Run(rush.String(), func(t *testing.T) {
 			scenario(t, with(roomy, func(s *settings) { s.groups = 60 }), func(c stage) {
@@ -73,8 +83,7 @@ func TestABacklogStopsAMajorityAfterTheLoadHasGone(t *testing.T) {
 }
 
 // Every node is well. One client retries one write to group 0, which needs 1.8 s on any link.
-func TestOneLargeWriteThatIsRetriedStopsOtherGroups(t *testing.T) {
-	known.Bug(t, 40, `acknowledged no write for`)
+func TestOneLargeWriteThatIsRetriedStopsNoGroup(t *testing.T) {
 	scenario(t, roomy, func(c stage) {
 		c.spread()
 		c.n5.kill()
@@ -90,9 +99,30 @@ func TestOneLargeWriteThatIsRetriedStopsOtherGroups(t *testing.T) {
 	})
 }
 
-// The 5 s count from when two nodes freeze. Each leader resigns, is elected again, and sends its entry anew.
-func TestThreeSoundNodesStopAfterLargeEntries(t *testing.T) {
-	known.Sometimes(t, 40, `acknowledged no write for`) // it passes on two seeds of eight, and any change to the core draws again
+// It needs 2.9 to 10 s. Once it has been thrown away it is refused, and once the links are mended it is stored.
+func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
+	for _, rate := range []int{140_000, 125_000, 100_000, 40_000} {
+		scenario(t, roomy, func(c stage) {
+			c.spread()
+			c.narrow(rate, c.machines...)
+			write := func() *call {
+				return c.end(c.begin(c.elected(c.machines...), setting(fmt.Sprint(c.calls, strings.Repeat("x", 400_000)))))
+			}
+			stop := c.writeEvery(100*ms, 1)
+			for end := c.now + 20*sec; c.now < end; c.wait(100 * ms) {
+				write()
+			}
+			c.within5s(stop())
+			c.expect(write().answer == group.Busy, "it was not refused")
+			each(c.mendLinks, c.machines...)
+			c.wait(10 * sec)
+			c.expect(write().Answered(), "it is still refused")
+		})
+	}
+}
+
+// The 5 s count from when two nodes freeze. A leader that resigned would be elected again, and send its entry anew.
+func TestThreeSoundNodesServeAfterLargeEntries(t *testing.T) {
 	for _, at := range []time.Duration{900 * ms, 1500 * ms, 2 * sec} {
 		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 			c.spread()
@@ -103,6 +133,91 @@ func TestThreeSoundNodesStopAfterLargeEntries(t *testing.T) {
 			stop := c.writeEvery(10*ms, 1)
 			c.wait(12 * sec)
 			c.within5s(stop())
+		})
+	}
+}
+
+// All of n3's answers wait in one queue. What it is sent does not, so it has no reason to fall behind.
+func TestASpareBehindAThinUplinkKeepsUp(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 60 }), func(c stage) {
+		c.spread()
+		uplink := new(link)
+		c.uplinks(c.n3, func(l *link) { l.bytesPerSecond, l.shares = 50_000, uplink })
+		c.wait(2 * sec)
+		stop := c.writeEvery(20*ms, 1)
+		c.wait(8 * sec)
+		stop()
+		c.expect(c.lagOf(c.n3) < 9000, "n3 lacks %d entries, of 3,000 a second", c.lagOf(c.n3))
+		c.wait(sec)
+		each((*machine).kill, c.n4, c.n5)
+		stop = c.writeEvery(200*ms, 1)
+		c.wait(10 * sec)
+		c.within5s(stop())
+	})
+}
+
+// longestWait sends writes to the groups in turn, and returns the longest that one of those that were answered waited.
+func (c stage) longestWait(period, length time.Duration) (longest time.Duration) {
+	for i := range int(length / period) {
+		c.after(time.Duration(i)*period, func() {
+			g := i % c.groups
+			if leader, _ := c.leader(g); leader != nil {
+				call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, fmt.Sprint("k", i%1000))}, Values: []string{fmt.Sprintf("%50d", i)}}, false)
+				call.ended = func() {
+					if call.Answered() {
+						longest = max(longest, c.now-time.Duration(call.Call))
+					}
+				}
+				c.try(leader, call)
+			}
+		})
+	}
+	c.wait(length + 2*sec)
+	return longest
+}
+
+// A round trip takes up to 300 ms. Clients would take much more for overload.
+func TestALoadThatBeginsOnFarLinksWaitsForNoWindow(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 60 }), func(c stage) {
+		c.spread()
+		c.delayAll(100 * ms)
+		c.wait(3 * sec)
+		longest := c.longestWait(250*µs, 2*sec)
+		c.expect(longest < 450*ms, "a write waited %v", longest)
+	})
+}
+
+// The link to n5 is drained again and again. The others' round trips take up to 90 ms.
+func TestAThinSpareHoldsUpNoOtherLink(t *testing.T) {
+	for _, rate := range []int{2000, 16_000} {
+		scenario(t, roomy, func(c stage) {
+			c.delayAll(30 * ms)
+			c.wait(3 * sec)
+			c.longestWait(2*ms, 2*sec)
+			each(func(m *machine) { c.link(m, c.n5).bytesPerSecond = rate }, c.allBut(c.n5)...)
+			longest := c.longestWait(2*ms, 6*sec)
+			c.expect(longest < 400*ms, "at %d bytes a second, a write waited %v", rate, longest)
+		})
+	}
+}
+
+// A window's worth of appends then trickles in for many seconds, each a sign of life.
+func TestFollowersLeaveALeaderWhoseLinksShrankUnderAWideWindow(t *testing.T) {
+	for name, then := range map[string]func(stage){
+		"it freezes":   func(c stage) { c.n1.pause() },
+		"it goes deaf": func(c stage) { c.cut(c.allBut(c.n1), []*machine{c.n1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = 1 }), func(c stage) {
+				stop := c.writeEvery(500*µs, 100)
+				c.wait(500 * ms)
+				c.narrow(1500, c.n1)
+				c.wait(100 * ms)
+				then(c)
+				stop()
+				c.servesFor(8*sec, 1)
+				c.n1.kill()
+			})
 		})
 	}
 }

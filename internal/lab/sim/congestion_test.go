@@ -285,3 +285,18 @@ func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
 		c.n1.process.engine.MemoryBytesMax = 0
 	})
 }
+
+// A full link's queue is short, so its round trip is not much longer than its rivals'. They must show what they carry.
+func TestALeaderWithAThinUplinkGivesWayOnASlowNetwork(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+		c.spread()
+		c.delayAll(20 * ms)
+		c.wait(3 * sec)
+		stop := c.writeEvery(10*ms, 1000)
+		c.wait(sec)
+		c.narrow(250_000, c.n1)
+		c.wait(5 * sec)
+		c.within5s(stop())
+		c.expect(c.led(c.n1) <= 2, "n1 still leads %d groups, and its links carry two", c.led(c.n1))
+	})
+}

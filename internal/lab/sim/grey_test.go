@@ -332,7 +332,7 @@ func TestAFrozenLeadersAppendsEndNoCampaign(t *testing.T) {
 func TestASnapshotOutlastsASuspectInACrashLoop(t *testing.T) {
 	for name, start := range map[string]func(*machine){"dead": func(*machine) {}, "sound": (*machine).start, "suspect": (*machine).start} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+			scenarios(t, 4, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 				each((*machine).kill, c.n2, c.n3)
 				c.busy(c.n1, 20)
 				c.n5.kill()

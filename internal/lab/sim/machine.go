@@ -131,6 +131,7 @@ func (m *machine) launch(found bool) {
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(), Found: found,
 		Asking: !s.scripted && m.lost,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
+		Watch: func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))
 	p.reviewMemory()
 	s.guardStart(p)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,10 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 )
 
-const (
-	machinesMax = 16
-	packetBytes = 1400 // a larger frame is seen to arrive in parts, if its link is throttled
-)
+const machinesMax = 16
 
 // A link carries frames one way between two machines. Its zero value is sound.
 type link struct {
@@ -25,6 +23,7 @@ type link struct {
 	bytesPerSecond int           // 0 for no limit
 	busyUntil      time.Duration // with what is queued
 	hangups        int
+	shares         *link // if set, it waits in that one's queue, as behind one uplink
 
 	bytesMax int // as with a wrong MTU, a larger frame blocks the stream until it is closed; 0 for no limit
 	blocked  bool
@@ -47,12 +46,10 @@ func (s *simulation) link(from, to *machine) *link { return &s.links[from.id][to
 func (s *simulation) send(from *process, to *machine, frame []byte) {
 	s.witness(frame)
 	hold := false
-	for d := engine.Messages(frame); d.More(); {
+	for d := engine.Messages(frame, &from.pieces[to.id]); d.More(); {
 		if err := s.message.Decode(&d); err != nil {
 			s.violated("%v sent a bad frame: %v", from, err)
 		}
-		s.auditMessage(from, &s.message)
-		s.springTraps(&s.message)
 		hold = hold || slices.ContainsFunc(s.withheld, func(p pattern) bool { return p(&s.message) })
 	}
 	arrive := func(p *process) {
@@ -68,12 +65,7 @@ func (s *simulation) send(from *process, to *machine, frame []byte) {
 	if hold {
 		s.held = append(s.held, func() { s.arrive(to, arrive) })
 	} else {
-		part := func(p *process) { p.input(func() { _ = p.engine.Receive(from.id, nil) }) }
-		bytes := len(frame)
-		for l := s.link(from.machine, to); l.bytesPerSecond != 0 && bytes > packetBytes; bytes -= packetBytes {
-			s.queue(from.machine, to, packetBytes, part)
-		}
-		s.queue(from.machine, to, bytes, arrive)
+		s.queue(from.machine, to, len(frame), arrive)
 	}
 }
 
@@ -88,8 +80,9 @@ func (s *simulation) queue(from, to *machine, bytes int, arrive func(*process)) 
 		return
 	}
 	hangups := l.hangups
-	l.busyUntil = max(l.busyUntil, s.now) + time.Duration(bytes)*sec/time.Duration(l.bytesPerSecond)
-	s.after(l.busyUntil-s.now, func() {
+	queue := cmp.Or(l.shares, l)
+	queue.busyUntil = max(queue.busyUntil, s.now) + time.Duration(bytes)*sec/time.Duration(l.bytesPerSecond)
+	s.after(queue.busyUntil-s.now, func() {
 		if l.hangups == hangups && l.bytesPerSecond != 0 { // a link that was mended has let its queue go
 			s.carry(from, to, arrive)
 		}

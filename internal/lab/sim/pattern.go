@@ -41,7 +41,7 @@ type trap struct {
 	spring func(*consensus.Message)
 }
 
-// onNext calls spring in the midst of the turn that next sends a match.
+// onNext calls spring in the midst of the turn that next makes a match, whether or not its link has room.
 func (s *simulation) onNext(p pattern, spring func(*consensus.Message)) {
 	s.traps = append(s.traps, trap{p, spring})
 }

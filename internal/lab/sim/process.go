@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	framing "github.com/harrowgate/tappet/internal/core/link"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -40,6 +41,7 @@ type process struct {
 	applied      []consensus.Position // by group, as last audited
 	kept         []*consensus.Replica // likewise
 	transfers    int
+	pieces       [machinesMax + 1]framing.Assembler // that it has sent to each machine
 
 	records         []byte // that wait for the disk
 	batch, released uint64

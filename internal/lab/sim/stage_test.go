@@ -60,6 +60,17 @@ func scenario(t *testing.T, set settings, script func(c stage)) {
 	}
 }
 
+// scenarios plays a script with the usual seed, and those that follow it.
+func scenarios(t *testing.T, seeds uint64, set settings, script func(c stage)) {
+	t.Helper()
+	usual := *first
+	for i := range seeds {
+		withSeed(t, usual+i)
+		scenario(t, set, script)
+	}
+	withSeed(t, usual)
+}
+
 func (c stage) expect(holds bool, format string, args ...any) {
 	if !holds {
 		c.violated(format+"\n%s", append(args, c.describe())...)

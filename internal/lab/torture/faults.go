@@ -49,6 +49,7 @@ var Faults = []Fault{
 	{"partial-split", "two sides can reach each other only through one node", wholeScene, (*attack).splitPartly},
 	{"flapping", "a node's links fail and return, about as fast as an election", oneNode, (*attack).flap},
 	{"congested-uplink", "a node can send each peer only 8 to 256 kB a second", oneNode, (*attack).congest},
+	{"trickling-streams", "the same, and what it has queued by the end goes on at that pace", oneNode, (*attack).trickle},
 	{"delay", "peers' messages take 5 to 50 ms", weather, (*attack).delay},
 	{"drops", "peers' streams stall and break", weather, (*attack).drop},
 	{"timeouts", "5% of requests lose their replies, and are retried", weather, (*attack).loseReplies},

@@ -95,11 +95,14 @@ func (a *attack) flap() (evidence string) {
 	return evidence
 }
 
-func (a *attack) congest() string {
+func (a *attack) congest() string { return a.throttle(false) }
+func (a *attack) trickle() string { return a.throttle(true) }
+
+func (a *attack) throttle(trickles bool) string {
 	rate := 8000 << a.random.IntN(6)
 	a.describe("%s, %d kB/s", a.victim.Name, rate/1000)
 	moved := a.watchLeaders(a.victim)
-	felt := a.suffer(on(a.victim, func(c *fault.Conditions) { c.BytesPerSecond = rate }), outageMax+time.Second, fault.Delayed)
+	felt := a.suffer(on(a.victim, func(c *fault.Conditions) { c.BytesPerSecond, c.Trickles = rate, trickles }), outageMax+time.Second, fault.Delayed)
 	return cmp.Or(moved(), felt)
 }
 

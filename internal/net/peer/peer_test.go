@@ -95,19 +95,16 @@ func TestFramesArriveInOrderAndAClosedStreamIsReported(t *testing.T) {
 	p.expect("1: again")
 }
 
-func TestPartsOfAFrameAreReported(t *testing.T) {
+func TestAFrameArrivesOnlyWhenItIsWhole(t *testing.T) {
 	p := newPair(t)
 	p.sender.Send(2, []byte("first"))
 	p.expect("1: first")
 	frame, s := appendFrame(nil, []byte("slow")), p.sender.route(2).stream
 	for _, b := range frame[:len(frame)-1] {
 		p.sender.write(s, []byte{b})
-		if got := p.receiver.turn(time.Minute); len(got) != 1 || got[0].From != 1 || got[0].Frame != nil || got[0].Lost {
+		if got := p.receiver.turn(time.Millisecond); len(got) > 0 {
 			t.Fatalf("a byte brought %v", got)
 		}
-	}
-	if got := p.receiver.turn(time.Millisecond); len(got) > 0 {
-		t.Fatalf("nothing brought %v", got)
 	}
 	p.sender.write(s, frame[len(frame)-1:])
 	p.expect("1: slow")

@@ -18,7 +18,7 @@ const (
 	readBytesMin   = 32 << 10
 )
 
-// An Arrival is a frame, or word that the node's last stream has ended. If it is neither, part of a frame has come.
+// An Arrival is a frame, or word that the node's last stream has ended.
 type Arrival struct {
 	From  placement.NodeID
 	Frame []byte
@@ -86,9 +86,7 @@ func (t *Transport) adopt(s *stream) {
 func (t *Transport) ready(s *stream, is poll.Readiness) {
 	switch {
 	case s.inbound:
-		if t.receive(s); s.taken == 0 && t.open[s] {
-			t.arrived = append(t.arrived, Arrival{From: s.node})
-		}
+		t.receive(s)
 	case is != poll.Writable: // nothing is ever sent back, so it has closed
 		t.drop(s)
 	default:

@@ -10,14 +10,12 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // A value may have 1 MiB, a slow network "may cost time", and "a cluster that is evenly slow changes no leaders".
 // All five nodes are up, and every link carries 4 Mbit/s, so this write needs about 2 s.
 func TestALargeWriteOnEvenlyThinLinks(t *testing.T) {
-	known.Sometimes(t, 40, `\d elections`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5, Prepare: e2e.WithFaults})
 	for _, n := range c.Nodes {
 		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, BytesPerSecond: 500_000}))

@@ -1,0 +1,139 @@
+package link
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// An end keeps the frames that it sends, until they are delivered.
+type end struct {
+	*Link
+	frames [][]byte
+	got    []consensus.Message
+}
+
+func (*end) Now() time.Duration               { return 0 }
+func (*end) AppendHeader(frame []byte) []byte { return frame }
+
+type outlet struct{ *end }
+
+func (o outlet) Send(frame []byte) { o.frames = append(o.frames, bytes.Clone(frame)) }
+
+func newEnd() *end {
+	e := &end{}
+	e.Link = New(outlet{e})
+	return e
+}
+
+func (e *end) deliver(t *testing.T, to *end) {
+	e.flush(0)
+	for _, frame := range e.frames {
+		d := wire.NewDecoder(frame)
+		head := DecodeHead(&d)
+		to.Hear(head, len(frame), 0, 0, true)
+		for d = wire.NewDecoder(slices.Concat(to.Assemble(head), d.Rest())); d.More(); {
+			var m consensus.Message
+			if err := m.Decode(&d); err != nil {
+				t.Fatal(err)
+			}
+			to.got = append(to.got, m)
+		}
+	}
+	e.frames = nil
+}
+
+// drain returns all that the other end gets.
+func (e *end) drain(t *testing.T) []consensus.Message {
+	other := newEnd()
+	for range 100 {
+		e.deliver(t, other)
+		other.Greet()
+		other.deliver(t, e)
+	}
+	return other.got
+}
+
+func entry(group placement.GroupID, after uint64, size int) *consensus.Message {
+	return &consensus.Message{Kind: consensus.Append, Group: group, Term: 1, Index: after, Entries: []*pb.Entry{{Data: bytes.Repeat([]byte{7}, size)}}}
+}
+
+func TestOnlyAWindowIsSentUntilItIsAcknowledged(t *testing.T) {
+	e := newEnd()
+	e.Send(entry(1, 0, 1<<20))
+	for round := range uint64(10_000) {
+		e.Send(&consensus.Message{Kind: consensus.ConfirmReply, Term: 1, Index: round})
+		e.flush(0)
+	}
+	if e.flying() > 3*slackBytes || len(e.letters) != 1 {
+		t.Fatalf("%d bytes are in flight, and %d letters wait", e.flying(), len(e.letters))
+	}
+	got := e.drain(t)
+	if last := got[len(got)-2:]; last[0].Index != 9999 || !bytes.Equal(last[1].Entries[0].Data, entry(1, 0, 1<<20).Entries[0].Data) {
+		t.Errorf("the last to come were %v and %v", &last[0], &last[1])
+	}
+}
+
+func TestVotesAndOtherGroupsPassALargeEntryButItsOwnGroupDoesNot(t *testing.T) {
+	e := newEnd()
+	e.Send(entry(1, 0, 1<<20))
+	e.flush(0)
+	e.Send(entry(1, 1, 10))
+	e.Send(entry(2, 0, 10))
+	e.Send(&consensus.Message{Kind: consensus.Vote, Group: 3, Term: 1})
+	var order [][2]uint64
+	for _, m := range e.drain(t) {
+		order = append(order, [2]uint64{uint64(m.Group), m.Index})
+	}
+	if !slices.Equal(order, [][2]uint64{{3, 0}, {2, 0}, {1, 0}, {1, 1}}) {
+		t.Errorf("groups and indexes came in the order %v", order)
+	}
+}
+
+func TestWhatWaitsIsTakenBackWhenItIsOfNoUse(t *testing.T) {
+	for name, tc := range map[string]struct {
+		then func(*end)
+		want []uint64 // the indexes that the appends follow
+	}{
+		"a probe is repeated":  {func(e *end) { e.Send(entry(1, 5, 100_000)) }, []uint64{5}},
+		"the leader goes back": {func(e *end) { e.Send(entry(1, 2, 10)) }, []uint64{2}},
+		"the peer has it":      {func(e *end) { e.Acknowledged(&consensus.Message{Group: 1, Term: 1, Index: 6}) }, nil},
+		"it has those before":  {func(e *end) { e.Acknowledged(&consensus.Message{Group: 1, Term: 1, Index: 5}) }, []uint64{5}},
+		"the leader has gone":  {func(e *end) { e.Deposed(1) }, nil},
+		"a piece is lost":      {func(e *end) { e.frames = slices.Delete(e.frames, 1, 2) }, nil},
+		"a piece comes twice":  {func(e *end) { e.frames = append(e.frames, e.frames[1]) }, []uint64{5}},
+	} {
+		e := newEnd()
+		e.Send(entry(1, 5, 100_000))
+		e.flush(0)
+		tc.then(e)
+		var got []uint64
+		for _, m := range e.drain(t) {
+			got = append(got, m.Index)
+		}
+		if !slices.Equal(got, tc.want) {
+			t.Errorf("%s: %v came", name, got)
+		}
+	}
+}
+
+func TestPiecesOfTwoAppendsAreNeverJoined(t *testing.T) {
+	var a Assembler
+	a.Assemble(Head{piece: piece{group: 1, id: 1, size: 2, data: []byte("a")}})
+	if got := a.Assemble(Head{piece: piece{group: 1, id: 2, offset: 1, size: 2, data: []byte("b")}}); got != nil {
+		t.Errorf("it made %q", got)
+	}
+	for range arrivalTicks + 1 {
+		a.expire()
+	}
+	if len(a.arriving) > 0 {
+		t.Error("it waits for ever")
+	}
+}

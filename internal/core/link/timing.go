@@ -1,0 +1,78 @@
+package link
+
+import "time"
+
+// The window goes by the baseline: the round trip of the empty link. A route may change, and only an empty link can tell a
+// longer one from a queue. So when trips have been long for a while and something waits, an end doubts its
+// baseline, and the link is drained until a frame has gone there and back alone.
+
+const (
+	queueTime   = 50 * time.Millisecond // that frames may wait on a full link, beyond one more baseline
+	baselineMax = 600 * time.Millisecond
+	doubtTime   = 500 * time.Millisecond
+	fullTime    = 10 * time.Second // for which a link that was found full is held to be
+
+	// A window takes several round trips to open. So where even the quickest are long, a link is trusted with entries beyond it.
+	trustPerSecond = 512 << 10
+	nearTime       = 50 * time.Millisecond
+	floorTime      = 1250 * time.Millisecond
+)
+
+type timing struct {
+	trip     time.Duration // the latest; 0 if it is unknown
+	baseline time.Duration
+
+	confirmedAt time.Duration // a trip last bore the baseline out
+	longest     time.Duration // since then
+	doubts      bool
+	full        bool // the latest drain has shown that the long trips were a queue
+	fullAt      time.Duration
+
+	transit   time.Duration // of a frame from the peer that met no queue, with the difference of the two clocks
+	queueBack time.Duration // how much longer its latest took
+
+	floors  [2]time.Duration // the quickest trips, in this stretch of floorTime and the last
+	floorAt time.Duration
+}
+
+// horizon is the longest that a round trip should take. A queue on the way back is the peer's business.
+func (t *timing) horizon() time.Duration { return 2*t.baseline + queueTime + t.queueBack }
+
+// queues reports whether frames wait on their way there.
+func (t *timing) queues() bool { return t.trip-t.queueBack >= t.baseline+queueTime/2 }
+
+func (t *timing) trust() (bytes int) {
+	if t.full {
+		return 0
+	}
+	return int(max(0, min(t.baseline, t.floors[0], t.floors[1])-nearTime) * trustPerSecond / time.Second)
+}
+
+func (t *timing) review(now time.Duration, waiting bool) {
+	t.doubts = waiting && now > t.confirmedAt+doubtTime+4*t.baseline
+	t.full = t.full && now < t.fullAt+fullTime
+}
+
+// time takes in the latest trip, whose two frames may have been alone on the link.
+func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
+	if t.floors[0] = min(t.floors[0], t.trip); now >= t.floorAt+floorTime {
+		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
+	}
+	if t.longest = max(t.longest, t.trip); alone && t.doubts {
+		t.full, t.fullAt = beyond(t.longest, t.trip), now
+	}
+	if alone || !beyond(t.trip, t.baseline) {
+		t.confirmedAt, t.longest, t.transit = now, 0, transit
+	}
+	switch {
+	case t.full: // others may keep a queue that it shares from emptying
+		t.baseline = min(t.baseline, t.trip)
+	case alone: // trips vary, and the baseline should be a usual one
+		t.baseline = min(max(t.trip, (t.trip+t.baseline)/2), baselineMax)
+	}
+	t.baseline, t.transit = min(t.baseline, 2*t.trip), min(t.transit, transit)
+	t.queueBack = min(transit-t.transit, max(0, t.trip-t.baseline))
+}
+
+// beyond reports whether a trip is so much longer than the baseline that the window would hardly grow.
+func beyond(trip, baseline time.Duration) bool { return trip >= 2*baseline+queueTime/2 }
