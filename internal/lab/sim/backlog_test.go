@@ -147,7 +147,7 @@ func TestASpareBehindAThinUplinkKeepsUp(t *testing.T) {
 		stop := c.writeEvery(20*ms, 1)
 		c.wait(8 * sec)
 		stop()
-		c.expect(c.lagOf(c.n3) < 9000, "n3 lacks %d entries, of 3,000 a second", c.lagOf(c.n3))
+		c.expect(c.lagOf(c.n3) < 6000, "n3 lacks %d entries, of 3,000 a second", c.lagOf(c.n3))
 		c.wait(sec)
 		each((*machine).kill, c.n4, c.n5)
 		stop = c.writeEvery(200*ms, 1)
