@@ -204,6 +204,8 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
 	case group.Busy:
 		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
+	case group.TooLarge:
+		return "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
 	case group.Full:
 		return "OOM the node is at its memory limit; reads and deletes still work"
 	}

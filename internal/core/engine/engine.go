@@ -189,7 +189,7 @@ func (e *Engine) submit(req *group.Request) {
 	switch h := e.touch(req.Group); {
 	case h == nil:
 		req.Answer(group.Moved, 0)
-	case req.Op.Writes() && (e.backedUp() && h.Replica().Leads() || e.policy.TooLarge(len(req.Op))):
+	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
 		req.Answer(group.Busy, 0)
 	default:
 		h.Submit(req)

@@ -74,6 +74,8 @@ func (h host) Backlog(node placement.NodeID, group placement.GroupID) int {
 	return h.peer(node).link.Backlog(group)
 }
 
+func (h host) TooLarge(bytes int) bool { return h.policy.TooLarge(bytes) }
+
 func (h host) Zone(node placement.NodeID) string { return h.Map.Zone(node) }
 
 func (h host) Health(node placement.NodeID) consensus.Health {

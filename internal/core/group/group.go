@@ -27,6 +27,8 @@ type Host interface {
 	LogBytesMin() int64
 	// Full reports whether the node is out of memory, and how much a group's retry records may take even so.
 	Full() (full bool, recordBytesMax int64)
+	// TooLarge reports whether the links have lately been found too thin for a write of so many bytes.
+	TooLarge(bytes int) bool
 }
 
 // A Group is one replica, its state, and the requests that wait on it.

@@ -134,7 +134,7 @@ func (req *Request) Refusal(own string) string {
 
 func (req *Request) turnedAway() bool {
 	switch req.Outcome {
-	case Moved, Unavailable, CutOff, Busy:
+	case Moved, Unavailable, CutOff, Busy, TooLarge:
 		return true
 	case Done:
 		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Op.Writes()

@@ -74,6 +74,7 @@ const (
 	Busy                // worth sending again
 	Full                // the memory limit is reached
 	Uncertain           // it may have been applied, or may yet be; or so may one that follows it in its Pipeline
+	TooLarge            // for the links as they now are; worth sending again later
 )
 
 // Answer ends the request.

@@ -25,6 +25,7 @@ type rig struct {
 	now    time.Duration
 	leases bool
 	full   bool
+	thin   bool
 	walls  [5]int64
 
 	ticks    int
@@ -59,6 +60,7 @@ func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
 func (r *rig) Aside(job func())                           { r.asides++; job() }
 func (r *rig) AwaitAside()                                {}
+func (r *rig) TooLarge(bytes int) bool                    { return r.thin && bytes > 1000 }
 func (r *rig) Full() (bool, int64)                        { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
 

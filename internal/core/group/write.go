@@ -34,6 +34,11 @@ func (g *Group) decide(req *Request) {
 		g.answer(req, Full)
 		return
 	}
+	if draft.Adds() && g.host.TooLarge(len(req.Op)) { // a repeat that is answered from its record adds nothing
+		draft.Discard()
+		g.answer(req, TooLarge)
+		return
+	}
 	draft.Admit()
 	req.barIfInVain()
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()

@@ -265,3 +265,16 @@ func TestAGroupDoesNotCloseOverAWriteOfAnotherStream(t *testing.T) {
 	r.confirm()
 	r.expect(closing.Outcome == Done && closing.Reply.Err == command.NotEmpty, "it got %d, %v", closing.Outcome, closing.Reply.Err)
 }
+
+func TestAWriteThatIsTooLargeIsRefusedUnlessItIsARepeat(t *testing.T) {
+	r := newRig(t, false)
+	set := func(token byte) *Request {
+		return r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2000)}, Token: kv.Token{15: token}})
+	}
+	first := set(1)
+	r.thin = true
+	repeat, other := set(1), set(2)
+	r.commit()
+	r.ended(Done, first, repeat)
+	r.ended(TooLarge, other)
+}

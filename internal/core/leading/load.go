@@ -18,9 +18,10 @@ const (
 	crossingTime = 3 * time.Second
 )
 
-// A write that needs all of that time, or nearly, would be sent again, and stop its group again. So for a while all
-// refuse those that the links would not carry in a second, unless they are small. Their best rate flatters them.
+// A write that outlasts its deadline would be sent again, and keep its group from answering again. So for a while
+// all refuse those that the links would not carry in a second, unless they are small. Their best rate flatters them.
 const (
+	answerTime    = 1900 * time.Millisecond // a request's deadline, less the ticks that Replica.Wait may not have counted
 	refusalTime   = 10 * time.Second
 	writeBytesMin = 16 << 10
 )
@@ -47,7 +48,7 @@ func (p *Policy) tickLoad(replicas []Replica) {
 		if load > 0 {
 			p.seats[r.Group()].crossedAt, p.jammed = p.Now, p.jammed || r.Wait() >= stuck
 		}
-		if load > 0 && p.sinceCommit(r) >= crossingTime-stuck {
+		if load > 0 && p.sinceCommit(r) >= answerTime {
 			p.own.writeBytesMax, p.refusesUntil = max(writeBytesMin, p.awaitedRate(r)), p.Now+refusalTime
 		}
 		if p.wait >= tolerated {

@@ -99,9 +99,9 @@ func TestOneLargeWriteThatIsRetriedStopsNoGroup(t *testing.T) {
 	})
 }
 
-// It needs 2.9 to 10 s. Once it has been thrown away it is refused, and once the links are mended it is stored.
+// It needs 2.1 to 10 s. Once it has outlasted its deadline it is refused, and once the links are mended it is stored.
 func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
-	for _, rate := range []int{140_000, 125_000, 100_000, 40_000} {
+	for _, rate := range []int{195_000, 175_000, 140_000, 125_000, 100_000, 40_000} {
 		scenario(t, roomy, func(c stage) {
 			c.spread()
 			c.narrow(rate, c.machines...)
@@ -113,7 +113,7 @@ func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
 				write()
 			}
 			c.within5s(stop())
-			c.expect(write().answer == group.Busy, "it was not refused")
+			c.expect(write().answer == group.TooLarge, "it was not refused")
 			each(c.mendLinks, c.machines...)
 			c.wait(10 * sec)
 			c.expect(write().Answered(), "it is still refused")
