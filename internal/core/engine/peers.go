@@ -144,9 +144,10 @@ func (h host) Send(m *consensus.Message) {
 	h.peer(m.To.Node()).link.Send(m)
 }
 
+// tickLinks does not wait to hear a node that it does not greet: only hanging up would open that window again after a loss.
 func (e *Engine) tickLinks() {
 	for _, p := range e.known {
-		if p != nil && p.link.Tick(e.policy.Hears(p.id)) {
+		if p != nil && p.link.Tick(e.policy.Hears(p.id) || !slices.Contains(e.neighbours, p)) {
 			host{e}.Hangup(p.id)
 		}
 	}

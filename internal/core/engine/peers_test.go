@@ -127,6 +127,20 @@ func TestAStreamIsThrownAwayIfItsPeerIsHeardButAcknowledgesNothing(t *testing.T)
 	}
 }
 
+// Node 4 shares no group with this one, so neither greets the other.
+func TestWhatAStrangerLostKeepsNoWindowShut(t *testing.T) {
+	s := newSwitchboard()
+	e := s.engine
+	e.Lost(4)
+	host{e}.Send(&consensus.Message{Kind: consensus.Ask, To: 4})
+	for ; e.ticks < 75; e.Flush() {
+		e.Begin(Time{Monotonic: e.NextTick()})
+	}
+	if !slices.Contains(s.hungUp, 4) {
+		t.Errorf("it hung up only on %v", s.hungUp)
+	}
+}
+
 func TestTransfersToOnePeerAreBoundedAndMayOutliveTheirGroup(t *testing.T) {
 	e := newSwitchboard().engine
 	install := &consensus.Message{Kind: consensus.Install, To: 2}

@@ -139,6 +139,8 @@ func (l *Link) sendIfFull() {
 
 func (l *Link) sendFrame() {
 	receipt := l.receipt(l.filled()+len(l.piece.data), l.hasEntries || l.hasWaited)
+	// If the frames that asked for an answer were lost, a peer that sends no greetings of its own would never speak.
+	receipt.pressed = receipt.pressed || l.due && l.doubts && l.host.Now() >= l.heardAt+doubtTime
 	l.frame = l.piece.append(receipt.append(l.frame[:0]))
 	l.frame = append(l.host.AppendHeader(l.frame), l.messages...)
 	l.host.Send(l.frame)

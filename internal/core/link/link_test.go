@@ -18,9 +18,10 @@ type end struct {
 	*Link
 	frames [][]byte
 	got    []consensus.Message
+	now    time.Duration
 }
 
-func (*end) Now() time.Duration               { return 0 }
+func (e *end) Now() time.Duration             { return e.now }
 func (*end) AppendHeader(frame []byte) []byte { return frame }
 
 type outlet struct{ *end }
@@ -34,7 +35,7 @@ func newEnd() *end {
 }
 
 func (e *end) deliver(t *testing.T, to *end) {
-	e.flush(0)
+	e.flush(e.now)
 	for _, frame := range e.frames {
 		d := wire.NewDecoder(frame)
 		head := DecodeHead(&d)
@@ -135,5 +136,23 @@ func TestPiecesOfTwoAppendsAreNeverJoined(t *testing.T) {
 	}
 	if len(a.arriving) > 0 {
 		t.Error("it waits for ever")
+	}
+}
+
+// The other end may share no group with this one, by its own map, and then sends no greetings.
+func TestAGreetingOpensAWindowThatWasLost(t *testing.T) {
+	e, other := newEnd(), newEnd()
+	for group := range placement.GroupID(300) {
+		e.Send(&consensus.Message{Kind: consensus.Ask, Group: group})
+	}
+	e.flush(0)
+	e.frames = nil
+	for ; e.now < 2*time.Second; e.now += 100 * time.Millisecond {
+		e.Greet()
+		e.deliver(t, other)
+		other.deliver(t, e)
+	}
+	if len(e.letters) > 0 {
+		t.Errorf("%d letters still wait", len(e.letters))
 	}
 }
