@@ -35,6 +35,7 @@ const (
 	statusInterval    = 50 * time.Millisecond
 	statusIntervalMin = 5 * time.Millisecond
 	waitLogInterval   = 5 * time.Second
+	showMapInterval   = 500 * time.Millisecond
 )
 
 // A Clock reads a node's monotonic and wall clocks.
@@ -54,9 +55,10 @@ type Config struct {
 	WitnessDir string // "" for a folder on the memory file system
 	Self       placement.NodeID
 	Map        *placement.Map
-	// Found is true only in the process that was asked to found the cluster.
-	Found  bool
-	Asking bool // see engine.Config
+
+	Found, Late, Asking bool // see engine.Config
+	// FirstSync, if set, is called before the engine hears that anything is on the disk, and so before it promises anything.
+	FirstSync func() error
 
 	Poller   *poll.Poller // the loop's, during Run
 	Clients  Clients      // whose sockets it watches too
@@ -133,8 +135,8 @@ func Open(c Config) (*Loop, error) {
 	l.inbox.wake = c.Poller.Wake
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
-		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(),
-		Found: c.Found, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(),
+		Found: c.Found, Late: c.Late, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
@@ -159,6 +161,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	l.workers.Go(func() { l.transport.Serve(l.config.Listener) })
 	l.workers.Go(l.logWaits)
 	l.workers.Go(l.tidy)
+	l.workers.Go(l.showMap)
 	l.workers.Go(l.watchSpace)
 	l.host(l.takeTurns)
 	refuse(append(l.posted.requests, l.inbox.close()...))
@@ -184,6 +187,16 @@ func (l *Loop) logWaits() {
 		delete(waiting, "")
 		for reason, groups := range waiting {
 			l.config.Log.Warn("waiting "+reason, "groups", groups)
+		}
+	}
+}
+
+// showMap reads the map from group 0 after a start that missed something. The engine keeps its log until then.
+func (l *Loop) showMap() {
+	for l.disk.Incomplete() && pause.For(l.ctx, showMapInterval) {
+		if latest, err := l.config.LatestMap(l.ctx); err == nil {
+			l.inbox.addEvent(func(e *engine.Engine) { e.MapShown(latest.Version) })
+			return
 		}
 	}
 }
