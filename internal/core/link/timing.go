@@ -1,9 +1,6 @@
 package link
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // The window goes by the baseline: the round trip of the empty link. A route may change, and only an empty link can tell a
 // longer one from a queue. So when trips have been long for a while and something waits, an end doubts its
@@ -27,7 +24,6 @@ type timing struct {
 
 	confirmedAt time.Duration // a trip last bore the baseline out
 	longest     time.Duration // since then
-	longSince   time.Duration // trips on a full link have been long, though alone
 	doubts      bool
 	full        bool // the latest drain has shown that the long trips were a queue
 	fullAt      time.Duration
@@ -62,17 +58,11 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 	if t.floors[0] = min(t.floors[0], t.trip); now >= t.floorAt+floorTime {
 		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
 	}
-	t.longest = max(t.longest, t.trip)
-	if alone && t.full && beyond(t.trip, t.baseline) && !beyond(t.longest, t.trip) {
-		// A frame may only seem alone, while the other end's queue drains. A longer route shows in the next trip too.
-		t.longSince = cmp.Or(t.longSince, now)
-		alone = now >= t.longSince+t.trip
-	}
-	if alone && t.doubts {
+	if t.longest = max(t.longest, t.trip); alone && t.doubts {
 		t.full, t.fullAt = beyond(t.longest, t.trip), now
 	}
 	if alone || !beyond(t.trip, t.baseline) {
-		t.confirmedAt, t.longest, t.longSince, t.transit = now, 0, 0, transit
+		t.confirmedAt, t.longest, t.transit = now, 0, transit
 	}
 	switch {
 	case t.full: // others may keep a queue that it shares from emptying

@@ -50,7 +50,6 @@ type window struct {
 	loadEnd     uint64 // or with anything that had to wait
 	pressedEnd  uint64 // up to the oldest whose acknowledgement is awaited,
 	pressedAt   time.Duration
-	askedEnd    uint64 // and to the newest
 	staleEnd    uint64 // and up to where it had sent
 	staleTicks  int    // so long ago
 
@@ -125,22 +124,13 @@ func (w *window) owes() bool { return w.peer.pressed && !w.answered || w.pings()
 // pings keeps just one frame going there and back, as more would queue.
 func (w *window) pings() bool { return w.doubts && w.acked >= max(w.loadEnd, w.pressedEnd) }
 
-// presses asks for only a few acknowledgements a window. They pass every queue, so one for each frame could fill a thin link back.
-func (w *window) presses(bytes int) bool {
-	since := w.acked
-	if w.acked < w.pressedEnd {
-		since = max(since, w.askedEnd)
-	}
-	return bytes > 0 && int(w.sent-since)+bytes >= w.share()
-}
-
 // receipt is for a frame with about so many bytes, which may include entries or what has waited.
 func (w *window) receipt(bytes int, loaded bool) receipt {
 	return receipt{
 		offset: w.sent, heard: w.heard,
 		alone:      w.flying()+bytes <= aloneBytes || !loaded && w.light(bytes) || w.peer.doubts && !w.queues(),
 		heardAlone: w.peer.alone,
-		pressed:    w.pings() || w.presses(bytes),
+		pressed:    w.pings() || bytes > 0 && w.flying()+bytes >= w.share(),
 		doubts:     w.doubts,
 	}
 }
@@ -149,9 +139,6 @@ func (w *window) launch(r receipt, bytes int, entries, waited bool, now time.Dur
 	w.sent, w.answered = w.sent+uint64(bytes), true
 	if r.pressed && w.acked >= w.pressedEnd {
 		w.pressedEnd, w.pressedAt = w.sent, now
-	}
-	if r.pressed {
-		w.askedEnd = w.sent
 	}
 	if entries {
 		w.entriesEnd = w.sent

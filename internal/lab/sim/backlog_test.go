@@ -101,7 +101,7 @@ func TestOneLargeWriteThatIsRetriedStopsNoGroup(t *testing.T) {
 
 // It needs 2.1 to 10 s. Once it has outlasted its deadline it is refused, and once the links are mended it is stored.
 func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
-	for _, rate := range []int{140_000, 125_000, 100_000, 40_000, 175_000, 195_000} {
+	for _, rate := range []int{100_000, 140_000, 125_000, 40_000, 175_000, 195_000} {
 		scenario(t, roomy, func(c stage) {
 			c.spread()
 			c.narrow(rate, c.machines...)
