@@ -1,13 +1,16 @@
 # B64: a change of leader forgets that tokens are being refused
 
-**Open.** Only signals are wrong, and no answer is.
+Only signals were wrong, and no answer was.
 
 **How it showed.** Most nodes' wall clocks were wrong, the clients' were right, and the power failed. One group took no token for 10 s. `tappet status` exited 0 for the first 4 s after the start,
 and `/readyz` went red, green for 2 s, and red again, just as groups were handed to their preferred leaders. The promise is that refusals are known after 2 s, and said until a token runs or none has come for 10 s.
 
-**Cause.** Clocks that are wrong together show only in the tokens that they refuse. That run of refusals (`refusals` in `internal/core/group/clocks.go`) is kept in the leader's memory, for one reign.
-A new leader starts with none, and says that all is well until it has itself refused tokens for 2 s. The metric of refused tokens goes on rising meanwhile.
+**Cause.** Clocks that are wrong together show only in the tokens that they refuse. That run of refusals (`refusals` in `internal/core/group/clocks.go`) was kept in the leader's memory, for one reign.
+A new leader started with none, and said that all was well until it had itself refused tokens for 2 s.
 
-**Fix.** None was tried. The run would have to outlast a reign: followers would learn it from the leader or the log, and a successor would begin with it.
+**Fix.** The run belongs to the group. Each heartbeat carries the ages of its first and last refusal (`consensus.Memo`), followers keep them, and a successor goes on from there.
+It is not logged: after a power cut the 2 s begin again, once, as clocks may have been set meanwhile.
 
-**Test.** `sim.TestANewLeaderStillSaysThatTokensAreRefused`, marked as expected to fail.
+**Tests.** `sim.TestANewLeaderStillSaysThatTokensAreRefused`, and `TestARunOfRefusalsOutlastsItsLeaders` for a leader that dies: a young run goes on, an old one ends on time, and one that is over stays so.
+
+**Cost.** Two bytes in a heartbeat, within peer protocol 9. If a leader dies within 50 ms of the token that ended a run, its successor raises the alarm until the next token, or for 10 s.

@@ -70,6 +70,7 @@ type Message struct {
 	Config   *membership.Config
 	Leader   membership.ID
 	Ancestry Ancestry // the sender's, with Config
+	Memo     Memo     // with a Heartbeat
 }
 
 // leads reports whether m is a leader's sign of life. Its Hint is then the leader's tick.
@@ -100,6 +101,8 @@ func (m *Message) Append(b []byte) []byte {
 	switch m.Kind {
 	case Append:
 		b = appendEntries(b, m.Entries)
+	case Heartbeat:
+		b = wire.AppendUints(b, m.Memo[:]...)
 	case Install, Report:
 		b = m.Ancestry.append(wire.AppendUints(m.Config.Append(b), uint64(m.Leader)))
 	}
@@ -122,6 +125,8 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	switch m.Kind {
 	case Append:
 		m.Entries = decodeEntries(spare, d, m.Index+1)
+	case Heartbeat:
+		m.Memo = Memo{d.Uint(), d.Uint()}
 	case Install, Report:
 		m.Config, m.Leader, m.Ancestry = new(membership.DecodeConfig(d)), membership.ID(d.Uint()), decodeAncestry(d)
 	}

@@ -61,6 +61,8 @@ func (r *rig) Synced() uint64                                 { return r.synced 
 func (r *rig) ReserveLog(bytes int64) bool                    { return bytes <= catchUpBytesMax }
 func (r *rig) SendSnapshot(install *Message)                  { r.Send(install) }
 func (r *rig) DiscardSnapshots(_ placement.GroupID, i uint64) { r.discardBefore = i }
+func (r *rig) Memo() Memo                                     { return Memo{} }
+func (r *rig) Remember(Memo)                                  {}
 func (r *rig) Impatient() bool                                { return r.impatient }
 func (r *rig) Restore()                                       {}
 func (r *rig) Deposed()                                       {}

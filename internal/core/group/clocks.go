@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
 
@@ -57,9 +58,24 @@ const (
 )
 
 // refusals is a run of tokens that were turned away, with none let in between them.
+// It is the group's, and not one leader's: followers keep a copy, and a successor carries it on.
 type refusals struct {
 	begun       bool
 	first, last time.Duration
+}
+
+// Memo gives the run by its ages in milliseconds, as nodes share no clock. The first is 0 if there is no run.
+func (m machine) Memo() consensus.Memo {
+	if !m.refusals.begun {
+		return consensus.Memo{}
+	}
+	age := func(at time.Duration) uint64 { return 1 + uint64((m.host.Now()-at)/time.Millisecond) }
+	return consensus.Memo{age(m.refusals.first), age(m.refusals.last)}
+}
+
+func (m machine) Remember(ages consensus.Memo) {
+	at := func(age uint64) time.Duration { return m.host.Now() - time.Duration(age)*time.Millisecond }
+	m.refusals = refusals{ages[0] != 0, at(ages[0]), at(ages[1])}
 }
 
 // noteToken is for a request that is about to be answered.
@@ -67,7 +83,7 @@ func (g *Group) noteToken(req *Request, outcome Outcome) {
 	if g.reign == nil || outcome != Done || !req.Op.HasToken() {
 		return
 	}
-	run, now := &g.reign.refusals, g.host.Now()
+	run, now := &g.refusals, g.host.Now()
 	if req.Reply.Err != command.TokenTooOld && req.Reply.Err != command.TokenTooNew {
 		*run = refusals{}
 		return
@@ -85,7 +101,7 @@ func (g *Group) refusesTokens() bool {
 	if g.reign == nil {
 		return false
 	}
-	run := g.reign.refusals
+	run := g.refusals
 	lately := run.last-run.first >= refusingAfter && g.host.Now()-run.last < refusingFor
 	return lately || !slices.ContainsFunc(g.credibleClocks(), func(clock int64) bool { return !g.state.Spent(clock) })
 }

@@ -43,6 +43,7 @@ type Group struct {
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
+	refusals   refusals
 }
 
 // A reign is what lasts from a leader's first commit until it is deposed.
@@ -58,7 +59,6 @@ type reign struct {
 	alone  bool // the last request to be served wrote to the group as a whole
 
 	unconfirmed queue // reads
-	refusals    refusals
 }
 
 // A stream is the requests whose order must be kept. To take two for one would only keep more.

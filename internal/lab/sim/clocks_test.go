@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // once makes a write with a token, and reports whether it ran.
@@ -116,7 +114,6 @@ func TestALeaderSaysWhenItRefusesTokens(t *testing.T) {
 }
 
 func TestANewLeaderStillSaysThatTokensAreRefused(t *testing.T) {
-	known.Bug(t, 64, `the new leader says that it takes tokens`)
 	scenario(t, three, func(c stage) {
 		refuses := func(m *machine) bool {
 			_, ran := c.once(m)
@@ -131,4 +128,52 @@ func TestANewLeaderStillSaysThatTokensAreRefused(t *testing.T) {
 		c.move(c.n2, c.n1, c.n3)
 		c.expect(refuses(c.elected(c.n2)), "the new leader says that it takes tokens, though none has run")
 	})
+}
+
+func TestARunOfRefusalsOutlastsItsLeaders(t *testing.T) {
+	begin := func(c stage, lasting time.Duration) {
+		c.setAllWalls(40*sec, 0)
+		c.wait(sec)
+		c.once(c.n1)
+		c.wait(lasting)
+		c.once(c.n1)
+		c.wait(sec / 5)
+	}
+	t.Run("it is too short yet", func(t *testing.T) {
+		scenario(t, five, func(c stage) {
+			begin(c, sec)
+			next := c.afterKilling(c.n1)
+			c.expect(!c.status(next).RefusesTokens, "refusals of a second raise the alarm")
+			c.wait(sec)
+			c.once(next)
+			c.expect(c.status(next).RefusesTokens, "the new leader began to count afresh")
+		})
+	})
+	t.Run("no token comes", func(t *testing.T) {
+		scenario(t, five, func(c stage) {
+			begin(c, 3*sec)
+			end := c.now + 10*sec
+			c.wait(5 * sec)
+			next := c.afterKilling(c.n1)
+			c.expect(c.status(next).RefusesTokens, "the alarm ended with its leader")
+			c.wait(end - c.now)
+			c.expect(!c.status(next).RefusesTokens, "the alarm lasts over 10 s")
+		})
+	})
+	t.Run("a token has run", func(t *testing.T) {
+		scenario(t, five, func(c stage) {
+			begin(c, 3*sec)
+			c.setAllWalls(0, 0)
+			c.wait(sec)
+			c.takesTokens(c.n1)
+			c.wait(sec / 5)
+			c.expect(!c.status(c.afterKilling(c.n1)).RefusesTokens, "the new leader raises an alarm that was over")
+		})
+	})
+}
+
+// afterKilling returns the next leader.
+func (c stage) afterKilling(leader *machine) *machine {
+	leader.kill()
+	return c.elected(c.n2, c.n3, c.n4, c.n5)
 }
