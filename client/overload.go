@@ -13,12 +13,16 @@ const (
 	queueMax      = 500 * time.Millisecond
 	queueAim      = 400 * time.Millisecond
 	distanceMax   = time.Second     // beyond which refusing cannot make calls quick
-	excessMax     = time.Second     // of work; a network that turns slow leaves less
+	excessMax     = time.Second     // of work, beyond what silences leave
 	limitLasts    = 2 * time.Second // after a refusal
 	distanceLasts = 10 * time.Second
 	rateSpan      = time.Second // covers a node's fits and the silences between them
 	loadInterval  = 100 * time.Millisecond
 	excessFactor  = 16 // an excess is within this factor of the replies: less is chance, and more is a burst or a silent node
+
+	// A node with time to spare may owe the work of so many silences: one that it could not
+	// make up for as the network slowed, the one that the slowing made, and the present one.
+	excessSilences = 3
 )
 
 type load struct {
@@ -62,7 +66,7 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 		l.excess = max(0, l.excess-met) // or, on a long link, each short silence would add to the last
 	}
 	growing := l.replies/excessFactor < growth && growth < l.replies*excessFactor
-	if growing && queue > queueMax && l.excess > l.answers(excessMax)+excessFactor {
+	if growing && queue > queueMax && l.excess > l.answers(excessMax+excessSilences*min(l.distance, distanceMax))+excessFactor {
 		l.until = now.Add(limitLasts)
 	}
 	// Few replies show a slow node only while calls queue for it. Otherwise a limit would feed on itself.

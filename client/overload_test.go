@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A model is one link in steps of a millisecond. Each function gives its value at a step.
@@ -380,10 +379,22 @@ func TestShortSilencesDoNotAddUpOnASlowNetwork(t *testing.T) {
 
 // The node could serve nearly twice the load, silences and all.
 func TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence(t *testing.T) {
-	known.Bug(t, 48, `\d+ calls were refused with no overload`)
 	fits := func(ms int) int { return between(0, 1000, 5, 0)(ms % 1400) }
 	if o := (model{openLoop(always(2)), fits, between(0, 4300, 100, 600), nil}).run(15_000); o.refused > 0 {
 		t.Errorf("%d calls were refused with no overload: %+v", o.refused, o)
+	}
+}
+
+func TestNothingIsRefusedHoweverSilencesAndSlowingMeet(t *testing.T) {
+	for _, silence := range []int{300, 400, 450, 510} {
+		fits := func(ms int) int { return between(0, 1000, 5, 0)(ms % (1000 + silence)) }
+		for delay := 500; delay <= 1500; delay += 200 {
+			for after := -200; after <= 400; after += 100 {
+				if o := (model{openLoop(always(2)), fits, between(0, 2*(1000+silence)+after, 100, delay), nil}).run(8000); o.refused > 0 {
+					t.Errorf("%d ms away, from %d after a silence of %d: %+v", delay, after, silence, o)
+				}
+			}
+		}
 	}
 }
 

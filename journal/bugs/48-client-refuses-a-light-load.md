@@ -24,4 +24,8 @@ then slowed, calls were refused for up to 19 s, and by the old rule never: each 
 (`TestShortSilencesDoNotAddUpOnASlowNetwork`), and overload is seen as before. Three remain, where a silence and the slowing together come to 0.7 to 1 s: about 3% of the calls of 30 s are refused, within 6 s.
 
 A second review found that this remainder is common where it was sought: in a grid of 810 models with silences of 300 to 450 ms and a network that slows by 400 to 900 ms, at least 70 refuse, up to an eighth of the calls of 15 s.
-It is still open (`TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence`, marked as a known bug).
+
+**The remainder.** The excess had to pass a second of work, whatever the silences. But a node with time to spare can owe three of them at once: one that it could not make up for because the network slowed,
+the one that the slowing made, and the present one. So the bound is now a second and three silences (of at most a second each), which is one term and no new case. In 4,000 random models with no overload, silences of 100 to 900 ms and a
+network that slows to between 0.3 and 1.8 s, 46 refused calls before; 11 with one silence allowed, 3 with two, and none with three. Each of the two older cases was tried without, and is still needed.
+In 500 models with overload and silences all were still limited, on average 0.14 s later. The tests are `TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence` and `TestNothingIsRefusedHoweverSilencesAndSlowingMeet`.
