@@ -13,16 +13,16 @@ const (
 	queueMax      = 500 * time.Millisecond
 	queueAim      = 400 * time.Millisecond
 	distanceMax   = time.Second     // beyond which refusing cannot make calls quick
-	excessMax     = time.Second     // of work, beyond what silences leave
+	excessMax     = time.Second     // of work; a network that turns slow leaves less
 	limitLasts    = 2 * time.Second // after a refusal
 	distanceLasts = 10 * time.Second
 	rateSpan      = time.Second // covers a node's fits and the silences between them
 	loadInterval  = 100 * time.Millisecond
 	excessFactor  = 16 // an excess is within this factor of the replies: less is chance, and more is a burst or a silent node
 
-	// A node with time to spare may owe the work of so many silences: one that it could not
-	// make up for as the network slowed, the one that the slowing made, and the present one.
-	excessSilences = 3
+	// The distance shows one silence, but a wait may hold so many more and no queue: one that
+	// the node could not make up for because the network slowed, and one that the slowing made.
+	hiddenSilences = 2
 )
 
 type load struct {
@@ -50,23 +50,26 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 	} else if !l.emptyAt.IsZero() && (l.caughtUp(now, backlog) || l.distance > distanceMax) {
 		l.until = time.Time{}
 	}
+	working := silence < queueMax
+	if !working {
+		l.excess = 0 // an election, whose backlog says nothing of the callers
+	}
 	if l.replies += replies; now.Sub(l.at) < loadInterval {
 		return
 	}
-	queued, working := queue > loadInterval, silence < queueMax
+	queued := queue > loadInterval
 	if queued {
 		unmet = max(unmet, l.unmet) // callers who wait for their answers set no new records
 	}
 	growth := min(backlog-l.backlog, unmet-l.unmet)
-	if !working {
-		l.excess = 0 // an election, whose backlog says nothing of the callers
-	} else if growth > 0 && growth < max(l.replies, l.answers(loadInterval))*excessFactor {
+	if working && growth > 0 && growth < max(l.replies, l.answers(loadInterval))*excessFactor {
 		l.excess += growth
 	} else if met := l.unmet - unmet; met > 0 {
 		l.excess = max(0, l.excess-met) // or, on a long link, each short silence would add to the last
 	}
 	growing := l.replies/excessFactor < growth && growth < l.replies*excessFactor
-	if growing && queue > queueMax && l.excess > l.answers(excessMax+excessSilences*min(l.distance, distanceMax))+excessFactor {
+	long := queue > queueMax+hiddenSilences*min(l.distance, queueMax)
+	if growing && long && l.excess > l.answers(excessMax)+excessFactor {
 		l.until = now.Add(limitLasts)
 	}
 	// Few replies show a slow node only while calls queue for it. Otherwise a limit would feed on itself.

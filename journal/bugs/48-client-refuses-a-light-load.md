@@ -25,7 +25,10 @@ then slowed, calls were refused for up to 19 s, and by the old rule never: each 
 
 A second review found that this remainder is common where it was sought: in a grid of 810 models with silences of 300 to 450 ms and a network that slows by 400 to 900 ms, at least 70 refuse, up to an eighth of the calls of 15 s.
 
-**The remainder.** The excess had to pass a second of work, whatever the silences. But a node with time to spare can owe three of them at once: one that it could not make up for because the network slowed,
-the one that the slowing made, and the present one. So the bound is now a second and three silences (of at most a second each), which is one term and no new case. In 4,000 random models with no overload, silences of 100 to 900 ms and a
-network that slows to between 0.3 and 1.8 s, 46 refused calls before; 11 with one silence allowed, 3 with two, and none with three. Each of the two older cases was tried without, and is still needed.
-In 500 models with overload and silences all were still limited, on average 0.14 s later. The tests are `TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence` and `TestNothingIsRefusedHoweverSilencesAndSlowingMeet`.
+**The remainder.** A queue was long at 500 ms more than the distance, and the distance shows one silence. But a wait at a node with time to spare can hold three: one that it could not make up for because the network slowed,
+the one that the slowing made, and the present one. So a limit now begins only at a queue of 500 ms and two more silences, of at most 500 ms each. That is one term, and no new case. And a silence
+that passed 500 ms between two intervals did not clear the excess; now it does. Raising the bound on the excess instead left some cases, as the rate that it goes by falls in silences.
+
+Of 3,000 random models with no overload, silences of 100 to 900 ms and a network that slows to between 0.3 and 1.8 s, none refuses a call; about one in 90 did. Nor does any of a grid of 2,688.
+The tests are `TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence` and `TestNothingIsRefusedHoweverSilencesAndSlowingMeet`.
+The cost is that overload at a distant node, or one that answers in fits, is seen only once calls wait up to a second longer.
