@@ -411,3 +411,17 @@ func TestNothingIsRefusedInTwoElectionsRunning(t *testing.T) {
 		}
 	}
 }
+
+// In an election, each request is held until its deadline. So replies come at a steady pace, and the callers outrun it.
+func TestRepliesThatTellOfAnElectionAreNoOverload(t *testing.T) {
+	f := startFake(t, 1, func(int, string) string { time.Sleep(time.Millisecond); return "-CLUSTERDOWN x" })
+	c := f.dial(t, Options{Timeout: time.Minute})
+	for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(time.Millisecond) {
+		for range 3 {
+			c.Go(&Call{Command: write})
+		}
+	}
+	if n := c.refused.Load(); n > 0 {
+		t.Errorf("%d calls were refused", n)
+	}
+}

@@ -121,6 +121,15 @@ func (r *reply) endsConnection() bool {
 	return r.kind == '-' && (strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, resp.Closing))
 }
 
+// tellsOfAnElection picks out the errors of a group whose leader is changing, or that has stopped.
+func (r *reply) tellsOfAnElection() bool {
+	if r.kind != '-' {
+		return false
+	}
+	code, _, _ := strings.Cut(r.text, " ")
+	return code == "MOVED" || code == "CLUSTERDOWN" || code == "UNCERTAIN"
+}
+
 // refusal is for the answer to a question of the client's own.
 func (r *reply) refusal() error {
 	switch code, _, _ := strings.Cut(r.text, " "); code {

@@ -201,7 +201,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		}
 		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
 	case group.Unavailable, group.Moved, group.CutOff:
-		return "CLUSTERDOWN this key's group has no leader that this node can reach; try another node"
+		return "CLUSTERDOWN this key's group cannot commit, or has no leader that this node can reach; try another node"
 	case group.Busy:
 		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
 	case group.Full:

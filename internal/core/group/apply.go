@@ -106,6 +106,7 @@ func (g *Group) apply(term uint64, entry []byte) {
 	g.state.Apply(entry)
 	if g.reign != nil {
 		g.reign.overlay.Trim()
+		g.reign.appliedAt = g.host.Now()
 	}
 	g.answerCommitted(term)
 }

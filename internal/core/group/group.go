@@ -50,6 +50,7 @@ type Group struct {
 type reign struct {
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
+	appliedAt   time.Duration // its latest entry
 
 	overlay *kv.Overlay
 	runner  command.Runner

@@ -69,7 +69,7 @@ type Outcome uint8
 const (
 	Done        Outcome = iota + 1
 	Moved               // another node leads the group
-	Unavailable         // no leader could be confirmed by the deadline
+	Unavailable         // no leader could be confirmed by the deadline, or the leader commits nothing
 	CutOff              // this node reaches no majority of the group; Leader is a voter that it cannot reach
 	Busy                // worth sending again
 	Full                // the memory limit is reached

@@ -24,7 +24,7 @@ func (g *Group) decide(req *Request) {
 	reign := g.reign
 	// More could only pile up, in the memory of every replica that is well.
 	if g.replica.Stalled() || req.Op.Writes() && reign.overlay.Memory() > overlayBytesMax {
-		g.answer(req, Busy)
+		g.answer(req, g.backedUp())
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())
@@ -50,6 +50,14 @@ func (g *Group) decide(req *Request) {
 	if reign.overlay.Open() >= entryBytesMax {
 		g.propose()
 	}
+}
+
+// backedUp tells a group that has stopped from one that is overloaded. Clients wait for the one, and spare the other.
+func (g *Group) backedUp() Outcome {
+	if g.replica.Stalled() && g.host.Now()-g.reign.appliedAt >= g.replica.Wait()/2 {
+		return Unavailable
+	}
+	return Busy
 }
 
 // lacksRoomFor lets a full node go on deleting, and refusing, while their retry records are few.

@@ -265,3 +265,23 @@ func TestAGroupDoesNotCloseOverAWriteOfAnotherStream(t *testing.T) {
 	r.confirm()
 	r.expect(closing.Outcome == Done && closing.Reply.Err == command.NotEmpty, "it got %d, %v", closing.Outcome, closing.Reply.Err)
 }
+
+// A client takes many refusals for being busy as overload, and gives its calls up.
+func TestALeaderIsBusyOnlyWhileItCommits(t *testing.T) {
+	r := newRig(t, false)
+	r.add(1)
+	r.Flush()
+	first := r.acknowledgement()
+	r.add(1)
+	for r.Flush(); !r.replica.Stalled(); r.ticks++ {
+		r.now += consensus.TickInterval
+		r.step(consensus.Message{Kind: consensus.HeartbeatReply})
+		r.tick()
+	}
+	r.session = 0
+	stopped := r.add(1)
+	r.ended(Unavailable, stopped)
+	r.seen(stopped)
+	r.hear(first)
+	r.ended(Busy, r.add(1))
+}

@@ -151,7 +151,7 @@ func TestLeaderThatCommitsNothingTakesNoMoreWrites(t *testing.T) {
 	scenario(t, five, func(c stage) {
 		c.n3.diskHangs, c.n4.diskHangs, c.n5.diskHangs = true, true, true
 		c.refuses(c.n1, counting)
-		c.expect(c.end(c.begin(c.n1, counting)).answer == group.Busy, "a write was taken in, with no hope of a commit")
+		c.expect(c.end(c.begin(c.n1, counting)).answer == group.Unavailable, "a write was taken in, with no hope of a commit")
 	})
 }
 
