@@ -9,8 +9,8 @@ and `/readyz` went red, green for 2 s, and red again, just as groups were handed
 A new leader started with none, and said that all was well until it had itself refused tokens for 2 s.
 
 **Fix.** The run belongs to the group. Each heartbeat carries the ages of its first and last refusal (`consensus.Memo`), followers keep them, and a successor goes on from there.
-It is not logged: after a power cut the 2 s begin again, once, as clocks may have been set meanwhile.
+It is not logged, and with only that mended the audit's case still showed green for 2 s after the power cut. So a replica that restarts takes it that a run had begun, until its leader or a token shows otherwise.
 
-**Tests.** `sim.TestANewLeaderStillSaysThatTokensAreRefused`, and `TestARunOfRefusalsOutlastsItsLeaders` for a leader that dies: a young run goes on, an old one ends on time, and one that is over stays so.
+**Tests.** `sim.TestANewLeaderStillSaysThatTokensAreRefused`, and `TestARunOfRefusalsOutlastsItsLeaders` for a leader that dies: a young run goes on, an old one ends on time, and one that is over stays so. `TestTheFirstRefusalAfterAPowerCutRaisesTheAlarm`.
 
-**Cost.** Two bytes in a heartbeat, within peer protocol 9. If a leader dies within 50 ms of the token that ended a run, its successor raises the alarm until the next token, or for 10 s.
+**Cost.** Two bytes in a heartbeat, within peer protocol 9. If a leader dies within 50 ms of the token that ended a run, its successor raises the alarm until the next token, or for 10 s. So does a stale token that is the first after a power cut.

@@ -124,6 +124,7 @@ func New(c Config, now Time) *Engine {
 	}
 	for _, s := range c.Stored {
 		e.start(s)
+		e.Group(s.Group).Restarted()
 	}
 	for id, g := range c.Map.Groups {
 		if c.Found && c.Map.Version == 1 && len(c.Stored) == 0 && g.Has(c.Self) {

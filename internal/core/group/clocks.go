@@ -64,6 +64,12 @@ type refusals struct {
 	first, last time.Duration
 }
 
+// Restarted takes it that a run had begun, until a leader or a token shows otherwise. One more refusal then raises the alarm.
+func (g *Group) Restarted() {
+	longAgo := g.host.Now() - refusingFor
+	g.refusals = refusals{true, longAgo, longAgo}
+}
+
 // Memo gives the run by its ages in milliseconds, as nodes share no clock. The first is 0 if there is no run.
 func (m machine) Memo() consensus.Memo {
 	if !m.refusals.begun {

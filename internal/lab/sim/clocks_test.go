@@ -177,3 +177,20 @@ func (c stage) afterKilling(leader *machine) *machine {
 	leader.kill()
 	return c.elected(c.n2, c.n3, c.n4, c.n5)
 }
+
+func TestTheFirstRefusalAfterAPowerCutRaisesTheAlarm(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		c.takesTokens(c.n1)
+		c.wait(sec)
+		c.setAllWalls(40*sec, 0)
+		each((*machine).kill, c.machines...)
+		each((*machine).start, c.machines...)
+		leader := c.elected(c.machines...)
+		c.expect(!c.status(leader).RefusesTokens, "an alarm with no refusal")
+		c.once(leader)
+		c.expect(c.status(leader).RefusesTokens, "it began to count afresh")
+		c.setAllWalls(0, 0)
+		c.wait(sec)
+		c.takesTokens(c.elected(c.machines...))
+	})
+}
