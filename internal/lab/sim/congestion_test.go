@@ -136,7 +136,7 @@ func TestALeaderWhoseUplinkIsNeverFreeGivesWay(t *testing.T) {
 // Its peers' reports are as late as if all links were overloaded, but they show whose are.
 func TestALeaderWithAThinDownlinkGivesWay(t *testing.T) {
 	for _, rate := range []int{5000, 9000, 13_000} {
-		scenario(t, dozen, func(c stage) {
+		scenarios(t, 6, dozen, func(c stage) {
 			_, stop := c.tallyWrites(100)
 			c.wait(sec)
 			each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = rate }, c.allBut(c.n1)...)
