@@ -21,10 +21,12 @@ func TestEachRuleOfLineagesIsNeeded(t *testing.T) {
 		{"DoubtsItself", holdsOff},
 		{"AsksFirst", holdsOff},
 		{"AsksWithAWitness", holdsOff},
+		{"AwaitsAnswers", holdsOff},
 		{"OwnWordBeginsLineage", oneLog},
 		{"LineagesDiffer", oneLog},
 		{"IgnoresOtherLineages", oneLog},
 		{"GivesWayByAncestry", keptAll},
+		{"OnlyASoleVoterGivesWay", keptAll},
 		{"OnlyIfReached", holdsOff},
 	}
 	for _, s := range switches {
