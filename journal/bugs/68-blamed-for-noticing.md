@@ -1,13 +1,16 @@
 # B68: the simulator blames a node for noticing a real rollback
 
-**Open.** No answer is wrong, and the store does what it should.
+No answer was wrong, and the store did what it should.
 
 **How it showed.** Seed 5200092689, one of 100,000 on `ea132d1`: "n4 distrusts a disk that nobody has touched".
 
 **Cause.** That disk had been touched. A copy of n4 ran on another machine for 39 ms, and acknowledged entry 25; n4 then went back to its first directory.
 Pauses kept the group's commit at 24 for three seconds, so the simulator took n4 for recovered. 25 ms later a heartbeat showed n4 what it had forgotten.
-`auditComplaint` lets a directory that was gone back to find that out late, but only by hearing of the copy's generation, and not by a heartbeat.
+`auditComplaint` let a directory that was gone back to find that out late, but only by hearing of the copy's generation, and not by a heartbeat.
 
-**Left to try.** Excuse a heartbeat too, if the entry that it names is one that the copy acknowledged. That changes a judge, so someone else must check it.
+**Fix.** The judge notes what each machine has acknowledged. It excuses a heartbeat only if the replica's log lacks an entry that the copy acknowledged, in a term that the replica has not left.
+That uses up the same one excuse in each group as before.
 
-**Test.** `sim.TestANodeMayNoticeLateWhatItsCopyAcknowledged`, marked as expected to fail.
+**Tests.** `sim.TestANodeMayNoticeLateWhatItsCopyAcknowledged`, which on `f1ed660` fails with the old judge and passes with the new; `sim.TestAHeartbeatIsExcusedOnlyWhileTheLogLacksWhatTheCopyAcknowledged`.
+
+**Cost.** None.

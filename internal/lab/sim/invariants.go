@@ -116,6 +116,10 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 		} else if first != now {
 			s.violated("two leaders in a term: group %d, term %d: %v, and now %v", m.Group, m.Term, first.id, m.From)
 		}
+	case consensus.AppendReply:
+		if ack := &from.acked[m.Group]; !m.Reject && (m.Term > ack.Term || m.Term == ack.Term && m.Index > ack.Index) {
+			*ack = consensus.Position{Term: m.Term, Index: m.Index}
+		}
 	case consensus.VoteReply:
 		if !m.Reject && m.Mark.Standing != recovery.Amnesiac { // which counts for nothing, and need not be on disk
 			s.auditVote(l, m, from.rollbacks)
@@ -253,11 +257,11 @@ func (s *simulation) auditRecovery(m *machine, lastBatch uint64) {
 	m.syncedBatch = lastBatch
 }
 
-func (s *simulation) auditComplaint(m *machine, text string) {
-	// A directory that was gone back to may catch up first, and only then hear of the copy that ran.
+func (s *simulation) auditComplaint(m *machine, g int, text string) {
+	// A directory that was gone back to may catch up first, and only then hear of the copy that ran, or of an entry that it acknowledged.
 	// Whatever exposes it in a group uses up that group's excuse.
 	if m.disownings > 0 && strings.Contains(text, "it will not count until") {
-		m.lost = m.lost || strings.Contains(text, "a copy of this disk")
+		m.lost = m.lost || strings.Contains(text, "a copy of this disk") || strings.Contains(text, "has an acknowledgement") && m.lacksWhatItsCopyAcknowledged(g)
 		m.disownings--
 	}
 	if starting := m.process == nil; !m.lost && !(starting && m.scarred) {
@@ -265,6 +269,12 @@ func (s *simulation) auditComplaint(m *machine, text string) {
 		s.after(0, func() { s.violated("%v distrusts a disk that nobody has touched:%s", m, text) })
 	}
 	m.mark("saw that its disk was bad")
+}
+
+// lacksWhatItsCopyAcknowledged reports whether the leader of the replica's term could rightly count on more than its log has.
+func (m *machine) lacksWhatItsCopyAcknowledged(g int) bool {
+	r, ack := m.replica(g).Replica(), m.copyAcked[g]
+	return r.Term() <= ack.Term && (r.LogEnd().Index < ack.Index || r.LogEnd().Term < ack.Term)
 }
 
 // auditService requires that no group has gone 5 s without answering a read, or a write.

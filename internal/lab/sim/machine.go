@@ -49,6 +49,8 @@ type machine struct {
 	onFuse func(*machine)
 
 	health
+	// By group: the last term in which it acknowledged entries, and how far; and what that was when it last went back to a copy.
+	acked, copyAcked []consensus.Position
 }
 
 // A clock runs at its own rate, and its wall time may be anything.
@@ -127,6 +129,9 @@ func (m *machine) launch(found bool) {
 	m.clock.setAt, m.clock.reading = s.now, s.upTo(10*sec) // a new process has a new origin
 	p := &process{machine: m, disk: d, runningSince: s.now, applied: make([]consensus.Position, s.groups), kept: make([]*consensus.Replica, s.groups)}
 	m.process = p
+	if m.acked == nil {
+		m.acked = make([]consensus.Position, s.groups)
+	}
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), Found: found,
 		Asking: !s.scripted && m.lost,
@@ -147,7 +152,7 @@ func (m *machine) diskConfig(plan *placement.Map) disk.Config {
 	return disk.Config{
 		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
 		Cluster: plan.Cluster, Node: m.id, Groups: plan.GroupsOn(m.id), Sole: plan.Sole(),
-		SegmentBytes: 4 * m.sim.logBytes, BlockBytes: sectorBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{m, ""}),
+		SegmentBytes: 4 * m.sim.logBytes, BlockBytes: sectorBytes, Loaders: 1, Random: m.sim.rand.Uint64, Log: slog.New(logbook{machine: m}),
 	}
 }
 
@@ -205,6 +210,7 @@ func each(do func(*machine), machines ...*machine) {
 type logbook struct {
 	*machine
 	prefix string
+	group  int
 }
 
 func (l logbook) Enabled(_ context.Context, level slog.Level) bool {
@@ -219,12 +225,15 @@ func (l logbook) Handle(_ context.Context, r slog.Record) error {
 	})
 	l.sim.note("%v logs%s", l.machine, text)
 	if r.Level >= slog.LevelError {
-		l.sim.auditComplaint(l.machine, text)
+		l.sim.auditComplaint(l.machine, l.group, text)
 	}
 	return nil
 }
 
 func (l logbook) WithAttrs(attrs []slog.Attr) slog.Handler {
+	if group, ok := attrs[0].Value.Any().(placement.GroupID); ok {
+		l.group = int(group)
+	}
 	if l.sim.trace != nil {
 		l.prefix += fmt.Sprint(" ", attrs)
 	}

@@ -1,8 +1,6 @@
 package sim
 
-import (
-	"github.com/harrowgate/tappet/internal/core/recovery"
-)
+import "github.com/harrowgate/tappet/internal/core/recovery"
 
 // The fault model. Any machine may be killed, paused, cut off or lose power at
 // any moment, all of them together too. Only harm to what a disk had synced is limited:
