@@ -72,6 +72,7 @@ func (r *Replica) onAsk(m *Message) {
 
 func (r *Replica) onReport(m *Message) {
 	r.process()
+	r.noteAnswer(m.From.Node())
 	made := Position{m.Config.Term, m.Config.Index}
 	if r.config.Alone(r.id) && !r.holds(made) { // no change could have been committed without this disk (R8)
 		r.fallBehind()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -50,17 +51,58 @@ func decodeAncestry(d *wire.Decoder) (a Ancestry) {
 }
 
 type lineages struct {
-	listensUntil int  // a tick
-	outgrown     bool // its group is of another lineage, which has all of its log
-	strayed      bool // its group is of another lineage, and it may hold writes that no other replica has
+	listensUntil int                // a tick
+	accompanied  bool               // it has had other voters since it listened
+	sure         bool               // it has led since its start, or has been vouched for
+	warned       bool               // see Warn
+	answered     []placement.NodeID // whose reports it has had
+	exposed      bool               // a peer has shown that it has forgotten something
+
+	outgrown bool // its group is of another lineage, which has all of its log
+	strayed  bool // its group is of another lineage, and it may hold writes that no other replica has
 }
 
-func (r *Replica) listening() bool { return r.host.Ticks() < r.listensUntil && r.config.Alone(r.id) }
+func (r *Replica) tickLineage() {
+	r.accompanied = r.accompanied || r.host.Ticks() >= r.listensUntil && !r.config.Alone(r.id)
+	r.sure = r.sure || r.lead != nil
+}
 
-// HearOfNewerMap has a replica that is listening go on with that. Only the map can tell it whom to ask.
-func (r *Replica) HearOfNewerMap() {
-	if r.listening() {
-		r.listensUntil = r.host.Ticks() + ListenTicks
+// lone reports whether the replica started as its group's only voter, and still is.
+func (r *Replica) lone() bool { return !r.accompanied && r.config.Alone(r.id) }
+
+func (r *Replica) listening() bool {
+	return r.lone() && r.host.Ticks() < r.listensUntil || r.heldBack()
+}
+
+func (r *Replica) heldBack() bool { return r.lone() && !r.sure && r.warned }
+
+// Warn says whether the node has a sign that its cluster may have gone on without this disk.
+func (r *Replica) Warn(warned bool) { r.warned = warned }
+
+// behindMap reports whether the map knows of a step that a sole voter's log would have, if the group had taken it.
+func (r *Replica) behindMap() bool {
+	return r.target.Epoch > r.config.Target.Epoch || !r.wanted.Moving()
+}
+
+// AwaitsAnswers is such a sign. The group may have grown onto any node of its target, and only that node need know.
+func (r *Replica) AwaitsAnswers() bool {
+	silent := func(node placement.NodeID) bool { return node != r.host.Self() && !slices.Contains(r.answered, node) }
+	return r.lone() && !r.sure && r.behindMap() && slices.ContainsFunc(r.target.Nodes, silent)
+}
+
+func (r *Replica) noteAnswer(node placement.NodeID) {
+	if r.lone() && !slices.Contains(r.answered, node) {
+		r.answered = append(r.answered, node)
+	}
+}
+
+// Exposed reports whether a peer has shown, since the start, that the disk is old.
+func (r *Replica) Exposed() bool { return r.exposed }
+
+// ShareExposure is for every replica on such a disk. Nobody else could tell one whose group has yet to grow.
+func (r *Replica) ShareExposure() {
+	if r.lone() {
+		r.fallBehind()
 	}
 }
 
@@ -70,7 +112,7 @@ func (r *Replica) isolated() bool { return r.config.Alone(r.id) && len(r.acquain
 // TakeOwnWord is for a cluster's only node, once it has asked whoever it can. Nobody else could ever end its doubt.
 func (r *Replica) TakeOwnWord() {
 	if r.isolated() {
-		r.Vouch(recovery.Suspect)
+		r.trust(recovery.Suspect)
 	}
 }
 
@@ -96,17 +138,18 @@ func (r *Replica) foreign(m *Message) bool {
 	return m.Lineage != own && m.Lineage != anyLineage && own != anyLineage
 }
 
-// onForeignReport finds out whether this replica is the one that is out of place. Which lineage
-// began later does not say which has the last writes, so a log is given up only if the other history has it all.
+// onForeignReport finds out whether this replica is the one that is out of place. An ancestry goes by index,
+// which a stray may have used for other entries. So the word of another lineage never costs a group of several a log.
 func (r *Replica) onForeignReport(m *Message) {
-	if !r.target.Has(m.From.Node()) || r.ancestry.includes(m.Lineage, m.Config.Index) { // its own past is no news
+	if !r.target.Has(m.From.Node()) {
 		return
 	}
+	r.noteAnswer(m.From.Node())
 	r.process()
 	switch alone := r.config.Alone(r.id); {
-	case !alone && m.Config.Alone(m.From): // the sender may be the stray, with other entries at these positions
+	case r.ancestry.includes(m.Lineage, m.Config.Index): // its own past is no news
 		return
-	case m.Ancestry.includes(r.lineage, r.log.last().Index):
+	case alone && r.behindMap() && m.Ancestry.includes(r.lineage, r.log.last().Index):
 		r.outgrown = true
 	case alone || m.Config.Has(r.id):
 		r.strayed = true

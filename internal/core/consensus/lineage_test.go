@@ -6,7 +6,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -130,7 +129,6 @@ func TestASoleVotersWordDeletesNoLogOfALargerGroup(t *testing.T) {
 
 // Likewise, but the stray has admitted a node, which has the number of one of this group's.
 func TestAStrayWithNodesOfItsOwnDeletesNoLog(t *testing.T) {
-	known.Bug(t, 2, `it gave up a log that the stray lacks`)
 	stray := newRig(t, 1)
 	stray.tick(2 * retryTicks)
 	for range 20 {

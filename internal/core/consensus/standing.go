@@ -38,7 +38,7 @@ func (r *Replica) drawGeneration() {
 // expose is for a replica that thought itself sound, and has been shown that it has forgotten something.
 func (r *Replica) expose(evidence string) {
 	r.logger().Error(evidence + "; it will not count until it has caught up")
-	r.standing = recovery.Amnesiac
+	r.standing, r.exposed = recovery.Amnesiac, true
 	r.incarnate() // since an incarnation's standing only improves
 }
 
@@ -85,6 +85,11 @@ func (r *Replica) clearDoubt() {
 
 // Vouch takes an operator's word that the disk has forgotten nothing, unless its standing is worse than they have allowed for.
 func (r *Replica) Vouch(worst recovery.Standing) {
+	r.sure = r.sure || r.standing <= worst
+	r.trust(worst)
+}
+
+func (r *Replica) trust(worst recovery.Standing) {
 	if r.standing == recovery.Sound || r.standing > worst {
 		return
 	}

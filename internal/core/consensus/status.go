@@ -70,6 +70,8 @@ const vouchAdvice = "if you are sure of this disk, run 'tappet node vouch' with 
 func (r *Replica) waitingFor() string {
 	led, voters := r.Leader() != 0, len(r.config.Voters)
 	switch {
+	case r.standing == recovery.Sound && r.heldBack() && r.host.Ticks() >= r.listensUntil:
+		return "to learn whether the cluster has gone on without this disk, as its map has changed: start the other nodes or, " + vouchAdvice
 	case r.standing == recovery.Sound && r.config.Votes(r.id):
 		return ""
 	case r.strayed:

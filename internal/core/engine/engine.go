@@ -101,6 +101,7 @@ type Engine struct {
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
+	exposed bool           // its sole voters have been told that the disk is old
 	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
 	space   Space
 }
@@ -220,13 +221,18 @@ func (e *Engine) vouch(worst recovery.Standing) {
 // Asked says that nobody who was asked has a newer map.
 func (e *Engine) Asked() { e.Asking = false }
 
-// awaitMap is R8: a sole voter that has started does not stand while the node lacks a map that it has heard of.
-func (e *Engine) awaitMap() {
-	if e.heardOfMapAfter(e.Map.Version) {
-		for _, h := range e.replicas {
-			h.Replica().HearOfNewerMap()
+// warnSoleVoters is R8: a sign that the disk is old, from any group, holds for all that have nobody to ask.
+func (e *Engine) warnSoleVoters() {
+	warned, exposed := e.heardOfMapAfter(e.Map.Version), false
+	for _, h := range e.replicas {
+		warned, exposed = warned || h.Replica().AwaitsAnswers(), exposed || h.Replica().Exposed()
+	}
+	for _, h := range e.replicas {
+		if h.Replica().Warn(warned); exposed && !e.exposed {
+			h.Replica().ShareExposure()
 		}
 	}
+	e.exposed = e.exposed || exposed
 }
 
 // takeOwnWord is R8: a cluster's only node vouches for itself, unless it has heard that it is not the only one.
@@ -283,7 +289,7 @@ func (e *Engine) tick() {
 	e.tickPolicy()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
-	e.awaitMap() // before the tick at which listening might end
+	e.warnSoleVoters()
 	e.ticks++
 	before, outgrown := len(e.replicas), false
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {

@@ -54,7 +54,8 @@ func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
 }
 
 // leaveAndGoBack has the founder move while it is alone, grow, and go back to its first machine, whose witness vouches for what was left there.
-func (c stage) leaveAndGoBack() {
+// It returns the directory that has gone on.
+func (c stage) leaveAndGoBack() (newer *inode) {
 	c.set(c.n1, "old")
 	c.n1.kill()
 	directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
@@ -66,10 +67,12 @@ func (c stage) leaveAndGoBack() {
 	c.growToFive()
 
 	c.n1.kill()
+	newer = c.n1.fs.find(dataRoot).copy()
 	c.n1.fs.root.put(witnessRoot[1:], witness)
 	c.n1.plan = plan
 	c.n1.noteReturn()
 	c.n1.swapDirectory(directory)
+	return newer
 }
 
 func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
@@ -144,7 +147,6 @@ func TestAFounderThatHasHeardOfANewerMapWaitsForIt(t *testing.T) {
 
 // Likewise, but it is cut off just as the map has come, so none of those that it asks can answer.
 func TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand(t *testing.T) {
-	known.Bug(t, 2, `a stale read`)
 	scenario(t, one, func(c stage) {
 		c.leaveAndGoBack()
 		c.keepReading(c.n1, 6*sec)
@@ -154,6 +156,53 @@ func TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand(t *testing.T) {
 		c.wait(5 * sec)
 		c.heal()
 		c.awaitVoting(c.n1)
+	})
+}
+
+// Likewise, and a restart with that map changes nothing.
+func TestAFounderRemembersThatItsMapIsAheadOfItsLog(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.leaveAndGoBack()
+		c.split(c.n1)
+		c.n1.tell(c.plan)
+		c.wait(sec)
+		c.n1.kill()
+		c.n1.start()
+		c.keepReading(c.n1, 6*sec)
+		c.wait(6 * sec)
+		c.asksToBeVouchedFor(c.n1)
+		c.heal()
+		c.awaitVoting(c.n1)
+	})
+}
+
+// Only group 0 has grown. What the other has sold since is in the directory that is gone, and nobody has a replica to say so.
+func TestAnOldFounderServesNoGroupThatHasYetToGrow(t *testing.T) {
+	scenario(t, with(one, func(s *settings) { s.groups = 2 }), func(c stage) {
+		newer := c.leaveAndGoBack()
+		c.wait(sec)
+		c.n1.tell(c.plan)
+		c.expect(!c.within(10*sec, ms, c.n1.replica(1).Replica().Leads), "it leads a group whose last writes it may lack")
+		c.n1.swapDirectory(newer)
+		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+	})
+}
+
+// It has its own disk, but cannot know that.
+func TestASoleVoterSaysWhyItWaitsAndTakesAVouch(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		n2 := c.spare()
+		c.n1.tell(c.plan)
+		c.wait(sec)
+		c.n1.kill()
+		c.move(c.n1, n2)
+		c.n1.start()
+		c.wait(500 * ms)
+		n2.kill()
+		c.wait(3 * sec)
+		c.asksToBeVouchedFor(c.n1)
+		c.n1.process.vouch(c.n1.process.engine.Vouch)
+		c.set(c.elected(c.n1), "acknowledged")
 	})
 }
 
@@ -179,12 +228,14 @@ func TestTheOldOneOfTwoMayBeVouchedFor(t *testing.T) {
 
 // n1 has its own disk and is its group's only voter, so it is a quorum. Only n2 has the newest map, and its frames say so.
 func TestASoleVoterThatHearsOfANewerMapServesWithin5s(t *testing.T) {
-	known.Bug(t, 69, `n1 does not serve 5 s after its start`)
 	for story, then := range map[string]func(c stage, n2 *machine){
 		"the map never comes": func(c stage, n2 *machine) { n2.kill() },
 		"the map comes late":  func(c stage, n2 *machine) { c.after(3*sec, func() { c.n1.tell(c.plan) }) },
 	} {
 		t.Run(story, func(t *testing.T) {
+			if story == "the map never comes" { // see journal/bugs/69-a-sole-voter-waits-for-a-map.md
+				known.Bug(t, 69, `n1 does not serve 5 s after its start`)
+			}
 			scenario(t, one, func(c stage) {
 				c.set(c.n1, "acknowledged")
 				n2 := c.spare()

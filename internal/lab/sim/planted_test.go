@@ -193,7 +193,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/replica.go", "if !r.listening() {", "if !r.listening() || BUG {",
 		"AFounderGoesBackToTheMachineWhereItWasAlone", secondHistory},
 	{stopsListening,
-		"core/engine/engine.go", "h.Replica().HearOfNewerMap()", "if !BUG { h.Replica().HearOfNewerMap() }",
+		"core/engine/engine.go", "Warn(warned)", "Warn(warned && !BUG)",
 		"AFounderThatHearsOfANewerMapGoesOnListening", secondHistory},
 	{"a quorum that needs its suspect",
 		"core/recovery/tally.go", "int { return n/2 + 2", "int { if BUG { return n/2 + 1 }; return n/2 + 2",
