@@ -1,7 +1,7 @@
 // Package cluster makes a process a member of a cluster and keeps it informed.
 //
 // It gets the node its identity (admission.go, record.go), keeps wiped nodes from serving as another
-// cluster (former.go, second.go), guards the peer port (port.go), and gives packages view (watch.go) and
+// cluster (former.go, second.go, stray.go), guards the peer port (port.go), and gives packages view (watch.go) and
 // controller (control.go) their clock, store and gossip. None of this is on the path of a request.
 package cluster
 
@@ -139,7 +139,7 @@ func Open(config Config) (*Member, error) {
 	case config.Zone != "" && config.Zone != me.Zone:
 		return nil, fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, config.Zone)
 	}
-	if m.stopped, err = readStop(config.FS, config.Dir, saved.Cluster); err != nil {
+	if m.stopped, err = readStop(config.FS, config.Dir, saved); err != nil {
 		return nil, err
 	} else if m.stopped != "" {
 		m.stoppedCluster, m.config.HasData = saved.Cluster, true

@@ -37,6 +37,7 @@ type hello struct {
 	Protocol int               `json:"protocol"`
 	Purpose  purpose           `json:"purpose"`
 	Cluster  string            `json:"cluster,omitempty"` // none from a node that asks to join
+	Tip      tip               `json:"tip,omitzero"`
 	From     placement.NodeID  `json:"from,omitempty"`
 	FromAddr string            `json:"from_addr"`
 	To       placement.NodeID  `json:"to,omitempty"` // 0: any member
@@ -50,6 +51,7 @@ type answer struct {
 	Node    placement.NodeID `json:"node,omitempty"`
 	Addr    string           `json:"addr,omitempty"`   // the one that the node advertises
 	Map     []byte           `json:"map,omitempty"`    // after a change
+	Tip     tip              `json:"tip,omitzero"`     // for a caller with the same cluster id
 	Rival   *rival           `json:"rival,omitempty"`  // after an inquiry
 	Second  Second           `json:"second,omitempty"` // the error, if the caller's cluster has stopped
 }
@@ -87,6 +89,9 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
 			a.Second, _ = errors.AsType[Second](err)
 		}
+		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
+			a.Tip = tipOf(v.Map)
+		}
 		return errors.Join(err, gossip.WriteFrame(conn, a))
 	})
 	switch {
@@ -112,10 +117,10 @@ func (m *Member) screen(h *hello) error {
 		return fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
 	}
 	switch {
-	case m.stopped != "" && h.Cluster == m.stoppedCluster:
+	case m.stopped != "" && h.Cluster == m.stoppedCluster && m.stopped.concerns(h.Tip):
 		return m.stopped
 	case m.stopped != "":
-		return errors.New(string(m.stopped)) // which must not stop the caller
+		return errors.New(m.stopped.Error()) // which must not stop the caller
 	case !closed(m.admitted):
 		m.called(h)
 		return errNoCluster
@@ -131,13 +136,37 @@ func (m *Member) screen(h *hello) error {
 		})
 		return fmt.Errorf("the node belongs to another cluster, %s", ours)
 	}
+	if h.Cluster == ours && h.Purpose != forInquiry {
+		return m.screenBranch(h)
+	}
+	return nil
+}
+
+// screenBranch also has a caller with a longer map called back: that may be of another branch, or only newer.
+func (m *Member) screenBranch(h *hello) error {
+	ours := m.View().Map
+	other := h.Tip.contradicts(ours)
+	if other || int(h.Tip.Node) > len(ours.Nodes) {
+		offer(m.stranger, h.FromAddr)
+	}
+	if other {
+		m.strangers.Do(func() {
+			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", errOtherBranch)
+		})
+		return errOtherBranch
+	}
 	return nil
 }
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	switch self, from := m.admission.Self, m.View().Peer(h.From); {
 	case h.Purpose == forInquiry:
-		return answer{Rival: m.lookout().asRival()}, nil
+		l := m.lookout()
+		r := l.asRival()
+		if h.Cluster == r.Cluster {
+			r.Nodes = l.Map.Nodes
+		}
+		return answer{Rival: r}, nil
 	case h.To != 0 && h.To != self || h.From == self && h.Purpose != forChange: // a seed may be its own address, spelt otherwise
 		if bearer := m.View().Map.Named(m.config.Name); bearer != nil && bearer.ID == h.To && h.From != self {
 			offer(m.caller, h.FromAddr)
@@ -173,7 +202,7 @@ func (m *Member) alsoRunsAt(ctx context.Context, addr string, caller *hello) boo
 func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answer, error) {
 	h.Protocol, h.FromAddr = protocol, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
-		h.Cluster, h.From = v.Map.Cluster, v.Self
+		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
 		if to := v.Map.Node(h.To); to != nil {
 			h.ToName = to.Name
 		}
@@ -192,7 +221,9 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if a.Refused {
+	if h.Cluster != "" && h.Purpose != forInquiry && a.Tip.contradicts(m.View().Map) { // then its refusal is void too
+		a, err = answer{}, errOtherBranch
+	} else if a.Refused {
 		err = controller.Refuse(a.Error)
 	} else if a.Error != "" {
 		err = errors.New(a.Error)

@@ -35,10 +35,10 @@ const (
 	inquireEvery = time.Second
 )
 
-// A Second is the error with which a node of a second cluster stops. It is the reason, in words.
+// A Second is the error with which a node of a second cluster stops. Its last line is the reason, in words.
 type Second string
 
-func (s Second) Error() string { return string(s) }
+func (s Second) Error() string { return string(s[strings.LastIndex(string(s), "\n")+1:]) }
 
 // A rival is what a cluster tells a node of another about itself.
 type rival struct {
@@ -46,6 +46,7 @@ type rival struct {
 	Founded time.Time        `json:"founded,omitzero"`
 	Serves  bool             `json:"serves,omitempty"` // some keys, at least
 	Misses  []placement.Node `json:"misses,omitempty"`
+	Nodes   []placement.Node `json:"nodes,omitempty"` // for another branch of it
 }
 
 func (l lookout) asRival() *rival {
@@ -84,11 +85,12 @@ func (m *Member) isSecondTo(r *rival, seeded bool) bool {
 			wiped++
 		}
 	}
-	// Only a group's leader knows whether it has been restored.
-	restored := slices.ContainsFunc(l.leads, func(lead news.Lead) bool { return lead.Restored })
-	unrestored := !restored && l.asRival().Serves
+	return r.Cluster != l.Map.Cluster && r.Serves && older && 2*wiped > len(l.Map.Founding.Peers) && l.unrestored()
+}
 
-	return r.Cluster != l.Map.Cluster && r.Serves && older && 2*wiped > len(l.Map.Founding.Peers) && unrestored
+// unrestored is false until some group serves: only its leader knows whether it has been restored.
+func (l lookout) unrestored() bool {
+	return !slices.ContainsFunc(l.leads, func(lead news.Lead) bool { return lead.Restored }) && l.asRival().Serves
 }
 
 // inquire returns the cluster of the node at addr, if that answers, and an error if this one is second to it.
@@ -103,6 +105,8 @@ func (m *Member) inquire(ctx context.Context, addr string, seeded bool) (cluster
 	if m.isSecondTo(a.Rival, seeded) {
 		err = Second(fmt.Sprintf("cluster %s has stopped, as it was founded on wiped nodes of cluster %s, which still serves, with a node at %s; "+
 			"see 'A second cluster' in docs/operating.md", m.admission.Map.Cluster, a.Rival.Cluster, addr))
+	} else if own := m.lookout().strayNodes(a.Rival); own != nil {
+		err = strayed(own, addr)
 	}
 	return a.Rival.Cluster, err
 }
@@ -144,21 +148,21 @@ func (m *Member) heedSeeds(ctx context.Context) error {
 // Stop keeps the node from serving after any later Open. It is for when Run has returned the reason.
 func (m *Member) Stop(why Second) error {
 	err := wal.WriteFile(m.config.FS, filepath.Join(m.config.Dir, stopFile), "", func(w io.Writer) error {
-		_, err := fmt.Fprintf(w, "%s\n%s\n", m.admission.Map.Cluster, why)
+		_, err := fmt.Fprintf(w, "%s\n%s\n", m.admission.Map.Cluster, string(why))
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("%s; do not start this node again, as it could not note that: %w", string(why), err)
+		return fmt.Errorf("%s; do not start this node again, as it could not note that: %w", why.Error(), err)
 	}
 	return nil
 }
 
 // readStop returns the reason that Stop was given, if any. A note is void if another cluster's files have been put beside it.
-func readStop(disk wal.FS, dir, cluster string) (why Second, _ error) {
+func readStop(disk wal.FS, dir string, saved *placement.Map) (why Second, _ error) {
 	err := wal.ReadFile(disk, filepath.Join(dir, stopFile), func(r *io.SectionReader) error {
 		text, err := io.ReadAll(io.LimitReader(r, helloBytesMax))
-		if reason, ours := strings.CutPrefix(string(text), cluster+"\n"); ours {
-			why = Second(strings.TrimSpace(reason))
+		if reason, ours := strings.CutPrefix(strings.TrimSpace(string(text)), saved.Cluster+"\n"); ours && Second(reason).concerns(tipOf(saved)) {
+			why = Second(reason)
 		}
 		return err
 	})

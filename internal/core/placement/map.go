@@ -59,6 +59,8 @@ type Node struct {
 	// Nonce names the process that made the directory a node. No other can take this place.
 	// It outlasts a removal, since it also tells two histories of a cluster apart.
 	Nonce string `json:"nonce,omitempty"`
+	// Joined is when it asked to, in Unix milliseconds by its own clock. It says which of two such histories is the older.
+	Joined int64 `json:"joined,omitempty"`
 }
 
 // Addrs are the host:port pairs that a node advertises.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A founder's old disk starts while the cluster that it grew into is stopped. It waits if --join names one of the others.
@@ -50,7 +49,6 @@ func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 
 // Likewise, but it admits a node before the others are back. Its map is then of another history than theirs, and names none of them.
 func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
-	known.Sometimes(t, 2, `the old founder still serves its past`)
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	founder, backup := c.Nodes[0], t.TempDir()
 	growTo := func(nodes int) {
