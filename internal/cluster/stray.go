@@ -39,8 +39,10 @@ func (t tip) contradicts(m *placement.Map) bool {
 
 // strayNodes is the rule at the head of this file. If this branch is to stop, it returns the nodes that only it has.
 func (l lookout) strayNodes(r *rival) []placement.Node {
-	parted := slices.IndexFunc(r.Nodes, func(n placement.Node) bool { return tip{n.ID, n.Nonce}.contradicts(l.Map) })
-	if r.Cluster != l.Map.Cluster || parted < 0 || parted >= len(l.Map.Nodes) {
+	parted := slices.IndexFunc(l.Map.Nodes, func(n placement.Node) bool {
+		return tip{n.ID, n.Nonce}.contradicts(&placement.Map{Nodes: r.Nodes})
+	})
+	if r.Cluster != l.Map.Cluster || parted < 0 {
 		return nil
 	}
 	shared, own := l.Map.Nodes[:parted], l.Map.Nodes[parted:]

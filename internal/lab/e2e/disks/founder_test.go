@@ -74,4 +74,8 @@ func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+	e2e.AwaitLog(t, &c.Nodes[3].Process, "it grew from an old directory")
+	if v := e2e.AskLeader(t, c, "GET", "seat"); v.Text != "sold" {
+		t.Errorf("the first cluster says %q", v.Text)
+	}
 }
