@@ -19,7 +19,7 @@ a sole voter's 2 s of listening afresh. So it stood 2 s after it had caught up w
 2. It is a directory that was left behind at that same moment. Its copy went on, got the map, and sold a seat. The others are cut off.
 
 The disk and the frame are the same, so to serve in the first is to give a stale read in the second (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). To send the map before the frame would not do:
-the runs are still the same if the map moves the group, and a node that it may have grown onto is silent. That second wait came with B2's last mend, and makes the bug more common.
+the runs are still the same if the map moves the group, and a node that it may have grown onto is silent. That second wait came with B2's last mend, and makes the bug more common: 3 of 6,500 fresh seeds that began with one node missed the 5 s by one wait or the other, and one seed in 16 begins so.
 
 So the bug is **open**. Left to try: if the node's own log of group 0 already holds that map, the news is no sign of anything, and it need not wait. That would spare the commonest case, a crash just after
 the node has itself changed the map, though not the two runs above. It needs the map read from entries that are not yet applied.

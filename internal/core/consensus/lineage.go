@@ -84,10 +84,10 @@ func (r *Replica) behindMap() bool {
 	return r.target.Epoch > r.config.Target.Epoch || !r.wanted.Moving()
 }
 
-// AwaitsAnswers is such a sign. The group may have grown onto any node of its target, and only that node need know.
+// AwaitsAnswers is such a sign. The group may have grown onto any node of its move, and only that node need know.
 func (r *Replica) AwaitsAnswers() bool {
 	silent := func(node placement.NodeID) bool { return node != r.host.Self() && !slices.Contains(r.answered, node) }
-	return r.lone() && !r.sure && r.behindMap() && slices.ContainsFunc(r.target.Nodes, silent)
+	return r.lone() && !r.sure && r.behindMap() && slices.ContainsFunc(slices.Concat(r.target.Nodes, r.wanted.Former), silent)
 }
 
 func (r *Replica) noteAnswer(node placement.NodeID) {

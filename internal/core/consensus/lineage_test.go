@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -144,6 +145,18 @@ func TestAStrayWithNodesOfItsOwnDeletesNoLog(t *testing.T) {
 	r.hear(Message{Kind: Report, From: membership.NewID(2, 9), Term: stray.term, Lineage: stray.lineage, Ancestry: stray.ancestry,
 		Config: &membership.Config{Term: stray.term, Index: stray.log.last().Index + 3, Voters: []membership.ID{1, membership.NewID(2, 9)}}})
 	r.expect(!r.Retire(), "it gave up a log that the stray lacks")
+}
+
+// The group may have grown onto node 2, and be moving from there to node 3, which knows nothing yet.
+func TestASoleVoterAwaitsEveryNodeThatItsGroupMayHaveGrownOnto(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Sound)
+	r.Want(placement.Group{Epoch: 9, Members: []placement.NodeID{1, 3}, Former: []placement.NodeID{1, 2}})
+	for _, node := range []placement.NodeID{3, 2} {
+		r.expect(r.AwaitsAnswers(), "it does not wait for node %d", node)
+		r.hear(Message{Kind: Report, From: membership.NewID(node, 9), Lineage: anyLineage, Config: &membership.Config{}})
+	}
+	r.expect(!r.AwaitsAnswers(), "all have answered, and it still waits")
 }
 
 func TestAnAncestryIsBoundedAndOutlivesACheckpoint(t *testing.T) {
