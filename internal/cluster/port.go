@@ -33,15 +33,16 @@ const (
 )
 
 type hello struct {
-	Protocol int               `json:"protocol"`
-	Purpose  purpose           `json:"purpose"`
-	Cluster  string            `json:"cluster,omitempty"` // none from a node that asks to join
-	Tip      tip               `json:"tip,omitzero"`
-	From     placement.NodeID  `json:"from,omitempty"`
-	FromAddr string            `json:"from_addr"`
-	To       placement.NodeID  `json:"to,omitempty"` // 0: any member
-	ToName   string            `json:"to_name,omitempty"`
-	Change   controller.Change `json:"change,omitzero"`
+	Protocol  int               `json:"protocol"`
+	Purpose   purpose           `json:"purpose"`
+	Cluster   string            `json:"cluster,omitempty"` // none from a node that asks to join
+	Tip       tip               `json:"tip,omitzero"`
+	From      placement.NodeID  `json:"from,omitempty"`
+	FromNonce string            `json:"from_nonce,omitempty"` // as its map has it
+	FromAddr  string            `json:"from_addr"`
+	To        placement.NodeID  `json:"to,omitempty"` // 0: any member
+	ToName    string            `json:"to_name,omitempty"`
+	Change    controller.Change `json:"change,omitzero"`
 
 	// See twin.go.
 	Keep       placement.NodeID `json:"keep,omitempty"` // the number that an empty directory would keep
@@ -153,7 +154,7 @@ func (m *Member) screen(h *hello) error {
 // screenBranch also has a caller with a longer map called back: that may be of another branch, or only newer.
 func (m *Member) screenBranch(h *hello) error {
 	ours := m.View().Map
-	other := h.Tip.contradicts(ours)
+	other := h.Tip.contradicts(ours) || tip{h.From, h.FromNonce}.contradicts(ours) // or it would pass for a twin
 	if other || int(h.Tip.Node) > len(ours.Nodes) {
 		offer(m.stranger, h.FromAddr)
 	}
@@ -200,6 +201,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 	h.Protocol, h.FromAddr = protocol, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
 		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
+		h.FromNonce = v.Map.Node(v.Self).Nonce
 		if h.Purpose == forRaft || h.Purpose == forGossip {
 			h.Caller = m.asTwin()
 		}

@@ -68,13 +68,17 @@ func TestABranchAdmitsAndStopsNoNodeOfTheOther(t *testing.T) {
 	if err := callFrom(theirs); err != errOtherBranch || len(m.stranger) == 0 {
 		t.Errorf("it tells the other branch %v, or does not call back", err)
 	}
+	longer := branch(t, theirs, 1, 150)
+	if err := m.screen(&hello{Protocol: protocol, Cluster: first.Cluster, Tip: tipOf(longer), From: tipOf(theirs).Node, FromNonce: tipOf(theirs).Nonce}); err != errOtherBranch {
+		t.Errorf("it tells a node that has the number of one of its own, and a longer map: %v", err)
+	}
 
 	if err := m.Stop(strayed(ours.Nodes[len(first.Nodes):], "there")); err != nil {
 		t.Fatal(err)
 	}
 	m = open(t, dir)
 	stops := func(from *placement.Map) bool { return errors.As(callFrom(from), new(Second)) }
-	if !stops(ours) || slices.ContainsFunc([]*placement.Map{first, theirs, branch(t, theirs, 1, 150)}, stops) {
+	if !stops(ours) || slices.ContainsFunc([]*placement.Map{first, theirs, longer}, stops) {
 		t.Error("it does not stop its own branch, or not that alone")
 	}
 
