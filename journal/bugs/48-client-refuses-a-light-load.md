@@ -24,4 +24,11 @@ then slowed, calls were refused for up to 19 s, and by the old rule never: each 
 (`TestShortSilencesDoNotAddUpOnASlowNetwork`), and overload is seen as before. Three remain, where a silence and the slowing together come to 0.7 to 1 s: about 3% of the calls of 30 s are refused, within 6 s.
 
 A second review found that this remainder is common where it was sought: in a grid of 810 models with silences of 300 to 450 ms and a network that slows by 400 to 900 ms, at least 70 refuse, up to an eighth of the calls of 15 s.
-It is still open (`TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence`, marked as a known bug).
+
+**The remainder.** A queue was long at 500 ms more than the distance, and the distance shows one silence. But a wait at a node with time to spare can hold three: one that it could not make up for because the network slowed,
+the one that the slowing made, and the present one. So a limit now begins only at a queue of 500 ms and two more silences, of at most 500 ms each. That is one term, and no new case. And a silence
+that passed 500 ms between two intervals did not clear the excess; now it does. Raising the bound on the excess instead left some cases, as the rate that it goes by falls in silences.
+
+Of 3,000 random models with no overload, silences of 100 to 900 ms and a network that slows to between 0.3 and 1.8 s, none refuses a call; about one in 90 did. Nor does any of a grid of 2,688.
+The tests are `TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence` and `TestNothingIsRefusedHoweverSilencesAndSlowingMeet`.
+The cost is that overload at a distant node, or one that answers in fits, is seen only once calls wait up to a second longer.
