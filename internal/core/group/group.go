@@ -27,6 +27,8 @@ type Host interface {
 	LogBytesMin() int64
 	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
 	Full(placement.GroupID) (full bool, recordBytesMax int64)
+	// TooLarge reports whether the links have lately been found too thin for a write of so many bytes.
+	TooLarge(bytes int) bool
 }
 
 // A Group is one replica, its state, and the requests that wait on it.
@@ -43,12 +45,14 @@ type Group struct {
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
+	refusals   refusals
 }
 
 // A reign is what lasts from a leader's first commit until it is deposed.
 type reign struct {
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
+	appliedAt   time.Duration // its latest entry
 
 	overlay *kv.Overlay
 	runner  command.Runner
@@ -58,7 +62,6 @@ type reign struct {
 	alone  bool // the last request to be served wrote to the group as a whole
 
 	unconfirmed queue // reads
-	refusals    refusals
 }
 
 // A stream is the requests whose order must be kept. To take two for one would only keep more.
