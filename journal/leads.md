@@ -9,3 +9,7 @@ What was seen once, and what became of it.
   By reading, `/readyz` speaks only for a node's own groups, and during a replacement there are six nodes. The second auditor holds each node to all groups below ten nodes, so it can blame a true signal.
 - **With two nodes starved of CPU and two others killed, the three served after 5.2 s** (`f1ed660`, `-only tls`, seed 266174359). Not traced. Three other cases were sharing its six cores, one of them writing gigabytes,
   and 2 s earlier all five nodes had reported a stopped disk within 20 ms of each other. With leases the same fault had taken 1.2 s.
+- **Over 16,000 connections that wait with a large command were never tried.** That is [B72](bugs/72-a-crowd-waits-for-the-window.md).
+- **Greedy connections starve others of the same address and user.** Not reproduced as starving. One node on four busy cores met 500 connections of each of nine attacks for 9 s, and polite closes for 45 s as well, all from the bystanders' own address.
+  An open connection wrote up to 20 times a second, and a new one came 5 times a second. None failed; the medians were 3 to 77 ms, and the worst wait 1.1 s. The node closed deserters for their buffers, and no newcomer was locked out.
+  A connection that needs more than an even part does fall behind, as documented. It is then itself one that wants more than its share, and [nothing but a name](sharing.md#a-client-is-a-user-at-an-address) tells it from the rest.
