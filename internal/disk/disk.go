@@ -21,7 +21,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -34,7 +33,7 @@ import (
 // formatVersion covers the log's frames, records and effects, and the snapshots' framing.
 // A directory is read from oldestFormat on, and marked with this one before its log is added to: an
 // earlier version would take the new records for damage, and set them aside.
-const formatVersion, oldestFormat = 6, 5
+const formatVersion, oldestFormat = 7, 5
 
 const putBackAdvice = "If a file is missing, stop the node and put it back"
 
@@ -65,7 +64,7 @@ type Disk struct {
 	who     identity // as it is on the disk
 	log     *wal.Log
 	witness *witness
-	saves   atomic.Uint64
+	snapshots
 	appending
 
 	incomplete bool
@@ -112,7 +111,7 @@ func Open(c Config) (*Disk, []*group.Stored, error) {
 }
 
 func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
-	d := &Disk{Config: c}
+	d := &Disk{Config: c, snapshots: snapshots{indexes: map[placement.GroupID][]uint64{}}}
 	defer func() {
 		if err != nil {
 			d.Close()
@@ -190,6 +189,9 @@ func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *readi
 // MapSeen is the highest version that SeeMap was given before an append, by any process.
 func (d *Disk) MapSeen() uint64 { return d.who.Map }
 
+// LogBytes is how much log the start has read.
+func (d *Disk) LogBytes() int64 { return d.log.Replayed() }
+
 // Incomplete reports whether the start missed something, which may yet turn up.
 func (d *Disk) Incomplete() bool { return d.incomplete }
 
@@ -220,6 +222,7 @@ func (d *Disk) identify() (who identity, err error) {
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)
 	}
 	for _, name := range names {
+		d.snapshots.note(name)
 		if temporaryName.MatchString(name) {
 			if err := d.FS.Remove(filepath.Join(d.Dir, name)); err != nil {
 				return who, err

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +27,41 @@ const (
 	spareName = "spare.tmp"
 )
 
+// snapshots knows the files of each group. To list the directory for each discard would take a round of many groups too long.
+type snapshots struct {
+	saves atomic.Uint64
+
+	mutex   sync.Mutex
+	indexes map[placement.GroupID][]uint64
+}
+
+// note takes in a file that may exist, if it is a snapshot.
+func (s *snapshots) note(name string) {
+	var group placement.GroupID
+	var index uint64
+	if _, _ = fmt.Sscanf(name, snapshotName, &group, &index); name != fmt.Sprintf(snapshotName, group, index) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Contains(s.indexes[group], index) {
+		s.indexes[group] = append(s.indexes[group], index)
+	}
+}
+
+// takeBefore forgets a group's files from before the index, and returns their names.
+func (s *snapshots) takeBefore(group placement.GroupID, index uint64) (names []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.indexes[group] = slices.DeleteFunc(s.indexes[group], func(i uint64) bool {
+		if i < index {
+			names = append(names, fmt.Sprintf(snapshotName, group, i))
+		}
+		return i < index
+	})
+	return names
+}
+
 // SaveSnapshot makes a group's state at an index durable. All replicas have the
 // same state at an index, so it does no harm to save one twice.
 func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.WriterTo) error {
@@ -35,6 +72,7 @@ func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.Writ
 		return err
 	}
 	reused := err == nil
+	defer d.snapshots.note(name)
 	return wal.WriteOver(d.FS, temporary, filepath.Join(d.Dir, name), func(w io.Writer) error {
 		if reused { // if a crash brought its old name back, it would be discarded a second time
 			if err := wal.SyncDir(d.FS, d.Dir); err != nil {
@@ -46,13 +84,11 @@ func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.Writ
 }
 
 // DiscardSnapshots does away with a group's snapshots from before the index.
-func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) error {
-	names, err := d.FS.List(d.Dir)
-	for _, name := range names {
-		var g placement.GroupID
-		var i uint64
-		if _, _ = fmt.Sscanf(name, snapshotName, &g, &i); name == fmt.Sprintf(snapshotName, g, i) && g == group && i < index {
-			err = errors.Join(err, d.discard(filepath.Join(d.Dir, name)))
+func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) (err error) {
+	for _, name := range d.snapshots.takeBefore(group, index) {
+		if failure := d.discard(filepath.Join(d.Dir, name)); failure != nil && !errors.Is(failure, fs.ErrNotExist) {
+			d.snapshots.note(name)
+			err = errors.Join(err, failure)
 		}
 	}
 	return err

@@ -17,11 +17,13 @@ import (
 
 // The kinds of record in the write-ahead log. Never renumber them.
 const (
-	recordBase     = iota + 1 // all that a replica keeps, so it needs no earlier record
-	recordEntries             // term, vote, commit, lineage and new entries
-	recordStanding            // a new standing and generation
-	recordDrop                // the replica is gone
-	recordAncestry            // follows a base, or a new lineage
+	recordBase       = iota + 1 // all that a replica keeps, so it needs no earlier record
+	recordEntries               // term, vote, commit, lineage and new entries
+	recordStanding              // a new standing and generation
+	recordDrop                  // the replica is gone
+	recordAncestry              // follows a base, a checkpoint, or a new lineage
+	recordCheckpoint            // a base whose snapshot is still being saved
+	recordSaved                 // now it is, and the replica needs no record before that checkpoint
 )
 
 // kept is the part of a replica that outlives its process.
@@ -36,7 +38,7 @@ type kept struct {
 	snapshot     Position // where the snapshot file ends and the log's records take over
 	config       membership.Config
 	log          log
-	baseBatch    uint64 // the batch that holds its latest base record; 0 if it needs one
+	baseBatch    uint64 // the batch that holds its latest base, or saved checkpoint; 0 if it needs one
 }
 
 // ID names the replica for life.
@@ -55,6 +57,7 @@ func (k *kept) LogEnd() Position { return k.log.last() }
 type Stored struct {
 	Group placement.GroupID
 	kept
+	unsaved *Stored // its latest checkpoint, while the log is being read
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -142,15 +145,24 @@ func (r *Replica) writeAncestry() {
 	}
 }
 
+// restate writes all that the replica keeps beside a snapshot, but for its ancestry.
+func (r *Replica) restate(kind uint64, snapshot Position, config *membership.Config) {
+	b := config.Append(wire.AppendUints(r.record(kind), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
+	r.write(r.appendProgress(b, r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
+}
+
 // writeBase restates the replica on top of a snapshot that is already on disk.
 func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
-	b := config.Append(wire.AppendUints(r.record(recordBase), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
-	r.write(r.appendProgress(b, r.log.slice(snapshot.Index+1, r.log.last().Index+1, noLimit)))
+	r.restate(recordBase, snapshot, config)
 	if r.provisional() {
 		r.settledBy = r.written
 	}
-	r.snapshot, r.baseBatch = snapshot, r.written
+	r.rebase(snapshot, r.written)
 	r.writeAncestry()
+}
+
+func (r *Replica) rebase(snapshot Position, batch uint64) {
+	r.snapshot, r.baseBatch = snapshot, batch
 	r.host.DiscardSnapshots(r.group, snapshot.Index)
 }
 
@@ -163,16 +175,18 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	d := wire.NewDecoder(record)
 	kind, group := d.Uint(), placement.GroupID(d.Uint())
 	var err error
-	switch s := rec[group]; {
+	switch s := rec[group].growing(); {
 	case kind == recordBase:
-		s = &Stored{Group: group}
-		s.id, s.standing, s.generation = membership.ID(d.Uint()), DecodeStanding(&d), membership.Generation(d.Uint())
-		s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(&d)
-		s.log.base, s.baseBatch = s.snapshot, batch
-		rec[group], err = s, s.replayProgress(&d)
+		rec[group] = decodeBase(group, batch, &d)
+		err = rec[group].replayProgress(&d)
+	case kind == recordCheckpoint:
+		err = rec.checkpoint(decodeBase(group, batch, &d), &d)
 	case kind == recordDrop:
 		delete(rec, group)
-	case s == nil || s.Interrupted():
+	case s == nil:
+	case kind == recordSaved:
+		rec.saved(group, d.Uint())
+		err = s.replayProgress(&d)
 	case kind == recordEntries:
 		err = s.replayProgress(&d)
 	case kind == recordStanding:
@@ -188,6 +202,42 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	return d.Err()
 }
 
+func decodeBase(group placement.GroupID, batch uint64, d *wire.Decoder) *Stored {
+	s := &Stored{Group: group}
+	s.id, s.standing, s.generation = membership.ID(d.Uint()), DecodeStanding(d), membership.Generation(d.Uint())
+	s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(d)
+	s.log.base, s.baseBatch = s.snapshot, batch
+	return s
+}
+
+// growing returns what the group's records add to, if anything. If the replica's earlier
+// ones are gone, that is its checkpoint, which takes its place only once it is saved.
+func (s *Stored) growing() *Stored {
+	if s != nil && s.Interrupted() {
+		return s.unsaved
+	}
+	return s
+}
+
+func (rec Replay) checkpoint(c *Stored, progress *wire.Decoder) error {
+	if rec[c.Group] == nil {
+		rec[c.Group] = &Stored{Group: c.Group} // with no ID, it only holds the checkpoint
+	}
+	rec[c.Group].unsaved = c
+	s := rec[c.Group].growing()
+	s.standing, s.generation = c.standing, c.generation
+	return s.replayProgress(progress)
+}
+
+func (rec Replay) saved(group placement.GroupID, index uint64) {
+	s, c := rec[group].growing(), rec[group].unsaved
+	if c != nil && c.snapshot.Index == index {
+		s.snapshot, s.config, s.baseBatch, s.unsaved = c.snapshot, c.config, c.baseBatch, nil
+		s.log.trim(index, 0)
+		rec[group] = s
+	}
+}
+
 // Doubt is R2: no replica so far is better than the standing.
 func (rec Replay) Doubt(standing recovery.Standing) {
 	if standing == recovery.Sound {
@@ -197,7 +247,7 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 		if standing == recovery.Amnesiac {
 			rec.Interrupt(group)
 		} else {
-			s.standing = max(s.standing, standing)
+			s.standing, s.unsaved = max(s.standing, standing), nil
 		}
 	}
 }
@@ -206,7 +256,7 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 // replica, it stays as it was before them, like a disk that is known to have gone back.
 func (rec Replay) Interrupt(group placement.GroupID) {
 	if s := rec[group]; s != nil {
-		s.standing, s.baseBatch = recovery.Amnesiac, 0
+		s.standing, s.baseBatch, s.unsaved = recovery.Amnesiac, 0, nil
 	}
 }
 
@@ -222,7 +272,8 @@ func GroupOf(record []byte) placement.GroupID {
 
 // Replicas returns what the log holds, in order of group.
 func (rec Replay) Replicas() []*Stored {
-	return slices.SortedFunc(maps.Values(rec), func(a, b *Stored) int { return cmp.Compare(a.Group, b.Group) })
+	all := slices.SortedFunc(maps.Values(rec), func(a, b *Stored) int { return cmp.Compare(a.Group, b.Group) })
+	return slices.DeleteFunc(all, func(s *Stored) bool { return s.id == 0 })
 }
 
 // DecodeStanding fails the decoder if the number is no standing.

@@ -15,7 +15,7 @@ import (
 // A Checkpoint is a position at which the machine's state is being saved.
 type Checkpoint struct {
 	Position
-	config membership.Config
+	batch uint64 // of its record
 }
 
 // BaseBatch is the oldest batch of the write-ahead log that the replica needs, or 0 if it has written nothing yet.
@@ -23,13 +23,17 @@ func (r *Replica) BaseBatch() uint64 { return r.baseBatch }
 
 // Checkpoint begins to move BaseBatch up to the present. Unless it returns nil, the
 // caller saves the machine's state as it is now, and then calls Checkpointed.
+//
+// The replica is restated now, and not then, so nothing that it logs meanwhile is kept or written twice.
 func (r *Replica) Checkpoint() *Checkpoint {
 	r.process()
 	if r.applied == r.snapshot {
 		r.writeBase(r.snapshot, &r.config)
 		return nil
 	}
-	r.saving = &Checkpoint{r.applied, r.config}
+	r.restate(recordCheckpoint, r.applied, &r.config)
+	r.writeAncestry()
+	r.saving = &Checkpoint{r.applied, r.written}
 	return r.saving
 }
 
@@ -37,7 +41,8 @@ func (r *Replica) Checkpoint() *Checkpoint {
 func (r *Replica) Checkpointed(c *Checkpoint, saved bool) {
 	r.process()
 	if r.saving == c && saved {
-		r.writeBase(c.Position, &c.config)
+		r.write(r.appendProgress(wire.AppendUints(r.record(recordSaved), c.Index), nil))
+		r.rebase(c.Position, c.batch)
 	}
 	r.saving = nil
 }
@@ -47,8 +52,6 @@ func (r *Replica) TrimLog(bytesMax int64) {
 	index := r.applied.Index // or less, if a base is to come that needs them
 	if r.provisional() {
 		index = r.snapshot.Index
-	} else if r.saving != nil {
-		index = r.saving.Index
 	}
 	needed := r.neededToCatchUp(index)
 	r.log.trim(needed, bytesMax)

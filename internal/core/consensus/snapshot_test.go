@@ -193,8 +193,10 @@ func TestTheLogIsKeptFromTheSnapshotThatALiveFollowerIsTaking(t *testing.T) {
 	grow()
 	r.sendSnapshot(3, r.term)
 	grow()
-	r.expect(r.log.base == c.Position, "the log starts at %v, past a checkpoint at %v", r.log.base, c.Position)
+	r.expect(r.log.base.Index == r.snapshots[3].index, "the log starts at %v, for %v", r.log.base, r.snapshots)
 	r.Checkpointed(c, true)
+	s := r.replay()[7]
+	r.expect(s.log.base == c.Position && s.log.last() == r.log.last(), "the disk has (%v, %v] after a checkpoint at %v", s.log.base, s.log.last(), c.Position)
 	r.Propose(make([]byte, catchUpBytesMax))
 	grow()
 	r.expect(r.log.bytes <= catchUpBytesMax, "it keeps %d bytes", r.log.bytes)

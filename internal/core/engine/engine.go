@@ -36,7 +36,7 @@ type World interface {
 	Aside(jobs []func())
 	AwaitAside()
 
-	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length.
+	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length. There may be none.
 	Append(batch uint64, records []byte)
 	// Release gives up the log before the batch.
 	Release(batch uint64)
@@ -57,9 +57,10 @@ type Config struct {
 	Self  placement.NodeID
 	Map   *placement.Map
 	World World
-	// Stored and LastBatch are what the disk holds.
+	// Stored, LastBatch and LogBytes are what the disk holds.
 	Stored    []*group.Stored
 	LastBatch uint64
+	LogBytes  int64
 	// Incomplete means that the disk may hold more, out of sight.
 	Incomplete bool
 	// MapSeen is what NewestMap was when the disk was last written.
@@ -100,6 +101,7 @@ type Engine struct {
 
 	peers
 	storage
+	checkpoints
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
@@ -111,6 +113,7 @@ type hosted struct {
 	*group.Group
 	id      placement.GroupID
 	touched bool
+	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
 }
 
@@ -125,6 +128,7 @@ func New(c Config, now Time) *Engine {
 	for _, s := range c.Stored {
 		e.start(s)
 	}
+	e.logged = c.LogBytes
 	for id, g := range c.Map.Groups {
 		if c.Found && c.Map.Version == 1 && len(c.Stored) == 0 && g.Has(c.Self) {
 			e.start(group.Load(consensus.Founding(placement.GroupID(id), c.Self, g), kv.New()))
@@ -135,7 +139,7 @@ func New(c Config, now Time) *Engine {
 }
 
 func (e *Engine) start(s *group.Stored) {
-	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group}
+	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group, baseAt: e.logged}
 	e.byGroup[s.Group] = h
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A scales is a shelf that weighs its batches.
@@ -22,7 +21,6 @@ func (s *scales) Append(batch uint64, records []byte) {
 // All that a group logs while its snapshot is being saved stays in memory, and is then written again as one
 // record. That is copied four more times on its way to the disk, and two of those buffers are never let go.
 func TestWhatIsWrittenDuringASnapshotIsNotRestatedInOneBatch(t *testing.T) {
-	known.Bug(t, 28, `one batch had`)
 	s := &scales{shelf: newShelf(t)}
 	e := s.engine
 	e.World = s

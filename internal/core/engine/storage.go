@@ -22,10 +22,6 @@ const (
 
 	// catchUpBytes, and half as much as the data, is the log that all groups together may keep for followers that catch up.
 	catchUpBytes = 32 << 20
-
-	// spareBytesPerSecond is what snapshots may write merely to shorten the next start,
-	// which after a loss of power reads the whole log from a disk that may be slow.
-	spareBytesPerSecond = 12 << 20
 )
 
 type storage struct {
@@ -39,23 +35,15 @@ type storage struct {
 	syncTime time.Duration
 
 	stateBytes int64
-	reserved   int64         // bytes of log, at this tick
-	logDebt    int64         // bytes of log that no snapshot has yet made up for
-	spareAt    time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
-	saving     *hosted       // whose snapshot is being written
-}
-
-// A Snapshot is a group's state at one position, on its way to this node's disk.
-type Snapshot struct {
-	Group placement.GroupID
-	*consensus.Checkpoint
-	State *kv.Frozen
+	reserved   int64 // bytes of log, at this tick
 }
 
 type unsyncedBatch struct {
-	batch uint64
-	bytes int
-	since time.Duration
+	batch   uint64
+	bytes   int
+	since   time.Duration
+	news    bool   // it has more than checkpoints
+	release uint64 // once it is durable, no start needs the log before this batch
 }
 
 // A discard waits until the records that make the files garbage are durable.
@@ -89,14 +77,19 @@ func (h host) ReserveLog(bytes int64) bool {
 }
 
 func (e *Engine) flushRecords() {
-	if len(e.records) == 0 {
+	if len(e.records) == 0 && !e.nudge {
 		return
 	}
+	u := unsyncedBatch{batch: e.batch, bytes: len(e.records), since: e.now.Monotonic, news: len(e.records) > e.restated}
+	if n := len(e.discards); n > 0 && e.discards[n-1].batch == e.batch { // every new base comes with one
+		if oldest := e.oldest(); oldest != nil && !e.keepsLog() {
+			u.release = oldest.Replica().BaseBatch()
+		}
+	}
 	e.World.Append(e.batch, e.records)
-	e.unsynced = append(e.unsynced, unsyncedBatch{e.batch, len(e.records), e.now.Monotonic})
-	e.unsyncedBytes += len(e.records)
-	e.logDebt += int64(len(e.records))
-	e.batch, e.records = e.batch+1, e.records[:0]
+	e.unsynced, e.unsyncedBytes = append(e.unsynced, u), e.unsyncedBytes+u.bytes
+	e.countLog(len(e.records) - e.restated)
+	e.batch, e.records, e.restated, e.nudge = e.batch+1, e.records[:0], 0, false
 }
 
 // Synced says that the log is durable up to the batch, and how long that sync took.
@@ -104,28 +97,25 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 	e.synced = batch
 	e.policy.Synced(took)
 	e.syncs, e.syncTime = e.syncs+1, e.syncTime+took
-	before := e.unsyncedBytes
+	frameBytes, news := 0, false
 	e.unsynced = slices.DeleteFunc(e.unsynced, func(u unsyncedBatch) bool {
 		if u.batch <= batch {
-			e.unsyncedBytes -= u.bytes
+			frameBytes, news = frameBytes+u.bytes, news || u.news
+			e.release(u.release)
 		}
 		return u.batch <= batch
 	})
-	e.logDebt += int64(e.padding(before - e.unsyncedBytes))
+	if e.unsyncedBytes -= frameBytes; news {
+		e.countLog(e.padding(frameBytes))
+	}
 	for _, h := range e.replicas {
 		if h.Replica().AwaitsDisk() {
 			e.touch(h.id)
 		}
 	}
-	// Every new base comes with a discard. With none left waiting, all the
-	// bases are durable, and the log before the oldest can go.
 	for len(e.discards) > 0 && e.discards[0].batch <= batch {
 		e.World.Discard(e.discards[0].group, e.discards[0].index)
-		if e.discards = e.discards[1:]; len(e.discards) == 0 {
-			if oldest := e.oldest(); oldest != nil && !e.keepsLog() {
-				e.World.Release(oldest.Replica().BaseBatch())
-			}
-		}
+		e.discards = e.discards[1:]
 	}
 }
 
@@ -174,10 +164,6 @@ func (e *Engine) full() bool { return e.ShortOfMemory || e.atLimit(e.stateBytes)
 
 func (e *Engine) atLimit(bytes int64) bool { return e.MemoryBytesMax > 0 && bytes >= e.MemoryBytesMax }
 
-// tickStorage takes snapshots one at a time, evenly spaced through the log, and
-// always of the group that holds back its oldest part. One round of them costs
-// the size of the state, so twice as much log is allowed for it. But a start must
-// replay that log, so while it costs the disk little, only a quarter of that is.
 func (e *Engine) tickStorage() {
 	e.stateBytes, e.reserved = 0, 0
 	for _, h := range e.replicas {
@@ -186,44 +172,7 @@ func (e *Engine) tickStorage() {
 		}
 		e.stateBytes += h.Bytes()
 	}
-	roundBytes := max(e.LogBytesMin, 2*e.stateBytes)
-	if e.now.Monotonic >= e.spareAt {
-		roundBytes = max(e.LogBytesMin, e.stateBytes/2)
-	}
-	share := roundBytes / int64(max(1, len(e.replicas)))
-	if e.saving != nil || e.logDebt < share {
-		return
-	}
-	e.logDebt = min(e.logDebt-share, roundBytes)
-	if h := e.oldest(); h != nil {
-		defer e.payForRestating(len(e.records))
-		if at := e.touch(h.id).Replica().Checkpoint(); at != nil {
-			e.saving, e.spareAt = h, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond)
-			e.World.Save(&Snapshot{h.id, at, h.State().Freeze()})
-		}
-	}
-}
-
-// payForRestating is for the records since the given length. A checkpoint writes the entries that are not
-// applied yet again. Those bytes put the next checkpoint off; were they to bring it on, it would never end.
-func (e *Engine) payForRestating(since int) { e.logDebt -= 2 * int64(len(e.records)-since) }
-
-func (e *Engine) oldest() (oldest *hosted) {
-	for _, h := range e.replicas {
-		if base := h.Replica().BaseBatch(); base != 0 && (oldest == nil || base < oldest.Replica().BaseBatch()) {
-			oldest = h
-		}
-	}
-	return oldest
-}
-
-// Saved ends what World.Save began.
-func (e *Engine) Saved(s *Snapshot, ok bool) {
-	if h := e.touch(s.Group); h == e.saving {
-		defer e.payForRestating(len(e.records))
-		h.Replica().Checkpointed(s.Checkpoint, ok)
-	}
-	e.saving = nil
+	e.tickCheckpoints()
 }
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.

@@ -108,9 +108,10 @@ func TestASyncAnswersWhatWaitedForItAndNoMore(t *testing.T) {
 func TestASnapshotMayBeSavedAfterItsGroupHasLeft(t *testing.T) {
 	s := newShelf(t)
 	e := s.engine
-	saved := &Snapshot{Group: 1, Checkpoint: e.Group(1).Replica().Checkpoint()}
-	e.saving, e.byGroup[1] = e.byGroup[1], nil
-	if e.Saved(saved, true); len(e.records) > 0 || e.saving != nil {
+	saved := &Snapshot{Group: 1, Checkpoint: e.Group(1).Replica().Checkpoint(), of: e.byGroup[1]}
+	e.Flush()
+	e.saving, e.byGroup[1] = []*Snapshot{saved}, nil
+	if e.Saved(saved, true); len(e.records) > 0 || len(e.saving) > 0 {
 		t.Error("it wrote a base for the group, or will save no other")
 	}
 }
@@ -271,7 +272,7 @@ func TestSnapshotsAreTakenOneAtATimeAndAsOftenAsTheirSizePaysFor(t *testing.T) {
 			e.spareAt++
 		}
 		after := func(debt int64) int {
-			e.logDebt = debt
+			e.logged, e.logDebt = 0, debt
 			e.tickStorage()
 			return len(s.saved)
 		}

@@ -134,6 +134,7 @@ func (r *replay) scan(number uint64) error {
 		}
 		r.first, r.last, r.oldest, r.hidden = cmp.Or(r.first, number), f.Mark, number-uint64(f.reach), nil
 		at += r.frameBytes(len(f.data))
+		r.replayed += int64(r.frameBytes(len(f.data)))
 		r.newest, end = number, at
 	}
 	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})

@@ -22,10 +22,11 @@ var (
 )
 
 const (
-	segmentName      = "%016x.log"
-	stepsPerSegment  = 64 // in which a new one grows
-	growingBlocks    = 4  // about what the file system writes when a file grows
-	segmentsPerSpare = 16
+	segmentName        = "%016x.log"
+	stepsPerSegment    = 64 // in which a new one grows
+	growingBlocks      = 4  // about what the file system writes when a file grows
+	segmentsPerSpare   = 16
+	idleBufferBytesMax = 4 << 20
 )
 
 // Config says where a log lives.
@@ -47,6 +48,7 @@ type Log struct {
 	file      File
 	offset    int64
 	fileBytes int64
+	replayed  int64
 	last      Mark
 	released  uint64 // batches before this are no longer needed
 	oldest    uint64 // the first segment that is needed, as the newest frame says
@@ -67,6 +69,9 @@ type segment struct {
 	flawed    bool // it has a bad sector, so it is never written again
 }
 
+// Replayed is how many bytes of frames Open has read.
+func (l *Log) Replayed() int64 { return l.replayed }
+
 // Last identifies the newest durable frame.
 func (l *Log) Last() Mark { return l.last }
 
@@ -74,6 +79,9 @@ func (l *Log) Last() Mark { return l.last }
 // the last. After any error but ErrSync, such as a full disk, it may be called
 // again, with the same data and perhaps more.
 func (l *Log) Append(batch uint64, data []byte) error {
+	if err := l.removeWhile(l.surplus); err != nil {
+		return err
+	}
 	if l.file == nil || l.offset >= l.SegmentBytes {
 		if err := l.nextSegment(); err != nil {
 			return err
@@ -110,7 +118,7 @@ func (l *Log) zerosAfter(dataBytes int) int {
 // Overwrites reports whether a frame of that much data would go over blocks that are there, and so change nothing else.
 func (l *Log) Overwrites(dataBytes int) bool {
 	begun := l.file != nil && l.Newest == l.current().number
-	return begun && l.offset < l.SegmentBytes && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
+	return begun && !l.surplus() && l.offset < l.SegmentBytes && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
 }
 
 // Submit begins what Append does, for a frame that Overwrites. No other may be begun until Reap is done.
@@ -148,6 +156,9 @@ func (l *Log) encode(batch uint64, data []byte, zeros int) []byte {
 func (l *Log) advance() {
 	l.last, l.oldest, l.offset = l.pending.Mark, l.pending.oldest, l.pending.end
 	l.current().lastBatch = l.last.Batch
+	if len(l.buffer) > idleBufferBytesMax {
+		l.buffer = nil
+	}
 }
 
 func (l *Log) current() *segment { return &l.segments[len(l.segments)-1] }
@@ -169,16 +180,8 @@ func (l *Log) nextSegment() error {
 	if n := len(l.segments); n > 0 {
 		next.number = max(next.number, l.segments[n-1].number+1)
 	}
-	// Oldest first and one at a time, so that a crash leaves no gap. A snapshot releases
-	// a share of the log at once, which is kept: to delete it and grow it again would hold up the frames.
-	for l.spare(2+len(l.segments)/segmentsPerSpare) || l.spare(0) && l.segments[0].flawed {
-		if err := l.FS.Remove(l.path(l.segments[0].number)); err != nil {
-			return err
-		}
-		l.segments = l.segments[1:]
-		if err := l.syncDir(); err != nil {
-			return err
-		}
+	if err := l.removeWhile(func() bool { return l.spare(0) && l.segments[0].flawed }); err != nil {
+		return err
 	}
 	if l.spare(0) {
 		if err := l.FS.Rename(l.path(l.segments[0].number), l.path(next.number)); err != nil {
@@ -195,6 +198,24 @@ func (l *Log) nextSegment() error {
 	l.file, l.offset, l.segments = file, 0, append(l.segments, next)
 	return l.syncDir()
 }
+
+// removeWhile goes oldest first and one at a time, so that a crash leaves no gap.
+func (l *Log) removeWhile(unwanted func() bool) error {
+	for unwanted() {
+		if err := l.FS.Remove(l.path(l.segments[0].number)); err != nil {
+			return err
+		}
+		l.segments = l.segments[1:]
+		if err := l.syncDir(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// surplus reports whether there are too many spare segments. A snapshot releases a share
+// of the log at once, which is kept: to delete it and grow it again would hold up the frames.
+func (l *Log) surplus() bool { return l.spare(2 + len(l.segments)/segmentsPerSpare) }
 
 // spare reports whether the i'th oldest segment is no longer needed. A durable frame must say so first.
 func (l *Log) spare(i int) bool {

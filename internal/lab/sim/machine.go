@@ -128,7 +128,7 @@ func (m *machine) launch(found bool) {
 	p := &process{machine: m, disk: d, runningSince: s.now, applied: make([]consensus.Position, s.groups), kept: make([]*consensus.Replica, s.groups)}
 	m.process = p
 	p.engine = engine.New(engine.Config{
-		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(), Found: found,
+		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(), Found: found,
 		Asking: !s.scripted && m.lost,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 	}, m.clock.read(s.now))

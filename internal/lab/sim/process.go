@@ -151,7 +151,7 @@ func (p *process) Append(batch uint64, records []byte) {
 func (p *process) Release(batch uint64) { p.released = batch }
 
 func (p *process) appendGathered() {
-	if !p.appending && len(p.records) > 0 {
+	if !p.appending && p.batch > p.syncedBatch {
 		p.disk.Release(p.released)
 		version, took := p.engine.NewestMap(), p.sim.about(p.syncTime)
 		if p.sim.timesMaps && version > max(1, p.disk.MapSeen()) {

@@ -96,7 +96,7 @@ func (l *Loop) submitLog() {
 	if a.state == submitted {
 		a.unwatched = time.Since(a.missed)
 	}
-	if a.state != idle || len(a.next.records) == 0 {
+	if a.state != idle || a.next.last == 0 {
 		return
 	}
 	a.frame, a.next = a.next, batches{records: a.frame.records}

@@ -133,7 +133,7 @@ func Open(c Config) (*Loop, error) {
 	l.inbox.wake = c.Poller.Wake
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
-		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(),
+		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), MapSeen: d.MapSeen(),
 		Found: c.Found, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())

@@ -93,7 +93,6 @@ func TestUnevenWritesTakeNoNodeFarPastItsLimit(t *testing.T) {
 // One client overwrites the values of one slot, which take 80% of the limit. What is logged while that group's snapshot is
 // saved is restated as one record, in five copies. The test needs a disk that takes the log about as fast as a snapshot.
 func TestRewritingOneGroupTakesNoNodePastItsMemory(t *testing.T) {
-	known.Sometimes(t, 28, `a write gets: OOM|a node has held`)
 	const limitBytes, valueBytes = 320 << 20, 64 << 10
 	c, withinBound := e2e.StartLimited(t, limitBytes, lab.Config{Nodes: 1})
 	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs()})
@@ -122,7 +121,6 @@ func TestRewritingOneGroupTakesNoNodePastItsMemory(t *testing.T) {
 // A node takes at most one checkpoint a tick, of the oldest group, idle or not. So a round takes 20 ms a group, and the log
 // grows with the rate of writes, whatever the data. A start then holds all that the busy groups logged in that time.
 func TestARestartTakesANodePastItsMemory(t *testing.T) {
-	known.Sometimes(t, 29, `MiB to start, and its bound is`)
 	const limit, bound = 16 << 20, 3*16<<20 + 512<<20
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1200, Flags: []string{"--memory-bytes", fmt.Sprint(limit)}})
 	n, value := c.Nodes[0], strings.Repeat("x", 1_000_000)

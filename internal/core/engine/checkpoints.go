@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Checkpoints go round the groups, evenly spaced through the log, and always to the one that holds back its oldest
+// part. A round costs the size of the state, so twice as much log is allowed for it. But a start must replay that
+// log, so while it costs the disk little, only a quarter of that is, and a log that is longer is worked off.
+
+const (
+	// spareBytesPerSecond is what snapshots may write merely to shorten the next start,
+	// which after a loss of power reads the whole log from a disk that may be slow.
+	spareBytesPerSecond = 12 << 20
+	failedSaveRest      = time.Second
+
+	// The log grows while snapshots are saved. So however many groups there are, a round need wait for only so many in a row.
+	savesInARow = 16
+	savesMax    = 128
+
+	// Released log is deleted at the third frame at the latest: one may be under way, and the next must say that it is gone.
+	framesToDelete = 3
+	nudgeTicks     = 50
+)
+
+type checkpoints struct {
+	logged   int64         // bytes so far, but for what checkpoints write: were that to bring on more, they would never end
+	logDebt  int64         // those that no checkpoint has yet made up for
+	restated int           // what checkpoints have written to this batch
+	spareAt  time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
+	saving   []*Snapshot
+
+	released  uint64 // a batch
+	deletedAt uint64 // the count of syncs by which the log before it has gone
+	nudge     bool   // this batch is written even if it is empty, so that an idle node gets that far
+}
+
+// A Snapshot is a group's state at one position, on its way to this node's disk.
+type Snapshot struct {
+	Group placement.GroupID
+	*consensus.Checkpoint
+	State *kv.Frozen
+
+	of     *hosted
+	logged int64 // as it was taken
+}
+
+func (e *Engine) countLog(bytes int) {
+	e.logged, e.logDebt = e.logged+int64(bytes), e.logDebt+int64(bytes)
+}
+
+// roundBytes is the log that is allowed for one checkpoint of every group. A start may have to hold all of it.
+func (e *Engine) roundBytes(spare bool) int64 {
+	if spare {
+		return max(e.LogBytesMin, e.stateBytes/2)
+	}
+	return max(e.LogBytesMin, min(2*e.stateBytes, cmp.Or(e.MemoryBytesMax, 2*e.stateBytes)))
+}
+
+func (e *Engine) tickCheckpoints() {
+	e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin && e.ticks%nudgeTicks == 0 && len(e.unsynced) == 0
+
+	spare := e.now.Monotonic >= e.spareAt
+	round := e.roundBytes(spare)
+	share := max(1, round/int64(max(1, len(e.replicas))))
+	due := func(h *hosted) bool {
+		return e.logDebt >= share || e.now.Monotonic >= e.spareAt && len(e.saving) == 0 && e.logged-h.baseAt > round+share
+	}
+	if e.logDebt = min(e.logDebt, round+share); !slices.ContainsFunc(e.replicas, due) {
+		return
+	}
+	for _, h := range slices.SortedStableFunc(slices.Values(e.replicas), byBase) {
+		switch {
+		case h.Replica().BaseBatch() == 0 || slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id }):
+		case len(e.saving) >= min(1+len(e.replicas)/savesInARow, savesMax) || !due(h):
+			return
+		default:
+			e.logDebt -= min(share, max(0, e.logDebt))
+			e.checkpoint(h)
+		}
+	}
+}
+
+func byBase(a, b *hosted) int { return cmp.Compare(a.Replica().BaseBatch(), b.Replica().BaseBatch()) }
+
+func (e *Engine) oldest() (oldest *hosted) {
+	for _, h := range e.replicas {
+		if h.Replica().BaseBatch() != 0 && (oldest == nil || byBase(h, oldest) < 0) {
+			oldest = h
+		}
+	}
+	return oldest
+}
+
+func (e *Engine) checkpoint(h *hosted) {
+	defer e.payForRestating(len(e.records))
+	at := e.touch(h.id).Replica().Checkpoint()
+	if at == nil {
+		h.baseAt = e.logged
+		return
+	}
+	s := &Snapshot{h.id, at, h.State().Freeze(), h, e.logged}
+	e.saving = append(e.saving, s)
+	e.spareAt = max(e.spareAt, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond))
+	e.World.Save(s)
+}
+
+// payForRestating is for the records since the given length. A checkpoint writes
+// the entries that are not applied yet again, and those bytes put the next one off.
+func (e *Engine) payForRestating(since int) {
+	bytes := len(e.records) - since
+	e.restated, e.logDebt = e.restated+bytes, e.logDebt-int64(bytes)
+}
+
+// Saved ends what World.Save began.
+func (e *Engine) Saved(s *Snapshot, ok bool) {
+	e.saving = slices.DeleteFunc(e.saving, func(other *Snapshot) bool { return other == s })
+	if ok {
+		s.of.baseAt = s.logged
+	} else {
+		e.spareAt = max(e.spareAt, e.now.Monotonic+failedSaveRest)
+	}
+	if e.touch(s.Group) == s.of {
+		defer e.payForRestating(len(e.records))
+		s.of.Replica().Checkpointed(s.Checkpoint, ok)
+	}
+}
+
+func (e *Engine) release(batch uint64) {
+	if batch > e.released {
+		e.released, e.deletedAt = batch, e.syncs+framesToDelete
+		e.World.Release(batch)
+	}
+}
