@@ -46,3 +46,43 @@ func TestWhatIsWrittenDuringASnapshotIsNotRestatedInOneBatch(t *testing.T) {
 		t.Errorf("with 1 MiB of data, one batch had %d MiB, and the engine keeps a buffer of %d MiB", s.largest>>20, cap(e.records)>>20)
 	}
 }
+
+// A slow disk always has some base yet to sync.
+func TestTheLogIsReleasedWhileCheckpointsGoOn(t *testing.T) {
+	s := newShelf(t)
+	first, second := s.checkpoint(0), s.checkpoint(1)
+	s.checkpoint(0)
+	if s.sync(second); s.released != first {
+		t.Errorf("it released the log before %d, not %d", s.released, first)
+	}
+}
+
+func TestARoundIsNoLongerThanTheLimitOnData(t *testing.T) {
+	e := newShelf(t).engine
+	if e.stateBytes, e.MemoryBytesMax = 80<<20, 100<<20; e.roundBytes(false) != e.MemoryBytesMax {
+		t.Errorf("a start may have to hold %d MiB of log", e.roundBytes(false)>>20)
+	}
+}
+
+// What a checkpoint writes, and the padding of that, must not count as a reason for the next.
+func TestAnIdleNodeComesToRest(t *testing.T) {
+	s := newShelf(t)
+	e := s.engine
+	e.BlockBytes, e.Config.LogBytesMin = 4096, 1024
+	s.set(1, 10_000)
+	idle := func() uint64 {
+		for range 10 * nudgeTicks {
+			e.Begin(Time{Monotonic: e.NextTick()})
+			for ; len(s.saved) > 0; s.saved = s.saved[1:] {
+				e.Saved(s.saved[0], true)
+			}
+			if e.Flush(); s.appended > e.synced {
+				s.sync(s.appended)
+			}
+		}
+		return s.appended
+	}
+	if before, after := idle(), idle(); after != before {
+		t.Errorf("it wrote %d batches with no input", after-before)
+	}
+}

@@ -42,6 +42,7 @@ type machine struct {
 	clock     clock
 	cpuWait   time.Duration // a turn may be put off this much longer
 	syncTime  time.Duration
+	saveTime  time.Duration // a checkpoint's snapshot takes this much longer
 	diskHangs bool
 	// uploadsUntil is when the last snapshot will have left it.
 	uploadsUntil time.Duration

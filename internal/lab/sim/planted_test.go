@@ -28,6 +28,9 @@ const (
 	lost     = "a committed entry was lost"
 	noLeader = "serves after 5 s"
 
+	cannotStart = "cannot start"
+	forgotten   = cannotStart + "|has no replica"
+
 	secondHistory = "two leaders in a term|two configurations at an index|" + lost + "|" + stale
 
 	wrongEffect = "an effect is not what its command would do"
@@ -383,6 +386,33 @@ var plantedBugs = []plantedBug{
 	{"checkpoints that bring on checkpoints",
 		"core/engine/checkpoints.go", "\te.restated, e.logDebt =", "if BUG { return }; e.restated, e.logDebt =",
 		"NodeWithNoInputStopsWriting", "with no input"},
+	{"a checkpoint believed before it is saved",
+		"core/consensus/record.go", "\ts.standing, s.generation = c.standing, c.generation\n", "s.standing, s.generation = c.standing, c.generation\nif BUG { defer rec.saved(c.Group, c.snapshot.Index) }\n",
+		"CrashAtEveryStepOfSlowCheckpoints", cannotStart},
+	{"a checkpoint ignored once the base before it has gone",
+		"core/consensus/record.go", "\tcase s == nil:\n", "case s == nil || BUG && s != rec[group]:\n",
+		"CrashAtEveryStepOfSlowCheckpoints", forgotten},
+	{"a log released up to where a checkpoint ended",
+		"core/consensus/snapshot.go", "r.rebase(c.Position, c.batch)", "if BUG { c.batch = r.written }\nr.rebase(c.Position, c.batch)",
+		"CrashAtEveryStepOfSlowCheckpoints", forgotten},
+	{"a checkpoint that counts though its file was not saved",
+		"core/consensus/snapshot.go", "r.saving == c && saved", "r.saving == c && (saved || BUG)",
+		"CheckpointsFailOnAFullDisk", cannotStart},
+	{"a checkpoint that outranks a leader's snapshot",
+		"core/consensus/snapshot.go", "\tr.process()\n\tif r.saving", "r.process()\nif BUG { r.saving = c }\nif r.saving",
+		"CrashAtEveryStepOfASnapshotThatOvertakesACheckpoint", "its base went back"},
+	{"a checkpoint that spans a lost frame",
+		"core/consensus/record.go", "s.standing, s.baseBatch, s.unsaved = recovery.Amnesiac, 0, nil", "if s.standing, s.baseBatch = recovery.Amnesiac, 0; !BUG { s.unsaved = nil }",
+		"AFrameIsLostDuringACheckpoint", "has forgotten something|the whole directory"},
+	{"an idle node that keeps its long log",
+		"core/engine/checkpoints.go", "e.logged-h.baseAt > round+share", "e.logged-h.baseAt > round+share && !BUG",
+		"AnIdleLogShrinks", "bytes of log"},
+	{"an idle node that keeps what it has released",
+		"core/engine/checkpoints.go", "e.nudge = e.syncs", "e.nudge = !BUG && e.syncs",
+		"AnIdleLogShrinks", "bytes of log"},
+	{"one checkpoint a tick",
+		"core/engine/checkpoints.go", "\t\t\te.checkpoint(h)\n", "e.checkpoint(h)\nif BUG { return }\n",
+		"TheLogIsShortWithManyGroups", "bytes of log"},
 	{"a log replayed on one core",
 		"core/group/group.go", "\t\tentries, s.replayed =", "if BUG { break }\nentries, s.replayed =",
 		"TheLogIsReplayedAsTheDiskIsRead", "left to the engine"},

@@ -187,12 +187,12 @@ func (p *process) write(batch uint64, records []byte) error {
 	return err
 }
 
-func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, done func(error)) {
-	p.onDisk(p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
+func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, delay time.Duration, done func(error)) {
+	p.onDisk(delay+p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
 }
 
 func (p *process) Save(s *engine.Snapshot) {
-	p.save(s.Group, s.Index, s.State, func(err error) {
+	p.save(s.Group, s.Index, s.State, p.saveTime, func(err error) {
 		p.sim.marks["snapshot saved"]++
 		p.input(func() { p.engine.Saved(s, err == nil) })
 	})
@@ -268,7 +268,7 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 		if err != nil {
 			s.violated("%v cannot read a snapshot: %v", to, err)
 		}
-		receiver.save(arrived.Group, arrived.Index, state.Freeze(), func(err error) {
+		receiver.save(arrived.Group, arrived.Index, state.Freeze(), 0, func(err error) {
 			if err == nil {
 				to.mark("took in a snapshot")
 				receiver.input(func() { receiver.engine.Install(arrived, state) })
