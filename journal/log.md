@@ -18,12 +18,12 @@ frame, or the machine has rebooted and the node is a suspect anyway ([rejoining.
 **Letting go of old log.** When a group's snapshot is saved, a *base* record restates all else that the replica keeps:
 term, vote, members, and the few entries since. From then on the group needs no earlier record, and a segment can go when
 it is older than every group's base. The log alone says what counts, so there is no order of file operations to get
-wrong: a snapshot file that no base names is garbage.
+wrong: a snapshot file that no base names is garbage. (The entries since were not always few, so the replica is now [restated as the snapshot begins](bugs/28-restating.md).)
 
 **When to take snapshots.** Taking one when a group's log is long would take all 60 at once, since they fill together.
 Instead one is taken for every sixtieth of the log's allowance, always of the group with the oldest base. The allowance
 began as the size of the state. We doubled it after values of 2 KiB filled the disk's bandwidth, half with snapshots.
-That made starts slow, so it is now smaller whenever the disk has bandwidth to spare ([recovery.md](recovery.md)).
+That made starts slow, so it is now smaller whenever the disk has bandwidth to spare ([recovery.md](recovery.md)), and [a long log is worked off](bugs/29-long-log.md).
 
 **The leader does not wait for its own disk.** The Raft library applies only what is stored locally, so a leader with a
 slow disk is a slow leader. We tell it at once that entries are stored, and hold back only the acknowledgement. A write

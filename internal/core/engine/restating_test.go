@@ -18,8 +18,7 @@ func (s *scales) Append(batch uint64, records []byte) {
 	s.shelf.Append(batch, records)
 }
 
-// All that a group logs while its snapshot is being saved stays in memory, and is then written again as one
-// record. That is copied four more times on its way to the disk, and two of those buffers are never let go.
+// Such a record would be copied four more times on its way to the disk.
 func TestWhatIsWrittenDuringASnapshotIsNotRestatedInOneBatch(t *testing.T) {
 	s := &scales{shelf: newShelf(t)}
 	e := s.engine

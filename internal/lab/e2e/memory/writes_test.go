@@ -91,7 +91,7 @@ func TestUnevenWritesTakeNoNodeFarPastItsLimit(t *testing.T) {
 }
 
 // One client overwrites the values of one slot, which take 80% of the limit. What is logged while that group's snapshot is
-// saved is restated as one record, in five copies. The test needs a disk that takes the log about as fast as a snapshot.
+// saved was once restated as one record, in five copies. The test needs a disk that takes the log about as fast as a snapshot.
 func TestRewritingOneGroupTakesNoNodePastItsMemory(t *testing.T) {
 	const limitBytes, valueBytes = 320 << 20, 64 << 10
 	c, withinBound := e2e.StartLimited(t, limitBytes, lab.Config{Nodes: 1})
@@ -118,8 +118,8 @@ func TestRewritingOneGroupTakesNoNodePastItsMemory(t *testing.T) {
 	withinBound("rewriting")
 }
 
-// A node takes at most one checkpoint a tick, of the oldest group, idle or not. So a round takes 20 ms a group, and the log
-// grows with the rate of writes, whatever the data. A start then holds all that the busy groups logged in that time.
+// With one checkpoint a tick, a round took 20 ms a group, and the log grew with the rate of writes,
+// whatever the data. A start then held all that the busy groups had logged in that time.
 func TestARestartTakesANodePastItsMemory(t *testing.T) {
 	const limit, bound = 16 << 20, 3*16<<20 + 512<<20
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1200, Flags: []string{"--memory-bytes", fmt.Sprint(limit)}})
