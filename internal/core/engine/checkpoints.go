@@ -64,7 +64,10 @@ func (e *Engine) roundBytes(spare bool) int64 {
 }
 
 func (e *Engine) tickCheckpoints() {
-	e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin && e.ticks%nudgeTicks == 0 && len(e.unsynced) == 0
+	if idle := len(e.unsynced) == 0 && len(e.records) == 0; idle && e.ticks%nudgeTicks == 0 {
+		e.release(e.neededFrom()) // a reason to keep the log may have gone
+		e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin
+	}
 
 	spare := e.now.Monotonic >= e.spareAt
 	round := e.roundBytes(spare)
@@ -88,15 +91,6 @@ func (e *Engine) tickCheckpoints() {
 }
 
 func byBase(a, b *hosted) int { return cmp.Compare(a.Replica().BaseBatch(), b.Replica().BaseBatch()) }
-
-func (e *Engine) oldest() (oldest *hosted) {
-	for _, h := range e.replicas {
-		if h.Replica().BaseBatch() != 0 && (oldest == nil || byBase(h, oldest) < 0) {
-			oldest = h
-		}
-	}
-	return oldest
-}
 
 func (e *Engine) checkpoint(h *hosted) {
 	defer e.payForRestating(len(e.records))

@@ -85,3 +85,24 @@ func TestAnIdleNodeComesToRest(t *testing.T) {
 		t.Errorf("it wrote %d batches with no input", after-before)
 	}
 }
+
+func TestAnIdleNodeReleasesTheLogThatItHadToKeep(t *testing.T) {
+	s := newShelf(t)
+	e := s.engine
+	e.Incomplete = true
+	first := s.checkpoint(0)
+	s.sync(s.checkpoint(1))
+	for tick := range 2 * nudgeTicks {
+		if tick == nudgeTicks {
+			if s.released != 1 {
+				t.Fatal("it did not keep the log")
+			}
+			e.MapShown(e.Map.Version)
+		}
+		e.Begin(Time{Monotonic: e.NextTick()})
+		s.sync(s.appended)
+	}
+	if s.released != first {
+		t.Errorf("it released the log before %d, not %d", s.released, first)
+	}
+}

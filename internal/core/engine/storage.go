@@ -30,6 +30,7 @@ type storage struct {
 	unsynced      []unsyncedBatch
 	unsyncedBytes int
 	discards      []discard
+	mapShown      uint64 // see MapShown
 
 	syncs    uint64
 	syncTime time.Duration
@@ -82,9 +83,7 @@ func (e *Engine) flushRecords() {
 	}
 	u := unsyncedBatch{batch: e.batch, bytes: len(e.records), since: e.now.Monotonic, news: len(e.records) > e.restated}
 	if n := len(e.discards); n > 0 && e.discards[n-1].batch == e.batch { // every new base comes with one
-		if oldest := e.oldest(); oldest != nil && !e.keepsLog() {
-			u.release = oldest.Replica().BaseBatch()
-		}
+		u.release = e.neededFrom()
 	}
 	e.World.Append(e.batch, e.records)
 	e.unsynced, e.unsyncedBytes = append(e.unsynced, u), e.unsyncedBytes+u.bytes
@@ -125,19 +124,21 @@ func (e *Engine) padding(frameBytes int) int {
 	return (block - frameBytes%block) % block
 }
 
-// NewestMap is the highest version that the node has ever heard of. An older map cannot say which groups
-// the disk holds, so the disk must record this before each batch.
-func (e *Engine) NewestMap() uint64 {
-	e.MapSeen = max(e.MapSeen, e.Map.Version)
-	for _, p := range e.known {
-		if p != nil {
-			e.MapSeen = max(e.MapSeen, p.mapVersion)
+// MapShown gives the version that a read of group 0 has returned, since this process started.
+// No file can show that a map is new enough to say which groups the disk holds: it may have gone back with the map.
+func (e *Engine) MapShown(version uint64) { e.mapShown = version }
+
+// neededFrom is the oldest batch that a start will need once all that has been written is durable, or 0 for all.
+func (e *Engine) neededFrom() (batch uint64) {
+	for _, h := range e.replicas {
+		if base := h.Replica().BaseBatch(); base != 0 && (batch == 0 || base < batch) {
+			batch = base
 		}
 	}
-	for _, h := range e.replicas { // a group's log may be ahead of every map in sight
-		e.MapSeen = max(e.MapSeen, h.Replica().Config().Target.Epoch)
+	if batch != 0 && !e.keepsLog() {
+		return batch
 	}
-	return e.MapSeen
+	return 0
 }
 
 // keepsLog reports whether the log may have the only copy of a group: the start
@@ -146,7 +147,7 @@ func (e *Engine) keepsLog() bool {
 	if !e.Incomplete {
 		return false
 	}
-	if e.Map.Version < e.NewestMap() { // by which a group may have come back
+	if e.mapShown == 0 || e.Map.Version < e.mapShown { // a group may have come back by a map that the node lacks
 		return true
 	}
 	for id, g := range e.Map.Groups {
