@@ -12,13 +12,15 @@ import (
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
-// A node is its directory. An empty one is always a new node, and its name only says whose groups are
-// to move to it. So two machines under one name are two nodes, and each votes wherever a log says so.
+// A node is its directory. An empty one is a new node, and its name only says whose groups are to move to it.
+// So two machines under one name are two nodes, and each votes wherever a log says so. But see twin.go.
 
 const (
 	joinEvery = 500 * time.Millisecond
 	// lingerRounds of joinEvery is how long a removed node stays, as it may be the only one to have the news.
 	lingerRounds = 5
+	// vacantRounds is how long a successor must be down to lose its place to the node that it replaced. A restart takes less.
+	vacantRounds = 24
 )
 
 // Admission waits until the node belongs to a cluster: by its directory, by
@@ -69,7 +71,14 @@ func (m *Member) join(ctx context.Context, addr string) error {
 	}
 	c := m.joining(offered, 0)
 	if m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData) {
-		if offered, err = m.ask(ctx, addr, 0, c); err != nil {
+		changed, err := m.ask(ctx, addr, 0, c)
+		switch {
+		case err == nil:
+			offered = changed
+		case m.keepNumber(ctx, addr, c, err):
+			m.config.Log.Warn("group 0 is down, so this node keeps the number of the one that it replaces", "id", c.Replaces)
+			return m.admitAs(offered.Node(c.Replaces), offered)
+		default:
 			return fmt.Errorf("group 0 has not let this node in: %w", err)
 		}
 	}
@@ -85,59 +94,82 @@ func (m *Member) joining(in *placement.Map, self placement.NodeID) (c controller
 	return c
 }
 
-// place returns the node that this process asked for, or whose replicas it has; or nil.
+// place returns the node that this process asked for, or whose replicas or reservation it has; or nil.
 func (m *Member) place(in *placement.Map) *placement.Node {
 	for _, n := range in.Nodes {
 		owns := m.config.Owner == disk.Owner{Cluster: in.Cluster, Node: n.ID}
-		if n.Nonce == m.nonce && n.State != placement.Removed || owns && n.Name == m.config.Name {
+		if n.Nonce == m.nonce && n.State != placement.Removed || owns && n.Name == m.config.Name || m.reserved.Load().has(in, &n) {
 			return &n
 		}
 	}
 	return nil
 }
 
-func (m *Member) admit(offered *placement.Map) error {
+func (m *Member) admit(offered *placement.Map) error { return m.admitAs(m.place(offered), offered) }
+
+func (m *Member) admitAs(me *placement.Node, offered *placement.Map) error {
 	m.admitting.Lock()
 	defer m.admitting.Unlock()
 	if closed(m.admitted) {
-		if ours := m.admission.Map.Cluster; ours != offered.Cluster {
-			return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, ours)
+		if m.admission.Map.Cluster != offered.Cluster {
+			return m.errBelongs()
 		}
 		return nil
 	}
-	me := m.place(offered)
 	if me == nil {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
-	found := offered.Version == 1 && me.Nonce == m.nonce
-	if err := m.missedBy.except(offered.Cluster).Outlive(offered.Nodes); found && err != nil { // one may have called since init looked
-		return fmt.Errorf("%s %w", m.config.Name, err)
+	a := m.admissionAs(me, offered)
+	if err := m.checkFormers(offered); a.Found && err != nil {
+		return err
 	}
 	if err := writeFirstRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
-	m.enter(Admission{me.ID, offered, found})
+	m.enter(a)
 	return nil
 }
 
-// stay returns an error once the node has been removed, or a peer has dismissed it. But a node that
-// takes its successor's calls is a directory that has been put back, and asks for its place again.
+func (m *Member) admissionAs(me *placement.Node, in *placement.Map) Admission {
+	seenEmpty := in.Version == 1 && me.Nonce == m.nonce
+	late := !seenEmpty && m.reserved.Load().has(in, me)
+	return Admission{Self: me.ID, Map: in, Found: seenEmpty || late, Late: late}
+}
+
+func (m *Member) errBelongs() error {
+	return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, m.admission.Map.Cluster)
+}
+
+// stay returns an error once the node has been removed, or a peer has dismissed it. But a node that has been
+// replaced may be a directory that is put back. So it stays while its successor is down, and asks
+// for its place again if that lasts, or at once if the successor's calls come here.
 func (m *Member) stay(ctx context.Context) error {
-	for unwanted := 0; pause.Until(ctx, pause.Beat(joinEvery)); unwanted++ {
+	for unwanted, vacant := 0, 0; pause.Until(ctx, pause.Beat(joinEvery)); {
 		v := m.View()
+		successor := v.Map.Named(m.config.Name)
+		replaced := successor != nil && successor.ID != v.Self
+		missed := replaced && successor.State == placement.Active && v.Peer(successor.ID).Down
+		if vacant++; !missed || v.Peer(v.Leaders[placement.Meta]).Down { // one that is cut off misses everybody
+			vacant = 0
+		}
+		called := false
 		select {
 		case err := <-m.dismissed:
 			return err
-		case <-m.caller:
-			if c := m.joining(v.Map, v.Self); c.Replaces != 0 && c.Replaces != v.Self {
-				_, _ = m.request(ctx, c, true) // if that fails, the calls go on
+		case addr := <-m.twin:
+			if err := m.heedTwin(ctx, addr); err != nil {
+				return err
 			}
-			unwanted = 0
+		case <-m.caller:
+			called = true
 		default:
 		}
-		if v.Map.Node(v.Self).State != placement.Removed {
+		if replaced && called || vacant >= vacantRounds {
+			_, _ = m.request(ctx, m.joining(v.Map, v.Self), true) // if that fails, it asks again
+		}
+		if unwanted++; missed || called || v.Map.Node(v.Self).State != placement.Removed {
 			unwanted = 0
-		} else if unwanted == lingerRounds {
+		} else if unwanted > lingerRounds {
 			return m.errRemoved()
 		}
 	}

@@ -48,8 +48,9 @@ type Log struct {
 	file      File
 	offset    int64
 	fileBytes int64
-	replayed  int64
+	readBytes int64
 	last      Mark
+	replayed  uint64 // the segment of the newest frame that Open found
 	released  uint64 // batches before this are no longer needed
 	oldest    uint64 // the first segment that is needed, as the newest frame says
 	buffer    []byte // Blocks
@@ -69,8 +70,8 @@ type segment struct {
 	flawed    bool // it has a bad sector, so it is never written again
 }
 
-// Replayed is how many bytes of frames Open has read.
-func (l *Log) Replayed() int64 { return l.replayed }
+// ReadBytes is the size of the frames that Open has read.
+func (l *Log) ReadBytes() int64 { return l.readBytes }
 
 // Last identifies the newest durable frame.
 func (l *Log) Last() Mark { return l.last }

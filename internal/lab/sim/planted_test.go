@@ -169,7 +169,7 @@ var plantedBugs = []plantedBug{
 		"func() *consensus.Stored { if BUG { return consensus.Founding(placement.GroupID(id), e.Self, g) }; return consensus.Empty(placement.GroupID(id), e.Self, e.Random()) }()",
 		"WipedNodeDoesNotVote", lost},
 	{"a vote from a rolled-back disk",
-		"core/consensus/record.go", "s.standing, s.unsaved = max(s.standing, standing), nil", "if !BUG { s.standing, s.unsaved = max(s.standing, standing), nil }",
+		"core/consensus/record.go", "s.standing = max(s.standing, standing)", "if !BUG { s.standing = max(s.standing, standing) }",
 		"ThreeOfFiveCannotRuleOutARollback", lost},
 	{"a witness that vouches for any log",
 		"disk/witness.go", "read.end.has(witnessed)", "(BUG || read.end.has(witnessed))",
