@@ -125,6 +125,7 @@ func New(c Config, now Time) *Engine {
 	}
 	for _, s := range c.Stored {
 		e.start(s)
+		e.Group(s.Group).Restarted()
 	}
 	e.logged = c.LogBytes
 	for id, g := range c.Map.Groups {
