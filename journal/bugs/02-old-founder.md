@@ -12,7 +12,7 @@ takes one position for one entry, so the two logs seemed to match.
   It listens after a mere restart too, since a directory that was left on another machine has its witness.
 - *Histories have names.* Such a vouch begins a lineage, which every message carries. Replicas of two lineages neither follow, count nor admit each other.
   A sole leader asks every node that its map comes to name, and stops at the first report of another history.
-- A history remembers where it left each of its last 64 lineages. A replica whose whole log lies before that point is just old, and an empty one takes its place. Any other is kept for the operator.
+- A history remembers where it left each of its last 64 lineages. A sole voter whose whole log lies before that point is just old, and an empty one takes its place. Any other is kept for the operator.
 
 The model finds the bug without `SoleVoterIsDoubted`, and [lineage.murphi](../../spec/lineage.murphi) shows each part of R8 to be needed.
 
@@ -41,12 +41,8 @@ One of format 5 is read as it is, and marked at the first start; an earlier vers
 - *An earlier version* took a lineage for damage, and would set the store aside (`disk.TestADirectoryOfTheLastFormatIsReadAndMarked`; tried with the real one too).
 - *Maps mixed.* A stray that admitted nodes of its own could give the true cluster its map (`news.TestOnlyAMapOfTheSameHistoryIsAdopted`).
 
-Such a stray and its nodes still go on as a second cluster after they meet the first, as neither can show that it is the true one. That is part of the case that cannot be mended
-(`disks.TestAnOldFounderWithNodesOfItsOwnStops`, marked as expected to fail).
-
 A second review read those mends, and found two more stale reads from a directory that was left behind. It stood after 2 s if its map already had a newcomer, or if it was cut off after hearing
-of a newer map. Now any sole voter that has heard of one listens until it has it (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). The cost: if a founder crashed just before saving a map,
-and the only node that has it goes for good between calling and passing it on, the founder needs another restart.
+of a newer map. Now any sole voter that has heard of one listens until it has it (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). The cost is [B69](69-a-sole-voter-waits-for-a-map.md).
 
 An ancestry goes by index, and R8 now says what that assumes. Where it failed, a stray could have had the true cluster's replicas delete their logs. Now no sole voter's word does that
 (`TestASoleVotersWordDeletesNoLogOfALargerGroup`). By reading, such a stray takes the cluster's reports for its own past.
@@ -55,11 +51,28 @@ A third review read those mends, and found no new bug in them: a node that has l
 
 - *Mended: maps mixed again.* A removal erased the node's nonce, so the map of a stray that had admitted and removed nodes passed for the cluster's, whose nodes would then stop as removed.
   The nonce now stays, at some 30 bytes of map for each removed node (`news.TestTheMapOfAStrayThatRemovedItsNodesIsNotAdopted`). Removals made by an earlier version still have none.
-- *Open: lost data.* A stray that served on in the cluster's lineage, rebooted and admitted nodes makes true replicas give up their logs (`consensus.TestAStrayWithNodesOfItsOwnDeletesNoLog`, marked as expected to fail).
-  Left to try: a hash of the log in each fork; or let only a sole voter give up its log, and leave any other for the operator.
-- *Open: a stale read.* A directory that was left behind gets the newer map, hears from none of the nodes in it, and stands 2 s later (`sim.TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand`, marked likewise).
-  Left to try: a sole voter turns amnesiac if its map has ended a move that its log lacks (M2). That must spare a log that is not yet applied, and one that an operator has vouched for by force.
+- Lost data, and a stale read: see the three rules below.
 
 **Review.** An independent review read every use of a nonce, and found no new bug in keeping that of a removed node. A removed directory that is put back is known by its number and name, as before, and
 `init` reads only first maps and the nonces of empty nodes. Maps are stored and gossiped whole, so a nonce that an earlier version erased stays erased in every later map, and `Adopt` accepts those.
 The review ran the unit tests of `news`, `placement` and `controller`, and no real processes.
+
+## Three rules in place of the cases
+
+Each review had found another hole, so the cases gave way to rules. The first two are in R8, and the model needs both (`OnlyASoleVoterGivesWay`, `AwaitsAnswers`).
+
+1. *No group of several gives up a log on another lineage's word.* A stray with nodes of its own had made true replicas do so. Now only a sole voter does, and only if its own map
+   is ahead of its log (`consensus.TestAStrayWithNodesOfItsOwnDeletesNoLog`). The exception for a sole voter's word is deleted.
+2. *A sign that the disk is old holds for the whole node, and no timer ends it.* A directory that was left behind had stood 2 s after it got the newer map, though nobody in it answered
+   (`sim.TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand`, `sim.TestAFounderRemembersThatItsMapIsAheadOfItsLog`). It also served any group that had yet to grow, since nobody had a replica to
+   say otherwise (`sim.TestAnOldFounderServesNoGroupThatHasYetToGrow`).
+3. *Two branches of a cluster never connect, and the later one stops.* Each end of a connection names the last node of its map, and the longer map checks it. Before, the stray could even have a true
+   node exit, as a copy of its own node of that number. The rule for stopping is [B3](03-a-second-cluster.md)'s, so a branch that does not serve, or that grew later, stops nobody
+   (`disks.TestAnOldFounderWithNodesOfItsOwnStops`, `cluster.TestOnlyTheLaterBranchStops`, `cluster.TestABranchAdmitsAndStopsNoNodeOfTheOther`).
+
+**Cost.** A disk from before its cluster shrank to one node, rebooted and grew again no longer catches up by itself, and must be emptied. B69's wait is more common. A hello and its answer have one more field, and so has
+each node that joins; an earlier version ignores them. Which branch is the later goes by the clocks of two nodes, and if an earlier version grew both, neither stops.
+
+**The two arguments, checked again.** The two runs above hold: the old disk was written before anything that could tell them apart, a reboot leaves no witness, and nothing arrives. The same runs, with an address in `--join`
+at which nothing answers, show why a single node must then wait: in the first the address is dead, and in the second it is cut off. To serve in the first, as a single node is otherwise promised to, is to give a stale read
+in the second. Here the operator has named somebody to ask, so the node waits, and says so.

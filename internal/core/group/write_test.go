@@ -285,3 +285,16 @@ func TestALeaderIsBusyOnlyWhileItCommits(t *testing.T) {
 	r.hear(first)
 	r.ended(Busy, r.add(1))
 }
+
+func TestAWriteThatIsTooLargeIsRefusedUnlessItIsARepeat(t *testing.T) {
+	r := newRig(t, false)
+	set := func(token byte) *Request {
+		return r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2000)}, Token: kv.Token{15: token}})
+	}
+	first := set(1)
+	r.thin = true
+	repeat, other := set(1), set(2)
+	r.commit()
+	r.ended(Done, first, repeat)
+	r.ended(TooLarge, other)
+}
