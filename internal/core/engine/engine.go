@@ -40,7 +40,7 @@ type World interface {
 	Aside(jobs []func())
 	AwaitAside()
 
-	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length.
+	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length. There may be none.
 	Append(batch uint64, records []byte)
 	// Probe has a few bytes written and synced, and leads to Probed.
 	Probe()
@@ -63,9 +63,10 @@ type Config struct {
 	Self  placement.NodeID
 	Map   *placement.Map
 	World World
-	// Stored and LastBatch are what the disk holds.
+	// Stored, LastBatch and LogBytes are what the disk holds.
 	Stored    []*group.Stored
 	LastBatch uint64
+	LogBytes  int64
 	// Incomplete means that the disk may hold more, out of sight.
 	Incomplete bool
 	// Found creates the cluster's first replicas. Only the one process that
@@ -106,6 +107,7 @@ type Engine struct {
 
 	peers
 	storage
+	checkpoints
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
@@ -120,6 +122,7 @@ type hosted struct {
 	*group.Group
 	id      placement.GroupID
 	touched bool
+	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
 }
 
@@ -135,6 +138,7 @@ func New(c Config, now Time) *Engine {
 		e.start(s)
 		e.Group(s.Group).Restarted()
 	}
+	e.logged = c.LogBytes
 	for id, g := range c.Map.Groups {
 		if c.Found && c.Map.Version == 1 && len(c.Stored) == 0 && g.Has(c.Self) {
 			first := consensus.Founding(placement.GroupID(id), c.Self, g)
@@ -149,7 +153,7 @@ func New(c Config, now Time) *Engine {
 }
 
 func (e *Engine) start(s *group.Stored) {
-	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group}
+	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group, baseAt: e.logged}
 	e.byGroup[s.Group] = h
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
