@@ -10,7 +10,7 @@ Sweeping also goes by the size of the table, a tenth of it in a second. What is 
 
 **Tests.** `sim.TestALeaderRefusesForAFollowerThatIsFull`, `memory.TestUnevenWritesTakeNoNodeFarPastItsLimit` (a node now ends at 1.1 times its limit), `group.TestRecordsGiveTheirMemoryBackWithinAboutAMinute`.
 
-**Cost.** Uneven data meets `OOM` sooner. Peer protocol 9: a byte in each frame, and ten times a second the limit and up to 40 sizes; a longer list goes less often, and a cell of five has none.
+**Cost.** Uneven data meets `OOM` sooner. Peer protocol 9: ten times a second the limit and up to 40 sizes; a longer list goes less often, and a cell of five has none.
 One entry may sweep up to 512 pages more.
 
 **What it does not cover.** A node with a lower limit than its leaders' is held to theirs, as before. Removing nodes moves data whether or not it fits.

@@ -37,19 +37,14 @@ type weighed struct {
 }
 
 func (h *holdings) append(b []byte) []byte {
-	if b = wire.AppendUints(b, wire.Bit(h != nil)); h != nil {
-		b = wire.AppendUints(b, uint64(h.limit), uint64(len(h.sizes)))
-		for _, s := range h.sizes {
-			b = wire.AppendUints(b, uint64(s.group), uint64(s.bytes), wire.Bit(s.leads))
-		}
+	b = wire.AppendUints(b, uint64(h.limit), uint64(len(h.sizes)))
+	for _, s := range h.sizes {
+		b = wire.AppendUints(b, uint64(s.group), uint64(s.bytes), wire.Bit(s.leads))
 	}
 	return b
 }
 
 func decodeHoldings(d *wire.Decoder) *holdings {
-	if !d.Bool() {
-		return nil
-	}
 	h := &holdings{int64(d.Uint()), make([]groupSize, d.Count())}
 	for i := range h.sizes {
 		h.sizes[i] = groupSize{placement.GroupID(d.Uint()), int64(d.Uint()), d.Bool()}

@@ -20,12 +20,23 @@ type header struct {
 	holdings   *holdings // only now and then
 }
 
+const hasLeases, hasHoldings = 1, 2
+
 func (h header) append(b []byte) []byte {
-	return h.holdings.append(wire.AppendUints(h.leading.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion))
+	flags := hasLeases*wire.Bit(h.leases) | hasHoldings*wire.Bit(h.holdings != nil)
+	if b = wire.AppendUints(h.leading.Append(b), flags, uint64(h.wall), h.mapVersion); h.holdings != nil {
+		b = h.holdings.append(b)
+	}
+	return b
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{leading.DecodeHeader(d), d.Bool(), int64(d.Uint()), d.Uint(), decodeHoldings(d)}
+	lead, flags := leading.DecodeHeader(d), d.Uint()
+	h := header{leading: lead, leases: flags&hasLeases != 0, wall: int64(d.Uint()), mapVersion: d.Uint()}
+	if flags&hasHoldings != 0 {
+		h.holdings = decodeHoldings(d)
+	}
+	return h
 }
 
 // Messages returns a decoder of the messages that a frame completes, for whoever watches the network.
