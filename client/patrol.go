@@ -103,7 +103,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	l.mu.Lock()
 	l.load.judge(now, l.waited(now), l.backlog(), l.replies, unmet)
 	if l.replies > 0 {
-		l.replies, l.heardAt = 0, now
+		l.replies, l.heardAt, l.troubledAt = 0, now, time.Time{}
 	}
 	var owedSince time.Time
 	if l.sent.len() > 0 {
@@ -138,15 +138,38 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		}
 	}
 	l.unsent.deleteFunc(withdraw)
+	key, waits := l.waitingKey()
+	if trouble != nil && l.troubledAt.IsZero() {
+		l.troubledAt = now
+	}
+	stranded := waits && trouble != nil && now.Sub(l.troubledAt) > appealAfter
 	l.mu.Unlock()
 
 	if trouble != nil {
 		c.routes.doubt(l.node)
 	}
+	if stranded {
+		c.routes.appeal(now, l.node, key)
+	}
 	if hungUp != nil {
 		go hungUp.Close() // closing TLS writes, and so may block
 	}
 	return withdrawn, true
+}
+
+// waitingKey returns a key of the call that was sent last, or is to be sent next.
+func (l *link) waitingKey() (key string, ok bool) {
+	var call *Call
+	if sent := l.sent.all(); len(sent) > 0 {
+		call = sent[len(sent)-1].call
+	}
+	if l.unsent.len() > 0 {
+		call = l.unsent.all()[0]
+	}
+	if call == nil || call.raw != nil {
+		return "", false
+	}
+	return call.Keys[0], true
 }
 
 // trouble returns what is wrong with a link that has work, if anything is.

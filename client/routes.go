@@ -28,19 +28,30 @@ const (
 	// The pause after an answer. A large cluster's is long, so it is asked for less often.
 	askPauseMin      = 20 * time.Millisecond
 	askPausePerRange = 20 * time.Microsecond
+
+	// A link that has been in trouble for longer than most elections take is appealed against, so often.
+	appealAfter = time.Second
+	appealPause = 50 * time.Millisecond
 )
 
 // A node is one server, as far as the client knows it.
 type node struct {
 	client    *Client
 	addr      string
-	links     []atomic.Pointer[link] // made when first needed; the last is for routes, so that no held command delays them
+	links     []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
+	appealing atomic.Bool
 }
 
+// No held command may delay routes, and an appeal may be held like any command. So each has a link of its own.
+const ownLinks = 2
+
+func (n *node) routesLink() *link  { return n.link(len(n.links) - 1) }
+func (n *node) appealsLink() *link { return n.link(len(n.links) - 2) }
+
 func (n *node) linkFor(call *Call) *link {
-	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-1)))
+	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-ownLinks)))
 }
 
 func (n *node) link(i int) *link {
@@ -73,10 +84,11 @@ type routes struct {
 	discovered atomic.Bool // until then, only discover asks
 	doubted    atomic.Bool // some node has given cause since the last question
 
-	mu      sync.Mutex
-	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
-	nextAsk time.Time
+	mu         sync.Mutex
+	byAddr     map[string]*node
+	nodes      []*node // worth asking: the seeds, and the leaders in use or in the latest answer
+	nextAsk    time.Time
+	nextAppeal time.Time
 }
 
 func (r *routes) init(c *Client) {
@@ -92,7 +104,7 @@ func (r *routes) leader(slot uint16) *node { return r.leaders[slot].Load() }
 func (r *routes) node(addr string) *node {
 	n := r.byAddr[addr]
 	if n == nil {
-		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1)}
+		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+ownLinks)}
 		r.byAddr[addr] = n
 	}
 	return n
@@ -188,7 +200,26 @@ func (r *routes) ask(now time.Time, then func(error)) {
 	}
 	r.client.addPending()
 	question.queuedAt = time.Now()
-	n.link(len(n.links) - 1).queue(question)
+	n.routesLink().queue(question)
+}
+
+// appeal asks another node for a key whose leader has long been out of reach. The answer is only a redirection.
+// But a leader that is told of such redirections, and gets no request from anybody, hands its groups over.
+func (r *routes) appeal(now time.Time, leader *node, key string) {
+	r.mu.Lock()
+	n, due := r.nodes[rand.N(len(r.nodes))], !now.Before(r.nextAppeal) && !r.client.closed.Load()
+	if due = due && n != leader && !n.appealing.Swap(true); due {
+		r.nextAppeal = now.Add(appealPause)
+	}
+	r.mu.Unlock()
+	if !due {
+		return
+	}
+	question := &Call{deadline: now.Add(max(r.client.options.AttemptTimeout, time.Second)), queuedAt: now}
+	question.request.word("EXISTS", key)
+	question.raw = func(*reply, error) { n.appealing.Store(false) }
+	r.client.addPending()
+	n.appealsLink().queue(question)
 }
 
 // learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.

@@ -190,7 +190,12 @@ func (e *Engine) Submit(requests ...*group.Request) {
 }
 
 func (e *Engine) submit(req *group.Request) {
-	switch h := e.touch(req.Group); {
+	h := e.touch(req.Group)
+	// Nodes themselves ask for the map, and SCAN and its like ask each replica and follow no redirection.
+	if h != nil && h.id != placement.Meta && !req.Op.WholeGroup() {
+		e.policy.Requested(h.Replica().Leader())
+	}
+	switch {
 	case h == nil:
 		req.Answer(group.Moved, 0)
 	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
@@ -373,6 +378,7 @@ func (e *Engine) Status() *Status {
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.full() && h.id != placement.Meta
+		g.Unreached = e.policy.Unreached() && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
 	}
 	return s

@@ -11,10 +11,11 @@ import (
 // status page and 'tappet status' all judge by its methods. The zero value is no word: a stopped group.
 type Condition struct {
 	consensus.Margin
-	// These refuse clients' writes, though the group commits.
+	// These keep clients' writes out, though the group commits.
 	Restoring     bool `json:"restoring,omitempty"`
 	OutOfMemory   bool `json:"out_of_memory,omitempty"`
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
+	Unreached     bool `json:"unreached,omitempty"`
 
 	Restored bool `json:"restored,omitempty"` // a restore has begun, at some time
 }
@@ -24,12 +25,12 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Restored}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Unreached, s.Restored}
 }
 
 // Serves reports whether the group would take any client's write.
 func (c Condition) Serves() bool {
-	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens
+	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens && !c.Unreached
 }
 
 // AtRisk reports whether the group could not commit after one more failure, or cannot already.
@@ -44,5 +45,5 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
 	refusals := c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
-	return margins && refusals && c.Restored == d.Restored
+	return margins && refusals && c.Unreached == d.Unreached && c.Restored == d.Restored
 }

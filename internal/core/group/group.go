@@ -216,6 +216,8 @@ type Status struct {
 	Counts
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
+	// Unreached means that clients are sent to the node, and none arrives. The host fills it in.
+	Unreached bool `json:"unreached,omitempty"`
 	// RefusesTokens means that the leader turns away writes with tokens, for what some clocks say or have said.
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 }

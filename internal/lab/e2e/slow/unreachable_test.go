@@ -8,12 +8,10 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Its peers reach n1, but the address that it gives to clients leads nowhere. The other four could serve every group.
 func TestANodeThatNoClientReachesKeepsNoGroup(t *testing.T) {
-	known.Sometimes(t, 58, `groups took no write`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5})
 	nowhere, err := net.Listen("tcp", "127.0.0.1:0") // it accepts nobody
 	e2e.NoError(t, err)

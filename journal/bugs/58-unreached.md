@@ -1,0 +1,28 @@
+# B58: a node that clients cannot reach kept its groups
+
+**How it showed.** A node's peers reached it, but its clients did not: a firewall, or a wrong `--advertise-client`. A fifth of the groups took no request for as long as that lasted, and every signal but `tappet status` was green.
+
+**Cause.** Who leads was decided by the links between nodes alone.
+
+**Fix.** A probe from the peers would not do: they take another way than clients, and behind NAT may have none. But a client that cannot reach a leader asks another node, and is redirected.
+So each frame says whether its sender has redirected a client to its receiver in the last second. A node that has heard that for 2 s on end, and has had no request, is *unreached* (`leading/clients.go`).
+It hands its groups to the peers that said so, since clients reach those, and stands aside for 25 s or until a request comes. A group that it cannot hand over counts as stopped in every signal.
+The Go client used to ask only for the slots; now, after a second of trouble, it also asks other nodes whether a waiting call's key exists.
+
+An idle node is sent nobody. One request from anybody clears the count, so a client that is hostile, or whose own network is bad, can move only the groups of a node that nobody has used for 2 s.
+A stranger, where there are passwords, is never redirected. It is all an ordinary hand-over, so no answer rests on it.
+
+**What no node can tell.** In each pair, every node gets the same bytes at the same times.
+
+- Most clients are cut off from a node, and one is not. Or all are well, and one hostile client plays the many. To move would let it move busy leaders at will, so they stay.
+- Clients that are cut off only ask for the slots again, or reach no node at all. Or they are idle, and refresh their routes. Nothing moves, and the signals are green.
+- A node is cut off from all clients, of which one is active. Or only that client's network is bad, and the others are idle. The first must be served, so in both the groups move.
+
+**Still open.** If clients reach no node of one cell, nodes of other cells redirect them and could tell, but they exchange no frames with it. Its groups cannot be served, and only `tappet status` says so.
+For the same reason a lone Go client in a cluster of many cells may too seldom ask a node of the right one.
+
+**Tests.** `slow.TestANodeThatNoClientReachesKeepsNoGroup`; `sim.TestANodeThatClientsDoNotReachGivesWayToOneThatTheyDo`, `TestALeaderKeepsItsGroupsUnlessItIsUnreached` and `TestAnUnreachedLeaderThatMustStaySaysSo`;
+`client.TestACallThatIsStrandedIsShownToAnotherNode`. `sim.TestACellThatNoClientReachesSaysSo` is marked as expected to fail.
+
+**Cost.** A bit in each frame, within peer protocol 9, and a third connection from a Go client that is stranded. Groups stop for 2 s before they move, or 3 s if only Go clients want them. Only leading shows whether the fault is over,
+so about once a minute some groups return and stop as long again. A client that ignores `MOVED` can move the leaders of an idle cluster.
