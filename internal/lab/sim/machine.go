@@ -42,6 +42,7 @@ type machine struct {
 	clock     clock
 	cpuWait   time.Duration // a turn may be put off this much longer
 	syncTime  time.Duration
+	saveTime  time.Duration // a checkpoint's snapshot takes this much longer
 	diskHangs bool
 	// uploadsUntil is when the last snapshot will have left it.
 	uploadsUntil time.Duration
@@ -133,7 +134,7 @@ func (m *machine) launch(found bool) {
 		m.acked = make([]consensus.Position, s.groups)
 	}
 	p.engine = engine.New(engine.Config{
-		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), Incomplete: d.Incomplete(), Found: found,
+		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), Found: found,
 		Asking: !s.scripted && m.lost,
 		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 		Watch: func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
