@@ -19,7 +19,7 @@ type Kind uint8
 const (
 	Append Kind = iota + 1
 	AppendReply
-	Heartbeat // LogTerm is that of the entry at Commit
+	Heartbeat // LogTerm is that of the entry at Commit; Reject, that no acknowledgement of that has counted
 	HeartbeatReply
 	PreVote
 	PreVoteReply

@@ -55,6 +55,7 @@ func (k *kept) LogEnd() Position { return k.log.last() }
 type Stored struct {
 	Group placement.GroupID
 	kept
+	onlyDamaged bool // it is interrupted, and would be sound if its log were mended
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -196,19 +197,21 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 	for group, s := range rec {
 		if standing == recovery.Amnesiac {
 			rec.Interrupt(group)
-		} else {
-			s.Doubt(standing)
 		}
+		s.Doubt(standing)
 	}
 }
 
 // Doubt makes the replica no better than the standing.
-func (s *Stored) Doubt(standing recovery.Standing) { s.standing = max(s.standing, standing) }
+func (s *Stored) Doubt(standing recovery.Standing) {
+	s.standing, s.onlyDamaged = max(s.standing, standing), false
+}
 
 // Interrupt says that some of a group's records are lost. Unless a later base restates the
 // replica, it stays as it was before them, like a disk that is known to have gone back.
 func (rec Replay) Interrupt(group placement.GroupID) {
 	if s := rec[group]; s != nil {
+		s.onlyDamaged = s.onlyDamaged || s.standing == recovery.Sound
 		s.standing, s.baseBatch = recovery.Amnesiac, 0
 	}
 }

@@ -53,7 +53,7 @@ func (r *Replica) compareGeneration(recorded membership.Generation) {
 	case sound && recorded.After(r.generation):
 		r.generation = recorded
 		r.expose("a copy of this disk has run since")
-	case !sound && recorded != r.generation && !r.generation.After(recorded): // another copy got that far first
+	case !sound && recorded != r.generation && !r.generation.Replaces(recorded): // another copy got that far first
 		r.generation = recorded
 		r.drawGeneration()
 	}
@@ -88,6 +88,9 @@ func (r *Replica) Vouch(worst recovery.Standing) {
 	if r.standing == recovery.Sound || r.standing > worst {
 		return
 	}
+	if r.generation.IsLevel() { // which it shares with the whole disk, and which names no lineage
+		r.drawGeneration()
+	}
 	if r.isolated() {
 		r.beginLineage()
 	}
@@ -100,7 +103,7 @@ func (r *Replica) onHeartbeat(m *Message) {
 	checked := *m
 	if m.Term >= r.term && !r.holds(Position{m.LogTerm, m.Commit}) {
 		checked.Commit = 0
-		if r.standing == recovery.Sound {
+		if r.standing == recovery.Sound && !m.Reject {
 			r.expose("the leader has an acknowledgement that this disk has forgotten")
 		}
 		r.hold(Message{Kind: AppendReply, To: m.From, Term: m.Term, Index: m.Commit, Reject: true}) // an idle leader would never find out

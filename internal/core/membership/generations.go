@@ -10,11 +10,27 @@ import (
 // It is a count, above a random number in which two copies that have counted as far differ.
 type Generation uint64
 
-const drawnBits = 32
+const (
+	drawnBits = 32
+	levelBit  = 1 << (drawnBits - 1)
+)
 
 // Next returns a later generation.
 func (g Generation) Next(random uint64) Generation {
-	return (g>>drawnBits+1)<<drawnBits | Generation(random>>(64-drawnBits))
+	return (g>>drawnBits+1)<<drawnBits | Generation(random>>(64-drawnBits))&^levelBit
+}
+
+// Level returns a new generation with the same count. Its record outdates nothing that was not outdated before.
+func (g Generation) Level(random uint64) Generation {
+	return g>>drawnBits<<drawnBits | Generation(random>>(64-drawnBits)) | levelBit
+}
+
+// IsLevel may be true by chance of one that an earlier version drew.
+func (g Generation) IsLevel() bool { return g&levelBit != 0 }
+
+// Replaces reports whether a log would record g in place of the other.
+func (g Generation) Replaces(other Generation) bool {
+	return g.After(other) || g.IsLevel() && g != other && !other.After(g)
 }
 
 // After goes by the count alone, so of two rivals the first to be recorded stays.
@@ -41,9 +57,9 @@ func (gs Generations) Of(id ID) Generation {
 	return 0
 }
 
-// With returns the generations, with the given one for the replica if that is later.
+// With returns the generations, with the given one for the replica if that replaces the one that they have.
 func (gs Generations) With(id ID, generation Generation) Generations {
-	if !generation.After(gs.Of(id)) {
+	if !generation.Replaces(gs.Of(id)) {
 		return gs
 	}
 	return append(slices.DeleteFunc(slices.Clone(gs), func(g generationOf) bool { return g.id == id }), generationOf{id, generation})

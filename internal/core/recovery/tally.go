@@ -30,6 +30,9 @@ func (t *Tally) Add(from membership.ID, weight Standing, value uint64) {
 	}
 }
 
+// Counted returns the highest value that a member has answered, other than as an amnesiac.
+func (t *Tally) Counted(id membership.ID) uint64 { return t.of(id).upTo[Suspect] }
+
 // Reached returns the highest value that a quorum has answered, whichever suspect deceives.
 func (t *Tally) Reached(c *membership.Config) uint64 {
 	as := func(weight Standing) func(membership.ID) uint64 {

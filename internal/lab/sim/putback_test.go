@@ -10,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // While n3 is down, its groups begin to move off it. Two other nodes then die, and n3 starts without a file.
@@ -246,9 +245,8 @@ func TestALeaderThatCannotCommitDisownsNoDamagedDisk(t *testing.T) {
 }
 
 // The leader commits an entry without n2, and loses its quorum before it can commit n2's record. That is in its
-// log all the same, and disowns n2's disk once it is mended: see journal/bugs/42-disowned-too-soon.md.
+// log all the same, and must not disown n2's disk, which is then mended (B42).
 func TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk(t *testing.T) {
-	known.Bug(t, 42, `serves after 5 s`)
 	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
 		log := func() []byte { return c.n2.fs.find(storeDir).entries[c.n2.segments()[0]].cached }
 		c.set(c.n1, "old")
