@@ -11,12 +11,15 @@
 **Fix.** A report says in which term its log ends, and a replica ignores the record if its own log ends in a later one: were the record committed, it would hold it too
 (`OnlyLaterLogsOutdate` in the model). A leader ignores an amnesiac until an entry has been committed that was made since it first heard of it, and makes one if the group is idle.
 
-If a leader loses its quorum just between that commit and the next, it may still disown a damaged disk, which then needs `vouch --force` once it is mended. No
-rule closes that gap: the record must be in some log before it can be committed.
+That left a leader that loses its quorum just between that commit and the next: the record must be in some log before it can be committed. But a record does two things. It clears the
+replica, and it disowns older copies; and a damaged disk that its witness vouches for has no older copy to disown, only itself. So it draws a *level* generation, with the same count. Such a record clears it and
+outdates nothing (`Damage` in the model). The mended disk also lacks what it acknowledged while damaged, so a heartbeat now says if those acknowledgements never counted, and the leader sends a snapshot.
 
-**Tests.** `sim.TestAnEntryThatWasNeverCommittedDisownsNobody`, which scripts the seed; `sim.TestALeaderThatCannotCommitDisownsNoDamagedDisk`.
+**Tests.** `sim.TestAnEntryThatWasNeverCommittedDisownsNobody`, which scripts the seed; `sim.TestALeaderThatCannotCommitDisownsNoDamagedDisk`; `sim.TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk`;
+`consensus.TestOnlyADiskThatWouldBeSoundIfMendedDrawsALevelGeneration`.
 
-**Cost.** An amnesiac waits for a commit in place of a round, which is one sync more. A report has one more field in use, within peer protocol 8.
+**Cost.** An amnesiac waits for a commit in place of a round, which is one sync more. A report and a heartbeat each have one more field in use. One of a generation's 32 random bits says that it is level.
 
-**Review.** An independent review found no other case. The one that is left loses no data, and `sim.TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk` shows it, marked as expected to fail. To ignore a record
-until it is known to be committed would not do: whoever holds it may never hear of the commit (R5).
+**What cannot be mended.** A damaged disk that cannot show that it was sound may be a copy, and must disown its original: one that runs on another machine, or has lost the very frame in which it last became sound.
+Say C leads A, B and C, and A has stored the record of B's copy. In one run C dies before it hears so. In the other C commits it, and then a write with the copy, and dies. In both, B goes back to its whole disk, and
+A and B see the same. They must wait in the second, so they wait in the first, for C or for `vouch --force`.

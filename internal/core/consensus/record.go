@@ -173,6 +173,8 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 		rec[group], err = s, s.replayProgress(&d)
 	case kind == recordDrop:
 		delete(rec, group)
+	case s != nil && s.Interrupted() && kind == recordStanding:
+		s.onlyDamaged, s.generation = DecodeStanding(&d) == recovery.Sound, membership.Generation(d.Uint())
 	case s == nil || s.Interrupted():
 	case kind == recordEntries:
 		err = s.replayProgress(&d)

@@ -139,6 +139,41 @@ func TestAReplicaThatLostRecordsStaysAsItWasBeforeThem(t *testing.T) {
 	r.expect(r.standing == recovery.Amnesiac && r.log.last().Index == 2, "it has standing %d, and a log up to %v", r.standing, r.log.last())
 }
 
+func TestOnlyADiskThatWouldBeSoundIfMendedDrawsALevelGeneration(t *testing.T) {
+	damage := func(_ *rig, replay Replay) { replay.Interrupt(7) }
+	reboot := func(_ *rig, replay Replay) { replay.Doubt(recovery.Suspect) }
+	rollBack := func(_ *rig, replay Replay) { replay.Doubt(recovery.Amnesiac) }
+	cleared := func(r *rig, replay Replay) {
+		r.generation = later
+		r.writeStanding()
+		r.expect(replay.Add(99, r.records[len(r.records)-1]) == nil, "a later record was refused")
+	}
+	for story, tc := range map[string]struct {
+		events []func(*rig, Replay)
+		level  bool
+	}{
+		"is damaged twice":               {[]func(*rig, Replay){damage, damage}, true},
+		"was cleared after the damage":   {[]func(*rig, Replay){damage, reboot, cleared}, true},
+		"was a suspect before":           {[]func(*rig, Replay){reboot, damage}, false},
+		"has rebooted since":             {[]func(*rig, Replay){damage, reboot}, false},
+		"is not the one that it has had": {[]func(*rig, Replay){rollBack}, false},
+	} {
+		r := newRig(t, 3)
+		r.follow(2, entry{})
+		replay := r.replay()
+		for _, event := range tc.events {
+			event(r, replay)
+		}
+		whole := r.generation
+		r.Replica = New(r, r, replay[7], r.plan)
+		r.expect(r.generation.Replaces(whole) && r.generation.After(whole) != tc.level, "a disk that %s went from %x to %x", story, whole, r.generation)
+
+		copied := whole.Next(1 << 62)
+		r.follow(3, recording(r.id, copied))
+		r.expect(r.generation.After(copied), "a disk that %s stays at %x, though a copy has run", story, r.generation)
+	}
+}
+
 // Its base would replace the records that it has lost sight of.
 func TestAnInterruptedReplicaWritesNothingUntilItIsCleared(t *testing.T) {
 	for name, clear := range map[string]func(*rig){
