@@ -206,7 +206,8 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 
 // Doubt makes the replica no better than the standing.
 func (s *Stored) Doubt(standing recovery.Standing) {
-	s.standing, s.onlyDamaged = max(s.standing, standing), false
+	s.standing = max(s.standing, standing)
+	s.onlyDamaged = false
 }
 
 // Interrupt says that some of a group's records are lost. Unless a later base restates the
