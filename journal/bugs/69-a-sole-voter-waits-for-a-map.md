@@ -8,16 +8,20 @@ while it was still a group's only voter. Neither run reported a wrong answer. Th
 - *5200078634: the map comes late.* n1 starts at 46.21 s with map 5. By 47.6 s, within its 2 s of listening, it hears of map 6. Gossip is faulty until 50.0 s and the
   map keeps changing, so it has the newest only by 50.2 s. Group 2 then has 2 s more to listen, and the 5 s end at 51.3 s.
 
-**Cause.** One for both: the wait that [B2](02-old-founder.md) added. At each tick at which any node, up or not, was last heard with a newer map, `Engine.awaitMap` starts
-a sole voter's 2 s of listening afresh. So it stands 2 s after it has caught up with the map, or never. B2 gives the wait as a cost, but it breaks the 5 s.
-Without `awaitMap` both seeds and the test below pass, but B2's stale reads return.
+**Cause.** One for both: the wait that [B2](02-old-founder.md) added. At each tick at which any node, up or not, was last heard with a newer map, the engine started
+a sole voter's 2 s of listening afresh. So it stood 2 s after it had caught up with the map, or never, and its status gave no reason.
 
-**Fix.** None yet: the bug is **open**. If the map never comes, start a node that has it, or restart the sole voter, which forgets what it heard. (Restart it only if its directory is the
-current one: the wait is what keeps an old one from serving.) Left to try, in `spec/` first, as it changes R8:
+**Fix, in part.** The timer is gone. A sole voter stands as soon as it has the map, and every node that its group is to grow onto has answered. Until then its status says why it waits, and `tappet node vouch` ends the wait.
 
-- Once the map has come, stop listening as soon as every other node that it names for the group has reported no other history. That would mend the second seed, where n2 was answering.
-- Have a node send its map before any frame that gives its version, so that nobody hears of a map without having it. That would mend the first. A limit on the wait would not do:
-  it brings back the stale read of `sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`. B2's open case, of a founder that has the map and hears nobody, needs mending with it.
+**Why it waits.** n1 is a group's only voter, restarts with its witness, and gets one frame that tells of a newer map. Then it hears nothing.
 
-**Test.** `sim.TestASoleVoterThatHearsOfANewerMapServesWithin5s`, marked as expected to fail, scripts both. With a map that comes after 3.5 s, n1 serves after 5.5 s.
-With none, it had not served after 60 s, and its status gave no reason; after another restart it served in 2 s.
+1. It crashed just before it got that map, and the others have since been killed.
+2. It is a directory that was left behind at that same moment. Its copy went on, got the map, and sold a seat. The others are cut off.
+
+The disk and the frame are the same, so to serve in the first is to give a stale read in the second (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). To send the map before the frame would not do:
+the runs are still the same if the map moves the group, and a node that it may have grown onto is silent. That second wait came with B2's last mend, and makes the bug more common: 3 of 6,500 fresh seeds that began with one node missed the 5 s by one wait or the other, and one seed in 16 begins so.
+
+So the bug is **open**. Left to try: if the node's own log of group 0 already holds that map, the news is no sign of anything, and it need not wait. That would spare the commonest case, a crash just after
+the node has itself changed the map, though not the two runs above. It needs the map read from entries that are not yet applied.
+
+**Tests.** `sim.TestASoleVoterThatHearsOfANewerMapServesWithin5s`: with a map that comes after 3.5 s it passes, and with none it is marked as expected to fail. `sim.TestASoleVoterSaysWhyItWaitsAndTakesAVouch`.

@@ -136,7 +136,7 @@ func TestALeaderWhoseUplinkIsNeverFreeGivesWay(t *testing.T) {
 // Its peers' reports are as late as if all links were overloaded, but they show whose are.
 func TestALeaderWithAThinDownlinkGivesWay(t *testing.T) {
 	for _, rate := range []int{5000, 9000, 13_000} {
-		scenario(t, dozen, func(c stage) {
+		scenarios(t, 6, dozen, func(c stage) {
 			_, stop := c.tallyWrites(100)
 			c.wait(sec)
 			each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = rate }, c.allBut(c.n1)...)
@@ -283,5 +283,20 @@ func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
 		c.expect(c.led(c.n1) == 0, "n1 still leads after 2 s")
 		c.do(c.elected(c.n2, c.n3), counting)
 		c.n1.process.engine.MemoryBytesMax = 0
+	})
+}
+
+// A full link's queue is short, so its round trip is not much longer than its rivals'. They must show what they carry.
+func TestALeaderWithAThinUplinkGivesWayOnASlowNetwork(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+		c.spread()
+		c.delayAll(20 * ms)
+		c.wait(3 * sec)
+		stop := c.writeEvery(10*ms, 1000)
+		c.wait(sec)
+		c.narrow(250_000, c.n1)
+		c.wait(5 * sec)
+		c.within5s(stop())
+		c.expect(c.led(c.n1) <= 2, "n1 still leads %d groups, and its links carry two", c.led(c.n1))
 	})
 }
