@@ -153,7 +153,7 @@ func (p *process) Append(batch uint64, records []byte) {
 func (p *process) Release(batch uint64) { p.released = batch }
 
 func (p *process) appendGathered() {
-	if !p.appending && len(p.records) > 0 {
+	if !p.appending && p.batch > p.syncedBatch {
 		p.disk.Release(p.released)
 		p.append(p.batch, p.records, p.sim.about(p.syncTime))
 		p.appending, p.records = true, nil
@@ -184,12 +184,12 @@ func (p *process) write(batch uint64, records []byte) error {
 	return err
 }
 
-func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, done func(error)) {
-	p.onDisk(p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
+func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, delay time.Duration, done func(error)) {
+	p.onDisk(delay+p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
 }
 
 func (p *process) Save(s *engine.Snapshot) {
-	p.save(s.Group, s.Index, s.State, func(err error) {
+	p.save(s.Group, s.Index, s.State, p.saveTime, func(err error) {
 		p.sim.marks["snapshot saved"]++
 		p.input(func() { p.engine.Saved(s, err == nil) })
 	})
@@ -265,7 +265,7 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 		if err != nil {
 			s.violated("%v cannot read a snapshot: %v", to, err)
 		}
-		receiver.save(arrived.Group, arrived.Index, state.Freeze(), func(err error) {
+		receiver.save(arrived.Group, arrived.Index, state.Freeze(), 0, func(err error) {
 			if err == nil {
 				to.mark("took in a snapshot")
 				receiver.input(func() { receiver.engine.Install(arrived, state) })
