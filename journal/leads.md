@@ -9,3 +9,7 @@ What was seen once, and what became of it.
   By reading, `/readyz` speaks only for a node's own groups, and during a replacement there are six nodes. The second auditor holds each node to all groups below ten nodes, so it can blame a true signal.
 - **With two nodes starved of CPU and two others killed, the three served after 5.2 s** (`f1ed660`, `-only tls`, seed 266174359). Not traced. Three other cases were sharing its six cores, one of them writing gigabytes,
   and 2 s earlier all five nodes had reported a stopped disk within 20 ms of each other. With leases the same fault had taken 1.2 s.
+- **While one group is lost on three nodes, they release no log.** That is [B73](bugs/73-a-lost-group-fills-disks.md).
+- **A lost frame of the founding, or of just after a reboot, costs a node every group.** True, and no broken promise: damage costs the groups that wrote in the frame, and there all did, as most do in any busy frame.
+  `TestTwoNodesLoseAFrameOfEveryGroup` damages each on two nodes of five. Every group serves meanwhile, and both nodes vote again within 5 s, with no operator. It takes a third damaged disk to stop a group,
+  and a power cut does not do it: that tears only a last frame, on which nothing rests. To give each group a frame of its own would add a sync for each to every start.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestACheckpointMovesTheBaseOnlyOnceItIsSaved(t *testing.T) {
@@ -239,4 +240,20 @@ func TestASnapshotThatIsUnderWayWillDoForTheNextTerm(t *testing.T) {
 	r.sent = nil
 	r.hear(Message{Kind: AppendReply, From: 3, Term: r.term, Index: r.applied.Index, Hint: 1, Reject: true})
 	r.expect(len(r.take(Install)) == 0, "it sent another")
+}
+
+// Its log since the snapshot can be as long as the limit on data, and a record is copied four more times on its way to the disk.
+func TestAReplicaThatLostRecordsIsNotRestatedInOneRecord(t *testing.T) {
+	known.Bug(t, 74, `one record has`)
+	r := newRig(t, 3)
+	r.follow(2)
+	for range 32 {
+		r.hear(r.next(r.log.last().Index, entry{data: make([]byte, 1<<20)}))
+	}
+	r.restartAs(recovery.Amnesiac)
+	r.hear(r.next(r.log.last().Index+1, recording(r.id, r.generation)))
+	for _, record := range r.records {
+		r.expect(len(record) < 16<<20, "one record has %d MiB", len(record)>>20)
+	}
+	r.expect(r.standing == recovery.Sound, "it was not cleared")
 }

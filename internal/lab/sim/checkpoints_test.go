@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 var deaths = []func(*machine){(*machine).kill, (*machine).reboot}
@@ -166,4 +167,62 @@ func TestTheLogIsShortWithManyGroups(t *testing.T) {
 			c.expect(c.n1.logBytes() < 6*4*c.logBytes, "it keeps %d bytes of log", c.n1.logBytes())
 		}
 	})
+}
+
+// The log may have the only copy of the lost group. But what is logged after the start has nothing of it.
+func TestALostGroupDoesNotFillTheDisks(t *testing.T) {
+	known.Bug(t, 73, `bytes of log`)
+	scenario(t, manyGroups, func(c stage) {
+		c.fillLog()
+		each((*machine).kill, c.machines...)
+		var putBack []func()
+		for _, m := range c.machines[:3] {
+			putBack = append(putBack, m.hide("snapshots", (*machine).kill))
+		}
+		each((*machine).start, c.machines...)
+		c.wait(3 * sec)
+		before := c.n1.logBytes()
+		for i := range 100 * c.groups {
+			c.offer(i % c.groups)
+		}
+		c.expect(c.n1.logBytes() < before+8*4*c.logBytes, "n1 has %d bytes of log, and began with %d", c.n1.logBytes(), before)
+		for i, m := range c.machines[:3] {
+			putBack[i]()
+			m.start()
+		}
+		c.allServe()
+	})
+}
+
+// Every group writes in the founding frame, and in the one after a reboot. Two nodes can lose either, and nobody need notice.
+func TestTwoNodesLoseAFrameOfEveryGroup(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		scenario(t, with(five, func(s *settings) { s.groups = 6 }), func(c stage) {
+			victims, name := []*machine{c.n4, c.n5}, fmt.Sprintf("%s/%016x.log", storeDir, 1)
+			for _, m := range victims {
+				at := sectorBytes // after the frame that begins a run
+				if reboots {
+					m.reboot()
+					for log := m.fs.find(name).stored; at < len(log) && slices.Max(log[at:]) != 0; {
+						at += sectorBytes
+					}
+					at += sectorBytes
+					m.start()
+					c.wait(2 * sec)
+				}
+				c.writeEachGroup()
+				m.tamper("had a bit flipped", everyGroup)
+				m.fs.find(name).cached[at] ^= 1
+				m.fs.find(name).stored[at] ^= 1
+			}
+			each((*machine).start, victims...)
+			whole := func(g group.Status) bool { return g.Voting }
+			c.expect(c.n5.process.disk.Incomplete() && !slices.ContainsFunc(c.n5.process.engine.Status().Groups, whole), "the script is stuck: it did not cost every group")
+			c.writeEachGroup()
+			c.wait(5 * sec)
+			for _, m := range victims {
+				c.expect(!slices.ContainsFunc(m.process.engine.Status().Groups, func(g group.Status) bool { return !whole(g) }), "%v has not caught up", m)
+			}
+		})
+	}
 }
