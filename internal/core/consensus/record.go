@@ -57,7 +57,8 @@ func (k *kept) LogEnd() Position { return k.log.last() }
 type Stored struct {
 	Group placement.GroupID
 	kept
-	unsaved *Stored // its latest checkpoint, while the log is being read
+	onlyDamaged bool    // it is interrupted, and would be sound if its log were mended
+	unsaved     *Stored // its latest checkpoint, while the log is being read
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -174,6 +175,9 @@ type Replay map[placement.GroupID]*Stored
 func (rec Replay) Add(batch uint64, record []byte) error {
 	d := wire.NewDecoder(record)
 	kind, group := d.Uint(), placement.GroupID(d.Uint())
+	if s := rec[group]; s != nil && s.Interrupted() && kind == recordStanding {
+		s.glimpse(d)
+	}
 	var err error
 	switch s := rec[group].growing(); {
 	case kind == recordBase:
@@ -200,6 +204,14 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 		return fmt.Errorf("group %d: %w", group, err)
 	}
 	return d.Err()
+}
+
+// glimpse takes from a later record what an interrupted replica would be if it were mended. One with no higher a generation is another replica's.
+func (s *Stored) glimpse(d wire.Decoder) {
+	standing, generation := DecodeStanding(&d), membership.Generation(d.Uint())
+	if s.onlyDamaged = false; generation == s.generation || generation.After(s.generation) {
+		s.onlyDamaged, s.generation = standing == recovery.Sound, generation
+	}
 }
 
 func decodeBase(group placement.GroupID, batch uint64, d *wire.Decoder) *Stored {
@@ -246,19 +258,22 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 	for group, s := range rec {
 		if standing == recovery.Amnesiac {
 			rec.Interrupt(group)
-		} else {
-			s.Doubt(standing)
 		}
+		s.Doubt(standing)
 	}
 }
 
 // Doubt makes the replica no better than the standing.
-func (s *Stored) Doubt(standing recovery.Standing) { s.standing = max(s.standing, standing) }
+func (s *Stored) Doubt(standing recovery.Standing) {
+	s.standing = max(s.standing, standing)
+	s.onlyDamaged = false
+}
 
 // Interrupt says that some of a group's records are lost. Unless a later base restates the
 // replica, it stays as it was before them, like a disk that is known to have gone back.
 func (rec Replay) Interrupt(group placement.GroupID) {
 	if s := rec[group]; s != nil {
+		s.onlyDamaged = s.onlyDamaged || s.standing == recovery.Sound
 		s.standing, s.baseBatch, s.unsaved = recovery.Amnesiac, 0, nil
 	}
 }
