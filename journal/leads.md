@@ -13,3 +13,7 @@ What was seen once, and what became of it.
 - **Greedy connections starve others of the same address and user.** Not reproduced as starving. One node on four busy cores met 500 connections of each of nine attacks for 9 s, and polite closes for 45 s as well, all from the bystanders' own address.
   An open connection wrote up to 20 times a second, and a new one came 5 times a second. None failed; the medians were 3 to 77 ms, and the worst wait 1.1 s. The node closed deserters for their buffers, and no newcomer was locked out.
   A connection that needs more than an even part does fall behind, as documented. It is then itself one that wants more than its share, and [nothing but a name](sharing.md#a-client-is-a-user-at-an-address) tells it from the rest.
+- **While one group is lost on three nodes, they release no log.** That is [B73](bugs/73-a-lost-group-fills-disks.md).
+- **A lost frame of the founding, or of just after a reboot, costs a node every group.** True, and no broken promise: damage costs the groups that wrote in the frame, and there all did, as most do in any busy frame.
+  `TestTwoNodesLoseAFrameOfEveryGroup` damages each on two nodes of five. Every group serves meanwhile, and both nodes vote again within 5 s, with no operator. It takes a third damaged disk to stop a group,
+  and a power cut does not do it: that tears only a last frame, on which nothing rests. To give each group a frame of its own would add a sync for each to every start.
