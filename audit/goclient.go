@@ -21,7 +21,8 @@ func goClientCases() []trial {
 	return []trial{
 		{"B5 the network repeats the Go client's requests", loaded(3, 2, (*attack).echoes)},
 		{"B48 the network slows after short silences", quiet("case", 1, 1, (*attack).slowAfterSilences)},
-		{"B58 the Go client cannot reach one node", loaded(5, 6, (*attack).unreached)},
+		{"B58 the only client cannot reach one node", quiet("case", 5, 6, (*attack).unreached)},
+		{"B58 the Go client cannot reach one node, which others do", loaded(5, 6, (*attack).unreached)},
 		{"B58 one node's address for clients leads nowhere", quiet("case", 5, 6, (*attack).misaddressed)},
 		{"B23 calls are started from Finished", quiet("case", 1, 1, (*attack).chainedCalls)},
 		{"B23 a long session is closed", quiet("case", 1, 1, (*attack).longSession)},
@@ -202,6 +203,7 @@ func (a *attack) misaddressed([]*node) {
 
 func (a *attack) callsEverywhere(store *goclient.Client) {
 	a.struck++
+	goCalls.faults.Add(1)
 	var calls sync.WaitGroup
 	for tag := range tags {
 		calls.Go(func() {

@@ -31,13 +31,14 @@ func slowCases() []trial {
 		{"B37 two die, with syncs of 400 ms", loaded(5, 60, func(a *attack, n []*node) {
 			a.slowDisks(400 * ms)
 			a.failOvers(func() {}, func(n []*node) { kill(n[:2]...) })
-			kill(n...)
-			for _, m := range n {
-				m.wrapper = nil
-			}
+			quickDisks(n)
 		})},
-		{"B37 the power fails, with syncs of 200 ms", loaded(5, 60, slowPowerCut(200*ms))},
-		{"B67 the power fails, with syncs of 300 ms", loaded(5, 60, slowPowerCut(300*ms))},
+		{"B37 the power fails, with syncs of 200 ms", loaded(5, 60, func(a *attack, n []*node) { a.slowPowerCut(n, 200*ms) })},
+		{"B67 the power fails, with syncs of 300 ms", loaded(5, 60, func(a *attack, n []*node) {
+			a.slowPowerCut(n, 300*ms)
+			a.allLive()
+			quickDisks(n)
+		})},
 		{"B65 three restart on far links, and two are behind", loaded(5, 60, (*attack).farRestart, "--log-bytes", "1MiB")},
 		{"B59 a node's large packets are lost", quiet("case", 5, 12, (*attack).wrongMTU)},
 		{"B39 a follower returns over a link with room", quiet("case", 5, 12, (*attack).thinReturn, "--log-bytes", "64MiB")},
@@ -75,15 +76,21 @@ func (a *attack) slowDisks(delay time.Duration) {
 	}
 }
 
-func slowPowerCut(delay time.Duration) func(*attack, []*node) {
-	return func(a *attack, n []*node) {
-		kill(n...)
-		reboot(n...)
-		slowSyncs(delay, n...)
-		start(n...)
-		a.struck += 5
-		a.reached(n)
+// quickDisks stops nodes, and ends their slowness.
+func quickDisks(nodes []*node) {
+	kill(nodes...)
+	for _, n := range nodes {
+		n.wrapper = nil
 	}
+}
+
+func (a *attack) slowPowerCut(n []*node, delay time.Duration) {
+	kill(n...)
+	reboot(n...)
+	slowSyncs(delay, n...)
+	start(n...)
+	a.struck += 5
+	a.reached(n)
 }
 
 // failOvers takes the two nodes that lead most away from the other three, three times.
