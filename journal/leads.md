@@ -17,3 +17,5 @@ What was seen once, and what became of it.
 - **A lost frame of the founding, or of just after a reboot, costs a node every group.** True, and no broken promise: damage costs the groups that wrote in the frame, and there all did, as most do in any busy frame.
   `TestTwoNodesLoseAFrameOfEveryGroup` damages each on two nodes of five. Every group serves meanwhile, and both nodes vote again within 5 s, with no operator. It takes a third damaged disk to stop a group,
   and a power cut does not do it: that tears only a last frame, on which nothing rests. To give each group a frame of its own would add a sync for each to every start.
+- **With syncs of 300 ms, the five nodes were not all ready at once in 40 s,** though they served 4.2 s after a power cut, and every voter was live (`e5e49d3`). Three were each "not counted on" by a few groups.
+  That is the cautious side, and was known at 400 ms, but a rolling restart would wait on it. Not traced. The audit's case of B67 now waits for live voters, as that of B37 does.
