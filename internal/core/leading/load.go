@@ -19,7 +19,7 @@ const (
 )
 
 // A write that outlasts its deadline would be sent again, and keep its group from answering again. So for a while
-// all refuse those that the links would not carry in a second, unless they are small. Their best rate flatters them.
+// all refuse those that the links would not carry in a second, unless they are small.
 const (
 	answerTime    = 1900 * time.Millisecond // a request's deadline, less the ticks that Replica.Wait may not have counted
 	refusalTime   = 9 * time.Second         // with the end of the last crossing and the report, under 10 s
@@ -49,7 +49,7 @@ func (p *Policy) tickLoad(replicas []Replica) {
 			p.seats[r.Group()].crossedAt, p.jammed = p.Now, p.jammed || r.Wait() >= stuck
 		}
 		if load > 0 && p.sinceCommit(r) >= answerTime {
-			p.own.writeBytesMax, p.refusesUntil = max(writeBytesMin, p.awaitedRate(r)), p.Now+refusalTime
+			p.own.writeBytesMax, p.refusesUntil = max(writeBytesMin, p.awaitedRate(r, (*series[int]).usual)), p.Now+refusalTime
 		}
 		if p.wait >= tolerated {
 			p.own.load = max(p.own.load, load)
@@ -78,10 +78,10 @@ func (p *Policy) awaitedLinks(r Replica) (nodes []placement.NodeID) {
 	return nodes
 }
 
-// awaitedRate is what the best of those links has lately carried; or 0.
-func (p *Policy) awaitedRate(r Replica) (rate int) {
+// awaitedRate is what the best of those links has lately carried, by a figure of its series; or 0.
+func (p *Policy) awaitedRate(r Replica, figure func(*series[int]) int) (rate int) {
 	for _, node := range p.awaitedLinks(r) {
-		rate = max(rate, p.peer(node).rates.most())
+		rate = max(rate, figure(&p.peer(node).rates))
 	}
 	return rate
 }
@@ -95,7 +95,7 @@ func (p *Policy) TooLarge(bytes int) bool {
 // outcarried reports whether the group has a rival whose links have been seen to carry far more than those that it waits for.
 // A full link's round trip does not show that: its queue is short, and a rival's trips may be long.
 func (p *Policy) outcarried(r Replica) bool {
-	rate := p.awaitedRate(r)
+	rate := p.awaitedRate(r, (*series[int]).most)
 	return rate > 0 && slices.ContainsFunc(p.neighbours, func(peer *peer) bool {
 		without := []placement.NodeID{p.self}
 		for _, l := range peer.links {

@@ -30,6 +30,7 @@ type series[T time.Duration | int] [stretches]T
 func (s *series[T]) note(figure T) { s[0] = max(s[0], figure) }
 func (s *series[T]) shift()        { copy(s[1:], s[:]); s[0] = 0 }
 func (s *series[T]) most() T       { return slices.Max(s[:]) }
+func (s *series[T]) usual() T      { return slices.Sorted(slices.Values(s[:]))[stretches/2-1] }
 
 type measure struct {
 	present   report // its waits at this tick

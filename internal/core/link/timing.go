@@ -1,16 +1,20 @@
 package link
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // The window goes by the baseline: the round trip of the empty link. A route may change, and only an empty link can tell a
 // longer one from a queue. So when trips have been long for a while and something waits, an end doubts its
 // baseline, and the link is drained until a frame has gone there and back alone.
 
 const (
-	queueTime   = 50 * time.Millisecond // that frames may wait on a full link, beyond one more baseline
-	baselineMax = 600 * time.Millisecond
-	doubtTime   = 500 * time.Millisecond
-	fullTime    = 10 * time.Second // for which a link that was found full is held to be
+	queueTime     = 50 * time.Millisecond // that frames may wait on a full link, beyond one more baseline
+	baselineMax   = 600 * time.Millisecond
+	doubtTime     = 500 * time.Millisecond
+	fullDoubtTime = 2 * time.Second  // on a link that was found full, which would otherwise do little but drain
+	fullTime      = 10 * time.Second // for which a link that was found full is held to be
 
 	// A window takes several round trips to open. So where even the quickest are long, a link is trusted with entries beyond it.
 	trustPerSecond = 512 << 10
@@ -24,6 +28,7 @@ type timing struct {
 
 	confirmedAt time.Duration // a trip last bore the baseline out
 	longest     time.Duration // since then
+	longSince   time.Duration // trips on a full link have been long, though alone
 	doubts      bool
 	full        bool // the latest drain has shown that the long trips were a queue
 	fullAt      time.Duration
@@ -41,15 +46,20 @@ func (t *timing) horizon() time.Duration { return 2*t.baseline + queueTime + t.q
 // queues reports whether frames wait on their way there.
 func (t *timing) queues() bool { return t.trip-t.queueBack >= t.baseline+queueTime/2 }
 
+// trust is withheld as soon as trips grow, as the link may be thin and not far.
 func (t *timing) trust() (bytes int) {
-	if t.full {
+	if t.full || beyond(t.trip, min(t.floors[0], t.floors[1])) {
 		return 0
 	}
 	return int(max(0, min(t.baseline, t.floors[0], t.floors[1])-nearTime) * trustPerSecond / time.Second)
 }
 
 func (t *timing) review(now time.Duration, waiting bool) {
-	t.doubts = waiting && now > t.confirmedAt+doubtTime+4*t.baseline
+	patience := doubtTime
+	if t.full && !t.doubts {
+		patience = fullDoubtTime
+	}
+	t.doubts = waiting && now > t.confirmedAt+patience+4*t.baseline
 	t.full = t.full && now < t.fullAt+fullTime
 }
 
@@ -58,11 +68,17 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 	if t.floors[0] = min(t.floors[0], t.trip); now >= t.floorAt+floorTime {
 		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
 	}
-	if t.longest = max(t.longest, t.trip); alone && t.doubts {
+	t.longest = max(t.longest, t.trip)
+	if alone && t.full && beyond(t.trip, t.baseline) && !beyond(t.longest, t.trip) {
+		// A frame may only seem alone, while the other end's queue drains. A longer route shows in the next trip too.
+		t.longSince = cmp.Or(t.longSince, now)
+		alone = now >= t.longSince+t.trip
+	}
+	if alone && t.doubts {
 		t.full, t.fullAt = beyond(t.longest, t.trip), now
 	}
 	if alone || !beyond(t.trip, t.baseline) {
-		t.confirmedAt, t.longest, t.transit = now, 0, transit
+		t.confirmedAt, t.longest, t.longSince, t.transit = now, 0, 0, transit
 	}
 	switch {
 	case t.full: // others may keep a queue that it shares from emptying

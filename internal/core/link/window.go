@@ -50,6 +50,7 @@ type window struct {
 	loadEnd     uint64 // or with anything that had to wait
 	pressedEnd  uint64 // up to the oldest whose acknowledgement is awaited,
 	pressedAt   time.Duration
+	askedEnd    uint64 // and to the newest
 	staleEnd    uint64 // and up to where it had sent
 	staleTicks  int    // so long ago
 
@@ -83,7 +84,11 @@ func (w *window) roomForLetters(filled int) bool {
 
 // roomForEntries does not let other messages keep them out altogether.
 func (w *window) roomForEntries(filled int) bool {
-	return !w.draining() && (w.flying()+filled < w.size()+w.trust() || w.acked >= w.entriesEnd)
+	room := w.size() + w.trust()
+	if w.full { // on a very thin link the slack alone would keep heartbeats waiting
+		room -= slackBytes - shareBytesMin
+	}
+	return !w.draining() && (w.flying()+filled < room || w.acked >= w.entriesEnd)
 }
 
 // draining holds back entries, and letters that have had to wait. Other letters go on, or heartbeats would stop.
@@ -124,13 +129,22 @@ func (w *window) owes() bool { return w.peer.pressed && !w.answered || w.pings()
 // pings keeps just one frame going there and back, as more would queue.
 func (w *window) pings() bool { return w.doubts && w.acked >= max(w.loadEnd, w.pressedEnd) }
 
+// presses asks for only a few acknowledgements a window. They pass every queue, so one for each frame could fill a thin link back.
+func (w *window) presses(bytes int) bool {
+	since := w.acked
+	if w.acked < w.pressedEnd {
+		since = max(since, w.askedEnd)
+	}
+	return bytes > 0 && int(w.sent-since)+bytes >= w.share()
+}
+
 // receipt is for a frame with about so many bytes, which may include entries or what has waited.
 func (w *window) receipt(bytes int, loaded bool) receipt {
 	return receipt{
 		offset: w.sent, heard: w.heard,
 		alone:      w.flying()+bytes <= aloneBytes || !loaded && w.light(bytes) || w.peer.doubts && !w.queues(),
 		heardAlone: w.peer.alone,
-		pressed:    w.pings() || bytes > 0 && w.flying()+bytes >= w.share(),
+		pressed:    w.pings() || w.presses(bytes),
 		doubts:     w.doubts,
 	}
 }
@@ -139,6 +153,9 @@ func (w *window) launch(r receipt, bytes int, entries, waited bool, now time.Dur
 	w.sent, w.answered = w.sent+uint64(bytes), true
 	if r.pressed && w.acked >= w.pressedEnd {
 		w.pressedEnd, w.pressedAt = w.sent, now
+	}
+	if r.pressed {
+		w.askedEnd = w.sent
 	}
 	if entries {
 		w.entriesEnd = w.sent
