@@ -156,3 +156,31 @@ func TestAGreetingOpensAWindowThatWasLost(t *testing.T) {
 		t.Errorf("%d letters still wait", len(e.letters))
 	}
 }
+
+// The answers would pass every queue on the way back, however thin that is.
+func TestOnlyAFewFramesOfAWindowAskForAnAnswer(t *testing.T) {
+	e, asked := newEnd(), 0
+	for round := range uint64(100) {
+		e.Send(&consensus.Message{Kind: consensus.Confirm, Term: 1, Index: round})
+		e.flush(0)
+	}
+	for _, frame := range e.frames {
+		if d := wire.NewDecoder(frame); DecodeHead(&d).receipt.pressed {
+			asked++
+		}
+	}
+	if asked == 0 || asked > 4 {
+		t.Errorf("%d of %d frames asked", asked, len(e.frames))
+	}
+}
+
+func TestAFullLinkIsTakenForALongerOneOnlyAtTheSecondTrip(t *testing.T) {
+	const trip = 400 * time.Millisecond
+	link := timing{trip: trip, baseline: 20 * time.Millisecond, full: true, doubts: true}
+	if link.time(0, true, time.Second); !link.full || link.baseline == trip {
+		t.Errorf("after one trip: %+v", link)
+	}
+	if link.time(0, true, time.Second+trip); link.full || link.baseline != trip {
+		t.Errorf("after two: %+v", link)
+	}
+}

@@ -308,6 +308,9 @@ var plantedBugs = []plantedBug{
 	{"a snapshot dropped for its term",
 		"core/consensus/snapshot.go", "m.Kind != Install ||", "BUG && m.Term < r.term || m.Kind != Install ||",
 		"ASnapshotOutlastsASuspectInACrashLoop/suspect", "no write was acknowledged"},
+	{"a leader that resigns for the jam of its own snapshots",
+		"core/engine/leading.go", "len(p.transfers) > 0", "!BUG && len(p.transfers) > 0",
+		"ASnapshotOutlastsTheJamThatItMakes", "does not serve"},
 	{"loyalty to stragglers",
 		"core/consensus/election.go", "return m.leads() && m.Term", "return !BUG && m.leads() && m.Term",
 		"StragglersFromADeadLeaderDoNotHoldUpTheElection/confirmed", noLeader},
@@ -375,7 +378,7 @@ var plantedBugs = []plantedBug{
 		"core/leading/load.go", "return rate > 0 &&", "return !BUG && rate > 0 &&",
 		"ALeaderWithAThinUplinkGivesWayOnASlowNetwork", "acknowledged no write|still leads"},
 	{"a far link that starts from nothing",
-		"core/link/timing.go", "\tif t.full {", "if t.full || BUG {",
+		"core/link/timing.go", "if t.full || beyond(", "if BUG || t.full || beyond(",
 		"ALoadThatBeginsOnFarLinksWaitsForNoWindow", "a write waited"},
 	{"a leader that resigns and stands first",
 		"core/consensus/handover.go", "\t\tr.startRaft()\n", "r.startRaft()\nif BUG { return }\n",
@@ -414,17 +417,18 @@ const (
 
 // In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
 var covered = map[string]string{
-	"a sole node that does not mind what it hears": stopsListening,
-	"one voter removed without joint consensus":    "two of two with a suspect|" + noGuards,
-	"loyalty to stragglers":                        lateFramesHeeded,
-	"promises to stragglers":                       lateFramesHeeded,
-	neverResigns:                                   lateFramesHeeded,
-	neverHangsUp:                                   lateFramesHeeded,
-	lateFramesHeeded:                               neverResigns,
-	"a leader that waits for suspects":             neverGivesWay,
-	"a leader that stays with no quorum":           neverGivesWay,
-	"loyalty to a leader that stands again":        neverHangsUp,
-	"former members counted as lost peers":         judgedByItsCell,
+	"a leader that resigns for the jam of its own snapshots": "a snapshot dropped for its term",
+	"a sole node that does not mind what it hears":           stopsListening,
+	"one voter removed without joint consensus":              "two of two with a suspect|" + noGuards,
+	"loyalty to stragglers":                                  lateFramesHeeded,
+	"promises to stragglers":                                 lateFramesHeeded,
+	neverResigns:                                             lateFramesHeeded,
+	neverHangsUp:                                             lateFramesHeeded,
+	lateFramesHeeded:                                         neverResigns,
+	"a leader that waits for suspects":                       neverGivesWay,
+	"a leader that stays with no quorum":                     neverGivesWay,
+	"loyalty to a leader that stands again":                  neverHangsUp,
+	"former members counted as lost peers":                   judgedByItsCell,
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
