@@ -50,7 +50,8 @@ func New(host Host) *Link { return &Link{host: host} }
 func (l *Link) Send(m *consensus.Message) {
 	l.forget(l.host.Now())
 	before, entries := len(l.messages), m.Kind == consensus.Append
-	passes := len(l.letters) == 0 && l.roomForLetters(l.filled())
+	beats := m.Kind == consensus.Heartbeat || m.Kind == consensus.HeartbeatReply
+	passes := (len(l.letters) == 0 || beats && l.draining()) && l.roomForLetters(l.filled())
 	if entries {
 		passes = len(l.lanes) == 0 && l.roomForEntries(l.filled())
 	}

@@ -187,6 +187,21 @@ func TestALoadThatBeginsOnFarLinksWaitsForNoWindow(t *testing.T) {
 	})
 }
 
+// Every link is drained to time the new route, just as the elections fill it with letters.
+func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
+	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+		c.spread()
+		stop := c.writeEvery(20*ms, 100)
+		c.wait(sec)
+		before, lost := c.marks["leader elected"], c.led(c.n4)+c.led(c.n5)
+		c.delayAll(150 * ms)
+		c.split(c.n4, c.n5)
+		c.wait(6 * sec)
+		c.within5s(stop())
+		c.expect(c.marks["leader elected"]-before == lost, "%d elections for %d groups", c.marks["leader elected"]-before, lost)
+	})
+}
+
 // The link to n5 is drained again and again. The others' round trips take up to 90 ms.
 func TestAThinSpareHoldsUpNoOtherLink(t *testing.T) {
 	for _, rate := range []int{2000, 16_000} {
