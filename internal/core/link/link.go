@@ -91,7 +91,7 @@ func Flush(links []*Link, now time.Duration) {
 // flush sends what there is room for.
 func (l *Link) flush(now time.Duration) {
 	l.forget(now)
-	l.review(now, len(l.letters)+len(l.lanes) > 0)
+	l.review(now, len(l.letters)+len(l.lanes) > 0, l.carried > slackBytes)
 	l.outlastDrain(now)
 	for len(l.letters) > 0 && !l.draining() && l.roomForLetters(l.filled()) {
 		l.messages, l.hasWaited = append(l.messages, l.takeLetter()...), true

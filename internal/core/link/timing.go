@@ -54,9 +54,10 @@ func (t *timing) trust() (bytes int) {
 	return int(max(0, min(t.baseline, t.floors[0], t.floors[1])-nearTime) * trustPerSecond / time.Second)
 }
 
-func (t *timing) review(now time.Duration, waiting bool) {
+// review is in less of a hurry while the window is wide, as a route that had grown much would have shut it.
+func (t *timing) review(now time.Duration, waiting, wide bool) {
 	patience := doubtTime
-	if t.full && !t.doubts {
+	if (t.full || wide) && !t.doubts {
 		patience = fullDoubtTime
 	}
 	t.doubts = waiting && now > t.confirmedAt+patience+4*t.baseline
