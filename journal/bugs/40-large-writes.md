@@ -13,7 +13,8 @@ Entries go in pieces, and groups take turns ([B39](39-queues-feed-themselves.md)
 - **Rates.** A full link's queue is short, so on a slow network its round trip is not three times a rival's. A stalled leader also resigns for a rival whose links have been seen to carry three times as much.
 - **Three seconds.** While its entries move, a group's wait is not held against its leader, for up to 3 s without a commit. Then a leader that a majority could do without resigns, and the entry is thrown away:
   the rest of the 5 s is for the election. One that is needed waits for as long as it takes.
-- **Refusal.** Once an entry has been crossing for 2.5 s, the cell answers `TRYAGAIN` for 10 s to writes that those links would not carry in a second at their best, unless they are under 16 KiB. Otherwise a retry would stop the group again at once: for 29 s of 30, when we tried.
+- **Refusal.** Once an entry has been crossing for as long as a request may wait, the cell answers `TRYAGAIN`, with that reason, for 9 s to writes that those links would not carry in a second.
+  Those under 16 KiB pass, and so does a repeat that its token's record answers. Otherwise a retry would stop the group again at once: for 29 s of 30, when we tried.
 
 Five nodes with even links, and a client that retries 400 kB for 30 s, in the simulator (measured while refusal still began only with a resignation):
 
@@ -28,20 +29,17 @@ Five nodes with even links, and a client that retries 400 kB for 30 s, in the si
 ## Tests
 
 In `sim`: `TestOneLargeWriteThatIsRetriedStopsNoGroup`, `TestThreeSoundNodesServeAfterLargeEntries` and `TestScenariosHoldWithOtherSeeds` (the reproductions), `TestAWriteThatNoLinkCanCarryIsRefused` and
-`TestALeaderWithAThinUplinkGivesWayOnASlowNetwork`. The earlier scenarios of congestion are unchanged. On real processes, before the last changes that B39 names and before refusal, `slow.TestALargeWriteOnEvenlyThinLinks` passed three times of three.
-In two runs of the review's `large` mode there was no election, and other groups stopped for 1.3 s at most.
+`TestALeaderWithAThinUplinkGivesWayOnASlowNetwork`. The earlier scenarios of congestion are unchanged. `group.TestAWriteThatIsTooLargeIsRefusedUnlessItIsARepeat`, and on real processes `slow.TestALargeWriteOnEvenlyThinLinks`.
+In the review's `large` mode, where the write needs 2.1 s and is resent with no token, there was no election; its group stopped for 2.5 s, and another for 1.1 s.
 
 ## Cost
 
 Padding: up to 768 KiB on each link in 800 ms, while some leader waits for full links. Where all links share one bottleneck, it slows the write that caused it.
-The group of a write that cannot be carried stops for over 3 s, about every 13 s while the write is retried. Before, it stopped for 1.7 to 3.3 s, and the others for longer. After links are mended, large writes may be refused for up to 10 s.
+The group of a write that cannot be carried stops for over 3 s, about every 12 s while the write is retried. Before, it stopped for 1.7 to 3.3 s, and the others for longer. After links are mended, large writes may be refused for up to 10 s.
 
-## Left to do
+## Limits
 
-1. All that [B39](39-queues-feed-themselves.md#left-to-do) lists.
-2. A write that needs 2 to 2.5 s is stored, but outlasts its deadline, so only a retry with its token learns that. A client that sends it anew each time keeps its own group slow:
-   in `large` mode, where it needs 2.1 s, that group answered no write for 6.8 and 18.2 s. Refusal could begin there too, but would have to let a token's retry through.
-3. The first attempt at a write that cannot be carried gets `UNCERTAIN`, and later ones the usual `TRYAGAIN`, which does not name the reason.
-4. `TestThreeSoundNodesServeAfterLargeEntries` takes 5.2 s with seed 17, and passed with the other 19 that we tried. Two frozen nodes' groups both fall to the one node that has their entries,
-   which must send each follower 800 kB at 200 kB/s. That is 4 s, with 0.7 s for the election, and the rest for headers, small writes and the commit. Only throwing an entry away would be quicker, and no majority can.
-5. On links that are both far and thin, padding may open its window too late to show that they are even. No scenario has that.
+- The first attempt at a write that needs over 2 s gets `UNCERTAIN`: nothing tells beforehand how long it will take.
+- Two lost nodes' groups may both fall to the one node that has their large entries. At 400 kB each and 200 kB/s, it then needs 4 s to send them, after 0.7 s for the election; with headers and the commit, that has taken 5.2 s.
+  Only throwing an entry away would be quicker, and no majority can. The old form of `TestALargeProbe…` counts from 1.7 s before the failure, so it would fail whenever that happens; it did with none of 40 seeds.
+- On links that are both far and thin, padding may open its window too late to show that they are even. No scenario has that.

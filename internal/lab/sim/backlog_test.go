@@ -26,6 +26,8 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 		"thin downlink":      TestALeaderWithAThinDownlinkGivesWay,
 		"resigning together": TestLeadersThatResignTogetherAreNotElectedAgain,
 		"three sound nodes":  TestThreeSoundNodesServeAfterLargeEntries,
+		"even overload":      TestAnEvenlyOverloadedClusterChangesNoLeaders,
+		"one large write":    TestOneLargeWriteThatIsRetriedStopsNoGroup,
 	} {
 		for seed := uint64(2); seed <= 4; seed++ {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
@@ -34,7 +36,7 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 			})
 		}
 	}
-	t.Run("even overload", func(t *testing.T) {
+	t.Run("even overload 17", func(t *testing.T) {
 		withSeed(t, 17)
 		TestAnEvenlyOverloadedClusterChangesNoLeaders(t)
 	})
