@@ -23,7 +23,14 @@ func (r *Replica) onVoteRequest(m *Message) {
 	if m.Kind == Vote && m.Term > r.term { // even one that it refuses may win
 		r.balloting, r.overtimeTicks = true, 0
 	}
-	r.show(m)
+	// setLeader hears of a vote only if it brings a new term, and news of the term may have come first.
+	knewTerm := m.Kind == Vote && m.Term == r.term && r.vote == 0
+	if r.show(m); knewTerm {
+		if r.process(); r.vote == m.From {
+			r.postponeCampaign()
+			r.balloting, r.overtimeTicks = true, 0
+		}
+	}
 }
 
 // addressReply completes a reply that the library has made.
