@@ -13,3 +13,7 @@ What was seen once, and what became of it.
 - **A lost frame of the founding, or of just after a reboot, costs a node every group.** True, and no broken promise: damage costs the groups that wrote in the frame, and there all did, as most do in any busy frame.
   `TestTwoNodesLoseAFrameOfEveryGroup` damages each on two nodes of five. Every group serves meanwhile, and both nodes vote again within 5 s, with no operator. It takes a third damaged disk to stop a group,
   and a power cut does not do it: that tears only a last frame, on which nothing rests. To give each group a frame of its own would add a sync for each to every start.
+- **`TestASnapshotOutlastsTheJamThatItMakes` passed with its bug put back.** No bug of the store's. The bug had two halves, and only one was put back: a leader no longer resigns for the jam, so no snapshot comes in a finished term.
+  Both are now planted together, and the test catches them. It passes on seed 22 too.
+- **`TestAnEvenlyOverloadedClusterChangesNoLeaders` failed on seed 17.** It passes there since [B39](bugs/39-queues-feed-themselves.md), and CI plays that seed and four others. Seeds 1 to 16 showed false baselines on very thin links, which are mended there.
+- **Seeds 179916727091 and 5002426 missed the 5 s.** Both pass now, the second with the deeper buffers too. Neither was traced, and a seed draws another run after each change to the core, so that shows little.

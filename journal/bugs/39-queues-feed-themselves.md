@@ -29,7 +29,7 @@ The hard part is the baseline (`timing.go`), since a long route and a queue look
 | A link that is full, or has a wide window, is drained every 2 s, and not every half | a spare with a thin uplink fell 2 s behind; now a tenth of that |
 | A full link needs two long trips in a row to count as a longer one, and gets less slack | a false baseline let 100 kB onto a link of 10 kB/s, and heartbeats waited behind it |
 | Acknowledgements that come late count for less | a bunch of them passed for a wide link |
-| A far link is trusted with entries beyond its window, unless it has lately been full, or its trips grow | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before |
+| A far link is trusted beyond its window, and the more as it carries more, unless it has lately been full, or its trips grow | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before. [B65](65-sixteen-snapshots-at-a-time.md)'s test took 5.7 to 5.9 s; now 4.3 to 5.0 s, and 4.2 to 4.7 s with no window at all |
 
 Gone: the notice of parts of a frame, `Health.Congested`, grace and excuses, the list of the silent, the dividing of a wait by how a link had grown, and the timer for probes. [B40](40-large-writes.md) has what replaces them in `leading`.
 Two old rules stay: a follower ignores a leader's frames that come over a second late, and a node that has lost its last group hangs up. A link can still shrink under a wide window, and its sender then freeze.
@@ -57,12 +57,14 @@ With the review's `liveness_links.py`, which is not in this repository, on a bus
 
 | | |
 |---|---|
-| `catch-up`: 30 s away, on a link that is 58% full | caught up in 23 s |
+| `catch-up`: 30 s away, on a link that is 60% full | caught up in 21 and 23 s |
 | `snapshots` | caught up in 6 s |
 | `backlog` | the longest stop was 0.8 to 1.7 s in nine runs. Before the fix, no group served in six runs of six |
 
 `backlog` itself had a fault, and failed half of the time. Old `MOVED` replies, which went on trickling through the thin uplink, overwrote the routes of the clients that timed the gaps, so those never asked the node that served.
 The figures are with that one line mended: replies that come after the load has ended change no route.
+
+The second auditor's `long-split` and `thin` runs passed, once each. Torture at the peak with seed 1 kept every promise that it tested, but the machine was too busy for the load: 62% of the requests were answered.
 
 ## Cost
 
@@ -72,6 +74,7 @@ A burst on an idle link waits for the window: about nine round trips for 1 MiB o
 ## Limits
 
 - A route that grows must be timed before the window opens again. With a split at the same moment, and round trips of 300 ms, the majority served after 3.1 to 3.5 s in eleven runs of the simulator, and after 5.1 s in one, whose links had just been full.
+- A far link that is also thin may be sent several round trips' worth once, before its trips show that. No scenario has that.
 - Links of *different* nodes that share a queue, as into one thin downlink, are not drained together, so their baselines can creep up to the cap of 600 ms. No scenario has that.
 - The judge of the 5 s leaves out thin links, and random runs draw no shared uplink.
 - An append that loses a piece is sent again whole. TCP loses one only when a connection breaks.

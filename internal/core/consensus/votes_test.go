@@ -177,3 +177,13 @@ func TestOfTwoRivalsThatCouldWinOneWithdraws(t *testing.T) {
 		r.expect(r.withdrawn == tc.withdraws, "%s: it withdrew: %v", name, r.withdrawn)
 	}
 }
+
+// On a thin link, a candidate's request may come after the news of its term.
+func TestAVoteInAKnownTermPutsOffACampaign(t *testing.T) {
+	r := newRig(t, 5)
+	r.follow(2)
+	r.hear(Message{Kind: PreVoteReply, From: 3, Term: 3, Reject: true})
+	r.hear(Message{Kind: Vote, From: 4, Term: 3, LogTerm: 2, Index: 9})
+	r.tick(retryTicks - 1)
+	r.expect(r.vote == 4 && len(r.take(PreVote)) == 0, "it voted for %v, and stood all the same", r.vote)
+}

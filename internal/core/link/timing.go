@@ -16,8 +16,10 @@ const (
 	fullDoubtTime = 2 * time.Second  // on a link that was found full, which would otherwise do little but drain
 	fullTime      = 10 * time.Second // for which a link that was found full is held to be
 
-	// A window takes several round trips to open. So where even the quickest are long, a link is trusted with entries beyond it.
-	trustPerSecond = 512 << 10
+	// A window takes several round trips to open. So where even the quickest are long, a link is trusted with more.
+	trustPerSecond = 2 << 20
+	trustFactor    = 3 // times what it has just carried, too, if it is further than near by trustTime
+	trustTime      = 100 * time.Millisecond
 	nearTime       = 50 * time.Millisecond
 	floorTime      = 1250 * time.Millisecond
 )
@@ -47,11 +49,12 @@ func (t *timing) horizon() time.Duration { return 2*t.baseline + queueTime + t.q
 func (t *timing) queues() bool { return t.trip-t.queueBack >= t.baseline+queueTime/2 }
 
 // trust is withheld as soon as trips grow, as the link may be thin and not far.
-func (t *timing) trust() (bytes int) {
+func (t *timing) trust(carried int) (bytes int) {
 	if t.full || beyond(t.trip, min(t.floors[0], t.floors[1])) {
 		return 0
 	}
-	return int(max(0, min(t.baseline, t.floors[0], t.floors[1])-nearTime) * trustPerSecond / time.Second)
+	far := max(0, min(t.baseline, t.floors[0], t.floors[1])-nearTime)
+	return int(far*trustPerSecond/time.Second) + int(min(far, trustTime)*time.Duration(trustFactor*carried)/trustTime)
 }
 
 // review is in less of a hurry while the window is wide, as a route that had grown much would have shut it.
@@ -66,6 +69,9 @@ func (t *timing) review(now time.Duration, waiting, wide bool) {
 
 // time takes in the latest trip, whose two frames may have been alone on the link.
 func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
+	if t.floorAt == 0 {
+		t.floors, t.floorAt = [2]time.Duration{t.trip, t.trip}, now
+	}
 	if t.floors[0] = min(t.floors[0], t.trip); now >= t.floorAt+floorTime {
 		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
 	}

@@ -79,12 +79,12 @@ func (w *window) share() int  { return min(max(w.size()/4, shareBytesMin), share
 
 // roomForLetters counts only what has been sent since the last entries, so those never keep them waiting.
 func (w *window) roomForLetters(filled int) bool {
-	return int(w.sent-max(w.acked, w.entriesEnd))+filled < w.size()
+	return int(w.sent-max(w.acked, w.entriesEnd))+filled < w.size()+w.trust(0)
 }
 
 // roomForEntries does not let other messages keep them out altogether.
 func (w *window) roomForEntries(filled int) bool {
-	room := w.size() + w.trust()
+	room := min(w.size()+w.trust(w.carried), windowBytesMax)
 	if w.full { // on a very thin link the slack alone would keep heartbeats waiting
 		room -= slackBytes - shareBytesMin
 	}
