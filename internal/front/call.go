@@ -207,7 +207,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case group.TooLarge:
 		return "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
 	case group.Full:
-		return "OOM the node is at its memory limit; reads and deletes still work"
+		return "OOM a node of this slot's group is at its memory limit; reads and deletes still work"
 	}
 	if !r.Op.Writes() {
 		return "UNCERTAIN this read was not confirmed in time, and what follows it in the pipeline may take effect; a resend could see that"
