@@ -29,7 +29,7 @@ The hard part is the baseline (`timing.go`), since a long route and a queue look
 | A link that is full, or has a wide window, is drained every 2 s, and not every half | a spare with a thin uplink fell 2 s behind; now a tenth of that |
 | A full link needs two long trips in a row to count as a longer one, and gets less slack | a false baseline let 100 kB onto a link of 10 kB/s, and heartbeats waited behind it |
 | Acknowledgements that come late count for less | a bunch of them passed for a wide link |
-| A far link is trusted beyond its window, and the more as it carries more, unless it has lately been full, or its trips grow | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before. [B65](65-sixteen-snapshots-at-a-time.md)'s test took 5.7 to 5.9 s; now 4.3 to 5.0 s, and 4.2 to 4.7 s with no window at all |
+| A far link is trusted beyond its window, and the more as it carries more, unless it has lately been full, or its trips grow | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before. [B65](65-sixteen-snapshots-at-a-time.md)'s test took 5.7 to 5.9 s; now 4.3 to 5.6 s on a busy machine, so it is marked again. With no window at all it took 4.2 to 4.7 s |
 
 Gone: the notice of parts of a frame, `Health.Congested`, grace and excuses, the list of the silent, the dividing of a wait by how a link had grown, and the timer for probes. [B40](40-large-writes.md) has what replaces them in `leading`.
 Two old rules stay: a follower ignores a leader's frames that come over a second late, and a node that has lost its last group hangs up. A link can still shrink under a wide window, and its sender then freeze.

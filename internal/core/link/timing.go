@@ -64,6 +64,9 @@ func (t *timing) review(now time.Duration, waiting, wide bool) {
 		patience = fullDoubtTime
 	}
 	t.doubts = waiting && now > t.confirmedAt+patience+4*t.baseline
+	if waiting && t.floorAt != 0 { // a queue that lasts must not pass for the floor
+		t.floorAt = now
+	}
 	t.full = t.full && now < t.fullAt+fullTime
 }
 
