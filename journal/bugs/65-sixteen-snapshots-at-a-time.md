@@ -26,3 +26,5 @@ before it is read, and goes on as one of the two if it cannot, so some always ge
 **Tests.** `slow.TestThreeThatRestartWithTwoLaggardsServeInTime`, `peer.TestBodiesDoNotPileUpBehindAHungDisk`, `peer.TestTheBytesBehindAHungDiskAreBounded`.
 
 **Cost.** Behind a hung disk, up to 32 MiB of snapshots wait for each sender, in place of 14 of any size for all. The protocol is the same.
+
+**Still open.** Since [B39](39-queues-feed-themselves.md), a new link's window takes a few round trips to open. The test took 4.2 to 4.7 s without that, and takes 4.3 to 5.6 s with it, so it is marked as failing sometimes.

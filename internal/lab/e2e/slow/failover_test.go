@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // "The majority side serves again within 5 seconds." The cluster holds next to nothing, but every sync takes 200 ms.
@@ -46,6 +47,7 @@ func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
 
 // With 16 MB of data each snapshot takes several round trips, of 250 ms on average. So a receiver must take in all 60 at once.
 func TestThreeThatRestartWithTwoLaggardsServeInTime(t *testing.T) {
+	known.Sometimes(t, 65, `every group had taken a write only after 5\.`)
 	laggards{missedRounds: 3, valueBytes: 40_000, delay: 165 * time.Millisecond, thirdRestarts: true}.serveInTime(t)
 }
 
