@@ -40,6 +40,8 @@ func TestEffectsNeedEachRule(t *testing.T) {
 		{"WaitsForTime", "Tokens=0", fresh},
 		{"ViewsNeverMix", "Tokens=0", fresh},
 		{"OverlayEndsWithTerm", "Tokens=0", rightEffect},
+		{"InheritsOverlay", "Tokens=0", rightEffect},
+		{"NoEarlyRounds", "Tokens=0", fresh},
 		{"OnlyItsOwnTerm", "Tokens=0", fresh},
 		{"OverlayKeepsLatest", "Tokens=0 OpMax=3 TermMax=1 Expiry=false", rightEffect},
 		{"RecordsInOverlay", "TermMax=1", "a write takes effect at most once"},
