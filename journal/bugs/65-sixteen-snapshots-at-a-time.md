@@ -22,7 +22,9 @@ With G groups behind and round trips of R, that is about 18 R + 2.5 R × (⌈G/1
 
 **Fix.** The receiver counts bytes, as the sender does. From each sender it takes up to 64 bodies at once, of 32 MiB together, and two more of any size. A body pays for each chunk
 before it is read, and goes on as one of the two if it cannot, so some always get to their end. Nothing is shared between senders any more.
+And a group goes to its preferred leader only when it has served for 2 s; those used to count from its election.
 
-**Tests.** `slow.TestThreeThatRestartWithTwoLaggardsServeInTime`, `peer.TestBodiesDoNotPileUpBehindAHungDisk`, `peer.TestTheBytesBehindAHungDiskAreBounded`.
+**Tests.** `slow.TestThreeThatRestartWithTwoLaggardsServeInTime`, `peer.TestBodiesDoNotPileUpBehindAHungDisk`, `peer.TestTheBytesBehindAHungDiskAreBounded`,
+`sim.TestAGroupThatWaitedForSnapshotsServesBeforeItIsHandedOver`. The outside auditor's case served after 4.5 s.
 
 **Cost.** Behind a hung disk, up to 32 MiB of snapshots wait for each sender, in place of 14 of any size for all. The protocol is the same.

@@ -13,6 +13,6 @@ The witness's note and the run's first frame still wait for all of them. That is
 A failed sync of `starts` now ends the start, as the system might report it to that call alone.
 
 **Tests.** `disk.TestAStartOnASlowDiskLeavesTimeForAnElection` counted syncs, and allowed five. It now times them, allows one and three, and requires that each was made before the first frame.
-`disk.TestWhatIsReliedOnIsSyncedFirst` has the new order.
+`disk.TestWhatIsReliedOnIsSyncedFirst` has the new order. The audit's case holds.
 
 **Cost.** None. A device that takes syncs strictly one at a time, even of directories that have not changed, gains nothing.

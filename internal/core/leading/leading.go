@@ -71,6 +71,7 @@ type Replica interface {
 	Group() placement.GroupID
 	Config() *membership.Config
 	Leads() bool
+	Current() bool
 	Applied() consensus.Position
 	Wait() time.Duration
 	Stalled() bool
@@ -119,6 +120,7 @@ type Policy struct {
 // A seat is what the policy remembers of one group.
 type seat struct {
 	since   time.Duration // the leadership began; 0 if there was none at the last tick
+	idleAt  time.Duration // it was last seen waiting for its first commit
 	triedAt time.Duration // to hand it over, in this leadership; 0 if it has not
 
 	applied   consensus.Position
@@ -223,7 +225,7 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 	without = append(slices.Clip(without), p.self)
 	for _, id := range c.Members() {
 		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
-			quicker := worse(wait, peer.estimate(peer.id, c, without...))
+			quicker := worse(wait, peer.estimate(peer.id, c, without...)) && worse(wait, p.forDisks(c, without))
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true
 			}
@@ -314,8 +316,11 @@ func (p *Policy) handsOver(s *seat) bool { return s.triedAt != 0 && p.Now < s.tr
 // handOver passes a group on if the node sheds it or is going, or if the map would have it elsewhere.
 func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
 	going := p.Leaving || r.Going()
-	// An old map may still prefer its predecessor, and the preferred node may just have failed to take over.
-	mayStay := r.Preferred() == p.self || p.MapIsOld || p.Now < s.since+steadyTime
+	if !r.Current() {
+		s.idleAt = p.Now
+	}
+	// An old map may still prefer its predecessor, the preferred node may just have failed to take over, and clients have only just had a pause.
+	mayStay := r.Preferred() == p.self || p.MapIsOld || p.Now < max(s.since, s.idleAt)+steadyTime
 	if mayStay && !sheds && !going || p.handsOver(s) {
 		return false
 	}

@@ -39,6 +39,7 @@ func (*cell) Hangup(placement.NodeID)                   {}
 func (*cell) Group() placement.GroupID                  { return 0 }
 func (c *cell) Config() *membership.Config              { return &c.config }
 func (c *cell) Leads() bool                             { return !c.resigned }
+func (*cell) Current() bool                             { return true }
 func (c *cell) Wait() time.Duration                     { return c.wait }
 func (c *cell) Stalled() bool                           { return c.wait > time.Second }
 func (*cell) Preferred() placement.NodeID               { return 1 }

@@ -169,6 +169,19 @@ func middle(delays []time.Duration) time.Duration {
 	return delays[(len(delays)-1)/2]
 }
 
+// forDisks is the least that any leader would wait without those nodes, by the others' own word. A rival's report may be older than that.
+func (p *Policy) forDisks(c *membership.Config, without []placement.NodeID) time.Duration {
+	return never - time.Duration(c.Reached(func(id membership.ID) uint64 {
+		switch peer := p.peer(id.Node()); {
+		case slices.Contains(without, peer.id):
+			return 0
+		case peer.heard():
+			return uint64(never - peer.local)
+		}
+		return uint64(never)
+	}))
+}
+
 // estimate is how long a write would wait if the report's author led these voters, and had to do without those nodes.
 func (r *report) estimate(author placement.NodeID, c *membership.Config, without ...placement.NodeID) time.Duration {
 	return min(never, r.local+r.toMajority(author, c, without...))
