@@ -21,6 +21,7 @@ func (r *Replica) onVoteRequest(m *Message) {
 		return
 	}
 	if m.Kind == Vote && m.Term > r.term { // even one that it refuses may win
+		r.postponeCampaign()
 		r.balloting, r.overtimeTicks = true, 0
 	}
 	r.show(m)
@@ -33,8 +34,8 @@ func (r *Replica) addressReply(m Message) Message {
 		m.Addressee = r.incarnation
 	case m.Kind == VoteReply:
 		m.Addressee = r.showing.Mark.Incarnation
-	case m.Kind == PreVoteReply && !m.Reject:
-		r.standAside(m.To)
+	case m.Kind == PreVoteReply && !m.Reject && m.To != r.id:
+		r.standAside(m.To, r.showing.position())
 	}
 	return m
 }

@@ -173,7 +173,15 @@ func TestOfTwoRivalsThatCouldWinOneWithdraws(t *testing.T) {
 	} {
 		r := newRig(t, 3)
 		r.wanted.Leader, r.healths = tc.preferred, map[placement.NodeID]Health{1: tc.own, 2: tc.rivals}
-		r.standAside(2)
+		r.standAside(2, r.log.last())
 		r.expect(r.withdrawn == tc.withdraws, "%s: it withdrew: %v", name, r.withdrawn)
 	}
+}
+
+// The rival refuses this replica its pre-vote, so it has no cause to withdraw itself.
+func TestAReplicaWithdrawsForARivalWithALongerLog(t *testing.T) {
+	r := newRig(t, 3)
+	r.wanted.Leader = 1
+	r.standAside(2, Position{r.log.last().Term, r.log.last().Index + 1})
+	r.expect(r.withdrawn, "both go on")
 }

@@ -79,7 +79,7 @@ func (m machine) Apply(entries consensus.Entries) {
 	}
 	m.Measure()
 	if m.reign == nil && m.replica.Current() {
-		m.reign = &reign{term: m.replica.Applied().Term, clockOffset: m.state.Now() - m.host.Now(), overlay: kv.NewOverlay(m.state), latest: map[stream]*Request{}}
+		m.beginReign(m.replica.Applied().Term, kv.NewOverlay(m.state))
 	}
 }
 

@@ -36,7 +36,8 @@ type Group struct {
 	host    Host
 	replica *consensus.Replica
 	store
-	reign *reign // nil unless the replica is the current leader
+	reign      *reign // nil unless the replica leads
+	triedEarly bool   // to begin one, in this leadership
 
 	waiting queue // for a leader that can serve them
 	decided queue // in order; they outlast the reign that decided them
@@ -48,7 +49,7 @@ type Group struct {
 	refusals   refusals
 }
 
-// A reign is what lasts from a leader's first commit until it is deposed.
+// A reign is what lasts from a leader's first decision or commit until it is deposed.
 type reign struct {
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
@@ -107,11 +108,14 @@ func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
 
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
-	return req.Op.Writes() || g.reign.latest[streamOf(req)] != nil
+	return req.Op.Writes() || g.reign.latest[streamOf(req)] != nil || !g.replica.Current()
 }
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
+	if !g.replica.Current() {
+		return !req.Op.WholeGroup()
+	}
 	return g.reign.overlay.Empty() || !g.reign.alone && !(req.Op.WholeGroup() && g.ahead(req))
 }
 
@@ -175,11 +179,35 @@ func (g *Group) Close() {
 	g.answerAll(&g.waiting, Busy)
 }
 
+func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
+	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, latest: map[stream]*Request{}}
+}
+
+// reignsEarly lets requests share the wait for a new leader's first entry: on slow disks, there is no time for both in turn.
+// Its own entries can only be committed after all that its log has now, so it decides as if it had proposed that itself.
+// But no request may pass one of an earlier reign, which may yet be turned away.
+func (g *Group) reignsEarly() bool {
+	if !g.replica.Early() {
+		return false
+	}
+	if g.reign == nil && !g.triedEarly && g.decided.head == nil {
+		g.triedEarly = true
+		overlay, term := kv.NewOverlay(g.State()), uint64(0)
+		for at, entry := range g.replica.Unapplied().All() {
+			if term = at.Term; !overlay.Inherit(entry) || overlay.Memory() > overlayBytesMax {
+				return false
+			}
+		}
+		g.beginReign(term, overlay)
+	}
+	return g.reign != nil
+}
+
 // endReign leaves those requests waiting that an entry has followed, as the next leader may still commit it.
 // A plain read is better sent elsewhere at once, unless a request of its own stream stays.
 func (g *Group) endReign() {
 	ended := g.reign
-	if ended == nil {
+	if g.triedEarly = false; ended == nil {
 		return
 	}
 	g.reign = nil

@@ -27,6 +27,7 @@ type rig struct {
 	full   bool
 	thin   bool
 	walls  [5]int64
+	sync   time.Duration
 
 	ticks    int
 	unlinked [5]bool
@@ -69,7 +70,7 @@ func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false 
 func (r *rig) Zone(placement.NodeID) string { return "" }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
-	return consensus.Health{Linked: !r.unlinked[node], Fit: true, Leases: r.leases, Wall: r.walls[node]}
+	return consensus.Health{Linked: !r.unlinked[node], Fit: true, Leases: r.leases, Wall: r.walls[node], Local: r.sync}
 }
 
 func (r *rig) Send(m *consensus.Message) {

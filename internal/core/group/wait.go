@@ -15,7 +15,7 @@ const turnAwayTicks = 10
 // dispatchWaiting serves or redirects the requests that had nowhere to go.
 func (g *Group) dispatchWaiting() {
 	switch leader := g.replica.Leader(); {
-	case g.replica.Serving():
+	case g.replica.Serving() || g.reignsEarly():
 		g.answerAll(&g.bounced, Busy) // running one now could put it after a later one of its stream
 		for g.waiting.head != nil && g.mayServe(g.waiting.head) {
 			g.serve(g.waiting.pop())

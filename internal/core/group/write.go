@@ -12,7 +12,7 @@ import (
 //
 // The reply rests on every entry before it, so it waits for them. It must also know that no later term had
 // begun. An entry of this term shows both, if it is proposed afterwards and committed, by whichever leader.
-// A request that finds no entry open, and opens none, makes do with a round.
+// A request that finds no entry open, and opens none, makes do with a round; but not before the term's first commit (R7).
 
 const (
 	entryBytesMax   = 256 << 10
@@ -40,6 +40,9 @@ func (g *Group) decide(req *Request) {
 		return
 	}
 	draft.Admit()
+	if !g.replica.Current() {
+		reign.overlay.Stamp(draft.Now())
+	}
 	req.barIfInVain()
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
 	switch {

@@ -54,12 +54,8 @@ func (d *Draft) Records() bool { return len(d.record) > 0 }
 
 // Get returns a key's value, which is valid until the draft ends, and its expiry.
 func (d *Draft) Get(key []byte) (v Value, expiry int64, present bool) {
-	state := d.over.state
-	if v, expiry, present = d.over.keys.get(key); !present {
-		v, expiry, present = state.Get(key)
-	}
-	if d.expired(expiry) {
-		d.needsStamp = d.needsStamp || !state.expired(expiry)
+	if v, expiry, present = d.over.get(key); d.expired(expiry) {
+		d.needsStamp = d.needsStamp || !d.over.state.expired(expiry)
 		return Value{}, Never, false
 	}
 	return v, expiry, present

@@ -22,8 +22,43 @@ type Overlay struct {
 	sealed  time.Duration // the latest that is not in the open entry
 }
 
-// NewOverlay is for a state that has the whole log.
+// NewOverlay is for a state that has the whole log, but for what the overlay is to Inherit.
 func NewOverlay(s *State) *Overlay { return &Overlay{state: s, stamped: s.now, sealed: s.now} }
+
+// Inherit takes in the log's next entry, as if this overlay had sealed it. It comes before any draft.
+// If the entry has an effect that no overlay follows, it reports false, and the overlay is of no use.
+func (o *Overlay) Inherit(entry []byte) bool {
+	for e := range Effects(entry) {
+		c := change{key: e.Key, expiry: clock{o.stamped}.expiryAfter(e.N), stamp: o.stamped}
+		switch e.Kind {
+		case Stamp:
+			o.stamped, o.sealed = time.Duration(e.N), time.Duration(e.N)
+		case Put:
+			c.value = ValueOf(e.Value)
+			o.keys.add(c, len(e.Value)-len(c.value.Small))
+		case Remove:
+			c.expiry = 0
+			o.keys.add(c, 0)
+		case Renew:
+			c.value, _, _ = o.get(e.Key)
+			o.keys.add(c, 0)
+		case Remember:
+			c.value.Small = e.Value
+			o.retries.add(c, 0)
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// get returns a key's latest value, even if that has expired.
+func (o *Overlay) get(key []byte) (v Value, expiry int64, found bool) {
+	if v, expiry, found = o.keys.get(key); found {
+		return v, expiry, true
+	}
+	return o.state.Get(key)
+}
 
 // Sealed returns the last stamp of the last entry that was sealed.
 func (o *Overlay) Sealed() time.Duration { return o.sealed }

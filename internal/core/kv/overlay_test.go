@@ -143,3 +143,36 @@ func TestAnOverlayThatIsNeverEmptyGivesItBackToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverlayThatInheritsAnEntryShowsWhatItsMakerDoes(t *testing.T) {
+	s, token := holdSeats(3), tokenAt(today, 0)
+	maker, heir := NewOverlay(s), NewOverlay(s)
+	d := maker.Draft(time.Microsecond)
+	d.Delete(seat(0))
+	d.Expire(seat(1), 7000)
+	d.Put(seat(3), large, 5000)
+	d.Admit()
+	d = maker.Draft(2 * time.Second)
+	d.Expire(seat(3), Never)
+	d.Put(seat(4), []byte("bob"), 3000)
+	d.Remember(Record{Token: token, Reply: Value{Small: []byte("OK")}, Expiry: 9000})
+	d.Admit()
+	if !heir.Inherit(maker.Seal()) || heir.Sealed() != maker.Sealed() || heir.Empty() || heir.Bytes() != maker.Bytes() {
+		t.Fatalf("it has %d bytes up to %v, not %d up to %v", heir.Bytes(), heir.Sealed(), maker.Bytes(), maker.Sealed())
+	}
+	for i := range 6 {
+		got, gotExpiry, gotPresent := heir.Draft(2500 * time.Millisecond).Get(seat(i))
+		want, expiry, present := maker.Draft(2500 * time.Millisecond).Get(seat(i))
+		if !bytes.Equal(got.Bytes(), want.Bytes()) || gotExpiry != expiry || gotPresent != present {
+			t.Errorf("seat %d has %.9q until %d, not %.9q until %d", i, got.Bytes(), gotExpiry, want.Bytes(), expiry)
+		}
+	}
+	if reply, _ := heir.Draft(3 * time.Second).Recall(token); string(reply.Small) != "OK" {
+		t.Errorf("the record holds %q", reply.Small)
+	}
+	d = maker.Draft(3 * time.Second)
+	d.Spend(1, 2)
+	if d.Admit(); heir.Inherit(maker.Seal()) {
+		t.Error("it has taken in what it cannot show")
+	}
+}
