@@ -162,12 +162,21 @@ func (s *simulation) fray(m *machine) {
 	s.later(func() { s.mendLinks(m) })
 }
 
+// lasting draws the length of a sync or a hop.
+func (s *simulation) lasting(typical time.Duration) time.Duration {
+	if s.steady {
+		return typical - s.upTo(typical/50)
+	}
+	return s.about(typical)
+}
+
 // slowAll slows every disk or every link, or both by half as much, for the rest of the spell.
 func (s *simulation) slowAll(*machine) {
 	s.marks["whole cluster slowed"]++
-	disks, share := oneOf(s.dice, 0, 0.5, 1), oneOf(s.dice, leasedShare, promptShare, 1)
+	disks, share := oneOf(s.dice, 0, 0.5, 1), oneOf(s.dice, 0.4, promptShare, 1, 1)
+	s.steady = share == 1 && s.chance(0.5)
 	sync, delay := time.Duration(share*disks*float64(syncMax)), time.Duration(share*(1-disks)*float64(roundTripMax/2))
-	s.note("all slowed: syncs of %v, hops %v longer", sync, delay)
+	s.note("all slowed: syncs of %v, hops %v longer, steadily: %v", sync, delay, s.steady)
 	for _, m := range s.machines {
 		m.syncTime = max(s.sync, sync)
 		for _, other := range s.machines {

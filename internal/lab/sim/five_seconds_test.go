@@ -9,6 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
@@ -37,11 +38,25 @@ func TestAMajorityWithSlowDisksServesWithin5s(t *testing.T) {
 
 // writeEvery sends each group a write every period. The result ends that, and gives each group's longest time without an acknowledgement.
 func (c stage) writeEvery(period time.Duration, bytes int) (stop func() []time.Duration) {
+	return c.sendEvery(period, bytes, func(g int) *machine { leader, _ := c.leader(g); return leader }, nil)
+}
+
+// askEvery is the same for clients that are not told who serves. They ask one of the machines, and go where that sends them.
+func (c stage) askEvery(period time.Duration, machines ...*machine) (stop func() []time.Duration) {
+	return c.sendEvery(period, 1, func(int) *machine { return oneOf(c.dice, machines...) }, func(a *attempt) *machine {
+		if a.answer == group.Moved && a.attempts == 1 {
+			return c.machine(a.Leader)
+		}
+		return nil
+	})
+}
+
+func (c stage) sendEvery(period time.Duration, bytes int, to func(group int) *machine, retry func(*attempt) *machine) (stop func() []time.Duration) {
 	since, longest, stopped := make([]time.Duration, c.groups), make([]time.Duration, c.groups), false
 	for g := range c.groups {
 		since[g] = c.now
 		c.every(period+time.Duration(g)*50*µs, func() {
-			if leader, _ := c.leader(g); leader != nil && !stopped {
+			if m := to(g); m != nil && !stopped {
 				value := fmt.Sprint(c.calls, strings.Repeat("x", bytes))
 				call := c.newCall(g, history.Op{Kind: history.Set, Keys: []string{key(g, fmt.Sprint("k", c.calls%20))}, Values: []string{value}}, false)
 				call.ended = func() {
@@ -49,7 +64,8 @@ func (c stage) writeEvery(period time.Duration, bytes int) (stop func() []time.D
 						longest[g], since[g] = max(longest[g], c.now-since[g]), c.now
 					}
 				}
-				c.try(leader, call)
+				call.retry = retry
+				c.try(m, call)
 			}
 		})
 	}
@@ -266,19 +282,52 @@ func TestASlowClusterServesWithin5sOfAPowerCut(t *testing.T) {
 	}
 }
 
-// A failover's syncs and round trips follow one another. Near syncMax they leave no time for a lease or a second attempt, and with roundTripMax too, none for the first.
+// Each sync and each round trip takes all that the guarantees allow. A start makes three syncs.
+func TestTheSlowestClustersServeWithin5s(t *testing.T) {
+	for _, tc := range []struct {
+		sync, delay time.Duration
+		powerCut    bool
+	}{{syncMax, 0, true}, {syncMax, 0, false}, {ms, roundTripMax / 2, true}, {ms, roundTripMax / 2, false}, {syncMax, roundTripMax / 2, false}} {
+		for _, leases := range []float64{0, 1} {
+			t.Run(fmt.Sprint(tc, leases), func(t *testing.T) {
+				scenarios(t, 2, with(roomy, func(s *settings) { s.groups, s.leases = 5, leases }), func(c stage) {
+					c.spread()
+					each(func(m *machine) { m.syncTime = tc.sync }, c.machines...)
+					c.delayAll(tc.delay)
+					c.steady = true
+					stop := c.writeEvery(200*ms, 1)
+					c.wait(3*sec + c.upTo(sec))
+					stop()
+					if stop = c.askEvery(50*ms, c.n3, c.n4, c.n5); tc.powerCut {
+						each((*machine).reboot, c.machines...)
+						c.wait(3 * tc.sync)
+						each((*machine).start, c.machines...)
+					} else {
+						c.split(c.n1, c.n2)
+					}
+					c.wait(6 * sec)
+					c.within5s(stop())
+				})
+			})
+		}
+	}
+}
+
+// With syncMax and roundTripMax together, each of them half as long again at times, there is no time for a single attempt.
 func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
-	known.Bug(t, 37, `acknowledged no write for`)
 	for name, slow := range map[string]struct {
 		delay  time.Duration
 		leases float64
 	}{"disks, with leases": {0, 1}, "disks and links": {roundTripMax / 2, 0}} {
-		for seed := range uint64(8) {
-			t.Run(fmt.Sprint(name, " ", seed+1), func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			if slow.delay > 0 {
+				known.Bug(t, 37, `acknowledged no write for`)
+			}
+			for seed := range uint64(8) {
 				withSeed(t, seed+1)
 				powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, slow.leases }), syncMax, slow.delay)
-			})
-		}
+			}
+		})
 	}
 }
 
@@ -315,5 +364,40 @@ func powerCut(t *testing.T, set settings, sync, delay time.Duration) {
 		stop = c.writeEvery(50*ms, 1)
 		c.wait(6 * sec)
 		c.within5s(stop())
+	})
+}
+
+// Only n3 has the log, and the map prefers n4. Its clients have had one pause, and a hand-over would be another.
+func TestAGroupThatWaitedForSnapshotsServesBeforeItIsHandedOver(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		each((*machine).kill, c.n4, c.n5)
+		c.busy(c.n1, 50)
+		c.wait(sec)
+		c.transfer = 3 * sec
+		each((*machine).kill, c.n1, c.n2)
+		next := c.plan.Next()
+		next.Groups[0].Leader = c.n4.id
+		c.publish(next)
+		each((*machine).start, c.n4, c.n5)
+		each(func(m *machine) { m.tell(next) }, c.n3, c.n4, c.n5)
+		c.elected(c.n3)
+		c.wait(1500 * ms)
+		c.expect(c.status(c.n3).Serving, "n3 has handed over at once")
+		c.elected(c.n4)
+		c.transfer = 0
+	})
+}
+
+// Each new leader has writes in its log that it has not applied, and decides others before it has.
+func TestRequestsMeetWhatASlowLeaderHasInherited(t *testing.T) {
+	scenario(t, with(roomy, func(s *settings) { s.sync = 200 * ms }), func(c stage) {
+		c.startLoad()
+		for range 5 {
+			c.wait(2 * sec)
+			leader := c.elected(c.machines...)
+			leader.kill()
+			c.elected(c.allBut(leader)...)
+			leader.start()
+		}
 	})
 }

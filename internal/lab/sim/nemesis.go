@@ -16,6 +16,7 @@ type nemesis struct {
 	spell          int        // counts spells and healings; what was planned in an earlier one is off
 	healedAt       time.Duration
 	raging         bool
+	steady         bool // every sync and hop takes all of its typical time, and no more
 	reckless       bool // disks may be lost without limit
 	gossipDelayMax time.Duration
 	smallestGroup  int // the fewest members that any has had since all were last settled
@@ -200,6 +201,7 @@ func (s *simulation) heal() {
 
 // mend ends every fault.
 func (s *simulation) mend() {
+	s.steady = false
 	s.note("healing")
 	s.spell++
 	s.victims, s.traps, s.tape, s.gossipDelayMax = nil, nil, nil, 0

@@ -110,7 +110,7 @@ func (s *simulation) carry(from, to *machine, arrive func(*process)) {
 	if l.timeout > 0 && s.chance(l.timeout) {
 		l.lastArrival = max(l.lastArrival, s.now+200*ms)
 	}
-	l.lastArrival = max(l.lastArrival, s.now+behindSnapshots+s.about(s.hop+l.delay))
+	l.lastArrival = max(l.lastArrival, s.now+behindSnapshots+s.lasting(s.hop+l.delay))
 	s.after(l.lastArrival-s.now, deliver)
 }
 

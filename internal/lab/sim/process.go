@@ -155,7 +155,7 @@ func (p *process) Release(batch uint64) { p.released = batch }
 func (p *process) appendGathered() {
 	if !p.appending && len(p.records) > 0 {
 		p.disk.Release(p.released)
-		p.append(p.batch, p.records, p.sim.about(p.syncTime))
+		p.append(p.batch, p.records, p.sim.lasting(p.syncTime))
 		p.appending, p.records = true, nil
 	}
 }
@@ -215,7 +215,7 @@ func (p *process) AwaitAside() {
 
 // Probe leaves the file system alone: the real one writes to a file that has no name.
 func (p *process) Probe() {
-	took := p.sim.about(p.syncTime)
+	took := p.sim.lasting(p.syncTime)
 	p.onDisk(took, "probing", func() error { return nil }, func(error) {
 		if p.fs.full {
 			p.sim.after(diskPoll, p.Probe)

@@ -20,8 +20,9 @@ const (
 	// A quorum may be this slow in one way, or partly so in both. The shares add up, as the times of a failover do.
 	syncMax      = 500 * ms
 	roundTripMax = 400 * ms
-	// Beyond these shares, a second attempt at an election uses up the 5 s, so a quorum gets twice that.
-	promptShare, leasedShare = 0.7, 0.4
+	// A fault's syncs and hops vary by half unless it is steady, and they count by the longest. With this much of syncMax or
+	// roundTripMax as typical, those are just over it. A quorum that is slower still gets twice the time.
+	variation, promptShare = 1.5, 0.7
 )
 
 // A nodeSet has a bit for each node.
@@ -44,6 +45,7 @@ type survey struct {
 	reaches [machinesMax + 1]nodeSet                        // of each that runs, however badly
 	syncs   [machinesMax + 1]time.Duration                  // that a fault has slowed
 	hops    [machinesMax + 1][machinesMax + 1]time.Duration // what a fault has added
+	steady  bool                                            // those do not vary
 	copying bool                                            // a snapshot is on its way
 	moving  []bool                                          // by group
 	needs   [][]need                                        // by group
@@ -85,7 +87,7 @@ func (v *survey) heardBy(set nodeSet) (heard nodeSet) {
 	return heard
 }
 
-// slowness adds up the shares of syncMax and roundTripMax that the machines' slowest disk and slowest link take.
+// slowness adds up the shares of syncMax and roundTripMax that the machines' slowest disk and slowest link take at their worst.
 func (v *survey) slowness(set nodeSet) float64 {
 	var sync, hop time.Duration
 	for from := range v.syncs {
@@ -95,7 +97,11 @@ func (v *survey) slowness(set nodeSet) float64 {
 			}
 		}
 	}
-	return float64(sync)/float64(syncMax) + float64(2*hop)/float64(roundTripMax)
+	shares := float64(sync)/float64(syncMax) + float64(2*hop)/float64(roundTripMax)
+	if v.steady {
+		return shares
+	}
+	return shares * variation
 }
 
 func (m *machine) well() bool {
@@ -109,7 +115,7 @@ func (l *link) sound() bool {
 }
 
 func (s *simulation) survey() *survey {
-	v := &survey{at: s.now, needs: make([][]need, s.groups)}
+	v := &survey{at: s.now, steady: s.steady, needs: make([][]need, s.groups)}
 	well := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return !m.well() || len(s.withheld) > 0 })
 	for _, m := range well {
 		if m.syncTime != s.sync {
@@ -156,10 +162,6 @@ func (s *simulation) survey() *survey {
 
 func (s *simulation) startJudge() {
 	var recent []*survey
-	share := promptShare
-	if s.leases > 0 {
-		share = leasedShare
-	}
 	s.every(surveyEvery, func() {
 		if s.lulled {
 			recent = nil
@@ -168,8 +170,8 @@ func (s *simulation) startJudge() {
 		if recent = append(recent, s.survey()); s.now-recent[0].at > 2*serviceLimit {
 			recent = recent[1:]
 		}
-		s.auditExcuses(recent, serviceLimit, share)
-		s.auditExcuses(recent, 2*serviceLimit, 1)
+		s.auditExcuses(recent, serviceLimit, promptShare*variation)
+		s.auditExcuses(recent, 2*serviceLimit, variation)
 	})
 }
 
@@ -218,7 +220,7 @@ func (s *simulation) persist() {
 	s.within(3*serviceLimit, surveyEvery, func() bool {
 		v := s.survey()
 		for g, l := range s.ledgers {
-			if l.servedAt() < since+sec/2 && s.quorumIn(g, 1, v) != 0 {
+			if l.servedAt() < since+sec/2 && s.quorumIn(g, variation, v) != 0 {
 				return false
 			}
 		}
