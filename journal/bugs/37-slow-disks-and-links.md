@@ -19,26 +19,48 @@
 
 **Cost.** On slow disks, an election whose candidate fails is repeated up to 1.2 s later. A slow disk that stops is noticed up to 500 ms later.
 
+**Review.** An independent review read the changes for safety, with leases, suspects and a crash before the sync, and found no fault. A pre-vote or a refusal moves no tally of votes
+or acknowledgements and no commit index; a replica's vote for itself still waits for its disk; and to withdraw only drops messages. Where nothing is slowed, the judge is as strict as it was.
+
+## Up to 500 and 400 ms
+
+That held to syncs of 350 ms and round trips of 280, and with leases to 200 and 160. Traces of the runs that were slower showed one step too many, and five causes of a second election.
+
+- **The first request waited for the new leader's first entry,** and then for its own. Where disks are slow it now shares that wait. The leader's overlay inherits the part of its log that it has
+  not applied, and each request is answered only by a later entry of its term (`InheritsOverlay` and `NoEarlyRounds` in `spec/effects.murphi`). It waits as before if that part has an effect which no overlay follows,
+  or if requests of an earlier term are still in doubt.
+- A replica that refused its vote waited less than those that gave it, and stood while their votes were being synced. It now waits as long.
+- Of two rivals, the first in the order went on though its log was shorter, and the other had refused it and so saw no rival. The shorter log now withdraws.
+- A replica that had withdrawn tried again before it had timed the network, and counted the answers to its last attempt. It now waits by the latest round trip.
+- A new leader resigned for a rival that had died, and whose old reports were still arriving. A rival is now taken to be no quicker than the others say that their disks are.
+- A [link](39-queues-feed-themselves.md) that was drained to time a longer route held back heartbeats too, for over a second. It now lets them go once it is empty, if its trips are as long as ever.
+
+**Tests.** `sim.TestTheSlowestClustersServeWithin5s`, `sim.TestRequestsMeetWhatASlowLeaderHasInherited` with a planted bug, `group`'s `early_test.go`, `kv.TestAnOverlayThatInheritsAnEntryShowsWhatItsMakerDoes`,
+`consensus.TestAReplicaWithdrawsForARivalWithALongerLog`, and the judge.
+
+**Cost.** On slow disks, a write that reaches a new leader which then fails is `UNCERTAIN`, where it used to be turned away. No format changes.
+
+**The judge.** It goes by the longest sync and hop that a fault can draw. Most faults draw from half to one and a half times a typical length; a *steady* one takes all of it every time.
+It allows 5 s up to syncs of 500 ms, round trips of 400 ms, or a mix of the two, with or without leases, and 10 s up to 750 and 600 ms. A slow quorum is excused while a
+snapshot is on its way, while its group moves, and while it hears a machine that is not well, as each of those may cost a second failover.
+
 **The limit.** With round trips of R and syncs of S, a failover needs:
 
 | Step | Takes |
 |---|---|
-| Missing the leader, and waiting its turn | 0.5 to 1 s, and up to 0.5 s more with leases |
+| Missing the leader, and waiting its turn | 0.5 to 1 s; with leases, 1 s and R/2 |
 | The pre-vote | R |
 | The vote | R + S to R + 2S, as a sync waits for the one before |
-| The new leader's first entry | the same, and R more if a follower lacks entries |
-| The client's write | the same |
+| Finding where the followers' logs end | R |
+| The first entry, and the client's write | R + S to R + 2S; on quick disks the write follows, which is R more |
 
-That is up to 1 s + 5R + 6S: 4 s at S = 500 ms, 3 s at R = 400 ms, and 6 s with both, which no timer can mend.
-After a power cut every node must first sync its doubt, which is one step more.
+A vote must be on the disk before it counts, and the entry cannot be made before the votes, so no two of these overlap. That is up to 1.2 s + 4R + 4S: 3 s at S = 500 ms, and 4.8 s at R = 400 ms as well.
+After a power cut [the start](67-a-start-syncs-too-often.md) takes 3S more: 4.5 s on slow disks, and 6.3 s with both. The longest of 15 seeds, with five groups and steady faults:
 
-**The judge.** Random runs now slow every disk or every link, and the judge counts a slow quorum. The simulator draws each sync and each hop from half to one and a half
-times its typical length, so "500 ms" means up to 750. The judge allows 5 s up to syncs of 350 ms, round trips of 280 ms, or a mix of the two (with leases, 200 and 160 ms), and 10 s up to 500 and 400 ms.
-At those last figures about one slowed spell in 300 needed over 5 s: a lease, a slow clock or one split vote takes the second that is left. A slow quorum is excused while a
-snapshot is on its way, while its group moves, and while it hears a machine that is not well, as each of those may cost a second failover.
+| | Split | with leases | Power cut | with leases |
+|---|---|---|---|---|
+| Syncs of 500 ms | 2.4 s | 3.0 s | 3.5 s | 4.5 s |
+| Round trips of 400 ms | 2.6 s | 3.0 s | 2.2 s | 2.6 s |
+| Both | 4.2 s | 4.7 s | **7.0 s** | **5.9 s** |
 
-**Review.** An independent review read the changes for safety, with leases, suspects and a crash before the sync, and found no fault. A pre-vote or a refusal moves no tally of votes
-or acknowledgements and no commit index; a replica's vote for itself still waits for its disk; and to withdraw only drops messages. Where nothing is slowed, the judge is as strict as it was.
-
-The bug is **partly open**, which `sim.TestTheSlowestClustersServeWithin5sOfAPowerCut` shows. On 12 seeds each, after a split and after a power cut, round trips of 400 ms took up to 4.4 s. Syncs of 500 ms took
-as long, or 5.8 s with leases. Both together took 4.8 to 8.2 s, and once 11.9 s, for three elections.
+So the bug is **still open for both at once,** after a power cut or if a vote is split. `sim.TestTheSlowestClustersServeWithin5sOfAPowerCut` shows it.
