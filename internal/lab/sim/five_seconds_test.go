@@ -390,7 +390,8 @@ func TestAGroupThatWaitedForSnapshotsServesBeforeItIsHandedOver(t *testing.T) {
 
 // Each new leader has writes in its log that it has not applied, and decides others before it has.
 func TestRequestsMeetWhatASlowLeaderHasInherited(t *testing.T) {
-	scenario(t, with(roomy, func(s *settings) { s.sync = 200 * ms }), func(c stage) {
+	scenario(t, with(roomy, func(s *settings) { s.groups, s.sync = 3, 200*ms }), func(c stage) {
+		c.raging = true
 		c.startLoad()
 		for range 5 {
 			c.wait(2 * sec)
