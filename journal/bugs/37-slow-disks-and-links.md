@@ -24,7 +24,7 @@ or acknowledgements and no commit index; a replica's vote for itself still waits
 
 ## Up to 500 and 400 ms
 
-That held to syncs of 350 ms and round trips of 280, and with leases to 200 and 160. Traces of the runs that were slower showed one step too many, and five causes of a second election.
+That held to syncs of 350 ms and round trips of 280, and with leases to 200 and 160. Traces of the runs that were slower showed one step too many, and four causes of a second election.
 
 - **The first request waited for the new leader's first entry,** and then for its own. Where disks are slow it now shares that wait. The leader's overlay inherits the part of its log that it has
   not applied, and each request is answered only by a later entry of its term (`InheritsOverlay` and `NoEarlyRounds` in `spec/effects.murphi`). It waits as before if that part has an effect which no overlay follows,
@@ -33,7 +33,6 @@ That held to syncs of 350 ms and round trips of 280, and with leases to 200 and 
 - Of two rivals, the first in the order went on though its log was shorter, and the other had refused it and so saw no rival. The shorter log now withdraws.
 - A replica that had withdrawn tried again before it had timed the network, and counted the answers to its last attempt. It now waits by the latest round trip.
 - A new leader resigned for a rival that had died, and whose old reports were still arriving. A rival is now taken to be no quicker than the others say that their disks are.
-- A [link](39-queues-feed-themselves.md) that was drained to time a longer route held back heartbeats too, for over a second. It now lets them go once it is empty, if its trips are as long as ever.
 
 **Tests.** `sim.TestTheSlowestClustersServeWithin5s`, `sim.TestRequestsMeetWhatASlowLeaderHasInherited` with a planted bug, `group`'s `early_test.go`, `kv.TestAnOverlayThatInheritsAnEntryShowsWhatItsMakerDoes`,
 `consensus.TestAReplicaWithdrawsForARivalWithALongerLog`, and the judge.

@@ -92,8 +92,8 @@ func (l *Link) flush(now time.Duration) {
 	l.forget(now)
 	l.review(now, len(l.letters)+len(l.lanes) > 0)
 	l.outlastDrain(now)
-	for held := l.holdsLetters(); len(l.letters) > 0 && !held && l.roomForLetters(l.filled()); {
-		l.messages, l.hasWaited = append(l.messages, l.takeLetter()...), !l.draining()
+	for len(l.letters) > 0 && !l.draining() && l.roomForLetters(l.filled()) {
+		l.messages, l.hasWaited = append(l.messages, l.takeLetter()...), true
 		l.sendIfFull()
 	}
 	for len(l.lanes) > 0 && l.roomForEntries(l.filled()) {

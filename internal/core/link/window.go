@@ -89,11 +89,6 @@ func (w *window) roomForEntries(filled int) bool {
 // draining holds back entries, and letters that have had to wait. Other letters go on, or heartbeats would stop.
 func (w *window) draining() bool { return w.doubts || w.yields || w.peer.doubts && w.queues() }
 
-// holdsLetters ends when a drain has emptied the link, and its trips are as long as ever. To time such a one takes over a second, for which no leader lasts unheard.
-func (w *window) holdsLetters() bool {
-	return w.draining() && (w.full || w.flying() > slackBytes/2 || 2*w.trip < w.longest)
-}
-
 // light reports whether all that is in flight is the usual talk of heartbeats and their like.
 func (w *window) light(filled int) bool {
 	little := w.flying()+filled <= 2*slackBytes && !w.full
