@@ -21,7 +21,7 @@ func (r *Replica) onVoteRequest(m *Message) {
 		return
 	}
 	if m.Kind == Vote && m.Term > r.term { // even one that it refuses may win
-		r.postponeCampaign()
+		r.campaignIn = max(r.campaignIn, 2*r.roundTripTicks()+retryTicks+r.turnToStand())
 		r.balloting, r.overtimeTicks = true, 0
 	}
 	r.show(m)
