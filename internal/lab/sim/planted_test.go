@@ -406,7 +406,7 @@ var plantedBugs = []plantedBug{
 		"NodeWithNoInputStopsWriting", "with no input"},
 	{"an overlay that inherits no keys",
 		"core/kv/overlay.go", "o.keys.add(c, len(e.Value)", "if BUG { break }\no.keys.add(c, len(e.Value)",
-		"RequestsMeetWhatASlowLeaderHasInherited", wrongEffect + "|" + invalid},
+		"RequestsMeetWhatASlowLeaderHasInherited", wrongEffect + "|" + unsent + "|" + invalid},
 	{"a hand-over as soon as a group serves",
 		"core/leading/leading.go", "if !r.Current() {", "if !r.Current() && !BUG {",
 		"AGroupThatWaitedForSnapshotsServesBeforeItIsHandedOver", "handed over at once"},
