@@ -16,3 +16,7 @@ To split the old record would not have done: a crash after its first part would 
 `TestCrashAtEveryStepOfSlowCheckpoints`, `TestCheckpointsFailOnAFullDisk`, `TestCrashAtEveryStepOfASnapshotThatOvertakesACheckpoint`, `TestAFrameIsLostDuringACheckpoint`.
 
 **Cost.** Two new kinds of record, so the directory's format is 7. Formats 5 and 6 are read as they are. A damaged frame is healed by a checkpoint that begins after it, and no longer by one that merely ends after it.
+
+**Review.** An independent review read replay, release and the witness around the change, and found no way to lose data. It added `consensus.TestALogSaysTheSameWhereverItBegins`: among new leaders,
+their snapshots, failed saves and restarts, a log that begins at any record, or has lost any one, gives the same replica or none that is believed. Directories of `8d8a9ea` and `f1ed660`,
+killed while a snapshot was being written, came back with every acknowledged write. The three changed tests are as strict as before.

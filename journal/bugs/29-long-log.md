@@ -20,3 +20,17 @@ waited for the disk, which on a slow disk might never come. And released files w
 **Cost.** A burst is followed by one more round of snapshots. A node whose data is over half its limit writes up to twice as many under heavy load.
 
 **What is left.** Writes are not held back for a snapshot, so the log also has whatever came while the slowest was saved. And a power cut in the midst of a burst finds up to twice the data in the log.
+
+**Review.** An independent review found that an idle node with a long log and no room for a snapshot tried again every second, for ever. Each try filled the disk for a moment, and added a frame to the log.
+It now waits a minute, unless there are writes (`engine.TestAnIdleNodeSeldomTriesASnapshotThatHasNoRoom`).
+
+It also killed a single node and started it with its files out of the page cache, once for each row, on four cores of a shared machine. Two seconds of each time are a sole voter's listening.
+
+| Data | Killed | Store | Serves after | Memory to start |
+|---|---|---|---|---|
+| 2 million keys of 100 bytes, 60 groups | as a burst ended | 404 MiB | 3.2 s | 500 MiB |
+| the same | after 40 idle seconds | 425 MiB | 3.1 s | 488 MiB |
+| 4 MB in 1,200 groups | as a burst ended | 115 MiB | 2.5 s | 114 MiB |
+| 8 MB in 60 groups | as a burst ended | 132 MiB | 2.3 s | 139 MiB |
+
+The disk was not throttled. At 125 MiB a second, the first two would take 3.4 s to read.

@@ -18,7 +18,8 @@ const (
 	// spareBytesPerSecond is what snapshots may write merely to shorten the next start,
 	// which after a loss of power reads the whole log from a disk that may be slow.
 	spareBytesPerSecond = 12 << 20
-	failedSaveRest      = time.Second
+	// A snapshot that finds no room has filled the disk for a moment, and has left its record in the log.
+	failedSaveRest = time.Minute
 
 	// The log grows while snapshots are saved. So however many groups there are, a round need wait for only so many in a row.
 	savesInARow = 16
@@ -34,6 +35,7 @@ type checkpoints struct {
 	logDebt  int64         // those that no checkpoint has yet made up for
 	restated int           // what checkpoints have written to this batch
 	spareAt  time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
+	retryAt  time.Duration // after a failure, until then only new log brings on a checkpoint
 	saving   []*Snapshot
 
 	released  uint64 // a batch
@@ -73,7 +75,7 @@ func (e *Engine) tickCheckpoints() {
 	round := e.roundBytes(spare)
 	share := max(1, round/int64(max(1, len(e.replicas))))
 	due := func(h *hosted) bool {
-		return e.logDebt >= share || e.now.Monotonic >= e.spareAt && len(e.saving) == 0 && e.logged-h.baseAt > round+share
+		return e.logDebt >= share || e.now.Monotonic >= max(e.spareAt, e.retryAt) && len(e.saving) == 0 && e.logged-h.baseAt > round+share
 	}
 	if e.logDebt = min(e.logDebt, round+share); !slices.ContainsFunc(e.replicas, due) {
 		return
@@ -116,9 +118,9 @@ func (e *Engine) payForRestating(since int) {
 func (e *Engine) Saved(s *Snapshot, ok bool) {
 	e.saving = slices.DeleteFunc(e.saving, func(other *Snapshot) bool { return other == s })
 	if ok {
-		s.of.baseAt = s.logged
+		s.of.baseAt, e.retryAt = s.logged, 0
 	} else {
-		e.spareAt = max(e.spareAt, e.now.Monotonic+failedSaveRest)
+		e.retryAt = e.now.Monotonic + failedSaveRest
 	}
 	if e.touch(s.Group) == s.of {
 		defer e.payForRestating(len(e.records))

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -104,5 +105,29 @@ func TestAnIdleNodeReleasesTheLogThatItHadToKeep(t *testing.T) {
 	}
 	if s.released != first {
 		t.Errorf("it released the log before %d, not %d", s.released, first)
+	}
+}
+
+// Each try fills the disk for a moment, and leaves a record in the log for good.
+func TestAnIdleNodeSeldomTriesASnapshotThatHasNoRoom(t *testing.T) {
+	s := newShelf(t)
+	e := s.engine
+	e.Config.LogBytesMin = 1024
+	s.set(1, 10_000)
+	idle := func(d time.Duration, room bool) (tries int) {
+		for end := e.now.Monotonic + d; e.now.Monotonic < end; s.sync(s.appended) {
+			e.Begin(Time{Monotonic: e.NextTick()})
+			for ; len(s.saved) > 0; s.saved, tries = s.saved[1:], tries+1 {
+				e.Saved(s.saved[0], room)
+			}
+		}
+		return tries
+	}
+	idle(time.Second, false)
+	if tries := idle(5*time.Minute, false); tries > 5 {
+		t.Errorf("it tried %d times in five minutes", tries)
+	}
+	if idle(2*time.Minute, true); s.released <= 1 {
+		t.Error("it kept its log once there was room")
 	}
 }
