@@ -72,6 +72,11 @@ func (r *Replica) onAsk(m *Message) {
 	}
 }
 
+// EmptyReport answers for a node of the group's move that has no replica, as an empty one would. A sole voter may be waiting for it (R8).
+func EmptyReport(ask *Message) *Message {
+	return &Message{Kind: Report, Group: ask.Group, From: ask.To, To: ask.From, Lineage: anyLineage, Config: new(membership.Config)}
+}
+
 func (r *Replica) onReport(m *Message) {
 	r.process()
 	r.noteAnswer(m.From.Node())

@@ -70,8 +70,9 @@ func (r *Replica) tickLineage() {
 // lone reports whether the replica started as its group's only voter, and still is.
 func (r *Replica) lone() bool { return !r.accompanied && r.config.Alone(r.id) }
 
+// listening keeps the replica from standing. It must still notice that a leader has gone, or it would never ask.
 func (r *Replica) listening() bool {
-	return r.lone() && r.host.Ticks() < r.listensUntil || r.heldBack()
+	return r.leader == 0 && (r.lone() && r.host.Ticks() < r.listensUntil || r.heldBack())
 }
 
 func (r *Replica) heldBack() bool { return r.lone() && !r.sure && r.warned }

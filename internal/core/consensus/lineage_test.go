@@ -34,6 +34,18 @@ func TestASoleVoterListensBeforeItStands(t *testing.T) {
 	r.expect(r.Serving() && r.lineage == 0, "a restart left it with the lineage %x, or without service", r.lineage)
 }
 
+// An old disk follows its group's leader, which then forgets it. It asks only once it has no leader, and is held back until it is answered.
+func TestASoleVoterThatIsHeldBackStillMissesItsLeader(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Suspect)
+	r.want(1, 2, 3)
+	r.Warn(true)
+	r.hear(Message{Kind: Heartbeat, From: 2, Term: 9})
+	r.expect(r.Leader() == 2, "it does not follow")
+	r.tick(2 * ListenTicks)
+	r.expect(len(r.take(Ask)) > 0 && !r.Leads(), "it asks nobody, or stands")
+}
+
 func TestASoleVoterDoesNotTakeItsOwnWordAgainstItsWitnessOrBesideOthers(t *testing.T) {
 	r := newRig(t, 1)
 	r.restartAs(recovery.Amnesiac)

@@ -245,16 +245,19 @@ func (e *Engine) Asked() { e.Asking = false }
 
 // warnSoleVoters is R8: a sign that the disk is old, from any group, holds for all that have nobody to ask.
 func (e *Engine) warnSoleVoters() {
-	warned, exposed := e.heardOfMapAfter(e.Map.Version), false
+	awaits := func(h *hosted) bool { return h.Replica().AwaitsAnswers() }
+	warned := e.heardOfMapAfter(e.Map.Version) || slices.ContainsFunc(e.replicas, awaits)
 	for _, h := range e.replicas {
-		warned, exposed = warned || h.Replica().AwaitsAnswers(), exposed || h.Replica().Exposed()
+		h.Replica().Warn(warned)
 	}
+}
+
+// shareExposure must come before the turn's records are sealed. After a crash, nobody would show the sign again.
+func (e *Engine) shareExposure() {
+	e.exposed = true
 	for _, h := range e.replicas {
-		if h.Replica().Warn(warned); exposed && !e.exposed {
-			h.Replica().ShareExposure()
-		}
+		e.touch(h.id).Replica().ShareExposure()
 	}
-	e.exposed = e.exposed || exposed
 }
 
 // takeOwnWord is R8: a cluster's only node vouches for itself, unless it has heard that it is not the only one.
@@ -281,9 +284,10 @@ func (e *Engine) Flush() {
 		e.tick()
 		defer e.shed()
 	}
+	exposed := false
 	for _, h := range e.touched {
 		h.Flush()
-		h.touched = false
+		h.touched, exposed = false, exposed || h.Replica().Exposed()
 		if leader := h.Replica().Leader(); leader != h.leader {
 			if h.leader == e.Self {
 				for _, l := range e.links {
@@ -295,6 +299,9 @@ func (e *Engine) Flush() {
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
+	if exposed && !e.exposed {
+		e.shareExposure()
+	}
 	e.flushRecords()
 	link.Flush(e.links, e.now.Monotonic)
 	if len(e.jobs) >= jobsMin {

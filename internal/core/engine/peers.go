@@ -115,6 +115,8 @@ func (e *Engine) step(from *peer, d wire.Decoder) error {
 		}
 		if h := e.touch(m.Group); h != nil {
 			h.Replica().Step(m)
+		} else if m.Kind == consensus.Ask && int(m.Group) < len(e.Map.Groups) && slices.Contains(e.Map.Groups[m.Group].Former, e.Self) {
+			host{e}.Send(consensus.EmptyReport(m))
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
@@ -188,6 +189,63 @@ func TestAnOldFounderServesNoGroupThatHasYetToGrow(t *testing.T) {
 	})
 }
 
+// Likewise, but it is killed as soon as group 0 has noted that the disk is old. That group then catches up, and shows nothing again.
+func TestAnOldFounderForgetsNoSignInACrash(t *testing.T) {
+	for seed := range uint64(8) {
+		withSeed(t, seed+1)
+		scenario(t, with(one, func(s *settings) { s.groups = 2 }), func(c stage) {
+			newer := c.leaveAndGoBack()
+			c.wait(sec + c.upTo(20*ms))
+			c.n1.tell(c.plan)
+			noted := func() bool {
+				return c.n1.replica(0).Replica().Standing() == recovery.Amnesiac && !c.n1.process.appending
+			}
+			c.expect(c.within(5*sec, 100*µs, noted), "nobody tells it")
+			c.n1.kill()
+			c.n1.start()
+			c.expect(!c.within(10*sec, ms, c.n1.replica(1).Replica().Leads), "it leads a group whose last writes it may lack")
+			c.n1.swapDirectory(newer)
+			c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		})
+	}
+}
+
+// The move changed course while n2 was down, so that never made a replica. It must say so.
+func TestASoleVoterDoesNotWaitForANodeThatHasNoReplica(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		n2, n3 := c.spare(), c.spare()
+		each((*machine).kill, c.n1, n2)
+		c.move(c.n1, n2)
+		c.move(c.n1, n3)
+		c.n1.plan, n2.plan = c.plan, c.plan
+		each((*machine).start, c.n1, n2)
+		c.expect(c.within(5*sec, ms, func() bool { return c.status(c.n1).Serving }), "n1 does not serve 5 s after its start")
+	})
+}
+
+// The directory was left behind just as it had itself begun a move, so it has all that a crash would leave. No other map is ever made.
+func TestAFounderThatMadeItsMapMayStillBeOld(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		n2, n3 := c.spare(), c.spare()
+		c.n1.kill()
+		c.move(c.n1, n2, n3)
+		c.n1.plan = c.plan
+		directory, witness := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot)
+		c.n1.restartWith(newDirectory())
+		c.n1.process.vouch(c.n1.process.engine.Vouch)
+		c.awaitSettled()
+		c.set(c.elected(c.machines...), "acknowledged")
+		c.split(c.n1)
+		c.n1.kill()
+		c.n1.fs.root.put(witnessRoot[1:], witness)
+		c.n1.noteReturn()
+		c.n1.swapDirectory(directory)
+		c.leaderless(c.n1)
+		c.heal()
+		c.awaitVoting(c.n1)
+	})
+}
+
 // It has its own disk, but cannot know that.
 func TestASoleVoterSaysWhyItWaitsAndTakesAVouch(t *testing.T) {
 	scenario(t, one, func(c stage) {
@@ -201,6 +259,7 @@ func TestASoleVoterSaysWhyItWaitsAndTakesAVouch(t *testing.T) {
 		n2.kill()
 		c.wait(3 * sec)
 		c.asksToBeVouchedFor(c.n1)
+		c.expect(c.survey().waits[0], "the judge would blame it")
 		c.n1.process.vouch(c.n1.process.engine.Vouch)
 		c.set(c.elected(c.n1), "acknowledged")
 	})

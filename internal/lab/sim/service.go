@@ -3,6 +3,7 @@ package sim
 import (
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -46,6 +47,7 @@ type survey struct {
 	hops    [machinesMax + 1][machinesMax + 1]time.Duration // what a fault has added
 	copying bool                                            // a snapshot is on its way
 	moving  []bool                                          // by group
+	waits   []bool                                          // by group: see mustWait
 	needs   [][]need                                        // by group
 }
 
@@ -150,8 +152,48 @@ func (s *simulation) survey() *survey {
 			v.needs[g] = append(v.needs[g], n)
 		}
 		v.moving = append(v.moving, len(v.needs[g]) > 1 || len(s.plan.Groups[g].Former) > 0)
+		v.waits = append(v.waits, s.mustWait(g, v))
 	}
 	return v
+}
+
+// soleVoter returns the machine of the group's only voter, or nil.
+func (s *simulation) soleVoter(g int) *machine {
+	if sets := s.ledgers[g].voterSets(); len(sets) == 1 && len(sets[0]) == 1 {
+		return s.machine(sets[0][0].Node())
+	}
+	return nil
+}
+
+// mustWait is B69, and no more. The group's only voter has not served since its start, and says why: it lacks a map that
+// cannot reach it, or its map has a move that a sole voter has not applied, with a node that cannot answer.
+func (s *simulation) mustWait(g int, v *survey) bool {
+	m := s.soleVoter(g)
+	if m == nil || m.replica(g) == nil || s.ledgers[g].servedAt() > m.process.runningSince ||
+		!strings.Contains(m.replica(g).Status().Waiting, "gone on without this disk") {
+		return false
+	}
+	heard := func(other *machine) bool { return v.inTouch[m.id]&other.bit() != 0 && v.inTouch[other.id]&m.bit() != 0 }
+	gossips := func(other *machine) bool { return s.gossipDelayMax == 0 && !m.shunned && !other.shunned }
+	passesMap := func(other *machine) bool {
+		return heard(other) && gossips(other) && other.plan.Version == s.plan.Version
+	}
+	if m.plan.Version < s.plan.Version && !slices.ContainsFunc(s.machines, passesMap) {
+		return true
+	}
+	for h, wanted := range m.plan.Groups {
+		silent := func(id placement.NodeID) bool {
+			other := s.machine(id)
+			return !heard(other) || !gossips(other) && other.plan.Version < wanted.Epoch
+		}
+		if replica := m.replica(h); replica != nil {
+			r := replica.Replica()
+			if config := r.Config(); config.Alone(r.ID()) && wanted.Epoch > config.Target.Epoch && slices.ContainsFunc(wanted.Holders(), silent) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *simulation) startJudge() {
@@ -184,7 +226,7 @@ func (s *simulation) auditExcuses(surveys []*survey, limit time.Duration, slowne
 	}
 	surveys = surveys[len(surveys)-n:]
 	for g, l := range s.ledgers {
-		if l.servedAt() >= surveys[0].at {
+		if l.servedAt() >= surveys[0].at || slices.ContainsFunc(surveys, func(v *survey) bool { return v.waits[g] }) {
 			continue
 		}
 		if set := s.quorumIn(g, slownessMax, surveys...); set != 0 {
