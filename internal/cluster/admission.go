@@ -87,7 +87,7 @@ func (m *Member) join(ctx context.Context, addr string) error {
 
 // joining asks for the place of whoever bears this node's name, or else for a new one.
 func (m *Member) joining(in *placement.Map, self placement.NodeID) (c controller.Change) {
-	c.Join = &placement.Node{ID: self, Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs, Nonce: m.nonce, Joined: time.Now().UnixMilli()}
+	c.Join = &placement.Node{ID: self, Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs, Nonce: m.nonce}
 	if bearer := in.Named(m.config.Name); bearer != nil {
 		c.Replaces = bearer.ID
 	}

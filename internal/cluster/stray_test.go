@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -87,5 +89,31 @@ func TestABranchAdmitsAndStopsNoNodeOfTheOther(t *testing.T) {
 	}
 	if m = open(t, dir); callFrom(theirs) != nil {
 		t.Error("the note stops the other branch's files, when they are put beside it")
+	}
+}
+
+// metaStore is a group 0 that has stored no map, and takes any.
+type metaStore struct{ Store }
+
+func (metaStore) Submit(requests ...*group.Request) {
+	requests[0].Reply.Add(nil, false)
+	requests[0].Reply.Int = 1
+	requests[0].Answer(group.Done, 0)
+}
+
+// Or a new machine that thinks it is 1970 would make its branch the first, and stop the true one.
+func TestAJoinersClockDoesNotDateItsBranch(t *testing.T) {
+	m, began := open(t, t.TempDir()), time.Now().UnixMilli()
+	if err := m.admit(foundWith(t, m.nonce).Next()); err != nil {
+		t.Fatal(err)
+	}
+	m.store, m.controller = metaStore{}, controller.New(host{m})
+	close(m.running)
+	grown, err := m.request(t.Context(), controller.Change{Join: &placement.Node{Name: "new", Joined: 1}}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if joined := grown.Named("new").Joined; joined < began-time.Hour.Milliseconds() {
+		t.Errorf("it joined at %d", joined)
 	}
 }

@@ -59,7 +59,8 @@ type Node struct {
 	// Nonce names the process that made the directory a node. No other can take this place.
 	// It outlasts a removal, since it also tells two histories of a cluster apart.
 	Nonce string `json:"nonce,omitempty"`
-	// Joined is when it asked to, in Unix milliseconds by its own clock. It says which of two such histories is the older.
+	// Joined is when it was let in, in Unix milliseconds. It says which of two such histories is the older.
+	// It goes by the clock of the node that let it in, as that is one node in both.
 	Joined int64 `json:"joined,omitempty"`
 }
 
