@@ -71,8 +71,23 @@ Each review had found another hole, so the cases gave way to rules. The first tw
    (`disks.TestAnOldFounderWithNodesOfItsOwnStops`, `cluster.TestOnlyTheLaterBranchStops`, `cluster.TestABranchAdmitsAndStopsNoNodeOfTheOther`).
 
 **Cost.** A disk from before its cluster shrank to one node, rebooted and grew again no longer catches up by itself, and must be emptied. B69's wait is more common. A hello and its answer have one more field, and so has
-each node that joins; an earlier version ignores them. Which branch is the later goes by the clocks of two nodes, and if an earlier version grew both, neither stops.
+each node that joins; an earlier version ignores them. Which branch is the later goes by a clock, and if an earlier version grew both, neither stops.
 
 **The two arguments, checked again.** The two runs above hold: the old disk was written before anything that could tell them apart, a reboot leaves no witness, and nothing arrives. The same runs, with an address in `--join`
 at which nothing answers, show why a single node must then wait: in the first the address is dead, and in the second it is cut off. To serve in the first, as a single node is otherwise promised to, is to give a stale read
 in the second. Here the operator has named somebody to ask, so the node waits, and says so.
+
+**Review.** An independent review of the three rules found three holes, all mended.
+
+- *A stale read.* The other sole voters were told that the disk is old only at the next tick. If the node crashed before that, the group that had noted it caught up and showed nothing again,
+  and the others served their past. All now go into one write (`sim.TestAnOldFounderForgetsNoSignInACrash`).
+- *A replica that never came back.* An old sole voter that was held back, and that followed a leader which then dropped it, never missed that leader. So it asked nobody, and stayed held back
+  (`consensus.TestASoleVoterThatIsHeldBackStillMissesItsLeader`).
+- *A wrong clock could stop the true branch.* Each branch was dated by its first joiner, so a new machine that thought it was 1970 made the stray the elder. Now the node that lets it in gives the date,
+  and that is the same node, at the same address, in both branches (`cluster.TestAJoinersClockDoesNotDateItsBranch`).
+
+No rule can do without that one clock. Copy a single node's directory twice. Let one copy grow, then the other, and then start the first again in the founder's place. Had the two grown in the other order, every disk and message
+would be the same but for the dates. In the one run the branch that has the founder is the true one, and in the other it is the stray. So if that clock is set back between the two, the wrong branch can stop, or neither.
+A stop deletes nothing and can be undone.
+
+By reading, maps fork after `vouch --force` only if a committed map was lost, which the guide's conditions exclude; the controller builds on the newest map that it has heard of, and not on the stored one.

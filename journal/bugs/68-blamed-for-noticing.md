@@ -14,3 +14,6 @@ That uses up the same one excuse in each group as before.
 **Tests.** `sim.TestANodeMayNoticeLateWhatItsCopyAcknowledged`, which on `f1ed660` fails with the old judge and passes with the new; `sim.TestAHeartbeatIsExcusedOnlyWhileTheLogLacksWhatTheCopyAcknowledged`.
 
 **Cost.** None.
+
+**Review.** An independent review found the judge as strict. A heartbeat is excused only for a node that went back, once in a group, and only while the complaint is true: its log lacks what its node has acknowledged.
+It also met another true complaint that was blamed: a failed sync took the node's note of what it had found out, and it found that out again. An excuse is now given back if, and only if, its note was never synced.

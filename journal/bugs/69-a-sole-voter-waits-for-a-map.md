@@ -21,7 +21,13 @@ a sole voter's 2 s of listening afresh. So it stood 2 s after it had caught up w
 The disk and the frame are the same, so to serve in the first is to give a stale read in the second (`sim.TestAFounderThatHasHeardOfANewerMapWaitsForIt`). To send the map before the frame would not do:
 the runs are still the same if the map moves the group, and a node that it may have grown onto is silent. That second wait came with B2's last mend, and makes the bug more common: 3 of 6,500 fresh seeds that began with one node missed the 5 s by one wait or the other, and one seed in 16 begins so.
 
-So the bug is **open**. Left to try: if the node's own log of group 0 already holds that map, the news is no sign of anything, and it need not wait. That would spare the commonest case, a crash just after
-the node has itself changed the map, though not the two runs above. It needs the map read from entries that are not yet applied.
+So the bug is **open**. Nor may it skip the wait if its own log of group 0 holds that map. A directory that was left behind just after it began a move holds it too, and its copy, once vouched for, grows without a further map
+(`sim.TestAFounderThatMadeItsMapMayStillBeOld`). That run needs an operator who vouches for a copy and then goes back, which the guide forbids; but a wait is better than a stale read.
 
 **Tests.** `sim.TestASoleVoterThatHearsOfANewerMapServesWithin5s`: with a map that comes after 3.5 s it passes, and with none it is marked as expected to fail. `sim.TestASoleVoterSaysWhyItWaitsAndTakesAVouch`.
+
+**Review.** An independent review found one wait that was not needed. A node that a move had passed over, and that never made a replica, did not answer, so the sole voter waited for good with every node up.
+It now answers as an empty replica does (`sim.TestASoleVoterDoesNotWaitForANodeThatHasNoReplica`).
+
+The judge of random runs now excuses the two waits that are needed, and no other (`mustWait` in `service.go`). The sole voter must not have served since its start, and must say why it waits. And by the simulator's own knowledge, either
+no node that can gossip with it has the newest map, or its map has a move that a sole voter has not applied, with a node that cannot answer. The 5 s begin when that ends. Faults are drawn as before.

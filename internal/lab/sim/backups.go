@@ -207,6 +207,7 @@ func (s *simulation) emigrate(m *machine) {
 // noteReturn is for a directory that seems sound, though the node has drawn a later generation since.
 func (m *machine) noteReturn() {
 	m.returnedAt, m.disownings, m.copyAcked = nil, len(m.sim.ledgers), slices.Clone(m.acked)
+	m.disownedIn = nil
 	for _, l := range m.sim.ledgers {
 		m.returnedAt = append(m.returnedAt, l.top)
 	}

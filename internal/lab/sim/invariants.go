@@ -254,7 +254,12 @@ func (s *simulation) auditRecovery(m *machine, lastBatch uint64) {
 	if !m.lost && lastBatch < m.syncedBatch {
 		s.violated("synced data was lost: %v had batch %d, and recovered only %d", m, m.syncedBatch, lastBatch)
 	}
-	m.syncedBatch = lastBatch
+	for _, batch := range m.disownedIn {
+		if batch > m.syncedBatch { // a crash has taken the note, so the node has to find out again
+			m.disownings++
+		}
+	}
+	m.syncedBatch, m.disownedIn = lastBatch, nil
 }
 
 func (s *simulation) auditComplaint(m *machine, g int, text string) {
@@ -263,6 +268,9 @@ func (s *simulation) auditComplaint(m *machine, g int, text string) {
 	if m.disownings > 0 && strings.Contains(text, "it will not count until") {
 		m.lost = m.lost || strings.Contains(text, "a copy of this disk") || strings.Contains(text, "has an acknowledgement") && m.lacksWhatItsCopyAcknowledged(g)
 		m.disownings--
+		if p := m.process; p != nil {
+			m.disownedIn = append(m.disownedIn, max(p.batch, m.syncedBatch)+1)
+		}
 	}
 	if starting := m.process == nil; !m.lost && !(starting && m.scarred) {
 		// Not at once: snapshots are loaded on another goroutine.

@@ -40,6 +40,7 @@ type health struct {
 	forked     bool     // it has moved, and the log has yet to disown the directory that it left
 	returnedAt []uint64 // what each group had committed when it last went back to that, or got a part back
 	disownings int      // how often it may yet hear of the copy that ran meanwhile: once in each group
+	disownedIn []uint64 // the batches in which the present process notes that it has
 }
 
 // tamper stops the process so that something can be done to its disk, which may then forget in the groups.
