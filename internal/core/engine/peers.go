@@ -17,14 +17,26 @@ type header struct {
 	leases     bool
 	wall       int64
 	mapVersion uint64
+	holdings   *holdings // only now and then
 }
 
+const hasLeases, hasHoldings = 1, 2
+
 func (h header) append(b []byte) []byte {
-	return wire.AppendUints(h.leading.Append(b), wire.Bit(h.leases), uint64(h.wall), h.mapVersion)
+	flags := hasLeases*wire.Bit(h.leases) | hasHoldings*wire.Bit(h.holdings != nil)
+	if b = wire.AppendUints(h.leading.Append(b), flags, uint64(h.wall), h.mapVersion); h.holdings != nil {
+		b = h.holdings.append(b)
+	}
+	return b
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	return header{leading.DecodeHeader(d), d.Bool(), int64(d.Uint()), d.Uint()}
+	lead, flags := leading.DecodeHeader(d), d.Uint()
+	h := header{leading: lead, leases: flags&hasLeases != 0, wall: int64(d.Uint()), mapVersion: d.Uint()}
+	if flags&hasHoldings != 0 {
+		h.holdings = decodeHoldings(d)
+	}
+	return h
 }
 
 // Messages returns a decoder of the messages that a frame completes, for whoever watches the network.
@@ -38,6 +50,7 @@ func Messages(frame []byte, pieces *link.Assembler) wire.Decoder {
 type peer struct {
 	header // the last one heard
 	id     placement.NodeID
+	weighed
 	// heardAt lets its wall clock be carried forward while it is silent.
 	heardAt   time.Duration
 	transfers []transfer
@@ -90,6 +103,9 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 		return d.Err()
 	}
 	p := e.peer(from)
+	if heard.holdings != nil {
+		p.told = *heard.holdings
+	}
 	p.header, p.heardAt = heard, e.now.Monotonic
 	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
 	p.link.Hear(head, len(frame), trip, transit, timed)
@@ -176,5 +192,5 @@ func (r route) Now() time.Duration { return r.now.Monotonic }
 func (r route) Send(frame []byte)  { r.World.Send(r.to, frame) }
 
 func (r route) AppendHeader(frame []byte) []byte {
-	return header{r.policy.HeaderFor(r.to, r.now.Monotonic), r.Leases, r.now.Wall, r.Map.Version}.append(frame)
+	return header{r.policy.HeaderFor(r.to, r.now.Monotonic), r.Leases, r.now.Wall, r.Map.Version, r.holdingsFor(r.peer(r.to))}.append(frame)
 }

@@ -1,0 +1,18 @@
+# B32: four addresses with no password kept clients out, and eight kept a majority apart
+
+**How it showed.** Each address connected and reset as fast as it could, for half a second in turn. It was first seen only on a very busy machine, but the tests do not measure the machine:
+held to four cores, both failed at the first try, while the same flood from one address passed. 13 of 30 logins gave up after 8 s, and two nodes of three served only after 11 s.
+
+**Cause.** An address is seen only when its connections are accepted, by when it has filled the kernel's queue of 4,096. Those were then let in at the ration's pace, which takes 0.8 s with four cores
+and 3.3 s with one. And each second the address was forgotten.
+
+**Fix.** An address that comes 128 times more than it takes to be ignored, and from which nobody has logged in, is barred. What it has in the queue is reset, at an eighth of the cost to the ration,
+so a full queue is gone in 0.1 to 0.4 s. And of all barred addresses only one a second is heard again, so together they can fill it no more often than one could.
+A plain bar of 20 s was tried first. It shut out whoever shared the address, and the floods of an older test.
+
+**Tests.** `tcp.TestWhatABarredAddressHasQueuedIsThrownOut` has a queue and a clock of its own. `strangers.TestFourAddressesKeepClientsOut`, `strangers.TestEightAddressesKeepAMajorityApart`.
+
+**Cost.** Until someone has logged in from it, an honest client that shares a flood's address may be reset, and waits a second more for each other hostile address. So may a rush from a new address, until its first login.
+
+**What it does not cover.** Dozens of addresses, as the guarantee says: each may come 32 times a second unbarred, which adds up to the ration at about 40 for each core, and the filter holds 64.
+Addresses from which someone has logged in are treated as before.
