@@ -91,3 +91,4 @@ would be the same but for the dates. In the one run the branch that has the foun
 A stop deletes nothing and can be undone.
 
 By reading, maps fork after `vouch --force` only if a committed map was lost, which the guide's conditions exclude; the controller builds on the newest map that it has heard of, and not on the stored one.
+Clusters that `8d8a9ea` and `f1ed660` had grown from one node and then shrunk, with one node on an old map, started and grew again after an upgrade.
