@@ -173,7 +173,25 @@ func TestOfTwoRivalsThatCouldWinOneWithdraws(t *testing.T) {
 	} {
 		r := newRig(t, 3)
 		r.wanted.Leader, r.healths = tc.preferred, map[placement.NodeID]Health{1: tc.own, 2: tc.rivals}
-		r.standAside(2)
+		r.standAside(2, r.log.last())
 		r.expect(r.withdrawn == tc.withdraws, "%s: it withdrew: %v", name, r.withdrawn)
 	}
+}
+
+// The rival refuses this replica its pre-vote, so it has no cause to withdraw itself.
+func TestAReplicaWithdrawsForARivalWithALongerLog(t *testing.T) {
+	r := newRig(t, 3)
+	r.wanted.Leader = 1
+	r.standAside(2, Position{r.log.last().Term, r.log.last().Index + 1})
+	r.expect(r.withdrawn, "both go on")
+}
+
+// On a thin link, a candidate's request may come after the news of its term.
+func TestAVoteInAKnownTermPutsOffACampaign(t *testing.T) {
+	r := newRig(t, 5)
+	r.follow(2)
+	r.hear(Message{Kind: PreVoteReply, From: 3, Term: 3, Reject: true})
+	r.hear(Message{Kind: Vote, From: 4, Term: 3, LogTerm: 2, Index: 9})
+	r.tick(retryTicks - 1)
+	r.expect(r.vote == 4 && len(r.take(PreVote)) == 0, "it voted for %v, and stood all the same", r.vote)
 }
