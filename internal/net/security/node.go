@@ -112,7 +112,6 @@ func load(files [][]byte) (*loaded, error) {
 		chain, err = x509.ParseCertificates(bytes.Join(identity.Certificate, nil))
 	}
 	if err == nil {
-		chain, identity.Certificate = withoutStrays(chain, authority)
 		err = verify(chain, authority, believedTime(chain[0]))
 	}
 	if err != nil {
@@ -134,6 +133,9 @@ func load(files [][]byte) (*loaded, error) {
 	toPeers.MinVersion, toPeers.RootCAs, toPeers.ServerName = tls.VersionTLS13, authority, peerName
 	toPeers.InsecureSkipVerify = true // TLS's own check goes by the wall clock; this one takes its place
 	toPeers.VerifyConnection = func(s tls.ConnectionState) error {
+		// Anyone can show a node's certificate, and after it one that parses to 80 times its size.
+		// TLS would keep them all while it waits for proof of the key, for which it needs only the first.
+		defer clear(s.PeerCertificates[1:])
 		return verify(s.PeerCertificates, authority, believedTime(identity.Leaf))
 	}
 	forPeers := toPeers.Clone()
@@ -158,9 +160,9 @@ func requirePeerName(c *x509.Certificate) error {
 	return nil
 }
 
-// follow returns the means to check a chain's first certificate, and the others that do not lead from the authority.
+// verify takes only a node's certificate, followed by those that lead from it to the authority.
 // None is too new: that would only show that this clock is behind.
-func follow(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) (options x509.VerifyOptions, strays []*x509.Certificate) {
+func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) error {
 	for _, c := range chain {
 		if c.NotBefore.After(now) {
 			now = c.NotBefore
@@ -168,34 +170,11 @@ func follow(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) 
 	}
 	// From the authority down, so that no signature is checked with a key that a stranger chose.
 	// Left to itself, Verify would try a hundred.
-	options = x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	options := x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
 	for _, intermediate := range slices.Backward(chain[1:]) {
 		if _, err := intermediate.Verify(options); err == nil {
 			options.Intermediates.AddCert(intermediate)
-		} else {
-			strays = append(strays, intermediate)
 		}
-	}
-	return options, strays
-}
-
-// withoutStrays is what a node shows of the certificates in its file, parsed and raw.
-func withoutStrays(chain []*x509.Certificate, authority *x509.CertPool) (shown []*x509.Certificate, raw [][]byte) {
-	_, strays := follow(chain, authority, believedTime(chain[0]))
-	for _, c := range chain {
-		if !slices.Contains(strays, c) {
-			shown, raw = append(shown, c), append(raw, c.Raw)
-		}
-	}
-	return shown, raw
-}
-
-// verify takes only a node's certificate, followed by those that lead from it to the authority. Anyone can get those from a
-// handshake, and TLS keeps all that are shown while it waits for proof of the key. One of a stranger's making can be 80 times its size by then.
-func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) error {
-	options, strays := follow(chain, authority, now)
-	if len(strays) > 0 {
-		return errors.New("a certificate in the chain has expired, or does not lead from the authority")
 	}
 	options.DNSName = peerName
 	for _, use := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {

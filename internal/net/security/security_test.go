@@ -116,21 +116,39 @@ func TestAChainIsFollowedOnlyFromTheAuthority(t *testing.T) {
 		t.Error("a chain with a gap passed")
 	}
 
-	// TLS would keep it for as long as the caller puts off its proof. A node's own file may have one, which it does not show.
-	strayed := append(slices.Clone(ours), foreign[1])
-	if verify(strayed, authority, time.Now()) == nil {
-		t.Error("a chain with a stranger's certificate in it passed")
-	}
-	if shown, _ := withoutStrays(strayed, authority); !slices.Equal(shown, ours) {
-		t.Errorf("a node shows %d certificates, not %d", len(shown), len(ours))
-	}
-
 	// A check would crash on a key that is not one.
 	for _, c := range foreign {
 		c.PublicKey = (*ecdsa.PublicKey)(nil)
 	}
 	if verify(foreign, authority, time.Now()) == nil {
 		t.Error("a foreign chain passed")
+	}
+}
+
+// A node may show a certificate that only its own ca.crt vouches for, or that has expired since it read its files.
+// But a stranger's would take memory for as long as the proof of the key is put off.
+func TestASpareCertificateIsNeitherRefusedNorKept(t *testing.T) {
+	ours, called := newSet(t)
+	theirs, _ := newSet(t)
+	spare, err := os.ReadFile(filepath.Join(theirs.NodeDir(), authorityFile))
+	must(t, err)
+	for _, name := range []string{authorityFile, identityFile} {
+		own, err := os.ReadFile(filepath.Join(ours.NodeDir(), name))
+		must(t, errors.Join(err, write(ours.NodeDir(), name, append(own, spare...))))
+	}
+	caller, err := OpenNode(ours.NodeDir())
+	must(t, err)
+	must(t, errors.Join(meet(caller, called), meet(called, caller)))
+
+	config := called.current.Load().forPeers
+	var secure *tls.Conn
+	serverErr, clientErr := shake(t, func(c net.Conn) (net.Conn, error) {
+		secure = tls.Server(c, config)
+		return secure, secure.Handshake()
+	}, caller.ToPeer)
+	must(t, errors.Join(serverErr, clientErr))
+	if kept := secure.ConnectionState().PeerCertificates; len(kept) != 2 || kept[1] != nil {
+		t.Errorf("TLS has kept %v", kept)
 	}
 }
 
