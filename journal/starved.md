@@ -15,7 +15,7 @@ if `/metrics`, `/readyz` or a login fails or is slow, or if a term changes.
 With no flood, 5 of 32 clusters were unready at that moment, for 8 to 104 ms. The test now waits for that to pass before any flood, and it has not failed so in 23 runs.
 Being the commonest, this is the likeliest cause of the first failure.
 
-**The flooded node gave way, in 1 of those runs. That was the store's fault, and was mended later as [B31](bugs/31-strangers-outside-their-allowance.md).** We flooded one idle node of three for 20 s at a time,
+**The flooded node gave way, in 1 of those runs. That was the store's fault, and was partly mended as [B31](bugs/31-strangers-outside-their-allowance.md).** We flooded one idle node of three for 20 s at a time,
 and compared the medians of `tappet_commit_wait_seconds`. A node gives way at three times a peer's wait.
 
 | Build | The flooded node's wait, over its peers' | Floods |

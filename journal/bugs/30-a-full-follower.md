@@ -15,3 +15,7 @@ One entry may sweep up to 512 pages more.
 
 **What it does not cover.** A node with a lower limit than its leaders' is held to theirs, as before. Removing nodes moves data whether or not it fits.
 In a cell with so few groups that two have only one node in common, and no other group joins them, neither learns the other's size while that node is down.
+`sim.TestLeadersThatNeverMeetRefuseForANodeThatIsDown` shows the last, and is marked.
+
+**Review.** An independent review found a false `OOM` that lasted. A leader did not tell of a group that deletes had made small, so the word of a follower that had missed them stood for as long as
+it stayed behind. Leaders now tell of any size (`sim.TestAFollowerThatIsBehindCausesNoOOM`). A member that is down is charged what its groups hold now, so deletes and expiry free it as they do any other.

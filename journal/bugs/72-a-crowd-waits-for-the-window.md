@@ -10,3 +10,6 @@ With 40,000 of them shut out of the large window, each part of a turn spent 6 ms
 **Tests.** `TestACrowdThatWaitsForTheWindowCostsATurnNothing`, `TestAWaitingConnectionIsInTheLineOfItsLatestCommand`. It has not been run with so many real connections.
 
 **Cost.** A client's groups take turns at the window, where its connections went in one order. A turn still looks at each line, so thousands of clients that each wait for several groups lengthen it.
+
+**Review.** An independent review read it for lost wake-ups and for order. A connection leaves its line only to be served or closed, and joins one again at the end of any go that leaves it shut out.
+The lines order connections, never the commands of one. Nothing was found.

@@ -59,8 +59,9 @@ func (e *Engine) holdingsFor(p *peer) *holdings {
 	}
 	told := &holdings{limit: e.MemoryBytesMax}
 	for _, h := range e.replicas {
-		if h.Bytes() > e.MemoryBytesMax/int64(untoldParts*len(e.replicas)) && !e.Map.Groups[h.id].Has(p.id) {
-			told.sizes = append(told.sizes, groupSize{h.id, h.Bytes(), h.Replica().Leads()})
+		leads := h.Replica().Leads() // it tells of any size, to overrule a follower that has missed the deletes
+		if (leads || h.Bytes() > e.MemoryBytesMax/int64(untoldParts*len(e.replicas))) && !e.Map.Groups[h.id].Has(p.id) {
+			told.sizes = append(told.sizes, groupSize{h.id, h.Bytes(), leads})
 		}
 	}
 	p.tellAt = e.ticks + max(weighTicks, len(told.sizes)/sizesPerTick)

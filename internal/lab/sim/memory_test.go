@@ -7,51 +7,97 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// Only n1 has both of the groups that are written to, so their leaders have room when it has none. Group 0 makes those neighbours.
+const memoryLimit, storedBytes = 80_000, 1000
+
+// shareOnlyN1 has n2 lead group 1 and n4 group 2. Only n1 has both, so their leaders have room when it has none.
+func shareOnlyN1(t *testing.T, group0 []placement.NodeID, script func(c stage)) {
+	scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
+		next := c.plan.Next()
+		for g, members := range [][]placement.NodeID{group0, {1, 2, 3}, {1, 4, 5}} {
+			next.Groups[g] = placement.Group{Members: members, Former: c.plan.Groups[g].Members, Leader: members[1], Epoch: next.Version}
+		}
+		c.publish(next)
+		each(func(m *machine) { m.tell(next) }, c.machines...)
+		c.wait(10 * sec)
+		each(func(m *machine) { m.process.engine.MemoryBytesMax = memoryLimit }, c.machines...)
+		script(c)
+	})
+}
+
+// joining makes the two leaders neighbours.
+var joining = []placement.NodeID{2, 3, 4}
+
+func (c stage) servesKey(m *machine, group, i int, op history.Op) bool {
+	c.wait(100 * ms)
+	op.Keys = []string{key(group, fmt.Sprint(i))}
+	call := c.newCall(group, op, false)
+	c.try(m, call)
+	return c.end(call).Answered()
+}
+
+func (c stage) storesKey(m *machine, group, i int) bool {
+	return c.servesKey(m, group, i, setting(fmt.Sprint(group, i, strings.Repeat("x", storedBytes))))
+}
+
+// fillGroup stores 70 values, or as many as it may.
+func (c stage) fillGroup(m *machine, group int) (bytes int) {
+	for i := 0; i < 70 && c.storesKey(m, group, i); i++ {
+		bytes += storedBytes
+	}
+	return bytes
+}
+
+func (c stage) fillsN1To(limit int) {
+	stored := c.fillGroup(c.n2, 1) + c.fillGroup(c.n4, 2)
+	c.expect(limit <= stored && stored <= limit*5/4, "n1 has to hold %d bytes, and its limit is %d", stored, limit)
+}
+
 func TestALeaderRefusesForAFollowerThatIsFull(t *testing.T) {
-	const limit, valueBytes = 80_000, 1000
 	for name, down := range map[string]bool{"up": false, "down": true} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
-				next := c.plan.Next()
-				for g, members := range [][]placement.NodeID{{2, 3, 4}, {1, 2, 3}, {1, 4, 5}} {
-					next.Groups[g] = placement.Group{Members: members, Former: c.plan.Groups[g].Members, Leader: members[1], Epoch: next.Version}
-				}
-				c.publish(next)
-				each(func(m *machine) { m.tell(next) }, c.machines...)
-				c.wait(10 * sec)
-				each(func(m *machine) { m.process.engine.MemoryBytesMax = limit }, c.machines...)
+			shareOnlyN1(t, joining, func(c stage) {
 				if down {
 					c.n1.kill()
 				}
-				serves := func(m *machine, group, i int, op history.Op) bool {
-					c.wait(100 * ms)
-					op.Keys = []string{key(group, fmt.Sprint(i))}
-					call := c.newCall(group, op, false)
-					c.try(m, call)
-					return c.end(call).Answered()
-				}
-				stores := func(m *machine, group, i int) bool {
-					return serves(m, group, i, setting(fmt.Sprint(group, i, strings.Repeat("x", valueBytes))))
-				}
-				stored := 0
-				for i := 0; i < 70 && stores(c.n2, 1, i); i++ {
-					stored += valueBytes
-				}
-				for i := 0; i < 70 && stores(c.n4, 2, i); i++ {
-					stored += valueBytes
-				}
-				c.expect(limit <= stored && stored <= limit*5/4, "n1 has to hold %d bytes, and its limit is %d", stored, limit)
+				c.fillsN1To(memoryLimit)
 				c.expect(c.n4.process.engine.Status().Groups[1].OutOfMemory, "the signals do not show it")
 
 				for i := range 20 {
-					c.expect(serves(c.n2, 1, i, history.Op{Kind: history.Del}), "a delete was refused")
+					c.expect(c.servesKey(c.n2, 1, i, history.Op{Kind: history.Del}), "a delete was refused")
 				}
 				c.wait(sec)
-				c.expect(stores(c.n4, 2, 70), "deletes in one group made no room in the other")
+				c.expect(c.storesKey(c.n4, 2, 70), "deletes in one group made no room in the other")
 			})
 		})
 	}
+}
+
+// n3 misses the deletes, and goes on telling n4 how large the group was.
+func TestAFollowerThatIsBehindCausesNoOOM(t *testing.T) {
+	shareOnlyN1(t, joining, func(c stage) {
+		c.fillsN1To(memoryLimit)
+		c.cut([]*machine{c.n1, c.n2}, []*machine{c.n3})
+		for i := range 70 {
+			c.expect(c.servesKey(c.n2, 1, i, history.Op{Kind: history.Del}), "a delete was refused")
+		}
+		c.wait(5 * sec)
+		c.expect(c.storesKey(c.n4, 2, 70), "a write was refused for data that had been deleted")
+	})
+}
+
+func TestLeadersThatNeverMeetRefuseForANodeThatIsDown(t *testing.T) {
+	known.Bug(t, 30, `n1 has to hold 140000 bytes`)
+	shareOnlyN1(t, []placement.NodeID{1, 2, 3}, func(c stage) {
+		next := c.plan.Next()
+		for g := range next.Groups {
+			next.Groups[g].Former = nil // those are neighbours too
+		}
+		c.publish(next)
+		each(func(m *machine) { m.tell(next) }, c.machines...)
+		c.n1.kill()
+		c.fillsN1To(memoryLimit)
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // connects reports whether the kernel completes a connection from that address.
@@ -131,5 +133,30 @@ func TestWhatABarredAddressHasQueuedIsThrownOut(t *testing.T) {
 			t.Errorf("%d addresses are remembered", len(l.callers))
 		}
 		l.mu.Unlock()
+	})
+}
+
+// One login spares an address until the node stops, whoever comes from there afterwards.
+func TestFloodsFromWhereSomeoneOnceLoggedInKeepNobodyOut(t *testing.T) {
+	known.Bug(t, 32, `another address waited`)
+	port := listen(t)
+	synctest.Test(t, func(t *testing.T) {
+		b := &backlog{TCPListener: port.(*net.TCPListener)}
+		l := Ration(b, 1250)
+		hosts := []string{"10.0.0.66", "10.0.0.67", "10.0.0.68", "10.0.0.69"}
+		for _, from := range hosts {
+			l.Trust(netip.MustParsePrefix(from + "/32"))
+		}
+		var waited time.Duration
+		for _, from := range slices.Repeat(hosts, 10) {
+			b.queue = append(slices.Repeat([]string{from}, 4096), "10.0.0.2")
+			start := time.Now()
+			drain(l)
+			waited = time.Since(start)
+		}
+		if waited > time.Second {
+			t.Errorf("after ten floods from each, another address waited %v", waited)
+		}
+		time.Sleep(2 * barSeconds * time.Second) // for its timer to stop
 	})
 }
