@@ -30,6 +30,7 @@ type series[T time.Duration | int] [stretches]T
 func (s *series[T]) note(figure T) { s[0] = max(s[0], figure) }
 func (s *series[T]) shift()        { copy(s[1:], s[:]); s[0] = 0 }
 func (s *series[T]) most() T       { return slices.Max(s[:]) }
+func (s *series[T]) usual() T      { return slices.Sorted(slices.Values(s[:]))[stretches/2-1] }
 
 type measure struct {
 	present   report // its waits at this tick
@@ -167,6 +168,19 @@ func middle(delays []time.Duration) time.Duration {
 	}
 	slices.Sort(delays)
 	return delays[(len(delays)-1)/2]
+}
+
+// forDisks is the least that any leader would wait without those nodes, by the others' own word. A rival's report may be older than that.
+func (p *Policy) forDisks(c *membership.Config, without []placement.NodeID) time.Duration {
+	return never - time.Duration(c.Reached(func(id membership.ID) uint64 {
+		switch peer := p.peer(id.Node()); {
+		case slices.Contains(without, peer.id):
+			return 0
+		case peer.heard():
+			return uint64(never - peer.local)
+		}
+		return uint64(never)
+	}))
 }
 
 // estimate is how long a write would wait if the report's author led these voters, and had to do without those nodes.
