@@ -23,3 +23,7 @@ outdates nothing (`Damage` in the model). The mended disk also lacks what it ack
 **What cannot be mended.** A damaged disk that cannot show that it was sound may be a copy, and must disown its original: one that runs on another machine, or has lost the very frame in which it last became sound.
 Say C leads A, B and C, and A has stored the record of B's copy. In one run C dies before it hears so. In the other C commits it, and then a write with the copy, and dies. In both, B goes back to its whole disk, and
 A and B see the same. They must wait in the second, so they wait in the first, for C or for `vouch --force`.
+
+**Review.** An independent review read level generations against copies, rivals, vouches, lost frames and unsaved checkpoints, and found no way to a wrong answer. Clearing still needs a committed record of a fresh draw, and a
+copy on another machine always has a higher count. The heartbeat's flag only withholds an exposure, on which safety cannot rest, as a heartbeat may be lost; its commit index is still not believed. The simulator's test fails without
+the level draw, the flag, or the snapshot. No unit test missed the draw at a vouch, or minded a flag that is always set: `consensus.TestADamagedDiskThatIsVouchedForOutdatesTheWholeOne` and `TestAHeartbeatExcusesOnlyAcknowledgementsThatNeverCounted` now do.

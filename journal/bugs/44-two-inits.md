@@ -20,3 +20,9 @@ reboot loses that note, the later process founds as a suspect.
 **Cost.** `init` takes two more calls and five more syncs in a row, and it and the nodes must be of one version. One that is killed between its steps keeps others off for 30 s. Two that overlap may both
 fail, with nothing changed. Founders that ended count as rebooted, so a cluster of two then needs a vouch. A reservation lapses, or a dead `init` would hold its nodes for good. So a node that is restarted, or is out of the
 first founder's reach for 30 s, can still be given to another `init`, as a wiped one can (B3).
+
+**Review.** An independent review put two of three directories back to their reservations after writes, with and without their witnesses. They served nothing alone, and all was there once the third was back
+(`founding.TestFoundersThatGoBackToTheirReservationsFoundNothingAgain`). No unit test had held a late founder to be a suspect; `engine.TestALateFounderIsASuspect` does.
+
+It found one more cost. A copy from between the reservation and the first frame used to count as an empty disk, and is now an old one. So if two of them come back across reboots, they are two deceivers, and a write that only those two
+had is lost, where the group used to stop. A copy from a moment later always did that, and [the guarantees](../../docs/guarantees.md) allow one deceiver.

@@ -28,3 +28,10 @@ one calls, and a node does when gossip has a report of it that it did not make.
 
 **Cost.** A hello and its answer have more fields, which an earlier build ignores. Two directories with one number cannot both vote. So if the old one wakes while groups are divided between them, in the middle of the copy, and two
 others of a group are down as well, that group waits for one of those. Had the old one stayed dead, it would have waited too.
+
+**Review.** An independent review started both twins at once, eight times, over TLS, with two others down. The old one always ended, and every group served. Two cannot both give way, as each compares an earlier count of the other's
+with a later one of its own. Neither deletes anything.
+
+**Still open.** That wait breaks the promise that neither machine exits while a group needs it: `names.TestTheOldMachineWakesInTheMiddleOfTheCopy` shows it. No rule for who wins can mend it, since each twin is the third voter of some group, and they cannot take turns, since
+to swap them a group needs both at once. They would need two numbers, or routes by replica ([identity.md](../identity.md)). The fix stays, as the old bug needed only a wipe while group 0 was down.
+By reading, there are two more gaps. Twins whose maps give them different groups cannot be compared, so the one that comes second exits. And twins that advertise one host name both stay if each resolves it to itself.

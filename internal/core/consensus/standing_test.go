@@ -174,6 +174,37 @@ func TestOnlyADiskThatWouldBeSoundIfMendedDrawsALevelGeneration(t *testing.T) {
 	}
 }
 
+// It has forgotten what the whole disk knows, so from then on the two must not both count.
+func TestADamagedDiskThatIsVouchedForOutdatesTheWholeOne(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2, entry{})
+	replay, whole := r.replay(), r.generation
+	replay.Interrupt(7)
+	r.Replica = New(r, r, replay[7], r.plan)
+	r.Vouch(recovery.Amnesiac)
+	r.expect(r.generation.After(whole), "it went from %x to %x", whole, r.generation)
+}
+
+func TestAHeartbeatExcusesOnlyAcknowledgementsThatNeverCounted(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.propose()
+	r.commitWith(2)
+	for range 2 { // the leader takes no notice of an amnesiac until it has committed without it
+		r.hear(as(recovery.Amnesiac, r.ackOf(3)))
+		r.tick(1)
+		r.commitWith(2)
+	}
+	r.hear(as(recovery.Amnesiac, r.ackOf(3)))
+	r.sent = nil
+	r.tick(heartbeatTicks)
+	excused := map[membership.ID]bool{}
+	for _, m := range r.take(Heartbeat) {
+		excused[m.To] = m.Reject
+	}
+	r.expect(len(excused) == 2 && !excused[2] && excused[3], "it excuses %v", excused)
+}
+
 // Its base would replace the records that it has lost sight of.
 func TestAnInterruptedReplicaWritesNothingUntilItIsCleared(t *testing.T) {
 	for name, clear := range map[string]func(*rig){

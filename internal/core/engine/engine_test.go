@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
 func (s *shelf) submit(id placement.GroupID, verb command.Verb) *group.Request {
@@ -36,6 +37,15 @@ func TestOnlyAnEmptyNodeWithTheFirstMapFoundsAndOnlyItsOwnGroups(t *testing.T) {
 		if founded := e.Group(1).Replica().ID() == membership.Founder(1); founded != tc.founds || e.Group(2) != nil {
 			t.Errorf("%s: it has %+v", name, e.Status().Groups)
 		}
+	}
+}
+
+// Its directory may have gone back to its reservation, from after it had voted.
+func TestALateFounderIsASuspect(t *testing.T) {
+	c := newSwitchboard().engine.Config
+	c.Late, c.Map = true, &placement.Map{Version: 1, Groups: []placement.Group{{Members: []placement.NodeID{1, 2, 3}}}}
+	if r := New(c, Time{}).Group(0).Replica(); r.ID() != membership.Founder(1) || r.Standing() != recovery.Suspect {
+		t.Errorf("it is replica %v, with standing %d", r.ID(), r.Standing())
 	}
 }
 

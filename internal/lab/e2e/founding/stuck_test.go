@@ -187,3 +187,50 @@ func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
 		e2e.PlantKeys(t, c)()
 	}
 }
+
+// Two of three directories go back to when they were reserved, first under their witnesses and then after a reboot. Both times they are alone at first.
+func TestFoundersThatGoBackToTheirReservationsFoundNothingAgain(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	c.Each(func(n *lab.Node) { _ = n.Wipe() })
+	var addrs []string
+	var once sync.Once
+	copies := t.TempDir()
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Start())
+		e2e.Eventually(t, func() error { return admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, nil) })
+		addrs = append(addrs, e2e.RelayTo(t, n.Addr, func(args []string) {
+			if args[1] == "found" {
+				once.Do(func() {
+					for _, n := range c.Nodes {
+						_ = os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.Dir))
+					}
+				})
+			}
+		}))
+	}
+	_, err := admin.Admin{}.Init(t.Context(), addrs, 2)
+	e2e.NoError(t, errors.Join(err, c.WaitServing(t.Context())))
+	once.Do(func() { t.Fatal("init founded on no node") })
+	c.Nodes[0].Kill() // so that the third has every write: nothing is promised of one that only two deceivers had
+	e2e.SetEverywhere(t, c, 30*time.Second, "acknowledged")
+
+	c.Each((*lab.Node).Kill)
+	for _, reboots := range []bool{false, true} {
+		for _, n := range c.Nodes[:2] {
+			n.Kill()
+			e2e.NoError(t, errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(filepath.Join(copies, n.Name)))))
+			first, err := os.ReadFile(filepath.Join(n.Dir, "reserved")) // which is also its first record
+			e2e.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(n.Dir, "member"), first, 0o600)))
+			if reboots {
+				e2e.NoError(t, os.RemoveAll(n.WitnessDir))
+			}
+		}
+		e2e.NoError(t, errors.Join(c.Nodes[0].Start(), c.Nodes[1].Start()))
+		time.Sleep(2 * time.Second) // for an election
+		e2e.ReadEverywhere(t, c, time.Second, "acknowledged")
+	}
+	e2e.NoError(t, errors.Join(c.Nodes[2].Start(), c.WaitServing(t.Context())))
+	if e2e.ReadEverywhere(t, c, 30*time.Second, "acknowledged") > 0 {
+		t.Error("the survivor is back, and the cluster does not serve")
+	}
+}

@@ -2,14 +2,18 @@ package names
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -95,15 +99,13 @@ func TestADirectoryThatIsPutBackIsCalledLate(t *testing.T) {
 	isWholeAgain(t, c, n)
 }
 
-// The successor came while group 0 was down, so it has the old machine's number. Two others of the cell are down, so its groups
-// need it. It is away just as the old machine wakes: at an address of its own, and then under a host name that has moved.
-func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
-	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
-	intact, n := e2e.PlantKeys(t, c), c.Nodes[9]
+// keepsNumber puts an empty directory in the place of the last node's while group 0 is down. It returns the old machine, which has yet to wake.
+func keepsNumber(t *testing.T, c *lab.Cluster) (old *lab.Node) {
+	n := c.Nodes[9]
 	for _, n := range append(c.Nodes[:3:3], n) {
 		n.Kill()
 	}
-	old := &lab.Node{Process: lab.Process{Name: n.Name, Dir: n.Dir + ".old", Log: n.Log + ".old", Argv: slices.Clone(n.Argv)}}
+	old = &lab.Node{Process: lab.Process{Name: n.Name, Dir: n.Dir + ".old", Log: n.Log + ".old", Argv: slices.Clone(n.Argv)}}
 	t.Cleanup(old.Kill)
 	e2e.SetFlag(old, "--dir", old.Dir)
 	moveAddresses(old)
@@ -112,6 +114,15 @@ func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
 	for _, n := range c.Nodes[:3] {
 		e2e.NoError(t, n.Start())
 	}
+	return old
+}
+
+// The successor came while group 0 was down, so it has the old machine's number. Two others of the cell are down, so its groups
+// need it. It is away just as the old machine wakes: at an address of its own, and then under a host name that has moved.
+func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
+	intact, n := e2e.PlantKeys(t, c), c.Nodes[9]
+	old := keepsNumber(t, c)
 	e2e.NoError(t, c.WaitServing(t.Context()))
 	c.Nodes[7].Kill()
 	c.Nodes[8].Kill()
@@ -127,4 +138,39 @@ func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
 		e2e.SetFlag(old, "--advertise-peer", n.Peer)
 	}
 	intact()
+}
+
+// The same, but one group is large and the links are slow. So the old machine is still that group's voter, and the successor that of others.
+func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
+	known.Bug(t, 46, "a write was not served")
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6, Prepare: e2e.WithFaults})
+	s, err := admin.Admin{}.Status(t.Context(), c.Nodes[0].Addr)
+	e2e.NoError(t, err)
+	cell := func(g admin.GroupStatus) bool { return slices.Contains(g.Members, 10) }
+	large := s.Groups[slices.IndexFunc(s.Groups, cell)].ID
+	store, err := client.Dial(t.Context(), c.ClientOptions())
+	e2e.NoError(t, err)
+	defer store.Close()
+	for i := range 16 {
+		key := fmt.Sprintf("{%s}%d", e2e.KeysOfGroups(6)[large], i)
+		if r := store.Do(t.Context(), client.Command{Kind: client.Set, Keys: []string{key}, Values: []string{strings.Repeat("x", 256<<10)}}); r.Outcome != client.Done {
+			t.Fatalf("%s: %+v", key, r)
+		}
+	}
+	limit := func(serial, bytesPerSecond int) {
+		for _, n := range c.Nodes[5:9] {
+			e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: serial, BytesPerSecond: bytesPerSecond}))
+		}
+	}
+	limit(1, 50<<10)
+	old := keepsNumber(t, c)
+	e2e.AwaitStatus(t, c.Nodes[5], func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return cell(g) && g.Live == 5 })
+	})
+	c.Nodes[7].Kill()
+	c.Nodes[8].Kill()
+	limit(2, 0)
+	c.Nodes[9].Forgive()
+	e2e.NoError(t, old.Start())
+	e2e.SetEverywhere(t, c, 5*time.Second, "three sound voters of each group are up")
 }
