@@ -9,9 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// fakeCluster is nodes that answer as a script says. One of them leads every slot.
+// fakeCluster is nodes that answer as a script says. One of them leads every slot, unless view says otherwise.
 // The client meets real nodes in internal/lab/e2e.
 type fakeCluster struct {
 	addrs  []string
@@ -20,6 +22,7 @@ type fakeCluster struct {
 	script func(node int, command string) string
 
 	cluster atomic.Int32
+	view    atomic.Pointer[[]int] // if set, who is said to lead each of so many equal groups
 
 	mu   sync.Mutex
 	seen []string // every command other than CLUSTER SLOTS, CLUSTER MYID and CLIENT TICKET
@@ -65,8 +68,7 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 		}
 		command := strings.Join(words, " ")
 		if command == "CLUSTER SLOTS" {
-			_, port, _ := net.SplitHostPort(f.addrs[f.leader.Load()])
-			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:%s\r\n", port)
+			fmt.Fprint(conn, f.slots())
 			continue
 		}
 		if command == "CLUSTER MYID" {
@@ -90,6 +92,16 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 			fmt.Fprint(conn, answer, "\r\n")
 		}
 	}
+}
+
+func (f *fakeCluster) slots() string {
+	leaders := *cmp.Or(f.view.Load(), &[]int{int(f.leader.Load())})
+	answer, size := fmt.Sprintf("*%d\r\n", len(leaders)), placement.Slots/len(leaders)
+	for g, leader := range leaders {
+		_, port, _ := net.SplitHostPort(f.addrs[leader])
+		answer += fmt.Sprintf("*3\r\n:%d\r\n:%d\r\n*2\r\n$9\r\n127.0.0.1\r\n:%s\r\n", g*size, (g+1)*size-1, port)
+	}
+	return answer
 }
 
 func (f *fakeCluster) commands() []string {

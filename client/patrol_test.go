@@ -75,3 +75,22 @@ func TestACallThatIsStrandedIsShownToAnotherNode(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 }
+
+// A large command is slow to cross a thin network. If only its peers heard of the client, the leader would give its groups away.
+func TestALeaderThatCanBeReachedIsShownTheStrandedCallToo(t *testing.T) {
+	shown := make(chan struct{}, 1)
+	f := startFake(t, 2, func(node int, command string) string {
+		if command != "EXISTS "+write.Keys[0] {
+			select {
+			case <-shown:
+			case <-t.Context().Done():
+			}
+		} else if node == 0 {
+			signal(shown)
+		}
+		return "+OK"
+	})
+	if r := f.dial(t, Options{Timeout: 10 * time.Second, AttemptTimeout: time.Hour}).Do(t.Context(), write); r.Outcome != Done {
+		t.Errorf("%+v", r)
+	}
+}

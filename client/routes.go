@@ -85,6 +85,7 @@ type routes struct {
 	doubted    atomic.Bool // some node has given cause since the last question
 
 	mu         sync.Mutex
+	firsts     [placement.Slots]uint16 // of each slot's group
 	byAddr     map[string]*node
 	nodes      []*node // worth asking: the seeds, and the leaders in use or in the latest answer
 	nextAsk    time.Time
@@ -116,10 +117,10 @@ func (r *routes) doubt(n *node) {
 	r.doubted.Store(true)
 }
 
-// moved follows a redirection, whose detail is "slot host:port". The rest of
-// the group's slots have moved too, so it also casts doubt on the sender.
+// moved follows a redirection, whose detail is "slot host:port". The rest of the group's slots have moved too.
+// It casts no doubt on the sender, or a stale answer would undo its other routes, and each redirection would lead to more.
 func (r *routes) moved(from *node, slot uint16, detail string) {
-	r.doubt(from)
+	r.doubted.Store(true) // there may be new nodes to learn of
 	_, addr, _ := strings.Cut(detail, " ")
 	colon := strings.LastIndexByte(addr, ':')
 	if colon < 0 {
@@ -127,7 +128,13 @@ func (r *routes) moved(from *node, slot uint16, detail string) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.leaders[slot].CompareAndSwap(from, r.node(from.neighbour(addr[:colon], addr[colon+1:])))
+	if r.leader(slot) != from {
+		return
+	}
+	to := r.node(from.neighbour(addr[:colon], addr[colon+1:]))
+	for s := int(r.firsts[slot]); s < placement.Slots && r.firsts[s] == r.firsts[slot]; s++ {
+		r.leaders[s].Store(to)
+	}
 }
 
 // neighbour returns the address that n means by a host and port. No host means n's own.
@@ -205,14 +212,22 @@ func (r *routes) ask(now time.Time, then func(error)) {
 
 // appeal asks another node for a key whose leader has long been out of reach. The answer is only a redirection.
 // But a leader that is told of such redirections, and gets no request from anybody, hands its groups over.
+// So it is asked too, in case the trouble is with one connection, or a large command on a thin network.
 func (r *routes) appeal(now time.Time, leader *node, key string) {
 	r.mu.Lock()
-	n, due := r.nodes[rand.N(len(r.nodes))], !now.Before(r.nextAppeal) && !r.client.closed.Load()
-	if due = due && n != leader && !n.appealing.Swap(true); due {
+	other, due := r.nodes[rand.N(len(r.nodes))], !now.Before(r.nextAppeal) && !r.client.closed.Load()
+	if due = due && other != leader; due {
 		r.nextAppeal = now.Add(appealPause)
 	}
 	r.mu.Unlock()
-	if !due {
+	if due {
+		r.askForKey(now, leader, key)
+		r.askForKey(now, other, key)
+	}
+}
+
+func (r *routes) askForKey(now time.Time, n *node, key string) {
+	if n.appealing.Swap(true) {
 		return
 	}
 	question := &Call{deadline: now.Add(max(r.client.options.AttemptTimeout, time.Second)), queuedAt: now}
@@ -239,7 +254,9 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 		host, port := item.items[2].items[0].text, item.items[2].items[1].number
 		leader := r.node(from.neighbour(host, strconv.FormatInt(port, 10)))
 		named[leader] = true
-		for slot := max(item.items[0].number, 0); slot <= min(item.items[1].number, placement.Slots-1); slot++ {
+		first := max(item.items[0].number, 0)
+		for slot := first; slot <= min(item.items[1].number, placement.Slots-1); slot++ {
+			r.firsts[slot] = uint16(first)
 			if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
 				r.leaders[slot].Store(leader)
 			}

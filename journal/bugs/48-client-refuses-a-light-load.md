@@ -32,3 +32,5 @@ that passed 500 ms between two intervals did not clear the excess; now it does. 
 Of 3,000 random models with no overload, silences of 100 to 900 ms and a network that slows to between 0.3 and 1.8 s, none refuses a call; about one in 90 did. Nor does any of a grid of 2,688.
 The tests are `TestNothingIsRefusedWhenTheNetworkSlowsAfterAShortSilence` and `TestNothingIsRefusedHoweverSilencesAndSlowingMeet`.
 The cost is that overload at a distant node, or one that answers in fits, is seen only once calls wait up to a second longer.
+
+A third review saw both of those tests fail with the rule as it was.

@@ -14,3 +14,5 @@ It is not logged, and with only that mended the audit's case still showed green 
 **Tests.** `sim.TestANewLeaderStillSaysThatTokensAreRefused`, and `TestARunOfRefusalsOutlastsItsLeaders` for a leader that dies: a young run goes on, an old one ends on time, and one that is over stays so. `TestTheFirstRefusalAfterAPowerCutRaisesTheAlarm`.
 
 **Cost.** Two bytes in a heartbeat, within peer protocol 9. If a leader dies within 50 ms of the token that ended a run, its successor raises the alarm until the next token, or for 10 s. So does a stale token that is the first after a power cut.
+
+**Review.** An independent review saw the three tests fail without the fix, and found no hole by reading.

@@ -12,3 +12,7 @@ And a reply of `MOVED`, `CLUSTERDOWN` or `UNCERTAIN` clears a link's excess, as 
 **Tests.** `group.TestALeaderIsBusyOnlyWhileItCommits` and `client.TestRepliesThatTellOfAnElectionAreNoOverload`. `sim.TestLeaderThatCommitsNothingTakesNoMoreWrites` expects the other refusal.
 
 **Cost.** While a group has stopped, each waiting call is retried about eight times a second until its deadline, and only `PendingMax` bounds their number. Each change of leader puts off a new limit by a second.
+
+**Review.** An independent review saw the tests fail without the fix, and found the changed one as strict. Both refusals come before a write runs, raise the same bar in a pipeline, and are resent by go-redis and rueidis.
+But a node with 64 MiB waiting for a hung disk still said `TRYAGAIN`. After a second with no sync it now says `CLUSTERDOWN` (`engine.TestANodeWhoseDiskHangsFarBehindIsNotBusy`).
+One such error a second keeps a limit from beginning on its link, so overload beside a stopped group is bounded only by `PendingMax` and the calls' deadlines.

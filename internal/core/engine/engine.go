@@ -205,7 +205,7 @@ func (e *Engine) submit(req *group.Request) {
 	case h == nil:
 		req.Answer(group.Moved, 0)
 	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
-		req.Answer(group.Busy, 0)
+		req.Answer(e.refusal(), 0)
 	default:
 		h.Submit(req)
 	}

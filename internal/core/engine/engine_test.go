@@ -61,6 +61,16 @@ func TestANodeWhoseDiskIsFarBehindRefusesOnlyTheWritesThatItWouldLog(t *testing.
 	}
 }
 
+// A client takes many refusals for being busy as overload, and gives its calls up.
+func TestANodeWhoseDiskHangsFarBehindIsNotBusy(t *testing.T) {
+	s := newShelf(t)
+	s.engine.unsyncedBytes = unsyncedBytesMax + 1
+	s.engine.Begin(Time{Monotonic: s.engine.NextTick() + hungAfter})
+	if got := s.submit(1, command.Incr).Outcome; got != group.Unavailable {
+		t.Errorf("the outcome is %v", got)
+	}
+}
+
 // One that has had input this turn is still to be flushed, and could write after the record that drops it.
 func TestAReplicaRetiresOnlyInATurnWithNoInputAndAnswersAllThatItHolds(t *testing.T) {
 	s := newSwitchboard()

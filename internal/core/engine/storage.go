@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -12,7 +13,8 @@ import (
 
 const (
 	unsyncedBytesMax = 64 << 20
-	measureTicks     = 25 // each time, the loop waits for what is being applied aside
+	hungAfter        = time.Second // with no sync
+	measureTicks     = 25          // each time, the loop waits for what is being applied aside
 
 	// Snapshots are counted for each peer, so that a sick one holds up no other. A few leave room on its link for
 	// the groups that serve. But each takes several round trips and syncs, so groups that have stopped do not take turns.
@@ -34,6 +36,7 @@ type storage struct {
 
 	syncs    uint64
 	syncTime time.Duration
+	syncedAt time.Duration
 
 	stateBytes int64
 	reserved   int64 // bytes of log, at this tick
@@ -93,7 +96,7 @@ func (e *Engine) flushRecords() {
 
 // Synced says that the log is durable up to the batch, and how long that sync took.
 func (e *Engine) Synced(batch uint64, took time.Duration) {
-	e.synced = batch
+	e.synced, e.syncedAt = batch, e.now.Monotonic
 	e.policy.Synced(took)
 	e.syncs, e.syncTime = e.syncs+1, e.syncTime+took
 	frameBytes, news := 0, false
@@ -160,6 +163,14 @@ func (e *Engine) keepsLog() bool {
 }
 
 func (e *Engine) backedUp() bool { return e.unsyncedBytes > unsyncedBytesMax }
+
+// refusal tells a disk that has stopped from one that is overloaded. Clients wait for the one, and spare the other.
+func (e *Engine) refusal() group.Outcome {
+	if e.now.Monotonic-e.syncedAt >= hungAfter {
+		return group.Unavailable
+	}
+	return group.Busy
+}
 
 func (e *Engine) full() bool { return e.ShortOfMemory || e.atLimit(e.stateBytes) }
 

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Deadlines are looked at only at ticks, so the last tick before the promised 2 s must answer.
 func TestARequestIsAnsweredWithin2s(t *testing.T) {
-	known.Bug(t, 70, `no answer`)
 	r := newRig(t, false)
 	write := r.add(1)
 	r.Flush()

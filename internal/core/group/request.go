@@ -9,8 +9,9 @@ import (
 )
 
 // Deadline is how long a request may wait. It is long enough to sit out an
-// election, and shorter than the timeouts of stock clients.
-const Deadline = 2 * time.Second
+// election, and shorter than the timeouts of stock clients. An answer is promised
+// within 2 s, which leaves time for the next tick, and for a long turn before it.
+const Deadline = 1800 * time.Millisecond
 
 // A Request is one client operation on its way through a group.
 type Request struct {

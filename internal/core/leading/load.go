@@ -21,7 +21,7 @@ const (
 // A write that outlasts its deadline would be sent again, and keep its group from answering again. So for a while
 // all refuse those that the links would not carry in a second, unless they are small. Their best rate flatters them.
 const (
-	answerTime    = 1900 * time.Millisecond // a request's deadline, less the ticks that Replica.Wait may not have counted
+	answerTime    = 1700 * time.Millisecond // group.Deadline, less the ticks that Replica.Wait may not have counted
 	refusalTime   = 9 * time.Second         // with the end of the last crossing and the report, under 10 s
 	writeBytesMin = 16 << 10
 )

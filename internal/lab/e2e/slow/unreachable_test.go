@@ -8,21 +8,26 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Its peers reach n1, but the address that it gives to clients leads nowhere. The other four could serve every group.
-func TestANodeThatNoClientReachesKeepsNoGroup(t *testing.T) {
+func startWithOneUnreachable(t *testing.T) *lab.Cluster {
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5})
 	nowhere, err := net.Listen("tcp", "127.0.0.1:0") // it accepts nobody
 	e2e.NoError(t, err)
-	defer nowhere.Close()
+	t.Cleanup(func() { nowhere.Close() })
 	n := c.Nodes[0]
 	n.Stop()
 	e2e.SetFlag(n, "--advertise-client", nowhere.Addr().String())
 	e2e.NoError(t, n.Start())
 	e2e.NoError(t, n.Await(t.Context(), n.Ready))
 	time.Sleep(15 * time.Second) // for it to be handed its groups
+	return c
+}
 
+func TestANodeThatNoClientReachesKeepsNoGroup(t *testing.T) {
+	c := startWithOneUnreachable(t)
 	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()[1:], Timeout: 5 * time.Second})
 	e2e.NoError(t, err)
 	defer store.Close()
@@ -35,4 +40,12 @@ func TestANodeThatNoClientReachesKeepsNoGroup(t *testing.T) {
 	if stopped > 0 {
 		t.Errorf("%d groups took no write in 5 s, and the error of /readyz is %v", stopped, c.Nodes[1].Ready(t.Context()))
 	}
+}
+
+// They ask other nodes only for the slots, so nobody is redirected.
+func TestANodeThatNoStockClientReachesKeepsNoGroup(t *testing.T) {
+	known.Sometimes(t, 58, `was not served in time`)
+	stock := everyKindOfClient(t, startWithOneUnreachable(t).Nodes[1:])
+	delete(stock, "ours")
+	writeEveryGroup(t, "with n1 out of reach", stock, time.Now())
 }

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// halfOf gives the group, of two, that a fake node's GET is for.
+func halfOf(command string) int {
+	return int(placement.Slot([]byte(strings.TrimPrefix(command, "GET ")))) / (placement.Slots / 2)
+}
+
+// Two nodes have swapped their groups, and whoever is asked has not heard, as on the small side of a split.
+func TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale(t *testing.T) {
+	var f atomic.Pointer[fakeCluster]
+	f.Store(startFake(t, 2, func(node int, command string) string {
+		if halfOf(command) == node {
+			return "-MOVED 0 " + f.Load().addrs[1-node]
+		}
+		return "$-1"
+	}))
+	f.Load().view.Store(&[]int{0, 1})
+	c := f.Load().dial(t, Options{Timeout: 20 * time.Second})
+	const calls = 200
+	redirected := 0
+	for i := range calls {
+		redirected += c.Do(t.Context(), Command{Kind: Get, Keys: []string{fmt.Sprint(i)}}).Attempts - 1
+		time.Sleep(time.Millisecond)
+	}
+	if redirected > calls/10 { // two, and a few for each time that a busy machine makes a node look stalled
+		t.Errorf("%d calls were redirected %d times", calls, redirected)
+	}
+}
+
+// The node holds a request for one group through an election. Replies come in order.
+func TestACallDoesNotWaitForAnotherGroupsElection(t *testing.T) {
+	known.Bug(t, 76, `it waited`)
+	held, elected := make(chan struct{}, 1), make(chan struct{})
+	defer close(elected)
+	f := startFake(t, 1, func(_ int, command string) string {
+		if halfOf(command) == halfOf("GET a") {
+			signal(held)
+			<-elected
+		}
+		return "$-1"
+	})
+	f.view.Store(&[]int{0, 0})
+	c := f.dial(t, Options{Timeout: 1500 * time.Millisecond})
+	c.Go(&Call{Command: Command{Kind: Get, Keys: []string{"a"}}})
+	<-held
+	if _, _, err := c.Get(t.Context(), "b"); err != nil {
+		t.Errorf("it waited: %v", err)
+	}
+}
