@@ -118,14 +118,20 @@ func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	})
 }
 
+// restartAndRead requires an answer as soon as the only node has listened for others, which outlasts a request.
+func (c stage) restartAndRead() {
+	c.n1.start()
+	c.wait(consensus.ListenTicks*consensus.TickInterval - group.Deadline)
+	c.do(c.n1, reading)
+}
+
 func TestFailedFsyncEndsTheProcess(t *testing.T) {
 	scenario(t, one, func(c stage) {
 		c.n1.fs.failsSync = true
 		write := c.end(c.begin(c.n1, setting("perhaps")))
 		c.expect(!write.Answered() && c.n1.process == nil, "n1 went on after a failed fsync")
 		// The page cache has the write, whether the disk does or not. What the next process shows a client must last.
-		c.n1.start()
-		c.do(c.n1, reading)
+		c.restartAndRead()
 		c.n1.reboot()
 	})
 }
@@ -136,11 +142,9 @@ func TestAFrameThatOnlyThePageCacheHasIsNotReplayed(t *testing.T) {
 		for i := range 8 {
 			c.n1.fs.failsSync = true
 			c.end(c.begin(c.n1, setting(fmt.Sprint("perhaps ", i))))
-			c.n1.start()
-			c.do(c.n1, reading)
+			c.restartAndRead()
 			c.n1.reboot()
-			c.n1.start()
-			c.do(c.n1, reading)
+			c.restartAndRead()
 		}
 	})
 }
