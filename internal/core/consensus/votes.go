@@ -21,9 +21,17 @@ func (r *Replica) onVoteRequest(m *Message) {
 		return
 	}
 	if m.Kind == Vote && m.Term > r.term { // even one that it refuses may win
+		r.campaignIn = max(r.campaignIn, 2*r.roundTripTicks()+retryTicks+r.turnToStand())
 		r.balloting, r.overtimeTicks = true, 0
 	}
-	r.show(m)
+	// setLeader hears of a vote only if it brings a new term, and news of the term may have come first.
+	knewTerm := m.Kind == Vote && m.Term == r.term && r.vote == 0
+	if r.show(m); knewTerm {
+		if r.process(); r.vote == m.From {
+			r.postponeCampaign()
+			r.balloting, r.overtimeTicks = true, 0
+		}
+	}
 }
 
 // addressReply completes a reply that the library has made.
@@ -33,8 +41,8 @@ func (r *Replica) addressReply(m Message) Message {
 		m.Addressee = r.incarnation
 	case m.Kind == VoteReply:
 		m.Addressee = r.showing.Mark.Incarnation
-	case m.Kind == PreVoteReply && !m.Reject:
-		r.standAside(m.To)
+	case m.Kind == PreVoteReply && !m.Reject && m.To != r.id:
+		r.standAside(m.To, r.showing.position())
 	}
 	return m
 }

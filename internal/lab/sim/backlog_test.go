@@ -26,6 +26,8 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 		"thin downlink":      TestALeaderWithAThinDownlinkGivesWay,
 		"resigning together": TestLeadersThatResignTogetherAreNotElectedAgain,
 		"three sound nodes":  TestThreeSoundNodesServeAfterLargeEntries,
+		"even overload":      TestAnEvenlyOverloadedClusterChangesNoLeaders,
+		"one large write":    TestOneLargeWriteThatIsRetriedStopsNoGroup,
 	} {
 		for seed := uint64(2); seed <= 4; seed++ {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
@@ -34,7 +36,7 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 			})
 		}
 	}
-	t.Run("even overload", func(t *testing.T) {
+	t.Run("even overload 17", func(t *testing.T) {
 		withSeed(t, 17)
 		TestAnEvenlyOverloadedClusterChangesNoLeaders(t)
 	})
@@ -184,6 +186,21 @@ func TestALoadThatBeginsOnFarLinksWaitsForNoWindow(t *testing.T) {
 		c.wait(3 * sec)
 		longest := c.longestWait(250*µs, 2*sec)
 		c.expect(longest < 450*ms, "a write waited %v", longest)
+	})
+}
+
+// Every link is drained to time the new route, just as the elections fill it with letters.
+func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
+	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+		c.spread()
+		stop := c.writeEvery(20*ms, 100)
+		c.wait(sec)
+		before, lost := c.marks["leader elected"], c.led(c.n4)+c.led(c.n5)
+		c.delayAll(150 * ms)
+		c.split(c.n4, c.n5)
+		c.wait(6 * sec)
+		c.within5s(stop())
+		c.expect(c.marks["leader elected"]-before == lost, "%d elections for %d groups", c.marks["leader elected"]-before, lost)
 	})
 }
 
