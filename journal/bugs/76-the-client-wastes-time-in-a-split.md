@@ -10,8 +10,9 @@ And replies on a connection come in order, so a request that a node holds throug
 
 **Fix.** `MOVED` moves the whole group, and casts no doubt. A node that is silent or gives other errors is doubted as before.
 
-**Still open.** The wait behind a held request, of up to 1.8 s at each node that a call tries. It needs a connection for each group that is in trouble, or replies out of order. `Options.ConnsPerNode` makes it rarer.
+**Still open.** The wait behind a held request, of up to 1.8 s at each node that a call tries. It needs a connection for each group that is in trouble, or replies out of order.
 
 **Tests.** `client.TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale`, whose 200 calls were redirected 200 times. `TestACallDoesNotWaitForAnotherGroupsElection` is marked as expected to fail.
 
 **Cost.** When a node hands over many groups, each costs a redirection of its own.
+The audit's case held before and after the fix (4.19 and 4.15 s), so it does not show which cause took the 5.9 s.
