@@ -9,8 +9,8 @@
 //     So does one that clients want and do not reach (clients.go).
 //  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have, or are full.
 //     Full links are compared with links under the same load (load.go).
-//  3. A node that has lost a group in these ways, or against its will, rests, and then takes its
-//     groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
+//  3. A node that has lost a group while it had a rival rests, however the group went, and then takes its groups back bit by bit.
+//     Any other loss against its will begins only that probation. Only a minority rests. One that has lost its last group hangs up.
 //  4. A follower that could do without its leader ignores frames from it that come far too late.
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 //
@@ -154,7 +154,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 			p.rest(restTime)
 			lost = true
 		} else if s.since != 0 && !r.Leads() && (!p.handsOver(s) || p.wait >= stuck) { // a hand-over may be stuck too
-			p.rest(0) // once may be an accident
+			p.rest(p.earnedRest())
 			lost = true
 		}
 		if !r.Leads() {
@@ -307,10 +307,20 @@ func (p *Policy) quota(outdone bool, groups int) int {
 	return steps * max(1, groups/stepsMax)
 }
 
-// rest is longer after a relapse, and the groups then return in the opposite order.
-// So a fault that lasts costs a group two changes a minute at most.
+// earnedRest is for a group that was taken from the node. If it had a rival just before, the followers were only quicker than
+// rules 1 and 2, and the fault may show only while it leads. A pause or a split gives it none, and is over when it seems to be.
+func (p *Policy) earnedRest() time.Duration {
+	const lastWholeStretch = 1 << 1
+	if p.beaten&lastWholeStretch != 0 {
+		return restTime
+	}
+	return 0
+}
+
+// rest is longer after a relapse, and the groups then return in the opposite order. So a fault that lasts costs a group two changes a minute at most.
+// A fault takes time to show, and a group may return at the very end of the probation. So a loss is a relapse for its own length after that, too.
 func (p *Policy) rest(length time.Duration) {
-	if left := p.welcomeAt - p.Now; left > 0 && left <= probationTime && p.Now >= p.lostAt+steadyTime {
+	if left := p.welcomeAt - p.Now; left > -length && left <= probationTime && p.Now >= p.lostAt+steadyTime {
 		length = restTime + min(p.rested, restTime)
 		p.own.reversed = !p.own.reversed
 	}

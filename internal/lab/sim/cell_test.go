@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A cell of six that has lost two nodes has no majority without a third. A group that has lost only one of its five has.
@@ -47,7 +45,6 @@ func TestAThinUplinkDoesNotStopAGroupThoughItsCellNeedsIt(t *testing.T) {
 
 // n1 has slow links, and is preferred in one group, which can do without it. Its cell cannot.
 func TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute(t *testing.T) {
-	known.Bug(t, 66, `changed leader \d+ times`)
 	scenario(t, with(five, func(s *settings) { s.groups = 9 }), func(c stage) {
 		c.growCell()
 		next := c.plan.Next()
