@@ -13,11 +13,9 @@ import (
 // leading goes by the same Wait.
 
 const (
-	// dueTicks is the least time that voters get for an entry or a round. They get at most twice that.
-	dueTicks = 25
-	// A voter that cannot keep up may still catch up now and then, by a snapshot. It is
-	// no spare until it has stayed level for longer than it would take to be late again.
-	probationTicks = 3 * dueTicks
+	// Voters get dueTicks for an entry or a round, and more where most disks or links are slow. The most is still well within a request's deadline.
+	dueTicks, dueTicksMax = 25, 65
+	noteTicks             = 5 // between a leader's notes of the end of its log
 )
 
 // A Margin says how far a group is from stopping. The zero value is a group that has stopped.
@@ -35,7 +33,17 @@ type demands struct {
 	wait         time.Duration
 	tickedAt     time.Duration
 
-	due, next uint64 // an index that each voter should have by now, and the next
+	allowedTicks int
+	ends         [dueTicksMax/noteTicks + 1]uint64 // of its log, the latest first
+}
+
+// firstDemands takes the log that a leader begins with as due already.
+func firstDemands(end uint64, now time.Duration) demands {
+	d := demands{tickedAt: now, allowedTicks: dueTicks}
+	for i := range d.ends {
+		d.ends[i] = end
+	}
+	return d
 }
 
 func (r *Replica) tickDemands() {
@@ -46,13 +54,18 @@ func (r *Replica) tickDemands() {
 		d.ticks, d.wait = d.ticks+1, d.wait+max(TickInterval, min(r.host.Now()-d.tickedAt, liveTicks*TickInterval))
 	}
 	d.tickedAt = r.host.Now()
+	if l.ticks%noteTicks == 0 {
+		copy(d.ends[1:], d.ends[:])
+		d.ends[0], d.allowedTicks = r.log.last().Index, min(dueTicks+r.syncTicks()+r.roundTripTicks(), dueTicksMax)
+	}
 	if l.ticks%dueTicks != 0 {
 		return
 	}
-	d.due, d.next = d.next, r.log.last().Index
+	// A voter that cannot keep up may still catch up now and then, by a snapshot. It is
+	// no spare until it has stayed level for longer than it would take to be late again.
 	for i := range l.followers {
 		if f := &l.followers[i]; r.late(f.id) {
-			f.probationUntil = l.ticks + probationTicks
+			f.probationUntil = l.ticks + d.allowedTicks + 2*dueTicks
 		}
 	}
 }
@@ -74,7 +87,10 @@ func (r *Replica) Stalled() bool {
 	return r.lead != nil && r.Wait() >= stallTicks*TickInterval && !r.Idle()
 }
 
-func (r *Replica) late(id membership.ID) bool { return r.tracked(id).Match < r.lead.demands.due }
+func (r *Replica) late(id membership.ID) bool {
+	d := &r.lead.demands
+	return r.tracked(id).Match < d.ends[d.allowedTicks/noteTicks]
+}
 
 func (r *Replica) margin() Margin {
 	if !r.Serving() {
@@ -97,7 +113,7 @@ func (r *Replica) marginWith(able []membership.ID) (m Margin) {
 		}
 	}
 	spare := min(surplus(c.Voters, able), surplus(c.Outgoing, able))
-	m.Commits = spare >= 0 && r.Wait() < dueTicks*TickInterval
+	m.Commits = spare >= 0 && r.Wait() < time.Duration(r.lead.demands.allowedTicks)*TickInterval
 	// The voters that it reaches may not reach each other.
 	carriesOn := func(id membership.ID) bool {
 		return id != r.id && c.Votes(id) && r.host.CouldCommit(id.Node(), c, r.id.Node())

@@ -139,3 +139,32 @@ func TestMarginIsSteadyUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+// A write may wait for two syncs. Were that late, no node would be ready, and a rolling restart would never end.
+func TestVotersThatAreEvenlySlowAreCountedOn(t *testing.T) {
+	for name, tc := range map[string]struct{ sync, hop time.Duration }{
+		"syncs of 300 ms":                   {300 * ms, 0},
+		"syncs of 500 ms":                   {500 * ms, 0},
+		"syncs of 250 ms, and trips of 200": {250 * ms, 100 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+				c.steady = true
+				for _, m := range c.machines {
+					m.syncTime = tc.sync
+					c.uplinks(m, func(l *link) { l.delay = tc.hop })
+				}
+				stop := c.writeEvery(50*ms, 1000)
+				c.wait(3 * sec)
+				c.says(2)
+				c.link(c.n1, c.n5).bytesPerSecond = 5000
+				c.wait(sec) // for it to fall behind
+				c.says(1)
+				c.hold(kind(consensus.AppendReply))
+				c.says(-1)
+				c.release()
+				stop()
+			})
+		})
+	}
+}
