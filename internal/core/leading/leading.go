@@ -47,6 +47,8 @@ const (
 	// A node may look well only because it leads nothing. If the wait returns in its probation, few groups feel it.
 	restTime      = 25 * time.Second
 	probationTime = 10 * time.Second
+	// Followers wait longer than this for a leader, and one that is back from a pause or a split learns sooner that they have not.
+	warningTicks = 2 * greetTicks
 )
 
 // A Host is the node around a Policy.
@@ -107,16 +109,17 @@ type Policy struct {
 	loads
 	clients
 
-	reason       string        // for standing aside; "" if it is willing to lead
-	outdoneUntil time.Duration // so that a noisy measure does not make that flicker
-	beaten       uint8         // a bit for each of the latest stretches in which it had a rival
-	arrears      float64       // of a step
-	steppedAt    time.Duration
-	lostAt       time.Duration // the latest group, in a way that begins a rest
-	rested       time.Duration // the length of the latest rest
-	welcomeAt    time.Duration // when the rest and the probation are both over
-	waived       time.Duration // the welcomeAt of a rest that too many others' outlast
-	seats        []seat        // indexed by group
+	reason        string        // for standing aside; "" if it is willing to lead
+	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
+	beaten        uint8         // a bit for each of the latest stretches in which it had a rival
+	rivalledTicks int           // in a row
+	arrears       float64       // of a step
+	steppedAt     time.Duration
+	lostAt        time.Duration // the latest group, in a way that begins a rest
+	rested        time.Duration // the length of the latest rest
+	welcomeAt     time.Duration // when the rest and the probation are both over
+	waived        time.Duration // the welcomeAt of a rest that too many others' outlast
+	seats         []seat        // indexed by group
 }
 
 // A seat is what the policy remembers of one group.
@@ -143,6 +146,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.tickLoad(replicas)
 	p.tickMeasure(replicas)
 
+	earned := p.earnedRest() // as of the last tick, when it still led
 	outdone := p.outdone(replicas)
 	p.standAside(outdone, replicas)
 	quota := p.quota(outdone, len(replicas))
@@ -154,7 +158,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 			p.rest(restTime)
 			lost = true
 		} else if s.since != 0 && !r.Leads() && (!p.handsOver(s) || p.wait >= stuck) { // a hand-over may be stuck too
-			p.rest(p.earnedRest())
+			p.rest(earned)
 			lost = true
 		}
 		if !r.Leads() {
@@ -178,8 +182,10 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 func (p *Policy) outdone(replicas []Replica) bool {
 	// What has not answered yet may only be slow, and no slower than at the peers.
 	if wait := min(p.wait, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) && !p.rivalledInAGroup(replicas, wait) {
+		p.rivalledTicks = 0
 		return false
 	}
+	p.rivalledTicks++
 	p.beaten |= 1
 	return bits.OnesCount8(p.beaten) > stretches/2
 }
@@ -307,11 +313,10 @@ func (p *Policy) quota(outdone bool, groups int) int {
 	return steps * max(1, groups/stepsMax)
 }
 
-// earnedRest is for a group that was taken from the node. If it had a rival just before, the followers were only quicker than
-// rules 1 and 2, and the fault may show only while it leads. A pause or a split gives it none, and is over when it seems to be.
+// earnedRest is for a group that is taken from the node. If it has had a rival all the while, the followers were only quicker than
+// rules 1 and 2, and the fault may show only when it leads. A pause or a split would show in a follower too, so it is over when it seems to be.
 func (p *Policy) earnedRest() time.Duration {
-	const lastWholeStretch = 1 << 1
-	if p.beaten&lastWholeStretch != 0 {
+	if p.rivalledTicks >= warningTicks {
 		return restTime
 	}
 	return 0

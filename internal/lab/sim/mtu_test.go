@@ -22,8 +22,9 @@ func TestANodeWithAWrongMTURestsBeforeItLeadsAgain(t *testing.T) {
 // These faults would show in a follower too, so a node that seems well after one is.
 func TestANodeDoesNotRestAfterAPauseOrASplit(t *testing.T) {
 	for name, fault := range map[string]func(stage){
-		"a pause": func(c stage) { c.n1.pause(); c.wait(3 * sec); c.n1.resume() },
-		"a split": func(c stage) { c.split(c.n1); c.wait(3 * sec); c.reconnect() },
+		"a pause":       func(c stage) { c.n1.pause(); c.wait(3 * sec); c.n1.resume() },
+		"a split":       func(c stage) { c.split(c.n1); c.wait(3 * sec); c.reconnect() },
+		"a short split": func(c stage) { c.split(c.n1); c.wait(400*ms + c.upTo(400*ms)); c.reconnect() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenarios(t, 8, dozen, func(c stage) {
