@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -87,6 +88,19 @@ func TestHardShapesEndInAVerdict(t *testing.T) {
 			t.Errorf("%v\n%s", err, result)
 		}
 	})
+}
+
+// An order must not spend the unanswered increments that a later gap needs.
+func TestACountThatRisesBySeveralAmountsIsDecided(t *testing.T) {
+	for _, steps := range [][]int64{{1, 2, 3, 4}, {2, 3, 7}} {
+		for _, reads := range []float64{0, 0.7} {
+			s := count(reads, steps...)
+			s.ops, s.clients, s.unknown = 50_000, 200, 0.05
+			if result, err := check.Ops(t.Context(), s.history(), check.Options{Timeout: time.Minute}); result.Verdict != check.Valid {
+				t.Fatalf("steps of %v: %v\n%s", steps, err, result)
+			}
+		}
+	}
 }
 
 // Small histories never get as far as the searches for hard shapes, unless no effort is allowed.

@@ -267,6 +267,15 @@ func (p *Problem) orderCounts() {
 		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(p.values[a.want].number, p.values[b.want].number))
 	}
 	slices.SortFunc(finders, rank)
+	for i, c := range finders {
+		k := &p.keys[c.key]
+		if i == 0 || finders[i-1].key != c.key {
+			k.counts = k.counts[:0] // those of the last round
+		}
+		if k.added {
+			k.counts = append(k.counts, p.values[c.want].number)
+		}
+	}
 	sweep := func(start int64, cells func(func(int, *cell) bool), apply func(c *cell, bound, next int64) int64) {
 		var previous *cell
 		bound, next := start, start

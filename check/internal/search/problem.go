@@ -137,6 +137,7 @@ type key struct {
 	absent   int32   // the first of its three special values
 	start    int32   // the value that it must start with, or none
 	starts   []int32 // the values that it could start with
+	counts   []int64 // if it only rises, the numbers that it must be found with, in order
 	exit     int64   // no write that accepts several values can change it before this
 	leased   bool    // it can expire
 	counted  bool    // some operation increments it

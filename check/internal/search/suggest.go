@@ -3,11 +3,15 @@ package search
 import (
 	"cmp"
 	"slices"
+	"sort"
 )
 
 // optionalTriesMax bounds how many optional writes suggest looks at for one purpose. An outage
 // leaves thousands of them behind for good.
 const optionalTriesMax = 256
+
+// sumEffortMax bounds how often it looks at one of those, to find some that add up.
+const sumEffortMax = 64 * optionalTriesMax
 
 // suggest works backwards from the goal to a legal move that brings it nearer, or returns no move.
 // It leaves in s.trouble the keys that it had to deal with.
@@ -137,6 +141,9 @@ func (s *searcher) satisfy(c *cell, optional bool) move {
 		m = s.pursueRequired(c.key, onTheWay)
 	}
 	if m.kind == noMove && optional {
+		m = s.pursueCount(c.key, usable)
+	}
+	if m.kind == noMove && optional {
 		m = s.pursueOptional(c.key, direct)
 	}
 	if m.kind == noMove && optional {
@@ -177,6 +184,51 @@ func (s *searcher) pursueOptional(k int32, suits func(*cell) bool) (m move) {
 		})
 	}
 	return m
+}
+
+// pursueCount is for a key that only rises. It goes to the next number that must be found by unanswered
+// increments that add up to just that, the largest first: small ones can later stand in for a large one.
+func (s *searcher) pursueCount(k int32, usable func(*cell) bool) move {
+	counts, now := s.keys[k].counts, s.values[s.slots[k].value].number
+	next := sort.Search(len(counts), func(i int) bool { return counts[i] > now })
+	if next == len(counts) {
+		return move{}
+	}
+	gap, tries := counts[next]-now, 0
+	var steps []step
+	s.eachOptional(s.keys[k].unchosen(), func(w *cell) bool {
+		if tries++; w.effect != add || !usable(w) || s.operands[w.put].by > gap {
+			return tries < optionalTriesMax
+		}
+		steps = append(steps, step{s.operands[w.put].by, w.op})
+		return tries < optionalTriesMax && s.operands[w.put].by < gap
+	})
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(b.by, a.by) })
+	effort := sumEffortMax
+	if first := firstOfSum(steps, gap, &effort); first != none {
+		return s.pursue(first)
+	}
+	return move{}
+}
+
+// A step is an unanswered increment.
+type step struct {
+	by int64
+	op int32
+}
+
+// firstOfSum returns the first of some steps that add up to sum; or none, also if its effort runs out.
+func firstOfSum(steps []step, sum int64, effort *int) int32 {
+	for i, s := range steps {
+		if *effort--; *effort < 0 {
+			break
+		}
+		tried := i > 0 && steps[i-1].by == s.by
+		if s.by == sum || s.by < sum && !tried && firstOfSum(steps[i+1:], sum-s.by, effort) != none {
+			return s.op
+		}
+	}
+	return none
 }
 
 // likelyStart guesses what c's key started with.
