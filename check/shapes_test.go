@@ -103,6 +103,16 @@ func TestACountThatRisesBySeveralAmountsIsDecided(t *testing.T) {
 	}
 }
 
+func TestALostIncrementIsFoundAmongUnansweredOnes(t *testing.T) {
+	for _, steps := range [][]int64{{1}, {1, 2, 3, 4}} {
+		s := count(0.7, steps...)
+		s.ops, s.clients, s.unknown, s.fault, s.share = 100_000, 200, 0.05, lostWrite, 0.001
+		if result, err := check.Ops(t.Context(), s.history(), check.Options{Timeout: time.Minute}); result.Verdict != check.Invalid {
+			t.Fatalf("steps of %v: %v\n%s", steps, err, result)
+		}
+	}
+}
+
 // Small histories never get as far as the searches for hard shapes, unless no effort is allowed.
 func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 	var found atomic.Uint64

@@ -56,7 +56,7 @@ Steps on the way, each mended in the measure and not by a rule:
 - **A pace in proportion to the wait** could not both move groups one at a time at 35 ms, and all within 2 s at 100 ms. It goes by the cube.
 - **Hanging up while still leading** did nothing: the next append made the followers loyal again.
 - **A rest of 75 s after a relapse** failed torture, as in [slow-nodes.md](slow-nodes.md). A first loss against its will now begins only the
-  probation. Rests are then 25 and 50 s, and the order of return is reversed each time, so no group feels two relapses within a minute.
+  probation ([unless it had a rival](bugs/59-a-wrong-mtu.md)). Rests are then 25 and 50 s, and the order of return is reversed each time, so no group feels two relapses within a minute.
 - **Judging a node by its cell's majority** left all of a group's majority unwilling, in a cell of six, and they split the vote four times (seed 80055854). One group that it could serve is enough.
 - **Probing through the log** would have made an idle log grow. The probe has a file of its own.
 

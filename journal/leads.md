@@ -17,8 +17,14 @@ What was seen once, and what became of it.
 - **A lost frame of the founding, or of just after a reboot, costs a node every group.** True, and no broken promise: damage costs the groups that wrote in the frame, and there all did, as most do in any busy frame.
   `TestTwoNodesLoseAFrameOfEveryGroup` damages each on two nodes of five. Every group serves meanwhile, and both nodes vote again within 5 s, with no operator. It takes a third damaged disk to stop a group,
   and a power cut does not do it: that tears only a last frame, on which nothing rests. To give each group a frame of its own would add a sync for each to every start.
-- **With syncs of 300 ms, the five nodes were not all ready at once in 40 s,** though they served 4.2 s after a power cut, and every voter was live (`e5e49d3`). Three were each "not counted on" by a few groups.
-  That is the cautious side, and was known at 400 ms, but a rolling restart would wait on it. Not traced. The audit's case of B67 now waits for live voters, as that of B37 does.
+- **With syncs of 300 ms, the five nodes were not all ready at once in 40 s.** That is [B78](bugs/78-slow-voters-not-counted-on.md).
+- **200 clients that add 1 to 4 to one key, with 5% timeouts, were inconclusive after two minutes.** That is [B79](bugs/79-a-count-that-rises.md).
+- **In one run of polite closes, over 1% of a bystander's reads failed** ([sharing.md](sharing.md#figures)). Not reproduced. That run kept no errors, so the benchmark was made to print them, and run 16 times on three busy cores
+  (`Crowds/desertions/66`). None of its 32,000 reads failed, and the p99 was 28 to 355 ms. In five runs there were 2 to 12 elections, as that page says a busy node may cause, and even those failed no read.
+- **Four runs of `FarAway` at once had 1 to 3% fail** ([overload.md](overload.md#on-real-processes)). No bug was found: failures came only with too little CPU. At 1 s away, none of 2M requests failed with three cores
+  for the five nodes and the generator, nor with one core, where the median was 1.35 s. With two runs on one core, two thirds failed, none with an unknown outcome. The generator was then 5.6 s behind,
+  and the first failure was a request that it had not sent in time. The earlier runs kept no errors, so whether theirs were refusals is not known; [B48](bugs/48-client-refuses-a-light-load.md) has since mended false ones on a network that slows.
+- **A run on many machines had a request of 1 s** ([scale.md](scale.md)), and five machines had stalls of 0.2 to 1 s. SCALE
 - **`TestASnapshotOutlastsTheJamThatItMakes` passed with its bug put back.** No bug of the store's. The bug had two halves, and only one was put back: a leader no longer resigns for the jam, so no snapshot comes in a finished term.
   Both are now planted together, and the test catches them. It passes on seed 22 too.
 - **`TestAnEvenlyOverloadedClusterChangesNoLeaders` failed on seed 17.** It passes there since [B39](bugs/39-queues-feed-themselves.md), and CI plays that seed and four others. Seeds 1 to 16 showed false baselines on very thin links, which are mended there.

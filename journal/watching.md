@@ -36,7 +36,7 @@ systems (`mount -t tmpfs -o size=32m`), with no client:
 | The leader says it (`consensus/margin.go`) | Chosen. It already hears every acknowledgement, and already gossips a claim |
 
 The leader's main test names no cause: twice a second it notes the end of its log, and a voter that has not acknowledged that half
-a second later does not count. So too for rounds of confirmation. That covers hung disks, congested links and catching up alike. An idle log
+a second later does not count ([longer where most are slow](bugs/78-slow-voters-not-counted-on.md)). So too for rounds of confirmation. That covers hung disks, congested links and catching up alike. An idle log
 shows nothing, so a node also measures its free space each second, and says in its frames when there is none. A disk that hangs while
 nothing is written stays unseen; only the canary would find it.
 

@@ -22,6 +22,7 @@ To judge by groups always could be worse: between distant sites, every node may 
 **Review.** An independent review saw both tests fail without the fix, and ran 48 half-down cells of six to nine nodes, with uneven links, for 90 s each, with and without it.
 No group that had a majority was left without a leader. But leaders that never changed now do, in 20 of the 48, and the longest gap between writes rose from 0.6 s to 1.4 s (2.0 s in six runs of seven minutes).
 
-*Open:* a group may then change leader 17 times in five minutes, where the guarantees say about twice a minute (`TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute`, marked as expected to fail; it passes without the fix).
-By reading, the group comes back at the very end of the probation, so its loss comes too late for `rest` to take it for a relapse. Left to try: count a loss just after the probation as one.
-The fix stays, since a group that stops for over 5 s, or is slow for good, is worse.
+**The remainder.** A group could then change leader 17 times in five minutes, where the guarantees say about twice a minute. It came back at the very end of the probation,
+so its loss came just after that, and was never taken for a relapse. The large cell only made it plain: any node that leads only such a group would do the same.
+Now a loss that earns a rest ([B59](59-a-wrong-mtu.md)) is a relapse for 25 s after the probation, too. So two rests of 25 s begin at least a minute apart, however late the fault shows.
+The test is `sim.TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute`. The cost is that a node which is slow twice within a minute rests 50 s the second time, where that took twice within 35 s.

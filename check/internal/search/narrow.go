@@ -271,6 +271,10 @@ func (p *Problem) orderCounts() {
 		k := &p.keys[c.key]
 		if i == 0 || finders[i-1].key != c.key {
 			k.counts = k.counts[:0] // those of the last round
+		} else if before := finders[i-1]; before.effect == put && p.values[c.want].number < p.values[before.put].number {
+			// That increment leaves this number behind, so neither can come after the other.
+			a, b := &p.ops[before.op], &p.ops[c.op]
+			p.contradict(min(a.hi, b.hi), max(a.lo, b.lo), *c)
 		}
 		if k.added {
 			k.counts = append(k.counts, p.values[c.want].number)
