@@ -24,7 +24,8 @@ What was seen once, and what became of it.
 - **Four runs of `FarAway` at once had 1 to 3% fail** ([overload.md](overload.md#on-real-processes)). No bug was found: failures came only with too little CPU. At 1 s away, none of 2M requests failed with three cores
   for the five nodes and the generator, nor with one core, where the median was 1.35 s. With two runs on one core, two thirds failed, none with an unknown outcome. The generator was then 5.6 s behind,
   and the first failure was a request that it had not sent in time. The earlier runs kept no errors, so whether theirs were refusals is not known; [B48](bugs/48-client-refuses-a-light-load.md) has since mended false ones on a network that slows.
-- **A run on many machines had a request of 1 s** ([scale.md](scale.md)), and five machines had stalls of 0.2 to 1 s. SCALE
+- **A run on many machines had a request of 1 s** ([scale.md](scale.md)), and five machines had stalls of 0.2 to 1 s. Still not traced, as the machines are gone, but no promise is broken: a request has 2 s.
+  On one machine, at 10,000 requests a second for 20 s, the slowest took 37 ms; with 1% of packets lost, 182 ms. So a little loss alone does not explain it. Those runs were on shared hosts, and links were not yet [bounded](bugs/39-queues-feed-themselves.md).
 - **`TestASnapshotOutlastsTheJamThatItMakes` passed with its bug put back.** No bug of the store's. The bug had two halves, and only one was put back: a leader no longer resigns for the jam, so no snapshot comes in a finished term.
   Both are now planted together, and the test catches them. It passes on seed 22 too.
 - **`TestAnEvenlyOverloadedClusterChangesNoLeaders` failed on seed 17.** It passes there since [B39](bugs/39-queues-feed-themselves.md), and CI plays that seed and four others. Seeds 1 to 16 showed false baselines on very thin links, which are mended there.

@@ -24,5 +24,6 @@ No group that had a majority was left without a leader. But leaders that never c
 
 **The remainder.** A group could then change leader 17 times in five minutes, where the guarantees say about twice a minute. It came back at the very end of the probation,
 so its loss came just after that, and was never taken for a relapse. The large cell only made it plain: any node that leads only such a group would do the same.
-Now a loss that earns a rest ([B59](59-a-wrong-mtu.md)) is a relapse for 25 s after the probation, too. So two rests of 25 s begin at least a minute apart, however late the fault shows.
-The test is `sim.TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute`. The cost is that a node which is slow twice within a minute rests 50 s the second time, where that took twice within 35 s.
+Now a loss that earns a rest ([B59](59-a-wrong-mtu.md)) is a relapse until 10 s after the last group came back, so the last is tried for as long as the first.
+The test is `sim.TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute`. A second spell may now cost a rest of 50 s for about 10 s longer.
+A fault that shows only after a node has led well for 10 s still counts as a new one. A fixed 25 s after the probation would cover that, but doubled the rest for a second, separate spell (`TestLeaderShortOfCPUGivesWayUntilItHasRecovered`).

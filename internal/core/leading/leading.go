@@ -19,7 +19,6 @@
 package leading
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -115,6 +114,7 @@ type Policy struct {
 	rivalledTicks int           // in a row
 	arrears       float64       // of a step
 	steppedAt     time.Duration
+	gainedAt      time.Duration // the latest group
 	lostAt        time.Duration // the latest group, in a way that begins a rest
 	rested        time.Duration // the length of the latest rest
 	welcomeAt     time.Duration // when the rest and the probation are both over
@@ -165,7 +165,10 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 			*s = seat{}
 			continue
 		}
-		if s.since, leads = cmp.Or(s.since, p.Now), true; p.handOver(r, s, quota > 0) && quota > 0 {
+		if s.since == 0 {
+			s.since, p.gainedAt = p.Now, p.Now
+		}
+		if leads = true; p.handOver(r, s, quota > 0) && quota > 0 {
 			quota--
 			p.rest(restTime)
 		}
@@ -323,9 +326,11 @@ func (p *Policy) earnedRest() time.Duration {
 }
 
 // rest is longer after a relapse, and the groups then return in the opposite order. So a fault that lasts costs a group two changes a minute at most.
-// A fault takes time to show, and a group may return at the very end of the probation. So a loss is a relapse for its own length after that, too.
 func (p *Policy) rest(length time.Duration) {
-	if left := p.welcomeAt - p.Now; left > -length && left <= probationTime && p.Now >= p.lostAt+steadyTime {
+	left := p.welcomeAt - p.Now
+	// A fault takes time to show, so a group that returns at the very end of the probation needs as long as the first did.
+	onProbation := left > 0 || left > -length && p.Now < p.gainedAt+probationTime
+	if onProbation && left <= probationTime && p.Now >= p.lostAt+steadyTime {
 		length = restTime + min(p.rested, restTime)
 		p.own.reversed = !p.own.reversed
 	}
