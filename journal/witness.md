@@ -39,8 +39,8 @@ A start that cannot see a replica makes an empty one, whose base record ends the
 The sign of life is an entry, a snapshot or a request for a vote. Our first idea was any record at all, but a refused pre-vote brings a
 higher term, and that is a record. A term with no vote promises nothing, so it waits.
 
-The price is a log that grows for as long as a group is lost on most of its nodes. A full disk loses nothing, and such a group needs an
-operator anyway. It also made snapshots simpler: a damaged one is no longer renamed, nor its replica dropped. And an error from the drive
+The price was a log that grew for as long as a group was lost on most of its nodes, so the third option has since been added ([B73](bugs/73-a-lost-group-fills-disks.md)).
+The choice also made snapshots simpler: a damaged one is no longer renamed, nor its replica dropped. And an error from the drive
 that passes does no harm, since nothing was done about it.
 
 All this needs the loss to be noticed. Each frame says which segment the log begins with, and none is deleted until a durable frame has let it go.

@@ -26,6 +26,8 @@ func TestEachRuleOfTheWitnessIsNeeded(t *testing.T) {
 		{"StartsNameTheirRun", "", exposed},
 		{"SummarisesOneFrame", "", exposed},
 		{"SummaryHasTheDoubt", "", exposed},
+		{"BridgeNamesItsAnchor", "", exposed},
+		{"BridgeHasTheGroups", "", exposed},
 		{"PeersExposeOtherRuns", "", remembers},
 	}
 	for _, s := range switches {

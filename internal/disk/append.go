@@ -85,6 +85,7 @@ func (d *Disk) finish(err error) error {
 		return err
 	}
 	d.head.advance(d.follows, d.records)
+	d.advanceBridge()
 	d.frame, d.records = wire.Reusable(d.frame), nil
 	// A witness left behind the log would later vouch for a rollback.
 	if err := d.witness.write(d.log.Last()); err != nil {

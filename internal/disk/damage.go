@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,11 @@ type head struct {
 	run    uint32
 	doubt  recovery.Standing // in a run's first frame: no replica before it is better than this (W1)
 	before summary
+	bridge *bridge // or nil
 }
+
+// hasBridge is a flag beside the run.
+const hasBridge = 1 << 32
 
 // Each frame summarises the one before. So if a frame is damaged, the next says
 // what it held, and all other groups are whole (W4).
@@ -30,19 +35,35 @@ type summary struct {
 
 func (h *head) append(b []byte) []byte {
 	s := &h.before
-	b = wire.AppendUints(b, uint64(h.run), uint64(h.doubt), uint64(s.follows), uint64(s.doubt), uint64(len(s.groups)))
-	for _, g := range s.groups {
-		b = wire.AppendUints(b, uint64(g))
+	b = wire.AppendUints(b, uint64(h.run)|hasBridge*wire.Bit(h.bridge != nil), uint64(h.doubt), uint64(s.follows), uint64(s.doubt))
+	if b = appendGroups(b, s.groups); h.bridge != nil {
+		b = h.bridge.append(b)
 	}
 	return b
 }
 
 func decodeHead(d *wire.Decoder) head {
-	h := head{uint32(d.Uint()), consensus.DecodeStanding(d), summary{follows: uint32(d.Uint()), doubt: consensus.DecodeStanding(d)}}
-	for range d.Count() {
-		h.before.groups = append(h.before.groups, placement.GroupID(d.Uint()))
+	run := d.Uint()
+	h := head{run: uint32(run), doubt: consensus.DecodeStanding(d), before: summary{uint32(d.Uint()), consensus.DecodeStanding(d), decodeGroups(d)}}
+	if run&hasBridge != 0 {
+		h.bridge = decodeBridge(d)
 	}
 	return h
+}
+
+func appendGroups(b []byte, groups []placement.GroupID) []byte {
+	b = wire.AppendUints(b, uint64(len(groups)))
+	for _, g := range groups {
+		b = wire.AppendUints(b, uint64(g))
+	}
+	return b
+}
+
+func decodeGroups(d *wire.Decoder) (groups []placement.GroupID) {
+	for range d.Count() {
+		groups = append(groups, placement.GroupID(d.Uint()))
+	}
+	return groups
 }
 
 // advance turns a frame's head into that of the next.
@@ -61,12 +82,19 @@ type reading struct {
 	end      end
 	next     head
 	damage   error // the latest found
+	cause    error // the latest that is surely no hollow, and so may be mended
 	gap      bool  // some of it comes after the latest frame
 	broken   bool  // some of the rest is not at a fork
+	bridged  bool  // some of it may be a hollow
 }
 
-func (r *reading) Gap(damage error)      { r.damage, r.gap = damage, true }
-func (r *reading) Beheaded(damage error) { r.damage, r.broken = damage, true }
+func (r *reading) Gap(damage error) { r.damage, r.gap = damage, true }
+
+func (r *reading) Beheaded(damage error) {
+	if r.damage, r.broken = damage, true; r.cause == nil || !r.bridged {
+		r.cause = damage
+	}
+}
 
 func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	d := wire.NewDecoder(data)
@@ -74,20 +102,14 @@ func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	if r.gap {
 		// A fork followed an end that was known to be short. With the rest put back, it does not fit.
 		r.broken = r.broken || h.doubt != recovery.Amnesiac
-		if h.before.follows != previous.Sum { // more than one frame is gone
-			h.before.doubt = recovery.Amnesiac
-		}
-		r.replicas.Doubt(h.before.doubt)
-		for _, g := range h.before.groups {
-			r.replicas.Interrupt(g)
-		}
+		r.cross(&h, previous)
 		r.gap, previous = false, wal.Mark{} // the frame before this one is not known
 	}
 	r.replicas.Doubt(h.doubt)
 	if r.end = (end{Last: frame}); h.run == r.next.run {
 		r.end.Before = previous
 	}
-	r.next = h
+	r.next, r.next.bridge = h, nil
 	r.next.advance(previous, d.Rest())
 	for d.More() {
 		if err := r.replicas.Add(frame.Batch, d.Bytes()); err != nil {
@@ -95,6 +117,24 @@ func (r *reading) Frame(frame wal.Mark, data []byte) error {
 		}
 	}
 	return d.Err()
+}
+
+// cross judges the gap between a frame and the next that was found.
+func (r *reading) cross(h *head, previous wal.Mark) {
+	switch {
+	case h.before.follows == previous.Sum: // one frame is gone
+		r.cause = r.damage
+		r.replicas.Doubt(h.before.doubt)
+		for _, g := range h.before.groups {
+			r.replicas.Interrupt(g)
+		}
+	case h.bridge != nil && h.bridge.anchor == previous.Sum:
+		r.bridged = true
+		h.bridge.cross(r.replicas)
+	default:
+		r.cause = r.damage
+		r.replicas.Doubt(recovery.Amnesiac)
+	}
 }
 
 // weighDamage reports damage that costs the node a group. Any other has been healed, or hit nothing that counts.
@@ -110,6 +150,9 @@ func (d *Disk) weighDamage(standing recovery.Standing, read *reading) error {
 	}
 	if d.Sole && (read.gap || read.broken) { // at a fork it has doubted all that came before, and waits to be vouched for
 		return read.damage
+	}
+	if !read.gap {
+		read.damage = cmp.Or(read.cause, read.damage)
 	}
 	d.Log.Error("part of the log cannot be read; in the groups that it held, the node will not count until it has caught up. "+putBackAdvice,
 		"groups", lost, "reason", read.damage)

@@ -167,6 +167,9 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	replicas := read.replicas.Replicas()
 	groups, err := d.loadStates(replicas)
 	d.incomplete = read.damage != nil || len(groups) < len(replicas) || slices.ContainsFunc(replicas, (*consensus.Stored).Interrupted)
+	if d.incomplete && !c.Sole { // which would take the hollow for a missing file, and wait for it
+		d.log.Keep()
+	}
 	if err == nil {
 		d.openQueue()
 	}

@@ -1,12 +1,24 @@
-# B73: while one group is lost on three nodes, their disks fill (open)
+# B73: while one group was lost on three nodes, their disks filled
 
-**How it shows.** Three nodes start without a file. The groups that are whole go on, but those nodes release no log: in the simulator, 48 KB became 577 KB.
-Once their disks are full, every group of the cell stops. Nothing is lost. The group is reported as down from the start, and the disks' alerts come later.
+**How it showed.** Three nodes started without a file. The groups that were whole went on, but those nodes released no log: in the simulator, 48 KB became 577 KB.
+Once their disks were full, every group of the cell stopped. Nothing was lost.
 
-**Cause.** The log that the start found may be the only copy of that group ([witness.md](../witness.md)), and a log can only be released from its oldest end.
+**Cause.** The log that the start found may be the only copy of that group ([witness.md](../witness.md)), and a log could only be released from its oldest end.
 
-**Not mended.** What is written after the start has nothing of the lost group, so those files could go. But once the missing file is back, a start must read across that gap, and needs three things
-from it: the worst doubt of any start in it, the groups that wrote in it, and those that were dropped in it. A later start may also lose a group whose only copy is in the files that the first would delete.
-That is a new rule for judging a disk. It belongs in [witness.murphi](../../spec/witness.murphi) first, as a mistake in it turns an outage into lost writes. It has not been tried.
+**Fix** ([bridge.go](../../internal/disk/bridge.go)). A start that missed something keeps every file that it found. Those that the process adds are deleted as usual, which leaves a *hollow*.
+Each frame in them has a *bridge*: the checksum of the last frame that is kept, and the groups that have written, or been dropped, since. A start that crosses a gap by a bridge treats those groups as after
+any long gap, and spares the rest. That is W5, in [witness.murphi](../../spec/witness.murphi). A start need not know whether the gap was meant.
 
-**Test.** `TestALostGroupDoesNotFillTheDisks`, marked. It also puts the files back, so it holds a fix to keeping them of use.
+- Every group that wrote in the hollow has a base after it, and the lost group wrote nothing. So a start comes to the same replicas with the hollow as without.
+- The hollow hides no doubt: only a start writes one, and that frame is kept.
+- A later start that loses another group keeps all that *it* found, and begins a hollow of its own.
+
+To move the found log aside would have left two logs for a start to choose between, and a file that is put back would have gone into the wrong one.
+
+**Tests.** `TestALostGroupDoesNotFillTheDisks`, `TestCrashAtEveryStepOfHollowing`, `TestALaterStartLosesAnotherGroup`, `TestABridgeSparesOnlyThoseThatLostNothing` and
+`TestAReplicaThatWasDroppedInAHollowStaysDropped`, with six planted bugs; `disk.TestAStartNamesTheMissingFileAndNotTheHollow`.
+
+**Cost.** While a group is lost, each frame has a byte or two for each group, and log files are made and deleted instead of reused. The bridge is part of format 7.
+
+**What is left.** Each restart in that state keeps one more log of the usual length. If the last kept frame is damaged too, the lost group comes back amnesiac, as after any long gap.
+A cluster's only node makes no hollow; it serves nothing until it is vouched for, which ends the keeping.

@@ -257,9 +257,18 @@ func (rec Replay) Doubt(standing recovery.Standing) {
 	}
 	for group, s := range rec {
 		if standing == recovery.Amnesiac {
-			rec.Interrupt(group)
+			rec.Condemn(group)
+		} else {
+			s.Doubt(standing)
 		}
-		s.Doubt(standing)
+	}
+}
+
+// Condemn interrupts a replica, and holds out no hope that its log will be mended.
+func (rec Replay) Condemn(group placement.GroupID) {
+	if s := rec[group]; s != nil {
+		rec.Interrupt(group)
+		s.Doubt(recovery.Amnesiac)
 	}
 }
 
@@ -286,6 +295,12 @@ func GroupOf(record []byte) placement.GroupID {
 	d := wire.NewDecoder(record)
 	d.Uint()
 	return placement.GroupID(d.Uint())
+}
+
+// Drops reports whether a record ends its group's replica.
+func Drops(record []byte) bool {
+	d := wire.NewDecoder(record)
+	return d.Uint() == recordDrop
 }
 
 // Replicas returns what the log holds, in order of group.

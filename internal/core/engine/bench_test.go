@@ -52,6 +52,7 @@ func (m *cellMember) Aside(jobs []func()) {
 func (*cellMember) AwaitAside()                       {}
 func (*cellMember) Probe()                            {}
 func (*cellMember) Release(uint64)                    {}
+func (*cellMember) Hollow(uint64)                     {}
 func (*cellMember) Discard(placement.GroupID, uint64) {}
 
 func (c *cell) Answered(r *group.Request) {

@@ -39,6 +39,7 @@ type checkpoints struct {
 	saving   []*Snapshot
 
 	released  uint64 // a batch
+	hollowed  uint64 // likewise
 	deletedAt uint64 // the count of syncs by which the log before it has gone
 	nudge     bool   // this batch is written even if it is empty, so that an idle node gets that far
 }
@@ -67,7 +68,7 @@ func (e *Engine) roundBytes(spare bool) int64 {
 
 func (e *Engine) tickCheckpoints() {
 	if idle := len(e.unsynced) == 0 && len(e.records) == 0; idle && e.ticks%nudgeTicks == 0 {
-		e.release(e.neededFrom()) // a reason to keep the log may have gone
+		e.release(e.needed()) // a reason to keep the log may have gone
 		e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin
 	}
 
@@ -128,9 +129,13 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 	}
 }
 
-func (e *Engine) release(batch uint64) {
-	if batch > e.released {
-		e.released, e.deletedAt = batch, e.syncs+framesToDelete
-		e.World.Release(batch)
+func (e *Engine) release(n need) {
+	switch {
+	case n.found && n.from > e.hollowed:
+		e.hollowed, e.deletedAt = n.from, e.syncs+framesToDelete
+		e.World.Hollow(n.from)
+	case !n.found && n.from > e.released:
+		e.released, e.deletedAt = n.from, e.syncs+framesToDelete
+		e.World.Release(n.from)
 	}
 }

@@ -46,6 +46,8 @@ type World interface {
 	Probe()
 	// Release gives up the log before the batch.
 	Release(batch uint64)
+	// Hollow does too, but keeps all that the start found.
+	Hollow(batch uint64)
 	// Save writes a snapshot file and leads to Saved.
 	Save(*Snapshot)
 	// Discard deletes a group's snapshot files from before the index.

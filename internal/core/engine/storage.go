@@ -43,11 +43,17 @@ type storage struct {
 }
 
 type unsyncedBatch struct {
-	batch   uint64
-	bytes   int
-	since   time.Duration
-	news    bool   // it has more than checkpoints
-	release uint64 // once it is durable, no start needs the log before this batch
+	batch uint64
+	bytes int
+	since time.Duration
+	news  bool // it has more than checkpoints
+	need  need // once it is durable
+}
+
+// A need is the log that a start must find.
+type need struct {
+	from  uint64 // a batch, or 0 for all
+	found bool   // and whatever the last start found
 }
 
 // A discard waits until the records that make the files garbage are durable.
@@ -86,7 +92,7 @@ func (e *Engine) flushRecords() {
 	}
 	u := unsyncedBatch{batch: e.batch, bytes: len(e.records), since: e.now.Monotonic, news: len(e.records) > e.restated}
 	if n := len(e.discards); n > 0 && e.discards[n-1].batch == e.batch { // every new base comes with one
-		u.release = e.neededFrom()
+		u.need = e.needed()
 	}
 	e.World.Append(e.batch, e.records)
 	e.unsynced, e.unsyncedBytes = append(e.unsynced, u), e.unsyncedBytes+u.bytes
@@ -103,7 +109,7 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 	e.unsynced = slices.DeleteFunc(e.unsynced, func(u unsyncedBatch) bool {
 		if u.batch <= batch {
 			frameBytes, news = frameBytes+u.bytes, news || u.news
-			e.release(u.release)
+			e.release(u.need)
 		}
 		return u.batch <= batch
 	})
@@ -131,20 +137,18 @@ func (e *Engine) padding(frameBytes int) int {
 // No file can show that a map is new enough to say which groups the disk holds: it may have gone back with the map.
 func (e *Engine) MapShown(version uint64) { e.mapShown = version }
 
-// neededFrom is the oldest batch that a start will need once all that has been written is durable, or 0 for all.
-func (e *Engine) neededFrom() (batch uint64) {
+// needed holds once all that has been written is durable.
+func (e *Engine) needed() need {
+	var batch uint64
 	for _, h := range e.replicas {
 		if base := h.Replica().BaseBatch(); base != 0 && (batch == 0 || base < batch) {
 			batch = base
 		}
 	}
-	if batch != 0 && !e.keepsLog() {
-		return batch
-	}
-	return 0
+	return need{batch, batch != 0 && e.keepsLog()}
 }
 
-// keepsLog reports whether the log may have the only copy of a group: the start
+// keepsLog reports whether the log that the start found may have the only copy of a group: it
 // missed something, and a group has since neither been copied here nor moved off.
 func (e *Engine) keepsLog() bool {
 	if !e.Incomplete {

@@ -24,6 +24,7 @@ type shelf struct {
 
 func (s *shelf) Append(batch uint64, _ []byte)         { s.appended = batch }
 func (s *shelf) Release(batch uint64)                  { s.released = batch }
+func (*shelf) Hollow(uint64)                           {}
 func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.discarded, i) }
 func (s *shelf) Save(snapshot *Snapshot)               { s.saved = append(s.saved, snapshot) }
 func (s *shelf) AwaitAside()                           {}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 )
 
 var (
@@ -53,6 +54,8 @@ type Log struct {
 	replayed  uint64 // the segment of the newest frame that Open found
 	released  uint64 // batches before this are no longer needed
 	oldest    uint64 // the first segment that is needed, as the newest frame says
+	kept      uint64 // the segments up to this one outlast Hollow; 0 if all do
+	hollowed  uint64 // after those, batches before this are no longer needed
 	buffer    []byte // Blocks
 	pending   pending
 }
@@ -119,7 +122,8 @@ func (l *Log) zerosAfter(dataBytes int) int {
 // Overwrites reports whether a frame of that much data would go over blocks that are there, and so change nothing else.
 func (l *Log) Overwrites(dataBytes int) bool {
 	begun := l.file != nil && l.Newest == l.current().number
-	return begun && !l.surplus() && l.offset < l.SegmentBytes && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
+	_, surplus := l.surplus()
+	return begun && !surplus && l.offset < l.SegmentBytes && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
 }
 
 // Submit begins what Append does, for a frame that Overwrites. No other may be begun until Reap is done.
@@ -165,7 +169,20 @@ func (l *Log) advance() {
 func (l *Log) current() *segment { return &l.segments[len(l.segments)-1] }
 
 // Release says that batches before this one will never be replayed again.
-func (l *Log) Release(batch uint64) { l.released = max(l.released, batch) }
+func (l *Log) Release(batch uint64) {
+	if batch > l.released {
+		l.released, l.kept = batch, 0
+	}
+}
+
+// Keep allows Hollow until the next Release, and has it spare the segments that there are now.
+func (l *Log) Keep() { l.kept = l.current().number }
+
+// Kept reports whether Keep holds, and if so whether the newest frame is in one of its segments.
+func (l *Log) Kept() (holds, newest bool) { return l.kept != 0, l.current().number <= l.kept }
+
+// Hollow is Release for the segments after those that are kept. Open will find them missing, so the owner must be able to read across them.
+func (l *Log) Hollow(batch uint64) { l.hollowed = batch }
 
 // Fork has the next frame begin a segment, so that it is not written over frames that may only be out of sight.
 func (l *Log) Fork() {
@@ -181,7 +198,7 @@ func (l *Log) nextSegment() error {
 	if n := len(l.segments); n > 0 {
 		next.number = max(next.number, l.segments[n-1].number+1)
 	}
-	if err := l.removeWhile(func() bool { return l.spare(0) && l.segments[0].flawed }); err != nil {
+	if err := l.removeWhile(func() (int, bool) { return 0, l.spare(0) && l.segments[0].flawed }); err != nil {
 		return err
 	}
 	if l.spare(0) {
@@ -200,13 +217,13 @@ func (l *Log) nextSegment() error {
 	return l.syncDir()
 }
 
-// removeWhile goes oldest first and one at a time, so that a crash leaves no gap.
-func (l *Log) removeWhile(unwanted func() bool) error {
-	for unwanted() {
-		if err := l.FS.Remove(l.path(l.segments[0].number)); err != nil {
+// removeWhile goes oldest first and one at a time, so that a crash leaves no gap but the hollow.
+func (l *Log) removeWhile(unwanted func() (i int, ok bool)) error {
+	for i, ok := unwanted(); ok; i, ok = unwanted() {
+		if err := l.FS.Remove(l.path(l.segments[i].number)); err != nil {
 			return err
 		}
-		l.segments = l.segments[1:]
+		l.segments = slices.Delete(l.segments, i, i+1)
 		if err := l.syncDir(); err != nil {
 			return err
 		}
@@ -214,9 +231,17 @@ func (l *Log) removeWhile(unwanted func() bool) error {
 	return nil
 }
 
-// surplus reports whether there are too many spare segments. A snapshot releases a share
-// of the log at once, which is kept: to delete it and grow it again would hold up the frames.
-func (l *Log) surplus() bool { return l.spare(2 + len(l.segments)/segmentsPerSpare) }
+// surplus finds a segment that is in the hollow, or a spare one if there are too many. A snapshot releases
+// a share of the log at once, which is kept: to delete it and grow it again would hold up the frames.
+func (l *Log) surplus() (i int, ok bool) {
+	if l.kept != 0 {
+		i := slices.IndexFunc(l.segments, func(s segment) bool { return s.number > l.kept })
+		if i >= 0 && i < len(l.segments)-1 && l.segments[i].lastBatch < l.hollowed {
+			return i, true
+		}
+	}
+	return 0, l.spare(2 + len(l.segments)/segmentsPerSpare)
+}
 
 // spare reports whether the i'th oldest segment is no longer needed. A durable frame must say so first.
 func (l *Log) spare(i int) bool {

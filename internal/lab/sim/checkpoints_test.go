@@ -11,7 +11,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 var deaths = []func(*machine){(*machine).kill, (*machine).reboot}
@@ -171,7 +170,6 @@ func TestTheLogIsShortWithManyGroups(t *testing.T) {
 
 // The log may have the only copy of the lost group. But what is logged after the start has nothing of it.
 func TestALostGroupDoesNotFillTheDisks(t *testing.T) {
-	known.Bug(t, 73, `bytes of log`)
 	scenario(t, manyGroups, func(c stage) {
 		c.fillLog()
 		each((*machine).kill, c.machines...)

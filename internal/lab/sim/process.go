@@ -43,9 +43,10 @@ type process struct {
 	transfers    int
 	pieces       [machinesMax + 1]framing.Assembler // that it has sent to each machine
 
-	records         []byte // that wait for the disk
-	batch, released uint64
-	appending       bool
+	records            []byte // that wait for the disk
+	batch              uint64
+	released, hollowed uint64
+	appending          bool
 }
 
 func (p *process) alive() bool { return p.process == p }
@@ -151,10 +152,12 @@ func (p *process) Append(batch uint64, records []byte) {
 }
 
 func (p *process) Release(batch uint64) { p.released = batch }
+func (p *process) Hollow(batch uint64)  { p.hollowed = batch }
 
 func (p *process) appendGathered() {
 	if !p.appending && p.batch > p.syncedBatch {
 		p.disk.Release(p.released)
+		p.disk.Hollow(p.hollowed)
 		p.append(p.batch, p.records, p.sim.lasting(p.syncTime))
 		p.appending, p.records = true, nil
 	}

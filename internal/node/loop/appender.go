@@ -27,6 +27,7 @@ const (
 type appender struct {
 	next, frame batches
 	released    uint64
+	hollowed    uint64
 	state       appenderState
 	began       time.Time     // of the frame
 	missed      time.Time     // when the loop last found it unfinished,
@@ -57,6 +58,7 @@ func (w world) Append(batch uint64, records []byte) {
 }
 
 func (w world) Release(batch uint64) { w.appender.released = batch }
+func (w world) Hollow(batch uint64)  { w.appender.hollowed = batch }
 
 // host runs the loop until it returns. It may be abandoned in submitLog, and called again on another goroutine.
 func (l *Loop) host(loop func()) {
@@ -110,6 +112,7 @@ func (l *Loop) submitLog() {
 	a.frame, a.next = a.next, batches{records: a.frame.records}
 	a.began, a.unwatched = time.Now(), 0
 	l.disk.Release(a.released)
+	l.disk.Hollow(a.hollowed)
 	if a.began.Before(a.restUntil) || !l.disk.CanSubmit(a.frame.records) {
 		l.leaveToWorker()
 		return

@@ -1,0 +1,38 @@
+package disk
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// An operator must not be sent to look for a file that the node has deleted.
+func TestAStartNamesTheMissingFileAndNotTheHollow(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	r.must(store(d, 2, 2))
+	r.must(store(d, 2, 3))
+	r.Groups = []placement.GroupID{1, 2}
+	r.must(os.Rename(r.segment(2), r.root+"/away"))
+	r.must(os.Remove(r.segment(1)))
+
+	d, _ = r.start()
+	for index := uint64(4); index < 10; index++ {
+		r.must(store(d, 2, index))
+		d.Hollow(d.LastBatch())
+	}
+	if _, err := os.Stat(r.segment(6)); err == nil {
+		t.Fatal("there is no hollow")
+	}
+	r.logs.Reset()
+	if got := r.standings(); got != "2:sound" || !strings.Contains(r.logs.String(), r.segment(1)) {
+		t.Errorf("it has %q, and logs %s", got, &r.logs)
+	}
+	r.must(os.Rename(r.root+"/away", r.segment(2)))
+	if got := r.standings(); got != "1:sound 2:sound" {
+		t.Errorf("with the file back, it has %q", got)
+	}
+}
