@@ -95,6 +95,14 @@ func (l *log) trim(index uint64, bytesMax int64) {
 	}
 }
 
+// bytesIn is the size of the entries of (lo, hi].
+func (l *log) bytesIn(lo, hi uint64) (bytes int64) {
+	for _, e := range l.entries[lo-l.base.Index : hi-l.base.Index] {
+		bytes += e.size()
+	}
+	return bytes
+}
+
 // slice returns the entries of [lo, hi), or as many as fit, but at least one.
 func (l *log) slice(lo, hi, bytesMax uint64) []*pb.Entry {
 	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]

@@ -126,6 +126,23 @@ func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 // elsewhere: that of its admission, or of its generation. Until then its word counts for nothing, so it may forget it.
 func (r *Replica) provisional() bool { return r.baseBatch == 0 }
 
+// mayWriteBase is for a provisional replica that is to be so no longer. A base is one record, with every entry since the snapshot,
+// and is copied several times on its way to the disk. If that is too much, the replica waits for a snapshot of its own.
+func (r *Replica) mayWriteBase() bool {
+	if !r.overlong {
+		r.process()
+		r.overlong = r.applied != r.snapshot && !r.host.CanRestate(r.log.bytesIn(r.snapshot.Index, r.applied.Index))
+	}
+	return !r.overlong
+}
+
+// WantsCheckpoint reports whether the replica will stay provisional until one has been saved.
+func (r *Replica) WantsCheckpoint() bool { return r.overlong }
+
+// shortening means that it is being saved. The replica takes no entries meanwhile, and does not lead, or
+// its log might be too long again. It counts for nothing yet, so nobody waits for it.
+func (r *Replica) shortening() bool { return r.overlong && r.saving != nil }
+
 func (r *Replica) writeStanding() {
 	if r.provisional() {
 		r.writeBase(r.snapshot, &r.found)
@@ -163,7 +180,7 @@ func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 }
 
 func (r *Replica) rebase(snapshot Position, batch uint64) {
-	r.snapshot, r.baseBatch = snapshot, batch
+	r.snapshot, r.baseBatch, r.overlong = snapshot, batch, false
 	r.host.DiscardSnapshots(r.group, snapshot.Index)
 }
 

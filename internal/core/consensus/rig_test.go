@@ -58,6 +58,7 @@ func (r *rig) Random() uint64                                 { r.draws++; retur
 func (r *rig) Logger() *slog.Logger                           { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                                 { return r.synced }
 func (r *rig) ReserveLog(bytes int64) bool                    { return bytes <= catchUpBytesMax }
+func (r *rig) CanRestate(bytes int64) bool                    { return bytes <= 8<<20 }
 func (r *rig) SendSnapshot(install *Message)                  { r.Send(install) }
 func (r *rig) DiscardSnapshots(_ placement.GroupID, i uint64) { r.discardBefore = i }
 func (r *rig) Memo() Memo                                     { return Memo{} }

@@ -15,7 +15,8 @@ import (
 // A Checkpoint is a position at which the machine's state is being saved.
 type Checkpoint struct {
 	Position
-	batch uint64 // of its record
+	batch  uint64 // of its record
+	config membership.Config
 }
 
 // BaseBatch is the oldest batch of the write-ahead log that the replica needs, or 0 if it has written nothing yet.
@@ -31,9 +32,11 @@ func (r *Replica) Checkpoint() *Checkpoint {
 		r.writeBase(r.snapshot, &r.config)
 		return nil
 	}
-	r.restate(recordCheckpoint, r.applied, &r.config)
-	r.writeAncestry()
-	r.saving = &Checkpoint{r.applied, r.written}
+	if !r.provisional() { // or it has nothing on the disk to add to
+		r.restate(recordCheckpoint, r.applied, &r.config)
+		r.writeAncestry()
+	}
+	r.saving = &Checkpoint{r.applied, r.written, r.config}
 	return r.saving
 }
 
@@ -41,10 +44,18 @@ func (r *Replica) Checkpoint() *Checkpoint {
 func (r *Replica) Checkpointed(c *Checkpoint, saved bool) {
 	r.process()
 	if r.saving == c && saved {
+		r.restOn(c)
+	}
+	r.saving = nil
+}
+
+func (r *Replica) restOn(c *Checkpoint) {
+	if r.provisional() {
+		r.writeBase(c.Position, &c.config)
+	} else {
 		r.write(r.appendProgress(wire.AppendUints(r.record(recordSaved), c.Index), nil))
 		r.rebase(c.Position, c.batch)
 	}
-	r.saving = nil
 }
 
 // TrimLog forgets the oldest applied entries until the rest fit. A follower that needs them gets a snapshot.
@@ -158,7 +169,7 @@ func (r *Replica) Install(m *Message) {
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)
 		r.machine.Restore()
-		if r.provisional() && r.standing != recovery.Sound {
+		if r.provisional() && r.standing != recovery.Sound && !r.overlong {
 			r.snapshot, r.found = at, r.config
 		} else {
 			r.writeBase(at, &r.config)

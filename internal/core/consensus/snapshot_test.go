@@ -5,7 +5,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestACheckpointMovesTheBaseOnlyOnceItIsSaved(t *testing.T) {
@@ -242,18 +241,76 @@ func TestASnapshotThatIsUnderWayWillDoForTheNextTerm(t *testing.T) {
 	r.expect(len(r.take(Install)) == 0, "it sent another")
 }
 
-// Its log since the snapshot can be as long as the limit on data, and a record is copied four more times on its way to the disk.
-func TestAReplicaThatLostRecordsIsNotRestatedInOneRecord(t *testing.T) {
-	known.Bug(t, 74, `one record has`)
+// withLongLog returns a replica that has lost records, and has 32 MiB of those before.
+func withLongLog(t *testing.T) *rig {
 	r := newRig(t, 3)
 	r.follow(2)
 	for range 32 {
 		r.hear(r.next(r.log.last().Index, entry{data: make([]byte, 1<<20)}))
 	}
+	r.follow(2, entry{}) // with which the commit index goes to the disk
 	r.restartAs(recovery.Amnesiac)
-	r.hear(r.next(r.log.last().Index+1, recording(r.id, r.generation)))
-	for _, record := range r.records {
-		r.expect(len(record) < 16<<20, "one record has %d MiB", len(record)>>20)
+	return r
+}
+
+// Its log since the snapshot can be as long as the limit on data, and a record is copied four more times on its way to the disk.
+func TestAReplicaThatLostRecordsIsNotRestatedInOneRecord(t *testing.T) {
+	for cause, clear := range map[string]func(*rig){
+		"an entry": func(r *rig) { r.hear(r.next(r.log.last().Index+1, recording(r.id, r.generation))) },
+		"a vouch":  func(r *rig) { r.Vouch(recovery.Amnesiac); r.hear() },
+	} {
+		r := withLongLog(t)
+		before := len(r.records)
+		r.expect(!r.WantsCheckpoint(), "it would write before %s", cause)
+		clear(r)
+		for _, saved := range []bool{false, true} {
+			r.expect(r.WantsCheckpoint(), "after %s, it wants no checkpoint", cause)
+			c := r.Checkpoint()
+			for range 32 {
+				r.hear(r.next(r.log.last().Index, entry{data: make([]byte, 1<<20)}))
+			}
+			r.expect(len(r.records) == before && r.standing == recovery.Amnesiac, "after %s, it did not wait for its snapshot", cause)
+			r.Checkpointed(c, saved)
+			r.hear()
+		}
+		for _, record := range r.records {
+			r.expect(len(record) < 16<<20, "one record has %d MiB", len(record)>>20)
+		}
+		r.expect(r.standing == recovery.Sound, "it was not cleared")
+		was := r.log.last()
+		r.restart()
+		r.expect(r.standing == recovery.Sound && r.log.last() == was, "it has forgotten %s", cause)
 	}
-	r.expect(r.standing == recovery.Sound, "it was not cleared")
+}
+
+func TestALeadersSnapshotDoesForOneOfItsOwn(t *testing.T) {
+	r := withLongLog(t)
+	r.Vouch(recovery.Amnesiac)
+	c := r.Checkpoint()
+	r.Install(&Message{Kind: Install, From: 2, To: r.id, Term: 2, LogTerm: 2, Index: 99, Config: new(r.config)})
+	r.hear()
+	r.Checkpointed(c, true)
+	r.hear()
+	r.restart()
+	r.expect(r.standing == recovery.Sound && r.snapshot.Index == 99, "it has standing %d, and rests on %d", r.standing, r.snapshot.Index)
+}
+
+func TestAReplicaDoesNotLeadWhileItShortensItsLog(t *testing.T) {
+	r := withLongLog(t)
+	r.win()
+	r.Vouch(recovery.Amnesiac)
+	r.Checkpoint()
+	r.tick(1)
+	r.expect(!r.Leads(), "its log would go on growing")
+}
+
+// The word was for the disk as it was then.
+func TestAVouchThatWaitedIsTakenOnce(t *testing.T) {
+	r := withLongLog(t)
+	r.Vouch(recovery.Amnesiac)
+	r.Checkpointed(r.Checkpoint(), true)
+	r.hear()
+	r.expose("something is missing")
+	r.hear()
+	r.expect(r.standing == recovery.Amnesiac, "it was vouched for again")
 }

@@ -61,11 +61,17 @@ func (r *Replica) compareGeneration(recorded membership.Generation) {
 
 // reviewStanding is R5.
 func (r *Replica) reviewStanding() {
+	if r.vouched && !r.overlong {
+		r.vouched = false
+		r.trust(recovery.Amnesiac)
+	}
 	r.compareGeneration(r.recorded.Of(r.id))
 	switch {
 	case r.standing == recovery.Sound || r.config.Generations.Of(r.id) != r.generation:
 	case r.provisional():
-		r.writeStanding()
+		if r.mayWriteBase() {
+			r.writeStanding()
+		}
 	case r.settled():
 		r.clearDoubt()
 	}
@@ -91,6 +97,10 @@ func (r *Replica) Vouch(worst recovery.Standing) {
 
 func (r *Replica) trust(worst recovery.Standing) {
 	if r.standing == recovery.Sound || r.standing > worst {
+		return
+	}
+	if r.provisional() && !r.mayWriteBase() {
+		r.vouched = true
 		return
 	}
 	if r.generation.IsLevel() { // which it shares with the whole disk, and which names no lineage

@@ -74,6 +74,8 @@ func (r *Replica) waitingFor() string {
 		return "to learn whether the cluster has gone on without this disk, as its map has changed: start the other nodes or, " + vouchAdvice
 	case r.standing == recovery.Sound && r.config.Votes(r.id):
 		return ""
+	case r.overlong:
+		return "for a snapshot of its own to be saved, as its log is long"
 	case r.strayed:
 		return "for an operator, as this directory has served alone while the cluster went on without it: keep it for what was written meanwhile, and start the node on an empty one"
 	case led && r.standing != recovery.Sound:

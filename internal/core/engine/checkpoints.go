@@ -72,6 +72,12 @@ func (e *Engine) tickCheckpoints() {
 		e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin
 	}
 
+	for _, h := range e.replicas {
+		if wantsCheckpoint(h) && e.now.Monotonic >= h.retryAt && !e.saves(h) && !e.savesEnough() {
+			e.checkpoint(h)
+		}
+	}
+
 	spare := e.now.Monotonic >= e.spareAt
 	round := e.roundBytes(spare)
 	share := max(1, round/int64(max(1, len(e.replicas))))
@@ -83,14 +89,24 @@ func (e *Engine) tickCheckpoints() {
 	}
 	for _, h := range slices.SortedStableFunc(slices.Values(e.replicas), byBase) {
 		switch {
-		case h.Replica().BaseBatch() == 0 || slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id }):
-		case len(e.saving) >= min(1+len(e.replicas)/savesInARow, savesMax) || !due(h):
+		case h.Replica().BaseBatch() == 0 || e.saves(h):
+		case e.savesEnough() || !due(h):
 			return
 		default:
 			e.logDebt -= min(share, max(0, e.logDebt))
 			e.checkpoint(h)
 		}
 	}
+}
+
+func wantsCheckpoint(h *hosted) bool { return h.Replica().WantsCheckpoint() }
+
+func (e *Engine) saves(h *hosted) bool {
+	return slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id })
+}
+
+func (e *Engine) savesEnough() bool {
+	return len(e.saving) >= min(1+len(e.replicas)/savesInARow, savesMax)
 }
 
 func byBase(a, b *hosted) int { return cmp.Compare(a.Replica().BaseBatch(), b.Replica().BaseBatch()) }
@@ -121,7 +137,8 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 	if ok {
 		s.of.baseAt, e.retryAt = s.logged, 0
 	} else {
-		e.retryAt = e.now.Monotonic + failedSaveRest
+		s.of.rest = min(2*s.of.rest+consensus.TickInterval, failedSaveRest)
+		e.retryAt, s.of.retryAt = e.now.Monotonic+failedSaveRest, e.now.Monotonic+s.of.rest
 	}
 	if e.touch(s.Group) == s.of {
 		defer e.payForRestating(len(e.records))

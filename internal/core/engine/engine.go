@@ -126,6 +126,8 @@ type hosted struct {
 	touched bool
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
+
+	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.

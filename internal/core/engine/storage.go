@@ -13,6 +13,7 @@ import (
 
 const (
 	unsyncedBytesMax = 64 << 20
+	restateBytesMax  = 16 << 20    // with what else has yet to be synced
 	hungAfter        = time.Second // with no sync
 	measureTicks     = 25          // each time, the loop waits for what is being applied aside
 
@@ -86,6 +87,10 @@ func (h host) ReserveLog(bytes int64) bool {
 	return true
 }
 
+func (h host) CanRestate(bytes int64) bool {
+	return int64(h.unsyncedBytes+len(h.records))+bytes <= min(restateBytesMax, h.Config.LogBytesMin)
+}
+
 func (e *Engine) flushRecords() {
 	if len(e.records) == 0 && !e.nudge {
 		return
@@ -151,6 +156,9 @@ func (e *Engine) needed() need {
 // keepsLog reports whether the log that the start found may have the only copy of a group: it
 // missed something, and a group has since neither been copied here nor moved off.
 func (e *Engine) keepsLog() bool {
+	if slices.ContainsFunc(e.replicas, wantsCheckpoint) { // though it may have been vouched for
+		return true
+	}
 	if !e.Incomplete {
 		return false
 	}

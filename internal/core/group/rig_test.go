@@ -56,6 +56,7 @@ func (r *rig) Ticks() int                                 { return r.ticks }
 func (r *rig) Random() uint64                             { return 1 }
 func (r *rig) Logger() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
 func (r *rig) Synced() uint64                             { return 1 }
+func (r *rig) CanRestate(int64) bool                      { return true }
 func (r *rig) ReserveLog(int64) bool                      { return true }
 func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}

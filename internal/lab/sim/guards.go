@@ -37,6 +37,7 @@ type guarded struct {
 type shadow struct {
 	id       membership.ID
 	standing recovery.Standing
+	vouched  bool // the operator's word has yet to be taken, as the replica waits for its snapshot
 	applied  uint64
 	config   *membership.Config
 
@@ -176,10 +177,11 @@ func (s *simulation) guardTurn(p *process) {
 			sh.won = true
 			s.guardWin(g, sh)
 		}
-		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !p.vouched && !s.mayTakeOwnWord(p) {
+		sh.vouched = sh.vouched || p.vouched
+		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !sh.vouched && !s.mayTakeOwnWord(p) {
 			s.guardClearing(g, sh)
 		}
-		sh.standing = r.Standing()
+		sh.standing, sh.vouched = r.Standing(), sh.vouched && r.WantsCheckpoint()
 	}
 	p.vouched = false
 }
