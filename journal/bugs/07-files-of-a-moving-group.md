@@ -33,7 +33,7 @@ That also replaces the rule about a peer's newer map.
 *Tests.* `sim.TestAnOldMapAmongOldMapsKeepsTheLog`, with a planted bug; `sim.TestAnOldIdentityAmongOldMapsKeepsTheLog` and `sim.TestSlowDisksServeWithin5sThoughTheMapChanges`, which both failed with the first mend;
 `engine.TestTheLogIsKeptUntilTheMapIsAsNewAsGroup0s`, `loop.TestTidyGoesByNoMapThatMayBeOld`.
 
-*Cost.* After such a start, the log grows and what was set aside stays for as long as group 0 does not serve, or until `vouch --force`. A request for a change has one more field, `read`.
+*Cost.* After such a start, the log that it found and what was set aside stay for as long as group 0 does not serve, or until `vouch --force`. A request for a change has one more field, `read`.
 The format is unchanged: the field `map` of an `identity` is ignored (`disk.TestAnIdentityWithAnotherFieldIsRead`).
 
 **Review.** An independent review read the real read of group 0, and the tests that were deleted with the first mend, and found no hole. Nothing had shown that a real node ever lets go of a log that it has kept;

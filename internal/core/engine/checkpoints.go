@@ -73,9 +73,10 @@ func (e *Engine) tickCheckpoints() {
 	}
 
 	for _, h := range e.replicas {
-		if wantsCheckpoint(h) && e.now.Monotonic >= h.retryAt && !e.saves(h) && !e.savesEnough() {
-			e.checkpoint(h)
+		if !wantsCheckpoint(h) || e.now.Monotonic < h.retryAt || e.saves(h) || e.savesEnough() {
+			continue
 		}
+		e.checkpoint(h)
 	}
 
 	spare := e.now.Monotonic >= e.spareAt

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -69,8 +70,10 @@ func (c stage) stored(m *machine, harm func(store *inode)) []*group.Stored {
 	harm(f.find(storeDir))
 	config := m.diskConfig(c.plan)
 	config.FS, config.Log = f, slog.New(slog.DiscardHandler)
-	_, stored, err := disk.Open(config)
+	d, stored, err := disk.Open(config)
 	c.expect(err == nil, "it does not start: %v", err)
+	aside, _ := d.SetAside()
+	c.expect(len(aside) == 0, "it cost the whole directory")
 	return stored
 }
 
@@ -142,6 +145,9 @@ func TestABridgeSparesOnlyThoseThatLostNothing(t *testing.T) {
 		putBack := c.loseGroup(3)
 		c.n1.saveTime = 5 * sec // so no file is released
 		c.offerRounds(10)
+		for range 20 { // nothing after those shows what the other groups have lost
+			c.offer(0)
+		}
 		c.wait(100 * ms)
 		c.n1.kill()
 		putBack()
@@ -174,11 +180,17 @@ func TestABridgeSparesOnlyThoseThatLostNothing(t *testing.T) {
 // The kept log has the group's replica, and the hollow had its end. A forced vouch would make a voter of it again.
 func TestAReplicaThatWasDroppedInAHollowStaysDropped(t *testing.T) {
 	scenario(t, with(shortSegments, func(s *settings) { s.groups = 5 }), func(c stage) {
-		const moved = 4 // nothing is written to it, so it needs no snapshot
+		const moved = 4
+		snapshots := map[string]*inode{} // as if none could be deleted
 		c.spare()
 		rounds := func(n int) {
 			for i := range n * moved {
 				c.offer(i % moved)
+				for name, file := range c.n1.fs.find(storeDir).entries {
+					if strings.HasPrefix(name, fmt.Sprint(moved, "-")) {
+						snapshots[name] = file.copy()
+					}
+				}
 			}
 		}
 		rounds(10)
@@ -192,7 +204,8 @@ func TestAReplicaThatWasDroppedInAHollowStaysDropped(t *testing.T) {
 		rounds(30)
 		c.expect(c.n1.hollows() == 1, "the script is stuck: %v", c.n1.segments())
 		c.n1.kill()
-		c.expect(!slices.ContainsFunc(c.stored(c.n1, func(*inode) {}), func(s *group.Stored) bool { return s.Group == moved }), "the replica is back")
+		stored := c.stored(c.n1, func(store *inode) { maps.Copy(store.entries, snapshots) })
+		c.expect(!slices.ContainsFunc(stored, func(s *group.Stored) bool { return s.Group == moved }), "the replica is back")
 		putBack()
 	})
 }
