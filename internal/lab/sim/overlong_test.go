@@ -28,7 +28,7 @@ func (c stage) loseItsWord(m *machine, old *inode) {
 
 func (m *machine) sound() bool { return m.replica(0).Replica().Standing() == recovery.Sound }
 
-// The node has the only copy. Group 1 has its base at once, and writes several segments while group 0 waits.
+// The node has the only copy. Group 1 has its base at once, and goes on writing while group 0 waits.
 func TestCrashAtEveryStepOfAVouchThatWaits(t *testing.T) {
 	outcomes := map[bool]bool{}
 	for step := 1; step <= 150; step++ {
@@ -37,12 +37,12 @@ func TestCrashAtEveryStepOfAVouchThatWaits(t *testing.T) {
 			c.lengthenLog(c.n1)
 			c.loseItsWord(c.n1, old)
 			c.wait(3 * sec)
-			c.n1.saveTime = 300 * ms
+			c.n1.saveTime = 3 * sec
 			c.n1.process.vouch(c.n1.process.engine.ForceVouch)
 			c.n1.dieAfter(step, deaths[step%2])
-			for i := 0; c.n1.process != nil; i++ {
+			for c.n1.process != nil {
 				c.pour(c.n1, 1, 0, 100)
-				c.wait(15 * ms)
+				c.wait(150 * ms)
 			}
 			c.n1.saveTime = 0
 			c.n1.start()
