@@ -9,7 +9,7 @@ pictured a whole directory going back in time. These needed only a part of one t
 ## The model
 
 [witness.murphi](../spec/witness.murphi) has no directories: a start finds any of the frames that were ever written. That is simpler than
-listing the ways to copy and damage files, and leaves none out. Four frames take 59,000 states and five take 2.7M
+listing the ways to copy and damage files, and leaves none out. Before W5, four frames took 59,000 states and five took 2.7M
 (`go test ./spec -v -large -run Witness`).
 
 Our guess was one doubt for all replicas, and that the frame after the witness's must follow it. Both are needed, and they were not enough:

@@ -9,7 +9,7 @@
 which 10,000 turns a second would reach in 890 years.
 
 We did not split the frame. One frame is one batch, whole or absent, and the witness, the summary of the frame before and
-"only the last frame can be torn" all rest on that; one record can be over 4 GiB too. That such a frame takes too much memory is [B74](74-restating-a-damaged-replica.md).
+"only the last frame can be torn" all rest on that; one record can be over 4 GiB too. That such a frame took too much memory was [B74](74-restating-a-damaged-replica.md).
 The other lengths of 32 bits, on peers' links and in checked streams, are of pieces that their readers bound.
 
 **Test.** `wal.TestAFrameOver4GiBIsKept`, which now also fails if the frame is refused.

@@ -1,14 +1,21 @@
-# B74: a replica that has lost records is restated in one record (open)
+# B74: a replica that had lost records was restated in one record
 
-**How it shows.** Found by reading, beside [B28](28-restating.md), and shown in a unit test: 32 MiB of log since the snapshot become one record of 32 MiB. That log can be as long as `--memory-bytes`,
+**How it showed.** Found by reading, beside [B28](28-restating.md), and shown in a unit test: 32 MiB of log since the snapshot became one record of 32 MiB. That log can be as long as `--memory-bytes`,
 and a record is copied four more times on its way to the disk. An independent review put back an old copy of a single node, taken amid writes to one group of 250 MiB, with a limit of 320 MiB.
-`vouch --force` wrote one record of 350 MiB, and the process reached 1,752 MiB, against a bound of 1,472. It went on to serve.
+`vouch --force` wrote one record of 350 MiB, and the process reached 1,752 MiB, against a bound of 1,472.
 
-**Cause.** Such a replica writes nothing until it is cleared, or vouched for ([damage.md](../damage.md)). Its base then rests on its old snapshot, unless the leader has sent one, so it must hold every entry since.
+**Cause.** Such a replica writes nothing until it is cleared, or vouched for ([damage.md](../damage.md)). Its base then rested on its old snapshot, unless the leader had sent one, so it held every entry since.
 
-**Not mended.** It could take a checkpoint in place of that base, since one that is not saved replaces nothing. But it would then be cleared only once the file is saved, and a vouch would have to wait for that too,
-which changes when a replica counts. It has not been tried.
-A start would also have to keep that checkpoint apart from a replica whose files have been put back, and a forced vouch would have to keep the log until the file is saved.
-To split the record within one batch would pass the test, and save only one of the copies.
+**Fix** (`mayWriteBase`, in [record.go](../../internal/core/consensus/record.go)). If those entries, with all else that the node has yet to sync, come to over 16 MiB, the replica first saves a snapshot of its own, and puts its base on that.
+It still writes nothing to the log before the base, which is still one record. So a start has nothing new to read, and a crash before the base leaves only a file that no record names.
 
-**Test.** `consensus.TestAReplicaThatLostRecordsIsNotRestatedInOneRecord`, marked.
+- It takes no entries while the file is saved, and does not lead, or the base could be as long again. It counts for nothing yet, so that holds up no commit.
+- A forced vouch waits for the base, just as if it had been given then. The log that the start found is kept meanwhile.
+- A save that fails is tried again, after twice as long each time, up to a minute.
+
+To split the record within one batch would have saved only one of the copies. Over several batches, it needed new records, and a rule for a start that finds some of them.
+
+**Tests.** In `consensus`, `TestAReplicaThatLostRecordsIsNotRestatedInOneRecord` and the three after it. In the simulator, `TestCrashAtEveryStepOfAVouchThatWaits`, with a planted bug, and `TestCrashAtEveryStepOfShorteningALog`.
+The review's case, run again on a real process, served 2.2 s after the vouch and reached 958 MiB, 940 of them at the start.
+
+**Cost.** Such a replica counts later by the time of one snapshot, and may by then need the leader's as well. It needs room on the disk for that file. If the node stops before it is saved, the vouch must be given again.
