@@ -40,7 +40,7 @@ We wrote a first version while the model was being extended, and the model and t
    rejects a heartbeat whose position it lacks.
 
 We had also meant to drop a record when its replica left the group. An id can be let in again, and the model loses a write that way. Records
-now stay, up to 256 a group.
+now stay. At first only 256 did, which was the same mistake ([B77](bugs/77-forgotten-generations.md)).
 
 ## What a reader found
 

@@ -61,7 +61,7 @@ func (r *Replica) generations() membership.Generations {
 			generations = generations.With(f.id, f.generation)
 		}
 	}
-	return generations.Trim(&r.config)
+	return generations
 }
 
 func (r *Replica) progress(id membership.ID) membership.Progress {

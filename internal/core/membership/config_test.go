@@ -91,14 +91,3 @@ func TestGenerationsOnlyRise(t *testing.T) {
 		t.Errorf("%v became %v", known, merged)
 	}
 }
-
-func TestOnlyTheOldestOfThoseWhoHaveLeftAreForgotten(t *testing.T) {
-	var gs Generations
-	for id := range ID(generationsMax + 2) {
-		gs = gs.With(id+1, 1<<drawnBits)
-	}
-	gs = gs.Trim(&Config{Voters: []ID{1}})
-	if gs.Of(1) == 0 || gs.Of(2) != 0 || gs.Of(3) != 0 || gs.Of(4) == 0 {
-		t.Errorf("it kept %v", gs[:3])
-	}
-}

@@ -36,10 +36,8 @@ func (g Generation) Replaces(other Generation) bool {
 // After goes by the count alone, so of two rivals the first to be recorded stays.
 func (g Generation) After(other Generation) bool { return g>>drawnBits > other>>drawnBits }
 
-// generationsMax leaves room for many replicas that have left, since one may be let in again.
-const generationsMax = 256
-
 // Generations has the latest known of each replica, if that is not 0. It is immutable, and in order of change.
+// None is ever forgotten, since any replica that has left may be let in again, with an old copy of its disk.
 type Generations []generationOf
 
 type generationOf struct {
@@ -63,15 +61,6 @@ func (gs Generations) With(id ID, generation Generation) Generations {
 		return gs
 	}
 	return append(slices.DeleteFunc(slices.Clone(gs), func(g generationOf) bool { return g.id == id }), generationOf{id, generation})
-}
-
-// Trim forgets replicas that the configuration does not need, oldest first, if there are too many.
-func (gs Generations) Trim(c *Config) Generations {
-	if len(gs) <= generationsMax {
-		return gs
-	}
-	i := slices.IndexFunc(gs, func(g generationOf) bool { return !c.Needs(g.id) })
-	return slices.Delete(slices.Clone(gs), i, i+1).Trim(c)
 }
 
 // Append appends the encoding of gs to b.

@@ -315,3 +315,51 @@ func TestAComplaintAboutACopyUsesUpItsExcuse(t *testing.T) {
 		c.expect(c.n3.disownings == 0, "it has complained and recovered, and %d false complaints would still be excused", c.n3.disownings)
 	})
 }
+
+// n3 leaves the group with two sound directories, and so do 256 other replicas after it. It is let in again with the older
+// directory, which must be made to outdate the newer: for that one lacks all that the older now acknowledges.
+func TestAReplicaIsRememberedHoweverManyLeaveAfterIt(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		leaveMachine := func() (goBack func()) {
+			c.wait(100 * ms)
+			c.n3.kill()
+			directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+			return func() {
+				c.n3.fs.root.put(witnessRoot[1:], witness)
+				c.n3.swapDirectory(directory)
+				c.n3.noteReturn()
+			}
+		}
+		move := func(members ...*machine) {
+			c.move(members...)
+			c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
+		}
+		c.set(c.n1, "old")
+		toTheFirst := leaveMachine()
+		c.n3.restartWith(newDirectory())
+		c.awaitVoting(c.n3)
+		toTheSecond := leaveMachine()
+
+		move(c.n1, c.n2, c.n4, c.n5)
+		for range 256 {
+			c.n5.restartWith(newDirectory()) // only one that has been in doubt has a record
+			c.awaitVoting(c.n5)
+			c.n5.wipe()
+			c.n5.start()
+			c.awaitVoting(c.n5)
+		}
+		records := len(c.ledgers[0].config.Generations)
+		c.expect(records >= 256, "the script is stuck: only %d records", records)
+		c.move(c.machines...)
+		c.n3.plan = c.plan
+		toTheFirst()
+		move(c.machines...)
+		c.awaitSettled()
+
+		c.onThreeDisks() // n1, n2, n3
+		each((*machine).kill, c.n1, c.n2, c.n3)
+		c.wait(20 * ms)
+		toTheSecond()
+		c.leaderless(c.n3, c.n4, c.n5)
+	})
+}
