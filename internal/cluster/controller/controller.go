@@ -45,6 +45,7 @@ type Controller struct {
 type steering struct {
 	newcomers      int
 	newcomersSince time.Duration
+	mixed          bool // a round has found nothing to gain by mixing the cells again
 	uneven         bool
 	unevenSince    time.Duration
 	busy           bool
@@ -105,6 +106,8 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		c.newcomers, c.newcomersSince = n, now
 	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {
 		next.ArrangeCells()
+	} else if n == 0 && !c.mixed { // too slow for every round
+		c.mixed = !next.MixAgain()
 	}
 	next.StartMoves(v)
 

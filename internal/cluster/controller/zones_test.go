@@ -6,12 +6,10 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // An earlier build saw nothing to gain by a swap between these cells. One of an a for a b would let both outlive any zone.
 func TestCellsThatAnEarlierBuildMixedBadlyAreMixedAgain(t *testing.T) {
-	known.Bug(t, 50, `still has three replicas in one zone`)
 	m := &placement.Map{Version: 9}
 	for cell, zones := range []string{"aaabc", "aabbcc"} {
 		for _, zone := range zones {

@@ -87,6 +87,7 @@ func (r *Replica) proposeChange(change membership.Change) {
 	case membership.EnterJoint:
 		c.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
 		add(pb.ConfChangeAddNode, change.Add)
+		add(pb.ConfChangeAddNode, change.AddToo)
 		add(pb.ConfChangeRemoveNode, change.Remove)
 	case membership.LeaveJoint: // to the library, a change with nothing in it
 	case membership.Seal:

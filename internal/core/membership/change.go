@@ -13,6 +13,7 @@ import (
 type Change struct {
 	Step        Step
 	Add, Remove ID // 0 for none
+	AddToo      ID // a second new voter
 }
 
 // A Step is a kind of change.
@@ -55,6 +56,11 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 	case len(c.Former) > 0 || target.Epoch > c.Target.Epoch:
 		return Change{Step: Seal}, true
 	}
+	safe := func(change Change) bool {
+		return c.survives(change, progress) && !c.exposes(change, target, zones, progress)
+	}
+	growth := len(target.Nodes) - len(c.Voters)
+	var ready []ID // have caught up, on nodes that have no voter
 	for _, learner := range c.Learners {
 		if !target.Has(learner.Node()) || progress(learner).Lost {
 			return Change{Step: RemoveLearner, Remove: learner}, true
@@ -65,11 +71,23 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 		places := []ID{on(learner.Node(), c.Voters)}
 		if places[0] == 0 {
 			places = c.surplusVoters(leader, learner, target, zones, progress)
+			ready = append(ready, learner)
+			if growth > 0 {
+				places = append(places, 0) // a new place, if no swap will do
+			}
 		}
 		for _, place := range places {
 			swap := Change{Step: EnterJoint, Add: learner, Remove: place}
-			if place != leader && c.survives(swap, progress) && !c.exposes(swap, target, zones, progress) {
+			if place != leader && safe(swap) {
 				return swap, true
+			}
+		}
+	}
+	// Three zones cannot spread four voters, so a group of three goes straight to five.
+	for i, learner := range ready {
+		for _, other := range ready[:i] {
+			if both := (Change{Step: EnterJoint, Add: other, AddToo: learner}); growth >= 2 && safe(both) {
+				return both, true
 			}
 		}
 	}
@@ -98,18 +116,17 @@ func (c *Config) survives(change Change, progress func(ID) Progress) bool {
 	return after.Reached(func(id ID) uint64 { return wire.Bit(progress(id).Live) }) == 1
 }
 
-// exposes reports whether a swap would needlessly let the loss of one zone stop the group. Another learner can
-// go first, or the leader hand over and give up its own place. But a voter that is lost is no help in any zone,
-// and a group that grows has no choice: four voters in three zones cannot be spread.
-func (c *Config) exposes(swap Change, target Target, zones placement.Zones, progress func(ID) Progress) bool {
-	if len(c.Voters) < len(target.Nodes) || swap.Remove != 0 && progress(swap.Remove).Lost {
+// exposes reports whether a change would needlessly let the loss of one zone stop the group. Another learner can go first
+// or go with it, or the leader hand over and give up its own place. But a voter that is lost is no help in any zone.
+func (c *Config) exposes(change Change, target Target, zones placement.Zones, progress func(ID) Progress) bool {
+	if change.Remove != 0 && progress(change.Remove).Lost {
 		return false
 	}
-	return zones.Spread(Nodes(c.Voters)) && zones.Spread(target.Nodes) && !zones.Spread(Nodes(c.votersAfter(swap)))
+	return zones.Spread(Nodes(c.Voters)) && zones.Spread(target.Nodes) && !zones.Spread(Nodes(c.votersAfter(change)))
 }
 
 func (c *Config) votersAfter(change Change) []ID {
-	return slices.DeleteFunc(append(slices.Clone(c.Voters), change.Add), func(id ID) bool { return id == 0 || id == change.Remove })
+	return slices.DeleteFunc(append(slices.Clone(c.Voters), change.Add, change.AddToo), func(id ID) bool { return id == 0 || id == change.Remove })
 }
 
 // on returns the one of the IDs that is on the node, or 0.

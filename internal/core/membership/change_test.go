@@ -32,7 +32,7 @@ func TestAdmit(t *testing.T) {
 func TestNext(t *testing.T) {
 	three, five := []ID{1, 2, 3}, []ID{1, 2, 3, 4, 5}
 	again := func(id ID) ID { return NewID(id.Node(), 9) }
-	swap := func(add, remove ID) Change { return Change{EnterJoint, add, remove} }
+	swap := func(add, remove ID) Change { return Change{Step: EnterJoint, Add: add, Remove: remove} }
 	for name, tc := range map[string]struct {
 		voters, outgoing, learners, former []ID
 		epoch                              uint64

@@ -6,12 +6,11 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Learners catch up in any order, and the leader hands over as late as it can.
 func TestEveryStepOfAMoveOutlivesAZone(t *testing.T) {
-	for seed := range uint64(5000) {
+	for seed := range uint64(15000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		zoneOf := []byte("-aaabbbcccabc")
 		for i := range r.IntN(4) {
@@ -23,7 +22,9 @@ func TestEveryStepOfAMoveOutlivesAZone(t *testing.T) {
 		}
 		draw := func() (ids []ID) {
 			for size := 5 - 2*(r.IntN(5)/4); len(ids) == 0 || !outlives(ids); {
-				ids = nil
+				if ids = nil; seed >= 5000 {
+					size = 3 + r.IntN(3)
+				}
 				for _, i := range r.Perm(len(zoneOf) - 1)[:size] {
 					ids = append(ids, ID(i+1))
 				}
@@ -31,7 +32,7 @@ func TestEveryStepOfAMoveOutlivesAZone(t *testing.T) {
 			return ids
 		}
 		c, wanted := Config{Voters: draw()}, draw()
-		leader, target, sameSize := c.Voters[0], Target{Nodes: Nodes(wanted)}, len(wanted) == len(c.Voters)
+		leader, target, shrinks := c.Voters[0], Target{Nodes: Nodes(wanted)}, len(wanted) < len(c.Voters)
 		behind := slices.DeleteFunc(slices.Clone(wanted), c.Votes)
 		c.Learners = slices.Clone(behind)
 		r.Shuffle(len(c.Learners), func(i, j int) { c.Learners[i], c.Learners[j] = c.Learners[j], c.Learners[i] })
@@ -42,8 +43,9 @@ func TestEveryStepOfAMoveOutlivesAZone(t *testing.T) {
 			successor := slices.IndexFunc(wanted, c.Votes)
 			switch {
 			case ok:
-				c.Voters, c.Learners = c.votersAfter(change), slices.DeleteFunc(c.Learners, func(id ID) bool { return id == change.Add })
-				if sameSize && !outlives(c.Voters) {
+				c.Voters = c.votersAfter(change)
+				c.Learners = slices.DeleteFunc(c.Learners, c.Votes)
+				if !shrinks && !outlives(c.Voters) {
 					t.Fatalf("seed %d: in zones %s, %+v leaves %v", seed, zoneOf, change, c.Voters)
 				}
 			case len(behind) > 0:
@@ -72,7 +74,6 @@ func TestOnlyALostVoterGivesItsPlaceToAFullZone(t *testing.T) {
 
 // Both learners have caught up, so one joint change could take the group from three voters to five.
 func TestAGroupThatGrowsFromThreeToFiveOutlivesAZone(t *testing.T) {
-	known.Bug(t, 50, `would not outlive a zone`)
 	zones := placement.Zones(func(n placement.NodeID) string { return "-abcab"[n : n+1] })
 	c := Config{Voters: []ID{1, 2, 3}, Learners: []ID{4, 5}}
 	change, ok := c.Next(1, Target{Nodes: nodes{1, 2, 3, 4, 5}}, zones, func(ID) Progress { return Progress{Live: true, CaughtUp: true} })

@@ -59,6 +59,15 @@ func (m *Map) ArrangeCells() {
 	}
 }
 
+// MixAgain arranges the cells if their zones could be mixed better, as an earlier build may have left them. It reports whether it did.
+func (m *Map) MixAgain() bool {
+	better := m.mixZones(m.cells()) // a trial, on a copy
+	if better {
+		m.ArrangeCells()
+	}
+	return better
+}
+
 // mixZones swaps nodes between cells wherever that leaves the two a smaller shortfall, or else the same
 // one and fewer pairs of nodes sharing both a cell and a zone. It reports whether it swapped any.
 func (m *Map) mixZones(cells [][]NodeID) (swapped bool) {

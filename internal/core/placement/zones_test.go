@@ -123,6 +123,9 @@ func TestGroupsOutliveAZoneWheneverTheyCould(t *testing.T) {
 			}
 			m = steerAround(arranged(m), nil)
 			checkShape(t, m)
+			if m.Next().MixAgain() {
+				t.Fatalf("seed %d, step %d: a new controller would mix the cells %v again", seed, step, m.cells())
+			}
 		}
 	}
 	if possible < 1000 {
