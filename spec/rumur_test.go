@@ -2,6 +2,7 @@ package spec_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,13 +17,14 @@ import (
 var (
 	large   = flag.Bool("large", false, "also run the sizes that take minutes and gigabytes")
 	threads = flag.Int("threads", runtime.NumCPU(), "for each large size")
+	hashes  = flag.Int("hashes", 0, "keep only a hash of each state, with room for so many millions; see deep.h")
 )
 
 // A model is its files in order: Murphi cannot include one in another.
 type model []string
 
 var (
-	statesLine  = regexp.MustCompile(`(\d+) states, \d+ rules fired`)
+	statesLine  = regexp.MustCompile(`(\d+) states, (?:\d+ rules fired|all explored)`)
 	stepLine    = regexp.MustCompile(`(?m)^Rule (.*) fired\.$`)
 	failureLine = regexp.MustCompile(`error trace for the error:\s*(.*)|(liveness property .* violated)`)
 )
@@ -93,11 +95,18 @@ func build(t *testing.T, text string, workers int) (checker string) {
 	dir := t.TempDir()
 	source, c, checker := filepath.Join(dir, "model.m"), filepath.Join(dir, "model.c"), filepath.Join(dir, "checker")
 	write(t, source, text)
-	run(t, "rumur", "--deadlock-detection=off", "--value-type=int16_t", "--pack-state=off",
-		"--threads="+strconv.Itoa(workers), "--output="+c, source)
+	options := []string{"--threads=" + strconv.Itoa(workers)}
+	if *hashes > 0 {
+		options = []string{"--threads=1", "--counterexample-trace=off", "--scalarset-schedules=off"}
+	}
+	run(t, "rumur", append(options, "--deadlock-detection=off", "--value-type=int16_t", "--pack-state=off", "--output="+c, source)...)
 	write(t, c, hasten(read(t, c), read(t, "fast.h")))
 
 	args := []string{"-w", "-O1", "-o", checker, c, "-lpthread"}
+	if *hashes > 0 {
+		write(t, c, deepen(read(t, c), read(t, "deep.h")))
+		args = append(args, "-O2", fmt.Sprint("-DWORKERS=", workers), fmt.Sprintf("-DSLOTS=%d000000ull", *hashes))
+	}
 	if runtime.GOARCH == "amd64" {
 		args = append(args, "-mcx16")
 	}
@@ -121,6 +130,14 @@ func hasten(c, shortCuts string) string {
 	c = strings.Replace(c, reader, shortCuts+"static uint64_t read_any(struct handle h) {", 1)
 	c = strings.Replace(c, writer, "static void write_any(struct handle h, uint64_t v) {", 1)
 	return accessor.ReplaceAllString(c, "static inline __attribute__((always_inline)) $1")
+}
+
+var ruleRoutine = regexp.MustCompile(`(?m)^static ((?:int guard|bool rule)\d+\()`)
+
+// deepen puts deep.h into a checker, and inlines all that its rules call.
+func deepen(c, search string) string {
+	const start = "static void init(void) {"
+	return ruleRoutine.ReplaceAllString(strings.Replace(c, start, search+start, 1), "static __attribute__((flatten)) $1")
 }
 
 func run(t *testing.T, name string, args ...string) {
