@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -16,6 +19,8 @@ func pipelineCases() []trial {
 	return []trial{
 		{"B9 large reads are followed by a write", quiet("case", 1, 1, (*attack).largeReads)},
 		{"B9 a leader is paused under pipelines", loaded(3, 1, (*attack).pausedPipelines)},
+		{"P22 new leaders fall on slow disks", loaded(5, 3, (*attack).shortReigns, "--log-level", "debug")},
+		{"P22 new leaders fall on slow disks, in three with leases", loaded(3, 3, (*attack).shortReigns, "--log-level", "debug", "--leases")},
 	}
 }
 
@@ -66,5 +71,68 @@ func (a *attack) pausedPipelines(n []*node) {
 		time.Sleep(time.Second)
 		signal(syscall.SIGCONT, n...)
 		a.struck++
+	}
+}
+
+// shortReigns strikes leaders within three syncs of their election: before, at, or just after their first commit.
+// That is faster than the cluster can recover, so only right answers are due until it ends.
+func (a *attack) shortReigns(n []*node) {
+	const sync = 150 * time.Millisecond
+	a.slowDisks(sync)
+	a.load.spawn(a.rng, 80, a.load.book)
+	a.load.spawn(a.rng, 24, a.load.pipeline)
+	a.load.spawn(a.rng, 8, a.load.buy)
+	for i := range n {
+		a.load.spawn(a.rng, 1, func(rng *rand.Rand) { a.load.pester(i, rng) })
+	}
+	fresh, victim := 0, a.byLeading()[0]
+	for from := time.Now(); time.Since(from) < 45*time.Second; a.struck++ {
+		others := slices.DeleteFunc(slices.Clone(n), func(m *node) bool { return m == victim })
+		elected := awaitElection(others)
+		switch a.rng.IntN(4) {
+		case 0:
+			kill(victim)
+		case 1:
+			signal(syscall.SIGSTOP, victim)
+		case 2:
+			a.net.split([]*node{victim}, others)
+		default: // its entries arrive, but it never learns so
+			a.net.set(others, []*node{victim}, stalled)
+		}
+		if victim = elected(); victim == nil {
+			victim = pick(a.rng, others...)
+		} else {
+			fresh++
+		}
+		time.Sleep(time.Duration(a.rng.Int64N(int64(3 * sync))))
+		a.net.heal()
+		start(n...)
+		signal(syscall.SIGCONT, n...)
+		if a.rng.IntN(4) == 0 {
+			time.Sleep(2 * time.Second)
+			victim = a.byLeading()[0]
+		}
+	}
+	ordered.expect(fresh >= 5, "%s: only %d new leaders were seen", a.doing, fresh)
+	a.allLive()
+	quickDisks(n)
+}
+
+// awaitElection gives a function that waits 3 s for one of these nodes to win an election. Only the log tells of that at once.
+func awaitElection(nodes []*node) (elected func() *node) {
+	wins := func(n *node) int { return bytes.Count(must(os.ReadFile(n.dir+".log")), []byte("msg=leads ")) }
+	before := map[*node]int{}
+	for _, n := range nodes {
+		before[n] = wins(n)
+	}
+	return func() *node {
+		for from := time.Now(); time.Since(from) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+			for _, n := range nodes {
+				if wins(n) > before[n] {
+					return n
+				}
+			}
+		}
+		return nil
 	}
 }
