@@ -17,8 +17,8 @@ import (
 func slowCases() []trial {
 	const ms = time.Millisecond
 	return []trial{
-		{"B33 the Go client in a split, with far links", loaded(5, 60, func(a *attack, n []*node) { a.net.set(n, n, 125*ms); a.goThroughSplit(n) })},
-		{"B33 the Go client in a split, with slow disks", loaded(5, 60, func(a *attack, n []*node) { a.slowDisks(200 * ms); a.goThroughSplit(n) })},
+		{"B33 the Go client in a split, with far links", loaded(5, 60, func(a *attack, n []*node) { a.net.set(n, n, 125*ms); a.goThroughSplit() })},
+		{"B33 the Go client in a split, with slow disks", loaded(5, 60, func(a *attack, n []*node) { a.slowDisks(200 * ms); a.goThroughSplit() })},
 		{"B33 an election on far links is no overload", quiet("case", 5, 60, (*attack).electionUnderCalls)},
 		{"B34 a follower returns to a busy group", quiet("case", 5, 1, (*attack).busyReturn, "--log-bytes", "64MiB")},
 		{"B35 two laggards are needed on far links", loaded(5, 60, (*attack).laggards, "--log-bytes", "4MiB")},
@@ -117,7 +117,7 @@ func (a *attack) allLive() {
 	time.Sleep(hearsay)
 	a.await("every voter to be live", func(s status) bool {
 		for _, g := range s.Groups {
-			if g.Live < 5 {
+			if g.Live < min(5, len(a.nodes())) {
 				return false
 			}
 		}
@@ -126,9 +126,9 @@ func (a *attack) allLive() {
 }
 
 // goThroughSplit requires that, well into a split, every call of the Go client is done within 5 s.
-func (a *attack) goThroughSplit(n []*node) {
+func (a *attack) goThroughSplit() {
 	store := a.goClient(nil)
-	n = a.byLeading()
+	n := a.byLeading()
 	a.cut(n[:2], n[2:])
 	a.struck++
 	time.Sleep(6 * time.Second)
