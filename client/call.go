@@ -19,7 +19,7 @@ type Call struct {
 	Command
 
 	// Caller names who is asking, in a recorded history. Unless it is 0, one
-	// caller's calls to a node share a connection.
+	// caller's calls to a node share a connection, but while that is held up.
 	Caller int
 
 	// Deadline is when to give up. If zero, Options.Timeout applies.
@@ -173,7 +173,7 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 // send queues an attempt with the node that is thought to lead the call's slot.
 func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
-	c.routes.leader(call.slot).linkFor(call).queue(call)
+	c.routes.leader(call.slot).linkFor(call, now).queue(call)
 }
 
 // appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.

@@ -45,7 +45,8 @@ type Options struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// ConnsPerNode is how many connections calls to one node are spread over.
-	// Each is opened when first needed. The default is 1.
+	// Each is opened when first needed. The default is 1. While a node holds
+	// a request up, its other groups get a connection each, up to 64.
 	ConnsPerNode int
 
 	// Timeout bounds a call that has no deadline of its own. The default is 10 s.

@@ -97,7 +97,7 @@ func (c *Client) patrol() {
 }
 
 // inspect withdraws the calls that are over and, if the link is in trouble,
-// those that another node now leads. It appends them to withdrawn.
+// those that another node now leads or that have a lane to go to. It appends them to withdrawn.
 func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, busy bool) {
 	c := l.node.client
 	l.mu.Lock()
@@ -120,8 +120,17 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	if l.sent.len() > 0 && now.Sub(owedSince) > c.options.AttemptTimeout && now.Sub(l.heardAt) > c.options.AttemptTimeout {
 		hungUp = l.conn
 	}
+	if l.pace.held() {
+		l.node.lanes.useFrom(now)
+	}
+	var laneless []uint16 // the slot of the first call that lacks one, if any does
 	withdraw := func(call *Call) bool {
 		elsewhere := trouble != nil && call.raw == nil && c.routes.leader(call.slot) != l.node
+		if !elsewhere && l.waitsForOthers(call) {
+			if elsewhere = l.node.laneFor(call.slot, now) != nil; !elsewhere && laneless == nil {
+				laneless = []uint16{call.slot}
+			}
+		}
 		if !elsewhere && c.over(call, now) == nil && (call.raw == nil || l.broken == nil) {
 			return false
 		}
@@ -143,8 +152,12 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		l.troubledAt = now
 	}
 	stranded := waits && trouble != nil && now.Sub(l.troubledAt) > appealAfter
+	known := l.pace
 	l.mu.Unlock()
 
+	for _, slot := range laneless {
+		l.node.openLane(slot, known, now)
+	}
 	if trouble != nil {
 		c.routes.doubt(l.node)
 	}

@@ -39,9 +39,11 @@ type node struct {
 	client    *Client
 	addr      string
 	links     []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
+	lanes     lanes
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
 	appealing atomic.Bool
+	mu        sync.Mutex // for making links and lanes
 }
 
 // No held command may delay routes, and an appeal may be held like any command. So each has a link of its own.
@@ -50,7 +52,10 @@ const ownLinks = 2
 func (n *node) routesLink() *link  { return n.link(len(n.links) - 1) }
 func (n *node) appealsLink() *link { return n.link(len(n.links) - 2) }
 
-func (n *node) linkFor(call *Call) *link {
+func (n *node) linkFor(call *Call, now time.Time) *link {
+	if lane := n.laneFor(call.slot, now); lane != nil {
+		return lane
+	}
 	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-ownLinks)))
 }
 
@@ -58,13 +63,20 @@ func (n *node) link(i int) *link {
 	if l := n.links[i].Load(); l != nil {
 		return l
 	}
-	c := n.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if l := (&link{node: n, wake: make(chan struct{}, 1)}); n.links[i].CompareAndSwap(nil, l) {
-		c.links = append(c.links, l)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.links[i].Load() == nil {
+		n.links[i].Store(n.newLink(false))
 	}
 	return n.links[i].Load()
+}
+
+func (n *node) newLink(isLane bool) *link {
+	c, l := n.client, &link{node: n, isLane: isLane, wake: make(chan struct{}, 1)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = append(c.links, l)
+	return l
 }
 
 func (n *node) inDoubt(now time.Time) bool {
@@ -81,11 +93,11 @@ func (n *node) inDoubt(now time.Time) bool {
 type routes struct {
 	client     *Client
 	leaders    [placement.Slots]atomic.Pointer[node]
-	discovered atomic.Bool // until then, only discover asks
-	doubted    atomic.Bool // some node has given cause since the last question
+	firsts     [placement.Slots]atomic.Uint32 // of each slot's group
+	discovered atomic.Bool                    // until then, only discover asks
+	doubted    atomic.Bool                    // some node has given cause since the last question
 
 	mu         sync.Mutex
-	firsts     [placement.Slots]uint16 // of each slot's group
 	byAddr     map[string]*node
 	nodes      []*node // worth asking: the seeds, and the leaders in use or in the latest answer
 	nextAsk    time.Time
@@ -101,11 +113,15 @@ func (r *routes) init(c *Client) {
 
 func (r *routes) leader(slot uint16) *node { return r.leaders[slot].Load() }
 
+// group names a slot's group, by its first slot.
+func (r *routes) group(slot uint16) uint16 { return uint16(r.firsts[slot].Load()) }
+
 // node needs r.mu.
 func (r *routes) node(addr string) *node {
 	n := r.byAddr[addr]
 	if n == nil {
 		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+ownLinks)}
+		n.lanes.byGroup = map[uint16]*link{}
 		r.byAddr[addr] = n
 	}
 	return n
@@ -132,7 +148,7 @@ func (r *routes) moved(from *node, slot uint16, detail string) {
 		return
 	}
 	to := r.node(from.neighbour(addr[:colon], addr[colon+1:]))
-	for s := int(r.firsts[slot]); s < placement.Slots && r.firsts[s] == r.firsts[slot]; s++ {
+	for s := r.group(slot); s < placement.Slots && r.group(s) == r.group(slot); s++ {
 		r.leaders[s].Store(to)
 	}
 }
@@ -196,18 +212,13 @@ func (r *routes) ask(now time.Time, then func(error)) {
 	if n == nil || n.asking.Swap(true) {
 		return
 	}
-	question := &Call{deadline: now.Add(max(r.client.options.AttemptTimeout, time.Second))}
-	question.request.word("CLUSTER", "SLOTS")
-	question.raw = func(answer *reply, err error) {
+	n.routesLink().ask(now, func(answer *reply, err error) {
 		if err == nil {
 			err = r.learn(n, now, answer)
 		}
 		n.asking.Store(false)
 		then(err)
-	}
-	r.client.addPending()
-	question.queuedAt = time.Now()
-	n.routesLink().queue(question)
+	}, "CLUSTER", "SLOTS")
 }
 
 // appeal asks another node for a key whose leader has long been out of reach. The answer is only a redirection.
@@ -227,14 +238,9 @@ func (r *routes) appeal(now time.Time, leader *node, key string) {
 }
 
 func (r *routes) askForKey(now time.Time, n *node, key string) {
-	if n.appealing.Swap(true) {
-		return
+	if !n.appealing.Swap(true) {
+		n.appealsLink().ask(now, func(*reply, error) { n.appealing.Store(false) }, "EXISTS", key)
 	}
-	question := &Call{deadline: now.Add(max(r.client.options.AttemptTimeout, time.Second)), queuedAt: now}
-	question.request.word("EXISTS", key)
-	question.raw = func(*reply, error) { n.appealing.Store(false) }
-	r.client.addPending()
-	n.appealsLink().queue(question)
 }
 
 // learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.
@@ -256,7 +262,7 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 		named[leader] = true
 		first := max(item.items[0].number, 0)
 		for slot := first; slot <= min(item.items[1].number, placement.Slots-1); slot++ {
-			r.firsts[slot] = uint16(first)
+			r.firsts[slot].Store(uint32(first))
 			if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
 				r.leaders[slot].Store(leader)
 			}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // halfOf gives the group, of two, that a fake node's GET is for.
@@ -35,26 +34,5 @@ func TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale(t *testing.T) {
 	}
 	if redirected > calls/10 { // two, and a few for each time that a busy machine makes a node look stalled
 		t.Errorf("%d calls were redirected %d times", calls, redirected)
-	}
-}
-
-// The node holds a request for one group through an election. Replies come in order.
-func TestACallDoesNotWaitForAnotherGroupsElection(t *testing.T) {
-	known.Bug(t, 76, `it waited`)
-	held, elected := make(chan struct{}, 1), make(chan struct{})
-	defer close(elected)
-	f := startFake(t, 1, func(_ int, command string) string {
-		if halfOf(command) == halfOf("GET a") {
-			signal(held)
-			<-elected
-		}
-		return "$-1"
-	})
-	f.view.Store(&[]int{0, 0})
-	c := f.dial(t, Options{Timeout: 1500 * time.Millisecond})
-	c.Go(&Call{Command: Command{Kind: Get, Keys: []string{"a"}}})
-	<-held
-	if _, _, err := c.Get(t.Context(), "b"); err != nil {
-		t.Errorf("it waited: %v", err)
 	}
 }

@@ -1,6 +1,6 @@
 # B76: the Go client wastes time in a split
 
-**Partly mended.** No answer is wrong.
+No answer was wrong.
 
 **How it showed.** In an outside audit's long split, one call of the Go client took 5.9 s, though no group stopped for over 4.75 s.
 
@@ -10,9 +10,16 @@ And replies on a connection come in order, so a request that a node holds throug
 
 **Fix.** `MOVED` moves the whole group, and casts no doubt. A node that is silent or gives other errors is doubted as before.
 
-**Still open.** The wait behind a held request, of up to 1.8 s at each node that a call tries. It needs a connection for each group that is in trouble, or replies out of order.
+Once a connection has owed an answer for 300 ms, and for longer than the node's usual pace, each other group that has calls on it gets a connection of its own, a *lane* (`client/lanes.go`).
+The calls move there, a write with the token that it had, as they would to a new leader. Lanes are used until nothing at that node has been held for 3 s.
+They are opened one at a time, and a call moves only when the node has answered on its lane. So a node that is paused or far away costs one more connection, and no call's place.
 
-**Tests.** `client.TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale`, whose 200 calls were redirected 200 times. `TestACallDoesNotWaitForAnotherGroupsElection` is marked as expected to fail.
+**Tests.** `client.TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale`, whose 200 calls were redirected 200 times. `TestACallDoesNotWaitForAnotherGroupsElection`,
+`TestAWriteKeepsItsTokenAndItsTurnAsItChangesLanes` and `TestLanesAreBounded`.
 
 **Cost.** When a node hands over many groups, each costs a redirection of its own.
+A call still waits those 300 ms, or up to twice as long as the node's recent answers took, and then for its lane. There are up to 64 more connections to a node, which close when they have been idle for a minute or two.
+A disk that stalls looks the same, so its calls are sent a second time. A write that has moved can no longer end as *not done*.
 The audit's case held before and after the fix (4.19 and 4.15 s), so it does not show which cause took the 5.9 s.
+
+**Review.** An independent review read the first fix for redirections that go round for ever, now that they cast no doubt. A node that is cut off names each voter beyond it in turn, so none does.

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// The node holds a request for one group through an election. Replies come in order.
+func TestACallDoesNotWaitForAnotherGroupsElection(t *testing.T) {
+	held, elected := make(chan struct{}, 1), make(chan struct{})
+	defer close(elected)
+	f := startFake(t, 1, func(_ int, command string) string {
+		if halfOf(command) == halfOf("GET a") {
+			signal(held)
+			<-elected
+		}
+		return "$-1"
+	})
+	f.view.Store(&[]int{0, 0})
+	c := f.dial(t, Options{Timeout: 1500 * time.Millisecond})
+	c.Go(&Call{Command: Command{Kind: Get, Keys: []string{"a"}}})
+	<-held
+	if _, _, err := c.Get(t.Context(), "b"); err != nil {
+		t.Errorf("it waited: %v", err)
+	}
+}
+
+// The first write has run, and its answer is behind the held one.
+func TestAWriteKeepsItsTokenAndItsTurnAsItChangesLanes(t *testing.T) {
+	var queued sync.WaitGroup
+	queued.Add(1)
+	f := startFake(t, 1, func(_ int, command string) string {
+		if command == "GET a" {
+			queued.Done()
+			return goSilent
+		}
+		return "+OK"
+	})
+	f.view.Store(&[]int{0, 0})
+	c := f.dial(t, Options{Timeout: time.Minute, AttemptTimeout: time.Hour})
+	c.Go(&Call{Command: Command{Kind: Get, Keys: []string{"a"}}})
+	queued.Wait()
+
+	session, ended := c.Session(), make(chan *Call, 2)
+	for _, value := range []string{"1", "2"} {
+		session.Go(&Call{Command: Command{Kind: Set, Keys: []string{"b"}, Values: []string{value}}, Finished: func(call *Call) { ended <- call }})
+	}
+	first, second := <-ended, <-ended
+	if first.Outcome != Done || second.Outcome != Done {
+		t.Fatalf("%+v, and then %+v", first.Result, second.Result)
+	}
+	var tokens []string
+	for _, command := range f.commands() {
+		if strings.HasSuffix(command, " b 1") {
+			tokens = append(tokens, unmarked(command))
+		}
+	}
+	if len(slices.Compact(tokens)) != 1 {
+		t.Errorf("each of these could apply: %q", tokens)
+	}
+}
+
+func TestLanesAreBounded(t *testing.T) {
+	const groups = 2 * lanesMax
+	for name, paused := range map[string]bool{"a node that holds one group": false, "a node that is paused": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, 1, func(_ int, command string) string {
+				if command == "GET a" {
+					return goSilent
+				}
+				return "$-1"
+			})
+			f.view.Store(new(make([]int, groups)))
+			var dials atomic.Int32
+			var stuck atomic.Bool
+			c := f.dial(t, Options{Timeout: time.Minute, AttemptTimeout: time.Hour, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				if dials.Add(1); stuck.Load() {
+					<-ctx.Done()
+				}
+				return new(net.Dialer).DialContext(ctx, "tcp", addr)
+			}})
+			if _, _, err := c.Get(t.Context(), "b"); err != nil {
+				t.Fatal(err)
+			}
+			dials.Store(0)
+			stuck.Store(paused)
+			c.Go(&Call{Command: Command{Kind: Get, Keys: []string{"a"}}})
+
+			var calls sync.WaitGroup
+			for i := range 10 * groups {
+				if key := fmt.Sprint(i); c.routes.group(placement.Slot([]byte(key))) != c.routes.group(placement.Slot([]byte("a"))) {
+					calls.Add(1)
+					c.Go(&Call{Command: Command{Kind: Get, Keys: []string{key}}, Finished: func(call *Call) {
+						if !paused && call.Err != nil || call.Attempts > 2 {
+							t.Errorf("%+v", call.Result)
+						}
+						calls.Done()
+					}})
+				}
+			}
+			most := lanesMax
+			if paused {
+				time.Sleep(3 * heldAfter)
+				c.Close()
+				most = 1
+			}
+			if calls.Wait(); int(dials.Load()) > most+ownLinks {
+				t.Errorf("it opened %d connections", dials.Load())
+			}
+		})
+	}
+}
