@@ -17,6 +17,9 @@ const (
 	barSeconds  = 20  // of being heard, and keeping within bounds
 	refusalsPer = 8   // cost as much as one connection that is let in
 
+	graceMax      = 4096 // arrivals, a full queue, which all trusted addresses share
+	gracePerLogin = 2
+
 	ignoredMax = 64
 	trustedMax = 1 << 16
 )
@@ -27,9 +30,11 @@ const (
 // So once half the ration is gone, an address that keeps coming is ignored for the rest of a second. Its SYNs are
 // dropped, which costs this process nothing, and an honest client only the wait until TCP sends them again.
 //
-// But an address is seen only at the head of that queue, by when it may have filled it. So one that comes far too often,
-// and from which nobody has logged in, is barred: what it has in the queue is thrown out, and of all
-// that are barred, only one a second is heard again.
+// But an address is seen only at the head of that queue, by when it may have filled it. So one that comes far too often
+// with no login is barred: what it has in the queue is thrown out, and of all that are barred, only one a second is heard again.
+//
+// A rush of honest clients looks the same until its logins begin. So addresses from which someone has logged in
+// have some grace first, which only logins restore.
 type Rationed struct {
 	net.Listener
 	ration *rate.Limiter // in refusals
@@ -38,6 +43,7 @@ type Rationed struct {
 	callers map[netip.Prefix]*caller // nil while there are none, and no timer runs
 	ignored []netip.Prefix           // the longest first
 	trusted map[netip.Prefix]bool
+	grace   int
 }
 
 type caller struct {
@@ -51,7 +57,7 @@ func (c *caller) barred() bool { return c.excess >= excessMax }
 // Ration takes over a listener.
 func Ration(l net.Listener, perSecond int) *Rationed {
 	refusals := perSecond * refusalsPer
-	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}}
+	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax}
 }
 
 // Accept returns the next connection that is not thrown out.
@@ -73,14 +79,14 @@ func (l *Rationed) Accept() (net.Conn, error) {
 
 func (l *Rationed) spend(refusals int) { time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay()) }
 
-// Trust says that someone has logged in from the address. However many more come from there, they may be honest.
+// Trust says that someone has logged in from the address.
 func (l *Rationed) Trust(source netip.Prefix) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.trusted) == trustedMax {
 		clear(l.trusted)
 	}
-	l.trusted[source] = true
+	l.trusted[source], l.grace = true, min(l.grace+gracePerLogin, graceMax)
 	if c := l.callers[source]; c != nil {
 		c.excess, c.secondsLeft = 0, 0
 	}
@@ -109,7 +115,11 @@ func (l *Rationed) admits(source netip.Prefix) bool {
 		l.ignored = append(l.ignored, source)
 		ignore(l.Listener, l.ignored)
 	}
-	if c.arrivals > arrivalsMax && !l.trusted[source] {
+	switch {
+	case c.arrivals <= arrivalsMax:
+	case l.trusted[source] && l.grace > 0:
+		l.grace--
+	default:
 		c.excess, c.secondsLeft = c.excess+1, barSeconds
 	}
 	return true

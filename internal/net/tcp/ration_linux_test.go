@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // connects reports whether the kernel completes a connection from that address.
@@ -136,9 +134,7 @@ func TestWhatABarredAddressHasQueuedIsThrownOut(t *testing.T) {
 	})
 }
 
-// One login spares an address until the node stops, whoever comes from there afterwards.
 func TestFloodsFromWhereSomeoneOnceLoggedInKeepNobodyOut(t *testing.T) {
-	known.Bug(t, 32, `another address waited`)
 	port := listen(t)
 	synctest.Test(t, func(t *testing.T) {
 		b := &backlog{TCPListener: port.(*net.TCPListener)}
@@ -158,5 +154,26 @@ func TestFloodsFromWhereSomeoneOnceLoggedInKeepNobodyOut(t *testing.T) {
 			t.Errorf("after ten floods from each, another address waited %v", waited)
 		}
 		time.Sleep(2 * barSeconds * time.Second) // for its timer to stop
+	})
+}
+
+// Its logins trail its arrivals by most of a queue.
+func TestALongRushThatLogsInIsNotBarred(t *testing.T) {
+	const rush, trail = 40_000, 4000
+	port := listen(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := Ration(&backlog{port.(*net.TCPListener), slices.Repeat([]string{"10.0.0.1"}, rush)}, 1250)
+		source := netip.MustParsePrefix("10.0.0.1/32")
+		l.Trust(source)
+		let := 0
+		for _, err := l.Accept(); err == nil; _, err = l.Accept() {
+			if let++; let > trail {
+				l.Trust(source)
+			}
+		}
+		if let != rush {
+			t.Errorf("%d of %d were let in", let, rush)
+		}
+		time.Sleep(2 * barSeconds * time.Second)
 	})
 }
