@@ -118,11 +118,14 @@ func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	})
 }
 
-// restartAndRead requires an answer as soon as the only node has listened for others, which outlasts a request.
+// restartAndRead returns at the first answer, which is due as soon as the only node has listened for others.
+// That outlasts a request, so a second one follows the first.
 func (c stage) restartAndRead() {
 	c.n1.start()
-	c.wait(consensus.ListenTicks*consensus.TickInterval - group.Deadline)
-	c.do(c.n1, reading)
+	first := c.begin(c.n1, reading)
+	if c.within(consensus.ListenTicks*consensus.TickInterval-group.Deadline, 100*µs, first.Answered); !first.Answered() {
+		c.do(c.n1, reading)
+	}
 }
 
 func TestFailedFsyncEndsTheProcess(t *testing.T) {

@@ -160,7 +160,7 @@ func requirePeerName(c *x509.Certificate) error {
 	return nil
 }
 
-// verify takes only a node's certificate, followed by those that lead from it to the authority.
+// verify takes only a node's certificate, followed by those that lead from it to the authority, and ignores any others.
 // None is too new: that would only show that this clock is behind.
 func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) error {
 	for _, c := range chain {
