@@ -23,3 +23,6 @@ What was seen once, and what became of it.
   Both are now planted together, and the test catches them. It passes on seed 22 too.
 - **`TestAnEvenlyOverloadedClusterChangesNoLeaders` failed on seed 17.** It passes there since [B39](bugs/39-queues-feed-themselves.md), and CI plays that seed and four others. Seeds 1 to 16 showed false baselines on very thin links, which are mended there.
 - **Seeds 179916727091 and 5002426 missed the 5 s.** Both pass now, the second with the deeper buffers too. Neither was traced, and a seed draws another run after each change to the core, so that shows little.
+- **The code kept only 256 records of generations, and the model all.** That is [B77](bugs/77-forgotten-generations.md), and could lose a write.
+- **Four large sizes of the model had never finished.** All four now have, with no violation: 19M to 214M states ([spec/](../spec/README.md#how-far-it-was-explored)). The largest would have needed over 30 GB, so the checker can now keep a hash of each state in its place.
+  On two small sizes that gives the very same counts as Rumur's own search, and it finds the violations of the three switches that were tried.
