@@ -6,9 +6,9 @@
 stops all that is behind it, so the followers elect another after 400 ms, before the node is sure enough of its rival to give way. The worst faults got the shortest rest.
 
 **Fix.** The rest goes by the measure. A node that has had a rival for the last 200 ms rests, however the group left. A pause or a split gives it none for so long, and still begins only the probation:
-such a fault shows in a follower too, so a node that seems well after it is. What was left of [B66](66-a-cell-that-needs-its-slow-node.md) was the other half: such a loss is a relapse even after the probation.
+such a fault shows in a follower too, so a node that seems well after it is.
 
-**Rejected.** To rest after every loss is simpler, and passes both bugs' tests. But each pause or split would leave a node idle and *degraded* for 25 s, and a second one for 50.
+**Rejected.** To rest after every loss is simpler. But each pause or split would leave a node idle and *degraded* for 25 s, and a second one for 50.
 A rival at any moment of the last 160 ms was not enough: a split of half a second passed for a fault of the leader's (`TestALeaderIsDeposedAndElectedAgain`).
 
 **Tests.** In `sim`: `TestANodeWithAWrongMTURestsBeforeItLeadsAgain`, and against resting too readily, `TestANodeDoesNotRestAfterAPauseOrASplit`.

@@ -61,7 +61,7 @@ func (r *Replica) generations() membership.Generations {
 			generations = generations.With(f.id, f.generation)
 		}
 	}
-	return generations.Trim(&r.config)
+	return generations
 }
 
 func (r *Replica) progress(id membership.ID) membership.Progress {
@@ -87,6 +87,7 @@ func (r *Replica) proposeChange(change membership.Change) {
 	case membership.EnterJoint:
 		c.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
 		add(pb.ConfChangeAddNode, change.Add)
+		add(pb.ConfChangeAddNode, change.AddToo)
 		add(pb.ConfChangeRemoveNode, change.Remove)
 	case membership.LeaveJoint: // to the library, a change with nothing in it
 	case membership.Seal:

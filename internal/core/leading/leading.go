@@ -46,6 +46,7 @@ const (
 	// A node may look well only because it leads nothing. If the wait returns in its probation, few groups feel it.
 	restTime      = 25 * time.Second
 	probationTime = 10 * time.Second
+	showTime      = 5 * time.Second // that even a mild fault needs to cost a node a group
 	// Followers wait longer than this for a leader, and one that is back from a pause or a split learns sooner that they have not.
 	warningTicks = 2 * greetTicks
 )
@@ -328,9 +329,9 @@ func (p *Policy) earnedRest() time.Duration {
 // rest is longer after a relapse, and the groups then return in the opposite order. So a fault that lasts costs a group two changes a minute at most.
 func (p *Policy) rest(length time.Duration) {
 	left := p.welcomeAt - p.Now
-	// A fault takes time to show, so a group that returns at the very end of the probation needs as long as the first did.
-	onProbation := left > 0 || left > -length && p.Now < p.gainedAt+probationTime
-	if onProbation && left <= probationTime && p.Now >= p.lostAt+steadyTime {
+	// A group may return at the very end of the probation, and a fault takes time to show.
+	justBack := p.rested > 0 && p.Now < min(p.gainedAt, p.welcomeAt)+showTime
+	if (left > 0 || justBack) && left <= probationTime && p.Now >= p.lostAt+steadyTime {
 		length = restTime + min(p.rested, restTime)
 		p.own.reversed = !p.own.reversed
 	}
