@@ -22,3 +22,5 @@ A rival at any moment of the last 160 ms was not enough: a split of half a secon
 **Cost.** A node that hears its peers, and is not heard for half a second, now leads nothing for 25 s, even if that was an accident.
 
 **The limit.** A node that also stops hearing its peers cannot tell the fault from a split. It gets no group back until it has been heard for 2 s, and rests if it loses one in the probation.
+
+**Seeds.** With this, B66's remainder and B78, none of 10,000 failed, as without them (`go test ./internal/lab/sim -run TestSeeds -first 590000000 -seeds 10000`).
