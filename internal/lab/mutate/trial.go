@@ -108,7 +108,7 @@ func rehearse(scratch string, trials []*trial) error {
 }
 
 func (t *trial) command(ctx context.Context, scratch, setting string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, t.binary, append(slices.Clone(t.args), "-test.failfast")...)
+	cmd := exec.CommandContext(ctx, t.binary, append(slices.Clone(t.args), "-test.failfast", "-test.short")...)
 	cmd.Dir = t.dir
 	cmd.Env = append(os.Environ(), setting, "GOMAXPROCS=1", "TMPDIR="+scratch, "RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
 	return cmd
