@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -74,5 +76,23 @@ func TestAStartOnASlowDiskLeavesTimeForAnElection(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A start goes on without its note of the run, unless it is a sync that has failed.
+func TestAFailedSyncOfTheStartsEndsAStart(t *testing.T) {
+	for call, want := range map[string]error{"Write": nil, "Sync": wal.ErrSync} {
+		r := newRig(t)
+		r.start()
+		failing := 1 + slices.Index(r.calls, call+" /parent/store/starts.tmp")
+		r = newRig(t)
+		r.failing = failing
+		d, _, err := Open(r.Config)
+		if failing == 0 || !errors.Is(err, want) {
+			t.Errorf("after a failed %s (call %d), the start ends with %v", call, failing, err)
+		}
+		if err == nil {
+			d.Close()
+		}
 	}
 }

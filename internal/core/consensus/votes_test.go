@@ -195,3 +195,12 @@ func TestAVoteInAKnownTermPutsOffACampaign(t *testing.T) {
 	r.tick(retryTicks - 1)
 	r.expect(r.vote == 4 && len(r.take(PreVote)) == 0, "it voted for %v, and stood all the same", r.vote)
 }
+
+func TestARefusedVotePutsOffACampaign(t *testing.T) {
+	r := newRig(t, 5)
+	r.follow(2, entry{term: 2})
+	r.Lost(2)
+	r.hear(Message{Kind: Vote, From: 4, Term: 3, LogTerm: 1, Index: 1})
+	r.tick(retryTicks)
+	r.expect(r.term == 3 && r.vote == 0 && len(r.take(PreVote)) == 0, "in term %d it voted for %v, or stood while others' votes were on their way", r.term, r.vote)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
 // slowRig is a new leader among slow disks, whose log ends with a write that it has not applied. That write's client has given up, or still waits.
@@ -64,4 +65,96 @@ func TestSomeRequestsWaitForTheFirstCommit(t *testing.T) {
 	write := r.add(10)
 	r.Flush()
 	r.expect(r.waiting.head == write, "it has passed a request that may yet be turned away")
+}
+
+// succeed makes the leader its own successor, among slow disks. The clients of what it has not committed have given up.
+func (r *rig) succeed(inherited ...*Request) {
+	r.Flush()
+	r.sync, r.now = 500*time.Millisecond, r.now+Deadline
+	r.tick()
+	r.seen(inherited...)
+	r.elect()
+}
+
+func (r *rig) waits(req *Request, why string) {
+	r.t.Helper()
+	r.Flush()
+	r.expect(r.waiting.head == req, "it has run, though %s", why)
+}
+
+func TestALeaderWaitsIfItCannotInheritAllOfItsLog(t *testing.T) {
+	r := newRig(t, false)
+	r.succeed(r.submit(command.Command{Verb: command.Close, Backup: 1}))
+	write := r.add(1)
+	r.waits(write, "the log closes the group")
+	r.resend()
+	r.acknowledge()
+	r.confirm()
+	r.expect(write.Outcome == Done && write.Reply.Err == command.Restoring, "it got %d, %v", write.Outcome, write.Reply.Err)
+
+	// The record refers to the old value, and the new one comes after it in the entry.
+	r = newRig(t, false)
+	r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2000)}})
+	r.commit()
+	r.succeed(r.submit(command.Command{Verb: command.Set, Values: [][]byte{[]byte("1")}, Previous: true, Token: kv.Token{15: 1}}))
+	r.waits(r.get(), "a record in the log has a large value")
+
+	r = newRig(t, false)
+	r.succeed(r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, overlayBytesMax)}}))
+	r.waits(r.get(), "the log is too long for an overlay")
+	allocations := testing.AllocsPerRun(100, func() { r.reignsEarly() })
+	r.expect(allocations == 0, "it reads its log again in each turn")
+}
+
+func TestOnlyASlowLeaderThatMayCommitRunsRequestsEarly(t *testing.T) {
+	r := newRig(t, false)
+	r.succeed()
+	r.waits(r.submit(command.Command{Verb: command.Count}), "no overlay shows the whole group")
+
+	r = newRig(t, false)
+	r.elect()
+	r.waits(r.add(1), "the disks are quick")
+
+	r = newRig(t, false)
+	for r.succeed(); !r.replica.Stalled(); r.ticks++ {
+		r.now += consensus.TickInterval
+		r.tick()
+		r.resend()
+	}
+	r.waits(r.add(1), "the leader has stalled")
+}
+
+// No leader of the three commits anything until the last does.
+func TestATokenRunsOnceThroughTwoEarlyReigns(t *testing.T) {
+	r, once := newRig(t, false), command.Command{Verb: command.Incr, N: 10, Token: kv.Token{15: 1}}
+	r.succeed(r.submit(once))
+	repeat, write := r.submit(once), r.add(1)
+	r.succeed(repeat, write)
+	r.ended(Uncertain, repeat, write)
+	repeat, read := r.submit(once), r.get()
+	r.Flush()
+	r.expect(r.waiting.head == nil, "they wait for the first commit")
+	r.resend()
+	r.acknowledge()
+	r.found(read, "11")
+	r.expect(repeat.Outcome == Done && repeat.Reply.Int == 10, "the repeat has outcome %d, and was told %d", repeat.Outcome, repeat.Reply.Int)
+}
+
+func TestAnEarlyReignGoesOnFromTheTimeThatItInherits(t *testing.T) {
+	r := newRig(t, false)
+	r.now += time.Minute
+	r.succeed(r.submit(command.Command{Verb: command.Set, Values: [][]byte{[]byte("ann")}, Expiry: command.After, N: 100}))
+	first := r.get()
+	r.Flush()
+	r.now += 99 * time.Millisecond
+	held := r.get()
+	r.Flush()
+	r.now += 3 * time.Millisecond
+	ended := r.get()
+	r.Flush()
+	r.resend()
+	r.acknowledge()
+	r.found(first, "ann")
+	r.found(held, "ann")
+	r.found(ended, "")
 }
