@@ -116,6 +116,11 @@ func TestOnlyASlowLeaderThatMayCommitRunsRequestsEarly(t *testing.T) {
 	r.waits(r.add(1), "the disks are quick")
 
 	r = newRig(t, false)
+	r.sync = 500 * time.Millisecond
+	r.HandOver(2)
+	r.waits(r.add(1), "the leader is handing over")
+
+	r = newRig(t, false)
 	for r.succeed(); !r.replica.Stalled(); r.ticks++ {
 		r.now += consensus.TickInterval
 		r.tick()
