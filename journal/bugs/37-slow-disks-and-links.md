@@ -63,3 +63,13 @@ After a power cut [the start](67-a-start-syncs-too-often.md) takes 3S more: 4.5 
 | Both | 4.2 s | 4.7 s | **7.0 s** | **5.9 s** |
 
 So the bug is **still open for both at once,** after a power cut or if a vote is split. `sim.TestTheSlowestClustersServeWithin5sOfAPowerCut` shows it.
+
+**Review of the second part.** An independent review read the early reign against reads, leases, tokens, pipelines, log time, restores, snapshots, changes of members and a second change
+of leader, and found no wrong answer. Every reply but a refusal to run rests on an entry of the leader's own term, so on all that it inherited. With every new leader made to reign early,
+34,000 seeds passed. It found two gaps, and closed them:
+
+- No unit test or quick scenario noticed a leader that went on with a log that it could not inherit, which would give wrong answers, or one that ran requests while it handed over, which would crash.
+  `group`'s `early_test.go` now has those, the bound on memory, a token through two early reigns, and a hold that is inherited.
+- The model never let a replica that holds requests succeed an early leader with its own, earlier log. It does now, and passes over three terms (117M states).
+
+The judge of the 5 s excuses nothing for slowness that it did not before, and is stricter with leases and with steady faults.

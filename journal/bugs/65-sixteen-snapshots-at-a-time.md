@@ -30,3 +30,7 @@ And a group goes to its preferred leader only when it has served for 2 s; those 
 **Cost.** Behind a hung disk, up to 32 MiB of snapshots wait for each sender, in place of 14 of any size for all. The protocol is the same.
 
 **Still open.** Since [B39](39-queues-feed-themselves.md), a new link's window takes a few round trips to open. The test took 4.2 to 4.7 s without that, and takes 4.3 to 5.6 s with it, so it is marked as failing sometimes.
+
+**Review.** An independent review found no fault in the receiver's bound. It is for each sender, so a node with eight peers may hold eight times as much behind a hung disk.
+Since a far link's window was made to open faster, the bug has not shown: the test passed 106 times of 106 on a busy machine, the 42 that were timed in 3.9 to 4.7 s, and the outside
+auditor's case held with three seeds. The mark stays, as that leaves no time for a second election. The largest snapshot still takes 1.7 s on its way.

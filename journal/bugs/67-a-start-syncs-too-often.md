@@ -16,3 +16,7 @@ A failed sync of `starts` now ends the start, as the system might report it to t
 `disk.TestWhatIsReliedOnIsSyncedFirst` has the new order. The audit's case holds.
 
 **Cost.** None. A device that takes syncs strictly one at a time, even of directories that have not changed, gains nothing.
+
+**Review.** An independent review went through what a power cut could leave between the syncs, and found no fault. `starts` may outlast the frame that it names, but an entry there counts
+only once a frame of its run is on the disk. A new directory's identity may now be synced before its path, and nothing has been promised by then.
+The failed sync of `starts` had no test: `disk.TestAFailedSyncOfTheStartsEndsAStart`.

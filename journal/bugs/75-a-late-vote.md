@@ -9,3 +9,5 @@ It cost time, and no answer was wrong.
 **Fix.** A vote in a term that it knew of puts the campaign off too.
 
 **Test.** `consensus.TestAVoteInAKnownTermPutsOffACampaign`. **Cost.** None.
+
+**Review.** An independent review found no fault: the change moves only a timer, at most once a term. `consensus.TestARefusedVotePutsOffACampaign` now covers a vote that is refused.
