@@ -35,3 +35,7 @@ with a later one of its own. Neither deletes anything.
 **Still open.** That wait breaks the promise that neither machine exits while a group needs it: `names.TestTheOldMachineWakesInTheMiddleOfTheCopy` shows it. No rule for who wins can mend it, since each twin is the third voter of some group, and they cannot take turns, since
 to swap them a group needs both at once. They would need two numbers, or routes by replica ([identity.md](../identity.md)). The fix stays, as the old bug needed only a wipe while group 0 was down.
 By reading, there are two more gaps. Twins whose maps give them different groups cannot be compared, so the one that comes second exits. And twins that advertise one host name both stay if each resolves it to itself.
+
+A second review found no small mend either. A replica's id has its node's number in it, so the twin that loses cannot take a new number and keep its votes. To let the successor vote only once it has every group
+would narrow the case, but groups swap their voters one by one. What is left is to route by replica, with two links, two healths and two reports for one node, which was not tried. The test now waits until no follower lags before it slows the links, and until a twin
+has given way before it writes. Which groups have swapped still depends on timing, so it may pass.

@@ -142,7 +142,7 @@ func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
 
 // The same, but one group is large and the links are slow. So the old machine is still that group's voter, and the successor that of others.
 func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
-	known.Bug(t, 46, "a write was not served")
+	known.Sometimes(t, 46, "a write was not served")
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6, Prepare: e2e.WithFaults})
 	s, err := admin.Admin{}.Status(t.Context(), c.Nodes[0].Addr)
 	e2e.NoError(t, err)
@@ -162,6 +162,10 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 			e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: serial, BytesPerSecond: bytesPerSecond}))
 		}
 	}
+	// A follower that lagged could not catch up over such links, and the group would stop before the story has begun.
+	e2e.AwaitStatus(t, c.Nodes[5], func(s *admin.Status) bool {
+		return !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Live < 5 || g.Lag > 0 })
+	})
 	limit(1, 50<<10)
 	old := keepsNumber(t, c)
 	e2e.AwaitStatus(t, c.Nodes[5], func(s *admin.Status) bool {
@@ -170,7 +174,12 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 	c.Nodes[7].Kill()
 	c.Nodes[8].Kill()
 	limit(2, 0)
-	c.Nodes[9].Forgive()
+	t.Cleanup(c.Nodes[9].Forgive)
 	e2e.NoError(t, old.Start())
+	select { // until one has given way, each might serve its own groups for a moment
+	case <-old.Ended():
+	case <-c.Nodes[9].Ended():
+	case <-time.After(10 * time.Second):
+	}
 	e2e.SetEverywhere(t, c, 5*time.Second, "three sound voters of each group are up")
 }
