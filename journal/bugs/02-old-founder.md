@@ -92,3 +92,19 @@ A stop deletes nothing and can be undone.
 
 By reading, maps fork after `vouch --force` only if a committed map was lost, which the guide's conditions exclude; the controller builds on the newest map that it has heard of, and not on the stored one.
 Clusters that `8d8a9ea` and `f1ed660` had grown from one node and then shrunk, with one node on an old map, started and grew again after an upgrade.
+
+**Review.** An independent review of those mends found two more stale reads, both mended.
+
+- *Answers were taken for proof.* A directory that was left behind got the newer map, and stood once everybody in it had answered. But a newcomer has no replica for its first 2 s, then an empty one, and a
+  node that the group has left again has none either; since the last mend, that one answered too. None has anything to show. The map itself does: maps are made in group 0, so that group's sole voter has them all in its log.
+  If the node has a later one, the disk is old, whoever answers, and also after a restart (`sim.TestAFounderThatIsGivenAMapThatItNeverMadeIsOld`, `sim.TestAFounderKnowsItsOwnMapInEntriesThatItHasYetToApply`, each with a planted bug;
+  `disks.TestAnOldFounderMeetsANewcomerThatHasNothing`). A single node stores the map that its group 0 has lost, or it would need a forced vouch at each start (`controller.TestASingleNodeStoresTheMapThatGroup0HasLost`).
+  The cost: a single node whose `store` is older than its `member` now waits for `vouch --force`. A copy from the first second of a cluster has no map in its log, and has only the other rules.
+- *A leader could hand it the lead,* taking it for the copy that had caught up. It then elected itself, however it was held back (`consensus.TestASoleVoterIsHandedNoLead`).
+
+**Is anything left to try?** Not for the marked case. Whatever could tell the two runs apart was written after the copy was taken, so it is on another node, in a client, or outside the directory.
+No node is reached, and a new client knows nothing. A second witness that outlives a reboot would catch a restored volume, but not a restored machine, nor one that was left behind, so the pair would stand.
+That leaves waiting for an operator at every start of a single node, and an address in `--join` already asks for that after a reboot.
+
+By reading, a directory that was left behind in the middle of a join also serves its past while it reaches nobody, if its log is level with its map. But its copy cannot have served without a vouch, and
+the guarantees assume that nobody goes back after one. To wait there too would stop every founder that restarts beside a dead newcomer.

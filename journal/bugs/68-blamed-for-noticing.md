@@ -17,3 +17,6 @@ That uses up the same one excuse in each group as before.
 
 **Review.** An independent review found the judge as strict. A heartbeat is excused only for a node that went back, once in a group, and only while the complaint is true: its log lacks what its node has acknowledged.
 It also met another true complaint that was blamed: a failed sync took the node's note of what it had found out, and it found that out again. An excuse is now given back if, and only if, its note was never synced.
+
+A second review found that harmless. Only an excuse that was used is given back, so a node never has more than one in a group. A note that a crash spared, though its sync had not returned, is taken for lost;
+that excuses one more complaint of a node that did go back, and no answer (`sim.TestAnExcuseIsGivenBackOnlyIfItsNoteWasNeverSynced`).

@@ -31,3 +31,14 @@ It now answers as an empty replica does (`sim.TestASoleVoterDoesNotWaitForANodeT
 
 The judge of random runs now excuses the two waits that are needed, and no other (`mustWait` in `service.go`). The sole voter must not have served since its start, and must say why it waits. And by the simulator's own knowledge, either
 no node that can gossip with it has the newest map, or its map has a move that a sole voter has not applied, with a node that cannot answer. The 5 s begin when that ends. Faults are drawn as before.
+
+**Review.** An independent review found that judge too lax. It went by what a sole voter could not learn, and not by what it had been told, so three planted bugs passed: a wait with no sign, a wait for a node that had
+already answered, and a vouch that ended no wait. The simulator now notes the maps, reports and vouches that reach each process, and catches all three (`sim.TestTheJudgeExcusesNoNeedlessWaitOfASoleVoter`).
+
+**Is anything left to try?** Nothing that is safe. The two runs differ only in whether a copy ran elsewhere, and a copy can sell seats without telling anyone.
+
+- If group 0 has only this voter, a map that its log lacks now [proves the disk old](02-old-founder.md). The converse fails: a directory that was left just after it had committed the map holds it too.
+  If that was before it had saved the map, its copy starts as a cluster's only node, and needs no vouch.
+- If group 0 has grown, maps are made without this node, and its log shows nothing either way.
+- Group 0 could grow last, and a map be spread only once every sole voter has logged its move. An innocent restart would then see no sign. But neither would the directory that was left at that
+  moment, so this only turns the wait into a stale read.

@@ -36,8 +36,9 @@ type Host interface {
 
 // A Controller and its updates are for one goroutine at a time.
 type Controller struct {
-	host   Host
-	stored []byte // the map as last read or written, already offered
+	host          Host
+	stored        []byte // the map as last read or written, already offered
+	storedVersion uint64
 	steering
 }
 

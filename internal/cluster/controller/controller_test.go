@@ -102,6 +102,21 @@ func TestADeadNodesReportDoesNotEndAMove(t *testing.T) {
 	}
 }
 
+func TestASingleNodeStoresTheMapThatGroup0HasLost(t *testing.T) {
+	first, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
+	n := newNode(first.Next(), kv.New())
+	n.run(n.Edit(func(next *placement.Map) error { next.Nodes[0].Client = "moved"; return nil }))
+	stores := func() bool { return n.run(n.Request(Change{Read: true})).Changed }
+	if n.Offer(n.heard.Map.Next()); !stores() || stores() {
+		t.Error("it does not store it just once")
+	}
+	grown := n.heard.Map.Next()
+	_ = grown.Add(placement.Node{Name: "n2"})
+	if n.Offer(grown); stores() {
+		t.Error("it has erased the sign that its disk is old")
+	}
+}
+
 func TestOfTwoControllersAtOnceOneWrites(t *testing.T) {
 	m, meta := fiveNodes(t), kv.New()
 	a, b := newNode(m, meta), newNode(m, meta)

@@ -14,7 +14,7 @@ import (
 // The map is one value in the meta group. Changing it only by compare-and-set
 // makes the versions one line, even if two nodes both believe that they lead.
 // Version 1 is never stored: it is what no value means.
-var mapKey = [][]byte{[]byte("map")}
+var mapKey = [][]byte{[]byte(placement.MetaKey)}
 
 var (
 	errNoLeader = errors.New("group 0, which holds the map, has no settled leader")
@@ -83,7 +83,9 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 	if err := u.edit(next); err != nil {
 		return u.fail(Refusal{err})
 	}
-	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 { // version 2 records that the founding is over
+	// A single node would need a forced vouch at each start until group 0 has its map. Any other may have just heard it, and must first see that it is old (R8).
+	lost := present && c.storedVersion < latest.Map.Version && latest.Map.Sole()
+	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 && !lost { // version 2 records that the founding is over
 		u.Map = latest.Map
 		return nil
 	}
@@ -107,5 +109,5 @@ func (u *Update) fail(err error) *group.Request {
 
 func (c *Controller) spread(m *placement.Map, encoded []byte) {
 	c.host.Offer(m)
-	c.stored = encoded
+	c.stored, c.storedVersion = encoded, m.Version
 }

@@ -67,15 +67,15 @@ func (r *Replica) tickLineage() {
 	r.sure = r.sure || r.lead != nil
 }
 
-// lone reports whether the replica started as its group's only voter, and still is.
-func (r *Replica) lone() bool { return !r.accompanied && r.config.Alone(r.id) }
+// Lone reports whether the replica started as its group's only voter, and still is.
+func (r *Replica) Lone() bool { return !r.accompanied && r.config.Alone(r.id) }
 
 // listening keeps the replica from standing. It must still notice that a leader has gone, or it would never ask.
 func (r *Replica) listening() bool {
-	return r.leader == 0 && (r.lone() && r.host.Ticks() < r.listensUntil || r.heldBack())
+	return r.leader == 0 && (r.Lone() && r.host.Ticks() < r.listensUntil || r.heldBack())
 }
 
-func (r *Replica) heldBack() bool { return r.lone() && !r.sure && r.warned }
+func (r *Replica) heldBack() bool { return r.Lone() && !r.sure && r.warned }
 
 // Warn says whether the node has a sign that its cluster may have gone on without this disk.
 func (r *Replica) Warn(warned bool) { r.warned = warned }
@@ -88,11 +88,11 @@ func (r *Replica) behindMap() bool {
 // AwaitsAnswers is such a sign. The group may have grown onto any node of its move, and only that node need know.
 func (r *Replica) AwaitsAnswers() bool {
 	silent := func(node placement.NodeID) bool { return node != r.host.Self() && !slices.Contains(r.answered, node) }
-	return r.lone() && !r.sure && r.behindMap() && slices.ContainsFunc(slices.Concat(r.target.Nodes, r.wanted.Former), silent)
+	return r.Lone() && !r.sure && r.behindMap() && slices.ContainsFunc(slices.Concat(r.target.Nodes, r.wanted.Former), silent)
 }
 
 func (r *Replica) noteAnswer(node placement.NodeID) {
-	if r.lone() && !slices.Contains(r.answered, node) {
+	if r.Lone() && !slices.Contains(r.answered, node) {
 		r.answered = append(r.answered, node)
 	}
 }
@@ -102,7 +102,7 @@ func (r *Replica) Exposed() bool { return r.exposed }
 
 // ShareExposure is for every replica on such a disk. Nobody else could tell one whose group has yet to grow.
 func (r *Replica) ShareExposure() {
-	if r.lone() {
+	if r.Lone() {
 		r.fallBehind()
 	}
 }

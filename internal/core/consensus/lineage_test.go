@@ -46,6 +46,15 @@ func TestASoleVoterThatIsHeldBackStillMissesItsLeader(t *testing.T) {
 	r.expect(len(r.take(Ask)) > 0 && !r.Leads(), "it asks nobody, or stands")
 }
 
+// The leader takes it for the copy that had caught up.
+func TestASoleVoterIsHandedNoLead(t *testing.T) {
+	r := newRig(t, 1)
+	r.restartAs(recovery.Sound)
+	r.hear(Message{Kind: TimeoutNow, From: 2, Term: 9})
+	r.tick(askTicks)
+	r.expect(!r.Leads(), "it has elected itself")
+}
+
 func TestASoleVoterDoesNotTakeItsOwnWordAgainstItsWitnessOrBesideOthers(t *testing.T) {
 	r := newRig(t, 1)
 	r.restartAs(recovery.Amnesiac)

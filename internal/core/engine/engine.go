@@ -115,6 +115,8 @@ type Engine struct {
 	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
 	space   Space
 
+	checkedMap uint64 // a version: see checkMap
+
 	overfull []placement.NodeID // see weighNeighbours
 }
 
@@ -254,6 +256,18 @@ func (e *Engine) warnSoleVoters() {
 	}
 }
 
+// checkMap is R8. Maps are made in group 0, so its sole voter has made them all, unless the disk is old. It may be the only sign: the others may have no replicas.
+func (e *Engine) checkMap() {
+	meta := e.Group(placement.Meta)
+	if e.checkedMap == e.Map.Version || meta == nil || !meta.Replica().Lone() {
+		return
+	}
+	e.checkedMap = e.Map.Version
+	if made, err := placement.Decode(meta.Logged(placement.MetaKey)); err == nil && made.Version < e.Map.Version {
+		e.touch(placement.Meta).Replica().ShareExposure()
+	}
+}
+
 // shareExposure must come before the turn's records are sealed. After a crash, nobody would show the sign again.
 func (e *Engine) shareExposure() {
 	e.exposed = true
@@ -350,6 +364,7 @@ func (e *Engine) tick() {
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
 	}
+	e.checkMap() // only now has a replica that has just started applied its changes of members
 	e.tickStorage()
 	e.flushJobs()
 }

@@ -42,6 +42,20 @@ func (g *Group) State() *kv.State {
 	return g.state
 }
 
+// Logged returns the last value that the log gives a key which is never deleted, whether or not that is committed.
+func (g *Group) Logged(key string) []byte {
+	applied, _, _ := g.State().Get([]byte(key))
+	value := applied.Bytes()
+	for _, entry := range g.replica.Unapplied().All() {
+		for e := range kv.Effects(entry) {
+			if e.Kind == kv.Put && string(e.Key) == key {
+				value = e.Value
+			}
+		}
+	}
+	return value
+}
+
 // Bytes is about the size of the state, with the effects that are on their way to it.
 func (g *Group) Bytes() int64 {
 	if g.reign != nil {

@@ -22,6 +22,9 @@ type GroupID uint16
 // Meta is the group that holds the map. It has no slots.
 const Meta GroupID = 0
 
+// MetaKey is the key of the map in that group.
+const MetaKey = "map"
+
 const (
 	// Replicas is the size of a group in a cluster that has that many nodes.
 	Replicas = 5

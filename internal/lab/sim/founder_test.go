@@ -2,8 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -54,9 +57,11 @@ func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
 	}
 }
 
-// leaveAndGoBack has the founder move while it is alone, grow, and go back to its first machine, whose witness vouches for what was left there.
+func (c stage) leaveAndGoBack() (newer *inode) { return c.goBackAfter(c.growToFive) }
+
+// goBackAfter has the founder move while it is alone, and later go back to its first machine, whose witness vouches for what was left there.
 // It returns the directory that has gone on.
-func (c stage) leaveAndGoBack() (newer *inode) {
+func (c stage) goBackAfter(meanwhile func()) (newer *inode) {
 	c.set(c.n1, "old")
 	c.n1.kill()
 	directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
@@ -65,7 +70,7 @@ func (c stage) leaveAndGoBack() (newer *inode) {
 		c.n1.process.vouch(c.n1.process.engine.Vouch)
 	}
 	c.elected(c.n1)
-	c.growToFive()
+	meanwhile()
 
 	c.n1.kill()
 	newer = c.n1.fs.find(dataRoot).copy()
@@ -210,6 +215,63 @@ func TestAnOldFounderForgetsNoSignInACrash(t *testing.T) {
 	}
 }
 
+// storeMap leaves group 0 as if its controller had made the maps up to a version.
+func (c stage) storeMap(version uint64) {
+	made, _ := placement.Found("sim", []placement.Node{node(1)}, 1)
+	made.Version = version
+	set := command.Command{Verb: command.Set, Keys: [][]byte{[]byte(placement.MetaKey)}, Values: [][]byte{made.Encode()}}
+	req, p := &group.Request{Group: placement.Meta, Op: set.Append(nil), Caller: answered(func() {})}, c.n1.process
+	c.expectWrite(req, &call{attempts: 1})
+	p.input(func() { p.engine.Submit(req) })
+	c.await("the map to be stored", func() bool { return req.Outcome == group.Done })
+}
+
+// No other node has a replica that could show the disk to be old. But they have a map that it never made.
+func TestAFounderThatIsGivenAMapThatItNeverMadeIsOld(t *testing.T) {
+	for story, meanwhile := range map[string]func(c stage){
+		"a newcomer":   func(c stage) { c.spare() },
+		"a move begun": func(c stage) { n2 := c.spare(); c.n1.kill(); c.move(c.n1, n2) },
+		"shrunk to one": func(c stage) {
+			c.growToFive()
+			c.move(c.n1)
+			c.await("the others to give up their replicas", func() bool {
+				return !slices.ContainsFunc(c.allBut(c.n1), func(m *machine) bool { return m.replica(0) != nil })
+			})
+		},
+	} {
+		t.Run(story, func(t *testing.T) {
+			scenario(t, with(one, func(s *settings) { s.groups = 2 }), func(c stage) {
+				c.storeMap(c.plan.Version)
+				newer := c.goBackAfter(func() {
+					c.set(c.n1, "acknowledged")
+					c.storeMap(99) // all that the story makes
+					meanwhile(c)
+				})
+				c.wait(sec)
+				c.n1.tell(c.plan)
+				leads := func() bool { return c.n1.replica(0).Replica().Leads() || c.n1.replica(1).Replica().Leads() }
+				c.expect(!c.within(10*sec, ms, leads), "it leads a group whose last writes it lacks")
+				c.n1.swapDirectory(newer)
+				c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+			})
+		})
+	}
+}
+
+// It crashes once it has told of a map, and before the commit of that is on its disk.
+func TestAFounderKnowsItsOwnMapInEntriesThatItHasYetToApply(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		for range 2 {
+			c.spare()
+			c.storeMap(c.plan.Version)
+		}
+		c.n1.kill()
+		c.n1.plan = c.plan
+		c.n1.start()
+		c.set(c.elected(c.n1), "acknowledged")
+	})
+}
+
 // The move changed course while n2 was down, so that never made a replica. It must say so.
 func TestASoleVoterDoesNotWaitForANodeThatHasNoReplica(t *testing.T) {
 	scenario(t, one, func(c stage) {
@@ -263,6 +325,45 @@ func TestASoleVoterSaysWhyItWaitsAndTakesAVouch(t *testing.T) {
 		c.n1.process.vouch(c.n1.process.engine.Vouch)
 		c.set(c.elected(c.n1), "acknowledged")
 	})
+}
+
+// In each story the newcomer is down, and n1 has no reason to wait for it.
+func TestTheJudgeExcusesNoNeedlessWaitOfASoleVoter(t *testing.T) {
+	for story, start := range map[string]func(c stage, n2 *machine){
+		"it has heard of no newer map": func(c stage, n2 *machine) {
+			n2.kill()
+			c.n1.start()
+		},
+		"it has been answered": func(c stage, n2 *machine) {
+			c.n1.plan = c.plan
+			c.n1.start()
+			c.wait(sec)
+			n2.kill()
+		},
+		"it has been vouched for": func(c stage, n2 *machine) {
+			n2.kill()
+			c.n1.plan = c.plan
+			c.n1.start()
+			c.n1.process.vouch(c.n1.process.engine.Vouch)
+		},
+	} {
+		t.Run(story, func(t *testing.T) {
+			scenario(t, one, func(c stage) {
+				n2 := c.spare()
+				c.n1.tell(c.plan)
+				c.n1.kill()
+				c.move(c.n1, n2)
+				start(c, n2)
+				c.startJudge()
+				for range 7 {
+					c.begin(c.n1, counting)
+					c.begin(c.n1, reading)
+					c.wait(sec)
+				}
+				c.lulled = true
+			})
+		})
+	}
 }
 
 // The guide lets an operator vouch for the old one of two, beside a current one that runs.

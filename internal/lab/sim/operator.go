@@ -242,7 +242,7 @@ func (s *simulation) vouchFor(m *machine) {
 // vouch gives the process an operator's word, which alone may make a replica sound with no disk behind it.
 func (p *process) vouch(word func()) {
 	p.input(func() {
-		p.vouched = true
+		p.vouched, p.everVouched = true, true
 		word()
 	})
 }

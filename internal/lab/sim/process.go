@@ -27,6 +27,7 @@ type process struct {
 	disk   *disk.Disk
 	member
 	guarded
+	informed
 
 	inbox   []func()
 	jobs    []func()

@@ -24,3 +24,22 @@ func TestAHeartbeatIsExcusedOnlyWhileTheLogLacksWhatTheCopyAcknowledged(t *testi
 		c.expect(!c.n3.lacksWhatItsCopyAcknowledged(0), "it has caught up, and a false complaint would be excused")
 	})
 }
+
+func TestAnExcuseIsGivenBackOnlyIfItsNoteWasNeverSynced(t *testing.T) {
+	for _, synced := range []bool{false, true} {
+		scenario(t, three, func(c stage) {
+			c.n2.noteReturn()
+			c.auditComplaint(c.n2, 0, "a copy of this disk has run since; it will not count until it has caught up")
+			c.n2.lost = false // only the judge was told
+			if synced {
+				c.set(c.n1, "acknowledged")
+				c.wait(100 * ms)
+			}
+			for range 2 {
+				c.n2.kill()
+				c.n2.start()
+			}
+			c.expect(c.n2.disownings == map[bool]int{false: 1}[synced], "synced: %v, and it has %d excuses", synced, c.n2.disownings)
+		})
+	}
+}

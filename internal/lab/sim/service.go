@@ -171,26 +171,34 @@ func (s *simulation) soleVoter(g int) *machine {
 	return nil
 }
 
-// mustWait is B69, and no more. The group's only voter has not served since its start, and says why: it lacks a map that
-// cannot reach it, or its map has a move that a sole voter has not applied, with a node that cannot answer.
+// informed is what a process has been told since its start.
+type informed struct {
+	mapHeardOf  uint64                    // the newest version that a frame's sender had
+	reported    [machinesMax + 1]groupSet // by each machine
+	everVouched bool
+}
+
+// mustWait is B69, and no more. The group's only voter has neither served nor been vouched for since its start, and says why it waits: it has heard
+// of a map that cannot reach it, or its map has a move that a sole voter has not applied, with a node that has not answered and cannot.
 func (s *simulation) mustWait(g int, v *survey) bool {
 	m := s.soleVoter(g)
-	if m == nil || m.replica(g) == nil || s.ledgers[g].servedAt() > m.process.runningSince ||
+	if m == nil || m.replica(g) == nil || s.ledgers[g].servedAt() > m.process.startedAt || m.process.everVouched ||
 		!strings.Contains(m.replica(g).Status().Waiting, "gone on without this disk") {
 		return false
 	}
 	heard := func(other *machine) bool { return v.inTouch[m.id]&other.bit() != 0 && v.inTouch[other.id]&m.bit() != 0 }
 	gossips := func(other *machine) bool { return s.gossipDelayMax == 0 && !m.shunned && !other.shunned }
 	passesMap := func(other *machine) bool {
-		return heard(other) && gossips(other) && other.plan.Version == s.plan.Version
+		return heard(other) && gossips(other) && other.plan.Version >= m.process.mapHeardOf
 	}
-	if m.plan.Version < s.plan.Version && !slices.ContainsFunc(s.machines, passesMap) {
+	if m.plan.Version < m.process.mapHeardOf && !slices.ContainsFunc(s.machines, passesMap) {
 		return true
 	}
 	for h, wanted := range m.plan.Groups {
 		silent := func(id placement.NodeID) bool {
 			other := s.machine(id)
-			return !heard(other) || !gossips(other) && other.plan.Version < wanted.Epoch
+			answered := other == m || m.process.reported[id]&(1<<h) != 0
+			return !answered && (!heard(other) || !gossips(other) && other.plan.Version < wanted.Epoch)
 		}
 		if replica := m.replica(h); replica != nil {
 			r := replica.Replica()

@@ -3,6 +3,7 @@ package disks
 import (
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,31 @@ func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
 	e2e.AwaitLog(t, &c.Nodes[3].Process, "it grew from an old directory")
 	if v := e2e.AskLeader(t, c, "GET", "seat"); v.Text != "sold" {
 		t.Errorf("the first cluster says %q", v.Text)
+	}
+}
+
+// The founder moves to another machine, admits a node, and goes back before any group has grown. Only the map shows that the disk is old.
+func TestAnOldFounderMeetsANewcomerThatHasNothing(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	founder, elsewhere := c.Nodes[0], t.TempDir()
+	e2e.AskLeader(t, c, "SET", "seat", "free")
+	e2e.AwaitLog(t, &founder.Process, "changed the map")
+	founder.Kill()
+	home := slices.Clone(founder.Argv)
+	e2e.SetFlag(founder, "--dir", elsewhere)
+	e2e.SetFlag(founder, "--witness-dir", t.TempDir()+"/witness")
+	e2e.NoError(t, errors.Join(os.CopyFS(elsewhere, os.DirFS(founder.Dir)), founder.Start(), c.WaitServing(t.Context())))
+	e2e.AskLeader(t, c, "SET", "seat", "sold")
+	newcomer, err := c.Add(t.Context())
+	e2e.NoError(t, err)
+	e2e.AwaitLog(t, &newcomer.Process, "member of a cluster")
+	founder.Kill()
+
+	founder.Argv = home
+	e2e.NoError(t, founder.Start())
+	e2e.AwaitLog(t, &founder.Process, "this disk is from before its cluster grew")
+	time.Sleep(3 * time.Second) // longer than it listens
+	if v, err := e2e.AskNode(t, founder.Addr, "GET", "seat"); err == nil {
+		t.Errorf("the old founder says %q", v.Text)
 	}
 }
