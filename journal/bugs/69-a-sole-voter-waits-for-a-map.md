@@ -34,6 +34,8 @@ no node that can gossip with it has the newest map, or its map has a move that a
 
 **Review.** An independent review found that judge too lax. It went by what a sole voter could not learn, and not by what it had been told, so three planted bugs passed: a wait with no sign, a wait for a node that had
 already answered, and a vouch that ended no wait. The simulator now notes the maps, reports and vouches that reach each process, and catches all three (`sim.TestTheJudgeExcusesNoNeedlessWaitOfASoleVoter`).
+Of 16,000 fresh seeds, all made to begin with one node, one missed the 5 s, with the old judge too. It is this bug: the node waited for a dead newcomer. Its log already proposed a second voter, so the judge did not take it
+for a sole one. That is left unexcused, and may show once in some 250,000 ordinary seeds.
 
 **Is anything left to try?** Nothing that is safe. The two runs differ only in whether a copy ran elsewhere, and a copy can sell seats without telling anyone.
 
