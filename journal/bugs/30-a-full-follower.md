@@ -13,9 +13,18 @@ Sweeping also goes by the size of the table, a tenth of it in a second. What is 
 **Cost.** Uneven data meets `OOM` sooner. Peer protocol 9: ten times a second the limit and up to 40 sizes; a longer list goes less often, and a cell of five has none.
 One entry may sweep up to 512 pages more.
 
-**What it does not cover.** A node with a lower limit than its leaders' is held to theirs, as before. Removing nodes moves data whether or not it fits.
-In a cell with so few groups that two have only one node in common, and no other group joins them, neither learns the other's size while that node is down.
-`sim.TestLeadersThatNeverMeetRefuseForANodeThatIsDown` shows the last, and is marked.
+**Three cases were left at first.**
+
+- *A lower limit.* Such a node is held to its leaders' limit, so that one node's mistake stops nothing. Now it also tells them when its process is near its bound, and is then held to its own for as long as it is heard.
+- *Moves and catching up.* A node that says so, and has more to hold than fits, is sent no snapshot unless the group has stopped for want of it. So a removal waits for room, or for deletes.
+- *Leaders that never meet.* In a cell with very few groups, two may have only a node in common that is down. Each leader now keeps an even share of that node's limit for every group of which it hears no member.
+
+On three real nodes with limits of 1 GiB, 1 GiB and 8 MiB, `OOM` came at 293 MiB of data, and the small node peaked at 416 MiB of its 536. Started after 687 MiB had been stored, it peaked at 451.
+The tests are `sim.TestALowerLimitStopsWritesOnlyWhileItsNodeCanTakeNoMore`, `TestANodeThatCanTakeNoMoreIsGivenNoGroup`, `TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded` and `TestLeadersThatNeverMeetRefuseForANodeThatIsDown`.
+The cost is a byte among the sizes, and that such a node stops its groups' writes, and stays behind, where it used to pass its bound.
+
+**What it does not cover.** A snapshot that a group cannot do without is sent whatever the node's memory. And a node learns that it is near its bound only once it is, with about a quarter to spare, so snapshots that are larger than that can pass it.
 
 **Review.** An independent review found a false `OOM` that lasted. A leader did not tell of a group that deletes had made small, so the word of a follower that had missed them stood for as long as
 it stayed behind. Leaders now tell of any size (`sim.TestAFollowerThatIsBehindCausesNoOOM`). A member that is down is charged what its groups hold now, so deletes and expiry free it as they do any other.
+A second review read that mend, and found nothing.

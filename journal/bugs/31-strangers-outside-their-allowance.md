@@ -26,3 +26,8 @@ A thread of the loop's own, which [starved.md](../starved.md) suggested, was tri
 **Review.** An independent review saw the drip's test fail at its first run: the flooded node logged that it avoids leading. So its mark is back.
 The first fix refused a chain with a spare certificate in it. That kept nodes apart whose `ca.crt` differed, as during a move to a new authority with a cross-signed certificate,
 and would have kept all apart once a spare one expired. Such chains pass again. Reading found no race, deadlock or leak in muting.
+
+A second review looked for a way in through the spare certificates, and found none. The first must lead from the authority, TLS proves its key with that one alone, no session is resumed, and a spare one's dates can only make the check later.
+
+**Why the elections stay.** A starved node may be just short of giving way, so any share above none can tip it. With none, it would let in no peer and no client, since all begin as strangers.
+To leave strangers' time out of the measure would keep groups where writes really do wait three times as long. A share that shrinks on a starved node would make it rarer, and logins there slower; that was not tried.

@@ -34,3 +34,7 @@ so about once a minute some groups return and stop as long again. A client that 
 - In an idle simulated cluster, a reader that ignored `MOVED` twice a second changed its group's leader 7 times in three minutes, with no red signal. One that read every group drew them all to its node, until 30 s after it stopped;
   when that node was killed, all had leaders in 0.5 s, or 1.5 s with leases. One that changed its node every 3 s moved the leaders each time, and some leader said that it was unreached for 2 to 3% of the time.
   To slow that would slow the answer to a real fault as much, so it stays.
+
+**Why those two stay.** A stock client whose connection hangs tells nobody until its own timeout, and then only asks for the slots, which names no node. That is the second pair above.
+To take such questions for redirections would move the groups of every idle node whenever programs start, or a monitor polls. It needs other evidence, such as peers that reach every client address but one; that was not built.
+A cell that no client reaches has nobody to hand over to, so only the signal could be mended. The word would have to come from other cells by gossip, and a client that ignores `MOVED` could then turn any idle cell red.

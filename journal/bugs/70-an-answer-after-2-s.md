@@ -12,3 +12,6 @@ The promise is an answer within 2 s.
 **Tests.** `group.TestARequestIsAnsweredWithin2s`, and the audit's case of this number.
 
 **Cost.** A request that needs between 1.8 and 2 s now gets an error. A loop that is held up for over 180 ms is still late.
+
+**Review.** A sole node listens for 2 s after a start, so a request in its first 200 ms now times out. Two scenarios were changed to wait that long before they read, and so would have missed an answer that came too early.
+An independent review had them read at once as well. The answer is due when it always was, and the planted bug is still caught.

@@ -20,6 +20,7 @@ const (
 // Holdings are what a node tells one peer of its memory.
 type holdings struct {
 	limit int64
+	short bool // its process is near its bound
 	sizes []groupSize
 }
 
@@ -37,7 +38,7 @@ type weighed struct {
 }
 
 func (h *holdings) append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(h.limit), uint64(len(h.sizes)))
+	b = wire.AppendUints(b, uint64(h.limit), wire.Bit(h.short), uint64(len(h.sizes)))
 	for _, s := range h.sizes {
 		b = wire.AppendUints(b, uint64(s.group), uint64(s.bytes), wire.Bit(s.leads))
 	}
@@ -45,7 +46,7 @@ func (h *holdings) append(b []byte) []byte {
 }
 
 func decodeHoldings(d *wire.Decoder) *holdings {
-	h := &holdings{int64(d.Uint()), make([]groupSize, d.Count())}
+	h := &holdings{int64(d.Uint()), d.Bool(), make([]groupSize, d.Count())}
 	for i := range h.sizes {
 		h.sizes[i] = groupSize{placement.GroupID(d.Uint()), int64(d.Uint()), d.Bool()}
 	}
@@ -57,7 +58,7 @@ func (e *Engine) holdingsFor(p *peer) *holdings {
 	if e.MemoryBytesMax == 0 || e.ticks < p.tellAt {
 		return nil
 	}
-	told := &holdings{limit: e.MemoryBytesMax}
+	told := &holdings{limit: e.MemoryBytesMax, short: e.ShortOfMemory}
 	for _, h := range e.replicas {
 		leads := h.Replica().Leads() // it tells of any size, to overrule a follower that has missed the deletes
 		if (leads || h.Bytes() > e.MemoryBytesMax/int64(untoldParts*len(e.replicas))) && !e.Map.Groups[h.id].Has(p.id) {
@@ -68,8 +69,7 @@ func (e *Engine) holdingsFor(p *peer) *holdings {
 	return told
 }
 
-// weighNeighbours finds those that have too much to hold. One with a lower limit than this node's is held
-// only to this node's: it is a minority's mistake, and must not stop its groups.
+// weighNeighbours finds those that have too much to hold.
 func (e *Engine) weighNeighbours() {
 	if e.ticks%weighTicks != 0 {
 		return
@@ -85,10 +85,39 @@ func (e *Engine) weighNeighbours() {
 	}
 	e.overfull = e.overfull[:0]
 	for _, p := range e.neighbours {
-		if limit := max(e.MemoryBytesMax, p.told.limit); e.MemoryBytesMax > 0 && p.heldBytes-limit >= limit/excessParts {
+		if limit := e.limitOf(p); e.MemoryBytesMax > 0 && tooMuch(p.heldBytes+e.unseenBytes(p, limit), limit) {
 			e.overfull = append(e.overfull, p.id)
 		}
 	}
+}
+
+// limitOf holds a peer with a lower limit than this node's to that only once it can take no more.
+// Until then it is a minority's mistake, and must not stop its groups.
+func (e *Engine) limitOf(p *peer) int64 {
+	if p.told.short && e.hears(p.id) {
+		return p.told.limit
+	}
+	return max(e.MemoryBytesMax, p.told.limit)
+}
+
+// unseenBytes keeps an even share of a down peer's limit for each of its groups of which no member is heard. Their leaders do likewise.
+func (e *Engine) unseenBytes(p *peer, limit int64) int64 {
+	if e.hears(p.id) {
+		return 0
+	}
+	var groups, unseen int64
+	for id, g := range e.Map.Groups {
+		if placement.GroupID(id) != placement.Meta && g.Has(p.id) {
+			if groups++; e.byGroup[id] == nil && !slices.ContainsFunc(g.Members, e.hears) {
+				unseen++
+			}
+		}
+	}
+	return limit / max(groups, 1) * unseen
+}
+
+func (e *Engine) hears(id placement.NodeID) bool {
+	return slices.ContainsFunc(e.neighbours, func(p *peer) bool { return p.id == id }) && e.policy.Health(id).Linked
 }
 
 func (e *Engine) chargeMembers(id placement.GroupID, bytes int64) {
@@ -116,6 +145,11 @@ func (e *Engine) toldSizes() map[placement.GroupID]groupSize {
 	}
 	return sizes
 }
+
+// takesNoMore reports whether a peer is near its bound, and has been given more than fits. Deletes end that too.
+func (w *weighed) takesNoMore() bool { return w.told.short && tooMuch(w.heldBytes, w.told.limit) }
+
+func tooMuch(bytes, limit int64) bool { return bytes-limit >= limit/excessParts }
 
 // fullFor reports whether this node or another of the group's has no room for more.
 func (e *Engine) fullFor(id placement.GroupID) bool {

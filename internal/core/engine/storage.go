@@ -188,13 +188,15 @@ func (e *Engine) tickStorage() {
 }
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
+// One that can take no more gets only those that the cluster cannot do without.
 func (h host) CanSendSnapshot(group placement.GroupID, to placement.NodeID, urgent bool) bool {
 	transfers, bytes := h.peer(to).transfers, h.byGroup[group].Bytes()
 	for _, t := range transfers {
 		bytes += t.bytes
 	}
 	room := len(transfers) < transfersMax || urgent && len(transfers) < urgentTransfersMax && bytes <= urgentBytesMax
-	return room && h.policy.Health(to).Stores
+	fits := urgent || group == placement.Meta || !h.peer(to).takesNoMore()
+	return room && fits && h.policy.Health(to).Stores
 }
 
 // A transfer is a snapshot on its way to a peer.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const memoryLimit, storedBytes = 80_000, 1000
@@ -89,7 +88,6 @@ func TestAFollowerThatIsBehindCausesNoOOM(t *testing.T) {
 }
 
 func TestLeadersThatNeverMeetRefuseForANodeThatIsDown(t *testing.T) {
-	known.Bug(t, 30, `n1 has to hold 140000 bytes`)
 	shareOnlyN1(t, []placement.NodeID{1, 2, 3}, func(c stage) {
 		next := c.plan.Next()
 		for g := range next.Groups {
@@ -99,5 +97,75 @@ func TestLeadersThatNeverMeetRefuseForANodeThatIsDown(t *testing.T) {
 		each(func(m *machine) { m.tell(next) }, c.machines...)
 		c.n1.kill()
 		c.fillsN1To(memoryLimit)
+	})
+}
+
+func TestALowerLimitStopsWritesOnlyWhileItsNodeCanTakeNoMore(t *testing.T) {
+	shareOnlyN1(t, joining, func(c stage) {
+		c.n1.process.engine.MemoryBytesMax = memoryLimit / 10
+		for i := range 20 {
+			c.expect(c.storesKey(c.n2, 1, i), "a write was refused, though n1 could take it")
+		}
+		c.n1.process.engine.ShortOfMemory = true
+		c.wait(sec)
+		c.expect(!c.storesKey(c.n2, 1, 20), "n1 is near its bound, and was given more")
+		c.n1.kill()
+		c.wait(3 * sec)
+		c.expect(c.storesKey(c.n2, 1, 21), "n1 is down, and its limit still stops the group")
+		c.n1.start()
+		c.n1.process.engine.MemoryBytesMax = memoryLimit
+	})
+}
+
+func TestANodeThatCanTakeNoMoreIsGivenNoGroup(t *testing.T) {
+	for name, end := range map[string]func(c stage){
+		"it has room again": func(c stage) { c.n2.process.engine.ShortOfMemory = false },
+		"keys are deleted": func(c stage) {
+			for i := range 15 {
+				c.expect(c.servesKey(c.n4, 2, i, history.Op{Kind: history.Del}), "a delete was refused")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shareOnlyN1(t, joining, func(c stage) {
+				for i := range 20 {
+					c.storesKey(c.n4, 2, i)
+				}
+				n2 := c.n2.process.engine
+				n2.MemoryBytesMax, n2.ShortOfMemory = memoryLimit/10, true
+				c.wait(sec)
+				next := c.plan.Next()
+				next.Groups[2] = placement.Group{Members: []placement.NodeID{2, 4, 5}, Former: c.plan.Groups[2].Members, Leader: 4, Epoch: next.Version}
+				c.publish(next)
+				each(func(m *machine) { m.tell(next) }, c.machines...)
+				moved := func() bool { return c.n2.replica(2) != nil && c.n2.replica(2).Bytes() > storedBytes }
+				c.expect(!c.within(10*sec, 100*ms, moved), "n2 is near its bound, and was given another group")
+				end(c)
+				c.expect(c.within(10*sec, 100*ms, moved), "the move still waits")
+				n2.MemoryBytesMax, n2.ShortOfMemory = memoryLimit, false
+			})
+		})
+	}
+}
+
+func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
+	shareOnlyN1(t, joining, func(c stage) {
+		c.n1.kill()
+		c.fillGroup(c.n2, 1)
+		for range 100 { // more than the log keeps
+			c.storesKey(c.n2, 1, 0)
+		}
+		c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
+		c.n1.start()
+		n1 := c.n1.process.engine
+		n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit/10, true
+		c.wait(sec)
+		each(c.mendLinks, c.machines...)
+		c.wait(5 * sec)
+		c.expect(c.n1.replica(1).Bytes() < storedBytes, "n1 is near its bound, and was sent a snapshot")
+		c.n3.kill()
+		c.wait(3 * sec)
+		c.expect(c.servesKey(c.n2, 1, 0, history.Op{Kind: history.Del}), "the group needs n1, and has stopped")
+		n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit, false
 	})
 }
