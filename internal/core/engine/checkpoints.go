@@ -39,6 +39,7 @@ type checkpoints struct {
 	saving   []*Snapshot
 
 	released  uint64 // a batch
+	hollowed  uint64 // likewise
 	deletedAt uint64 // the count of syncs by which the log before it has gone
 	nudge     bool   // this batch is written even if it is empty, so that an idle node gets that far
 }
@@ -67,8 +68,15 @@ func (e *Engine) roundBytes(spare bool) int64 {
 
 func (e *Engine) tickCheckpoints() {
 	if idle := len(e.unsynced) == 0 && len(e.records) == 0; idle && e.ticks%nudgeTicks == 0 {
-		e.release(e.neededFrom()) // a reason to keep the log may have gone
+		e.release(e.needed()) // a reason to keep the log may have gone
 		e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin
+	}
+
+	for _, h := range e.replicas {
+		if !wantsCheckpoint(h) || e.now.Monotonic < h.retryAt || e.saves(h) || e.savesEnough() {
+			continue
+		}
+		e.checkpoint(h)
 	}
 
 	spare := e.now.Monotonic >= e.spareAt
@@ -82,14 +90,24 @@ func (e *Engine) tickCheckpoints() {
 	}
 	for _, h := range slices.SortedStableFunc(slices.Values(e.replicas), byBase) {
 		switch {
-		case h.Replica().BaseBatch() == 0 || slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id }):
-		case len(e.saving) >= min(1+len(e.replicas)/savesInARow, savesMax) || !due(h):
+		case h.Replica().BaseBatch() == 0 || e.saves(h):
+		case e.savesEnough() || !due(h):
 			return
 		default:
 			e.logDebt -= min(share, max(0, e.logDebt))
 			e.checkpoint(h)
 		}
 	}
+}
+
+func wantsCheckpoint(h *hosted) bool { return h.Replica().WantsCheckpoint() }
+
+func (e *Engine) saves(h *hosted) bool {
+	return slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id })
+}
+
+func (e *Engine) savesEnough() bool {
+	return len(e.saving) >= min(1+len(e.replicas)/savesInARow, savesMax)
 }
 
 func byBase(a, b *hosted) int { return cmp.Compare(a.Replica().BaseBatch(), b.Replica().BaseBatch()) }
@@ -120,7 +138,8 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 	if ok {
 		s.of.baseAt, e.retryAt = s.logged, 0
 	} else {
-		e.retryAt = e.now.Monotonic + failedSaveRest
+		s.of.rest = min(2*s.of.rest+consensus.TickInterval, failedSaveRest)
+		e.retryAt, s.of.retryAt = e.now.Monotonic+failedSaveRest, e.now.Monotonic+s.of.rest
 	}
 	if e.touch(s.Group) == s.of {
 		defer e.payForRestating(len(e.records))
@@ -128,9 +147,13 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 	}
 }
 
-func (e *Engine) release(batch uint64) {
-	if batch > e.released {
-		e.released, e.deletedAt = batch, e.syncs+framesToDelete
-		e.World.Release(batch)
+func (e *Engine) release(n need) {
+	switch {
+	case n.found && n.from > e.hollowed:
+		e.hollowed, e.deletedAt = n.from, e.syncs+framesToDelete
+		e.World.Hollow(n.from)
+	case !n.found && n.from > e.released:
+		e.released, e.deletedAt = n.from, e.syncs+framesToDelete
+		e.World.Release(n.from)
 	}
 }

@@ -46,6 +46,8 @@ type World interface {
 	Probe()
 	// Release gives up the log before the batch.
 	Release(batch uint64)
+	// Hollow does too, but keeps all that the start found.
+	Hollow(batch uint64)
 	// Save writes a snapshot file and leads to Saved.
 	Save(*Snapshot)
 	// Discard deletes a group's snapshot files from before the index.
@@ -124,6 +126,8 @@ type hosted struct {
 	touched bool
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
+
+	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
