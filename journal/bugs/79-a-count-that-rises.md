@@ -15,3 +15,7 @@ Of 96 correct histories of 50,000 operations, with 3 to 20 amounts, 5 or 200 cli
 **Cost.** Eight bytes for each operation on such a key, if any increment of it is unanswered.
 
 **The limit.** A count that also falls, expires or is set gains nothing; [docs/checker.md](../../docs/checker.md#what-is-decided-and-what-is-not) says what is decided there.
+
+**Review.** An independent review found the new contradiction sound, by reading and with histories aimed at it: several amounts, lost increments, conditions, negative starts, and now and then a set, a delete, an expiry or a step of 0 or less.
+`TestAgreesWithPorcupineOnCountsThatRise` plays those, and fails if the comparison is off by one or expiry is ignored. 50,000 had Porcupine's verdict and a minimal core, 30,000 agreed as streams,
+and 150,000 each held with clock errors and for the second search. Numbers near ±2^63 showed [B82](82-a-count-at-the-end-of-its-range.md).

@@ -107,14 +107,23 @@ func (p *Problem) listStarts() (complete bool) {
 	}
 
 	// Unseen increments can lead up to a number that is tested for. An optional one on a single
-	// key gains nothing over starting higher, unless the key had to differ from that number first.
-	differs := make([]bool, len(p.keys))
+	// key gains nothing over starting higher, unless the key had to differ from that number first, or the range ends too soon.
+	reach := make([]float64, len(p.keys))
 	for _, c := range p.cells {
-		differs[c.key] = differs[c.key] || c.test == isNot && p.values[c.want].numeric
+		if c.effect == add {
+			reach[c.key] += math.Abs(float64(p.operands[c.put].by))
+		}
+	}
+	gains := make([]bool, len(p.keys))
+	for _, c := range p.cells {
+		if c.want != none && p.values[c.want].numeric {
+			nearTheEnd := math.Abs(float64(p.values[c.want].number))+reach[c.key] >= 1<<63
+			gains[c.key] = gains[c.key] || c.test == isNot || nearTheEnd
+		}
 	}
 	steps := make([][]int64, len(p.keys))
 	for _, c := range p.cells {
-		if o := &p.ops[c.op]; c.effect == add && (o.required || o.end-o.first > 1 || differs[c.key]) {
+		if o := &p.ops[c.op]; c.effect == add && (o.required || o.end-o.first > 1 || gains[c.key]) {
 			steps[c.key] = append(steps[c.key], p.operands[c.put].by)
 		}
 	}
