@@ -16,6 +16,8 @@ const (
 	// Voters get dueTicks for an entry or a round, and more where most disks or links are slow. The most is still well within a request's deadline.
 	dueTicks, dueTicksMax = 25, 65
 	noteTicks             = 5 // between a leader's notes of the end of its log
+	// probationTicksMax still covers the wait for the next look, and ends within the 2 s for which a leader may be wrong.
+	probationTicksMax = dueTicksMax + noteTicks + dueTicks
 )
 
 // A Margin says how far a group is from stopping. The zero value is a group that has stopped.
@@ -65,7 +67,7 @@ func (r *Replica) tickDemands() {
 	// no spare until it has stayed level for longer than it would take to be late again.
 	for i := range l.followers {
 		if f := &l.followers[i]; r.late(f.id) {
-			f.probationUntil = l.ticks + d.allowedTicks + 2*dueTicks
+			f.probationUntil = l.ticks + min(d.allowedTicks+2*dueTicks, probationTicksMax)
 		}
 	}
 }

@@ -168,3 +168,21 @@ func TestVotersThatAreEvenlySlowAreCountedOn(t *testing.T) {
 		})
 	}
 }
+
+// Its probation grows with the time that it is allowed, but must end within the 2 s for which a leader may be wrong.
+func TestAVoterThatCatchesUpOnSlowDisksIsSoonCountedOn(t *testing.T) {
+	scenarios(t, 8, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
+		c.steady = true
+		for _, m := range c.machines {
+			m.syncTime = 500 * ms
+		}
+		stop := c.writeEvery(50*ms, 100)
+		c.wait(3 * sec)
+		c.hold(kind(consensus.AppendReply).from(c.n5))
+		c.wait(1500*ms + c.upTo(500*ms))
+		c.expect(c.margin().Spare == 1, "it counts on n5: %+v", c.margin())
+		c.release()
+		c.says(2)
+		stop()
+	})
+}
