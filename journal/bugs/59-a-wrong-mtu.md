@@ -24,3 +24,7 @@ A rival at any moment of the last 160 ms was not enough: a split of half a secon
 **The limit.** A node that also stops hearing its peers cannot tell the fault from a split. It gets no group back until it has been heard for 2 s, and rests if it loses one in the probation.
 
 **Seeds.** With this, B66's remainder and B78, none of 10,000 failed, as without them (`go test ./internal/lab/sim -run TestSeeds -first 590000000 -seeds 10000`).
+
+**Review.** An independent review gave two to five nodes such a fault in turn, and then killed or paused the two that led most. In 60 runs the longest gap between writes was 0.6 s: a node that rests still stands, half a second later.
+None of 40 single pauses of 300 to 700 ms began a rest. Two within the probation do, as they did before this fix, and a busy machine can cause those. The groups are then back after 35 s,
+so `e2e.AwaitPreferredLeaders`, which waited 30 s, now counts those from the end of a rest.

@@ -27,3 +27,4 @@ so its loss came just after that, and was never taken for a relapse. The large c
 Now the probation after a rest also lasts until 5 s after the last group came back.
 The test is `sim.TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute`. A second spell may now cost a rest of 50 s for up to 5 s longer.
 A fault that shows only after a node has led well for that long still counts as a new one. A fixed 25 s after the probation would cover that, but doubled the rest for a second, separate spell (`TestLeaderShortOfCPUGivesWayUntilItHasRecovered`).
+A second review found no fault in this, by reading and in [B59's runs](59-a-wrong-mtu.md).

@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -88,24 +91,40 @@ func StartSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
 	return c
 }
 
+// AwaitPreferredLeaders allows 30 s, from the end of any rest. Two stalls of a busy machine begin one, and it may last 50 s.
 func AwaitPreferredLeaders(t testing.TB, c *lab.Cluster) {
 	t.Helper()
-	Eventually(t, func() error {
-		o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(t.Context(), c.Addrs()[0])
-		if err != nil {
-			return err
+	rests := func(n *lab.Node) bool {
+		metrics, _ := n.Fetch(t.Context(), "/metrics")
+		return bytes.Contains(metrics, []byte("\ntappet_unfit 1\n"))
+	}
+	for start, since := time.Now(), time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		switch err := ledAsPreferred(t.Context(), c); {
+		case err == nil:
+			return
+		case time.Since(since) > 30*time.Second || time.Since(start) > 2*time.Minute:
+			t.Fatal(err)
+		case time.Since(since) > 5*time.Second && slices.ContainsFunc(c.Nodes, rests):
+			since = time.Now()
 		}
-		for _, g := range o.Groups {
-			if g.Leader != g.Preferred {
-				return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
-			}
-			// A change of leader is not over until then: a new one counts on nobody that it has not heard.
-			if len(g.Lacks) > 0 {
-				return fmt.Errorf("the leader of group %d does not count on nodes %v yet", g.ID, g.Lacks)
-			}
+	}
+}
+
+func ledAsPreferred(ctx context.Context, c *lab.Cluster) error {
+	o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(ctx, c.Addrs()[0])
+	if err != nil {
+		return err
+	}
+	for _, g := range o.Groups {
+		if g.Leader != g.Preferred {
+			return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
 		}
-		return nil
-	})
+		// A change of leader is not over until then: a new one counts on nobody that it has not heard.
+		if len(g.Lacks) > 0 {
+			return fmt.Errorf("the leader of group %d does not count on nodes %v yet", g.ID, g.Lacks)
+		}
+	}
+	return nil
 }
 
 // RequireTool skips the test if an outside program is missing, except in CI, where it fails.

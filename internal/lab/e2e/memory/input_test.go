@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -17,14 +18,27 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
+// atLeader follows redirections, and fails on any other error. Where CPU is short, reading 8 MiB can keep a leader silent until it is replaced.
+func atLeader(t *testing.T, c *lab.Cluster, ask func(*lab.Node) error) (n *lab.Node) {
+	t.Helper()
+	e2e.Eventually(t, func() error {
+		n = e2e.LeaderOf(t, c, "big")
+		err := ask(n)
+		if err != nil && !strings.HasPrefix(err.Error(), "MOVED") {
+			t.Fatal(err)
+		}
+		return err
+	})
+	return n
+}
+
 func TestBadInputHarmsNobodyElse(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	store, err := client.Dial(t.Context(), c.ClientOptions())
 	e2e.NoError(t, err)
 	defer store.Close()
-	n := e2e.LeaderOf(t, c, "big")
 	big := strings.Repeat("v", 1<<20)
-	e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big))
+	atLeader(t, c, func(n *lab.Node) error { return e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big) })
 
 	// A bystander counts throughout, and must never be refused or miscount.
 	ctx, stop := context.WithCancel(t.Context())
@@ -44,7 +58,7 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 	}()
 
 	encode := func(args ...string) string { return string(resp.AppendCommand(nil, args...)) }
-	for input, want := range map[string]string{
+	refusals := map[string]string{
 		"*1\r\n$x\r\n":                     "Protocol error: invalid bulk length",
 		"*2\r\n$3\r\nDEL\r\n$2\r\nbig\r\n": "Protocol error: expected CRLF",
 		"\x00\xff\x13 \"\r\n":              "Protocol error: unbalanced quotes",
@@ -55,11 +69,21 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 		encode("SET", "big", big+"v"):      "a value may be at most 1 MiB",
 		encode("DEL", "big", "other"):      "CROSSSLOT",
 		"FLUSHALL\r\n":                     "unknown command",
-	} {
-		conn := e2e.Connect(t, n.Addr)
-		io.WriteString(conn, input)
-		if v, err := resp.NewReader(conn).Read(); v.Kind != resp.Error || !strings.Contains(v.Text, want) {
-			t.Errorf("%.30q got %.80v, %v; want %s", input, v, err, want)
+	}
+	// A busy machine may cost a node its lead now and then. Input that did so would depose one leader after another.
+	for deposed := 0; ; deposed++ {
+		n := e2e.LeaderOf(t, c, "big")
+		for input, want := range refusals {
+			conn := e2e.Connect(t, n.Addr)
+			io.WriteString(conn, input)
+			if v, err := resp.NewReader(conn).Read(); v.Kind != resp.Error || !strings.Contains(v.Text, want) {
+				t.Errorf("%.30q got %.80v, %v; want %s", input, v, err, want)
+			}
+		}
+		if e2e.LeaderOf(t, c, "big") == n {
+			break
+		} else if deposed == 2 {
+			t.Fatal("bad input has deposed three leaders")
 		}
 	}
 
@@ -68,10 +92,19 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 	for i := range 8 {
 		largest = append(largest, fmt.Sprint("{big}", i), big[100:])
 	}
-	e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, largest...))
+	atLeader(t, c, func(n *lab.Node) error { return e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, largest...) })
 
-	// This client asks for 20 GB, and reads none of it.
-	go io.WriteString(e2e.Connect(t, n.Addr), strings.Repeat("GET big\r\n", 20_000))
+	// This client asks for 20 GB, and reads one byte, to see that it is not sent elsewhere.
+	n := atLeader(t, c, func(n *lab.Node) error {
+		conn, first := e2e.Connect(t, n.Addr), make([]byte, 1)
+		go io.WriteString(conn, strings.Repeat("GET big\r\n", 20_000))
+		if _, err := conn.Read(first); err != nil || first[0] == '$' {
+			return err
+		}
+		line, _ := bufio.NewReader(conn).ReadString('\n')
+		conn.Close()
+		return errors.New(line)
+	})
 	e2e.AwaitLog(t, &n.Process, "whose replies were not read")
 	if held := n.Usage().MemoryBytes; held > 1<<30 {
 		t.Errorf("the node holds %d MiB", held>>20)
