@@ -10,11 +10,16 @@ import (
 //
 // A call leaves for its lane only once the node has answered there, and lanes are opened one at a time. So a node
 // that is paused, cut off or far away is sent one more connection, and no call gives up its place for a worse one.
+//
+// On a thin network a large value holds a link up too. There lanes would do harm: values that cross in turn arrive
+// one by one, and side by side none may arrive in time. So a large one neither counts as held nor takes a lane.
 
 const (
 	heldAfter = 2 * stallAfter
 	lanesLast = 3 * time.Second // after a link was last held; outlasts a node's own deadline
 	lanesMax  = 64              // for a node; further groups share them
+
+	smallBytesMax = 4 << 10 // of a request
 )
 
 type lanes struct {
@@ -26,17 +31,26 @@ type lanes struct {
 	byGroup map[uint16]*link
 }
 
-func (p *pace) held() bool { return p.stalled() && p.silence > heldAfter }
+func (r *request) isLarge() bool { return len(r.body) > smallBytesMax }
+
+// held reports whether the node seems to be sitting on the oldest request. An overloaded one is spared second copies.
+func (l *link) held(now time.Time) bool {
+	if !l.pace.stalled() || l.pace.silence <= heldAfter {
+		return false
+	}
+	crossing := l.sent.all()[0].large || l.receiving.Load()
+	return !crossing && now.After(l.load.until)
+}
 
 func (s *lanes) useFrom(now time.Time) { s.until.Store(new(now.Add(lanesLast))) }
 
-// laneFor returns the lane that a call for this slot should take, if any.
-func (n *node) laneFor(slot uint16, now time.Time) *link {
-	if until := n.lanes.until.Load(); until == nil || now.After(*until) {
+// laneFor returns the lane that a call should take, if any.
+func (n *node) laneFor(call *Call, now time.Time) *link {
+	if until := n.lanes.until.Load(); until == nil || now.After(*until) || call.request.isLarge() {
 		return nil
 	}
 	n.mu.Lock()
-	lane := n.lanes.byGroup[n.client.routes.group(slot)]
+	lane := n.lanes.byGroup[n.client.routes.group(call.slot)]
 	n.mu.Unlock()
 	if lane == nil || !lane.connected.Load() {
 		return nil
@@ -66,8 +80,8 @@ func (n *node) openLane(slot uint16, known pace, now time.Time) {
 	lane.ask(now, func(*reply, error) { s.opening.Store(false) }, "CLUSTER", "MYID")
 }
 
-// waitsForOthers reports whether the call is on a shared link, which is held by a request for another group.
+// waitsForOthers reports whether a call could leave a held link: one that is shared, and held for another group.
 func (l *link) waitsForOthers(call *Call) bool {
 	r := &l.node.client.routes
-	return !l.isLane && l.pace.held() && call.raw == nil && r.group(call.slot) != r.group(l.sent.all()[0].slot)
+	return !l.isLane && call.raw == nil && !call.request.isLarge() && r.group(call.slot) != r.group(l.sent.all()[0].slot)
 }

@@ -119,3 +119,46 @@ func TestLanesAreBounded(t *testing.T) {
 		})
 	}
 }
+
+// Each of these connections owes an answer for long, but a second copy would only add to the wait.
+func TestNoLaneIsOpenedWhereItWouldDoHarm(t *testing.T) {
+	get := func(key string) Command { return Command{Kind: Get, Keys: []string{key}} }
+	large := func(key string) Command {
+		return Command{Kind: Set, Keys: []string{key}, Values: []string{strings.Repeat("x", smallBytesMax)}}
+	}
+	for name, tc := range map[string]struct {
+		first, second Command
+		answer        string
+		overloaded    bool
+	}{
+		"a large request is crossing": {large("a"), get("b"), goSilent, false},
+		"a large reply is crossing":   {get("a"), get("b"), "$100000\r\nits beginning", false},
+		"a large request waits":       {get("a"), large("b"), goSilent, false},
+		"the node is overloaded":      {get("a"), get("b"), goSilent, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFake(t, 1, inTurn(tc.answer, goSilent))
+			f.view.Store(&[]int{0, 0})
+			c := f.dial(t, Options{Timeout: time.Minute, AttemptTimeout: time.Hour})
+			n := c.routes.leader(0)
+			shared := n.link(0)
+			c.Go(&Call{Command: tc.first})
+			for len(f.commands()) == 0 || tc.answer != goSilent && !shared.receiving.Load() {
+				time.Sleep(time.Millisecond)
+			}
+			if tc.overloaded {
+				shared.mu.Lock()
+				shared.load = load{until: time.Now().Add(time.Hour), emptyAt: time.Now(), rate: 1e6} // with room for one more
+				shared.mu.Unlock()
+			}
+			c.Go(&Call{Command: tc.second})
+			time.Sleep(3 * heldAfter)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			if len(n.lanes.links) > 0 {
+				t.Error("it opened a lane")
+			}
+		})
+	}
+}

@@ -120,14 +120,15 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	if l.sent.len() > 0 && now.Sub(owedSince) > c.options.AttemptTimeout && now.Sub(l.heardAt) > c.options.AttemptTimeout {
 		hungUp = l.conn
 	}
-	if l.pace.held() {
+	held := l.held(now)
+	if held {
 		l.node.lanes.useFrom(now)
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
 	withdraw := func(call *Call) bool {
 		elsewhere := trouble != nil && call.raw == nil && c.routes.leader(call.slot) != l.node
-		if !elsewhere && l.waitsForOthers(call) {
-			if elsewhere = l.node.laneFor(call.slot, now) != nil; !elsewhere && laneless == nil {
+		if !elsewhere && held && l.waitsForOthers(call) {
+			if elsewhere = l.node.laneFor(call, now) != nil; !elsewhere && laneless == nil {
 				laneless = []uint16{call.slot}
 			}
 		}

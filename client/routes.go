@@ -53,7 +53,7 @@ func (n *node) routesLink() *link  { return n.link(len(n.links) - 1) }
 func (n *node) appealsLink() *link { return n.link(len(n.links) - 2) }
 
 func (n *node) linkFor(call *Call, now time.Time) *link {
-	if lane := n.laneFor(call.slot, now); lane != nil {
+	if lane := n.laneFor(call, now); lane != nil {
 		return lane
 	}
 	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-ownLinks)))

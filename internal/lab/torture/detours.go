@@ -178,6 +178,6 @@ func (c *jamming) deliver() {
 			answered++
 		}
 	}
-	questions := 2 * int64(bytes.Count(c.stuck, resp.AppendCommand(nil, "CLIENT", "TICKET"))) // CLUSTER MYID goes with it
-	c.arrived.Add(max(0, answered-questions-1))                                               // without those, and the QUIT
+	questions := bytes.Count(c.stuck, resp.AppendCommand(nil, "CLIENT", "TICKET")) + bytes.Count(c.stuck, resp.AppendCommand(nil, "CLUSTER", "MYID"))
+	c.arrived.Add(max(0, answered-int64(questions)-1)) // without those, and the QUIT
 }
