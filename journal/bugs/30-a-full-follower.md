@@ -23,8 +23,14 @@ On three real nodes with limits of 1 GiB, 1 GiB and 8 MiB, `OOM` came at 293 MiB
 The tests are `sim.TestALowerLimitStopsWritesOnlyWhileItsNodeCanTakeNoMore`, `TestANodeThatCanTakeNoMoreIsGivenNoGroup`, `TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded` and `TestLeadersThatNeverMeetRefuseForANodeThatIsDown`.
 The cost is a byte among the sizes, and that such a node stops its groups' writes, and stays behind, where it used to pass its bound.
 
-**What it does not cover.** A snapshot that a group cannot do without is sent whatever the node's memory. And a node learns that it is near its bound only once it is, with about a quarter to spare, so snapshots that are larger than that can pass it.
+**Still open.** A snapshot that a group cannot do without is sent whatever the node's memory. And a node learns that it is near its bound only once it is, with about a quarter to spare, so snapshots that are larger than that can pass it.
+A real node with a limit of 8 MiB, which came back to one group of 650 MiB, held 675 MiB of its 536. And a node that is kept behind after a reboot stays a suspect, so a bare majority that includes it elects nobody; the group shows no spare meanwhile.
+Both need a replica that can vote without holding its group in memory. `sim.TestNoSnapshotTakesANodePastItsBound` and `TestARebootedNodeThatIsKeptBehindHelpsToElect` are marked.
 
 **Review.** An independent review found a false `OOM` that lasted. A leader did not tell of a group that deletes had made small, so the word of a follower that had missed them stood for as long as
 it stayed behind. Leaders now tell of any size (`sim.TestAFollowerThatIsBehindCausesNoOOM`). A member that is down is charged what its groups hold now, so deletes and expiry free it as they do any other.
 A second review read that mend, and found nothing.
+
+A third found that two moves which waited for room took up all the places for moves in their cell, for good. So a new node, which is the remedy, was given nothing. Such a move's leader now says whom it waits for,
+and the controller treats that node as it does one that is down (`sim.TestMovesThatWaitForRoomHoldUpNoOthers`, which failed on 12 seeds of 12). That is one more field in gossip.
+A sound voter that is kept behind was serving 0.6 s after either other voter was killed. The share for unseen groups can refuse a write that would have fitted, but only with a node down, uneven data, and a group of which no member is heard; group 0 is never refused.

@@ -20,3 +20,5 @@ and from any address, between a flood that has used up the grace and the logins 
 
 **What it does not cover.** Dozens of addresses, as the guarantee says: each may come 32 times a second unbarred, which adds up to the ration at about 40 for each core, and the filter holds 64.
 Each login lifts the bar from its address, so a flood that shares one with a steady stream of logins is barred only between them.
+
+**Review.** An independent review read the shared grace, and found nothing: strangers gain two arrivals for each honest login, and any login clears its own address, so a rush that logs in is not barred.

@@ -15,3 +15,4 @@ The promise is an answer within 2 s.
 
 **Review.** A sole node listens for 2 s after a start, so a request in its first 200 ms now times out. Two scenarios were changed to wait that long before they read, and so would have missed an answer that came too early.
 An independent review had them read at once as well. The answer is due when it always was, and the planted bug is still caught.
+A second review compared that with the scenarios as they first were, and found it as strict: a read goes out at once, every answer is checked, and one is due within 2 s of the start.

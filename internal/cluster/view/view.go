@@ -64,6 +64,9 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 		if l.Node != 0 {
 			v.Leaders[g] = l.Node
 		}
+		if !v.Peer(l.Node).Down && !v.Peer(l.NoRoomAt).Down {
+			v.Peers[l.NoRoomAt-1].NoRoom = true
+		}
 	}
 	for _, r := range replicas {
 		if r.Leader != 0 && r.Term >= w.heard[r.Group].Term {
@@ -109,7 +112,7 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 			w.meters[r.Group] = m
 		}
 		m.measure(r.Ops, now)
-		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load}
+		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, NoRoomAt: r.NoRoomAt}
 		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: seen, Condition: r.Condition()})
 	}
 	return claims

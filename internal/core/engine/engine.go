@@ -396,6 +396,7 @@ func (e *Engine) Status() *Status {
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
+		g.NoRoomAt = e.noRoomAt(h.id)
 		g.Unreached = e.policy.Unreached() && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
 	}

@@ -149,6 +149,17 @@ func (e *Engine) toldSizes() map[placement.GroupID]groupSize {
 // takesNoMore reports whether a peer is near its bound, and has been given more than fits. Deletes end that too.
 func (w *weighed) takesNoMore() bool { return w.told.short && tooMuch(w.heldBytes, w.told.limit) }
 
+// noRoomAt returns the node that a group's move waits for, or 0.
+func (e *Engine) noRoomAt(id placement.GroupID) placement.NodeID {
+	g := &e.Map.Groups[id]
+	for _, p := range e.neighbours {
+		if g.Moving() && id != placement.Meta && p.takesNoMore() && g.Has(p.id) && !slices.Contains(g.Former, p.id) {
+			return p.id
+		}
+	}
+	return 0
+}
+
 func tooMuch(bytes, limit int64) bool { return bytes-limit >= limit/excessParts }
 
 // fullFor reports whether this node or another of the group's has no room for more.

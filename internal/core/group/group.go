@@ -244,6 +244,8 @@ type Status struct {
 	Counts
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
+	// NoRoomAt is a node that the group is to move onto, and that can take no more. The host fills it in.
+	NoRoomAt placement.NodeID `json:"no_room_at,omitempty"`
 	// Unreached means that clients are sent to the node, and none arrives. The host fills it in.
 	Unreached bool `json:"unreached,omitempty"`
 	// RefusesTokens means that the leader turns away writes with tokens, for what some clocks say or have said.

@@ -13,6 +13,8 @@ type Sighting struct {
 	Arrived uint64 `json:"arrived,omitempty"`
 	// Load is in operations a second.
 	Load int `json:"load,omitempty"`
+	// NoRoomAt is a node whose memory the group's move waits for, or 0.
+	NoRoomAt NodeID `json:"no_room_at,omitempty"`
 }
 
 // FinishMoves notes the groups that have arrived, and removes
@@ -31,12 +33,12 @@ func (m *Map) FinishMoves(seen []Sighting) {
 }
 
 // StartMoves sends some groups to where they should be. It starts no move onto
-// a node that is down in v, or that needs a majority which is not up.
+// a node that is down or has no room in v, or that needs a majority which is not up.
 func (m *Map) StartMoves(v *View) {
 	busy := make([]int, len(m.Nodes)+1)
 	occupy := func(g Group) {
-		// A move that waits for a node to come back must not hold up the others.
-		if arriving := without(g.Members, g.Former...); v.downs(arriving...) == 0 {
+		// A move that waits for a node to come back, or to have room, must not hold up the others.
+		if arriving := without(g.Members, g.Former...); v.canTake(arriving) {
 			for _, id := range append(arriving, g.Former...) {
 				busy[id]++
 			}
@@ -54,7 +56,7 @@ func (m *Map) StartMoves(v *View) {
 	for id := range GroupID(len(m.Groups)) {
 		g, members := &m.Groups[id], l.suggest(id)
 		arriving := without(members, g.Members...)
-		if slices.Equal(g.Members, members) || v.downs(arriving...) > 0 || !v.MajorityUp(members) {
+		if slices.Equal(g.Members, members) || !v.canTake(arriving) || !v.MajorityUp(members) {
 			continue
 		}
 		if len(members) < len(g.Members) && m.Newcomers() > 0 {

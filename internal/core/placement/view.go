@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 // A View is what one process knows of the cluster now: the map, and hints
 // that may be stale. It is immutable; a newer one replaces it whole.
 type View struct {
@@ -12,7 +14,8 @@ type View struct {
 // Presence is what was last heard of a node.
 type Presence struct {
 	Addrs
-	Down bool
+	Down   bool
+	NoRoom bool // some move waits for its memory
 }
 
 // NewView returns the view of a node that knows only the map.
@@ -47,6 +50,11 @@ func (v *View) downs(nodes ...NodeID) (n int) {
 		}
 	}
 	return n
+}
+
+// canTake reports whether a group can be copied to all of the nodes now.
+func (v *View) canTake(nodes []NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(id NodeID) bool { return v.Peer(id).Down || v.Peer(id).NoRoom })
 }
 
 // MajorityUp reports whether more than half of the nodes are up.

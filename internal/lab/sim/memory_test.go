@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const memoryLimit, storedBytes = 80_000, 1000
@@ -148,24 +150,98 @@ func TestANodeThatCanTakeNoMoreIsGivenNoGroup(t *testing.T) {
 	}
 }
 
+func (c stage) leaveN1Behind() {
+	c.n1.kill()
+	c.fillGroup(c.n2, 1)
+	for range 100 { // more than the log keeps
+		c.storesKey(c.n2, 1, 0)
+	}
+}
+
+// startN1Short has n1 say that it is near its bound before it can be sent anything.
+func (c stage) startN1Short() *engine.Engine {
+	c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
+	c.n1.start()
+	n1 := c.n1.process.engine
+	n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit/10, true
+	c.wait(sec)
+	each(c.mendLinks, c.machines...)
+	c.wait(5 * sec)
+	return n1
+}
+
 func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
 	shareOnlyN1(t, joining, func(c stage) {
-		c.n1.kill()
-		c.fillGroup(c.n2, 1)
-		for range 100 { // more than the log keeps
-			c.storesKey(c.n2, 1, 0)
-		}
-		c.cut([]*machine{c.n2, c.n3}, []*machine{c.n1})
-		c.n1.start()
-		n1 := c.n1.process.engine
-		n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit/10, true
-		c.wait(sec)
-		each(c.mendLinks, c.machines...)
-		c.wait(5 * sec)
+		c.leaveN1Behind()
+		n1 := c.startN1Short()
 		c.expect(c.n1.replica(1).Bytes() < storedBytes, "n1 is near its bound, and was sent a snapshot")
 		c.n3.kill()
 		c.wait(3 * sec)
 		c.expect(c.servesKey(c.n2, 1, 0, history.Op{Kind: history.Del}), "the group needs n1, and has stopped")
+		n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit, false
+	})
+}
+
+// A removal leaves n1 more than it can take, and the operator answers with another node.
+func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
+	const groups = 24
+	s := newSimulation(newDice(*first), with(cramped, func(s *settings) { s.nodes, s.groups, s.scripted = 6, 1+groups, false }), audience())
+	err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.startOperator()
+		c, n1, n6 := stage{simulation: s}, s.machine(1), s.machine(6)
+		for g := 1; g <= groups; g++ {
+			for i := range 10 {
+				leader, _ := s.leader(g)
+				c.expect(c.storesKey(leader, g, i), "a write was refused")
+			}
+		}
+		c.wait(sec)
+		e := n1.process.engine
+		e.MemoryBytesMax, e.ShortOfMemory = e.Status().Bytes*11/12, true
+		c.wait(sec)
+		s.removeNode(n6)
+		removed := func() bool { return s.plan.Node(n6.id).State == placement.Removed }
+		c.expect(!c.within(20*sec, 100*ms, removed), "n1 was given groups that it has no room for")
+		s.addNode()
+		c.expect(c.within(60*sec, 100*ms, removed), "the new node has room, and the removal still waits")
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The simulator has no fixed allowance, so here the bound is three times the limit.
+func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
+	known.Bug(t, 30, `n1 holds \d+ bytes`)
+	for name, needed := range map[string]bool{"it is large": false, "the group needs it": true} {
+		t.Run(name, func(t *testing.T) {
+			shareOnlyN1(t, joining, func(c stage) {
+				c.leaveN1Behind()
+				c.n1.start()
+				n1 := c.n1.process.engine
+				n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit/10, needed
+				if needed {
+					c.n3.kill()
+				}
+				c.wait(5 * sec)
+				c.expect(c.n1.replica(1).Bytes() <= 3*n1.MemoryBytesMax, "n1 holds %d bytes", c.n1.replica(1).Bytes())
+				n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit, false
+			})
+		})
+	}
+}
+
+// n1 is a suspect until it has caught up, and only a leader can send it what it lacks.
+func TestARebootedNodeThatIsKeptBehindHelpsToElect(t *testing.T) {
+	known.Bug(t, 30, `two of three voters are up`)
+	shareOnlyN1(t, joining, func(c stage) {
+		c.leaveN1Behind()
+		c.n1.reboot()
+		n1 := c.startN1Short()
+		c.n2.kill()
+		c.wait(3 * sec)
+		c.expect(c.servesKey(c.n3, 1, 0, history.Op{Kind: history.Del}), "two of three voters are up, and the group has stopped")
 		n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit, false
 	})
 }
