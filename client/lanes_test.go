@@ -149,10 +149,13 @@ func TestNoLaneIsOpenedWhereItWouldDoHarm(t *testing.T) {
 			}
 			if tc.overloaded {
 				shared.mu.Lock()
-				shared.load = load{until: time.Now().Add(time.Hour), emptyAt: time.Now(), rate: 1e6} // with room for one more
+				shared.load = load{until: time.Now().Add(time.Hour)}
 				shared.mu.Unlock()
 			}
-			c.Go(&Call{Command: tc.second})
+			second := &Call{Command: tc.second}
+			c.begin(second, time.Now())
+			second.Attempts = 1 // no limit refuses a retry
+			c.start(second, time.Now())
 			time.Sleep(3 * heldAfter)
 			n.mu.Lock()
 			defer n.mu.Unlock()
