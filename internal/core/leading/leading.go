@@ -63,6 +63,8 @@ type Host interface {
 	Rate(placement.NodeID) int
 	// Backlog is how many bytes are in flight to a node, if a group's entries wait behind those and they are moving; or 0.
 	Backlog(placement.NodeID, placement.GroupID) int
+	// Saturated reports whether the link to a node carries all that it can.
+	Saturated(placement.NodeID) bool
 	// Pad has the link to a node carry so many bytes of nothing.
 	Pad(to placement.NodeID, bytes int)
 }
@@ -128,6 +130,7 @@ type seat struct {
 	applied   consensus.Position
 	appliedAt time.Duration
 	crossedAt time.Duration // its entries were last seen to wait for full links; see load.go
+	opening   bool          // or only for their windows to open
 }
 
 // New returns the policy of a node that has just started.

@@ -30,6 +30,7 @@ type cell struct {
 func (c *cell) Backlog(to placement.NodeID, _ placement.GroupID) int { return c.backlog[to] }
 func (c *cell) Pad(_ placement.NodeID, bytes int)                    { c.padded += bytes }
 
+func (*cell) Saturated(placement.NodeID) bool           { return true }
 func (*cell) Rate(placement.NodeID) int                 { return 0 }
 func (*cell) Unanswered(placement.NodeID) time.Duration { return 0 }
 func (*cell) Reconnect(placement.NodeID)                {}

@@ -45,10 +45,12 @@ func (p *Policy) tickLoad(replicas []Replica) {
 		for _, node := range p.awaitedLinks(r) {
 			load = max(load, p.host.Backlog(node, r.Group()))
 		}
+		s := &p.seats[r.Group()]
 		if load > 0 {
-			p.seats[r.Group()].crossedAt, p.jammed = p.Now, p.jammed || r.Wait() >= stuck
+			s.crossedAt, p.jammed = p.Now, p.jammed || r.Wait() >= stuck
+			s.opening = !slices.ContainsFunc(p.awaitedLinks(r), p.host.Saturated)
 		}
-		if load > 0 && p.sinceCommit(r) >= answerTime {
+		if load > 0 && !s.opening && p.sinceCommit(r) >= answerTime {
 			p.own.writeBytesMax, p.refusesUntil = max(writeBytesMin, p.awaitedRate(r, (*series[int]).usual)), p.Now+refusalTime
 		}
 		if p.wait >= tolerated {

@@ -153,11 +153,11 @@ func (p *Policy) sinceCommit(r Replica) time.Duration {
 	return min(r.Wait(), p.Now-s.appliedAt)
 }
 
-// waited leaves out the time that its entries take to cross, too, up to crossingTime.
+// waited leaves out the time that its entries take to cross, too, up to crossingTime if the links are full.
 func (p *Policy) waited(r Replica) time.Duration {
 	wait := p.sinceCommit(r)
-	if wait < crossingTime {
-		wait = min(wait, p.Now-p.seats[r.Group()].crossedAt)
+	if s := &p.seats[r.Group()]; wait < crossingTime || s.opening {
+		wait = min(wait, p.Now-s.crossedAt)
 	}
 	return wait
 }

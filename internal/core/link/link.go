@@ -53,7 +53,7 @@ func (l *Link) Send(m *consensus.Message) {
 	beats := m.Kind == consensus.Heartbeat || m.Kind == consensus.HeartbeatReply
 	passes := (len(l.letters) == 0 || beats && l.draining()) && l.roomForLetters(l.filled())
 	if entries {
-		passes = len(l.lanes) == 0 && l.roomForEntries(l.filled())
+		passes = len(l.lanes) == 0 && l.roomForEntries(l.filled(), l.trust())
 	}
 	if l.messages = m.Append(l.messages); !passes || entries && len(l.messages)-before > l.share() {
 		l.keep(m, slices.Clone(l.messages[before:]))
@@ -97,10 +97,10 @@ func (l *Link) flush(now time.Duration) {
 		l.messages, l.hasWaited = append(l.messages, l.takeLetter()...), true
 		l.sendIfFull()
 	}
-	for len(l.lanes) > 0 && l.roomForEntries(l.filled()) {
+	for len(l.lanes) > 0 && l.roomForEntries(l.filled(), 0) {
 		l.takeTurn()
 	}
-	for l.padding > 0 && now < l.padsUntil && l.roomForEntries(l.filled()) {
+	for l.padding > 0 && now < l.padsUntil && l.roomForEntries(l.filled(), 0) {
 		bytes := min(l.padding, l.share())
 		l.padding -= bytes
 		l.piece, l.hasEntries = piece{data: make([]byte, bytes)}, true
@@ -162,7 +162,7 @@ func DecodeHead(d *wire.Decoder) Head { return Head{decodeReceipt(d), decodePiec
 // transit on its way here, going by the two ends' clocks.
 func (l *Link) Hear(h Head, bytes int, trip, transit time.Duration, timed bool) {
 	now := l.host.Now()
-	l.trip = trip
+	l.trip = min(trip, tripMax)
 	if l.acknowledge(h.receipt, bytes, now); timed {
 		l.time(transit, h.receipt.alone && h.receipt.heardAlone && !l.crowded, now)
 	}
@@ -180,7 +180,7 @@ func (l *Link) Shed() { l.messages, l.frame = wire.Reusable(l.messages), wire.Re
 // Reset follows the end of a connection. The replicas will find out what to send again.
 func (l *Link) Reset() {
 	l.Clear()
-	l.acked = l.sent
+	l.acked, l.bursts = l.sent, bursts{}
 }
 
 // Unanswered is how long an acknowledgement has been awaited. The next round trip will be no shorter.
@@ -193,6 +193,9 @@ func (l *Link) Unanswered() time.Duration {
 
 // Rate is how many bytes a second the peer has just acknowledged. The link may well carry more.
 func (l *Link) Rate() int { return int(time.Duration(l.carried) * time.Second / l.horizon()) }
+
+// Saturated reports whether the link carries all that it can, as it does not while its window is still opening.
+func (l *Link) Saturated() bool { return l.full || beyond(l.trip-l.queueBack, l.baseline) }
 
 // Backlog is how many bytes the link has in flight, if the group's entries wait behind those and they are moving; or 0.
 func (l *Link) Backlog(group placement.GroupID) int {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -183,4 +184,24 @@ func TestAFullLinkIsTakenForALongerOneOnlyAtTheSecondTrip(t *testing.T) {
 	if link.time(0, true, time.Second+trip); link.full || link.baseline != trip {
 		t.Errorf("after two: %+v", link)
 	}
+}
+
+// A peer's header decides what a trip and a transit seem to be.
+func FuzzHear(f *testing.F) {
+	f.Add([]byte{0, 0, 3, 0}, int64(1<<62), int64(0), int64(0))
+	f.Add([]byte{0, 0, 0, 0}, int64(time.Second), int64(math.MinInt64), int64(math.MaxInt64-queueTime+1))
+	f.Add([]byte{0, 100, 15, 1, 7, 1, 1, 0, 1}, int64(time.Second), int64(1), int64(2))
+	f.Fuzz(func(t *testing.T, frame []byte, trip, transit, next int64) {
+		e, d := newEnd(), wire.NewDecoder(frame)
+		head := DecodeHead(&d)
+		for _, transit := range []int64{transit, next, transit} {
+			e.Send(entry(1, 0, 10_000))
+			e.flush(e.now)
+			e.Hear(head, len(frame), time.Duration(max(0, trip)), time.Duration(transit), true)
+			if e.Assemble(head); e.horizon() < queueTime || e.Rate() < 0 {
+				t.Fatalf("its horizon is %v, and its rate %d", e.horizon(), e.Rate())
+			}
+			e.now += time.Second
+		}
+	})
 }

@@ -12,14 +12,13 @@ import (
 const (
 	queueTime     = 50 * time.Millisecond // that frames may wait on a full link, beyond one more baseline
 	baselineMax   = 600 * time.Millisecond
+	tripMax       = time.Minute // the peer has a say in it, and sums must not overflow
 	doubtTime     = 500 * time.Millisecond
-	fullDoubtTime = 2 * time.Second  // on a link that was found full, which would otherwise do little but drain
+	wideDoubtTime = 2 * time.Second  // or a full link would do little but drain
 	fullTime      = 10 * time.Second // for which a link that was found full is held to be
 
-	// A window takes several round trips to open. So where even the quickest are long, a link is trusted with more.
+	// A window takes several round trips to open. So where even the quickest are long, small messages go beyond it on trust.
 	trustPerSecond = 2 << 20
-	trustFactor    = 3 // times what it has just carried, too, if it is further than near by trustTime
-	trustTime      = 100 * time.Millisecond
 	nearTime       = 50 * time.Millisecond
 	floorTime      = 1250 * time.Millisecond
 )
@@ -48,20 +47,20 @@ func (t *timing) horizon() time.Duration { return 2*t.baseline + queueTime + t.q
 // queues reports whether frames wait on their way there.
 func (t *timing) queues() bool { return t.trip-t.queueBack >= t.baseline+queueTime/2 }
 
-// trust is withheld as soon as trips grow, as the link may be thin and not far.
-func (t *timing) trust(carried int) (bytes int) {
+// trust is withheld as soon as trips grow, as the link may be thin too. That would be too late for the lanes, which have it all at once.
+func (t *timing) trust() (bytes int) {
 	if t.full || beyond(t.trip, min(t.floors[0], t.floors[1])) {
 		return 0
 	}
 	far := max(0, min(t.baseline, t.floors[0], t.floors[1])-nearTime)
-	return int(far*trustPerSecond/time.Second) + int(min(far, trustTime)*time.Duration(trustFactor*carried)/trustTime)
+	return int(far * trustPerSecond / time.Second)
 }
 
 // review is in less of a hurry while the window is wide, as a route that had grown much would have shut it.
 func (t *timing) review(now time.Duration, waiting, wide bool) {
 	patience := doubtTime
-	if (t.full || wide) && !t.doubts {
-		patience = fullDoubtTime
+	if wide && !t.doubts {
+		patience = wideDoubtTime
 	}
 	t.doubts = waiting && now > t.confirmedAt+patience+4*t.baseline
 	if waiting && t.floorAt != 0 { // a queue that lasts must not pass for the floor
@@ -84,11 +83,14 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 		t.longSince = cmp.Or(t.longSince, now)
 		alone = now >= t.longSince+t.trip
 	}
-	if alone && t.doubts {
+	if alone && (t.doubts || t.longSince != 0) { // the drain may have been for another link
 		t.full, t.fullAt = beyond(t.longest, t.trip), now
 	}
 	if alone || !beyond(t.trip, t.baseline) {
-		t.confirmedAt, t.longest, t.longSince, t.transit = now, 0, 0, transit
+		t.confirmedAt, t.longest, t.longSince = now, 0, 0
+	}
+	if alone && !t.full || !beyond(t.trip, t.baseline) { // only as the baseline follows, or a queue would be in neither
+		t.transit = transit
 	}
 	switch {
 	case t.full: // others may keep a queue that it shares from emptying
@@ -97,7 +99,7 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 		t.baseline = min(max(t.trip, (t.trip+t.baseline)/2), baselineMax)
 	}
 	t.baseline, t.transit = min(t.baseline, 2*t.trip), min(t.transit, transit)
-	t.queueBack = min(transit-t.transit, max(0, t.trip-t.baseline))
+	t.queueBack = max(0, min(transit-t.transit, t.trip-t.baseline))
 }
 
 // beyond reports whether a trip is so much longer than the baseline that the window would hardly grow.

@@ -43,6 +43,7 @@ func decodeReceipt(d *wire.Decoder) receipt {
 
 type window struct {
 	timing
+	bursts
 
 	// These count the bytes of all frames so far.
 	sent, acked uint64
@@ -79,12 +80,12 @@ func (w *window) share() int  { return min(max(w.size()/4, shareBytesMin), share
 
 // roomForLetters counts only what has been sent since the last entries, so those never keep them waiting.
 func (w *window) roomForLetters(filled int) bool {
-	return int(w.sent-max(w.acked, w.entriesEnd))+filled < w.size()+w.trust(0)
+	return int(w.sent-max(w.acked, w.entriesEnd))+filled < w.size()+w.trust()
 }
 
 // roomForEntries does not let other messages keep them out altogether.
-func (w *window) roomForEntries(filled int) bool {
-	room := min(w.size()+w.trust(w.carried), windowBytesMax)
+func (w *window) roomForEntries(filled, trust int) bool {
+	room := min(max(w.size()+trust, w.burstRoom()), windowBytesMax)
 	if w.full { // on a very thin link the slack alone would keep heartbeats waiting
 		room -= slackBytes - shareBytesMin
 	}
@@ -107,6 +108,9 @@ func (w *window) mayShareQueue(other *window, now time.Duration) bool {
 
 // forget leaves only the landings that count towards the window.
 func (w *window) forget(now time.Duration) {
+	if w.shownAt < now-w.horizon() {
+		w.shown = 0
+	}
 	for len(w.landings) > 0 && w.landings[0].at < now-w.horizon() {
 		w.carried, w.landings = w.carried-w.landings[0].bytes, w.landings[1:]
 	}
@@ -159,6 +163,7 @@ func (w *window) launch(r receipt, bytes int, entries, waited bool, now time.Dur
 	}
 	if entries {
 		w.entriesEnd = w.sent
+		w.launchBurst(bytes, now)
 	}
 	if entries || waited {
 		w.loadEnd = w.sent
@@ -172,6 +177,7 @@ func (w *window) acknowledge(r receipt, bytes int, now time.Duration) {
 		// Acknowledgements that have queued come in a bunch, and would pass for a wider link.
 		landed := int(time.Duration(r.heard-w.acked) * w.horizon() / max(w.trip, w.horizon()))
 		w.acked, w.carried, w.landings = r.heard, w.carried+landed, append(w.landings, landing{landed, now})
+		w.landBursts(now)
 	}
 }
 

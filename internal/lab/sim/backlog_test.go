@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // These once passed only with the seed that was ever run.
@@ -36,6 +38,10 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 			})
 		}
 	}
+	t.Run("thin spare 22", func(t *testing.T) {
+		withSeed(t, 22)
+		TestASpareBehindAThinUplinkKeepsUp(t)
+	})
 	t.Run("even overload 17", func(t *testing.T) {
 		withSeed(t, 17)
 		TestAnEvenlyOverloadedClusterChangesNoLeaders(t)
@@ -237,4 +243,100 @@ func TestFollowersLeaveALeaderWhoseLinksShrankUnderAWideWindow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The write needs a second or two. What was sent on trust, or to pad the other links, once buried every group's heartbeats.
+func TestALargeWriteOnFarAndThinLinksHoldsUpNoOtherGroup(t *testing.T) {
+	for _, l := range []link{{delay: 50 * ms, bytesPerSecond: 20_000}, {delay: 100 * ms, bytesPerSecond: 200_000}, {delay: 150 * ms, bytesPerSecond: 500_000}} {
+		for _, dead := range []int{0, 2} {
+			t.Run(fmt.Sprint(l.delay, " ", dead), func(t *testing.T) {
+				scenario(t, roomy, func(c stage) {
+					c.spread()
+					each(func(m *machine) { c.setLinks(m, l) }, c.machines...)
+					each((*machine).kill, c.machines[5-dead:]...)
+					c.wait(8 * sec)
+					stop := c.writeEvery(200*ms, 1)
+					for needs := range 2 {
+						c.elected(c.machines[:5-dead]...)
+						c.writeToEach((1+needs)*l.bytesPerSecond, 0)
+						c.wait(6 * sec)
+					}
+					gap := slices.Max(stop()[1:])
+					c.expect(gap < 2500*ms, "another group acknowledged no write for %v", gap)
+				})
+			})
+		}
+	}
+}
+
+// It outlasts its deadline, but only while the window opens.
+func TestALargeWriteOnFarLinksIsNeitherThrownAwayNorRefused(t *testing.T) {
+	scenarios(t, 3, roomy, func(c stage) {
+		c.spread()
+		c.delayAll(200 * ms)
+		c.wait(5 * sec)
+		before, stop := c.marks["leader elected"], c.writeEvery(100*ms, 1)
+		c.writeToEach(1<<20, 0)
+		c.wait(6 * sec)
+		c.within5s(stop())
+		c.expect(c.marks["leader elected"] == before, "%d elections", c.marks["leader elected"]-before)
+		c.expect(c.end(c.begin(c.n1, setting(strings.Repeat("x", 1<<20)))).answer != group.TooLarge, "the next was refused")
+	})
+}
+
+// routeGrows overloads every link. Then they are mended but grow long, just as the cluster splits.
+func routeGrows(t *testing.T, delay time.Duration) {
+	scenarios(t, 4, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+		c.spread()
+		c.narrow(20_000, c.machines...)
+		stop := c.writeEvery(20*ms, 100)
+		c.wait(3 * sec)
+		stop()
+		c.narrow(0, c.machines...)
+		c.wait(100 * ms)
+		stop = c.writeEvery(20*ms, 100)
+		c.delayAll(delay)
+		c.split(c.n4, c.n5)
+		c.wait(7 * sec)
+		c.within5s(stop())
+	})
+}
+
+// A link that is drained for another's sake must heed what that shows.
+func TestAMajorityServesThoughItsFullLinksGrowLong(t *testing.T) { routeGrows(t, 100*ms) }
+
+func TestAMajorityServesThoughItsFullLinksGrowVeryLong(t *testing.T) {
+	known.Sometimes(t, 39, `acknowledged no write for [5-7]\.`)
+	routeGrows(t, 150*ms)
+}
+
+// Both entries may have been committed, so n1 must win both groups, and send 800 kB at 200 kB/s.
+func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
+	known.Sometimes(t, 40, `acknowledged no write for 5\.`)
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.spread()
+		c.narrow(200_000, c.machines...)
+		c.link(c.n4, c.n1).bytesPerSecond, c.link(c.n5, c.n1).bytesPerSecond = 0, 0
+		c.writeToEach(400_000, 3, 4)
+		c.wait(200 * ms)
+		each((*machine).pause, c.n4, c.n5)
+		stop := c.writeEvery(10*ms, 1)
+		c.wait(8 * sec)
+		c.within5s(stop())
+	})
+}
+
+// It is thrown away after 3 s, which leaves too little for an election over such links.
+func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
+	known.Sometimes(t, 40, `group 0 acknowledged no write for [5-7]\.`)
+	scenario(t, roomy, func(c stage) {
+		c.spread()
+		c.delayAll(150 * ms)
+		c.narrow(200_000, c.machines...)
+		c.wait(5 * sec)
+		stop := c.writeEvery(200*ms, 1)
+		c.writeToEach(1<<20, 0)
+		c.wait(12 * sec)
+		c.within5s(stop())
+	})
 }
