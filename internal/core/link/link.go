@@ -9,6 +9,7 @@
 package link
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -52,10 +53,11 @@ func (l *Link) Send(m *consensus.Message) {
 	before, entries := len(l.messages), m.Kind == consensus.Append
 	beats := m.Kind == consensus.Heartbeat || m.Kind == consensus.HeartbeatReply
 	passes := (len(l.letters) == 0 || beats && l.draining()) && l.roomForLetters(l.filled())
-	if entries {
-		passes = len(l.lanes) == 0 && l.roomForEntries(l.filled(), l.trust())
+	l.messages = m.Append(l.messages)
+	if bytes := len(l.messages) - before; entries {
+		passes = len(l.lanes) == 0 && bytes <= l.share() && l.roomForEntries(before, bytes)
 	}
-	if l.messages = m.Append(l.messages); !passes || entries && len(l.messages)-before > l.share() {
+	if !passes {
 		l.keep(m, slices.Clone(l.messages[before:]))
 		l.messages = l.messages[:before]
 		return
@@ -97,14 +99,15 @@ func (l *Link) flush(now time.Duration) {
 		l.messages, l.hasWaited = append(l.messages, l.takeLetter()...), true
 		l.sendIfFull()
 	}
-	for len(l.lanes) > 0 && l.roomForEntries(l.filled(), 0) {
+	for len(l.lanes) > 0 && l.roomForEntries(l.filled(), len(l.lanes[0][0].data)) {
 		l.takeTurn()
 	}
-	for l.padding > 0 && now < l.padsUntil && l.roomForEntries(l.filled(), 0) {
+	for l.padding > 0 && now < l.padsUntil && l.roomForEntries(l.filled(), math.MaxInt) {
 		bytes := min(l.padding, l.share())
 		l.padding -= bytes
 		l.piece, l.hasEntries = piece{data: make([]byte, bytes)}, true
 		l.sendFrame()
+		l.paddingEnd = l.sent
 	}
 	if l.due || l.filled() > 0 || l.owes() {
 		l.sendFrame()
@@ -198,11 +201,12 @@ func (l *Link) Rate() int { return int(time.Duration(l.carried) * time.Second / 
 func (l *Link) Saturated() bool { return l.full || beyond(l.trip-l.queueBack, l.baseline) }
 
 // Backlog is how many bytes the link has in flight, if the group's entries wait behind those and they are moving; or 0.
+// Padding is left out, or nodes would go on padding for each other.
 func (l *Link) Backlog(group placement.GroupID) int {
 	if l.lane(group) < 0 || len(l.landings) == 0 {
 		return 0
 	}
-	return l.flying()
+	return max(1, int(l.sent-max(l.acked, l.paddingEnd)))
 }
 
 // Pad fills the link with so many bytes of nothing, for a moment and behind all else, to show how it would bear them.

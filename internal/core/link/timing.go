@@ -47,7 +47,7 @@ func (t *timing) horizon() time.Duration { return 2*t.baseline + queueTime + t.q
 // queues reports whether frames wait on their way there.
 func (t *timing) queues() bool { return t.trip-t.queueBack >= t.baseline+queueTime/2 }
 
-// trust is withheld as soon as trips grow, as the link may be thin too. That would be too late for the lanes, which have it all at once.
+// trust is withheld as soon as trips grow, as the link may be thin too. That would be too late for a large append, which comes all at once.
 func (t *timing) trust() (bytes int) {
 	if t.full || beyond(t.trip, min(t.floors[0], t.floors[1])) {
 		return 0

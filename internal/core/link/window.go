@@ -49,6 +49,7 @@ type window struct {
 	sent, acked uint64
 	entriesEnd  uint64 // up to the last frame with entries,
 	loadEnd     uint64 // or with anything that had to wait
+	paddingEnd  uint64 // or with padding
 	pressedEnd  uint64 // up to the oldest whose acknowledgement is awaited,
 	pressedAt   time.Duration
 	askedEnd    uint64 // and to the newest
@@ -83,9 +84,13 @@ func (w *window) roomForLetters(filled int) bool {
 	return int(w.sent-max(w.acked, w.entriesEnd))+filled < w.size()+w.trust()
 }
 
-// roomForEntries does not let other messages keep them out altogether.
-func (w *window) roomForEntries(filled, trust int) bool {
-	room := min(max(w.size()+trust, w.burstRoom()), windowBytesMax)
+// roomForEntries is asked for an append of so many bytes. It does not let other messages keep them out altogether.
+func (w *window) roomForEntries(filled, bytes int) bool {
+	room := w.size()
+	if bytes <= slackBytes {
+		room += w.trust()
+	}
+	room = min(max(room, w.burstRoom()), windowBytesMax)
 	if w.full { // on a very thin link the slack alone would keep heartbeats waiting
 		room -= slackBytes - shareBytesMin
 	}

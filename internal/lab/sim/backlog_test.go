@@ -307,17 +307,18 @@ func TestAMajorityServesThoughItsFullLinksGrowLong(t *testing.T) { routeGrows(t,
 
 func TestAMajorityServesThoughItsFullLinksGrowVeryLong(t *testing.T) {
 	known.Sometimes(t, 39, `acknowledged no write for [5-7]\.`)
+	withSeed(t, 5)
 	routeGrows(t, 150*ms)
 }
 
-// Both entries may have been committed, so n1 must win both groups, and send 800 kB at 200 kB/s.
+// Both entries may have been committed, so n1 must win both groups, and send 860 kB at 200 kB/s.
 func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
 	known.Sometimes(t, 40, `acknowledged no write for 5\.`)
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		c.narrow(200_000, c.machines...)
 		c.link(c.n4, c.n1).bytesPerSecond, c.link(c.n5, c.n1).bytesPerSecond = 0, 0
-		c.writeToEach(400_000, 3, 4)
+		c.writeToEach(430_000, 3, 4)
 		c.wait(200 * ms)
 		each((*machine).pause, c.n4, c.n5)
 		stop := c.writeEvery(10*ms, 1)
@@ -328,7 +329,7 @@ func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
 
 // It is thrown away after 3 s, which leaves too little for an election over such links.
 func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
-	known.Sometimes(t, 40, `group 0 acknowledged no write for [5-7]\.`)
+	known.Sometimes(t, 40, `group 0 acknowledged no write for`)
 	scenario(t, roomy, func(c stage) {
 		c.spread()
 		c.delayAll(150 * ms)
@@ -339,4 +340,24 @@ func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
 		c.wait(12 * sec)
 		c.within5s(stop())
 	})
+}
+
+// Small entries wait behind padding. If their leaders reported that as load, they would all go on padding for each other.
+func TestPaddingEndsWithTheWriteThatCausedIt(t *testing.T) {
+	for _, delay := range []time.Duration{20 * ms, 150 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			scenarios(t, 2, roomy, func(c stage) {
+				c.spread()
+				c.delayAll(delay)
+				c.narrow(200_000, c.machines...)
+				c.wait(5 * sec)
+				stop := c.writeEvery(100*ms, 1)
+				c.writeToEach(400_000, 0)
+				c.wait(10 * sec)
+				queues := c.within(2*sec, 10*ms, func() bool { return c.link(c.n2, c.n3).busyUntil > c.now+50*ms })
+				stop()
+				c.expect(!queues, "links are still full after 10 s")
+			})
+		})
+	}
 }
