@@ -26,10 +26,10 @@ The hard part is the baseline (`timing.go`), since a long route and a queue look
 | The queue on the way back lengthens the horizon | large writes on evenly thin links caused elections with 7 seeds of 16 |
 | Only a few frames of a window ask for an acknowledgement | those alone filled a spare's thin uplink, so no drain emptied it; a majority that then needed the spare stopped for 5 to 10 s with 4 seeds of 24 |
 | Heartbeats and their answers pass a drain | a route that grew to 300 ms in a split cost the majority its own leaders too, and up to 7 s |
-| A link that is full, or has a wide window, is drained every 2 s, and not every half | a spare with a thin uplink fell 2 s behind; now a tenth of that |
+| A link that has a wide window is drained every 2 s, and not every half | a spare with a thin uplink fell 2 s behind; now a tenth of that |
 | A full link needs two long trips in a row to count as a longer one, and gets less slack | a false baseline let 100 kB onto a link of 10 kB/s, and heartbeats waited behind it |
 | Acknowledgements that come late count for less | a bunch of them passed for a wide link |
-| A far link is trusted beyond its window, and the more as it carries more, unless it has lately been full, or its trips grow | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before. [B65](65-sixteen-snapshots-at-a-time.md)'s test took 5.7 to 5.9 s; now 4.3 to 5.6 s on a busy machine, so it is marked again. With no window at all it took 4.2 to 4.7 s |
+| A far link is trusted with small appends beyond its window, unless it has lately been full, or its trips grow. For large ones its bursts are timed ([B40](40-large-writes.md#review)) | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before. [B65](65-sixteen-snapshots-at-a-time.md)'s test took 5.7 to 5.9 s; now 4.3 to 5.6 s on a busy machine, so it is marked again. With no window at all it took 4.2 to 4.7 s |
 
 Gone: the notice of parts of a frame, `Health.Congested`, grace and excuses, the list of the silent, the dividing of a wait by how a link had grown, and the timer for probes. [B40](40-large-writes.md) has what replaces them in `leading`.
 Two old rules stay: a follower ignores a leader's frames that come over a second late, and a node that has lost its last group hangs up. A link can still shrink under a wide window, and its sender then freeze.
@@ -43,7 +43,7 @@ Two old rules stay: a follower ignores a leader's frames that come over a second
 
 `TestScenariosHoldWithOtherSeeds` plays the scenarios of congestion with several seeds.
 
-These changes to tests have yet to be checked by someone else:
+These tests were changed, and the review below has checked that:
 
 - The unit tests of the deleted rules went with them: three in `consensus` and two in `leading`. `peer`'s now requires that a part of a frame is *not* reported. Two of `engine`'s follow the new frames.
 - Eight planted bugs were in deleted lines, and eleven new ones are in the new. Five old ones are planted in another place, or caught by another scenario, as a bounded queue made them harmless in the old one.
@@ -73,8 +73,27 @@ A burst on an idle link waits for the window: about nine round trips for 1 MiB o
 
 ## Limits
 
-- A route that grows must be timed before the window opens again. With a split at the same moment, and round trips of 300 ms, the majority served after 3.1 to 3.5 s in eleven runs of the simulator, and after 5.1 s in one, whose links had just been full.
-- A far link that is also thin may be sent several round trips' worth once, before its trips show that. No scenario has that.
+- **Still open.** A route that grows must be timed before the window opens again. If round trips jump to 300 ms just as the cluster splits, and the links have just been full, the majority may serve only after 5 to 6 s
+  (`TestAMajorityServesThoughItsFullLinksGrowVeryLong`). That is up to 3 s of drains, then the window's opening, and the failover's own five round trips.
+- A far link that is also thin may be sent several round trips' worth of small appends once, before its trips show that. No scenario has that.
 - Links of *different* nodes that share a queue, as into one thin downlink, are not drained together, so their baselines can creep up to the cap of 600 ms. No scenario has that.
 - The judge of the 5 s leaves out thin links, and random runs draw no shared uplink.
 - An append that loses a piece is sent again whole. TCP loses one only when a connection breaks.
+
+## Review
+
+An independent review found no way to a wrong answer. Queues hold copies, so neither a cut log nor a reused buffer reaches them. A piece joins only an append of its own size and checksum, at the next offset.
+What overtakes was allowed to before, and a confirmation that is replaced is covered by the newer. Greetings, or hanging up, open every window again, whichever end restarts.
+Two replicas of a group on one node share a lane, and displace each other's appends until the old one's 256 KiB are out; that only delays.
+
+It mended these, and [B40](40-large-writes.md#review) has more:
+
+| Found | Mended | Test |
+|---|---|---|
+| A full link took a longer route for a queue: it waited 2 s to doubt, and learnt nothing from another link's drain. With a split, round trips of 200 ms missed the 5 s with 4 seeds of 12, and of 300 ms with 10 | Only a wide window waits 2 s, and any drain counts. Now with none of 12, and 3 | `TestAMajorityServesThoughItsFullLinksGrowLong` |
+| A full link took the queue on the way back for the usual transit, without raising its baseline, and its window shut. The spare behind a thin uplink fell 2 s behind with 3 seeds of 60 | The transit moves only with the baseline | `TestScenariosHoldWithOtherSeeds/thin_spare_22` |
+| A member's header could make times overflow, and the node divide by zero | Trips and queues are clamped | `link.FuzzHear` |
+
+Every scenario of `f1ed660` about links is still there, with its limits. The five unit tests and eight planted bugs that went were all of deleted lines.
+`jammed` is needed: without it `TestLeaderWithACongestedUplinkGivesWay` fails with six seeds of six.
+The fault in `backlog` is real: a client that heeds thousands of old redirections cannot time a gap. With those ignored, and the uplink as full as before, the longest stops were 0.8 and 1.5 s. The four modes also passed as they are, once each.

@@ -40,6 +40,23 @@ The group of a write that cannot be carried stops for over 3 s, about every 12 s
 ## Limits
 
 - The first attempt at a write that needs over 2 s gets `UNCERTAIN`: nothing tells beforehand how long it will take.
-- Two lost nodes' groups may both fall to the one node that has their large entries. At 400 kB each and 200 kB/s, it then needs 4 s to send them, after 0.7 s for the election; with headers and the commit, that has taken 5.2 s.
-  Only throwing an entry away would be quicker, and no majority can. The old form of `TestALargeProbe…` counts from 1.7 s before the failure, so it would fail whenever that happens; it did with none of 40 seeds.
-- On links that are both far and thin, padding may open its window too late to show that they are even. No scenario has that.
+- **Still open.** Two lost nodes' groups may both fall to the one node that has their large entries. At 400 kB each and 200 kB/s, it then needs 4 s to send them, after 0.7 s for the election; with headers and the commit, that has taken 5.2 s.
+  Only throwing an entry away would be quicker, and it may have been committed (`TestThreeServeThoughOnlyOneHasTwoLargeEntries`: 5.2 s at 430 kB each, of which 4.3 s are the crossing).
+  The old form of `TestALargeProbe…` counts from 1.7 s before the failure, so it would fail whenever that happens; it did with none of 40 seeds.
+- **Still open.** At round trips of 300 ms, the 3 s leave too little for an election. The group of a write that cannot be carried stops for 6 to 7 s, and with 1 seed of 24 its leader was elected again, and it was over 12 s
+  (`TestAGroupServesThoughItsFarLinksCannotCarryAWrite`). Holding that leader back by one round trip more made this commoner, and by two no rarer. Other groups go on.
+
+## Review
+
+An independent review found this bug back, and worse than at `f1ed660`, on links that are **both far and thin**. A far link was trusted with 2 MiB for each second of its round trip, and with padding too.
+So the write went into the socket whole, with the heartbeats behind it. At round trips of 200 ms and 200 kB/s, writes that needed 1 to 2 s caused 11 to 42 elections in 15 s, and other groups stopped for up to 11 s.
+Withdrawing the trust after the first harm still left stops of 5 to 6 s.
+
+- **Bursts** (`link/burst.go`). Only small appends are trusted. Frames that leave together show the link's rate by how late the last is acknowledged, so a far link gets 6 KiB, and then up to four times as much each round trip.
+  In 144 runs, at round trips of 100 to 300 ms and 20 to 500 kB/s, no other group stopped for 5 s. Growing eightfold was too much where trips vary.
+- **A window that is still opening** is no reason to refuse writes, or to throw one away. Nor is a slow disk, which had passed for a thin link if a large write came just then.
+- **Padding is no load.** Small entries waited behind it, their leaders reported that, and all went on padding for each other.
+
+`TestALargeWriteOnFarAndThinLinksHoldsUpNoOtherGroup`, `TestALargeWriteOnFarLinksIsNeitherThrownAwayNorRefused` and `TestPaddingEndsWithTheWriteThatCausedIt` each catch a planted bug.
+
+**Cost.** On an idle far link with room, 1 MiB takes about seven round trips where it took three. At round trips of 300 ms it is answered `UNCERTAIN`, though it is stored; at 400 ms its group waits 3 to 4.2 s.
