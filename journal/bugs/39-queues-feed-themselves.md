@@ -75,6 +75,9 @@ A burst on an idle link waits for the window: about nine round trips for 1 MiB o
 
 - **Still open.** A route that grows must be timed before the window opens again. If round trips jump to 300 ms just as the cluster splits, and the links have just been full, the majority may serve only after 5 to 6 s
   (`TestAMajorityServesThoughItsFullLinksGrowVeryLong`). That is up to 3 s of drains, then the window's opening, and the failover's own five round trips.
+- **Still open** (`TestScenariosHoldWithUnluckySeeds`). The same jump on links that were not full missed the 5 s with 3 seeds of 60, by up to 0.9 s. `TestABacklogEndsWithItsLoad` missed them with 5 of 130, by up to 1 s (2 before the review):
+  in the one that was traced, a group was handed back to the node with the thin uplink, and elections over that link cut each other short. Timing them by the slowest needed link did not help.
+  The thin spare's majority missed them with 1 of 60, and an even overload cost one election with 3 of 130 (none before the review). `TestThreeSoundNodesServeAfterLargeEntries` passed with all 60.
 - A far link that is also thin may be sent several round trips' worth of small appends once, before its trips show that. No scenario has that.
 - Links of *different* nodes that share a queue, as into one thin downlink, are not drained together, so their baselines can creep up to the cap of 600 ms. No scenario has that.
 - The judge of the 5 s leaves out thin links, and random runs draw no shared uplink.

@@ -48,6 +48,22 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 	})
 }
 
+// Each of these fails with a few seeds in a hundred. Any change to the core draws again.
+func TestScenariosHoldWithUnluckySeeds(t *testing.T) {
+	known.Sometimes(t, 39, `acknowledged no write for|\d elections`)
+	for seed, test := range map[uint64]func(*testing.T){
+		6:  TestAnEvenlyOverloadedClusterChangesNoLeaders,
+		24: TestABacklogEndsWithItsLoad,
+		39: TestARouteThatGrowsInASplitCostsTheMajorityNoLeader,
+		46: TestASpareBehindAThinUplinkKeepsUp,
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			withSeed(t, seed)
+			test(t)
+		})
+	}
+}
+
 // The link to n5 has room for twice the writes. A leader that sent all that n5 lacks at once would have it come too late to be heeded.
 func TestAReturningFollowerCatchesUpIfItsLinkHasRoom(t *testing.T) {
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 12, 64<<20 }), func(c stage) {
