@@ -99,4 +99,4 @@ It mended these, and [B40](40-large-writes.md#review) has more:
 
 Every scenario of `f1ed660` about links is still there, with its limits. The five unit tests and eight planted bugs that went were all of deleted lines.
 `jammed` is needed: without it `TestLeaderWithACongestedUplinkGivesWay` fails with six seeds of six.
-The fault in `backlog` is real: a client that heeds thousands of old redirections cannot time a gap. With those ignored, and the uplink as full as before, the longest stops were 0.8 and 1.5 s. The four modes also passed as they are, once each.
+The fault in `backlog` is real: a client that heeds thousands of old redirections cannot time a gap. With those ignored, and the uplink as full as before, the longest stop was 0.4 to 1.5 s in 11 runs. As it is, it passed once and failed once (8.8 s). The other three modes passed twice each.
