@@ -16,3 +16,6 @@ Without it, neither ever finds out. The model has shown as much from the start, 
 No format changes. A record that an earlier build has dropped stays dropped.
 
 **Elsewhere.** Two other lists forget their oldest, and both err on the safe side: a lineage beyond the last 64 is left for the operator, and a start beyond the last 512 makes amnesiacs where it would have made suspects.
+
+**Review.** An independent review followed the list through every decoder, record and frame. It found one limit that the list could now reach, [B80](80-a-long-configuration.md).
+It read the other bounded lists too (starts, lineages, spans of tokens, former clusters, the roll of suspects, removed nodes), and found none whose forgetting lets something old count.

@@ -14,13 +14,12 @@ import (
 // A sender that gives up tries again, while its last body may still be in memory, waiting for a hung disk.
 // So the receiver has limits of its own. They are for each sender, so that a sick one holds up no other.
 const (
-	headBytesMax  = 64 << 10
 	bulksMax      = 64       // being received at once
 	bulkBytesMax  = 32 << 20 // of those, all together,
 	largeBulksMax = 2        // but for so many, which may be of any size
 )
 
-// SendBulk sends a short head and a body of any size, and returns once the
+// SendBulk sends a head that would fit a frame and a body of any size, and returns once the
 // other node has accepted them. It may be called from any goroutine.
 func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) error {
 	conn, err := t.connect(to, forBulk)
@@ -53,7 +52,7 @@ func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	}
 	c := &lodger{ctx: t.ctx, room: room, from: &acknowledger{conn: conn}}
 	defer c.leave()
-	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), headBytesMax))
+	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), frameBytesMax))
 	if err != nil {
 		return err
 	}

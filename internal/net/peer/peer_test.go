@@ -144,6 +144,17 @@ func TestBulk(t *testing.T) {
 	}
 }
 
+// A snapshot's head has its group's configuration, which grows for good with each record of a generation.
+func TestALongHeadArrivesWhole(t *testing.T) {
+	p, head := newPair(t), strings.Repeat("generation", 100_000)
+	if err := p.sender.SendBulk(2, []byte(head), strings.NewReader("state")); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-p.bulk; got != "1: "+head+" and 5 bytes" {
+		t.Fatalf("a head of %d bytes became about %d", len(head), len(got))
+	}
+}
+
 func TestBodiesDoNotPileUpBehindAHungDisk(t *testing.T) {
 	p := newPair(t)
 	entered, disk := make(chan struct{}, 2*bulksMax), make(chan struct{})
