@@ -9,7 +9,7 @@ import (
 )
 
 // An earlier build saw nothing to gain by a swap between these cells. One of an a for a b would let both outlive any zone.
-func TestCellsThatAnEarlierBuildMixedBadlyAreMixedAgain(t *testing.T) {
+func badlyMixed() *placement.Map {
 	m := &placement.Map{Version: 9}
 	for cell, zones := range []string{"aaabc", "aabbcc"} {
 		for _, zone := range zones {
@@ -20,13 +20,34 @@ func TestCellsThatAnEarlierBuildMixedBadlyAreMixedAgain(t *testing.T) {
 	first := placement.Group{Members: []placement.NodeID{1, 2, 3, 4, 5}, Leader: 1, Epoch: 1}
 	second := placement.Group{Members: []placement.NodeID{6, 7, 8, 9, 10}, Leader: 6, Epoch: 1}
 	m.Groups = []placement.Group{second, first, second}
+	return m
+}
 
-	n := newNode(m, kv.New())
+func (n *node) steerAWhile() *placement.Map {
 	for range 10 {
 		n.run(n.Round())
 		n.now += newcomersQuiet
 	}
-	m = n.heard.Map
+	return n.heard.Map
+}
+
+func TestCellsThatAnEarlierBuildMixedBadlyAreMixedAgain(t *testing.T) {
+	checkSpread(t, newNode(badlyMixed(), kv.New()).steerAWhile())
+}
+
+// Without its second c, a group that gave up a b would have to take a third a.
+func TestCellsAreMixedAgainOnlyOnceAllNodesAreUp(t *testing.T) {
+	n := newNode(badlyMixed(), kv.New())
+	n.down = 11
+	if m := n.steerAWhile(); !placement.Zones(m.Zone).Spread(m.Groups[0].Members) {
+		t.Fatalf("a group that would have outlived any zone was sent to %v", m.Groups[0].Members)
+	}
+	n.down = 0
+	checkSpread(t, n.steerAWhile())
+}
+
+func checkSpread(t *testing.T, m *placement.Map) {
+	t.Helper()
 	for id, g := range m.Groups {
 		if !placement.Zones(m.Zone).Spread(g.Members) {
 			t.Errorf("group %d still has three replicas in one zone: %v", id, g.Members)

@@ -51,3 +51,6 @@ func (v *View) downs(nodes ...NodeID) (n int) {
 
 // MajorityUp reports whether more than half of the nodes are up.
 func (v *View) MajorityUp(nodes []NodeID) bool { return 2*v.downs(nodes...) < len(nodes) }
+
+// AllUp reports whether every node that is to stay is up.
+func (v *View) AllUp() bool { return v.downs(v.Map.active()...) == 0 }
