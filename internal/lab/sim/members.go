@@ -16,8 +16,8 @@ import (
 
 // A proposal is a change of members that some log has held.
 type proposal struct {
-	index         uint64
-	adds, removes membership.ID // voters; 0 for none
+	index                  uint64
+	adds, addsToo, removes membership.ID // voters; 0 for none
 }
 
 func (s *simulation) noteProposal(from *process, g int, e *pb.Entry) {
@@ -28,7 +28,7 @@ func (s *simulation) noteProposal(from *process, g int, e *pb.Entry) {
 	for _, c := range change.Changes {
 		switch c.GetType() {
 		case pb.ConfChangeAddNode:
-			p.adds = membership.ID(c.GetNodeId())
+			p.adds, p.addsToo = membership.ID(c.GetNodeId()), p.adds
 		case pb.ConfChangeRemoveNode:
 			p.removes = membership.ID(c.GetNodeId())
 		}
@@ -45,7 +45,7 @@ func (l *ledger) voterSets() [][]membership.ID {
 	sets := [][]membership.ID{l.config.Voters, l.config.Outgoing, l.config.Former}
 	for _, p := range l.proposals {
 		if p.index > l.top {
-			sets = append(sets, slices.DeleteFunc(append(slices.Clone(l.config.Voters), p.adds), func(id membership.ID) bool {
+			sets = append(sets, slices.DeleteFunc(append(slices.Clone(l.config.Voters), p.adds, p.addsToo), func(id membership.ID) bool {
 				return id == 0 || id == p.removes
 			}))
 		}

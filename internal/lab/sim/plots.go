@@ -67,14 +67,18 @@ func (s *simulation) findSpare(g int) {
 
 // upsetChange strikes at one step of a change of members, when only some replicas have heard how it went.
 func (s *simulation) upsetChange(g int) {
-	l, before := &s.ledgers[g], s.cast(g)
-	if m := oneOf(s.dice, before...); s.chance(0.25) && m.mayLoseDisk() {
+	if m := oneOf(s.dice, s.cast(g)...); s.chance(0.25) && m.mayLoseDisk() {
 		m.wipe()
 		m.start()
 	} else {
 		s.findSpare(g)
 		s.moveOff(g, m)
 	}
+	s.upsetStep(g)
+}
+
+func (s *simulation) upsetStep(g int) {
+	l := &s.ledgers[g]
 	for _, m := range s.some(0.1) {
 		m.syncTime = 5 * s.sync
 	}
