@@ -9,7 +9,7 @@ pictured a whole directory going back in time. These needed only a part of one t
 ## The model
 
 [witness.murphi](../spec/witness.murphi) has no directories: a start finds any of the frames that were ever written. That is simpler than
-listing the ways to copy and damage files, and leaves none out. Four frames take 59,000 states and five take 2.7M
+listing the ways to copy and damage files, and leaves none out. Before W5, four frames took 59,000 states and five took 2.7M
 (`go test ./spec -v -large -run Witness`).
 
 Our guess was one doubt for all replicas, and that the frame after the witness's must follow it. Both are needed, and they were not enough:
@@ -39,8 +39,8 @@ A start that cannot see a replica makes an empty one, whose base record ends the
 The sign of life is an entry, a snapshot or a request for a vote. Our first idea was any record at all, but a refused pre-vote brings a
 higher term, and that is a record. A term with no vote promises nothing, so it waits.
 
-The price is a log that grows for as long as a group is lost on most of its nodes. A full disk loses nothing, and such a group needs an
-operator anyway. It also made snapshots simpler: a damaged one is no longer renamed, nor its replica dropped. And an error from the drive
+The price was a log that grew for as long as a group was lost on most of its nodes, so the third option has since been added ([B73](bugs/73-a-lost-group-fills-disks.md)).
+The choice also made snapshots simpler: a damaged one is no longer renamed, nor its replica dropped. And an error from the drive
 that passes does no harm, since nothing was done about it.
 
 All this needs the loss to be noticed. Each frame says which segment the log begins with, and none is deleted until a durable frame has let it go.

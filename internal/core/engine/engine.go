@@ -46,6 +46,8 @@ type World interface {
 	Probe()
 	// Release gives up the log before the batch.
 	Release(batch uint64)
+	// Hollow does too, but keeps all that the start found.
+	Hollow(batch uint64)
 	// Save writes a snapshot file and leads to Saved.
 	Save(*Snapshot)
 	// Discard deletes a group's snapshot files from before the index.
@@ -115,6 +117,8 @@ type Engine struct {
 	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
 	space   Space
 
+	checkedMap uint64 // a version: see checkMap
+
 	overfull []placement.NodeID // see weighNeighbours
 }
 
@@ -124,6 +128,8 @@ type hosted struct {
 	touched bool
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
+
+	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
@@ -254,6 +260,18 @@ func (e *Engine) warnSoleVoters() {
 	}
 }
 
+// checkMap is R8. Maps are made in group 0, so its sole voter has made them all, unless the disk is old. It may be the only sign: the others may have no replicas.
+func (e *Engine) checkMap() {
+	meta := e.Group(placement.Meta)
+	if e.checkedMap == e.Map.Version || meta == nil || !meta.Replica().Lone() {
+		return
+	}
+	e.checkedMap = e.Map.Version
+	if made, err := placement.Decode(meta.Logged(placement.MetaKey)); err == nil && made.Version < e.Map.Version {
+		e.touch(placement.Meta).Replica().ShareExposure()
+	}
+}
+
 // shareExposure must come before the turn's records are sealed. After a crash, nobody would show the sign again.
 func (e *Engine) shareExposure() {
 	e.exposed = true
@@ -350,6 +368,7 @@ func (e *Engine) tick() {
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
 	}
+	e.checkMap() // only now has a replica that has just started applied its changes of members
 	e.tickStorage()
 	e.flushJobs()
 }
