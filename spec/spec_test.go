@@ -236,6 +236,7 @@ func TestLargeSizes(t *testing.T) {
 		{"up from one, slow disk", members, "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Writes=1 SlowDisks=1 Crashes=1 Exposures=1 Deceits=1"},
 		{"resize, progress", members, resize + "Ids=4 Learners=1 Moves=1 TermMax=1 IndexMax=4 Writes=1 Deceits=1 Progress=true"},
 		{"three to five, deceiver", members, twoMore + "IndexMax=4 Deceits=1"},
+		{"three to five, write", members, twoMore + "IndexMax=3 Writes=1 Deceits=1"},
 		{"three to five, fork", members.forked(), twoMore + aFork + "IndexMax=3 CalmUntil=2"},
 		{"three to five, progress", members, twoMore + "TermMax=1 IndexMax=4 Deceits=1 Progress=true"},
 		{"no term from reports", members, aMove + "TermMax=3 IndexMax=3 Deceits=1 Lemmas=false ReportRaisesTerm=false"},

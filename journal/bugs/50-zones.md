@@ -8,7 +8,7 @@ And cells were mixed by counting pairs of nodes in one zone, which can be least 
 
 **Fix.** A learner takes a place in the fullest zone, and waits if the swap would give a zone half the voters, when neither the group nor its target does.
 Another learner then goes first, or the leader hands over. Three zones cannot spread four voters, so a group of three waits for two learners, and adds both in one joint change.
-Each half of that outlives a zone, and the model checks it (M1). A replacement in another zone rearranges the cells, and so does each new controller if an earlier build left them mixed worse.
+Each half of that outlives a zone, and the model checks it (M1). A replacement in another zone rearranges the cells, and so does each new controller if an earlier build left them mixed worse, once all nodes are up.
 Cells swap nodes first to seat five with at most two in a zone, and only then for fewer pairs. `tappet status` counts the groups that one zone would stop.
 
 **Tests.** `membership.TestEveryStepOfAMoveOutlivesAZone` (15,000 moves, each of which must also end), `TestAGroupThatGrowsFromThreeToFiveOutlivesAZone`, `sim.TestAGroupThatGrowsOutlivesAZone`,
@@ -26,3 +26,7 @@ The cells are always as many as the nodes allow, though fewer could sometimes sp
 Arranging 1,000 nodes took 70 to 250 ms, where it had taken 40 to 80. Giving a dead voter's place to any zone leaves no fewer live voters after the loss of a zone than before.
 It showed two cases in which the zones allowed better, and both were mended afterwards: growth from three to five, and cells of an earlier build.
 The first try at the former left a group of four in four zones stuck, as each swap would have exposed it. So a group that grows may now take a new place before it gives up an old one.
+
+A second review, of those two, found [B81](81-mixing-during-an-outage.md), and no fault in the joint change. The random runs have no zones, so `sim.TestFaultsWhileThreeVotersBecomeFive` now strikes that change: 6,000 seeds passed.
+The model's sizes for it had no write, and passed even without R4 in the old half. One with a write fails without that rule, and passes with it.
+Of 600,000 random moves with up to two dead nodes, all end once those are back. About 400 wait for a dead newcomer with three voters, where the earlier order of steps reached five by keeping voters that were to go.
