@@ -9,8 +9,8 @@
 //     So does one that clients want and do not reach (clients.go).
 //  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have, or are full.
 //     Full links are compared with links under the same load (load.go).
-//  3. A node that has lost a group in these ways, or against its will, rests, and then takes its
-//     groups back bit by bit. Only a minority rests. One that has lost its last group hangs up.
+//  3. A node that has lost a group while it had a rival rests, however the group went, and then takes its groups back bit by bit.
+//     Any other loss against its will begins only that probation. Only a minority rests. One that has lost its last group hangs up.
 //  4. A follower that could do without its leader ignores frames from it that come far too late.
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 //
@@ -19,7 +19,6 @@
 package leading
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -47,6 +46,9 @@ const (
 	// A node may look well only because it leads nothing. If the wait returns in its probation, few groups feel it.
 	restTime      = 25 * time.Second
 	probationTime = 10 * time.Second
+	showTime      = 5 * time.Second // that even a mild fault needs to cost a node a group
+	// Followers wait longer than this for a leader, and one that is back from a pause or a split learns sooner that they have not.
+	warningTicks = 2 * greetTicks
 )
 
 // A Host is the node around a Policy.
@@ -107,16 +109,18 @@ type Policy struct {
 	loads
 	clients
 
-	reason       string        // for standing aside; "" if it is willing to lead
-	outdoneUntil time.Duration // so that a noisy measure does not make that flicker
-	beaten       uint8         // a bit for each of the latest stretches in which it had a rival
-	arrears      float64       // of a step
-	steppedAt    time.Duration
-	lostAt       time.Duration // the latest group, in a way that begins a rest
-	rested       time.Duration // the length of the latest rest
-	welcomeAt    time.Duration // when the rest and the probation are both over
-	waived       time.Duration // the welcomeAt of a rest that too many others' outlast
-	seats        []seat        // indexed by group
+	reason        string        // for standing aside; "" if it is willing to lead
+	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
+	beaten        uint8         // a bit for each of the latest stretches in which it had a rival
+	rivalledTicks int           // in a row
+	arrears       float64       // of a step
+	steppedAt     time.Duration
+	gainedAt      time.Duration // the latest group
+	lostAt        time.Duration // the latest group, in a way that begins a rest
+	rested        time.Duration // the length of the latest rest
+	welcomeAt     time.Duration // when the rest and the probation are both over
+	waived        time.Duration // the welcomeAt of a rest that too many others' outlast
+	seats         []seat        // indexed by group
 }
 
 // A seat is what the policy remembers of one group.
@@ -143,6 +147,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.tickLoad(replicas)
 	p.tickMeasure(replicas)
 
+	earned := p.earnedRest() // as of the last tick, when it still led
 	outdone := p.outdone(replicas)
 	p.standAside(outdone, replicas)
 	quota := p.quota(outdone, len(replicas))
@@ -154,14 +159,17 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 			p.rest(restTime)
 			lost = true
 		} else if s.since != 0 && !r.Leads() && (!p.handsOver(s) || p.wait >= stuck) { // a hand-over may be stuck too
-			p.rest(0) // once may be an accident
+			p.rest(earned)
 			lost = true
 		}
 		if !r.Leads() {
 			*s = seat{}
 			continue
 		}
-		if s.since, leads = cmp.Or(s.since, p.Now), true; p.handOver(r, s, quota > 0) && quota > 0 {
+		if s.since == 0 {
+			s.since, p.gainedAt = p.Now, p.Now
+		}
+		if leads = true; p.handOver(r, s, quota > 0) && quota > 0 {
 			quota--
 			p.rest(restTime)
 		}
@@ -178,8 +186,10 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 func (p *Policy) outdone(replicas []Replica) bool {
 	// What has not answered yet may only be slow, and no slower than at the peers.
 	if wait := min(p.wait, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) && !p.rivalledInAGroup(replicas, wait) {
+		p.rivalledTicks = 0
 		return false
 	}
+	p.rivalledTicks++
 	p.beaten |= 1
 	return bits.OnesCount8(p.beaten) > stretches/2
 }
@@ -307,10 +317,21 @@ func (p *Policy) quota(outdone bool, groups int) int {
 	return steps * max(1, groups/stepsMax)
 }
 
-// rest is longer after a relapse, and the groups then return in the opposite order.
-// So a fault that lasts costs a group two changes a minute at most.
+// earnedRest is for a group that is taken from the node. If it has had a rival all the while, the followers were only quicker than
+// rules 1 and 2, and the fault may show only when it leads. A pause or a split would show in a follower too, so it is over when it seems to be.
+func (p *Policy) earnedRest() time.Duration {
+	if p.rivalledTicks >= warningTicks {
+		return restTime
+	}
+	return 0
+}
+
+// rest is longer after a relapse, and the groups then return in the opposite order. So a fault that lasts costs a group two changes a minute at most.
 func (p *Policy) rest(length time.Duration) {
-	if left := p.welcomeAt - p.Now; left > 0 && left <= probationTime && p.Now >= p.lostAt+steadyTime {
+	left := p.welcomeAt - p.Now
+	// A group may return at the very end of the probation, and a fault takes time to show.
+	justBack := p.rested > 0 && p.Now < min(p.gainedAt, p.welcomeAt)+showTime
+	if (left > 0 || justBack) && left <= probationTime && p.Now >= p.lostAt+steadyTime {
 		length = restTime + min(p.rested, restTime)
 		p.own.reversed = !p.own.reversed
 	}
