@@ -100,3 +100,6 @@ It mended these, and [B40](40-large-writes.md#review) has more:
 Every scenario of `f1ed660` about links is still there, with its limits. The five unit tests and eight planted bugs that went were all of deleted lines.
 `jammed` is needed: without it `TestLeaderWithACongestedUplinkGivesWay` fails with six seeds of six.
 The fault in `backlog` is real: a client that heeds thousands of old redirections cannot time a gap. With those ignored, and the uplink as full as before, the longest stop was 0.4 to 1.5 s in 11 runs. As it is, it passed once and failed once (8.8 s). The other three modes passed twice each.
+
+**The outside script's `backlog` mode** is itself faulty, as a second review has confirmed. Old `MOVED` replies to its load trickle out of the thin uplink, and point its watchers at the dead nodes again.
+In six runs, a second set of watchers with routes of their own, and the same limit, waited 0.8 to 1.4 s. The script's own waited 7.4 and 8.7 s in two of those, in which the last old reply came after 7.1 and 8.5 s.

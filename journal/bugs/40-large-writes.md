@@ -60,3 +60,16 @@ Withdrawing the trust after the first harm still left stops of 5 to 6 s.
 `TestALargeWriteOnFarAndThinLinksHoldsUpNoOtherGroup`, `TestALargeWriteOnFarLinksIsNeitherThrownAwayNorRefused` and `TestPaddingEndsWithTheWriteThatCausedIt` each catch a planted bug.
 
 **Cost.** On an idle far link with room, 1 MiB takes about seven round trips where it took three. At round trips of 300 ms it is answered `UNCERTAIN`, though it is stored; at 400 ms its group waits 3 to 4.2 s.
+
+**A second review**, of the bursts, found no panic, no unbounded list and no window that stays shut. In the simulator, at round trips of up to 60 ms, 64 KiB to 7 MiB take no longer than before them; lost frames and starved nodes caused no refusal and no election.
+The Go client resends with its token, so it ends with success. One value of 1 MiB, on five real processes with idle links:
+
+| Round trip | `f1ed660` | Before the bursts | Now |
+|---|---|---|---|
+| 20 ms | 0.15 s | 0.3 s | 0.3 s |
+| 150 ms | 0.25 s | 0.4 s | 0.9 s |
+| 300 ms | 0.4 s | 0.7 s | 1.6 s |
+| 400 ms | 0.5 s | 0.85 s | 2.6 s, past a node's deadline |
+
+**Still open, and a cost of the bursts.** A new leader's windows are shut too. If its majority lacks 900 KiB, five or six round trips come on top of the election's seven. At a steady 400 ms that makes 4.5 to 4.9 s, where it was 3.3 s.
+At 300 ms that vary by half, 8 seeds of 30 took 5.0 to 5.6 s, and none did before (`TestThreeServeThoughTwoLackALargeEntryOnFarLinks`). The bursts stay: without them, far and thin links stopped every group for 11 s.

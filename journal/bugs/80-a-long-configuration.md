@@ -10,3 +10,5 @@ From then on no new or lagging replica of that group could have caught up, and n
 **Test.** `peer.TestALongHeadArrivesWhole`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. An independent review read the receiver's bounds, and found nothing.

@@ -10,3 +10,5 @@
 **Test.** `controller.TestCellsAreMixedAgainOnlyOnceAllNodesAreUp`.
 
 **Cost.** Old cells stay as they are until a dead node is back, removed or replaced.
+
+**Review.** The test fails without the fix. A node that goes down only after the mixing has begun can still have that effect on the groups that have yet to move, as during any other move.

@@ -377,3 +377,25 @@ func TestPaddingEndsWithTheWriteThatCausedIt(t *testing.T) {
 		})
 	}
 }
+
+// The links have room, but the new leader's windows are shut, and need as many round trips to open as its election took.
+func TestThreeServeThoughTwoLackALargeEntryOnFarLinks(t *testing.T) {
+	known.Sometimes(t, 40, `group 0 acknowledged no write for [56]\.`)
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			withSeed(t, seed+1)
+			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+				c.spread()
+				c.delayAll(150 * ms)
+				c.link(c.n1, c.n4).bytesPerSecond, c.link(c.n1, c.n5).bytesPerSecond = 20_000, 20_000
+				c.wait(4 * sec)
+				c.writeToEach(900<<10, 0)
+				c.wait(5 * sec)
+				each((*machine).kill, c.n1, c.n2)
+				stop := c.writeEvery(100*ms, 1)
+				c.wait(8 * sec)
+				c.within5s(stop())
+			})
+		})
+	}
+}
