@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // An operator must not be sent to look for a file that the node has deleted.
@@ -34,5 +36,27 @@ func TestAStartNamesTheMissingFileAndNotTheHollow(t *testing.T) {
 	r.must(os.Rename(r.root+"/away", r.segment(2)))
 	if got := r.standings(); got != "1:sound 2:sound" {
 		t.Errorf("with the file back, it has %q", got)
+	}
+}
+
+// The next frame's summary fits such a gap too, but does not say who was dropped.
+func TestAHollowOfOneFrameBringsNoReplicaBack(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	for id := range placement.GroupID(3) {
+		r.must(store(d, id, 2))
+	}
+	r.damage("0-2.snapshot")
+
+	d, _ = r.start()
+	r.must(d.Append(d.LastBatch()+1, wire.AppendBytes(nil, consensus.DropRecord(1))))
+	r.must(store(d, 2, 3))
+	d.Hollow(d.LastBatch())
+	r.must(store(d, 2, 4))
+	if _, err := os.Stat(r.segment(5)); err == nil {
+		t.Fatal("there is no hollow")
+	}
+	if got := r.standings(); got != "2:sound" {
+		t.Errorf("it has %q", got)
 	}
 }

@@ -122,15 +122,15 @@ func (r *reading) Frame(frame wal.Mark, data []byte) error {
 // cross judges the gap between a frame and the next that was found.
 func (r *reading) cross(h *head, previous wal.Mark) {
 	switch {
+	case h.bridge != nil && h.bridge.anchor == previous.Sum:
+		r.bridged = true
+		h.bridge.cross(r.replicas)
 	case h.before.follows == previous.Sum: // one frame is gone
 		r.cause = r.damage
 		r.replicas.Doubt(h.before.doubt)
 		for _, g := range h.before.groups {
 			r.replicas.Interrupt(g)
 		}
-	case h.bridge != nil && h.bridge.anchor == previous.Sum:
-		r.bridged = true
-		h.bridge.cross(r.replicas)
 	default:
 		r.cause = r.damage
 		r.replicas.Doubt(recovery.Amnesiac)

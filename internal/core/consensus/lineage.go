@@ -163,7 +163,7 @@ func (r *Replica) onForeignReport(m *Message) {
 
 // fallBehind is for a replica whose group has gone on without it, as it could not have if this disk were current.
 func (r *Replica) fallBehind() {
-	if r.standing != recovery.Amnesiac {
+	if r.standing != recovery.Amnesiac || r.vouched {
 		r.expose("this disk is from before its cluster grew")
 		r.startRaft()
 	}

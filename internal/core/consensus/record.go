@@ -136,12 +136,9 @@ func (r *Replica) mayWriteBase() bool {
 	return !r.overlong
 }
 
-// WantsCheckpoint reports whether the replica will stay provisional until one has been saved.
+// WantsCheckpoint reports whether the replica will stay provisional until one has been saved. It takes no entries
+// meanwhile, and does not lead, as no disk would hold its log back. It counts for nothing yet, so nobody waits for it.
 func (r *Replica) WantsCheckpoint() bool { return r.overlong }
-
-// shortening means that it is being saved. The replica takes no entries meanwhile, and does not lead, or
-// its log might be too long again. It counts for nothing yet, so nobody waits for it.
-func (r *Replica) shortening() bool { return r.overlong && r.saving != nil }
 
 func (r *Replica) writeStanding() {
 	if r.provisional() {

@@ -314,3 +314,19 @@ func TestAVouchThatWaitedIsTakenOnce(t *testing.T) {
 	r.hear()
 	r.expect(r.standing == recovery.Amnesiac, "it was vouched for again")
 }
+
+func TestWhatWouldExposeASoundReplicaEndsAVouchThatWaits(t *testing.T) {
+	for sign, show := range map[string]func(*rig){
+		"a later copy":       func(r *rig) { r.compareGeneration(r.generation.Next(0)) },
+		"an acknowledgement": func(r *rig) { r.hear(Message{Kind: Heartbeat, From: 2, Term: 2, LogTerm: 2, Commit: 99}) },
+		"a larger group":     (*rig).fallBehind,
+	} {
+		r := withLongLog(t)
+		r.Vouch(recovery.Amnesiac)
+		c := r.Checkpoint()
+		show(r)
+		r.Checkpointed(c, true)
+		r.hear()
+		r.expect(r.standing == recovery.Amnesiac && r.Exposed(), "it takes the word in spite of %s", sign)
+	}
+}

@@ -35,10 +35,13 @@ func (r *Replica) drawGeneration() {
 	}
 }
 
+// thinksItselfSound holds while a vouch waits, too: evidence against that may be shown only once.
+func (r *Replica) thinksItselfSound() bool { return r.standing == recovery.Sound || r.vouched }
+
 // expose is for a replica that thought itself sound, and has been shown that it has forgotten something.
 func (r *Replica) expose(evidence string) {
 	r.logger().Error(evidence + "; it will not count until it has caught up")
-	r.standing, r.exposed = recovery.Amnesiac, true
+	r.standing, r.exposed, r.vouched = recovery.Amnesiac, true, false
 	r.incarnate() // since an incarnation's standing only improves
 }
 
@@ -49,7 +52,7 @@ func (r *Replica) outdated(id membership.ID, mark recovery.Mark) bool {
 
 // compareGeneration is the replica's own side of R5. It is given what some log records of it.
 func (r *Replica) compareGeneration(recorded membership.Generation) {
-	switch sound := r.standing == recovery.Sound; {
+	switch sound := r.thinksItselfSound(); {
 	case sound && recorded.After(r.generation):
 		r.generation = recorded
 		r.expose("a copy of this disk has run since")
@@ -99,12 +102,12 @@ func (r *Replica) trust(worst recovery.Standing) {
 	if r.standing == recovery.Sound || r.standing > worst {
 		return
 	}
+	if r.generation.IsLevel() { // which it shares with the whole disk, and which names no lineage
+		r.drawGeneration()
+	}
 	if r.provisional() && !r.mayWriteBase() {
 		r.vouched = true
 		return
-	}
-	if r.generation.IsLevel() { // which it shares with the whole disk, and which names no lineage
-		r.drawGeneration()
 	}
 	if r.isolated() {
 		r.beginLineage()
@@ -118,7 +121,7 @@ func (r *Replica) onHeartbeat(m *Message) {
 	checked := *m
 	if m.Term >= r.term && !r.holds(Position{m.LogTerm, m.Commit}) {
 		checked.Commit = 0
-		if r.standing == recovery.Sound && !m.Reject {
+		if r.thinksItselfSound() && !m.Reject {
 			r.expose("the leader has an acknowledgement that this disk has forgotten")
 		}
 		r.hold(Message{Kind: AppendReply, To: m.From, Term: m.Term, Index: m.Commit, Reject: true}) // an idle leader would never find out

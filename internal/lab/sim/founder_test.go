@@ -190,7 +190,7 @@ func TestAnOldFounderServesNoGroupThatHasYetToGrow(t *testing.T) {
 		c.n1.tell(c.plan)
 		c.expect(!c.within(10*sec, ms, c.n1.replica(1).Replica().Leads), "it leads a group whose last writes it may lack")
 		c.n1.swapDirectory(newer)
-		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.n1.process.forceVouch()
 	})
 }
 
@@ -210,7 +210,7 @@ func TestAnOldFounderForgetsNoSignInACrash(t *testing.T) {
 			c.n1.start()
 			c.expect(!c.within(10*sec, ms, c.n1.replica(1).Replica().Leads), "it leads a group whose last writes it may lack")
 			c.n1.swapDirectory(newer)
-			c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+			c.n1.process.forceVouch()
 		})
 	}
 }
@@ -252,7 +252,7 @@ func TestAFounderThatIsGivenAMapThatItNeverMadeIsOld(t *testing.T) {
 				leads := func() bool { return c.n1.replica(0).Replica().Leads() || c.n1.replica(1).Replica().Leads() }
 				c.expect(!c.within(10*sec, ms, leads), "it leads a group whose last writes it lacks")
 				c.n1.swapDirectory(newer)
-				c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+				c.n1.process.forceVouch()
 			})
 		})
 	}

@@ -270,7 +270,7 @@ func TestFourOfFiveServeOnceAnAmnesiacIsVouchedFor(t *testing.T) {
 		c.release()
 		c.wait(500 * ms)
 		p := c.n4.process
-		p.vouch(p.engine.ForceVouch)
+		p.forceVouch()
 		c.wait(30 * sec)
 		c.set(c.elected(c.allBut(c.n5)...), "with four of five")
 	})
@@ -293,7 +293,7 @@ func TestAnIdleLeaderOfThreeAmnesiacsGivesWay(t *testing.T) {
 				c.wait(30 * sec)
 				waiting := c.status(c.n2).Waiting
 				c.expect(strings.Contains(waiting, "A lost majority"), "after 30 s n2 waits %q; margin %+v", waiting, c.status(c.n1).Margin)
-				c.n2.process.vouch(c.n2.process.engine.ForceVouch)
+				c.n2.process.forceVouch()
 			})
 		})
 	}

@@ -31,13 +31,14 @@ type guarded struct {
 	clockAtStart time.Duration
 	shadows      []shadow // by group
 	vouched      bool     // in this turn
+	forced       bool     // likewise, and by force
 }
 
 // A shadow follows one replica of one process. It has what was seen at the end of the last turn.
 type shadow struct {
 	id       membership.ID
 	standing recovery.Standing
-	vouched  bool // the operator's word has yet to be taken, as the replica waits for its snapshot
+	forced   bool // a forced vouch has yet to be taken, as the replica waits for its snapshot
 	applied  uint64
 	config   *membership.Config
 
@@ -177,13 +178,13 @@ func (s *simulation) guardTurn(p *process) {
 			sh.won = true
 			s.guardWin(g, sh)
 		}
-		sh.vouched = sh.vouched || p.vouched
-		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !sh.vouched && !s.mayTakeOwnWord(p) {
+		sh.forced = sh.forced || p.forced
+		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !p.vouched && !sh.forced && !s.mayTakeOwnWord(p) {
 			s.guardClearing(g, sh)
 		}
-		sh.standing, sh.vouched = r.Standing(), sh.vouched && r.WantsCheckpoint()
+		sh.standing, sh.forced = r.Standing(), sh.forced && r.WantsCheckpoint()
 	}
-	p.vouched = false
+	p.vouched, p.forced = false, false
 }
 
 // followDisk notes what has been synced. That is also the replica's answer to itself, which is in no frame.

@@ -38,7 +38,7 @@ func TestCrashAtEveryStepOfAVouchThatWaits(t *testing.T) {
 			c.loseItsWord(c.n1, old)
 			c.wait(3 * sec)
 			c.n1.saveTime = 3 * sec
-			c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+			c.n1.process.forceVouch()
 			c.n1.dieAfter(step, deaths[step%2])
 			for c.n1.process != nil {
 				c.pour(c.n1, 1, 0, 100)
@@ -48,7 +48,7 @@ func TestCrashAtEveryStepOfAVouchThatWaits(t *testing.T) {
 			c.n1.start()
 			c.expect(c.n1.process != nil && c.n1.replica(0).Replica().LogEnd().Index > 60, "its only copy is gone")
 			outcomes[c.n1.replica(0).Replica().BaseBatch() != 0] = true
-			c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+			c.n1.process.forceVouch()
 			c.allServe()
 		})
 	}
@@ -86,4 +86,47 @@ func TestCrashAtEveryStepOfShorteningALog(t *testing.T) {
 	if len(outcomes) != 2 {
 		t.Errorf("the script is stuck: %v", outcomes)
 	}
+}
+
+// It writes nothing, so no disk holds it back, and all that it took would stay in its memory.
+func TestAReplicaThatCannotSaveItsSnapshotTakesNoMoreEntries(t *testing.T) {
+	scenario(t, with(three, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
+		old := c.n3.fs.find(dataRoot).copy()
+		c.lengthenLog(c.n3)
+		c.loseItsWord(c.n3, old)
+		c.n3.saveTime, c.n3.fs.full = 0, true
+		r := c.n3.replica(0).Replica()
+		c.await("a log that is too long", r.WantsCheckpoint)
+		end := r.LogEnd().Index
+		for i := range 1000 {
+			c.pour(c.n1, 0, i%10, 200)
+			c.wait(5 * ms)
+		}
+		c.expect(r.LogEnd().Index == end, "it keeps %d more entries in memory", r.LogEnd().Index-end)
+		c.n3.fs.full = false
+		c.awaitVoting(c.n3)
+	})
+}
+
+// The operator is wrong. Group 0 shows that, only once, while group 1 waits for its snapshot.
+func TestASignInOneGroupEndsAVouchThatWaitsInAnother(t *testing.T) {
+	scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
+		c.n1.saveTime = time.Hour
+		for i := range 60 {
+			c.pour(c.n1, 1, i, 200)
+			c.wait(5 * ms)
+		}
+		newer := c.goBackAfter(func() {
+			c.n1.saveTime = 0
+			c.growToFive()
+		})
+		c.loseItsWord(c.n1, newer)
+		c.n1.saveTime = sec
+		c.n1.process.forceVouch()
+		c.await("a log that is too long", c.n1.replica(1).Replica().WantsCheckpoint)
+		c.n1.tell(c.plan)
+		c.expect(!c.within(10*sec, ms, c.n1.replica(1).Replica().Leads), "it leads a group whose last writes it may lack")
+		c.n1.swapDirectory(newer)
+		c.n1.process.forceVouch()
+	})
 }

@@ -168,7 +168,7 @@ func TestAFileThatIsPutBackHelps(t *testing.T) {
 					for i, m := range c.machines[:nodes] {
 						putBack[i]()
 						if m.start(); part == "newest segment" || part == "whole log" { // the witness has followed the shorter log
-							m.process.vouch(m.process.engine.ForceVouch)
+							m.process.forceVouch()
 						}
 					}
 					c.allServe()
@@ -318,7 +318,7 @@ func TestALogThatIsPutBackIsNotDeleted(t *testing.T) {
 		c.n1.start()
 		has := c.n1.replica(0).Replica().LogEnd()
 		c.expect(has == had, "group 0 has had no leader, yet n1's copy went from %v to %v; put back %v, left %v", had, has, old, left)
-		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.n1.process.forceVouch()
 		c.allServe()
 	})
 }
@@ -369,7 +369,7 @@ func TestADeposedLeadersHeartbeatWritesOverNothing(t *testing.T) {
 					f()
 				}
 				if strings.HasSuffix(wakes, "followed") { // nothing was served meanwhile, and nothing is missing
-					each(func(m *machine) { m.process.vouch(m.process.engine.ForceVouch) }, harmed...)
+					each(func(m *machine) { m.process.forceVouch() }, harmed...)
 					c.do(c.elected(c.n2, c.n3, c.n5), reading)
 					return
 				}

@@ -121,7 +121,7 @@ func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
 		store.put(name, whole)
 		c.n3.plan = c.plan
 		each((*machine).start, c.n3, n4)
-		c.n3.process.vouch(c.n3.process.engine.ForceVouch)
+		c.n3.process.forceVouch()
 		c.allServe()
 	})
 }
@@ -197,7 +197,7 @@ func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
 
 				store.put(name, whole)
 				c.n1.start() // the simulator objects if it cannot
-				c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+				c.n1.process.forceVouch()
 				c.do(c.elected(c.n1), reading)
 			})
 		})

@@ -151,6 +151,14 @@ func (c stage) asksToBeVouchedFor(m *machine) {
 	c.expect(strings.Contains(c.status(m).Waiting, "tappet node vouch"), "%v does not say what would end its wait", m)
 }
 
+// forceVouch is the only word that a replica may take later, once it has saved a snapshot.
+func (p *process) forceVouch() {
+	p.vouch(func() {
+		p.forced = true
+		p.engine.ForceVouch()
+	})
+}
+
 // rollBackUnseen restores the machine's backup and reboots it, so that no witness is left.
 func (c stage) rollBackUnseen(m *machine) {
 	m.rollBack()

@@ -30,7 +30,7 @@ func TestTheNewerDirectoryIsPutBack(t *testing.T) {
 		c.n2.swapDirectory(new2)
 		c.n3.swapDirectory(new3)
 		c.n1.start()
-		each(func(m *machine) { m.process.vouch(m.process.engine.ForceVouch) }, c.n2, c.n3)
+		each(func(m *machine) { m.process.forceVouch() }, c.n2, c.n3)
 		c.elected(c.machines...)
 	})
 }
@@ -245,7 +245,7 @@ func TestSoleVoterHeedsItsWitness(t *testing.T) {
 		newer := c.n1.swapDirectory(old)
 		c.leaderless(c.n1)
 		c.n1.swapDirectory(newer)
-		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.n1.process.forceVouch()
 	})
 }
 
