@@ -11,6 +11,7 @@ const (
 	oneLog   = "two histories never pass for one log"
 	keptAll  = "a log is given up only if the other history has it all"
 	holdsOff = "an old disk that is reached does not serve"
+	exposes  = "a map exposes the disks that never made it, and no other"
 )
 
 func TestLineagesPass(t *testing.T) { lineage.passes(t, "") }
@@ -22,6 +23,8 @@ func TestEachRuleOfLineagesIsNeeded(t *testing.T) {
 		{"AsksFirst", holdsOff},
 		{"AsksWithAWitness", holdsOff},
 		{"AwaitsAnswers", holdsOff},
+		{"ChecksMap", exposes},
+		{"ChecksMapOnHearing", exposes},
 		{"OwnWordBeginsLineage", oneLog},
 		{"LineagesDiffer", oneLog},
 		{"IgnoresOtherLineages", oneLog},

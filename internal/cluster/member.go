@@ -60,6 +60,7 @@ type Config struct {
 // A Store is the node's replicas.
 type Store interface {
 	Submit(...*group.Request)
+	MapHeard(version uint64)
 	SetMap(*placement.Map)
 	Status() *engine.Status
 	Vouch(force bool)

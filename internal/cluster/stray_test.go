@@ -95,6 +95,8 @@ func TestABranchAdmitsAndStopsNoNodeOfTheOther(t *testing.T) {
 // metaStore is a group 0 that has stored no map, and takes any.
 type metaStore struct{ Store }
 
+func (metaStore) MapHeard(uint64) {}
+
 func (metaStore) Submit(requests ...*group.Request) {
 	requests[0].Reply.Add(nil, false)
 	requests[0].Reply.Int = 1

@@ -31,6 +31,8 @@ type Host interface {
 	View() *placement.View
 	// Offer spreads a map that is committed. From then on News has none that is older.
 	Offer(*placement.Map)
+	// MapHeard tells the engine of a version, ahead of the next request.
+	MapHeard(version uint64)
 	Now() time.Duration // the monotonic clock
 }
 
@@ -60,7 +62,7 @@ type knowledge struct {
 }
 
 // New returns a node's controller.
-func New(host Host) *Controller { return &Controller{host: host} }
+func New(host Host) *Controller { return &Controller{host: host, storedVersion: 1} }
 
 // Round returns the next step of steering, or nil if another node leads the meta group.
 func (c *Controller) Round() *Update {

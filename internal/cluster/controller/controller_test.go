@@ -20,6 +20,7 @@ type node struct {
 	*Controller
 	meta  *kv.State
 	heard *news.News
+	told  uint64 // of this map, its engine
 	down  placement.NodeID
 	now   time.Duration
 }
@@ -32,6 +33,8 @@ func newNode(m *placement.Map, meta *kv.State) *node {
 
 func (n *node) News() *news.News   { return n.heard }
 func (n *node) Now() time.Duration { return n.now }
+
+func (n *node) MapHeard(version uint64) { n.told = version }
 
 func (n *node) View() *placement.View {
 	v := placement.NewView(n.heard.Map, n.heard.Map.Groups[placement.Meta].Leader)
@@ -114,6 +117,22 @@ func TestASingleNodeStoresTheMapThatGroup0HasLost(t *testing.T) {
 	_ = grown.Add(placement.Node{Name: "n2"})
 	if n.Offer(grown); stores() {
 		t.Error("it has erased the sign that its disk is old")
+	}
+}
+
+func TestASingleNodeStoresItsMapIfGroup0HasNone(t *testing.T) {
+	first, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
+	if n := newNode(first.Next(), kv.New()); !n.run(n.Request(Change{Read: true})).Changed {
+		t.Error("it would need a forced vouch at each start")
+	}
+}
+
+// Afterwards an old disk's group 0 would seem to have made it.
+func TestTheEngineHearsOfAMapBeforeTheNextIsWritten(t *testing.T) {
+	n := newNode(fiveNodes(t), kv.New())
+	u := n.Request(joining("n6"))
+	if n.answer(u.Next()); u.Next() == nil || n.told != n.heard.Map.Version {
+		t.Errorf("it has heard of map %d", n.told)
 	}
 }
 

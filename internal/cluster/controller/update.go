@@ -83,12 +83,13 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 	if err := u.edit(next); err != nil {
 		return u.fail(Refusal{err})
 	}
-	// A single node would need a forced vouch at each start until group 0 has its map. Any other may have just heard it, and must first see that it is old (R8).
-	lost := present && c.storedVersion < latest.Map.Version && latest.Map.Sole()
+	// A single node would need a forced vouch at each start until group 0 has its map.
+	lost := c.storedVersion < latest.Map.Version && latest.Map.Sole()
 	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 && !lost { // version 2 records that the founding is over
 		u.Map = latest.Map
 		return nil
 	}
+	c.host.MapHeard(latest.Map.Version) // if group 0 lacks that one, the disk may be old, and this write would hide it (R8)
 	u.next, u.encoded = next, next.Encode()
 	set := command.Command{Verb: command.Set, Keys: mapKey, Values: [][]byte{u.encoded}, If: command.IfAbsent}
 	if present {

@@ -76,6 +76,8 @@ type Config struct {
 	Found, Late bool
 	// Asking means that other nodes are being asked for a newer map, until Asked is called.
 	Asking bool
+	// Scripted is for tests that hand out maps which group 0 has not made.
+	Scripted bool
 	// Leases lets leaders answer reads without asking, at the price of an
 	// assumption about clocks: see consensus.DriftMax.
 	Leases bool
@@ -117,7 +119,7 @@ type Engine struct {
 	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
 	space   Space
 
-	checkedMap uint64 // a version: see checkMap
+	heardMap, checkedMap uint64 // versions: see checkMap
 
 	overfull []placement.NodeID // see weighNeighbours
 }
@@ -260,14 +262,25 @@ func (e *Engine) warnSoleVoters() {
 	}
 }
 
+// MapHeard gives the version of a map that the node has adopted. Saving it may take any time, and the next write to group 0 may hide that it was never made here.
+func (e *Engine) MapHeard(version uint64) {
+	if e.heardMap = max(e.heardMap, version); e.ticks > 0 {
+		e.checkMap()
+	}
+}
+
 // checkMap is R8. Maps are made in group 0, so its sole voter has made them all, unless the disk is old. It may be the only sign: the others may have no replicas.
 func (e *Engine) checkMap() {
-	meta := e.Group(placement.Meta)
-	if e.checkedMap == e.Map.Version || meta == nil || !meta.Replica().Lone() {
+	meta, newest := e.Group(placement.Meta), max(e.heardMap, e.Map.Version)
+	if e.checkedMap == newest || meta == nil || !meta.Replica().Lone() || e.Scripted {
 		return
 	}
-	e.checkedMap = e.Map.Version
-	if made, err := placement.Decode(meta.Logged(placement.MetaKey)); err == nil && made.Version < e.Map.Version {
+	e.checkedMap = newest
+	made := uint64(1) // which is never stored
+	if m, err := placement.Decode(meta.Logged(placement.MetaKey)); err == nil {
+		made = m.Version
+	}
+	if made < newest {
 		e.touch(placement.Meta).Replica().ShareExposure()
 	}
 }

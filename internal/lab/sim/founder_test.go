@@ -215,15 +215,22 @@ func TestAnOldFounderForgetsNoSignInACrash(t *testing.T) {
 	}
 }
 
+var storing = with(one, func(s *settings) { s.storesMaps = true })
+
 // storeMap leaves group 0 as if its controller had made the maps up to a version.
 func (c stage) storeMap(version uint64) {
+	req := c.submitMap(version)
+	c.await("the map to be stored", func() bool { return req.Outcome == group.Done })
+}
+
+func (c stage) submitMap(version uint64) *group.Request {
 	made, _ := placement.Found("sim", []placement.Node{node(1)}, 1)
 	made.Version = version
 	set := command.Command{Verb: command.Set, Keys: [][]byte{[]byte(placement.MetaKey)}, Values: [][]byte{made.Encode()}}
 	req, p := &group.Request{Group: placement.Meta, Op: set.Append(nil), Caller: answered(func() {})}, c.n1.process
 	c.expectWrite(req, &call{attempts: 1})
 	p.input(func() { p.engine.Submit(req) })
-	c.await("the map to be stored", func() bool { return req.Outcome == group.Done })
+	return req
 }
 
 // No other node has a replica that could show the disk to be old. But they have a map that it never made.
@@ -240,7 +247,7 @@ func TestAFounderThatIsGivenAMapThatItNeverMadeIsOld(t *testing.T) {
 		},
 	} {
 		t.Run(story, func(t *testing.T) {
-			scenario(t, with(one, func(s *settings) { s.groups = 2 }), func(c stage) {
+			scenario(t, with(storing, func(s *settings) { s.groups = 2 }), func(c stage) {
 				c.storeMap(c.plan.Version)
 				newer := c.goBackAfter(func() {
 					c.set(c.n1, "acknowledged")
@@ -258,9 +265,38 @@ func TestAFounderThatIsGivenAMapThatItNeverMadeIsOld(t *testing.T) {
 	}
 }
 
+// It was left before its controller had stored any map.
+func TestAFounderFromBeforeItsSecondMapIsOld(t *testing.T) {
+	scenario(t, storing, func(c stage) {
+		newer := c.goBackAfter(func() {
+			c.set(c.n1, "acknowledged")
+			c.spare()
+			c.storeMap(c.plan.Version)
+		})
+		c.wait(sec)
+		c.n1.tell(c.plan)
+		c.expect(!c.within(10*sec, ms, c.n1.replica(0).Replica().Leads), "it leads a group whose last writes it lacks")
+		c.n1.swapDirectory(newer)
+		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+	})
+}
+
+// It leads when it hears of the map, and its controller makes the next from that one before the node has saved either.
+func TestAnOldFounderCannotWriteOverTheSign(t *testing.T) {
+	scenario(t, storing, func(c stage) {
+		c.n1.process.MapHeard(c.plan.Version + 1)
+		c.n1.lost = true
+		c.submitMap(c.plan.Version + 2)
+		c.wait(sec)
+		c.expect(!c.status(c.n1).Serving, "it leads a group whose last writes it lacks")
+		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.set(c.elected(c.n1), "acknowledged")
+	})
+}
+
 // It crashes once it has told of a map, and before the commit of that is on its disk.
 func TestAFounderKnowsItsOwnMapInEntriesThatItHasYetToApply(t *testing.T) {
-	scenario(t, one, func(c stage) {
+	scenario(t, storing, func(c stage) {
 		for range 2 {
 			c.spare()
 			c.storeMap(c.plan.Version)

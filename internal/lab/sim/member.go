@@ -69,6 +69,8 @@ func (p *process) Offer(m *placement.Map) {
 	p.hear(&news.News{Map: m})
 }
 
+func (p *process) MapHeard(version uint64) { p.input(func() { p.engine.MapHeard(version) }) }
+
 // hear takes the reports in any order, as each is about its own node.
 func (p *process) hear(heard *news.News) {
 	if p.board.Adopt(heard.Map) {
@@ -85,7 +87,10 @@ func (p *process) hear(heard *news.News) {
 func (p *process) look() {
 	p.findLinks()
 	var claims []news.Claim
-	p.view, claims = p.watcher.Look(p.News(), p.engine.Status().Groups, p.Now())
+	last := p.view
+	if p.view, claims = p.watcher.Look(p.News(), p.engine.Status().Groups, p.Now()); p.view.Map != last.Map {
+		p.MapHeard(p.view.Map.Version)
+	}
 	if !p.board.Said(p.linked, claims) {
 		p.board.Say(p.linked, claims)
 		p.news = nil

@@ -37,6 +37,7 @@ type settings struct {
 	transfer      time.Duration // what a snapshot typically takes besides
 	buffer        time.Duration // the longest that a frame waits behind its sender's snapshots
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
+	storesMaps    bool          // and puts them into group 0
 	drift         float64       // how far a monotonic clock's rate may be from 1
 }
 

@@ -239,6 +239,11 @@ func refuse(requests []*group.Request) {
 // SetMap tells the node where groups should now be.
 func (l *Loop) SetMap(m *placement.Map) { l.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
 
+// MapHeard gives the version of a map that is not yet saved. The engine has it before any request that is submitted later.
+func (l *Loop) MapHeard(version uint64) {
+	l.inbox.addEvent(func(e *engine.Engine) { e.MapHeard(version) })
+}
+
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
 func (l *Loop) Vouch(force bool) {
 	if force {

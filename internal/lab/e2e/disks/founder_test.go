@@ -83,6 +83,12 @@ func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
 
 // The founder moves to another machine, admits a node, and goes back before any group has grown. Only the map shows that the disk is old.
 func TestAnOldFounderMeetsANewcomerThatHasNothing(t *testing.T) {
+	for _, story := range []string{"it saves the map", "it cannot save the map"} {
+		t.Run(story, func(t *testing.T) { meetNewcomer(t, story) })
+	}
+}
+
+func meetNewcomer(t *testing.T, story string) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	founder, elsewhere := c.Nodes[0], t.TempDir()
 	e2e.AskLeader(t, c, "SET", "seat", "free")
@@ -99,6 +105,9 @@ func TestAnOldFounderMeetsANewcomerThatHasNothing(t *testing.T) {
 	founder.Kill()
 
 	founder.Argv = home
+	if story == "it cannot save the map" {
+		e2e.NoError(t, os.MkdirAll(founder.Dir+"/member.tmp/in the way", 0o700))
+	}
 	e2e.NoError(t, founder.Start())
 	e2e.AwaitLog(t, &founder.Process, "this disk is from before its cluster grew")
 	time.Sleep(3 * time.Second) // longer than it listens
