@@ -99,8 +99,17 @@ Clusters that `8d8a9ea` and `f1ed660` had grown from one node and then shrunk, w
   node that the group has left again has none either; since the last mend, that one answered too. None has anything to show. The map itself does: maps are made in group 0, so that group's sole voter has them all in its log.
   If the node has a later one, the disk is old, whoever answers, and also after a restart (`sim.TestAFounderThatIsGivenAMapThatItNeverMadeIsOld`, `sim.TestAFounderKnowsItsOwnMapInEntriesThatItHasYetToApply`, each with a planted bug;
   `disks.TestAnOldFounderMeetsANewcomerThatHasNothing`). A single node stores the map that its group 0 has lost, or it would need a forced vouch at each start (`controller.TestASingleNodeStoresTheMapThatGroup0HasLost`).
-  The cost: a single node whose `store` is older than its `member` now waits for `vouch --force`. A copy from the first second of a cluster has no map in its log, and has only the other rules.
+  The cost: a single node whose `store` is older than its `member` now waits for `vouch --force`.
 - *A leader could hand it the lead,* taking it for the copy that had caught up. It then elected itself, however it was held back (`consensus.TestASoleVoterIsHandedNoLead`).
+
+**Review.** An independent review of that rule found two more stale reads, on real processes and beside a node that was up. Both are mended, and the model needs the rule (`ChecksMap`, `ChecksMapOnHearing`).
+
+- *A copy from the first second* of a cluster has no map in its log, and was not judged. No map means the first (`sim.TestAFounderFromBeforeItsSecondMapIsOld`).
+- *The map was looked at only once it was saved.* Until then the old disk served. And its controller made the next map from the one that it had heard, after which group 0 seemed to have made them all.
+  The engine is now told at once, and again before any map is written (`sim.TestAnOldFounderCannotWriteOverTheSign`, `controller.TestTheEngineHearsOfAMapBeforeTheNextIsWritten`, `disks.TestAnOldFounderMeetsANewcomerThatHasNothing`).
+
+It found no innocent disk exposed: not in 8,000 seeds that began with one node, nor in directories of this version, `8d8a9ea` and `f1ed660` that were killed in their first second, while growing, or after shrinking to one.
+By reading, the marked case can last. An old disk that has served unreached may have made as many maps as its copy did, and then adopts none of theirs. Only a node with a replica can then stop it.
 
 **Is anything left to try?** Not for the marked case. Whatever could tell the two runs apart was written after the copy was taken, so it is on another node, in a client, or outside the directory.
 No node is reached, and a new client knows nothing. A second witness that outlives a reboot would catch a restored volume, but not a restored machine, nor one that was left behind, so the pair would stand.

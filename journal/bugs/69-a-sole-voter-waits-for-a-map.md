@@ -37,6 +37,8 @@ already answered, and a vouch that ended no wait. The simulator now notes the ma
 Of 16,000 fresh seeds, all made to begin with one node, one missed the 5 s, with the old judge too. It is this bug: the node waited for a dead newcomer. Its log already proposed a second voter, so the judge did not take it
 for a sole one. That is left unexcused, and may show once in some 250,000 ordinary seeds.
 
+Another review read the new judge. Each of its conditions implies the old one, so it excuses nothing that the old did not.
+
 **Is anything left to try?** Nothing that is safe. The two runs differ only in whether a copy ran elsewhere, and a copy can sell seats without telling anyone.
 
 - If group 0 has only this voter, a map that its log lacks now [proves the disk old](02-old-founder.md). The converse fails: a directory that was left just after it had committed the map holds it too.
