@@ -70,3 +70,5 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [torture.md](torture.md) | faults on real processes |
 | [starved.md](starved.md) | two fault tests that failed on an overloaded machine |
 | [audit.md](audit.md) | attacking the store from outside, and what that missed |
+| [audit-first-fixes.md](audit-first-fixes.md) | the same attack on the first fixes |
+| [leads.md](leads.md) | what was seen once, and what became of it |

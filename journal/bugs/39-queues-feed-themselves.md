@@ -34,7 +34,7 @@ The hard part is the baseline (`timing.go`), since a long route and a queue look
 Gone: the notice of parts of a frame, `Health.Congested`, grace and excuses, the list of the silent, the dividing of a wait by how a link had grown, and the timer for probes. [B40](40-large-writes.md) has what replaces them in `leading`.
 Two old rules stay: a follower ignores a leader's frames that come over a second late, and a node that has lost its last group hangs up. A link can still shrink under a wide window, and its sender then freeze.
 
-**B41.** The injector's throttle now lets its backlog go when it is lifted. What it did before is a fault of its own, `trickling-streams`. With one more fault, a seed of torture draws another order.
+The fault injector had [a bug of its own](41-a-throttle-that-outlasts-its-fault.md) here.
 
 ## Tests
 
