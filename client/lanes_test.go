@@ -119,3 +119,49 @@ func TestLanesAreBounded(t *testing.T) {
 		})
 	}
 }
+
+// Each of these connections owes an answer for long, but a second copy would only add to the wait.
+func TestNoLaneIsOpenedWhereItWouldDoHarm(t *testing.T) {
+	get := func(key string) Command { return Command{Kind: Get, Keys: []string{key}} }
+	large := func(key string) Command {
+		return Command{Kind: Set, Keys: []string{key}, Values: []string{strings.Repeat("x", smallBytesMax)}}
+	}
+	for name, tc := range map[string]struct {
+		first, second Command
+		answer        string
+		overloaded    bool
+	}{
+		"a large request is crossing": {large("a"), get("b"), goSilent, false},
+		"a large reply is crossing":   {get("a"), get("b"), "$100000\r\nits beginning", false},
+		"a large request waits":       {get("a"), large("b"), goSilent, false},
+		"the node is overloaded":      {get("a"), get("b"), goSilent, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFake(t, 1, inTurn(tc.answer, goSilent))
+			f.view.Store(&[]int{0, 0})
+			c := f.dial(t, Options{Timeout: time.Minute, AttemptTimeout: time.Hour})
+			n := c.routes.leader(0)
+			shared := n.link(0)
+			c.Go(&Call{Command: tc.first})
+			for len(f.commands()) == 0 || tc.answer != goSilent && !shared.receiving.Load() {
+				time.Sleep(time.Millisecond)
+			}
+			if tc.overloaded {
+				shared.mu.Lock()
+				shared.load = load{until: time.Now().Add(time.Hour)}
+				shared.mu.Unlock()
+			}
+			second := &Call{Command: tc.second}
+			c.begin(second, time.Now())
+			second.Attempts = 1 // no limit refuses a retry
+			c.start(second, time.Now())
+			time.Sleep(3 * heldAfter)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			if len(n.lanes.links) > 0 {
+				t.Error("it opened a lane")
+			}
+		})
+	}
+}
