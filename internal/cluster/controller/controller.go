@@ -31,6 +31,8 @@ type Host interface {
 	View() *placement.View
 	// Offer spreads a map that is committed. From then on News has none that is older.
 	Offer(*placement.Map)
+	// MapHeard tells the engine of a version, ahead of the next request.
+	MapHeard(version uint64)
 	Now() time.Duration // the monotonic clock
 }
 
@@ -60,7 +62,7 @@ type knowledge struct {
 }
 
 // New returns a node's controller.
-func New(host Host) *Controller { return &Controller{host: host} }
+func New(host Host) *Controller { return &Controller{host: host, storedVersion: 1} }
 
 // Round returns the next step of steering, or nil if another node leads the meta group.
 func (c *Controller) Round() *Update {
@@ -107,7 +109,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		c.newcomers, c.newcomersSince = n, now
 	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {
 		next.ArrangeCells()
-	} else if n == 0 && !c.mixed { // too slow for every round
+	} else if n == 0 && !c.mixed && v.AllUp() { // too slow for every round; and a group takes any zone before a node that is down
 		c.mixed = !next.MixAgain()
 	}
 	next.StartMoves(v)
