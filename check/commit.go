@@ -17,7 +17,7 @@ const (
 // sureSteps returns how many steps of the order no later line is likely to contradict. Being wrong
 // here can make a stream inconclusive, but nothing worse.
 //
-// An answered write is sure if it overlaps no later write, or if its key was seen after it
+// A write is sure if it overlaps no later write, or if its key was seen after both had
 // returned. An unanswered write, an expiry and a starting value are sure once the key is seen.
 func (s *windowSolver) sureSteps() int {
 	if s.result.Ops <= s.shortOps {
@@ -25,7 +25,8 @@ func (s *windowSolver) sureSteps() int {
 	}
 	for i := range s.scratch {
 		k := &s.scratch[i]
-		k.pinned, k.pinCall, k.writeCall = false, math.MinInt64, math.MaxInt64
+		k.pinned, k.pinCall, k.pinReturn = false, math.MinInt64, math.MaxInt64
+		k.writeCall, k.unseenCall = math.MaxInt64, math.MaxInt64
 	}
 	// Whatever overlaps an operation that is not due may have to make way for it.
 	cut := s.unread
@@ -38,6 +39,7 @@ func (s *windowSolver) sureSteps() int {
 	if sure > 2*tailSteps {
 		sure -= tailSteps
 	}
+	rivals := int64(math.MaxInt64) // whatever overlaps one may have to make way for it too
 	for at := len(s.order) - 1; at >= 0; at-- {
 		step := s.order[at]
 		overruled := s.crowded || len(s.order)-at > doubtfulStepsMax
@@ -47,16 +49,30 @@ func (s *windowSolver) sureSteps() int {
 			}
 			continue
 		}
-		o := s.ops[step.op]
+		o, op := s.ops[step.op], s.records.Op(step.op)
 		old := o.to < cut
 		if !o.answered {
 			old = later(o.from, s.hindsight) < cut
 		}
-		if doubted := s.weigh(s.records.Op(step.op), o, old); !old || doubted && !overruled {
+		rival := s.rivalCall(op, o)
+		rivals = min(rivals, rival)
+		if doubted := s.weigh(op, o, old) || rival != math.MaxInt64 || o.answered && o.to >= rivals; !old || doubted && !overruled {
 			sure = min(sure, at)
 		}
 	}
 	return sure
+}
+
+// rivalCall returns the earliest call of a later write that may yet prove to have come before this one,
+// or the end of time.
+func (s *windowSolver) rivalCall(op *history.Op, o *pendingOp) int64 {
+	call := int64(math.MaxInt64)
+	for i, name := range op.Keys {
+		if k := s.local[name]; op.Writes() && op.Step(i).Kind != history.Get && k.unseenCall <= min(o.to, k.pinReturn) {
+			call = min(call, k.unseenCall)
+		}
+	}
+	return call
 }
 
 // weigh notes what an operation shows of the steps before it, and reports whether it is in doubt itself.
@@ -78,10 +94,12 @@ func (s *windowSolver) weigh(op *history.Op, o *pendingOp, old bool) (doubted bo
 	for i, name := range op.Keys {
 		k := s.local[name]
 		if old && pins(op, i) {
-			k.pinCall = max(k.pinCall, o.from)
+			k.pinCall, k.pinReturn = max(k.pinCall, o.from), min(k.pinReturn, o.to)
 		}
 		if o.answered && op.Writes() && op.Step(i).Kind != history.Get {
-			k.writeCall = min(k.writeCall, o.from)
+			if k.writeCall = min(k.writeCall, o.from); o.to >= k.pinCall {
+				k.unseenCall = min(k.unseenCall, o.from)
+			}
 		}
 	}
 	return doubted

@@ -497,3 +497,33 @@ func TestAWriteIsForgottenLastIfItsKeyHasNotBeenSeenSince(t *testing.T) {
 		t.Errorf("%v\n%s", err, result)
 	}
 }
+
+// An outage outlasts a hold, whose reply then comes after the next holder's. Until the last read,
+// either may have come last.
+func TestAWriteThatIsAnsweredLastMayHaveComeFirst(t *testing.T) {
+	hold := func(value string, call, returned int64, keys ...string) history.Op {
+		values := slices.Repeat([]string{value}, len(keys))
+		return history.Op{Kind: history.Set, Keys: keys, Values: values, If: history.IfAbsent, TTL: 20, Call: call, Return: returned, Outcome: history.OK}
+	}
+	read := func(key string, saw history.Value, call int64) history.Op {
+		return history.Op{Kind: history.Get, Keys: []string{key}, Saw: []history.Value{saw}, Call: call, Return: call + 1, Outcome: history.OK}
+	}
+	second, unanswered := history.Some("second"), hold("second", 1, 0, "a")
+	unanswered.Outcome = history.Unknown
+	for name, ops := range map[string][]history.Op{
+		"one seat":                 {hold("first", 0, 35, "a"), hold("second", 1, 30, "a"), read("a", second, 31), read("a", second, 40)},
+		"the second is unanswered": {hold("first", 0, 35, "a"), unanswered, read("a", second, 31), read("a", second, 40)},
+		"a party, whose other seat is taken and freed meanwhile": {
+			hold("first", 0, 35, "a", "b"),
+			{Kind: history.Set, Keys: []string{"b"}, Values: []string{"x"}, If: history.IfAbsent, Call: 1, Return: 22, Outcome: history.OK},
+			hold("second", 2, 30, "a"), read("a", second, 31),
+			{Kind: history.Del, Keys: []string{"b"}, If: history.IfEquals, Expect: "x", Call: 33, Return: 34, Outcome: history.OK},
+			read("b", history.Value{}, 36), read("a", second, 40),
+		},
+	} {
+		inMilliseconds(ops)
+		if result, err := check.FollowEagerly(t.Context(), streamOf(ops, 1), unhurried, 0); result.Verdict != check.Valid {
+			t.Errorf("%s: %v\n%s", name, err, result)
+		}
+	}
+}

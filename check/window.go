@@ -34,9 +34,11 @@ type windowKey struct {
 	number uint32
 
 	// Going backwards through the order:
-	pinned    bool  // a later operation shows or replaces its value
-	pinCall   int64 // the latest call of one
-	writeCall int64 // the earliest call of a later answered write
+	pinned     bool  // a later operation shows or replaces its value
+	pinCall    int64 // the latest call of one
+	pinReturn  int64 // the earliest return of one
+	writeCall  int64 // the earliest call of a later answered write
+	unseenCall int64 // of one that has returned since the key was last seen
 
 	committed [][]byte   // records that show or change it, in order
 	held      replay.Key // after them

@@ -17,7 +17,7 @@ have been forgotten, and refuses a core of their time. So a wrong guess costs on
 Going back to an earlier commit would save some of those, but needs a log of seconds of every key. We chose to guess less:
 
 - Nothing is committed that overlaps an operation whose explanation may be still to come.
-- A write waits until it overlaps no later one, or its key has been seen since.
+- A write waits until it overlaps no later one, or its key has been seen since both returned ([B83](bugs/83-a-write-answered-last.md)).
 - An unanswered write, an expiry and a starting value wait until the key has been seen.
 - An unanswered write that no order has needed for a second sleeps, and is woken if a window is stuck.
 - Nothing at all is committed in the first 100,000 operations.
