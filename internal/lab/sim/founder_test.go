@@ -277,7 +277,7 @@ func TestAFounderFromBeforeItsSecondMapIsOld(t *testing.T) {
 		c.n1.tell(c.plan)
 		c.expect(!c.within(10*sec, ms, c.n1.replica(0).Replica().Leads), "it leads a group whose last writes it lacks")
 		c.n1.swapDirectory(newer)
-		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.n1.process.forceVouch()
 	})
 }
 
@@ -289,7 +289,7 @@ func TestAnOldFounderCannotWriteOverTheSign(t *testing.T) {
 		c.submitMap(c.plan.Version + 2)
 		c.wait(sec)
 		c.expect(!c.status(c.n1).Serving, "it leads a group whose last writes it lacks")
-		c.n1.process.vouch(c.n1.process.engine.ForceVouch)
+		c.n1.process.forceVouch()
 		c.set(c.elected(c.n1), "acknowledged")
 	})
 }
