@@ -39,6 +39,16 @@ func (p *Process) PeakMemoryBytes() int64 {
 	return int64(status.VmHWM)
 }
 
+// Starved is how long the process's threads have waited for a CPU, in all, or 0 if the system does not say.
+func (p *Process) Starved() (waited time.Duration) {
+	threads, _ := procfs.AllThreads(p.PID())
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat()
+		waited += time.Duration(stat.WaitingNanoseconds)
+	}
+	return waited
+}
+
 // UsageOf returns the memory of any process, and the CPU time of it and its finished children.
 func UsageOf(pid int) Usage {
 	proc, err := procfs.NewProc(pid)

@@ -110,6 +110,7 @@ Clusters that `8d8a9ea` and `f1ed660` had grown from one node and then shrunk, w
 
 It found no innocent disk exposed: not in 8,000 seeds that began with one node, nor in directories of this version, `8d8a9ea` and `f1ed660` that were killed in their first second, while growing, or after shrinking to one.
 By reading, the marked case can last. An old disk that has served unreached may have made as many maps as its copy did, and then adopts none of theirs. Only a node with a replica can then stop it.
+Another review read these mends, and found nothing. A turn takes events and requests under one lock and runs every event first, and a map is offered only once it is in the log.
 
 **Is anything left to try?** Not for the marked case. Whatever could tell the two runs apart was written after the copy was taken, so it is on another node, in a client, or outside the directory.
 No node is reached, and a new client knows nothing. A second witness that outlives a reboot would catch a restored volume, but not a restored machine, nor one that was left behind, so the pair would stand.

@@ -34,3 +34,4 @@ A second review read that mend, and found nothing.
 A third found that two moves which waited for room took up all the places for moves in their cell, for good. So a new node, which is the remedy, was given nothing. Such a move's leader now says whom it waits for,
 and the controller treats that node as it does one that is down (`sim.TestMovesThatWaitForRoomHoldUpNoOthers`, which failed on 12 seeds of 12). That is one more field in gossip.
 A sound voter that is kept behind was serving 0.6 s after either other voter was killed. The share for unseen groups can refuse a write that would have fitted, but only with a node down, uneven data, and a group of which no member is heard; group 0 is never refused.
+A fourth review read the new field, and found nothing: a node that is unknown or down is ignored, and a claim counts only while its leader is up.

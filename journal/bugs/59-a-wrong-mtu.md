@@ -27,4 +27,4 @@ A rival at any moment of the last 160 ms was not enough: a split of half a secon
 
 **Review.** An independent review gave two to five nodes such a fault in turn, and then killed or paused the two that led most. In 60 runs the longest gap between writes was 0.6 s: a node that rests still stands, half a second later.
 None of 40 single pauses of 300 to 700 ms began a rest. Two within the probation do, as they did before this fix, and a busy machine can cause those. The groups are then back after 35 s,
-so `e2e.AwaitPreferredLeaders`, which waited 30 s, now counts those from the end of a rest.
+so `e2e.AwaitPreferredLeaders`, which waited 30 s, now counts those from the end of a rest. That is only for setting up: after a test's fault, `AwaitLeadersBack` allows 30 s as before.

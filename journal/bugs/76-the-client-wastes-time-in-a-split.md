@@ -33,3 +33,4 @@ Now a connection does not count as held while a request of over 4 KiB is its old
 In those cases calls wait behind a held request as they used to. A stall that comes before an overload is seen still opens lanes: in one run of five at twice the capacity, 1.5% of the calls then ended as unknown.
 Below capacity, stalls made 4 to 7% more requests, and up to three times the wait at the 99th percentile. A lane that is still open keeps the patience that it last learned, so its calls may be up to 2.5 s late in leaving a node that has failed.
 Torture took a lane's first question for a request that had come late; it no longer does.
+A third review read these mends, and torture's stricter count of late writes, and found nothing.

@@ -16,3 +16,4 @@ On quick ones, a voter that is late by a little is now named more often, for as 
 
 **Review.** An independent review ran 150 groups with syncs of up to 500 ms and trips of up to 300. One that stopped was green for 1.1 s at most, and in 46 that lost all their spare nodes, no gap between writes was over 3.4 s.
 But the probation had grown with the time allowed, so a voter that had caught up could be named for 2.3 s, where a leader may be wrong for 2. It now ends within 1.9 s: `sim.TestAVoterThatCatchesUpOnSlowDisksIsSoonCountedOn`.
+A second review read that bound, and found that it still covers the time allowed and the wait for the next look.

@@ -10,3 +10,5 @@ But that start may lie beyond the range. No verdict was wrong, as the second sea
 **Test.** `check.TestACountAtTheEndOfItsRangeIsDecided`. Of 200,000 such histories, all now have Porcupine's verdict.
 
 **The limit.** Where the unseen increments add up to 2^62 or more, a core may not be shrunk to the end, and says so.
+
+**Review.** An independent review read the fix, and found nothing: it only adds starts to try, and rounding does not hide the end of the range from a small reach.

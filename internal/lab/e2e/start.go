@@ -91,7 +91,13 @@ func StartSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
 	return c
 }
 
-// AwaitPreferredLeaders allows 30 s, from the end of any rest. Two stalls of a busy machine begin one, and it may last 50 s.
+// AwaitLeadersBack is for after a test's fault, which must not make a node rest.
+func AwaitLeadersBack(t *testing.T, c *lab.Cluster) {
+	t.Helper()
+	Eventually(t, func() error { return ledAsPreferred(t.Context(), c) })
+}
+
+// AwaitPreferredLeaders is for setting up. It allows 30 s, from the end of any rest. Two stalls of a busy machine begin one, and it may last 50 s.
 func AwaitPreferredLeaders(t testing.TB, c *lab.Cluster) {
 	t.Helper()
 	rests := func(n *lab.Node) bool {

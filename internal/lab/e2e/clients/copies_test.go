@@ -215,7 +215,7 @@ func TestAWriteThatTimedOutAsNotDoneStaysSo(t *testing.T) {
 	}
 	mend()
 	e2e.NoError(t, c.WaitServing(t.Context()))
-	e2e.AwaitPreferredLeaders(t, c)
+	e2e.AwaitLeadersBack(t, c)
 	echo.repeat(t, c)
 	for seat, told := range told {
 		if value, found, err := store.Get(t.Context(), seat); err != nil || found && errors.Is(told, client.ErrNotDone) {

@@ -44,7 +44,7 @@ func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 
 	e2e.NoError(t, errors.Join(founder.Wipe(), founder.Start()))
 	e2e.AwaitStatus(t, c.Nodes[1], e2e.SettledOn(3))
-	e2e.AwaitPreferredLeaders(t, c)
+	e2e.AwaitLeadersBack(t, c)
 	e2e.ReadEverywhere(t, c, time.Minute, "sold")
 }
 

@@ -76,7 +76,7 @@ func rollBackFounder(t *testing.T, reboot bool) {
 			writes++
 		}
 	}
-	e2e.AwaitPreferredLeaders(t, c)
+	e2e.AwaitLeadersBack(t, c)
 	e2e.AwaitStatus(t, c.Nodes[1], e2e.SettledOn(5))
 	if seat := do("GET", "seat"); seat.Text != "sold:ann" {
 		_, err := c.Tappet(t.Context(), "status", c.Nodes[1].Addr)

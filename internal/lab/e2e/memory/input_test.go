@@ -18,18 +18,38 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
-// atLeader follows redirections, and fails on any other error. Where CPU is short, reading 8 MiB can keep a leader silent until it is replaced.
-func atLeader(t *testing.T, c *lab.Cluster, ask func(*lab.Node) error) (n *lab.Node) {
+// atOneLeader runs steps that must leave the lead where it is. A redirection fails the test, unless the nodes were
+// short of CPU meanwhile: reading 8 MiB can then keep a leader silent until it is replaced, and the steps begin again.
+func atOneLeader(t *testing.T, c *lab.Cluster, steps func(*lab.Node) error) (n *lab.Node) {
 	t.Helper()
+	starved := func() (sum time.Duration) {
+		for _, n := range c.Nodes {
+			sum += n.Starved()
+		}
+		return sum
+	}
 	e2e.Eventually(t, func() error {
 		n = e2e.LeaderOf(t, c, "big")
-		err := ask(n)
-		if err != nil && !strings.HasPrefix(err.Error(), "MOVED") {
-			t.Fatal(err)
+		before := starved()
+		err := steps(n)
+		if waited := starved() - before; err != nil && (!strings.HasPrefix(err.Error(), "MOVED") || waited < 250*time.Millisecond) {
+			t.Fatalf("%v, and the nodes waited %v for a CPU", err, waited)
 		}
 		return err
 	})
 	return n
+}
+
+// askAndStall asks for 20 GB, and reads one byte, to see that it is not sent elsewhere.
+func askAndStall(t *testing.T, n *lab.Node) error {
+	conn, first := e2e.Connect(t, n.Addr), make([]byte, 1)
+	go io.WriteString(conn, strings.Repeat("GET big\r\n", 20_000))
+	if _, err := conn.Read(first); err != nil || first[0] == '$' {
+		return err
+	}
+	line, _ := bufio.NewReader(conn).ReadString('\n')
+	conn.Close()
+	return errors.New(line)
 }
 
 func TestBadInputHarmsNobodyElse(t *testing.T) {
@@ -38,7 +58,7 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 	e2e.NoError(t, err)
 	defer store.Close()
 	big := strings.Repeat("v", 1<<20)
-	atLeader(t, c, func(n *lab.Node) error { return e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big) })
+	atOneLeader(t, c, func(n *lab.Node) error { return e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big) })
 
 	// A bystander counts throughout, and must never be refused or miscount.
 	ctx, stop := context.WithCancel(t.Context())
@@ -70,9 +90,12 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 		encode("DEL", "big", "other"):      "CROSSSLOT",
 		"FLUSHALL\r\n":                     "unknown command",
 	}
-	// A busy machine may cost a node its lead now and then. Input that did so would depose one leader after another.
-	for deposed := 0; ; deposed++ {
-		n := e2e.LeaderOf(t, c, "big")
+	// The largest command that is allowed must get through the log and to the followers.
+	largest := []string{"MSET"}
+	for i := range 8 {
+		largest = append(largest, fmt.Sprint("{big}", i), big[100:])
+	}
+	n := atOneLeader(t, c, func(n *lab.Node) error {
 		for input, want := range refusals {
 			conn := e2e.Connect(t, n.Addr)
 			io.WriteString(conn, input)
@@ -80,30 +103,10 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 				t.Errorf("%.30q got %.80v, %v; want %s", input, v, err, want)
 			}
 		}
-		if e2e.LeaderOf(t, c, "big") == n {
-			break
-		} else if deposed == 2 {
-			t.Fatal("bad input has deposed three leaders")
-		}
-	}
-
-	// The largest command that is allowed must get through the log and to the followers.
-	largest := []string{"MSET"}
-	for i := range 8 {
-		largest = append(largest, fmt.Sprint("{big}", i), big[100:])
-	}
-	atLeader(t, c, func(n *lab.Node) error { return e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, largest...) })
-
-	// This client asks for 20 GB, and reads one byte, to see that it is not sent elsewhere.
-	n := atLeader(t, c, func(n *lab.Node) error {
-		conn, first := e2e.Connect(t, n.Addr), make([]byte, 1)
-		go io.WriteString(conn, strings.Repeat("GET big\r\n", 20_000))
-		if _, err := conn.Read(first); err != nil || first[0] == '$' {
+		if err := e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, largest...); err != nil {
 			return err
 		}
-		line, _ := bufio.NewReader(conn).ReadString('\n')
-		conn.Close()
-		return errors.New(line)
+		return askAndStall(t, n)
 	})
 	e2e.AwaitLog(t, &n.Process, "whose replies were not read")
 	if held := n.Usage().MemoryBytes; held > 1<<30 {
