@@ -165,6 +165,7 @@ func (r *Replica) onForeignReport(m *Message) {
 func (r *Replica) fallBehind() {
 	if r.standing != recovery.Amnesiac {
 		r.expose("this disk is from before its cluster grew")
+		r.endRun()
 		r.startRaft()
 	}
 }

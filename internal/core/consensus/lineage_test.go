@@ -202,3 +202,14 @@ func TestAnEmptyReplicaTakesItsGroupsLineage(t *testing.T) {
 	s := r.replay()[7]
 	r.expect(s.lineage == later && s.ancestry.includes(0, 5), "its disk has the lineage %x, after %v", s.lineage, s.ancestry)
 }
+
+// The library is started anew, and would take what it had yet to see for the word of a leader that has no ID.
+func TestAFollowerThatFallsBehindAmidARunAnswersOnlyItsLeader(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2)
+	r.hear(r.next(1, entry{}))
+	r.expect(r.run.entries > 0, "it has no run")
+	r.hear(grown(later))
+	r.tick(2 * ListenTicks)
+	r.expect(r.strayed && !slices.ContainsFunc(r.sent, func(m Message) bool { return m.To == 0 }), "it sent %v", r.sent)
+}
