@@ -2,10 +2,12 @@ package disk
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
 // An operator must not be sent to look for a file that the node has deleted.
@@ -34,5 +36,25 @@ func TestAStartNamesTheMissingFileAndNotTheHollow(t *testing.T) {
 	r.must(os.Rename(r.root+"/away", r.segment(2)))
 	if got := r.standings(); got != "1:sound 2:sound" {
 		t.Errorf("with the file back, it has %q", got)
+	}
+}
+
+// An only node asks for one while a vouch waits for its snapshot, and the log is then all that it has.
+func TestOnlyAStartThatKeepsItsLogMakesAHollow(t *testing.T) {
+	for _, sole := range []bool{false, true} {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(store(d, 1, 2))
+		if r.Sole = sole; sole {
+			r.must(d.witness.write(wal.Mark{Batch: 99}))
+		}
+		d, _ = r.start()
+		for index := uint64(2); index < 8; index++ {
+			r.must(store(d, 2, index))
+			d.Hollow(d.LastBatch())
+		}
+		if logs, _ := filepath.Glob(r.path("*.log")); d.Incomplete() != sole || uint64(len(logs)) != d.who.Newest {
+			t.Errorf("sole: %v; of %d files it has %d", sole, d.who.Newest, len(logs))
+		}
 	}
 }

@@ -143,6 +143,25 @@ func TestADirectoryOfTheLastFormatIsReadAndMarked(t *testing.T) {
 	}
 }
 
+func TestADirectoryOfAFormatThatIsNotReadIsLeftAsItIs(t *testing.T) {
+	for _, format := range []int{oldestFormat - 1, formatVersion + 1} {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(errors.Join(store(d, 1, 2), store(d, 1, 3), d.DiscardSnapshots(1, 3)))
+		d.who.Format = format
+		r.must(d.writeJSON(identityFile, d.who))
+		r.calls = nil
+		_, _, err := Open(r.Config)
+		changes := func(call string) bool {
+			verb, _, _ := strings.Cut(call, " ")
+			return verb == "Write" || verb == "Rename" || verb == "Remove"
+		}
+		if err == nil || !strings.Contains(err.Error(), "is in format") || slices.ContainsFunc(r.calls, changes) {
+			t.Errorf("format %d: %v, after %v", format, err, r.calls)
+		}
+	}
+}
+
 func TestDamageIsKeptAndIsAnErrorInTheOnlyCopy(t *testing.T) {
 	for _, tc := range []struct {
 		file, aside string
@@ -180,6 +199,21 @@ func TestOnlyAGroupsOwnEarlierSnapshotsAreDiscarded(t *testing.T) {
 	r.damage("1-1.snapshot.set-aside")
 	r.must(d.DiscardSnapshots(1, 3))
 	if got := r.files(); got != "1-1.snapshot.set-aside 1-3.snapshot 2-2.snapshot identity spare.tmp" {
+		t.Errorf("it left %s", got)
+	}
+}
+
+// Nothing else would ever delete them.
+func TestSnapshotsAreDiscardedAfterAStartAndAfterAFailure(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), store(d, 1, 3), store(d, 1, 4)))
+	d, _ = r.start()
+	if r.failing = len(r.calls) + 1; d.DiscardSnapshots(1, 3) == nil {
+		t.Error("it hid a failure")
+	}
+	r.must(d.DiscardSnapshots(1, 4))
+	if got := r.files(); got != "1-4.snapshot identity spare.tmp" {
 		t.Errorf("it left %s", got)
 	}
 }

@@ -20,3 +20,10 @@ To split the old record would not have done: a crash after its first part would 
 **Review.** An independent review read replay, release and the witness around the change, and found no way to lose data. It added `consensus.TestALogSaysTheSameWhereverItBegins`: among new leaders,
 their snapshots, failed saves and restarts, a log that begins at any record, or has lost any one, gives the same replica or none that is believed. Directories of `8d8a9ea` and `f1ed660`,
 killed while a snapshot was being written, came back with every acknowledged write. The three changed tests are as strict as before.
+
+A second review read the whole path again, from the loop to the files, and found no way to lose a write. With real processes it upgraded one, three and five nodes from both those builds, mostly in the midst of a snapshot.
+Both refuse the directory afterwards, though `8d8a9ea` first deletes its temporary files. It also filled the disks of one node and of three, and killed and paused them, under the race detector: every acknowledged write came back.
+`mutate` showed guards that no quick test held, and these now have tests: a checkpoint's ancestry and batch, a saved record without its checkpoint, an idle node's wait for a sync before it gives up log, and a sole node's making no hollow.
+
+It found one slip nearby, which broke no promise. A follower that heard of another lineage started the library anew with entries that it had yet to show it, and then acknowledged those to a node 0
+(`consensus.TestAFollowerThatFallsBehindAmidARunAnswersOnlyItsLeader`).

@@ -79,3 +79,45 @@ func TestALogSaysTheSameWhereverItBegins(t *testing.T) {
 		}
 	})
 }
+
+// Once the log before a checkpoint has been released, nothing else says where the history came from.
+func TestACheckpointRestatesAllThatABaseDoes(t *testing.T) {
+	r := newRig(t, 1)
+	r.rebootAlone()
+	from := len(r.records)
+	c := r.Checkpoint()
+	r.propose()
+	r.Checkpointed(c, true)
+	for _, s := range []*Stored{r.replayBut(0, -1), r.replayBut(from, -1)} {
+		// In this rig the ancestry has a batch of its own, which the replica takes for its checkpoint's.
+		s.baseBatch++
+		r.expect(len(s.ancestry) > 0 && s.holding() == r.holding(), "the disk has %s, not %s", s.holding(), r.holding())
+	}
+}
+
+// Its records would be added to the better replica, if that were put back.
+func TestAProvisionalReplicaWritesNoAncestry(t *testing.T) {
+	r := newRig(t, 1)
+	r.rebootAlone()
+	r.restartAs(recovery.Amnesiac)
+	before := len(r.records)
+	r.Vouch(recovery.Amnesiac)
+	r.expect(r.records[before][0] == recordBase, "a record of kind %d comes before its base", r.records[before][0])
+}
+
+// The file of an earlier one may not exist.
+func TestASavedRecordCountsOnlyAfterItsOwnCheckpoint(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2)
+	var checkpoints []int
+	for _, saved := range []bool{false, true} {
+		r.hear(r.next(r.log.last().Index+1, entry{}))
+		r.follow(2)
+		checkpoints = append(checkpoints, len(r.records))
+		r.Checkpointed(r.Checkpoint(), saved)
+	}
+	for _, i := range slices.Backward(checkpoints) {
+		r.records = slices.Delete(r.records, i, i+1)
+		r.expect(r.replay()[7].snapshot == foundingPosition, "it rests on %v, which was never saved", r.replay()[7].snapshot)
+	}
+}

@@ -131,3 +131,29 @@ func TestAnIdleNodeSeldomTriesASnapshotThatHasNoRoom(t *testing.T) {
 		t.Error("it kept its log once there was room")
 	}
 }
+
+// A hollower is a shelf that notes what it may hollow.
+type hollower struct {
+	*shelf
+	hollowed uint64
+}
+
+func (h *hollower) Hollow(batch uint64) { h.hollowed = batch }
+
+// A hollow is deleted before the next frame is written, so a crash would leave neither the old log nor the new base.
+func TestAnIdleNodeGivesUpNoLogForABaseThatIsNotSynced(t *testing.T) {
+	for _, flushed := range []bool{false, true} {
+		s := &hollower{shelf: newShelf(t)}
+		e := s.engine
+		e.World, e.Incomplete = s, true
+		first := s.checkpoint(0)
+		s.sync(s.checkpoint(1))
+		if e.Group(0).Replica().Checkpoint(); flushed {
+			e.Flush()
+		}
+		e.ticks = nudgeTicks
+		if e.tickCheckpoints(); s.hollowed != first {
+			t.Errorf("it gave up the log before %d, not %d", s.hollowed, first)
+		}
+	}
+}
