@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // An operator must not be sent to look for a file that the node has deleted.
@@ -56,5 +58,27 @@ func TestOnlyAStartThatKeepsItsLogMakesAHollow(t *testing.T) {
 		if logs, _ := filepath.Glob(r.path("*.log")); d.Incomplete() != sole || uint64(len(logs)) != d.who.Newest {
 			t.Errorf("sole: %v; of %d files it has %d", sole, d.who.Newest, len(logs))
 		}
+	}
+}
+
+// The next frame's summary fits such a gap too, but does not say who was dropped.
+func TestAHollowOfOneFrameBringsNoReplicaBack(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	for id := range placement.GroupID(3) {
+		r.must(store(d, id, 2))
+	}
+	r.damage("0-2.snapshot")
+
+	d, _ = r.start()
+	r.must(d.Append(d.LastBatch()+1, wire.AppendBytes(nil, consensus.DropRecord(1))))
+	r.must(store(d, 2, 3))
+	d.Hollow(d.LastBatch())
+	r.must(store(d, 2, 4))
+	if _, err := os.Stat(r.segment(5)); err == nil {
+		t.Fatal("there is no hollow")
+	}
+	if got := r.standings(); got != "2:sound" {
+		t.Errorf("it has %q", got)
 	}
 }
