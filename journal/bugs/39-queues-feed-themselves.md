@@ -103,3 +103,7 @@ The fault in `backlog` is real: a client that heeds thousands of old redirection
 
 **The outside script's `backlog` mode** is itself faulty, as a second review has confirmed. Old `MOVED` replies to its load trickle out of the thin uplink, and point its watchers at the dead nodes again.
 In six runs, a second set of watchers with routes of their own, and the same limit, waited 0.8 to 1.4 s. The script's own waited 7.4 and 8.7 s in two of those, in which the last old reply came after 7.1 and 8.5 s.
+
+**A cost, on real processes.** The outside auditor's `far-150-split-2` and `far-150-kill-2` raise round trips to 300 ms and take two nodes away, under load. In six such faults each, with one seed on a busy machine, the longest stop was
+2.0 to 2.7 s at `f1ed660`, 3.5 to 5.9 s with bounded links before the bursts, and 2.5 to 5.6 s now. So the bounded links, or something else of that time, have made this case slower, and it misses the 5 s now and then. The cause was not traced.
+Its `line` faults broke no other promise, and `long-split` with large values, `far-150-split-2,thin-5M -big 2` and `-tls -big 3` passed, once each.
