@@ -22,3 +22,12 @@ Only when to commit has changed. Every order is still replayed, so no bad histor
 
 **The limit.** A commit is still a guess. One history in a few thousand made to be hard, with a fifth of its requests unanswered and some delivered 10 s late, was inconclusive in another way:
 a refusal was put down to an unanswered hold that in truth arrived later. No real run has been seen to do that.
+
+**Review.** An independent review compared the checker with and without the fix, and found no wrong verdict. All three cases of the test fail without it.
+Committing eagerly, the inconclusive ones fell from 96 to 84 of 60,000 small histories, and from 71 to 4 of 1,500 valid ones of 600 operations; none lost its verdict.
+Keys that are only written, and the synthetic seats, kept at most 7% more operations pending at the peak.
+
+It has one cost. A key that is read between the returns of two overlapping writes, and never again, now keeps them pending, as one that is not read at all always did.
+That ends at an eighth of `--memory`, when all doubts are overruled, those of busy keys too. So 300,000 such keys no longer fit in 80 MiB, but do in 96. And beside 15,000 of them in 16 MiB,
+3 of 40 streams went from valid to inconclusive, and 14 the other way; with the default memory all 40 were valid.
+Unanswered writes still mislead an eager commit: with 5% of them on 16 busy keys, 6 of 12 streams were inconclusive, against all 12 before. At the real pace, five of 400,000 operations were all valid.
