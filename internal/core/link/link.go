@@ -47,11 +47,16 @@ type Link struct {
 // New returns a link on which nothing has been sent.
 func New(host Host) *Link { return &Link{host: host} }
 
+// vital messages keep a leader, or make one.
+var vital = []consensus.Kind{
+	consensus.Heartbeat, consensus.HeartbeatReply, consensus.PreVote, consensus.PreVoteReply, consensus.Vote, consensus.VoteReply,
+}
+
 // Send puts a message in this turn's frame, or keeps a copy until there is room.
 func (l *Link) Send(m *consensus.Message) {
 	l.forget(l.host.Now())
 	before, entries := len(l.messages), m.Kind == consensus.Append
-	beats := m.Kind == consensus.Heartbeat || m.Kind == consensus.HeartbeatReply
+	beats := slices.Contains(vital, m.Kind)
 	passes := (len(l.letters) == 0 || beats && l.draining()) && l.roomForLetters(l.filled())
 	l.messages = m.Append(l.messages)
 	if bytes := len(l.messages) - before; entries {
@@ -80,7 +85,7 @@ func Flush(links []*Link, now time.Duration) {
 		}
 		for _, other := range links {
 			if other.mayShareQueue(&l.window, now) {
-				other.yields = other.yields || l.doubts && !other.doubts
+				other.yields = other.yields || l.doubts // even if it doubts too, as that may end in this turn
 				l.crowded = l.crowded || !other.light(0)
 			}
 		}
