@@ -25,7 +25,7 @@ The hard part is the baseline (`timing.go`), since a long route and a queue look
 | A node's slow links are drained and timed together | behind one shared uplink, each took the others' queue for distance, and trips rose to 0.7 s; now 0.3 s |
 | The queue on the way back lengthens the horizon | large writes on evenly thin links caused elections with 7 seeds of 16 |
 | Only a few frames of a window ask for an acknowledgement | those alone filled a spare's thin uplink, so no drain emptied it; a majority that then needed the spare stopped for 5 to 10 s with 4 seeds of 24 |
-| Heartbeats and their answers pass a drain | a route that grew to 300 ms in a split cost the majority its own leaders too, and up to 7 s |
+| Heartbeats, votes and their answers pass a drain | a route that grew to 300 ms in a split cost the majority its own leaders too, and up to 7 s |
 | A link that has a wide window is drained every 2 s, and not every half | a spare with a thin uplink fell 2 s behind; now a tenth of that |
 | A full link needs two long trips in a row to count as a longer one, and gets less slack | a false baseline let 100 kB onto a link of 10 kB/s, and heartbeats waited behind it |
 | Acknowledgements that come late count for less | a bunch of them passed for a wide link |
@@ -105,5 +105,24 @@ The fault in `backlog` is real: a client that heeds thousands of old redirection
 In six runs, a second set of watchers with routes of their own, and the same limit, waited 0.8 to 1.4 s. The script's own waited 7.4 and 8.7 s in two of those, in which the last old reply came after 7.1 and 8.5 s.
 
 **A cost, on real processes.** The outside auditor's `far-150-split-2` and `far-150-kill-2` raise round trips to 300 ms and take two nodes away, under load. In six such faults each, with one seed on a busy machine, the longest stop was
-2.0 to 2.7 s at `f1ed660`, 3.5 to 5.9 s with bounded links before the bursts, and 2.5 to 5.6 s now. So the bounded links, or something else of that time, have made this case slower, and it misses the 5 s now and then. The cause was not traced.
+2.0 to 2.7 s at `f1ed660`, 3.5 to 5.9 s with bounded links before the bursts, and 2.5 to 5.6 s now. So the bounded links, or something else of that time, have made this case slower, and it misses the 5 s now and then. The next section has the cause.
 Its `line` faults broke no other promise, and `long-split` with large values, `far-150-split-2,thin-5M -big 2` and `-tls -big 3` passed, once each.
+
+## A route that grows, traced
+
+On real processes the stop began at the jump, before any node had gone. The links were drained, no write committed for 1.2 s, and sound leaders resigned. The loss of two nodes then fell among those elections. Three things were mended:
+
+| Cause | Mend | Test, which fails without it |
+|---|---|---|
+| A stalled leader took a peer whose window was a little further open for one with links three times as wide | A window that is still opening is not outcarried | `leading.TestAWindowThatIsStillOpeningIsNotOutcarried` |
+| The first of a node's links to be timed sent its backlog before it yielded, which spoilt the others' trips. So they were timed one by one, and the drain ended up to 2 s after the jump; now about 1.3 s | A link yields even while it doubts | `link.TestALinkThatIsTimedFirstWaitsForTheOthers` |
+| Votes waited for the drain | They pass it, as heartbeats do | `link.TestAnElectionPassesADrain` |
+
+The auditor's six faults then stopped a group for 2.4 to 3.9 s, in one run on a busy machine, and no leader resigned. With only the last two mends, four took 2.5 to 6.3 s.
+In the simulator, with 30 groups, a split and 60 seeds, the median stop fell from 4.0 to 3.3 s on links that had been full, and the longest from 5.1 to 4.7 s. On others the median fell from 3.5 to 3.3 s.
+
+**Still open.** There, 2 seeds of 60 take 5.2 s, where one took 5.5 (`TestARouteThatGrowsInASplitWithAnUnluckySeed`). With no window at all the median is 2.2 s. In one slow seed, traced before the mends, the links were open
+after 3 s, but groups were elected in waves 1.7 s apart: look next at why those elections fail. The two older marked tests now pass with their seeds. They keep their marks, since any change draws again.
+
+**Tried, and dropped.** The old route's floors withhold trust for 3.5 to 5 s. Resetting them when the baseline jumps gave 2.0 s in one real fault, but thin links earn that trust falsely:
+an even overload then cost elections with 17 to 19 seeds of 30, and with 3 if it was done only in doubt (now none). Letting a new leader's first entry pass the window, or doubting sooner on a wide one, gained little or nothing.

@@ -10,7 +10,7 @@ Entries go in pieces, and groups take turns ([B39](39-queues-feed-themselves.md)
 
 - **Padding.** A leader whose entries wait for links that it needs reports what those have in flight. Every 800 ms its peers send each other six times that, behind all else, and for three horizons at most.
   If their links are as thin, they report the same round trips, and nobody moves. If not, the leader has a rival within a second. This replaces a guess by a measurement, which was not safe while queues had no bound.
-- **Rates.** A full link's queue is short, so on a slow network its round trip is not three times a rival's. A stalled leader also resigns for a rival whose links have been seen to carry three times as much.
+- **Rates.** A full link's queue is short, so on a slow network its round trip is not three times a rival's. A stalled leader also resigns for a rival whose links have been seen to carry three times as much, unless its own windows are still opening.
 - **Three seconds.** While its entries move, a group's wait is not held against its leader, for up to 3 s without a commit. Then a leader that a majority could do without resigns, and the entry is thrown away:
   the rest of the 5 s is for the election. One that is needed waits for as long as it takes.
 - **Refusal.** Once an entry has been crossing for as long as a request may wait, the cell answers `TRYAGAIN`, with that reason, for 9 s to writes that those links would not carry in a second.

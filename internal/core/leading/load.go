@@ -96,9 +96,10 @@ func (p *Policy) TooLarge(bytes int) bool {
 
 // outcarried reports whether the group has a rival whose links have been seen to carry far more than those that it waits for.
 // A full link's round trip does not show that: its queue is short, and a rival's trips may be long.
+// What a window carries while it is still opening says nothing of its link.
 func (p *Policy) outcarried(r Replica) bool {
 	rate := p.awaitedRate(r, (*series[int]).most)
-	return rate > 0 && slices.ContainsFunc(p.neighbours, func(peer *peer) bool {
+	return rate > 0 && !p.seats[r.Group()].opening && slices.ContainsFunc(p.neighbours, func(peer *peer) bool {
 		without := []placement.NodeID{p.self}
 		for _, l := range peer.links {
 			if l.rate <= margin*rate {

@@ -399,3 +399,10 @@ func TestThreeServeThoughTwoLackALargeEntryOnFarLinks(t *testing.T) {
 		})
 	}
 }
+
+// A few seeds in a hundred still miss the 5 s. This is one.
+func TestARouteThatGrowsInASplitWithAnUnluckySeed(t *testing.T) {
+	known.Sometimes(t, 39, `acknowledged no write for 5\.`)
+	withSeed(t, 142)
+	TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t)
+}
