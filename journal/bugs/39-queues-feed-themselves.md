@@ -126,3 +126,11 @@ after 3 s, but groups were elected in waves 1.7 s apart: look next at why those 
 
 **Tried, and dropped.** The old route's floors withhold trust for 3.5 to 5 s. Resetting them when the baseline jumps gave 2.0 s in one real fault, but thin links earn that trust falsely:
 an even overload then cost elections with 17 to 19 seeds of 30, and with 3 if it was done only in doubt (now none). Letting a new leader's first entry pass the window, or doubting sooner on a wide one, gained little or nothing.
+
+**Review.** An independent review compared these mends with `84b2457` in the simulator, on fresh seeds, and kept them. They change only when a message goes, and when a leader resigns.
+A leader behind a thin uplink gave way in all of 42 cases (5 to 200 kB/s, round trips of 40 to 500 ms, 3 or 8 seeds each), since a window grows until its link counts as saturated. Up to 300 ms the medians are within 0.4 s of what they were.
+**A cost:** at 500 ms, a write of 1 MiB on 60 to 200 kB/s stops its group for 6.4 to 7.0 s, where it was 5.9 to 6.4 (`TestALeaderWithAThinUplinkGivesWayOnVeryFarLinks`, marked). Single seeds took 10 s, and 11 s before.
+Votes kept no drain from ending: with 30 groups on 6 to 12 kB/s, the longest took 4.7 s, and 5.5 s before. With every link at 6 kB/s, where some group stays stopped either way, there were 54 elections in place of 33.
+An even overload of thin links cost an election with none of 79 seeds, and with 3 before. Three scenarios were also played with 11 seeds or more, and 19 others with 2: before, one backlog missed the 5 s; now, one even overload cost an election.
+**Older, and open:** a bare majority that needs a shared uplink of 18 kB/s for 30 groups stops for about 10 s, and at 12 kB/s some group had not served after 25 s. Baselines reach their cap there
+(`TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats`, marked). Nothing was run on real processes.

@@ -406,3 +406,35 @@ func TestARouteThatGrowsInASplitWithAnUnluckySeed(t *testing.T) {
 	withSeed(t, 142)
 	TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t)
 }
+
+// Its baselines creep up to their cap, as it takes its own queue for distance. With 24 kB/s the three serve within 3 s.
+func TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats(t *testing.T) {
+	known.Sometimes(t, 39, `acknowledged no write for`)
+	scenario(t, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+		c.spread()
+		stop := c.writeEvery(500*ms, 1)
+		c.wait(sec)
+		uplink := new(link)
+		c.uplinks(c.n3, func(l *link) { l.bytesPerSecond, l.shares = 18_000, uplink })
+		c.wait(2 * sec)
+		each((*machine).kill, c.n4, c.n5)
+		c.wait(15 * sec)
+		c.within5s(stop())
+	})
+}
+
+// It is excused for as long as its windows are opening, which takes several round trips.
+func TestALeaderWithAThinUplinkGivesWayOnVeryFarLinks(t *testing.T) {
+	known.Sometimes(t, 40, `group 0 acknowledged no write for`)
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.spread()
+		c.delayAll(250 * ms)
+		c.wait(3 * sec)
+		stop := c.writeEvery(100*ms, 1)
+		c.wait(sec)
+		c.narrow(200_000, c.n1)
+		c.begin(c.n1, setting(strings.Repeat("x", 1<<20)))
+		c.wait(12 * sec)
+		c.within5s(stop())
+	})
+}
