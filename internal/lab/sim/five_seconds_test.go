@@ -223,6 +223,14 @@ func TestSeedsThatOnceMissedThe5s(t *testing.T) {
 	}
 }
 
+// Round trips jump by 280 ms just as a bare majority is left, and its first leader lasts 2 s.
+func TestASeedWhoseRouteGrowsUnderABareMajority(t *testing.T) {
+	known.Sometimes(t, 39, `a quorum did not serve within 5 s`)
+	if _, err := Run(6100107548, audience()); err != nil {
+		t.Errorf("%.100v", err)
+	}
+}
+
 // Only n3 has the log, so it must lead every group, and send each of the others a snapshot of it.
 func TestGroupsThatWaitForSnapshotsDoNotTakeTurns(t *testing.T) {
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 30, 4<<10 }), func(c stage) {
