@@ -27,7 +27,7 @@ type trial struct {
 
 func allCases() []trial {
 	return slices.Concat(labCases(), volumeCases(), foundingCases(), oldDiskCases(), copyCases(), pipelineCases(), goClientCases(),
-		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases())
+		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases(), limitCases(), sizeCases(), machineCases())
 }
 
 // A tally is what a case found out about one promise.
@@ -60,7 +60,8 @@ var firstComplaint = regexp.MustCompile(`(?m)(BROKEN|^panic|^fatal error): .{0,2
 func (t trial) apart(logPath string) string {
 	logs := must(os.Create(logPath))
 	defer logs.Close()
-	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-older", *older, "-seed", fmt.Sprint(*seed))
+	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-older", *older, "-seed", fmt.Sprint(*seed),
+		"-nodes", fmt.Sprint(*many), fmt.Sprint("-systemd=", *systemd), "-image", *image)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+scratch), logs
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	from := time.Now()

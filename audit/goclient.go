@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +31,11 @@ func goClientCases() []trial {
 }
 
 func (c *cluster) goClient(dial func(context.Context, string) (net.Conn, error)) *goclient.Client {
-	return must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(c.nodes()), Dial: dial}))
+	options := goclient.Options{Addrs: addrs(c.nodes()), Dial: dial}
+	if c.tls != nil {
+		check(options.Login(filepath.Join(c.dir, "secrets/logins/app")))
+	}
+	return must(goclient.Dial(context.Background(), options))
 }
 
 var (

@@ -32,6 +32,9 @@ var (
 	oneCase = flag.String("case", "", "run the case of just this name, in this process")
 	program = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
 	older   = flag.String("older", "", "an earlier tappet binary, to try an upgrade from")
+	many    = flag.Int("nodes", 0, "add the case of a cluster of this many nodes, up to 2,000")
+	systemd = flag.Bool("systemd", false, "add the case of machines that run systemd; needs root")
+	image   = flag.String("image", "", "add the case of machines that run this image, from 'docker save tappet'; needs root")
 
 	scratch string // holds disks, logs and histories; kept if a promise is broken
 	began   = time.Now()
