@@ -27,11 +27,18 @@ type Options struct {
 	// MemoryBytesMax is what the check plans for. More of a history than fits goes to a temporary file.
 	MemoryBytesMax int64
 	// ClockError is how far any recorded time may be from the truth. It widens every interval.
+	// It spares a correct store the blame for its recorders' clocks; that gain was not measured. It is off because
+	// it also hides stale reads that short. Set it if several machines recorded. It has no journal entry of its own;
+	// journal/checker-trust.md is the nearest.
 	ClockError time.Duration
 	// ClockRateError is the share, such as 0.001, by which the store may end an expiry early.
+	// It spares a store whose clock runs fast; that gain was not measured. It is off because it also hides expiries
+	// that early. Set it if the store and the recorder have different clocks. See journal/expiry.md.
 	ClockRateError float64
 	// UnknownWithin, if not zero, is how long after its call a write of unknown outcome can still take
 	// effect. Without it, one from long ago can excuse a stale read of a value that repeats.
+	// How many more it catches was not measured. It is off because it would blame a store that has no such limit.
+	// Set it if yours has one. It has no journal entry of its own; journal/checker-shapes.md is the nearest.
 	UnknownWithin time.Duration
 	// LagMax, if not zero, makes Follow give up when a line has waited this long to be checked.
 	LagMax time.Duration

@@ -38,6 +38,8 @@ type Options struct {
 	// Addrs are the client addresses of some nodes. The rest are discovered.
 	Addrs []string
 
+	// A login and TLS keep strangers out, for about 2 µs of a node's CPU an operation. They are off as
+	// there is nothing to default to. Set them if the nodes have credentials. See journal/security.md.
 	Username, Password string
 	TLS                *tls.Config
 
@@ -61,6 +63,8 @@ type Options struct {
 	PendingMax int
 
 	// Recorder, if set, is given every call that is sent. Several clients may share one.
+	// That lets the checker judge the run; there is no gain to measure. It is off because the history
+	// grows with every call. Set it in tests and rehearsals. See journal/checker-live.md.
 	Recorder *history.Recorder
 }
 

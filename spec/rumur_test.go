@@ -15,9 +15,13 @@ import (
 )
 
 var (
+	// The large sizes reach what the small cannot, with up to 214M states. They are off because one can take 80 minutes of CPU. Turn them
+	// on after changing a rule. See journal/model.md.
 	large   = flag.Bool("large", false, "also run the sizes that take minutes and gigabytes")
 	threads = flag.Int("threads", runtime.NumCPU(), "for each large size")
-	hashes  = flag.Int("hashes", 0, "keep only a hash of each state, with room for so many millions; see deep.h")
+	// Hashes fit the largest size in 6.4 GB, not over 30. They are off because a state may be missed (1 chance in 800 there). Turn them on
+	// when a size does not fit. See journal/leads.md.
+	hashes = flag.Int("hashes", 0, "keep only a hash of each state, with room for so many millions; see deep.h")
 )
 
 // A model is its files in order: Murphi cannot include one in another.

@@ -69,8 +69,12 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
+	// JSON is for programs, so turn it on in scripts; it is off because people read the default. No gain was measured. See
+	// journal/checker-explanations.md.
 	flags.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	flags.StringVar(&page, "html", "", "also write it to this file as a page, with a counterexample drawn as a timeline")
+	// Following stops at the first wrong answer, and needs no disk: 258M operations took about 900 MB. It is off because it commits to
+	// guesses, so it can be inconclusive where a whole file is not. Turn it on beside a long run. See journal/checker-live.md.
 	flags.BoolVar(&follow, "follow", false, "check a stream as it comes, as far as its latest watermark, or a file as it grows; stop at the first fault")
 	flags.DurationVar(&options.LagMax, "max-lag", time.Minute, "with --follow, give up when a line has waited this long to be checked; 0 makes the writer wait instead")
 	flags.StringVar((*string)(&options.Format), "format", "", "jsonl or jepsen (default: detected)")
@@ -78,6 +82,7 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: 2 minutes for keys that prove hard)")
 	flags.Var((*size)(&options.MemoryBytesMax), "memory", "memory to plan for; the rest of a history waits in TMPDIR (with --follow, 900 MiB and no file)")
 	flags.Lookup("memory").DefValue = humanize.IBytes(check.DefaultMemoryBytesMax)
+	// These three are off by default: check.Options says what each gains, why it is off, and when to set it.
 	flags.DurationVar(&options.ClockError, "clock-error", 0, "how far a recorded time may be from the truth, if several machines recorded")
 	flags.Float64Var(&options.ClockRateError, "clock-rate-error", 0, "the share, such as 0.001, by which the store's clock may run fast and end an expiry early")
 	flags.DurationVar(&options.UnknownWithin, "unknown-within", 0, "how long after its call a write of unknown outcome can still take effect (default: for ever)")

@@ -22,6 +22,8 @@ var login security.Client
 
 func init() {
 	root.Long = root.Short + ".\n\nAny flag can also come from the environment: --witness-dir from TAPPET_WITNESS_DIR, and so on."
+	// A login lets a command into a cluster that has credentials, so give it there. It is off because a cluster without them needs none;
+	// there is no gain to measure. See journal/security.md.
 	loginDir := root.PersistentFlags().String("login", "", "directory of a user's login, to reach a cluster that has credentials")
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := readEnvironment(cmd.Flags())

@@ -64,6 +64,8 @@ and nothing has been served since it last ran on it.`,
 			return nil
 		},
 	}
+	// This gets a group serving again where a plain vouch is refused; the time saved was not measured. It is off because a vouch that also
+	// cleared known damage once lost a write. Turn it on only as the help above says. See journal/witness.md.
 	vouch.Flags().BoolVar(&force, "force", false, "also where the node knows better; this can lose acknowledged writes")
 	root.AddCommand(family("node", "Remove a node, or vouch for its disk", remove, vouch))
 }

@@ -39,6 +39,8 @@ Holds get the time that they had left at the backup, counted from when the resto
 			return err
 		},
 	}
+	// This finds a damaged backup before it is needed, in 0.4 s for 2M seats. It is off because nothing is then restored, and a restore
+	// verifies anyway. Turn it on for backups that are kept or were copied. See journal/backups.md.
 	cmd.Flags().BoolVar(&verifyOnly, "verify", false, "only check the backup; no cluster is needed")
 	root.AddCommand(cmd)
 }

@@ -48,6 +48,8 @@ The exit status is 0 only if every group can take a write.`,
 			return err
 		},
 	}
+	// JSON is for programs, so turn it on in scripts; it is off because people read the default. No gain was measured. See
+	// journal/watching.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	root.AddCommand(cmd)
 }

@@ -56,7 +56,12 @@ Faults:` + catalogue.String(),
 	flags.BoolVar(&plan.Overlap, "overlap", true, "let up to three faults strike together")
 	flags.IntVar(&plan.Cluster.Nodes, "nodes", 5, "number of nodes")
 	flags.IntVar(&plan.Cluster.Groups, "groups", 60, "number of Raft groups")
+	// This puts TLS and logins under the faults too; whether that finds more was not measured. It is off so that a plain run tests the
+	// store alone. Turn it on before running with credentials, or after changing that code. See journal/security.md.
 	flags.BoolVar(&plan.Cluster.Secure, "secure", false, "give the cluster credentials: TLS and passwords throughout")
+	// This lets the audit and the probes see a bug that the live checker would stop at first; the gain was not measured. It is off because
+	// the whole history then needs a disk, and a wrong answer shows only at the end. Turn it on to test those detectors, or if the checker
+	// cannot keep up. See journal/checker-live.md.
 	flags.BoolVar(&plan.CheckAfterwards, "check-afterwards", false, "check the history from a file, so that a wrong answer does not end the run")
 	flags.StringVar(&plan.Cluster.Dir, "dir", "", "new directory for disks and logs, and the history if it fails (default: temporary, kept on failure)")
 	flags.Float64Var(&plan.Load.Rate, "rate", plan.Load.Rate, "requests a second")
@@ -65,6 +70,8 @@ Faults:` + catalogue.String(),
 	flags.IntVar(&plan.Load.Party, "party", plan.Load.Party, "most seats in one booking")
 	flags.BoolVar(&plan.Load.Impatient, "impatient", plan.Load.Impatient, impatientUsage)
 	flags.StringVar(&page, "html", "tappet-torture.html", "where to write the page")
+	// JSON is for programs, so turn it on in scripts; it is off because people read the default. No gain was measured. See
+	// journal/torture.md.
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	root.AddCommand(cmd)
 }

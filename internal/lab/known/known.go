@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+// Set to "fail", this shows a known bug as a plain failure; there is no gain to measure. It is off so that CI
+// passes while bugs are open. Set it while mending one. That bug's page in journal/bugs/ names its tests.
 const variable = "KNOWN_BUGS"
 
 // Bug goes at the top of a test that always shows the bug with this number. The test runs in a process of

@@ -51,11 +51,15 @@ var judges = []string{
 }
 
 var (
-	only    = flag.String("only", "", "try only the mutants whose file or name matches this pattern")
+	only = flag.String("only", "", "try only the mutants whose file or name matches this pattern")
+	// Survivors take most of a run, and this skips the known ones; the time saved was not measured alone. It is off so that a full run
+	// notices a stale excuse. Turn it on while working on one file. See journal/mutants.md.
 	quick   = flag.Bool("quick", false, "do not try the mutants that are listed as harmless")
 	seeds   = flag.Int("seeds", 300, "how many seeds a mutant faces once it has passed the tests")
 	slowest = flag.Duration("slowest", time.Second, "leave out the scenarios that take more CPU time; most of those are about who leads")
 	cores   = flag.Int("cores", runtime.GOMAXPROCS(0), "how many tests run at once")
+	// This shows a long run's progress; there is no gain to measure. It is off because it prints thousands of lines. Turn it on to watch a
+	// few mutants. See journal/mutants.md.
 	verbose = flag.Bool("v", false, "say what becomes of each mutant, as soon as that is known")
 )
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 )
 
+// A hunt shows how often chance finds each planted bug: some in 40 seeds of 2,000, and some in none. It is off because it is slow.
+// Turn it on after changing the plots. See journal/simulator.md.
 var hunt = flag.Int("hunt", 0, "how many seeds TestHitRates plays against each planted bug")
 
 const (

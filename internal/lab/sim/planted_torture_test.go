@@ -1,6 +1,7 @@
 //go:build torture
 
 // This measures how sharp torture is. It takes minutes and can miss by chance, so it is not part of the gate.
+// It caught all nine bugs. Give the tag after changing torture. See journal/torture.md.
 
 package sim
 
@@ -13,6 +14,8 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
 
+// This shows what the checker catches with no other detector: five of the nine bugs. It is off because the test then requires nothing.
+// Turn it on after changing the checker or the load. See journal/checker-live.md.
 var checkerAlone = flag.Bool("checker-alone", false, "follow every run, and only say which bugs the checker catches by itself")
 
 // The bugs left out need a moment that only the simulator can arrange.

@@ -19,7 +19,9 @@ var (
 	seeds       = flag.Uint64("seeds", 1000, "how many seeds TestSeeds plays")
 	first       = flag.Uint64("first", 1, "the first of them, and the seed of each scenario")
 	failuresMax = flag.Int("failures", 20, "TestSeeds stops after about this many")
-	story       = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
+	// The story shows why a seed fails; there is no gain to measure. It is off because it prints every event. Turn it on to replay one
+	// failure. See journal/simulator.md.
+	story = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
 )
 
 func audience() io.Writer {

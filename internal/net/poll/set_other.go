@@ -11,6 +11,8 @@ import (
 
 // A set on poll(2) is slow with many connections, but lets any Unix run a
 // cluster for development. On Linux, `go test -tags poll` tests it.
+// That is all the tag gains, so it is off; give it after changing this file. The
+// slowness was not measured. See journal/loop.md.
 type set struct {
 	bell, button *os.File
 	watched      map[int]Readiness
