@@ -28,6 +28,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | Being fast | |
 |---|---|
 | [baseline.md](baseline.md) | the first measurement |
+| [earlier-figures.md](earlier-figures.md) | figures of a data path that has been replaced |
 | [speed.md](speed.md) | what each change to it gained |
 | [loop.md](loop.md) | one loop for clients, peers and the engine |
 | [tail.md](tail.md) | where the last milliseconds are: threads, cache misses, and wrong guesses |

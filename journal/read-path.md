@@ -35,7 +35,7 @@ It passes the simulator and torture, with a leader paused for 3 s and with that 
 
 ## The choice
 
-The table is in [docs/performance.md](../docs/performance.md#reads-a-majority-or-a-lease).
+The table is in [earlier-figures.md](earlier-figures.md#reads-a-majority-or-a-lease).
 
 - A lease saves a read the round trip: a median of 1.3 ms against 38 ms when replicas are 30 ms apart. The p99 hardly moves
   there, because some reads still wait behind a write on their connection.
