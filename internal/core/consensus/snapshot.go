@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -108,6 +110,13 @@ func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
 
 func (r *Replica) canSendSnapshot(to membership.ID) bool {
 	return r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && r.awaitsSnapshots())
+}
+
+// DoubtsVoter reports whether the node has a voter that was last heard to be unsound. That lasts until it has caught up.
+func (r *Replica) DoubtsVoter(node placement.NodeID) bool {
+	return slices.ContainsFunc(r.config.Members(), func(id membership.ID) bool {
+		return id.Node() == node && r.config.Votes(id) && r.roll.Latest(id) != recovery.Sound
+	})
 }
 
 // awaitsSnapshots reports whether the group has stalled, or has no majority without them. One that is merely slow would be slower still behind many.

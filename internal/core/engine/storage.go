@@ -200,15 +200,17 @@ func (e *Engine) tickStorage() {
 }
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
-// One that can take no more gets only those that the cluster cannot do without.
+// One that can take no more gets only those that the cluster cannot do without. A voter in doubt
+// cannot wait until then: no leader is elected with its help, and only a leader could send it one.
 func (h host) CanSendSnapshot(group placement.GroupID, to placement.NodeID, urgent bool) bool {
-	transfers, bytes := h.peer(to).transfers, h.byGroup[group].Bytes()
+	p, g := h.peer(to), h.byGroup[group]
+	transfers, bytes := p.transfers, g.Bytes()
 	for _, t := range transfers {
 		bytes += t.bytes
 	}
 	room := len(transfers) < transfersMax || urgent && len(transfers) < urgentTransfersMax && bytes <= urgentBytesMax
-	fits := urgent || group == placement.Meta || !h.peer(to).takesNoMore()
-	return room && fits && h.policy.Health(to).Stores
+	wanted := !p.takesNoMore() || urgent || group == placement.Meta || g.Replica().DoubtsVoter(to)
+	return room && wanted && !p.refuses(group) && h.policy.Health(to).Stores
 }
 
 // A transfer is a snapshot on its way to a peer.
@@ -236,6 +238,7 @@ func (e *Engine) Transferred(install *consensus.Message, ok bool) {
 // Install takes in a leader's snapshot, whose file must have been saved.
 func (e *Engine) Install(install *consensus.Message, state *kv.State) {
 	if h := e.touch(install.Group); h != nil {
+		h.refusedUntil = 0
 		h.Install(install, state)
 	}
 }

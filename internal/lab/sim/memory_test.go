@@ -8,7 +8,6 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const memoryLimit, storedBytes = 80_000, 1000
@@ -184,6 +183,16 @@ func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
 
 // A removal leaves n1 more than it can take, and the operator answers with another node.
 func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
+	movesWaitForRoom(t, func(n1 *machine, e *engine.Engine) { e.MemoryBytesMax, e.ShortOfMemory = e.Status().Bytes*11/12, true })
+}
+
+func TestMovesThatAreRefusedHoldUpNoOthers(t *testing.T) {
+	movesWaitForRoom(t, func(n1 *machine, e *engine.Engine) {
+		e.MemoryBytesMax, n1.heapBytesMax = 1<<30, e.Status().Bytes+5*storedBytes
+	})
+}
+
+func movesWaitForRoom(t *testing.T, fill func(*machine, *engine.Engine)) {
 	const groups = 24
 	s := newSimulation(newDice(*first), with(cramped, func(s *settings) { s.nodes, s.groups, s.scripted = 6, 1+groups, false }), audience())
 	err := s.play(func() {
@@ -197,8 +206,7 @@ func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
 			}
 		}
 		c.wait(sec)
-		e := n1.process.engine
-		e.MemoryBytesMax, e.ShortOfMemory = e.Status().Bytes*11/12, true
+		fill(n1, n1.process.engine)
 		c.wait(sec)
 		s.removeNode(n6)
 		removed := func() bool { return s.plan.Node(n6.id).State == placement.Removed }
@@ -213,7 +221,6 @@ func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
 
 // The simulator has no fixed allowance, so here the bound is three times the limit.
 func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
-	known.Bug(t, 30, `n1 holds \d+ bytes`)
 	for name, needed := range map[string]bool{"it is large": false, "the group needs it": true} {
 		t.Run(name, func(t *testing.T) {
 			shareOnlyN1(t, joining, func(c stage) {
@@ -221,20 +228,28 @@ func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
 				c.n1.start()
 				n1 := c.n1.process.engine
 				n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit/10, needed
+				c.n1.heapBytesMax = 3 * n1.MemoryBytesMax
 				if needed {
 					c.n3.kill()
 				}
 				c.wait(5 * sec)
 				c.expect(c.n1.replica(1).Bytes() <= 3*n1.MemoryBytesMax, "n1 holds %d bytes", c.n1.replica(1).Bytes())
-				n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit, false
+				offers := c.marks["a snapshot did not fit"]
+				c.expect(offers <= 3, "it was offered %d times in 5 s", offers)
+				says := func() bool { return strings.Contains(n1.Status().Groups[0].Waiting, "for memory") }
+				c.expect(!c.within(5*sec, 100*ms, func() bool { return !says() }), "n1 does not say what it waits for")
+
+				n1.MemoryBytesMax, n1.ShortOfMemory, c.n1.heapBytesMax = memoryLimit, false, 0
+				c.wait(3 * sec)
+				c.expect(c.n1.replica(1).Bytes() > storedBytes && !says(), "n1 has room, and still waits")
+				c.expect(c.servesKey(c.n2, 1, 0, history.Op{Kind: history.Del}), "the group does not serve")
 			})
 		})
 	}
 }
 
-// n1 is a suspect until it has caught up, and only a leader can send it what it lacks.
+// n1 is a suspect until it has caught up, and only a leader can send it what it lacks. So that cannot wait until it is needed.
 func TestARebootedNodeThatIsKeptBehindHelpsToElect(t *testing.T) {
-	known.Bug(t, 30, `two of three voters are up`)
 	shareOnlyN1(t, joining, func(c stage) {
 		c.leaveN1Behind()
 		c.n1.reboot()
