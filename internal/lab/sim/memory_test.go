@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const memoryLimit, storedBytes = 80_000, 1000
@@ -246,6 +247,23 @@ func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader keeps a quarter of a group's size in its log, and entries ask for no room.
+func TestNoBacklogOfEntriesTakesANodePastItsBound(t *testing.T) {
+	known.Bug(t, 30, `n1 holds \d+ bytes`)
+	shareOnlyN1(t, joining, func(c stage) {
+		for i := range 60 {
+			if i == 50 {
+				c.n1.kill()
+			}
+			c.expect(c.storesKey(c.n2, 1, i), "a write was refused")
+		}
+		c.n1.heapBytesMax = 55 * storedBytes
+		c.startN1Short()
+		c.expect(c.n1.replica(1).Bytes() <= c.n1.heapBytesMax, "n1 holds %d bytes", c.n1.replica(1).Bytes())
+		c.n1.process.engine.MemoryBytesMax, c.n1.process.engine.ShortOfMemory, c.n1.heapBytesMax = memoryLimit, false, 0
+	})
 }
 
 // n1 is a suspect until it has caught up, and only a leader can send it what it lacks. So that cannot wait until it is needed.

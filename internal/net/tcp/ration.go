@@ -37,6 +37,9 @@ const (
 // have some grace first, which only logins restore.
 type Rationed struct {
 	net.Listener
+	// Surcharge is how many times over an arrival counts just now, if nobody has logged in from its address. It may be set before the first Accept.
+	Surcharge func() int
+
 	ration *rate.Limiter // in refusals
 
 	mu      sync.Mutex
@@ -57,7 +60,10 @@ func (c *caller) barred() bool { return c.excess >= excessMax }
 // Ration takes over a listener.
 func Ration(l net.Listener, perSecond int) *Rationed {
 	refusals := perSecond * refusalsPer
-	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax}
+	return &Rationed{
+		Listener: l, Surcharge: func() int { return 1 },
+		ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax,
+	}
 }
 
 // Accept returns the next connection that is not thrown out.
@@ -67,17 +73,25 @@ func (l *Rationed) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.admits(Source(conn)) {
-			l.spend(refusalsPer)
+		source := Source(conn)
+		if l.admits(source) {
+			l.spend(source, refusalsPer)
 			return conn, nil
 		}
 		conn.(interface{ SetLinger(int) error }).SetLinger(0) // so that the kernel keeps nothing of it either
 		conn.Close()
-		l.spend(1)
+		l.spend(source, 1)
 	}
 }
 
-func (l *Rationed) spend(refusals int) { time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay()) }
+func (l *Rationed) spend(source netip.Prefix, refusals int) {
+	l.mu.Lock()
+	if !l.trusted[source] {
+		refusals *= l.Surcharge()
+	}
+	l.mu.Unlock()
+	time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay())
+}
 
 // Trust says that someone has logged in from the address.
 func (l *Rationed) Trust(source netip.Prefix) {
