@@ -73,25 +73,26 @@ func (l *Rationed) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		source := Source(conn)
-		if l.admits(source) {
-			l.spend(source, refusalsPer)
+		if source := Source(conn); l.admits(source) {
+			l.spend(l.price(source))
 			return conn, nil
 		}
 		conn.(interface{ SetLinger(int) error }).SetLinger(0) // so that the kernel keeps nothing of it either
 		conn.Close()
-		l.spend(source, 1)
+		l.spend(1) // with no surcharge, or a few addresses could keep the queue full
 	}
 }
 
-func (l *Rationed) spend(source netip.Prefix, refusals int) {
+func (l *Rationed) price(source netip.Prefix) (refusals int) {
 	l.mu.Lock()
-	if !l.trusted[source] {
-		refusals *= l.Surcharge()
+	defer l.mu.Unlock()
+	if l.trusted[source] {
+		return refusalsPer
 	}
-	l.mu.Unlock()
-	time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay())
+	return refusalsPer * l.Surcharge()
 }
+
+func (l *Rationed) spend(refusals int) { time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay()) }
 
 // Trust says that someone has logged in from the address.
 func (l *Rationed) Trust(source netip.Prefix) {
