@@ -34,7 +34,10 @@ What was seen once, and what became of it.
 - **Four large sizes of the model had never finished.** All four now have, with no violation: 19M to 214M states ([spec/](../spec/README.md#how-far-it-was-explored)). The largest would have needed over 30 GB, so the checker can now keep a hash of each state in its place.
   On two small sizes that gives the very same counts as Rumur's own search, and it finds the violations of the three switches that were tried.
 - **`TestBadInputHarmsNobodyElse` got `MOVED` for its 8 MiB `MSET`, once, on a busy machine.** No bug of the store's. With six busy processes to a core, a leader that reads such a command is replaced by an election before it has run it:
-  in 31 of 60 runs, and in 24 of 60 at `f1ed660`, before links were bounded. One leader must still come through all of the test's input. It may begin again only if the kernel shows that the nodes waited 250 ms for a CPU, so on a quiet machine it is as strict as it was.
+  in 31 of 60 runs, and in 24 of 60 at `f1ed660`, before links were bounded. One leader must still come through all of the test's input. It may begin again only if the kernel shows that the nodes waited 250 ms for a CPU.
+  An independent review found that this was less strict. It planted input that stalls a leader once in each process, with busy goroutines: the old test failed, and the new one passed, as the nodes starved each other and each was tried again.
+  Even a leader that only slept came to 230 to 550 ms on three cores. So each try now has a new cluster, ten at most, and that plant fails them all. The first write is among one leader's steps again.
+  On a busy machine, a bug that deposes a leader only now and then can still pass.
 
 ## Still to be tried
 

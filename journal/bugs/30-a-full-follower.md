@@ -23,9 +23,30 @@ On three real nodes with limits of 1 GiB, 1 GiB and 8 MiB, `OOM` came at 293 MiB
 The tests are `sim.TestALowerLimitStopsWritesOnlyWhileItsNodeCanTakeNoMore`, `TestANodeThatCanTakeNoMoreIsGivenNoGroup`, `TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded` and `TestLeadersThatNeverMeetRefuseForANodeThatIsDown`.
 The cost is a byte among the sizes, and that such a node stops its groups' writes, and stays behind, where it used to pass its bound.
 
-**Still open.** A snapshot that a group cannot do without is sent whatever the node's memory. And a node learns that it is near its bound only once it is, with about a quarter to spare, so snapshots that are larger than that can pass it.
-A real node with a limit of 8 MiB, which came back to one group of 650 MiB, held 675 MiB of its 536. And a node that is kept behind after a reboot stays a suspect, so a bare majority that includes it elects nobody; the group shows no spare meanwhile.
-Both need a replica that can vote without holding its group in memory. `sim.TestNoSnapshotTakesANodePastItsBound` and `TestARebootedNodeThatIsKeptBehindHelpsToElect` are marked.
+**That fix made a bug.** A node that was kept behind after a reboot stayed a suspect, since only a leader can send what clears it. A bare majority that included it then elected nobody.
+Now a voter in doubt is sent its snapshot at once, as one is that a stopped group needs. Nothing changes in who counts. The test is `sim.TestARebootedNodeThatIsKeptBehindHelpsToElect`.
+
+**Snapshots still passed the bound.** One that a group needed was sent whatever the node's memory, and any other until the node was near its bound. With a limit of 8 MiB, a node that came back to one group of 650 MiB held 675 of its 536.
+Now a snapshot says what it will take, and the receiver reserves that from its real heap before it reads a byte (`node/memory.go`). If it does not fit, the node says that it waits for memory, and its leaders do not offer it again for 2 s.
+
+| A rebooted node with a limit of 8 MiB had | It is sent | Peak, of 536 MiB | The leader is killed, and 5 s later |
+|---|---|---|---|
+| nothing | 650 MiB of large values | 24, refused | the group is stopped |
+| nothing | 380 MiB of large values | 431 | it serves |
+| nothing | 290 MiB of small ones | 420 | it serves |
+| 100 MiB of small ones | 230 MiB | 481 | it serves |
+| 130 MiB of small ones | 260 MiB | 376, refused | the group is stopped |
+
+**Where the two promises conflict.** For a limit L the heap may take 7/8 of 3L + 448 MiB, and the last eighth too while one copy replaces another. Small values take 4/3 of their size. With equal limits, the worst is one group
+of 9/8 L, twice: 3L, which fits. With a limit of 8 MiB the heap has 413, so no 650 fit. A voter must hold a group to acknowledge its writes, so such a node's vote would only elect a leader that cannot commit.
+The bound wins, since a process that its machine kills is lost to all of its groups.
+
+The tests are `sim.TestNoSnapshotTakesANodePastItsBound`, `TestMovesThatAreRefusedHoldUpNoOthers`, `loop.TestASnapshotThatDoesNotFitWaitsUntilItDoes` and `node.TestSnapshotsAreLetInOnlyIfAllOfThemFit`.
+The cost is peer protocol 10, for a size with each snapshot and a list of the groups refused; up to four forced collections a second; and that a group stops where it used to take such a node past its bound.
+
+**Still open.** Found by its developer, while measuring the above. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. The same node, with 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
+`sim.TestNoBacklogOfEntriesTakesANodePastItsBound` is marked. To drop entries at the bound would also drop the deletes that mend it, so that was not done.
+And a start reads all the log that the last limit allowed: with 190 MiB of data, a node whose limit had just been lowered from 2 GiB to 8 MiB peaked at 637, and at 449 with 195 MiB if it had been 8 all along.
 
 **Review.** An independent review found a false `OOM` that lasted. A leader did not tell of a group that deletes had made small, so the word of a follower that had missed them stood for as long as
 it stayed behind. Leaders now tell of any size (`sim.TestAFollowerThatIsBehindCausesNoOOM`). A member that is down is charged what its groups hold now, so deletes and expiry free it as they do any other.

@@ -39,3 +39,6 @@ By reading, there are two more gaps. Twins whose maps give them different groups
 A second review found no small mend either. A replica's id has its node's number in it, so the twin that loses cannot take a new number and keep its votes. To let the successor vote only once it has every group
 would narrow the case, but groups swap their voters one by one. What is left is to route by replica, with two links, two healths and two reports for one node, which was not tried. The test now waits until no follower lags before it slows the links, and until a twin
 has given way before it writes. Which groups have swapped still depends on timing, so it may pass.
+
+A third review found that test less strict for it. It forgave the successor any exit, so a planted panic passed as the known bug. And the wait allowed 15 s without a write, where the promise is 5.
+It now writes at once and again after the wait, and a twin may end only by giving way; the plant fails it. The wait for followers only sets the scene, and `Sometimes` hides no more than `Bug` did, except the day that this is mended.

@@ -19,8 +19,8 @@ import (
 )
 
 // atOneLeader runs steps that must leave the lead where it is. A redirection fails the test, unless the nodes were
-// short of CPU meanwhile: reading 8 MiB can then keep a leader silent until it is replaced, and the steps begin again.
-func atOneLeader(t *testing.T, c *lab.Cluster, steps func(*lab.Node) error) (n *lab.Node) {
+// short of CPU meanwhile: reading 8 MiB can then keep a leader silent until it is replaced, and the test is skipped.
+func atOneLeader(t *testing.T, c *lab.Cluster, steps func(*lab.Node) error) *lab.Node {
 	t.Helper()
 	starved := func() (sum time.Duration) {
 		for _, n := range c.Nodes {
@@ -28,15 +28,14 @@ func atOneLeader(t *testing.T, c *lab.Cluster, steps func(*lab.Node) error) (n *
 		}
 		return sum
 	}
-	e2e.Eventually(t, func() error {
-		n = e2e.LeaderOf(t, c, "big")
-		before := starved()
-		err := steps(n)
-		if waited := starved() - before; err != nil && (!strings.HasPrefix(err.Error(), "MOVED") || waited < 250*time.Millisecond) {
-			t.Fatalf("%v, and the nodes waited %v for a CPU", err, waited)
+	n, before := e2e.LeaderOf(t, c, "big"), starved()
+	if err := steps(n); err != nil {
+		end, waited := t.Fatalf, starved()-before
+		if strings.HasPrefix(err.Error(), "MOVED") && waited >= 250*time.Millisecond {
+			end = t.Skipf
 		}
-		return err
-	})
+		end("%v, and the nodes waited %v for a CPU", err, waited)
+	}
 	return n
 }
 
@@ -52,13 +51,27 @@ func askAndStall(t *testing.T, n *lab.Node) error {
 	return errors.New(line)
 }
 
+// Input that deposes a leader may starve the nodes itself, and may do so only once in a process. So each try has a new cluster.
 func TestBadInputHarmsNobodyElse(t *testing.T) {
+	for range 10 {
+		skipped := false
+		passed := t.Run("try", func(t *testing.T) {
+			defer func() { skipped = t.Skipped() }()
+			sendBadInput(t)
+		})
+		if !passed || !skipped {
+			return
+		}
+	}
+	t.Error("the input deposed the leader of every cluster")
+}
+
+func sendBadInput(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	store, err := client.Dial(t.Context(), c.ClientOptions())
 	e2e.NoError(t, err)
 	defer store.Close()
 	big := strings.Repeat("v", 1<<20)
-	atOneLeader(t, c, func(n *lab.Node) error { return e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big) })
 
 	// A bystander counts throughout, and must never be refused or miscount.
 	ctx, stop := context.WithCancel(t.Context())
@@ -96,6 +109,9 @@ func TestBadInputHarmsNobodyElse(t *testing.T) {
 		largest = append(largest, fmt.Sprint("{big}", i), big[100:])
 	}
 	n := atOneLeader(t, c, func(n *lab.Node) error {
+		if err := e2e.Attempt(t.Context(), resp.Dialer{}, n.Addr, "SET", "big", big); err != nil {
+			return err
+		}
 		for input, want := range refusals {
 			conn := e2e.Connect(t, n.Addr)
 			io.WriteString(conn, input)

@@ -174,12 +174,23 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 	c.Nodes[7].Kill()
 	c.Nodes[8].Kill()
 	limit(2, 0)
-	t.Cleanup(c.Nodes[9].Forgive)
 	e2e.NoError(t, old.Start())
+
+	// These are subtests, so that the known failure hides no other.
+	serves := func(t *testing.T) { e2e.SetEverywhere(t, c, 5*time.Second, "three sound voters of each group are up") }
+	t.Run("at once", serves)
 	select { // until one has given way, each might serve its own groups for a moment
 	case <-old.Ended():
 	case <-c.Nodes[9].Ended():
 	case <-time.After(10 * time.Second):
 	}
-	e2e.SetEverywhere(t, c, 5*time.Second, "three sound voters of each group are up")
+	t.Run("later", serves)
+	t.Run("a twin ends only to give way", func(t *testing.T) {
+		for _, n := range []*lab.Node{old, c.Nodes[9]} {
+			if err := n.Crashed(); err != nil && !strings.Contains(n.LogTail(10), "keep only one of the two") {
+				t.Error(err)
+			}
+			n.Forgive()
+		}
+	})
 }
