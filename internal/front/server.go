@@ -41,7 +41,9 @@ type Config struct {
 	ConnectionsMax int
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
-	Log  *slog.Logger
+	// Missed takes at once a client's word that it cannot reach the node at an address.
+	Missed func(addr string)
+	Log    *slog.Logger
 
 	tick time.Duration // tests shorten it
 }
