@@ -39,3 +39,13 @@ By reading, there are two more gaps. Twins whose maps give them different groups
 A second review found no small mend either. A replica's id has its node's number in it, so the twin that loses cannot take a new number and keep its votes. To let the successor vote only once it has every group
 would narrow the case, but groups swap their voters one by one. What is left is to route by replica, with two links, two healths and two reports for one node, which was not tried. The test now waits until no follower lags before it slows the links, and until a twin
 has given way before it writes. Which groups have swapped still depends on timing, so it may pass.
+
+**A third attempt** forced the choice each way in that test, whose cell has three groups. With the successor left, the large group stopped. With the old machine left, all three did: the successor had just caught up
+in the large one, and the old machine's first acknowledgement committed the swap. That left a joint configuration, which needs both twins for itself. So no choice mends even one such group, and the present rule is kept. These were only reasoned through:
+
+| | Why not |
+|---|---|
+| The twin that exits sends its replicas to the other | They would arrive without their witness, as suspects, and three voters with a suspect are no quorum |
+| Each group first drops the two nodes that are down | A write would then be acknowledged on two disks |
+| The successor votes nowhere until it has every group | If the old machine stays dead, as most do, two more failures in the copy stop all groups, and not only those still to copy |
+| Routes by replica | A leader takes any unknown replica on a member's node for its next voter, so the twins would replace each other for ever. It needs a rule for who counts, besides two links, healths and reports |
