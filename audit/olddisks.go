@@ -114,6 +114,7 @@ func (a *attack) strayFounder(n []*node) {
 	kill(founder)
 	reboot(founder)
 	start(founder)
+	a.vouch(n[:1]) // wrongly
 	founder.await("/readyz")
 	own := a.add()
 	a.voting(2)
@@ -145,6 +146,7 @@ func (a *attack) leftBehind(n []*node) {
 	copyDisk(founder)
 	reboot(founder)
 	start(founder)
+	a.vouch(n[:1])
 	founder.await("/readyz")
 	for range 8 {
 		a.add()

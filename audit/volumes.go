@@ -233,7 +233,6 @@ var logWrite = regexp.MustCompile(`pwrite64\(\d+<.*/(store/[^/]*\.log)>, .*, \d+
 // tornStart sees where a start first writes to the log. It then goes back to the disk as it was, and tears that write.
 func (a *attack) tornStart(n []*node) {
 	sole, trace := n[0], filepath.Join(a.dir, "trace")
-	sole.drop("--join") // after a reboot it would wait for those addresses, at which nothing runs: see soleReboot
 	time.Sleep(2 * time.Second)
 	sold := a.sellEverywhere()
 	last := a.load.sale(0)
@@ -244,6 +243,7 @@ func (a *attack) tornStart(n []*node) {
 	reboot(sole)
 	sole.wrapper = []string{"strace", "-D", "-f", "-y", "-s1", "-o", trace, "-e", "trace=pwrite64,io_submit"}
 	start(sole)
+	a.vouch(n[:1]) // see soleReboot
 	sole.await("/readyz")
 	kill(sole)
 	sole.wrapper = nil
@@ -257,6 +257,7 @@ func (a *attack) tornStart(n []*node) {
 	}
 	kept.faults.Add(2)
 	start(sole)
+	a.vouch(n[:1])
 	if !a.settle(a.doing) {
 		return
 	}

@@ -10,7 +10,8 @@ var lineage = model{"lineage"}
 const (
 	oneLog   = "two histories never pass for one log"
 	keptAll  = "a log is given up only if the other history has it all"
-	holdsOff = "an old disk that is reached does not serve"
+	noPast   = "an old disk does not serve"
+	holdsOff = "a directory that comes back against an operator's promise does not serve if it is reached"
 	exposes  = "a map exposes the disks that never made it, and no other"
 )
 
@@ -19,18 +20,17 @@ func TestLineagesPass(t *testing.T) { lineage.passes(t, "") }
 func TestEachRuleOfLineagesIsNeeded(t *testing.T) {
 	t.Parallel()
 	switches := []struct{ name, property string }{
-		{"DoubtsItself", holdsOff},
+		{"DoubtsItself", noPast},
+		{"WaitsForAnOperator", noPast},
 		{"AsksFirst", holdsOff},
-		{"AsksWithAWitness", holdsOff},
 		{"AwaitsAnswers", holdsOff},
 		{"ChecksMap", exposes},
 		{"ChecksMapOnHearing", exposes},
-		{"OwnWordBeginsLineage", oneLog},
+		{"AVouchBeginsLineage", oneLog},
 		{"LineagesDiffer", oneLog},
 		{"IgnoresOtherLineages", oneLog},
 		{"GivesWayByAncestry", keptAll},
 		{"OnlyASoleVoterGivesWay", keptAll},
-		{"OnlyIfReached", holdsOff},
 	}
 	for _, s := range switches {
 		t.Run(s.name, func(t *testing.T) { lineage.fails(t, s.name+"=false", s.property) })

@@ -64,7 +64,6 @@ type Store interface {
 	SetMap(*placement.Map)
 	Status() *engine.Status
 	Vouch(force bool)
-	Asked()
 }
 
 // An Admission is a node's place in a cluster.
@@ -205,7 +204,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { m.followMap(ctx); return nil })
-	tasks.Go(func() error { m.confirmSole(ctx); return nil })
+	tasks.Go(func() error { m.askForNewerMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	tasks.Go(func() error { return m.heedStrangers(ctx) })
 	tasks.Go(func() error { return m.heedSeeds(ctx) })

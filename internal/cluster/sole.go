@@ -8,9 +8,8 @@ import (
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
-// confirmSole is for a node that is the only one by its directory, which may be from before the cluster grew. The store may
-// take its own word for that disk only once every seed has shown a map that is no newer. One with no map may have been wiped.
-func (m *Member) confirmSole(ctx context.Context) {
+// askForNewerMap is for a node that is the only one by its directory. That may be from before the cluster grew, and the others may not know where to call it.
+func (m *Member) askForNewerMap(ctx context.Context) {
 	had := m.admission.Map
 	unchanged := func() bool { return m.gossip.News().Map.Version == had.Version }
 	if !had.Sole() {
@@ -30,7 +29,4 @@ func (m *Member) confirmSole(ctx context.Context) {
 		})
 	}
 	asking.Wait()
-	if ctx.Err() == nil && unchanged() {
-		m.store.Asked()
-	}
 }

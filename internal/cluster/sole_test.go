@@ -11,18 +11,11 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-type askingStore struct {
-	Store
-	asked bool
-}
-
-func (s *askingStore) Asked() { s.asked = true }
-
-func TestASoleNodeNeedsAMapThatIsNoNewerFromEverySeed(t *testing.T) {
-	for seed, goesOn := range map[string]bool{"itself by another name": true, "newer": false, "wiped": false, "down": false} {
+func TestASoleNodeAsksEverySeedForANewerMap(t *testing.T) {
+	for seed, learns := range map[string]bool{"itself by another name": false, "newer": true, "wiped": false, "down": false} {
 		synctest.Test(t, func(t *testing.T) {
-			m, store := open(t, t.TempDir()), &askingStore{}
-			m.config.Seeds, m.store = []string{"itself by another name", seed}, store
+			m := open(t, t.TempDir())
+			m.config.Seeds = []string{"down", seed}
 			own, _ := placement.Found("c", []placement.Node{{Name: "n1", Nonce: m.nonce}}, 1)
 			m.config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 				if addr == "down" {
@@ -47,8 +40,8 @@ func TestASoleNodeNeedsAMapThatIsNoNewerFromEverySeed(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			if m.confirmSole(ctx); store.asked != goesOn {
-				t.Errorf("with a seed that is %s, that it goes on is %v", seed, store.asked)
+			if m.askForNewerMap(ctx); m.gossip.News().Map.Version > own.Version != learns {
+				t.Errorf("with a seed that is %s, it has map %d", seed, m.gossip.News().Map.Version)
 			}
 		})
 	}

@@ -125,8 +125,8 @@ func (c *Cluster) start(ctx context.Context) error {
 		if err := writeJSON(filepath.Join(c.Dir, shapeFile), shape{c.config.Nodes, c.config.Groups}); err != nil {
 			return err
 		}
-	} else if len(c.Nodes) == 2 {
-		if err := c.vouchForPair(ctx); err != nil {
+	} else if len(c.Nodes) <= 2 {
+		if err := c.vouchForFew(ctx); err != nil {
 			return err
 		}
 	}

@@ -143,16 +143,16 @@ func writeJSON(path string, value any) error {
 	return os.Rename(file.Name(), path)
 }
 
-// vouchForPair is the operator whom two nodes wait for after a reboot. While both run, and neither knows of another
-// node, that is safe unless both directories went back, which no number of nodes would notice.
-func (c *Cluster) vouchForPair(ctx context.Context) error {
+// vouchForFew is the operator whom one or two nodes wait for after a reboot. While all run, and none knows of another
+// node, that is safe unless all directories went back, which no number of nodes would notice.
+func (c *Cluster) vouchForFew(ctx context.Context) error {
 	var operator admin.Admin
 	for _, n := range c.Nodes {
 		var o *cluster.Overview
 		if err := n.Await(ctx, func(ctx context.Context) (err error) {
 			o, err = operator.Overview(ctx, n.Addr)
 			return err
-		}); err != nil || len(o.Nodes) != 2 {
+		}); err != nil || len(o.Nodes) != len(c.Nodes) {
 			return err
 		}
 	}

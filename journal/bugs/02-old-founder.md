@@ -6,7 +6,9 @@ that were up, it elected itself and sold a seat again. It then rejoined with its
 **Cause.** A reboot raised no doubt in a sole voter, since nobody could clear it. It asked nobody, and led a term that it had led before. Raft
 takes one position for one entry, so the two logs seemed to match.
 
-**Fix.** Rule R8 in [spec/](../../spec/README.md). Both exceptions for a sole voter are deleted: it is a suspect like any other, and one of one is never a quorum.
+**The fix that stands** is [one rule](#one-rule-a-single-node-waits-too): after a reboot, a single node waits for an operator. What comes before that on this page is how it was reached, and now limits the harm of a wrong vouch.
+
+**First fix.** Rule R8 in [spec/](../../spec/README.md). Both exceptions for a sole voter are deleted: it is a suspect like any other, and one of one is never a quorum.
 
 - *It asks.* A cluster's only node vouches for itself once it has listened for 2 s, every address in `--join` has shown its map, and nobody has had a newer one.
   It listens after a mere restart too, since a directory that was left on another machine has its witness.
@@ -16,14 +18,14 @@ takes one position for one entry, so the two logs seemed to match.
 
 The model finds the bug without `SoleVoterIsDoubted`, and [lineage.murphi](../../spec/lineage.murphi) shows each part of R8 to be needed.
 
-**What cannot be mended.** Take a single node with no `--join`, and copy its directory.
+**What that left.** Take a single node with no `--join`, and copy its directory.
 
 1. It loses power, and starts again. Nobody calls, as there is nobody.
 2. It grows into five, which sell a seat. It is cut off from the others, the copy is restored, and it reboots. Nobody calls, as nobody can.
 
 Its disk, its flags and its input are the same in both. If it serves in the first, it serves its past in the second, until it meets another node. The only
 way out is to have every single node wait for an operator after every reboot. An address in `--join` makes the runs differ, and then it waits. (With its witness, it asks
-those addresses but does not wait for them.) `OnlyIfReached` is this case in the model, and `sim.TestAnOldFounderThatNobodyReaches` is marked as expected to fail.
+those addresses but does not wait for them.) That case stayed open, as `sim.TestAnOldFounderThatNobodyReaches`.
 
 **Tests.** `disks.TestAFoundersOldDiskAmongFourThatAreUp`, the original case; `disks.TestAFoundersOldDiskThatReachesNobody`; `sim.TestAnOldFounderHearsOfItsCluster`,
 `sim.TestAFounderGoesBackToTheMachineWhereItWasAlone`; `consensus/lineage_test.go`. Random runs no longer spare a sole founder's disk, and half of those that begin with one node grow and then roll it back.
@@ -112,9 +114,23 @@ It found no innocent disk exposed: not in 8,000 seeds that began with one node, 
 By reading, the marked case can last. An old disk that has served unreached may have made as many maps as its copy did, and then adopts none of theirs. Only a node with a replica can then stop it.
 Another review read these mends, and found nothing. A turn takes events and requests under one lock and runs every event first, and a map is offered only once it is in the log.
 
-**Is anything left to try?** Not for the marked case. Whatever could tell the two runs apart was written after the copy was taken, so it is on another node, in a client, or outside the directory.
-No node is reached, and a new client knows nothing. A second witness that outlives a reboot would catch a restored volume, but not a restored machine, nor one that was left behind, so the pair would stand.
-That leaves waiting for an operator at every start of a single node, and an address in `--join` already asks for that after a reboot.
+## One rule: a single node waits too
 
-By reading, a directory that was left behind in the middle of a join also serves its past while it reaches nobody, if its log is level with its map. But its copy cannot have served without a vouch, and
-the guarantees assume that nobody goes back after one. To wait there too would stop every founder that restarts beside a dead newcomer.
+Every hole above began the same way: a node took its own word for its disk. The two runs show only that it cannot serve in the first and refuse in the second. It can wait in both, as two nodes do ([B12](12-two-voters.md)),
+and a wait is better than a stale read. The brief asks that data survive a restart, and that a replica which cannot confirm that it is current delay; it does not ask that one node come back unaided.
+
+**Fix.** The exception is deleted, and R4 holds for all: a suspect is no quorum of one. So an old disk can serve in only two ways, whoever it reaches:
+
+- With no witness, an operator must vouch for it, and is wrong.
+- With its witness, it was left on a machine while a copy went on elsewhere. That copy had no witness, so an operator vouched for it, and has gone back all the same.
+
+[Assumption 3](../../docs/guarantees.md#what-is-assumed) has always excluded both. The rule also stops a single node that never grew from serving a restored disk unasked.
+In the model, "an old disk does not serve" now holds with no condition on who is reached, and fails without `WaitsForAnOperator`.
+
+The rest of R8 stays, for an operator who errs, and for a directory that was left behind under an earlier version, whose copy needed no vouch. Such a directory sees just what a restarted process sees,
+so while it reaches nobody, only a vouch at every start of the process could stop it. That would not be a better word than the one that was broken.
+
+**Tests.** `sim.TestAnOldFounderThatNobodyReaches`, no longer marked, with a planted bug; `disks.TestAFoundersOldDiskThatReachesNobody`, which now has no other node in `--join`.
+
+**Cost.** After every reboot, a cluster of one node serves nothing until `tappet node vouch`, and says so. The same goes for one that has lost its witness otherwise, or that ended in the middle of `init`.
+A restart of the process needs nobody. `tappet dev` vouches for its own node, as for its pair. No format or protocol changes.

@@ -10,8 +10,8 @@ import (
 )
 
 // R8. A sole voter commits without anybody's answer. If its disk is from before the group grew, it makes
-// a second history, whose positions may be the very ones of the first. So it listens before it stands,
-// and whenever it is taken at its word it begins a lineage. Replicas of two lineages only tell each other so.
+// a second history, whose positions may be the very ones of the first. Only an operator can rule that out (R4), and
+// this file limits the harm if they are wrong. It listens before it stands, and a vouch begins a lineage. Replicas of two lineages only tell each other so.
 
 // ListenTicks is how long a sole voter that has started gives any other node to call. They try twice a second.
 const ListenTicks = 100
@@ -109,13 +109,6 @@ func (r *Replica) ShareExposure() {
 
 // isolated reports whether the replica knows of no other node that has, or is to have, a part in its group.
 func (r *Replica) isolated() bool { return r.config.Alone(r.id) && len(r.acquaintances()) == 1 }
-
-// TakeOwnWord is for a cluster's only node, once it has asked whoever it can. Nobody else could ever end its doubt.
-func (r *Replica) TakeOwnWord() {
-	if r.isolated() {
-		r.trust(recovery.Suspect)
-	}
-}
 
 // beginLineage names it by the generation, which no other start has drawn. It goes to disk before the standing does.
 func (r *Replica) beginLineage() {

@@ -10,14 +10,14 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// rebootAlone leaves a sole voter leading on its own word.
+// rebootAlone leaves a sole voter leading on an operator's word.
 func (r *rig) rebootAlone() {
 	r.restartAs(recovery.Suspect)
 	r.tick(2 * ListenTicks)
 	r.expect(r.standing == recovery.Suspect && !r.Leads(), "a suspect elected itself")
-	r.TakeOwnWord()
+	r.Vouch(recovery.Suspect)
 	r.tick(2 * retryTicks)
-	r.expect(r.Serving(), "it does not serve on its own word")
+	r.expect(r.Serving(), "it does not serve once it is vouched for")
 }
 
 // grown is node 2's report of a group that has gone on with three voters.
@@ -55,23 +55,17 @@ func TestASoleVoterIsHandedNoLead(t *testing.T) {
 	r.expect(!r.Leads(), "it has elected itself")
 }
 
-func TestASoleVoterDoesNotTakeItsOwnWordAgainstItsWitnessOrBesideOthers(t *testing.T) {
+func TestAVouchIsNotTakenAgainstASoleVotersWitness(t *testing.T) {
 	r := newRig(t, 1)
 	r.restartAs(recovery.Amnesiac)
-	r.TakeOwnWord()
+	r.Vouch(recovery.Suspect)
 	r.expect(r.standing == recovery.Amnesiac, "a known rollback left it with standing %d", r.standing)
-
-	r = newRig(t, 1)
-	r.restartAs(recovery.Suspect)
-	r.want(1, 2)
-	r.TakeOwnWord()
-	r.expect(r.standing == recovery.Suspect, "it spoke for itself, though it knows of another node")
 }
 
 func TestALineageIsOnDiskBeforeTheReplicaIsSound(t *testing.T) {
 	r := newRig(t, 1)
 	r.restartAs(recovery.Suspect)
-	r.TakeOwnWord()
+	r.Vouch(recovery.Suspect)
 	for ; r.replay()[7].standing == recovery.Sound; r.records = r.records[:len(r.records)-1] {
 		r.expect(r.replay()[7].lineage == r.generation, "it would start sound in the lineage %x", r.replay()[7].lineage)
 	}

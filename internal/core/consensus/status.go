@@ -84,8 +84,6 @@ func (r *Replica) waitingFor() string {
 		return "to catch up and be made a voter"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
-	case r.standing == recovery.Suspect && r.isolated():
-		return "to learn whether the cluster has grown since this disk was written. A cluster's only node goes on once every address in --join has answered: correct those or, " + vouchAdvice
 	case r.standing == recovery.Suspect && r.needsVouch():
 		return "for an operator, as a group of one or two cannot show that this disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:

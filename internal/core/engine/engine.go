@@ -74,8 +74,6 @@ type Config struct {
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so, or a Late one if that promised nothing; any other joins empty.
 	Found, Late bool
-	// Asking means that other nodes are being asked for a newer map, until Asked is called.
-	Asking bool
 	// Scripted is for tests that hand out maps which group 0 has not made.
 	Scripted bool
 	// Leases lets leaders answer reads without asking, at the price of an
@@ -115,8 +113,7 @@ type Engine struct {
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
-	exposed bool           // its sole voters have been told that the disk is old
-	soleBy  *placement.Map // the one that it started with, if by that it is the only node, until it has taken its own word
+	exposed bool // its sole voters have been told that the disk is old
 	space   Space
 
 	heardMap, checkedMap uint64 // versions: see checkMap
@@ -139,9 +136,6 @@ func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
-	if c.Map.Sole() {
-		e.soleBy = c.Map
-	}
 	for _, s := range c.Stored {
 		e.start(s)
 		e.Group(s.Group).Restarted()
@@ -250,9 +244,6 @@ func (e *Engine) vouch(worst recovery.Standing) {
 	}
 }
 
-// Asked says that nobody who was asked has a newer map.
-func (e *Engine) Asked() { e.Asking = false }
-
 // warnSoleVoters is R8: a sign that the disk is old, from any group, holds for all that have nobody to ask.
 func (e *Engine) warnSoleVoters() {
 	awaits := func(h *hosted) bool { return h.Replica().AwaitsAnswers() }
@@ -290,21 +281,6 @@ func (e *Engine) shareExposure() {
 	e.exposed = true
 	for _, h := range e.replicas {
 		e.touch(h.id).Replica().ShareExposure()
-	}
-}
-
-// takeOwnWord is R8: a cluster's only node vouches for itself, unless it has heard that it is not the only one.
-func (e *Engine) takeOwnWord() {
-	if e.soleBy == nil || e.Asking || e.ticks < consensus.ListenTicks {
-		return
-	}
-	version := e.soleBy.Version
-	e.soleBy = nil
-	if e.Map.Version > version || e.heardOfMapAfter(version) {
-		return
-	}
-	for _, h := range e.replicas {
-		e.touch(h.id).Replica().TakeOwnWord()
 	}
 }
 
@@ -376,7 +352,6 @@ func (e *Engine) tick() {
 	} else if len(e.replicas) < before {
 		e.findNeighbours()
 	}
-	e.takeOwnWord()
 	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()

@@ -98,3 +98,12 @@ func SettledOn(nodes int) func(*admin.Status) bool {
 			!slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return !slices.Equal(g.Voters, g.Members) })
 	}
 }
+
+// Vouch gives an operator's word for a node that may still be starting.
+func Vouch(t *testing.T, c *lab.Cluster, n *lab.Node) {
+	t.Helper()
+	Eventually(t, func() error {
+		_, err := c.Tappet(t.Context(), "node", "vouch", n.Addr)
+		return err
+	})
+}

@@ -34,7 +34,7 @@ func (c stage) keepOnly(m *machine) {
 	m.tell(next)
 }
 
-// The founder goes back to when it was alone, and is reached. If it has since taken its own word, its old log is of another lineage.
+// The founder goes back to when it was alone, and is reached. If it has since been vouched for, its old log is of another lineage.
 func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
 	for _, reboots := range []int{0, 1} {
 		t.Run(fmt.Sprint(reboots), func(t *testing.T) {
@@ -43,7 +43,7 @@ func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
 				c.n1.backUp()
 				for range reboots {
 					c.n1.reboot()
-					c.n1.start()
+					c.startAndVouch(c.n1)
 					c.elected(c.n1)
 				}
 				c.growToFive()
@@ -60,15 +60,13 @@ func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
 func (c stage) leaveAndGoBack() (newer *inode) { return c.goBackAfter(c.growToFive) }
 
 // goBackAfter has the founder move while it is alone, and later go back to its first machine, whose witness vouches for what was left there.
-// It returns the directory that has gone on.
+// That breaks the promise of whoever vouched for the move. It returns the directory that has gone on.
 func (c stage) goBackAfter(meanwhile func()) (newer *inode) {
 	c.set(c.n1, "old")
 	c.n1.kill()
 	directory, witness, plan := c.n1.fs.find(dataRoot).copy(), c.n1.fs.find(witnessRoot), c.n1.plan
 	c.n1.restartWith(newDirectory())
-	if !plan.Sole() {
-		c.n1.process.vouch(c.n1.process.engine.Vouch)
-	}
+	c.n1.process.vouch(c.n1.process.engine.Vouch)
 	c.elected(c.n1)
 	meanwhile()
 
@@ -91,9 +89,8 @@ func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
 	})
 }
 
-// It sees just what it would see had it only rebooted, and never grown: see journal/bugs/02-old-founder.md.
+// It sees just what it would see had it only rebooted, and never grown, so it waits in both cases: see journal/bugs/02-old-founder.md.
 func TestAnOldFounderThatNobodyReaches(t *testing.T) {
-	known.Bug(t, 2, `a commit without a quorum|two leaders in a term|a committed entry was lost|two configurations`)
 	scenario(t, one, func(c stage) {
 		c.set(c.n1, "old")
 		c.n1.backUp()

@@ -179,7 +179,7 @@ func (s *simulation) guardTurn(p *process) {
 			s.guardWin(g, sh)
 		}
 		sh.forced = sh.forced || p.forced
-		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !p.vouched && !sh.forced && !s.mayTakeOwnWord(p) {
+		if sh.standing != recovery.Sound && r.Standing() == recovery.Sound && !p.vouched && !sh.forced {
 			s.guardClearing(g, sh)
 		}
 		sh.standing, sh.forced = r.Standing(), sh.forced && r.WantsCheckpoint()
@@ -214,11 +214,6 @@ func (s *simulation) guardCommit(g int, sh *shadow, before *membership.Config) {
 	if !byOld && !(l.quorum(before, sh.acks, sh.config.Index) && l.quorum(sh.config, sh.acks, sh.applied)) {
 		s.breached("a commit without a quorum: group %d, index %d, %v in term %d had %+v of %+v", g, sh.applied, sh.id, sh.memory.term, sh.acks, *before)
 	}
-}
-
-// mayTakeOwnWord is R8: the node is the only one by its map, and has listened for two seconds of its own clock.
-func (s *simulation) mayTakeOwnWord(p *process) bool {
-	return p.plan.Sole() && p.Now()-p.clockAtStart >= 2*sec-consensus.TickInterval
 }
 
 // guardClearing is R5: the replica's disk holds a committed entry that was made after its process started.

@@ -389,7 +389,7 @@ func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
 	})
 }
 
-// Nobody could clear it, and nobody says that another disk is newer.
+// Nobody but an operator can clear it.
 func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
 	scenario(t, three, func(c stage) {
 		c.move(c.n1)
@@ -397,7 +397,7 @@ func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
 		c.keepOnly(c.n1)
 		c.wait(100 * ms)
 		c.n1.reboot()
-		c.n1.start()
+		c.startAndVouch(c.n1)
 		c.set(c.elected(c.n1), "with no operator")
 	})
 }

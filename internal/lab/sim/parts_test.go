@@ -140,7 +140,7 @@ func TestASoleNodeWaitsForAMissingFile(t *testing.T) {
 				_, _, err := disk.Open(c.n1.diskConfig(c.plan))
 				c.expect(err != nil, "it started without its %s", part)
 				putBack()
-				c.n1.start()
+				c.startAndVouch(c.n1)
 				c.allServe()
 			})
 		})

@@ -191,11 +191,14 @@ var plantedBugs = []plantedBug{
 		"AnOldDirectoryBesideOneDeceiverOfTwoVoters/2", "two leaders in a term"},
 	{"a sole node that does not mind what it hears",
 		"core/engine/peers.go", "p != nil && p.mapVersion > version", "p != nil && p.mapVersion > version && !BUG",
-		"AnOldFounderHearsOfItsCluster/1", secondHistory},
+		"AFounderThatHasHeardOfANewerMapWaitsForIt/cut_off", secondHistory},
+	{"a sole node that takes its own word",
+		"core/engine/engine.go", "\te.warnSoleVoters()", "if BUG && e.Map.Sole() && e.ticks == consensus.ListenTicks { e.Vouch() }\ne.warnSoleVoters()",
+		"AnOldFounderThatNobodyReaches", secondHistory},
 	{"a sole voter that does not listen",
 		"core/consensus/replica.go", "if !r.listening() {", "if !r.listening() || BUG {",
 		"AFounderGoesBackToTheMachineWhereItWasAlone", secondHistory},
-	{stopsListening,
+	{"a sole voter that stops listening before the map has come",
 		"core/engine/engine.go", "Warn(warned)", "Warn(warned && !BUG)",
 		"AFounderThatHearsOfANewerMapGoesOnListening", secondHistory},
 	{"an old disk that is old only in the groups that have grown",
@@ -511,13 +514,11 @@ const (
 	neverGivesWay    = "a leader that sees no rival"
 	neverHangsUp     = "a queue left behind"
 	judgedByItsCell  = "a node that is willing only if its cell has a majority"
-	stopsListening   = "a sole voter that stops listening before the map has come"
 )
 
 // In these bugs' scenarios another rule covers for them, so that is off both with the bug and without.
 var covered = map[string]string{
 	"a leader that resigns for the jam of its own snapshots": "a snapshot dropped for its term",
-	"a sole node that does not mind what it hears":           stopsListening,
 	"one voter removed without joint consensus":              "two of two with a suspect|" + noGuards,
 	"loyalty to stragglers":                                  lateFramesHeeded,
 	"promises to stragglers":                                 lateFramesHeeded,

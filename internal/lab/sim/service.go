@@ -56,14 +56,13 @@ type survey struct {
 // A need is one set of voters, and where those of them are that have their data.
 type need struct {
 	voters         int
-	sole           bool
 	sound, suspect nodeSet
 }
 
-// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, and all of 3 or 4. A cluster's only node needs just itself.
+// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, and all of 3 or 4.
 func (n need) metBy(set nodeSet) bool {
 	counted := (set & (n.sound | n.suspect)).size()
-	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) > n.voters || n.sole && counted == 1
+	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) > n.voters
 }
 
 // entitles reports whether the machines are all that the group should need.
@@ -144,7 +143,7 @@ func (s *simulation) survey() *survey {
 	}
 	for g := range s.ledgers {
 		for _, voters := range s.ledgers[g].voterSets() {
-			n := need{voters: len(voters), sole: s.plan.Sole()}
+			n := need{voters: len(voters)}
 			for _, id := range voters {
 				m := s.machine(id.Node())
 				switch r := m.replica(g); {

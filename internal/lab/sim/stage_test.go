@@ -151,6 +151,12 @@ func (c stage) asksToBeVouchedFor(m *machine) {
 	c.expect(strings.Contains(c.status(m).Waiting, "tappet node vouch"), "%v does not say what would end its wait", m)
 }
 
+// startAndVouch is what a cluster's only node needs after a reboot.
+func (c stage) startAndVouch(m *machine) {
+	m.start()
+	m.process.vouch(m.process.engine.Vouch)
+}
+
 // forceVouch is the only word that a replica may take later, once it has saved a snapshot.
 func (p *process) forceVouch() {
 	p.vouch(func() {

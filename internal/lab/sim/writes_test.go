@@ -121,7 +121,9 @@ func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 // restartAndRead returns at the first answer, which is due as soon as the only node has listened for others.
 // That outlasts a request, so a second one follows the first.
 func (c stage) restartAndRead() {
-	c.n1.start()
+	if c.n1.start(); c.status(c.n1).Doubted {
+		c.n1.process.vouch(c.n1.process.engine.Vouch)
+	}
 	first := c.begin(c.n1, reading)
 	if c.within(consensus.ListenTicks*consensus.TickInterval-group.Deadline, 100*µs, first.Answered); !first.Answered() {
 		c.do(c.n1, reading)

@@ -56,7 +56,7 @@ type Config struct {
 	Self       placement.NodeID
 	Map        *placement.Map
 
-	Found, Late, Asking bool // see engine.Config
+	Found, Late bool // see engine.Config
 	// FirstSync, if set, is called before the engine hears that anything is on the disk, and so before it promises anything.
 	FirstSync func() error
 
@@ -136,7 +136,7 @@ func Open(c Config) (*Loop, error) {
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
-		Found: c.Found, Late: c.Late, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
@@ -252,9 +252,6 @@ func (l *Loop) Vouch(force bool) {
 		l.inbox.addEvent((*engine.Engine).Vouch)
 	}
 }
-
-// Asked says that nobody who was asked has a newer map.
-func (l *Loop) Asked() { l.inbox.addEvent((*engine.Engine).Asked) }
 
 // SetShortOfMemory has the node act as if its data were at the limit, or no longer.
 func (l *Loop) SetShortOfMemory(short bool) {

@@ -11,8 +11,8 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
-// A founder's old disk starts while the cluster that it grew into is stopped. It waits if --join names one of the others.
-// If not it serves its past, and must stop for good once they are back, without passing its log for theirs (B2).
+// A founder's old disk starts while the cluster that it grew into is stopped. It waits for an operator.
+// If one is wrong to vouch, it serves its past, and must stop for good once they are back, without passing its log for theirs (B2).
 func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	founder, backup := c.Nodes[0], t.TempDir()
@@ -27,13 +27,14 @@ func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 	e2e.SetEverywhere(t, c, time.Minute, "sold")
 	c.Each((*lab.Node).Kill)
 
-	e2e.SetFlag(founder, "--join", c.Nodes[1].Peer)
-	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start()))
-	e2e.AwaitLog(t, &founder.Process, "every address in --join has answered") // which it says after 5 s
-	founder.Kill()
-
 	e2e.SetFlag(founder, "--join", founder.Peer)
-	e2e.NoError(t, founder.Start())
+	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start()))
+	e2e.AwaitLog(t, &founder.Process, "cannot show that this disk was not rolled back") // which it says after 5 s
+	if unanswered := e2e.ReadEverywhere(t, c, time.Second, "sold"); unanswered == 0 {
+		t.Error("the old founder serves")
+	}
+
+	e2e.Vouch(t, c, founder)
 	e2e.SetEverywhere(t, c, time.Minute, "sold again")
 
 	e2e.NoError(t, errors.Join(c.Nodes[1].Start(), c.Nodes[2].Start()))
@@ -65,7 +66,9 @@ func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
 	e2e.AskLeader(t, c, "SET", "seat", "sold")
 	c.Each((*lab.Node).Kill)
 
-	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start(), c.WaitServing(t.Context())))
+	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start()))
+	e2e.Vouch(t, c, founder)
+	e2e.NoError(t, c.WaitServing(t.Context()))
 	growTo(2)
 	e2e.NoError(t, errors.Join(c.Nodes[1].Start(), c.Nodes[2].Start()))
 	time.Sleep(5 * time.Second) // they call twice a second
@@ -97,7 +100,9 @@ func meetNewcomer(t *testing.T, story string) {
 	home := slices.Clone(founder.Argv)
 	e2e.SetFlag(founder, "--dir", elsewhere)
 	e2e.SetFlag(founder, "--witness-dir", t.TempDir()+"/witness")
-	e2e.NoError(t, errors.Join(os.CopyFS(elsewhere, os.DirFS(founder.Dir)), founder.Start(), c.WaitServing(t.Context())))
+	e2e.NoError(t, errors.Join(os.CopyFS(elsewhere, os.DirFS(founder.Dir)), founder.Start()))
+	e2e.Vouch(t, c, founder)
+	e2e.NoError(t, c.WaitServing(t.Context()))
 	e2e.AskLeader(t, c, "SET", "seat", "sold")
 	newcomer, err := c.Add(t.Context())
 	e2e.NoError(t, err)

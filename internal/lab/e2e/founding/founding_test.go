@@ -26,6 +26,9 @@ func TestSmallClustersKeepTheirData(t *testing.T) {
 		for _, n := range c.Nodes {
 			e2e.NoError(t, n.Start())
 		}
+		if nodes == 1 { // nobody else can show that its disk is current (B2)
+			e2e.Vouch(t, c, c.Nodes[0])
+		}
 		e2e.NoError(t, c.WaitServing(t.Context()))
 		intact()
 	}

@@ -148,7 +148,7 @@ func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
 	}
 }
 
-// All nodes have been reserved, and all but the one that decides end before they hear of the founding. The only node of a cluster ends just after.
+// All nodes have been reserved, and all but the one that decides end before they hear of the founding. The only node of a cluster ends just after, and does need one.
 func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
 	for _, nodes := range []int{1, 5} {
 		c := e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 2})
@@ -182,6 +182,9 @@ func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
 		giveUp()
 		for _, n := range c.Nodes {
 			e2e.NoError(t, n.Start())
+		}
+		if nodes == 1 { // it may be a copy from that moment (B2)
+			e2e.Vouch(t, c, c.Nodes[0])
 		}
 		e2e.NoError(t, c.WaitServing(t.Context()))
 		e2e.PlantKeys(t, c)()

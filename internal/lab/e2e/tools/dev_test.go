@@ -68,16 +68,18 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 	}
 }
 
-// Two nodes wait for an operator after a reboot (B12), and dev is theirs.
-func TestDevResumesTwoNodesAfterAReboot(t *testing.T) {
-	dir, port := t.TempDir(), freePorts(t, 2)
-	for _, boot := range []string{"first", "second"} {
-		t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(dir, boot))
-		dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, boot+".log"), Argv: []string{e2e.Binary, "dev", "--dir", dir, "--port", port, "--nodes", "2", "--groups", "2"}}
-		e2e.NoError(t, dev.Start())
-		t.Cleanup(dev.Kill)
-		e2e.AwaitLog(t, dev, "Every group serves")
-		dev.Stop()
+// One or two nodes wait for an operator after a reboot (B2, B12), and dev is theirs.
+func TestDevResumesOneOrTwoNodesAfterAReboot(t *testing.T) {
+	for _, nodes := range []string{"1", "2"} {
+		dir, port := t.TempDir(), freePorts(t, 2)
+		for _, boot := range []string{"first", "second"} {
+			t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(dir, boot))
+			dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, boot+".log"), Argv: []string{e2e.Binary, "dev", "--dir", dir, "--port", port, "--nodes", nodes, "--groups", "2"}}
+			e2e.NoError(t, dev.Start())
+			t.Cleanup(dev.Kill)
+			e2e.AwaitLog(t, dev, "Every group serves")
+			dev.Stop()
+		}
 	}
 }
 
