@@ -7,8 +7,9 @@
 
 **Fix.** The controller mixes old cells again only while every node that is to stay is up.
 
-**Test.** `controller.TestCellsAreMixedAgainOnlyOnceAllNodesAreUp`.
+**Test.** `controller.TestMixingCostsNoGroupItsSpreadWhileANodeIsDown`.
 
 **Cost.** Old cells stay as they are until a dead node is back, removed or replaced.
 
 **Review.** The test fails without the fix. A node that goes down only after the mixing has begun can still have that effect on the groups that have yet to move, as during any other move.
+That is [B87](87-a-move-that-could-wait.md), whose rule has replaced this fix, and whose test includes this one.

@@ -109,7 +109,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		c.newcomers, c.newcomersSince = n, now
 	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {
 		next.ArrangeCells()
-	} else if n == 0 && !c.mixed && v.AllUp() { // too slow for every round; and a group takes any zone before a node that is down
+	} else if n == 0 && !c.mixed { // too slow for every round
 		c.mixed = !next.MixAgain()
 	}
 	next.StartMoves(v)

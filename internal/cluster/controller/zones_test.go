@@ -36,14 +36,20 @@ func TestCellsThatAnEarlierBuildMixedBadlyAreMixedAgain(t *testing.T) {
 }
 
 // Without its second c, a group that gave up a b would have to take a third a.
-func TestCellsAreMixedAgainOnlyOnceAllNodesAreUp(t *testing.T) {
-	n := newNode(badlyMixed(), kv.New())
-	n.down = 11
-	if m := n.steerAWhile(); !placement.Zones(m.Zone).Spread(m.Groups[0].Members) {
-		t.Fatalf("a group that would have outlived any zone was sent to %v", m.Groups[0].Members)
+func TestMixingCostsNoGroupItsSpreadWhileANodeIsDown(t *testing.T) {
+	for _, begun := range []bool{false, true} {
+		m := badlyMixed()
+		if begun {
+			m.MixAgain()
+		}
+		n := newNode(m, kv.New())
+		n.down = 11
+		if m := n.steerAWhile(); !placement.Zones(m.Zone).Spread(m.Groups[0].Members) {
+			t.Fatalf("begun: %v; a group that would have outlived any zone was sent to %v", begun, m.Groups[0].Members)
+		}
+		n.down = 0
+		checkSpread(t, n.steerAWhile())
 	}
-	n.down = 0
-	checkSpread(t, n.steerAWhile())
 }
 
 func checkSpread(t *testing.T, m *placement.Map) {

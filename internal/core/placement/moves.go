@@ -62,6 +62,9 @@ func (m *Map) StartMoves(v *View) {
 		if len(members) < len(g.Members) && m.Newcomers() > 0 {
 			continue // one of those is about to fill the place, and four voters can lose only one
 		}
+		if spread := Zones(m.Zone).Spread; spread(g.Members) && !spread(members) && !v.AllUp() && !slices.ContainsFunc(g.Members, leaving) {
+			continue // it would take any zone before a node that is down, and this move can wait
+		}
 		if g.Moving() {
 			// Only losing a member is reason to change course.
 			if slices.ContainsFunc(g.Members, leaving) {
