@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -80,5 +81,45 @@ func TestAHollowOfOneFrameBringsNoReplicaBack(t *testing.T) {
 	}
 	if got := r.standings(); got != "2:sound" {
 		t.Errorf("it has %q", got)
+	}
+}
+
+// The cluster has since shrunk to this node. Its witness exposes a rollback, and it is restarted before it is vouched for (B85).
+func TestAnOldHollowDoesNotKeepASoleNodeFromStarting(t *testing.T) {
+	for _, story := range []string{"the end is gone", "the end is put back", "a file that it needs is gone too"} {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(errors.Join(store(d, 1, 2), store(d, 2, 2)))
+		r.damage("1-2.snapshot")
+		d, _ = r.start()
+		for index := uint64(3); index < 7; index++ {
+			r.must(store(d, 2, index))
+			d.Hollow(d.LastBatch())
+		}
+		r.must(store(d, 1, 3))
+		needed := r.segment(int(d.who.Newest))
+		if _, err := os.Stat(r.segment(4)); err == nil {
+			t.Fatal("there is no hollow")
+		}
+		r.must(errors.Join(store(d, 2, 7), store(d, 2, 8)))
+		newest := r.segment(int(d.who.Newest))
+		end, err := os.ReadFile(newest)
+		r.must(errors.Join(err, os.Truncate(newest, 0)))
+
+		r.Sole, r.Groups = true, []placement.GroupID{1, 2}
+		r.start()
+		switch story {
+		case "the end is put back":
+			r.must(os.WriteFile(newest, end, 0o600))
+		case "a file that it needs is gone too":
+			r.must(os.Remove(needed))
+			if _, _, err := Open(r.Config); err == nil {
+				t.Error("it starts without a group")
+			}
+			continue
+		}
+		if got := r.standings(); got != "1:amnesiac 2:amnesiac" {
+			t.Errorf("%s: it has %q", story, got)
+		}
 	}
 }

@@ -86,12 +86,17 @@ type reading struct {
 	gap      bool  // some of it comes after the latest frame
 	broken   bool  // some of the rest is not at a fork
 	bridged  bool  // some of it may be a hollow
+
+	groups  []placement.GroupID // that the node should have
+	frames  int                 // so far
+	wholeAt int                 // how many came before the latest fork that found all those groups whole
 }
 
 func (r *reading) Gap(damage error) { r.damage, r.gap = damage, true }
 
-func (r *reading) Beheaded(damage error) {
-	if r.damage, r.broken = damage, true; r.cause == nil || !r.bridged {
+func (r *reading) Beheaded(damage error, after int) {
+	r.damage, r.broken = damage, r.broken || after >= r.wholeAt
+	if r.cause == nil || !r.bridged {
 		r.cause = damage
 	}
 }
@@ -99,7 +104,10 @@ func (r *reading) Beheaded(damage error) {
 func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	d := wire.NewDecoder(data)
 	h, previous := decodeHead(&d), r.end.Last
-	if r.gap {
+	if h.doubt == recovery.Amnesiac && !slices.ContainsFunc(r.groups, r.lacks) { // earlier damage has cost nothing, which the fork's doubt would hide
+		r.broken, r.wholeAt = false, r.frames
+	}
+	if r.frames++; r.gap {
 		// A fork followed an end that was known to be short. With the rest put back, it does not fit.
 		r.broken = r.broken || h.doubt != recovery.Amnesiac
 		r.cross(&h, previous)
@@ -117,6 +125,10 @@ func (r *reading) Frame(frame wal.Mark, data []byte) error {
 		}
 	}
 	return d.Err()
+}
+
+func (r *reading) lacks(g placement.GroupID) bool {
+	return r.replicas[g] == nil || r.replicas[g].Interrupted()
 }
 
 // cross judges the gap between a frame and the next that was found.
@@ -141,7 +153,7 @@ func (r *reading) cross(h *head, previous wal.Mark) {
 func (d *Disk) weighDamage(standing recovery.Standing, read *reading) error {
 	lost, endIsGone := 0, read.gap && standing != recovery.Sound
 	for _, g := range d.Groups {
-		if s := read.replicas[g]; s == nil || s.Interrupted() || endIsGone {
+		if read.lacks(g) || endIsGone {
 			lost++
 		}
 	}

@@ -130,7 +130,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		return nil, nil, err
 	}
 
-	read := &reading{replicas: consensus.Replay{}}
+	read := &reading{replicas: consensus.Replay{}, groups: c.Groups}
 	begin := func(segment uint64) error {
 		who.Newest = segment
 		return d.writeJSON(identityFile, who)

@@ -16,8 +16,8 @@ type Reader interface {
 	Frame(Mark, []byte) error
 	// Gap says that frames are damaged or missing here. After the last frame, it says that some may be.
 	Gap(damage error)
-	// Beheaded says, at the end, that the log should have begun earlier.
-	Beheaded(damage error)
+	// Beheaded says, at the end, that a file is missing, which belongs after so many frames.
+	Beheaded(damage error, after int)
 }
 
 // Open replays the log in the directory, which must exist, and readies it for appending. It changes nothing.
@@ -29,13 +29,14 @@ func Open(config Config, reader Reader) (*Log, error) {
 		return nil, err
 	}
 	var missing uint64 // the latest such segment
+	var missingAfter int
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, segmentName, &number); err != nil || name != fmt.Sprintf(segmentName, number) {
 			continue
 		}
 		if n := len(r.segments); n > 0 && r.segments[n-1].number != number-1 {
-			missing = number - 1
+			missing, missingAfter = number-1, r.frames
 		}
 		err := ReadFile(uncached{r.FS}, r.path(number), r.load)
 		if err == nil {
@@ -46,7 +47,7 @@ func Open(config Config, reader Reader) (*Log, error) {
 		}
 	}
 	if r.first > r.oldest {
-		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"))
+		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"), 0)
 	}
 	if !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
 		missing = r.Newest
@@ -54,7 +55,7 @@ func Open(config Config, reader Reader) (*Log, error) {
 	if missing > r.replayed {
 		reader.Gap(r.damage(missing, "it is missing"))
 	} else if missing != 0 { // the frames after it show whether it held any
-		reader.Beheaded(r.damage(missing, "it is missing"))
+		reader.Beheaded(r.damage(missing, "it is missing"), missingAfter)
 	}
 	if r.hidden != nil {
 		reader.Gap(r.hidden)
@@ -78,6 +79,7 @@ type replay struct {
 	contents   []byte // of one segment
 	unreadable []int  // the offsets of its bad blocks, which read as zeros
 
+	frames int    // so far
 	first  uint64 // the segment of the oldest frame
 	hidden error  // a bad sector is where the frame after the newest would be
 }
@@ -138,6 +140,7 @@ func (r *replay) scan(number uint64) error {
 		at += r.frameBytes(len(f.data))
 		r.readBytes += int64(r.frameBytes(len(f.data)))
 		r.replayed, end = number, at
+		r.frames++
 	}
 	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
 	r.offset, r.fileBytes = int64(end), int64(len(r.contents))
