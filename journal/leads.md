@@ -35,13 +35,14 @@ What was seen once, and what became of it.
   On two small sizes that gives the very same counts as Rumur's own search, and it finds the violations of the three switches that were tried.
 - **`TestBadInputHarmsNobodyElse` got `MOVED` for its 8 MiB `MSET`, once, on a busy machine.** No bug of the store's. With six busy processes to a core, a leader that reads such a command is replaced by an election before it has run it:
   in 31 of 60 runs, and in 24 of 60 at `f1ed660`, before links were bounded. One leader must still come through all of the test's input. It may begin again only if the kernel shows that the nodes waited 250 ms for a CPU, so on a quiet machine it is as strict as it was.
+- **A received snapshot was saved before its lineage was checked.** That is [B84](bugs/84-a-snapshot-of-another-history.md).
+- **An old founder that served while unreached may make as many maps as its copy did.** It no longer serves, unless an operator is wrong ([B2](bugs/02-old-founder.md#one-rule-a-single-node-waits-too)).
+- **A cluster that had shrunk to one node might refuse to start over an old hollow.** It did: [B85](bugs/85-an-old-gap-stops-a-single-node.md).
+- **`tappet node vouch` might say that a node trusts its disk while it waits.** It did: [B86](bugs/86-what-a-vouch-says.md).
+- **A node that dies after old cells have begun to be mixed could cost a group its spread.** That is [B87](bugs/87-a-move-that-could-wait.md).
 
 ## Still to be tried
 
 Each was found by reading, and has no test yet.
 
-- **A received snapshot is saved before its lineage is checked** (`receiveSnapshot`). One of another history, at the very index of the replica's own, would overwrite that. No way was found to make such a leader send one.
-- **An old founder that served while unreached may make as many maps as its copy did,** and then adopts none of theirs, so only a node with a replica stops it ([B2](bugs/02-old-founder.md)).
-- **A cluster that has shrunk to one node,** and still has a gap of [B73](bugs/73-a-lost-group-fills-disks.md) among its spare files, may refuse to start after a later rollback.
-- **A node that dies after old cells have begun to be mixed again** can still cost a group its spread over zones ([B81](bugs/81-mixing-during-an-outage.md)).
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.

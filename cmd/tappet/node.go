@@ -38,10 +38,11 @@ one leaves by itself. Until it has, the name is refused, and NAME@NUMBER says wh
 		Use:   "vouch ADDRESS",
 		Short: "Tell a waiting node that its disk is current",
 		Long: `After a reboot, a node does not count until enough of the others show that its disk was not
-rolled back. When they cannot, this gives your word instead.
+rolled back. When they cannot, or there are none, this gives your word instead.
 
 Use it only if the disk was not restored from a backup or a snapshot, and loses nothing that
 was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.
+So they can if a copy of the directory that was left on another machine is ever started again.
 
 Where the node knows that its disk is damaged, or is not the one that it last ran on, your word
 is not taken without --force. That is safe only if this is the node's newest directory, whole,
@@ -55,8 +56,10 @@ and nothing has been served since it last ran on it.`,
 			case v.Refused > 0:
 				return fmt.Errorf("%s now trusts its disk in %d groups, but not in %d, where it knows that it has lost something. "+
 					"Start the other nodes of those; see 'tappet node vouch --help' if you cannot", args[0], v.Trusted, v.Refused)
+			case v.Saving > 0:
+				fmt.Printf("%s now trusts its disk in %d groups, and will in %d more once it has saved their snapshots. If it stops before that, vouch again.", args[0], v.Trusted, v.Saving)
 			case v.Trusted == 0:
-				fmt.Printf("%s did not doubt its disk, so nothing has changed.", args[0])
+				fmt.Printf("%s did not doubt its disk.", args[0])
 			default:
 				fmt.Printf("%s now trusts its disk, in %d groups.", args[0], v.Trusted)
 			}

@@ -63,7 +63,7 @@ type Store interface {
 	MapHeard(version uint64)
 	SetMap(*placement.Map)
 	Status() *engine.Status
-	Vouch(force bool)
+	Vouch(ctx context.Context, force bool) (before, after []group.Status, err error)
 }
 
 // An Admission is a node's place in a cluster.

@@ -114,6 +114,7 @@ func (m *Member) replicas(_ context.Context, arg []byte) (any, error) {
 type Vouched struct {
 	Trusted int `json:"trusted"`
 	Refused int `json:"refused"` // known to have lost something
+	Saving  int `json:"saving"`  // to be trusted once a snapshot has been saved
 }
 
 // A Vouch is an operator's word. It counts once, and only in the process that gave out the ticket:
@@ -125,20 +126,26 @@ type Vouch struct {
 
 func (m *Member) ticket(vouches uint64) string { return fmt.Sprint(m.nonce, "-", vouches) }
 
-func (m *Member) vouch(_ context.Context, word Vouch) (any, error) {
+func (m *Member) vouch(ctx context.Context, word Vouch) (any, error) {
 	if n := m.vouches.Load(); word.Ticket != m.ticket(n) || !m.vouches.CompareAndSwap(n, n+1) {
 		return nil, fmt.Errorf("%s has restarted, or been vouched for, since that word was given; if it still waits and you are still sure, vouch again", m.config.Name)
 	}
+	m.config.Log.Warn("an operator vouches that this disk is current", "force", word.Force)
+	before, after, err := m.store.Vouch(ctx, word.Force)
+	if err != nil {
+		return nil, fmt.Errorf("%s has not said whether it takes your word; see 'tappet status': %w", m.config.Name, err)
+	}
 	var v Vouched
-	for _, g := range m.store.Status().Groups {
-		if g.Amnesiac && !word.Force {
+	for i, g := range after {
+		switch {
+		case g.Doubted && word.Force:
+			v.Saving++
+		case g.Doubted:
 			v.Refused++
-		} else if g.Doubted {
+		case before[i].Doubted || before[i].Waiting != g.Waiting: // a sole voter may wait with no doubt of its own
 			v.Trusted++
 		}
 	}
-	m.config.Log.Warn("an operator vouches that this disk is current", "force", word.Force)
-	m.store.Vouch(word.Force)
 	return v, nil
 }
 

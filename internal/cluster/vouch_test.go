@@ -1,19 +1,46 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 )
 
 type vouchedStore struct {
 	Store
-	vouches int
+	vouches       int
+	before, after consensus.Status
 }
 
-func (s *vouchedStore) Status() *engine.Status { return &engine.Status{} }
-func (s *vouchedStore) Vouch(bool)             { s.vouches++ }
+func (s *vouchedStore) Vouch(context.Context, bool) (before, after []group.Status, err error) {
+	s.vouches++
+	return []group.Status{{Status: s.before}}, []group.Status{{Status: s.after}}, nil
+}
+
+func TestAVouchIsAnsweredWithWhatCameOfIt(t *testing.T) {
+	sound, suspect, amnesiac := consensus.Status{}, consensus.Status{Doubted: true}, consensus.Status{Doubted: true, Amnesiac: true}
+	for story, tc := range map[string]struct {
+		force         bool
+		before, after consensus.Status
+		want          Vouched
+	}{
+		"no doubt":                 {false, sound, sound, Vouched{}},
+		"a reboot":                 {false, suspect, sound, Vouched{Trusted: 1}},
+		"damage":                   {false, amnesiac, amnesiac, Vouched{Refused: 1}},
+		"force":                    {true, amnesiac, sound, Vouched{Trusted: 1}},
+		"force, and a long log":    {true, amnesiac, amnesiac, Vouched{Saving: 1}},
+		"a sole voter's wait ends": {false, consensus.Status{Waiting: "for a map"}, sound, Vouched{Trusted: 1}},
+	} {
+		m := open(t, t.TempDir())
+		m.store = &vouchedStore{before: tc.before, after: tc.after}
+		if got, err := m.vouch(t.Context(), Vouch{m.ticket(0), tc.force}); got != tc.want {
+			t.Errorf("%s: it says %+v, %v", story, got, err)
+		}
+	}
+}
 
 func TestAVouchCountsOnceAndInOneProcess(t *testing.T) {
 	dir, store := t.TempDir(), &vouchedStore{}

@@ -62,8 +62,8 @@ func (s *snapshots) takeBefore(group placement.GroupID, index uint64) (names []s
 	return names
 }
 
-// SaveSnapshot makes a group's state at an index durable. All replicas have the
-// same state at an index, so it does no harm to save one twice.
+// SaveSnapshot makes a group's state at an index durable. It replaces any file
+// of that index, so it is only for what the engine has asked to have saved.
 func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.WriterTo) error {
 	name := fmt.Sprintf(snapshotName, group, index)
 	temporary := filepath.Join(d.Dir, fmt.Sprint(name, ".", d.saves.Add(1), ".tmp"))

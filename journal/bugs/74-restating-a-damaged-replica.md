@@ -29,3 +29,6 @@ The review's case, run again on a real process, served 2.2 s after the vouch and
 
 The simulator's guard on clearing had come to carry any vouch over the wait; it now carries only a forced one. A preferred leader that waited a minute for its snapshot did not hold its group up.
 Entries that are not known to be committed are still restated in one record, as in any checkpoint.
+
+Another review read those mends, the order of the cases in B73's `cross`, and `fallBehind` ending its run, and found no bug in them. It went through each use of a waiting vouch, and each restart of the library; it ran no new test.
+A sign is shared among a node's groups once in a process, so a forced vouch *after* that overrules later signs from other groups too, as it does the first. What the command said meanwhile was [B86](86-what-a-vouch-says.md).

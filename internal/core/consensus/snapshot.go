@@ -151,8 +151,13 @@ func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 	}
 }
 
-// Install takes in a leader's snapshot, whose file the host has already saved.
-// If the replica needs it, Machine.Restore is called before Install returns.
+// Needs reports whether Install would have the replica rest on a snapshot. That is then past all that it has committed.
+func (r *Replica) Needs(m *Message) bool {
+	return m.To == r.id && !r.foreign(m) && !r.holds(m.position()) && m.Config.Has(r.id)
+}
+
+// Install takes in a leader's snapshot. If the replica Needs it, the host must
+// have saved its file, and Machine.Restore is called before Install returns.
 //
 // A snapshot is committed state, so it is good however old its term is. The library
 // would drop it, and one that takes longer than a term lasts would never be had.
@@ -162,7 +167,7 @@ func (r *Replica) Install(m *Message) {
 	}
 	r.endRun()
 	leader := r.leader
-	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
+	if at := m.position(); r.Needs(m) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
 		r.lineage, r.ancestry = m.Lineage, m.Ancestry
 		r.setConfig(*m.Config)

@@ -103,7 +103,8 @@ func (e *Engine) tickCheckpoints() {
 func wantsCheckpoint(h *hosted) bool { return h.Replica().WantsCheckpoint() }
 
 func (e *Engine) saves(h *hosted) bool {
-	return slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id })
+	return slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id }) ||
+		slices.ContainsFunc(e.receiving, func(f file) bool { return f.group == h.id })
 }
 
 func (e *Engine) savesEnough() bool {

@@ -32,8 +32,8 @@ type World interface {
 	Reconnect(placement.NodeID)
 	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
 	Hangup(placement.NodeID)
-	// Transfer takes a snapshot to the node of install.To, which saves it and
-	// calls Install. It leads to Transferred.
+	// Transfer takes a snapshot to the node of install.To, which
+	// calls Offer. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
 
 	// Aside runs jobs in order, at any time before AwaitAside next returns.

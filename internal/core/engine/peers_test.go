@@ -155,7 +155,7 @@ func TestTransfersToOnePeerAreBoundedAndMayOutliveTheirGroup(t *testing.T) {
 	}
 	hosted := e.byGroup[0]
 	e.byGroup[0] = nil
-	e.Install(install, kv.New())
+	e.Install(install, kv.New(), true)
 	e.Transferred(install, true)
 	if e.byGroup[0] = hosted; !(host{e}).CanSendSnapshot(0, 2, false) {
 		t.Error("its place was not given back")

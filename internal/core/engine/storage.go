@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type storage struct {
 	unsynced      []unsyncedBatch
 	unsyncedBytes int
 	discards      []discard
+	receiving     []file // see Offer
 	mapShown      uint64 // see MapShown
 
 	syncs    uint64
@@ -233,9 +235,36 @@ func (e *Engine) Transferred(install *consensus.Message, ok bool) {
 	}
 }
 
-// Install takes in a leader's snapshot, whose file must have been saved.
-func (e *Engine) Install(install *consensus.Message, state *kv.State) {
-	if h := e.touch(install.Group); h != nil {
+// A file holds a snapshot. Its name does not say of which history.
+type file struct {
+	group placement.GroupID
+	index uint64
+}
+
+var errBeingSaved = errors.New("another of that index is being saved")
+
+// Offer is told of a leader's snapshot before anything is written. If it says to save that, Install must follow.
+//
+// Only one that is past the replica's own is saved, and nothing else is written under its name meanwhile. So no history's replaces another's.
+func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
+	h, f := e.touch(install.Group), file{install.Group, install.Index}
+	switch {
+	case h == nil:
+		return false, nil
+	case !h.Replica().Needs(install):
+		h.Install(install, nil) // to acknowledge it
+		return false, nil
+	case slices.Contains(e.receiving, f) || slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return f == file{s.Group, s.Index} }):
+		return false, errBeingSaved
+	}
+	e.receiving = append(e.receiving, f)
+	return true, nil
+}
+
+// Install ends what Offer began, and takes in the snapshot if its file has been saved.
+func (e *Engine) Install(install *consensus.Message, state *kv.State, saved bool) {
+	e.receiving = slices.DeleteFunc(e.receiving, func(f file) bool { return f == file{install.Group, install.Index} })
+	if h := e.touch(install.Group); h != nil && saved {
 		h.Install(install, state)
 	}
 }

@@ -317,3 +317,39 @@ func TestTheLogIsKeptUntilTheMapIsAsNewAsGroup0s(t *testing.T) {
 		t.Error("the log is kept for good")
 	}
 }
+
+// Two histories may each have a snapshot at one index, and their files have one name (B84).
+func TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName(t *testing.T) {
+	s := newShelf(t)
+	e, r := s.engine, s.engine.Group(1).Replica()
+	offer := func(change func(*consensus.Message)) (*consensus.Message, bool, error) {
+		m := &consensus.Message{Kind: consensus.Install, Group: 1, From: 2, To: r.ID(), LogTerm: 9, Index: 9, Config: r.Config()}
+		change(m)
+		save, err := e.Offer(m)
+		return m, save, err
+	}
+	asItIs := func(*consensus.Message) {}
+	for name, change := range map[string]func(*consensus.Message){
+		"of another lineage":  func(m *consensus.Message) { m.Lineage = m.Lineage.Next(7) },
+		"for another replica": func(m *consensus.Message) { m.To++ },
+		"that it is past":     func(m *consensus.Message) { m.Index = r.Applied().Index },
+	} {
+		if _, save, err := offer(change); save || err != nil {
+			t.Errorf("one %s is to be saved, or sent again: %v", name, err)
+		}
+	}
+
+	e.saving = []*Snapshot{{Group: 1, Checkpoint: &consensus.Checkpoint{Position: consensus.Position{Index: 9}}}}
+	if _, save, err := offer(asItIs); save || err == nil {
+		t.Error("it is saved beside that of a replica which has left")
+	}
+	e.saving = nil
+	first, save, _ := offer(asItIs)
+	if _, again, err := offer(asItIs); !save || again || err == nil || !e.saves(e.byGroup[1]) {
+		t.Error("it is not saved, or a copy or a checkpoint may be saved beside it")
+	}
+	e.Install(first, nil, false)
+	if _, save, _ := offer(asItIs); !save {
+		t.Error("it is not saved once the first attempt has failed")
+	}
+}

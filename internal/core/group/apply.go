@@ -64,7 +64,7 @@ func (g *Group) Bytes() int64 {
 	return g.contents.Bytes
 }
 
-// Install takes in a leader's snapshot, whose file the host has already saved.
+// Install takes in a leader's snapshot. If the replica needs it, the host has saved its file.
 func (g *Group) Install(install *consensus.Message, state *kv.State) {
 	g.incoming = state
 	g.replica.Install(install)

@@ -269,16 +269,26 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 		if err != nil {
 			s.violated("%v cannot read a snapshot: %v", to, err)
 		}
-		receiver.save(arrived.Group, arrived.Index, state.Freeze(), 0, func(err error) {
-			if err == nil {
-				to.mark("took in a snapshot")
-				receiver.input(func() { receiver.engine.Install(arrived, state) })
-			}
-			s.carry(to, p.machine, func(*process) { report(err == nil) })
-		})
+		receiver.receive(arrived, state, func(err error) { s.carry(to, p.machine, func(*process) { report(err == nil) }) })
 	}
 	// The states here are tiny. A real one takes time, and fills the uplink meanwhile.
 	took := s.about(s.transfer)
 	p.uploadsUntil = max(p.uploadsUntil, s.now+took)
 	s.after(took, func() { s.queue(p.machine, to, body.Len(), arrive) })
+}
+
+func (p *process) receive(install *consensus.Message, state *kv.State, done func(error)) {
+	p.input(func() {
+		if save, err := p.engine.Offer(install); !save {
+			done(err)
+			return
+		}
+		p.save(install.Group, install.Index, state.Freeze(), 0, func(err error) {
+			if err == nil {
+				p.mark("took in a snapshot")
+			}
+			p.input(func() { p.engine.Install(install, state, err == nil) })
+			done(err)
+		})
+	})
 }

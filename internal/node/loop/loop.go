@@ -245,11 +245,36 @@ func (l *Loop) MapHeard(version uint64) {
 }
 
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
-func (l *Loop) Vouch(force bool) {
-	if force {
-		l.inbox.addEvent((*engine.Engine).ForceVouch)
-	} else {
-		l.inbox.addEvent((*engine.Engine).Vouch)
+// It returns the groups as they were just before and just after.
+func (l *Loop) Vouch(ctx context.Context, force bool) (before, after []group.Status, err error) {
+	var was, is *engine.Status
+	if err := l.await(ctx, func(e *engine.Engine) {
+		if was = e.Status(); force {
+			e.ForceVouch()
+		} else {
+			e.Vouch()
+		}
+		is = e.Status()
+	}); err != nil {
+		return nil, nil, err
+	}
+	return was.Groups, is.Groups, nil
+}
+
+// await has the loop run an event. After an error that may still happen.
+func (l *Loop) await(ctx context.Context, event func(*engine.Engine)) error {
+	done := make(chan struct{})
+	l.inbox.addEvent(func(e *engine.Engine) {
+		event(e)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-l.ctx.Done():
+		return l.ctx.Err()
 	}
 }
 

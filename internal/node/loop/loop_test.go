@@ -246,7 +246,9 @@ func TestVouchEndsTheWait(t *testing.T) {
 	}
 	c.remove("witness", 3)
 	c.start(3, false)
-	c.nodes[3].Vouch(false)
+	if before, after, err := c.nodes[3].Vouch(t.Context(), false); err != nil || !before[0].Doubted || after[0].Doubted {
+		t.Errorf("it went from %+v to %+v: %v", before, after, err)
+	}
 	c.verify(20)
 }
 

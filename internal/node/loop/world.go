@@ -75,7 +75,7 @@ func (w world) Aside(jobs []func()) {
 
 func (w world) AwaitAside() { w.aside.pending.Wait() }
 
-// receiveSnapshot loads a leader's snapshot and saves it before the engine hears of it.
+// receiveSnapshot loads a leader's snapshot and saves it if the engine says so.
 func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
 	install, d := &consensus.Message{}, wire.NewDecoder(head)
 	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
@@ -86,9 +86,15 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	if err != nil {
 		return err
 	}
-	if err = l.disk.SaveSnapshot(install.Group, install.Index, state.Freeze()); err != nil {
+	var save bool
+	var refusal error
+	if err = l.await(l.ctx, func(e *engine.Engine) { save, refusal = e.Offer(install) }); err != nil {
 		return err
+	} else if !save {
+		return refusal
 	}
-	l.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state) })
-	return nil
+	err = l.disk.SaveSnapshot(install.Group, install.Index, state.Freeze())
+	saved := err == nil
+	l.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state, saved) })
+	return err
 }

@@ -1,0 +1,13 @@
+# B84: a snapshot of another history could replace a replica's own
+
+**How it showed.** Found by reading, in a review of [B2](02-old-founder.md). A test sent a node a snapshot of another lineage, at the index of its own. The replica ignored it, but the next start took that file for its own, and its keys were gone.
+No run was found in which a real leader sends one. It would have to set out while the node was of the leader's history, and arrive after a restart on a directory of another.
+
+**Cause.** A file's name has only the group and the index, and a snapshot was saved before the engine was asked.
+
+**Fix** (`Engine.Offer`). The engine is asked first, and has a snapshot saved only if the replica would rest on it. Such a one is past all that the replica has committed, so it cannot have the name of the replica's own, whatever its lineage.
+Until it is installed, no other file of that name is written, and the group takes no checkpoint. Any other snapshot is only acknowledged, and one for a replica that is gone no longer leaves a file.
+
+**Tests.** `loop.TestASnapshotOfAnotherHistoryReplacesNothing`, `engine.TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName`.
+
+**Cost.** A snapshot waits for one more turn of the loop. A copy that arrives while the first is being saved is refused.

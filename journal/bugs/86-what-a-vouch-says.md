@@ -1,0 +1,12 @@
+# B86: `tappet node vouch` said that a node trusted its disk while it still waited
+
+**How it showed.** Found by reading. After `--force`, a replica with a long log first saves a snapshot ([B74](74-restating-a-damaged-replica.md)), and forgets the vouch if the node stops before that. The command said "now trusts its disk" all the same.
+And where a vouch ended a sole voter's wait ([B69](69-a-sole-voter-waits-for-a-map.md)), it said that nothing had changed.
+
+**Cause.** The answer was a forecast, from a status that was taken before the engine had the word.
+
+**Fix.** The node answers once the engine has it, with what came of it in each group. The command says how many groups wait for a snapshot, and to vouch again if the node stops first.
+
+**Tests.** `cluster.TestAVouchIsAnsweredWithWhatCameOfIt`, `loop.TestVouchEndsTheWait`.
+
+**Cost.** None.
