@@ -63,9 +63,8 @@ type Store interface {
 	MapHeard(version uint64)
 	SetMap(*placement.Map)
 	Status() *engine.Status
-	Vouch(force bool)
-	Asked()
 	Missed()
+	Vouch(ctx context.Context, force bool) (before, after []group.Status, err error)
 }
 
 // An Admission is a node's place in a cluster.
@@ -207,8 +206,8 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { m.followMap(ctx); return nil })
-	tasks.Go(func() error { m.confirmSole(ctx); return nil })
 	tasks.Go(func() error { m.tellMissed(ctx); return nil })
+	tasks.Go(func() error { m.askForNewerMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	tasks.Go(func() error { return m.heedStrangers(ctx) })
 	tasks.Go(func() error { return m.heedSeeds(ctx) })
