@@ -42,3 +42,13 @@ has given way before it writes. Which groups have swapped still depends on timin
 
 A third review found that test less strict for it. It forgave the successor any exit, so a planted panic passed as the known bug. And the wait allowed 15 s without a write, where the promise is 5.
 It now writes at once and again after the wait, and a twin may end only by giving way; the plant fails it. The wait for followers only sets the scene, and `Sometimes` hides no more than `Bug` did, except the day that this is mended.
+
+**A third attempt** forced the choice each way in that test, whose cell has three groups. With the successor left, the large group stopped. With the old machine left, all three did: the successor had just caught up
+in the large one, and the old machine's first acknowledgement committed the swap. That left a joint configuration, which needs both twins for itself. So no choice mends even one such group, and the present rule is kept. These were only reasoned through:
+
+| | Why not |
+|---|---|
+| The twin that exits sends its replicas to the other | They would arrive without their witness, as suspects, and three voters with a suspect are no quorum |
+| Each group first drops the two nodes that are down | A write would then be acknowledged on two disks |
+| The successor votes nowhere until it has every group | If the old machine stays dead, as most do, two more failures in the copy stop all groups, and not only those still to copy |
+| Routes by replica | A leader takes any unknown replica on a member's node for its next voter, so the twins would replace each other for ever. It needs a rule for who counts, besides two links, healths and reports |

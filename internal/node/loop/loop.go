@@ -56,7 +56,7 @@ type Config struct {
 	Self       placement.NodeID
 	Map        *placement.Map
 
-	Found, Late, Asking bool // see engine.Config
+	Found, Late bool // see engine.Config
 	// FirstSync, if set, is called before the engine hears that anything is on the disk, and so before it promises anything.
 	FirstSync func() error
 
@@ -138,7 +138,7 @@ func Open(c Config) (*Loop, error) {
 	l.aside.start()
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
-		Found: c.Found, Late: c.Late, Asking: c.Asking, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
@@ -246,17 +246,42 @@ func (l *Loop) MapHeard(version uint64) {
 	l.inbox.addEvent(func(e *engine.Engine) { e.MapHeard(version) })
 }
 
+// Missed says that a client cannot reach this node.
+func (l *Loop) Missed() { l.inbox.addEvent((*engine.Engine).Missed) }
+
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
-func (l *Loop) Vouch(force bool) {
-	if force {
-		l.inbox.addEvent((*engine.Engine).ForceVouch)
-	} else {
-		l.inbox.addEvent((*engine.Engine).Vouch)
+// It returns the groups as they were just before and just after.
+func (l *Loop) Vouch(ctx context.Context, force bool) (before, after []group.Status, err error) {
+	var was, is *engine.Status
+	if err := l.await(ctx, func(e *engine.Engine) {
+		if was = e.Status(); force {
+			e.ForceVouch()
+		} else {
+			e.Vouch()
+		}
+		is = e.Status()
+	}); err != nil {
+		return nil, nil, err
 	}
+	return was.Groups, is.Groups, nil
 }
 
-// Asked says that nobody who was asked has a newer map.
-func (l *Loop) Asked() { l.inbox.addEvent((*engine.Engine).Asked) }
+// await has the loop run an event. After an error that may still happen.
+func (l *Loop) await(ctx context.Context, event func(*engine.Engine)) error {
+	done := make(chan struct{})
+	l.inbox.addEvent(func(e *engine.Engine) {
+		event(e)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-l.ctx.Done():
+		return l.ctx.Err()
+	}
+}
 
 // SetShortOfMemory has the node act as if its data were at the limit, or no longer.
 func (l *Loop) SetShortOfMemory(short bool) {
