@@ -55,6 +55,7 @@ func (r *Replica) Resign() {
 	r.process()
 	if r.lead != nil {
 		r.startRaft()
-		r.campaignIn += unfitTicks // even if all are unfit, the others go first: its log may hold what stalled it
+		// Even if all are unfit, the others get the time to miss it and to vote: its log may hold what stalled it.
+		r.campaignIn += unfitTicks + 3*r.roundTripTicks()
 	}
 }

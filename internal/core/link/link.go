@@ -47,17 +47,18 @@ type Link struct {
 // New returns a link on which nothing has been sent.
 func New(host Host) *Link { return &Link{host: host} }
 
-// vital messages keep a leader, or make one.
-var vital = []consensus.Kind{
-	consensus.Heartbeat, consensus.HeartbeatReply, consensus.PreVote, consensus.PreVoteReply, consensus.Vote, consensus.VoteReply,
-}
+// votes never wait: a late one finds that its candidate has a rival by then, and splits the election. Their timers keep them few.
+var votes = []consensus.Kind{consensus.PreVote, consensus.PreVoteReply, consensus.Vote, consensus.VoteReply}
 
 // Send puts a message in this turn's frame, or keeps a copy until there is room.
 func (l *Link) Send(m *consensus.Message) {
 	l.forget(l.host.Now())
+	if m.Kind == consensus.Ask { // an election is coming, and would take twice as long over a padded link
+		l.padding = 0
+	}
 	before, entries := len(l.messages), m.Kind == consensus.Append
-	beats := slices.Contains(vital, m.Kind)
-	passes := (len(l.letters) == 0 || beats && l.draining()) && l.roomForLetters(l.filled())
+	beats := m.Kind == consensus.Heartbeat || m.Kind == consensus.HeartbeatReply
+	passes := slices.Contains(votes, m.Kind) || (len(l.letters) == 0 || beats && l.draining()) && l.roomForLetters(l.filled())
 	l.messages = m.Append(l.messages)
 	if bytes := len(l.messages) - before; entries {
 		passes = len(l.lanes) == 0 && bytes <= l.share() && l.roomForEntries(before, bytes)

@@ -29,7 +29,7 @@ type timing struct {
 
 	confirmedAt time.Duration // a trip last bore the baseline out
 	longest     time.Duration // since then
-	longSince   time.Duration // trips on a full link have been long, though alone
+	longSince   time.Duration // trips have been long, though alone
 	doubts      bool
 	full        bool // the latest drain has shown that the long trips were a queue
 	fullAt      time.Duration
@@ -78,12 +78,12 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
 	}
 	t.longest = max(t.longest, t.trip)
-	if alone && t.full && beyond(t.trip, t.baseline) && !beyond(t.longest, t.trip) {
-		// A frame may only seem alone, while the other end's queue drains. A longer route shows in the next trip too.
+	if alone && (t.full || !t.doubts) && beyond(t.trip, t.baseline) {
+		// Half of this trip may have taken the old route. Or it only seems alone, while the other end's queue drains. The next will tell.
 		t.longSince = cmp.Or(t.longSince, now)
 		alone = now >= t.longSince+t.trip
 	}
-	if alone && (t.doubts || t.longSince != 0) { // the drain may have been for another link
+	if alone && (t.doubts || t.full && t.longSince != 0) { // the drain may have been for another link
 		t.full, t.fullAt = beyond(t.longest, t.trip), now
 	}
 	if alone || !beyond(t.trip, t.baseline) {

@@ -97,7 +97,7 @@ func (w *window) roomForEntries(filled, bytes int) bool {
 	return !w.draining() && (w.flying()+filled < room || w.acked >= w.entriesEnd)
 }
 
-// draining holds back entries, and letters that have had to wait. Heartbeats and votes pass those, or groups would have no leader.
+// draining holds back entries, and letters that have had to wait. Heartbeats pass those, or groups would have no leader.
 func (w *window) draining() bool { return w.doubts || w.yields || w.peer.doubts && w.queues() }
 
 // light reports whether all that is in flight is the usual talk of heartbeats and their like.
