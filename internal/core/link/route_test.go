@@ -45,3 +45,46 @@ func TestAnElectionPassesADrain(t *testing.T) {
 		}
 	}
 }
+
+func TestAVotePassesAWindowThatIsShut(t *testing.T) {
+	for _, kind := range votes {
+		e := grown()
+		for e.roomForLetters(e.filled()) {
+			e.Send(&consensus.Message{Kind: consensus.Heartbeat, Term: 1})
+		}
+		if e.Send(&consensus.Message{Kind: kind, Term: 1}); len(e.letters) > 0 {
+			t.Errorf("%v waits", kind)
+		}
+	}
+}
+
+// Such a baseline would be too short for the window to open, and too long for the link to doubt it soon.
+func TestATripThatTookBothRoutesIsNoBaseline(t *testing.T) {
+	link := timing{trip: farTrip / 3, baseline: time.Millisecond}
+	if link.time(0, true, time.Second); link.baseline != time.Millisecond {
+		t.Errorf("after one trip: %+v", link)
+	}
+	link.trip, link.longest = farTrip, 3*farTrip
+	if link.time(0, true, time.Second+farTrip); link.full || link.baseline != farTrip {
+		t.Errorf("after two: %+v", link)
+	}
+}
+
+// Trips vary, and the quickest of a drain may be half the longest with no queue at all.
+func TestOneQuickTripDoesNotEndTheDrainOfAFullLink(t *testing.T) {
+	link := timing{trip: farTrip * 2 / 3, longest: farTrip * 3 / 2, baseline: time.Millisecond, full: true, doubts: true}
+	link.time(0, true, time.Second)
+	link.trip = farTrip
+	if link.time(0, true, time.Second+farTrip); link.full || link.baseline != farTrip {
+		t.Errorf("after two trips: %+v", link)
+	}
+}
+
+func TestPaddingEndsWhenAGroupHasNoLeader(t *testing.T) {
+	e := newEnd()
+	e.Pad(1 << 20)
+	e.Send(&consensus.Message{Kind: consensus.Ask})
+	if e.flush(0); e.flying() > aloneBytes {
+		t.Errorf("%d bytes are in flight", e.flying())
+	}
+}

@@ -42,6 +42,10 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 		withSeed(t, 22)
 		TestASpareBehindAThinUplinkKeepsUp(t)
 	})
+	t.Run("route grows 39", func(t *testing.T) {
+		withSeed(t, 39)
+		TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t)
+	})
 	t.Run("even overload 17", func(t *testing.T) {
 		withSeed(t, 17)
 		TestAnEvenlyOverloadedClusterChangesNoLeaders(t)
@@ -54,7 +58,6 @@ func TestScenariosHoldWithUnluckySeeds(t *testing.T) {
 	for seed, test := range map[uint64]func(*testing.T){
 		6:  TestAnEvenlyOverloadedClusterChangesNoLeaders,
 		24: TestABacklogEndsWithItsLoad,
-		39: TestARouteThatGrowsInASplitCostsTheMajorityNoLeader,
 		46: TestASpareBehindAThinUplinkKeepsUp,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -322,7 +325,6 @@ func routeGrows(t *testing.T, delay time.Duration) {
 func TestAMajorityServesThoughItsFullLinksGrowLong(t *testing.T) { routeGrows(t, 100*ms) }
 
 func TestAMajorityServesThoughItsFullLinksGrowVeryLong(t *testing.T) {
-	known.Sometimes(t, 39, `acknowledged no write for [5-7]\.`)
 	withSeed(t, 5)
 	routeGrows(t, 150*ms)
 }
@@ -355,6 +357,22 @@ func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
 		c.writeToEach(1<<20, 0)
 		c.wait(12 * sec)
 		c.within5s(stop())
+	})
+}
+
+// It has the longest log, so it wins if it stands before the others have voted. It would then send its entry anew.
+func TestALeaderThatResignsOnFarLinksIsNotElectedAgain(t *testing.T) {
+	scenarios(t, 12, roomy, func(c stage) {
+		c.spread()
+		c.delayAll(150 * ms)
+		c.narrow(200_000, c.machines...)
+		c.wait(5 * sec)
+		stop := c.writeEvery(200*ms, 1)
+		c.writeToEach(1<<20, 0)
+		leads := func() bool { return c.n1.replica(0).Replica().Leads() }
+		c.await("n1 to resign", func() bool { return !leads() })
+		c.expect(!c.within(4*sec, 10*ms, leads), "n1 leads again")
+		stop()
 	})
 }
 
@@ -400,9 +418,8 @@ func TestThreeServeThoughTwoLackALargeEntryOnFarLinks(t *testing.T) {
 	}
 }
 
-// A few seeds in a hundred still miss the 5 s. This is one.
+// With this seed it took 5.2 s.
 func TestARouteThatGrowsInASplitWithAnUnluckySeed(t *testing.T) {
-	known.Sometimes(t, 39, `acknowledged no write for 5\.`)
 	withSeed(t, 142)
 	TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t)
 }

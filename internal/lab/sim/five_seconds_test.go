@@ -223,9 +223,8 @@ func TestSeedsThatOnceMissedThe5s(t *testing.T) {
 	}
 }
 
-// Round trips jump by 280 ms just as a bare majority is left, and its first leader lasts 2 s.
+// Round trips jump by 280 ms just as a bare majority is left, and a late drain once cost it its first leader.
 func TestASeedWhoseRouteGrowsUnderABareMajority(t *testing.T) {
-	known.Sometimes(t, 39, `a quorum did not serve within 5 s`)
 	if _, err := Run(6100107548, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}
