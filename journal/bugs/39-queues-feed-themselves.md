@@ -11,7 +11,7 @@ Package `core/link` lies between the engine and each peer. It is in the core, so
 
 - **A window.** Each frame says how many bytes have been sent and heard. A link may have in flight what was acknowledged within the *horizon*, and 2 KiB more.
   The horizon is two round trips of the empty link (the *baseline*), 50 ms, and whatever the peer's frames now queue for. Greetings and acknowledgements go regardless, and a link that has no greetings is closed when it stalls, so no loss shuts the window for good.
-- **Letters**, which are all messages but appends, go first, and have a window of their own. Of those that wait, only a group's newest of each kind is kept.
+- **Letters**, which are all messages but appends and votes, go first, and have a window of their own. Of those that wait, only a group's newest of each kind is kept.
 - **Appends** wait in a lane for each group. Lanes take turns, a quarter of a window at a time, so a large append goes in pieces. A repeated probe is dropped, and so is the lane of a deposed leader.
   Heartbeats therefore pass appends. A follower takes such an append from its present leader, but not as a sign of life.
 - **A stream that trickles** is closed, once its peer has been heard for over a second without acknowledging what was sent before that.
@@ -25,9 +25,9 @@ The hard part is the baseline (`timing.go`), since a long route and a queue look
 | A node's slow links are drained and timed together | behind one shared uplink, each took the others' queue for distance, and trips rose to 0.7 s; now 0.3 s |
 | The queue on the way back lengthens the horizon | large writes on evenly thin links caused elections with 7 seeds of 16 |
 | Only a few frames of a window ask for an acknowledgement | those alone filled a spare's thin uplink, so no drain emptied it; a majority that then needed the spare stopped for 5 to 10 s with 4 seeds of 24 |
-| Heartbeats, votes and their answers pass a drain | a route that grew to 300 ms in a split cost the majority its own leaders too, and up to 7 s |
+| Heartbeats and their answers pass a drain, and votes pass everything | a route that grew to 300 ms in a split cost the majority its own leaders too, and up to 7 s |
 | A link that has a wide window is drained every 2 s, and not every half | a spare with a thin uplink fell 2 s behind; now a tenth of that |
-| A full link needs two long trips in a row to count as a longer one, and gets less slack | a false baseline let 100 kB onto a link of 10 kB/s, and heartbeats waited behind it |
+| A link that is full, or is not being drained, needs two long trips in a row to count as a longer one. A full one gets less slack | a false baseline let 100 kB onto a link of 10 kB/s, and heartbeats waited behind it |
 | Acknowledgements that come late count for less | a bunch of them passed for a wide link |
 | A far link is trusted with small appends beyond its window, unless it has lately been full, or its trips grow. For large ones its bursts are timed ([B40](40-large-writes.md#review)) | at round trips of 200 ms, a load that began from idle waited 1.1 s for the window to open; now 0.3 s, as before. [B65](65-sixteen-snapshots-at-a-time.md)'s test took 5.7 to 5.9 s; now 4.3 to 5.6 s on a busy machine, so it is marked again. With no window at all it took 4.2 to 4.7 s |
 
@@ -73,9 +73,9 @@ A burst on an idle link waits for the window: about nine round trips for 1 MiB o
 
 ## Limits
 
-- **Still open.** A route that grows must be timed before the window opens again. If round trips jump to 300 ms just as the cluster splits, and the links have just been full, the majority may serve only after 5 to 6 s
-  (`TestAMajorityServesThoughItsFullLinksGrowVeryLong`). That is up to 3 s of drains, then the window's opening, and the failover's own five round trips.
-- **Still open** (`TestScenariosHoldWithUnluckySeeds`). The same jump on links that were not full missed the 5 s with 3 seeds of 60, by up to 0.9 s. `TestABacklogEndsWithItsLoad` missed them with 5 of 130, by up to 1 s (2 before the review):
+- **Still open.** A route that grows must be timed before the window opens again. If round trips jump to 300 ms just as the cluster splits, and the links have just been full, 1 seed of 300 takes 5.0 s
+  (`TestFullLinksGrowVeryLongWithAnUnluckySeed`; [the trace](#the-waves-traced)).
+- **Still open** (`TestScenariosHoldWithUnluckySeeds`). `TestABacklogEndsWithItsLoad` missed the 5 s with 5 of 130, by up to 1 s (2 before the review):
   in the one that was traced, a group was handed back to the node with the thin uplink, and elections over that link cut each other short. Timing them by the slowest needed link did not help.
   The thin spare's majority missed them with 1 of 60, and an even overload cost one election with 3 of 130 (none before the review). `TestThreeSoundNodesServeAfterLargeEntries` passed with all 60.
 - A far link that is also thin may be sent several round trips' worth of small appends once, before its trips show that. No scenario has that.
@@ -121,8 +121,8 @@ On real processes the stop began at the jump, before any node had gone. The link
 The auditor's six faults then stopped a group for 2.4 to 3.9 s, in one run on a busy machine, and no leader resigned. With only the last two mends, four took 2.5 to 6.3 s.
 In the simulator, with 30 groups, a split and 60 seeds, the median stop fell from 4.0 to 3.3 s on links that had been full, and the longest from 5.1 to 4.7 s. On others the median fell from 3.5 to 3.3 s.
 
-**Still open.** There, 2 seeds of 60 take 5.2 s, where one took 5.5 (`TestARouteThatGrowsInASplitWithAnUnluckySeed`). With no window at all the median is 2.2 s. In one slow seed, traced before the mends, the links were open
-after 3 s, but groups were elected in waves 1.7 s apart: look next at why those elections fail. The two older marked tests now pass with their seeds. They keep their marks, since any change draws again.
+**Left open then,** and [mended since](#the-waves-traced). 2 seeds of 60 took 5.2 s, where one took 5.5 (`TestARouteThatGrowsInASplitWithAnUnluckySeed`). With no window at all the median is 2.2 s. In one slow seed, traced before the mends, the links were open
+after 3 s, but groups were elected in waves 1.7 s apart.
 
 **Tried, and dropped.** The old route's floors withhold trust for 3.5 to 5 s. Resetting them when the baseline jumps gave 2.0 s in one real fault, but thin links earn that trust falsely:
 an even overload then cost elections with 17 to 19 seeds of 30, and with 3 if it was done only in doubt (now none). Letting a new leader's first entry pass the window, or doubting sooner on a wide one, gained little or nothing.
@@ -134,3 +134,49 @@ Votes kept no drain from ending: with 30 groups on 6 to 12 kB/s, the longest too
 An even overload of thin links cost an election with none of 79 seeds, and with 3 before. Three scenarios were also played with 11 seeds or more, and 19 others with 2: before, one backlog missed the 5 s; now, one even overload cost an election.
 **Older, and open:** a bare majority that needs a shared uplink of 18 kB/s for 30 groups stops for about 10 s, and at 12 kB/s some group had not served after 25 s. Baselines reach their cap there
 (`TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats`, marked). Nothing was run on real processes.
+
+## The waves, traced
+
+Found by a developer, from each link's state every 100 ms and every vote, in the slow seeds. The waves had two causes, and one of them was no election at all.
+
+| Cause | Mend | Test in `link`, which fails without it |
+|---|---|---|
+| **A trip that took both routes.** One frame left before the jump, and its answer came after. It had met no queue, so its 88 ms became the baseline of a link of 300. That was too short for the window to open, and too long for a prompt doubt. With seed 150 all groups were elected after 1.7 s; the link crawled until a second drain at 3.7 s, which stopped the node's other links too | Outside a drain, a longer route counts only at the second trip | `TestATripThatTookBothRoutesIsNoBaseline` |
+| **Votes that waited.** They passed a drain only if the window had room, and after a jump heartbeats fill it. One that had no room waited until the drain was over, 0.5 s. Its candidate had a rival by then, both went on, and three voters split. The next election ended 1.7 s later | Votes never wait | `TestAVotePassesAWindowThatIsShut` |
+| On a link that had been full, any one trip of half the longest ended a drain, and the link was still taken for full: three times running with one seed | That exception is deleted: it too takes two trips | `TestOneQuickTripDoesNotEndTheDrainOfAFullLink` |
+
+With seed 6100107548, too, baselines were wrong (150 and 600 ms for 280), and the new leader's appends were held for 0.9 s before it resigned. It passes now, but any change draws it again, so that proves little.
+Of 300 fresh seeds each, the longest stop is 4.4 s in a split, 3.8 s if two nodes die, and 5.0 s in a split on links that had been full. In that one seed, a drain's second trip was half the longest by chance.
+Eleven other scenarios, with 40 fresh seeds each, failed twice with these mends and three times without, in ways that [Limits](#limits) lists.
+
+Four tests lost their marks, or left a marked table. None has another seed, load or limit.
+
+**Cost.** Votes are outside the window, and bounded only by their timers. An idle link learns of a longer route one round trip later.
+
+## The old design against the new
+
+The longest stop of any group, in the simulator: the median and the worst of the same 30 seeds, and in brackets how many missed the 5 s. Round trips are 300 ms, and vary by half, unless it says otherwise.
+
+| | `f1ed660` | `58d8208` | Now |
+|---|---|---|---|
+| The route grows in a split | 2.2, 3.2 | 3.4, 5.2 (2) | 2.9, 3.3 |
+| It grows, and two nodes die | 1.9, 3.4 | 3.3, 4.7 | 2.8, 3.5 |
+| It grows in a split, on links that were full | 2.5, 2.9 | 3.5, 4.2 | 3.2, 4.7 |
+| 1 MiB on wide links | 0.7, 0.8 | 2.4, 2.7 | 2.5, 3.1 |
+| A majority lacks 900 KiB | 2.7, 2.8 | 4.6, 5.8 (5) | 4.5, 5.5 (4) |
+| 1 MiB on 200 kB/s: its own group | 3.4, 3.5 | 6.4, 14 (30) | 5.7, 6.0 (30) |
+| The same: the other groups | 3.4, 3.5 | 0.7, 0.9 | 0.7, 0.9 |
+| 1 MiB on one uplink of 200 kB/s, at 500 ms | 3.6, 4.0 | 7.0, 7.6 (30) | 7.1, 8.1 (30) |
+| 400 kB on near links of 220 kB/s: the other groups | 1.6, 1.6 | 0.2, 0.2 | 0.2, 0.2 |
+| A majority needs a near uplink of 24 kB/s | 1.1, 1.1 | 1.8, 2.8 | 1.8, 2.0 |
+| Of 21 kB/s | over 25 (30) | not run | 2.8, 5.3 (1) |
+| Of 18 kB/s | over 25 (30) | 9.4, 17 (29) | 8.7, 19 (28) |
+| Of 12 kB/s | over 25 (30) | over 25 (30) | over 25 (30) |
+
+Earlier figures, from these two pages: at `f1ed660` a follower on a link that was 57% full never caught up, a backlog stopped every group in six runs of six, and one retried write stopped other groups for 6.5 to 9.7 s.
+With bounded links those take 21 to 23 s, 0.8 to 1.7 s, and 0.2 to 0.3 s. **So the new design stays.** The old one's failures had no end, spread to every group, and needed only a near link and a load.
+The new one is slower on far links, and misses the 5 s there by 1 to 3 s, in the one group that has a large entry.
+
+**The thin uplink's arithmetic.** Thirty groups need 300 answers to heartbeats a second, and the writes 60 more. At about 27 bytes each with their frames, that is 10 kB/s before any election.
+But late answers bring repeated probes: on 18 kB/s the node sent 630 answers a second, in 17 kB/s. While a dozen groups had no leader, it also had 360 questions and reports a second to send, half of the questions to the dead.
+So 12 kB/s leaves nothing for elections. 18 kB/s could do, if replicas said less; that is older than the bounded links.

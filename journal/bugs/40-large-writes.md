@@ -43,8 +43,8 @@ The group of a write that cannot be carried stops for over 3 s, about every 12 s
 - **Still open.** Two lost nodes' groups may both fall to the one node that has their large entries. At 400 kB each and 200 kB/s, it then needs 4 s to send them, after 0.7 s for the election; with headers and the commit, that has taken 5.2 s.
   Only throwing an entry away would be quicker, and it may have been committed (`TestThreeServeThoughOnlyOneHasTwoLargeEntries`: 5.2 s at 430 kB each, of which 4.3 s are the crossing).
   The old form of `TestALargeProbe…` counts from 1.7 s before the failure, so it would fail whenever that happens; it did with none of 40 seeds.
-- **Still open.** At round trips of 300 ms, the 3 s leave too little for an election. The group of a write that cannot be carried stops for 6 to 7 s, and with 1 seed of 24 its leader was elected again, and it was over 12 s
-  (`TestAGroupServesThoughItsFarLinksCannotCarryAWrite`). Holding that leader back by one round trip more made this commoner, and by two no rarer. Other groups go on.
+- **Still open.** At round trips of 300 ms, the 3 s leave too little for an election. The group of a write that cannot be carried stops for [about 6 s](#the-election-after-a-write-is-thrown-away)
+  (`TestAGroupServesThoughItsFarLinksCannotCarryAWrite`). Other groups go on.
 
 ## Review
 
@@ -73,3 +73,21 @@ The Go client resends with its token, so it ends with success. One value of 1 Mi
 
 **Still open, and a cost of the bursts.** A new leader's windows are shut too. If its majority lacks 900 KiB, five or six round trips come on top of the election's seven. At a steady 400 ms that makes 4.5 to 4.9 s, where it was 3.3 s.
 At 300 ms that vary by half, 8 seeds of 30 took 5.0 to 5.6 s, and none did before (`TestThreeServeThoughTwoLackALargeEntryOnFarLinks`). The bursts stay: without them, far and thin links stopped every group for 11 s.
+
+## The election after a write is thrown away
+
+Found by a developer, while tracing B39. At round trips of 300 ms it ran over links that were still being padded, so each step took twice as long. The leader that had resigned had the only idle links, and the longest log,
+and was held back for just 0.5 s. So now and then it won, and sent its entry anew, and the group had not served after 14 s.
+
+- Padding on a link ends when a group asks there for its leader (`link.TestPaddingEndsWhenAGroupHasNoLeader`).
+- A leader that resigns waits three round trips more: for the others to miss it, for their pre-vote, and for their vote (`sim.TestALeaderThatResignsOnFarLinksIsNotElectedAgain`).
+
+The stop is now 5.7 s, and 6.0 s at worst in 30 seeds; it was 6.4 and 14 s. **Cost:** if that leader turns out to be the only one that can win, its group waits those round trips.
+A group that stays without a leader cuts other groups' padding short, so a full link may be compared with links that are less so.
+
+**The arithmetic of what is left,** with round trips of R. Nothing tells a wide link from one of 20 kB/s until something has crossed it, and more than 6 KiB would bury the thin one's heartbeats.
+Growing fourfold, 900 KiB takes five bursts, or six to seven where trips vary by half.
+
+- A majority that lacks it needs 4R for the election, R to find the end of the logs, those bursts, and R for the write: 11 to 13 R, or 3.3 to 3.9 s at 300 ms, with every step on time. The simulator's median is 4.5 s.
+- A write that cannot be carried gets 3 s, and the failover then takes about 8R: 5.4 s. Giving it only 1.8 s on such links was tried. It left 19 seeds of 60 over 5 s,
+  and a wide majority needs 2.5 s to store 1 MiB, so it would throw away writes that the links can carry. It was dropped.

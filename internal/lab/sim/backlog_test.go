@@ -329,6 +329,13 @@ func TestAMajorityServesThoughItsFullLinksGrowVeryLong(t *testing.T) {
 	routeGrows(t, 150*ms)
 }
 
+// One seed in 300 does this: by chance a drain ends with a trip of half the longest, so the link is taken for full, and drained again.
+func TestFullLinksGrowVeryLongWithAnUnluckySeed(t *testing.T) {
+	known.Sometimes(t, 39, `acknowledged no write for 5\.`)
+	withSeed(t, 1167)
+	routeGrows(t, 150*ms)
+}
+
 // Both entries may have been committed, so n1 must win both groups, and send 860 kB at 200 kB/s.
 func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
 	known.Sometimes(t, 40, `acknowledged no write for 5\.`)
