@@ -141,7 +141,7 @@ Found by a developer, from each link's state every 100 ms and every vote, in the
 
 | Cause | Mend | Test in `link`, which fails without it |
 |---|---|---|
-| **A trip that took both routes.** One frame left before the jump, and its answer came after. It had met no queue, so its 88 ms became the baseline of a link of 300. That was too short for the window to open, and too long for a prompt doubt. With seed 150 all groups were elected after 1.7 s; the link crawled until a second drain at 3.7 s, which stopped the node's other links too | Outside a drain, a longer route counts only at the second trip | `TestATripThatTookBothRoutesIsNoBaseline` |
+| **A trip that took both routes.** One frame left before the jump, and its answer came after. It had met no queue, so its 88 ms became the baseline of a link of 300. That was too short for the window to open, and too long for a prompt doubt. With seed 150 all groups were elected after 1.7 s; the link crawled until a second drain at 3.7 s, which stopped the node's other links too | Outside a drain, a longer route of over 50 ms counts only at the second trip | `TestATripThatTookBothRoutesIsNoBaseline` |
 | **Votes that waited.** They passed a drain only if the window had room, and after a jump heartbeats fill it. One that had no room waited until the drain was over, 0.5 s. Its candidate had a rival by then, both went on, and three voters split. The next election ended 1.7 s later | Votes never wait | `TestAVotePassesAWindowThatIsShut` |
 | On a link that had been full, any one trip of half the longest ended a drain, and the link was still taken for full: three times running with one seed | That exception is deleted: it too takes two trips | `TestOneQuickTripDoesNotEndTheDrainOfAFullLink` |
 
@@ -149,7 +149,8 @@ With seed 6100107548, too, baselines were wrong (150 and 600 ms for 280), and th
 Of 300 fresh seeds each, the longest stop is 4.4 s in a split, 3.8 s if two nodes die, and 5.0 s in a split on links that had been full. In that one seed, a drain's second trip was half the longest by chance.
 Eleven other scenarios, with 40 fresh seeds each, failed twice with these mends and three times without, in ways that [Limits](#limits) lists.
 
-Four tests lost their marks, or left a marked table. None has another seed, load or limit.
+Four tests lost their marks, or left a marked table. None has another seed, load or limit. `TestLeadersThatResignTogetherAreNotElectedAgain` plays the next seed too: its planted bug now shows with 10 seeds of 12, and not with the first.
+The rule of two trips leaves near links as they were. It gains nothing there, and it drew seed 7 of the large probes into [B40's two large entries](40-large-writes.md#limits), which 1 seed of 150 met before.
 
 **Cost.** Votes are outside the window, and bounded only by their timers. An idle link learns of a longer route one round trip later.
 

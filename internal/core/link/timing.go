@@ -78,8 +78,9 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
 	}
 	t.longest = max(t.longest, t.trip)
-	if alone && (t.full || !t.doubts) && beyond(t.trip, t.baseline) {
-		// Half of this trip may have taken the old route. Or it only seems alone, while the other end's queue drains. The next will tell.
+	halfOld := !t.doubts && t.trip > nearTime // it may have begun on the old route; near by, the horizon has room for that
+	if alone && (t.full || halfOld) && beyond(t.trip, t.baseline) {
+		// On a full link a frame may only seem alone, while the other end's queue drains. A longer route shows in the next trip too.
 		t.longSince = cmp.Or(t.longSince, now)
 		alone = now >= t.longSince+t.trip
 	}

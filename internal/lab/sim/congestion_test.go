@@ -183,7 +183,7 @@ func TestALeaderDoesNotDoubtItsPeersLastReportsForEver(t *testing.T) {
 
 // To each leader this looks like the last two tests, so all resign. Any that came back would send its entry again.
 func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
-	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		c.narrow(50_000, c.machines...)
 		c.writeToEach(400_000, 0, 1, 2, 3, 4)
