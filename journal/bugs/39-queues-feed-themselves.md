@@ -171,7 +171,7 @@ The longest stop of any group, in the simulator: the median and the worst of the
 | 400 kB on near links of 220 kB/s: the other groups | 1.6, 1.6 | 0.2, 0.2 | 0.2, 0.2 |
 | A majority needs a near uplink of 24 kB/s | 1.1, 1.1 | 1.8, 2.8 | 1.8, 2.0 |
 | Of 21 kB/s | over 25 (30) | not run | 2.8, 5.3 (1) |
-| Of 18 kB/s | over 25 (30) | 9.4, 17 (29) | 8.7, 19 (28) |
+| Of 18 kB/s | over 25 (30) | 9.4, 17 (29) | 8.6, 13 (29) |
 | Of 12 kB/s | over 25 (30) | over 25 (30) | over 25 (30) |
 
 Earlier figures, from these two pages: at `f1ed660` a follower on a link that was 57% full never caught up, a backlog stopped every group in six runs of six, and one retried write stopped other groups for 6.5 to 9.7 s.
