@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -110,6 +112,13 @@ func (r *Replica) canSendSnapshot(to membership.ID) bool {
 	return r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && r.awaitsSnapshots())
 }
 
+// DoubtsVoter reports whether the node has a voter that was last heard to be unsound. That lasts until it has caught up.
+func (r *Replica) DoubtsVoter(node placement.NodeID) bool {
+	return slices.ContainsFunc(r.config.Members(), func(id membership.ID) bool {
+		return id.Node() == node && r.config.Votes(id) && r.roll.Latest(id) != recovery.Sound
+	})
+}
+
 // awaitsSnapshots reports whether the group has stalled, or has no majority without them. One that is merely slow would be slower still behind many.
 func (r *Replica) awaitsSnapshots() bool {
 	return r.Stalled() || r.config.Reached(func(id membership.ID) uint64 {
@@ -151,8 +160,13 @@ func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 	}
 }
 
-// Install takes in a leader's snapshot, whose file the host has already saved.
-// If the replica needs it, Machine.Restore is called before Install returns.
+// Needs reports whether Install would have the replica rest on a snapshot. That is then past all that it has committed.
+func (r *Replica) Needs(m *Message) bool {
+	return m.To == r.id && !r.foreign(m) && !r.holds(m.position()) && m.Config.Has(r.id)
+}
+
+// Install takes in a leader's snapshot. If the replica Needs it, the host must
+// have saved its file, and Machine.Restore is called before Install returns.
 //
 // A snapshot is committed state, so it is good however old its term is. The library
 // would drop it, and one that takes longer than a term lasts would never be had.
@@ -162,7 +176,7 @@ func (r *Replica) Install(m *Message) {
 	}
 	r.endRun()
 	leader := r.leader
-	if at := m.position(); !r.holds(at) && m.Config.Has(r.id) {
+	if at := m.position(); r.Needs(m) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
 		r.lineage, r.ancestry = m.Lineage, m.Ancestry
 		r.setConfig(*m.Config)

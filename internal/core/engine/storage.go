@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type storage struct {
 	unsynced      []unsyncedBatch
 	unsyncedBytes int
 	discards      []discard
+	receiving     []file // see Offer
 	mapShown      uint64 // see MapShown
 
 	syncs    uint64
@@ -200,15 +202,17 @@ func (e *Engine) tickStorage() {
 }
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
-// One that can take no more gets only those that the cluster cannot do without.
+// One that can take no more gets only those that the cluster cannot do without. A voter in doubt
+// cannot wait until then: no leader is elected with its help, and only a leader could send it one.
 func (h host) CanSendSnapshot(group placement.GroupID, to placement.NodeID, urgent bool) bool {
-	transfers, bytes := h.peer(to).transfers, h.byGroup[group].Bytes()
+	p, g := h.peer(to), h.byGroup[group]
+	transfers, bytes := p.transfers, g.Bytes()
 	for _, t := range transfers {
 		bytes += t.bytes
 	}
 	room := len(transfers) < transfersMax || urgent && len(transfers) < urgentTransfersMax && bytes <= urgentBytesMax
-	fits := urgent || group == placement.Meta || !h.peer(to).takesNoMore()
-	return room && fits && h.policy.Health(to).Stores
+	wanted := !p.takesNoMore() || urgent || group == placement.Meta || g.Replica().DoubtsVoter(to)
+	return room && wanted && !p.refuses(group) && h.policy.Health(to).Stores
 }
 
 // A transfer is a snapshot on its way to a peer.
@@ -233,9 +237,38 @@ func (e *Engine) Transferred(install *consensus.Message, ok bool) {
 	}
 }
 
-// Install takes in a leader's snapshot, whose file must have been saved.
-func (e *Engine) Install(install *consensus.Message, state *kv.State) {
-	if h := e.touch(install.Group); h != nil {
+// A file holds a snapshot. Its name does not say of which history.
+type file struct {
+	group placement.GroupID
+	index uint64
+}
+
+var errBeingSaved = errors.New("another of that index is being saved")
+
+// Offer is told of a leader's snapshot before anything is written. If it says to save that, Install must follow.
+//
+// Only one that is past the replica's own is saved, and nothing else is written under its name meanwhile. So no history's replaces another's.
+func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
+	h, f := e.touch(install.Group), file{install.Group, install.Index}
+	if h == nil {
+		return false, nil
+	}
+	h.refusedUntil = 0 // it has fitted
+	switch {
+	case !h.Replica().Needs(install):
+		h.Install(install, nil) // to acknowledge it
+		return false, nil
+	case slices.Contains(e.receiving, f) || slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return f == file{s.Group, s.Index} }):
+		return false, errBeingSaved
+	}
+	e.receiving = append(e.receiving, f)
+	return true, nil
+}
+
+// Install ends what Offer began, and takes in the snapshot if its file has been saved.
+func (e *Engine) Install(install *consensus.Message, state *kv.State, saved bool) {
+	e.receiving = slices.DeleteFunc(e.receiving, func(f file) bool { return f == file{install.Group, install.Index} })
+	if h := e.touch(install.Group); h != nil && saved {
 		h.Install(install, state)
 	}
 }

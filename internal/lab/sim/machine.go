@@ -44,6 +44,8 @@ type machine struct {
 	syncTime  time.Duration
 	saveTime  time.Duration // a checkpoint's snapshot takes this much longer
 	diskHangs bool
+	// heapBytesMax, unless it is 0, bounds its replicas together with a snapshot that arrives.
+	heapBytesMax int64
 	// uploadsUntil is when the last snapshot will have left it.
 	uploadsUntil time.Duration
 	// onFuse is how the process dies when the file system's fuse blows.
@@ -135,8 +137,8 @@ func (m *machine) launch(found bool) {
 	}
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), Found: found,
-		Asking: !s.scripted && m.lost, Scripted: s.scripted && !s.storesMaps,
-		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
+		Scripted: s.scripted && !s.storesMaps,
+		Leases:   m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 		Watch: func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))
 	p.reviewMemory()
