@@ -16,15 +16,23 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-func main() {
-	ctx := context.Background()
-	store := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: os.Args[1:],
+func options(addrs []string) *redis.ClusterOptions {
+	return &redis.ClusterOptions{
+		Addrs: addrs,
 		// Within 5 s: by default, go-redis keeps asking a leader that has gone silent for a minute.
 		DialTimeout:                500 * time.Millisecond,
 		ReadTimeout:                500 * time.Millisecond,
 		ClusterStateReloadInterval: time.Second,
-	})
+		// In order: otherwise go-redis takes MDELIFEQ's count for a key, and it falls behind the rest of its pipeline.
+		CommandMetadata: &redis.CommandMetadataConfig{Overrides: map[string]*redis.CommandInfo{
+			"mdelifeq": {Name: "mdelifeq", Arity: -4, Flags: []string{"write"}, FirstKeyPos: 2, LastKeyPos: -2, StepCount: 1},
+		}},
+	}
+}
+
+func main() {
+	ctx := context.Background()
+	store := redis.NewClusterClient(options(os.Args[1:]))
 	defer store.Close()
 
 	for names := bufio.NewScanner(os.Stdin); names.Scan(); {

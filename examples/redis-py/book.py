@@ -23,7 +23,8 @@ def connect():
     nodes = [ClusterNode(host, int(port)) for host, port in (a.rsplit(":", 1) for a in sys.argv[1:])]
     random.shuffle(nodes)
     # Within 5 s: by default, redis-py waits on a leader that has gone silent for 5 s, or for ever.
-    return Store(startup_nodes=nodes, socket_timeout=0.5, socket_connect_timeout=0.5)
+    # In order: by default, one CLUSTERDOWN makes it send a whole pipeline again, with what has run.
+    return Store(startup_nodes=nodes, socket_timeout=0.5, socket_connect_timeout=0.5, cluster_error_retry_attempts=1)
 
 
 def uuid7():

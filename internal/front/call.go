@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"sync"
@@ -24,6 +25,9 @@ type call struct {
 	large   bool   // which window it is in
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if its shape is verbatim
+
+	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
+	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 
 	shown int // values that have been written, of a reply that takes several turns
 
@@ -120,12 +124,14 @@ func (k *call) partlyShown() bool { return k.shown > 0 && k.shown < k.Reply.Len(
 
 func (k *call) appendReply(b []byte) []byte {
 	if k.shape == verbatim && k.Outcome != 0 { // it came before the cluster
-		return resp.AppendError(b, k.Refusal(errNoCluster))
+		return k.appendError(b, k.Refusal(errNoCluster))
+	} else if k.shape == verbatim && bytes.HasPrefix(k.text, []byte("-")) {
+		return k.appendError(b, string(k.text[1:len(k.text)-2]))
 	} else if k.shape == verbatim {
 		return append(b, k.text...)
 	}
 	if why := k.conn.loop.server.failure(&k.Request); why != "" {
-		return resp.AppendError(b, why)
+		return k.appendError(b, why)
 	}
 	n := k.Reply.Int
 	switch k.shape {
@@ -157,6 +163,17 @@ func (k *call) appendReply(b []byte) []byte {
 		}
 	}
 	return resp.AppendInt(b, n)
+}
+
+// appendError gives a bare code where go-redis would otherwise send a write again that has run. It repeats a
+// whole batch if the first reply is one of these codes and a space. To other clients the code means the same.
+func (k *call) appendError(b []byte, why string) []byte {
+	code, _, _ := strings.Cut(why, " ")
+	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
+	if resent && k.opens && (k.passable || k.conn.midInput()) {
+		why = code
+	}
+	return resp.AppendError(b, why)
 }
 
 func (k *call) appendValue(b []byte, i int) []byte {
@@ -191,7 +208,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
-			return fmt.Sprintf("MOVED %d %s", r.Slot, addr)
+			return fmt.Sprintf("MOVED %d %s", r.Slot, unbracketed.Replace(addr))
 		}
 	}
 	switch r.Outcome {
@@ -214,6 +231,9 @@ func (s *Server) ownFailure(r *group.Request) string {
 	}
 	return "UNCERTAIN the write may or may not take effect; resend it with the same ONCE token, or read the key"
 }
+
+// unbracketed writes an IPv6 address as Redis does, which is all that redis-cli reads.
+var unbracketed = strings.NewReplacer("[", "", "]", "")
 
 // whomToAsk returns the best guess at a group's leader that is not this node, or 0.
 func whomToAsk(view *placement.View, r *group.Request) placement.NodeID {

@@ -210,6 +210,9 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	k := c.newCall(shape)
 	k.Slot, k.Session, k.Caller = slot, c.session, k
 	c.pipeline.Add(&k.Request)
+	if c.head != nil && c.head.Slot != slot && op.Verb >= command.Set {
+		c.head.passable = true
+	}
 	member := l.server.member.Load()
 	if member == nil {
 		k.shape = verbatim

@@ -157,11 +157,12 @@ func (c *conn) liftAtRest() {
 }
 
 // atRest reports a pause in the client's sending. Without one, the rest of a pipeline may still be on its way.
-func (c *conn) atRest() bool {
-	if secure, ok := c.stream.(security.Conn); ok && secure.MidRecord() {
-		return false
-	}
-	return len(c.in) == 0 && !c.readable && len(c.socket.Unsent()) == 0
+func (c *conn) atRest() bool { return !c.midInput() && len(c.socket.Unsent()) == 0 }
+
+// midInput reports whether something has arrived, or may have, that is yet to be taken.
+func (c *conn) midInput() bool {
+	secure, ok := c.stream.(security.Conn)
+	return len(c.in) > 0 || c.readable || ok && secure.MidRecord()
 }
 
 // catchesUp has replies wait while a bar stands and there is more to take, or a backlog in which its
@@ -451,7 +452,7 @@ func (c *conn) leaveIfDone() {
 
 func (c *conn) push(k *call) {
 	if c.tail == nil {
-		c.head = k
+		c.head, k.opens = k, true
 	} else {
 		c.tail.next = k
 	}

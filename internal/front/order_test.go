@@ -1,11 +1,14 @@
 package front
 
 import (
+	"context"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -290,4 +293,58 @@ func TestAClientWithABacklogOfRepliesIsLetInAgain(t *testing.T) {
 		}
 	}
 	t.Error("it is still shut out")
+}
+
+// go-redis sends a whole batch again if its first reply tells it to, whatever became of the rest.
+func TestGoRedisRepeatsNoWriteThatHasRun(t *testing.T) {
+	for _, outcome := range []group.Outcome{group.Busy, group.Unavailable} {
+		r := newRig(t, Config{})
+		stock := redis.NewClusterClient(&redis.ClusterOptions{ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
+			return []redis.ClusterSlot{{End: placement.Slots - 1, Nodes: []redis.ClusterNode{{Addr: r.addr}}}}, nil
+		}})
+		defer stock.Close()
+		refusals := 1
+		r.setIntercept(func(req *group.Request) bool {
+			if refusals == 0 || req.Slot != placement.Slot([]byte("first")) {
+				return false
+			}
+			refusals--
+			req.Answer(outcome, 0)
+			return true
+		})
+		pipe := stock.Pipeline()
+		pipe.Get(t.Context(), "first")
+		get, incr := pipe.Get(t.Context(), "k"), pipe.Incr(t.Context(), "k")
+		_, _ = pipe.Exec(t.Context())
+		if get.Err() != redis.Nil || incr.Val() != 1 {
+			t.Errorf("it got %v, and then %v", get, incr)
+		}
+	}
+}
+
+func TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt(t *testing.T) {
+	r := newRig(t, Config{})
+	for sent, replies := range map[string][]string{
+		"GET k\r\nSET other 1\r\nGET k\r\n": {"TRYAGAIN", "OK", "TRYAGAIN the…"},
+		"GET k\r\nSET oth":                  {"TRYAGAIN"},
+		"GET k\r\n":                         {"TRYAGAIN the…"},
+		"GET k\r\nSET k 1\r\nGET none\r\n":  {"TRYAGAIN the…", "TRYAGAIN the…", "nil"},
+	} {
+		r.busyOnce()
+		u := r.dial()
+		u.send(sent)
+		u.expect(replies...)
+	}
+}
+
+func TestAnIPv6AddressIsNamedAsRedisNamesIt(t *testing.T) {
+	r := newLoneRig(t, Config{})
+	r.view.Map.Nodes[1].Client = "[::1]:7002"
+	r.view = placement.NewView(r.view.Map, 1)
+	r.Attach(r, func() *placement.View { return r.view })
+	r.setIntercept(func(req *group.Request) bool {
+		req.Answer(group.Moved, 2)
+		return true
+	})
+	r.dial().play("GET a -> MOVED 15495 ::1:7002")
 }

@@ -1,0 +1,17 @@
+# B88: go-redis ran a pipeline's acknowledged writes again
+
+**How it showed.** Found by an independent tester of the clients, with no fault, timeout or error. A go-redis pipeline of `GET big`, `GET k` and `INCR k` returned 1 and 2 for a new `k`.
+With a token the `INCR` applied once, but the `GET` before it saw it. About 1 pipeline in 70 was wrong while large replies were being turned away.
+
+**Cause.** [B9](09-pipeline-order.md)'s rule assumes that a client resends what was turned away. If the *first* command of a node's batch gets `TRYAGAIN`, `CLUSTERDOWN` or `LOADING`,
+go-redis resends the whole batch, with what succeeded on other slots. No bar can prevent that, since other groups may have run those before the first one fails.
+
+**Fix.** go-redis knows those errors by the code *and the space after it*. So the node gives the bare code, if the command came while the connection owed no reply, and a write
+to another slot has come behind it or more input waits. go-redis then returns that error to its caller, as it does for any later command of a batch.
+Another code, or `MOVED` to the node itself, would have done too, but would have changed what every other client does.
+
+redis-py 4.3.4, by its source, repeats a whole pipeline after a `CLUSTERDOWN` from any node. That node may have been sent nothing else, so no node can mend it. The example now turns that off.
+
+**Tests.** `front.TestGoRedisRepeatsNoWriteThatHasRun`, with the real client, and `TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt`. The tester's script then had no wrong answer in 19,562 pipelines.
+
+**Cost.** Such an error has no explanation, and go-redis no longer retries it. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
