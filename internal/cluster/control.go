@@ -15,6 +15,9 @@ import (
 
 const removeEvery, removeTimeout = 200 * time.Millisecond, 8 * time.Second
 
+// A removal may be refused for a voter that was late a moment ago. This outlasts its probation.
+const removeGrace = 3 * time.Second
+
 // host shows a member to its controller.
 type host struct{ *Member }
 
@@ -74,12 +77,12 @@ func (m *Member) remove(ctx context.Context, l Leaver) (Removal, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
 	defer cancel()
-	for {
+	for start := time.Now(); ; {
 		leaving, err := m.request(ctx, controller.Change{Remove: fmt.Sprint(l.Name, "@", l.Node)}, true)
 		switch {
 		case err == nil:
 			return Removal{l.Node, leaving.Version}, nil
-		case errors.As(err, new(controller.Refusal)):
+		case errors.As(err, new(controller.Refusal)) && time.Since(start) > removeGrace:
 			return Removal{}, err
 		case !pause.For(ctx, removeEvery):
 			return Removal{}, fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)

@@ -53,7 +53,7 @@ func (m *Member) Ready() error {
 		staying := g.Has(l.Self) && (had || due)
 		switch {
 		case !g.Has(l.Self) && !had:
-		case staying && r.Waiting != "":
+		case r.Waiting != "" && (staying || !c.Commits):
 			return fmt.Errorf("group %d waits %s", id, r.Waiting)
 		case !c.Commits:
 			return l.cannotCommit(id)

@@ -29,7 +29,12 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	}
 	if c.Join == nil {
 		leads := heard.Leads()
-		return next.Retire(c.Remove, v, func(g placement.GroupID) bool { return leads[g].Commits && !v.Peer(leads[g].Node).Down })
+		return next.Retire(c.Remove, v, func(g placement.GroupID) (bool, []placement.NodeID) {
+			if v.Peer(leads[g].Node).Down {
+				return false, nil
+			}
+			return leads[g].Commits, leads[g].Lacks
+		})
 	}
 	switch bearer := cmp.Or(next.Named(c.Join.Name), &placement.Node{}); {
 	case bearer.ID != c.Replaces:

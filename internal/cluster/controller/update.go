@@ -21,7 +21,7 @@ var (
 	errForming  = errors.New("the cluster is still being founded")
 )
 
-// A Refusal is an error that asking again would not change.
+// A Refusal is an error that asking again at once would not change.
 type Refusal struct{ error }
 
 // Refuse returns the Refusal that another node has put into words.

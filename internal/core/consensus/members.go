@@ -65,11 +65,11 @@ func (r *Replica) generations() membership.Generations {
 }
 
 func (r *Replica) progress(id membership.ID) membership.Progress {
-	f := r.follower(id)
+	f, stores := r.follower(id), r.host.Health(id.Node()).Stores
 	if f == nil {
-		return membership.Progress{Live: true} // the leader itself
+		return membership.Progress{Live: stores} // the leader itself
 	}
-	return membership.Progress{Live: r.live(f), Lost: f.quietTicks > learnerQuietTicksMax, CaughtUp: r.flowedTo(id) >= f.goal}
+	return membership.Progress{Live: r.live(f) && stores, Lost: f.quietTicks > learnerQuietTicksMax, CaughtUp: r.flowedTo(id) >= f.goal}
 }
 
 func (r *Replica) proposeChange(change membership.Change) {

@@ -120,3 +120,22 @@ func TestANewLeaderCountsOnNobodyThatItHasNotHeard(t *testing.T) {
 	}
 	r.expect(r.config.Target.Epoch == 2 && len(r.config.Voters) == 5, "it went on to %+v", r.config)
 }
+
+func TestNoVoterLeavesIfThoseThatStayCannotStore(t *testing.T) {
+	r := newRig(t, 3)
+	r.win()
+	r.healths = map[placement.NodeID]Health{2: {Linked: true}}
+	r.aimAt(membership.Target{Epoch: r.target.Epoch + 1, Nodes: []placement.NodeID{1, 2}})
+	for range 5 {
+		r.beat(1, 2, 3)
+		r.commitWith(3)
+	}
+	r.expect(!r.config.Joint() && r.config.Votes(3), "the group rests on a full disk: %+v", r.config)
+
+	r.healths = nil
+	for range 5 {
+		r.beat(1, 2)
+		r.commitWith(2)
+	}
+	r.expect(!r.config.Votes(3), "it still waits, though the disk has room: %+v", r.config)
+}

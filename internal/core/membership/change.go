@@ -31,7 +31,7 @@ const (
 
 // Progress is what a leader knows of a member.
 type Progress struct {
-	Live     bool // it answers promptly, and its word counts
+	Live     bool // it answers promptly, its disk takes writes, and its word counts
 	Lost     bool // it has been silent for long
 	CaughtUp bool
 }

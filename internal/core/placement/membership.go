@@ -62,9 +62,9 @@ func (m *Map) Replace(old, by NodeID) {
 }
 
 // Retire marks the named node as leaving, unless one of its groups would be
-// left without a majority of nodes that are up in v. The map cannot tell how far a
-// move has come, so commits says whether a group that is moving still works.
-func (m *Map) Retire(name string, v *View, commits func(GroupID) bool) error {
+// left without a majority of nodes that are up in v, and of help. The map knows neither how far a move
+// has come nor whose disk is full, so word gives a group's leader's: whether it works, and which voters it lacks.
+func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lacks []NodeID)) error {
 	id, err := m.Find(name)
 	if err != nil || m.Node(id).State == Leaving {
 		return err
@@ -78,13 +78,17 @@ func (m *Map) Retire(name string, v *View, commits func(GroupID) bool) error {
 	after.finish(v)
 	for g, group := range m.Groups {
 		now, members := group.Members, after.Groups[g].Members
+		commits, lacks := word(GroupID(g))
+		able := without(members, lacks...)
 		switch {
-		case v.Peer(id).Down && (!group.Has(id) || group.Moving() && commits(GroupID(g))):
+		case v.Peer(id).Down && (!group.Has(id) || group.Moving() && commits):
 			// The group does without the node already, and StartMoves sends it nowhere that lacks a majority.
 		case group.Has(id) && !v.MajorityUp(now):
 			return fmt.Errorf("group %d has lost its majority, and cannot change members without one; bring its nodes back first", g)
 		case !slices.Equal(now, members) && !v.MajorityUp(members):
 			return fmt.Errorf("removing %s would cost group %d its majority; first add a node, or bring back or remove those that are down", name, g)
+		case !slices.Equal(now, members) && 2*(len(able)-v.downs(able...)) <= len(members):
+			return fmt.Errorf("removing %s would cost group %d its majority, as it cannot count on some that are up; see 'tappet status', and mend or remove those first", name, g)
 		}
 	}
 	m.Nodes = after.Nodes

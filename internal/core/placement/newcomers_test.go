@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func allCommit(GroupID) bool { return true }
+func allCommit(GroupID) (bool, []NodeID) { return true, nil }
 
 // stranded returns a map in which groups have set out for newcomers.
 func stranded(t *testing.T, founders, joiners int) (m *Map, newcomers []NodeID) {

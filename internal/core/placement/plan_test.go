@@ -29,7 +29,7 @@ func viewWithDown(m *Map, down ...NodeID) *View {
 	return v
 }
 
-func noneCommits(GroupID) bool { return false }
+func noneCommits(GroupID) (bool, []NodeID) { return false, nil }
 
 // settle plays the controller, and groups that finish each move in one round.
 func settle(t *testing.T, m *Map, down ...NodeID) (_ *Map, replicasMoved int) {

@@ -99,7 +99,8 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 			if int(r.Group) >= len(s.Groups) {
 				continue
 			}
-			if r.Waiting != "" && slices.Contains(s.Groups[r.Group].Members, n.ID) {
+			// A node that is on its way out votes until the move is over.
+			if g := &s.Groups[r.Group]; r.Waiting != "" && (g.Moving || slices.Contains(g.Members, n.ID)) {
 				if n.Waiting == nil {
 					n.Waiting = map[string][]placement.GroupID{}
 				}

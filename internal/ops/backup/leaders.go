@@ -25,6 +25,8 @@ const (
 	askMax       = 2 * time.Second // for an overview
 	askedAtOnce  = 5
 	patience     = 20 * time.Second
+	// A large group's copy may go well for longer than all the patience, and then be cut short.
+	attemptCostMax = askMax + retryEvery
 )
 
 // leaders finds each group's leader, and finds it again when nodes fail.
@@ -43,8 +45,9 @@ func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, err
 
 // at runs work against the group's leader until it succeeds, is refused, or has been failing for too long.
 func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(addr string) error) error {
-	var since time.Time
+	var failing time.Duration
 	for {
+		start := time.Now()
 		err := errors.New("it has no leader")
 		if addr := l.addrOf(group); addr != "" {
 			err = work(addr)
@@ -52,15 +55,14 @@ func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(add
 		if err == nil || errors.As(err, new(refusal)) || errors.As(err, new(otherCluster)) || errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		if since.IsZero() {
-			since = time.Now()
-		} else if time.Since(since) > patience {
+		if failing > patience {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 		if !pause.For(ctx, retryEvery) {
 			return ctx.Err()
 		}
 		l.refresh(ctx, group)
+		failing += min(time.Since(start), attemptCostMax)
 	}
 }
 

@@ -3,7 +3,9 @@ package tools
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -16,10 +18,12 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // watched is a cluster of six groups, and the map's, whose disks can be made to fail.
@@ -240,4 +244,37 @@ func TestTheDocumentedRollingRestartNeverStopsAGroup(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
+	c := startWatched(t, 3)
+	via, full, sound := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.fillDisks(full)
+	e2e.SetEverywhere(t, c.Cluster, 30*time.Second, "x")
+	c.shows([]*lab.Node{via, sound}, "/readyz", true)
+	c.shows([]*lab.Node{via, sound}, "/ok-to-stop", false, full.Name)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := c.Tappet(ctx, "node", "remove", via.Addr, sound.Name)
+	e2e.FailWith(t, err, "cannot count on some that are up")
+	e2e.SetEverywhere(t, c.Cluster, 30*time.Second, "y")
+}
+
+// The slow disks make the move last until the reboot has struck.
+func TestALeavingNodeSaysThatItWaits(t *testing.T) {
+	c := startWatched(t, 2)
+	stays, leaves := c.Nodes[0], c.Nodes[1]
+	c.impose(fault.Conditions{Serial: 1, SyncDelay: 300 * time.Millisecond}, c.Nodes)
+	_, _, err := admin.Admin{}.BeginRemoval(t.Context(), stays.Addr, leaves.Name)
+	e2e.NoError(t, err)
+	moving := func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Moving })
+	}
+	e2e.AwaitStatus(t, leaves, moving)
+	e2e.NoError(t, errors.Join(leaves.Reboot(), leaves.Start()))
+	e2e.AwaitStatus(t, stays, func(s *admin.Status) bool {
+		return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(s.Nodes[1].Waiting))...), func(g placement.GroupID) bool {
+			return s.Groups[g].Moving
+		})
+	})
 }
