@@ -255,7 +255,7 @@ func TestAPipelineThatBeganBeforeTheClusterIsBarred(t *testing.T) {
 	r.setIntercept((*group.Request).EndIfBarred)
 	u := r.dial()
 	u.send("SET k 1\r\nGET")
-	u.expect("CLUSTERDOWN this node is starting…")
+	u.expect("CLUSTERDOWN")
 	r.Attach(r, func() *placement.View { return r.view })
 	u.send(" k\r\n")
 	u.expect("CLUSTERDOWN this node is starting…")

@@ -14,4 +14,6 @@ redis-py 4.3.4, by its source, repeats a whole pipeline after a `CLUSTERDOWN` fr
 
 **Tests.** `front.TestGoRedisRepeatsNoWriteThatHasRun`, with the real client, and `TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt`. The tester's script then had no wrong answer in 19,562 pipelines.
 
+`TestAPipelineThatBeganBeforeTheClusterIsBarred` now requires the bare code for its first reply, which has half a command behind it.
+
 **Cost.** Such an error has no explanation, and go-redis no longer retries it. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
