@@ -28,7 +28,8 @@ const (
 	five    = "Ids=5 Founders=5 "
 	aMove   = "Ids=4 Learners=1 Moves=1 "
 	resize  = "Resizes=true Replaces=false "
-	twoMore = resize + "Ids=5 Learners=2 LearnersMax=2 Moves=1 " // three voters become five
+	twoMore = resize + "Ids=5 Learners=2 LearnersMax=2 Moves=1 "      // three voters become five
+	fromOne = resize + "Founders=1 Learners=2 LearnersMax=2 Moves=1 " // one becomes three
 	aFork   = "Copies=1 Returns=1 "
 	seals   = "Seals=true TermMax=1 IndexMax=4 LowDraws=true " // with room for every change that two faults call for
 )
@@ -73,6 +74,8 @@ func TestTheProtocolPasses(t *testing.T) {
 		{"a move back and progress", members, "Ids=4 Learners=1 Moves=2 TermMax=1 IndexMax=7 Progress=true"},
 		{"down to one and back", members, resize + "Ids=2 Founders=2 Moves=2 IndexMax=6 Writes=1 Deceits=1 Progress=true"},
 		{"up from one", members, resize + "Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Writes=1 Reboots=1 Deceits=1 Progress=true"},
+		{"one to three, progress", members, fromOne + "TermMax=1 IndexMax=4 Reboots=1 Deceits=1 Progress=true"},
+		{"one to three, a fork", members.forked(), fromOne + aFork + "IndexMax=3"},
 		{"three to five", members, twoMore + "IndexMax=4"},
 		{"a fork", reads.forked(), aFork + "Writes=1 Rounds=true Leases=true"},
 		{"a fork and progress", members.forked(), aFork + "Seals=true IndexMax=3 Writes=1 Progress=true"},
@@ -235,6 +238,7 @@ func TestLargeSizes(t *testing.T) {
 		{"up from one", members, "Resizes=true Founders=1 Learners=1 Moves=Any IndexMax=5 Writes=1 Deceits=2"},
 		{"up from one, slow disk", members, "Resizes=true Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Writes=1 SlowDisks=1 Crashes=1 Exposures=1 Deceits=1"},
 		{"resize, progress", members, resize + "Ids=4 Learners=1 Moves=1 TermMax=1 IndexMax=4 Writes=1 Deceits=1 Progress=true"},
+		{"one to three", members, fromOne + "IndexMax=4 Writes=1 Reboots=1 Deceits=1"},
 		{"three to five, deceiver", members, twoMore + "IndexMax=4 Deceits=1"},
 		{"three to five, write", members, twoMore + "IndexMax=3 Writes=1 Deceits=1"},
 		{"three to five, fork", members.forked(), twoMore + aFork + "IndexMax=3 CalmUntil=2"},

@@ -72,7 +72,9 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 		if places[0] == 0 {
 			places = c.surplusVoters(leader, learner, target, zones, progress)
 			ready = append(ready, learner)
-			if growth > 0 {
+			if len(c.Voters) == 1 && growth >= 2 {
+				continue
+			} else if growth > 0 {
 				places = append(places, 0) // a new place, if no swap will do
 			}
 		}
@@ -83,7 +85,8 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 			}
 		}
 	}
-	// Three zones cannot spread four voters, so a group of three goes straight to five.
+	// Two voters stop with either, so a group of one goes straight to three. And three zones
+	// cannot spread four voters, so a group of three goes straight to five.
 	for i, learner := range ready {
 		for _, other := range ready[:i] {
 			if both := (Change{Step: EnterJoint, Add: other, AddToo: learner}); growth >= 2 && safe(both) {

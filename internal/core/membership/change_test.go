@@ -57,6 +57,10 @@ func TestNext(t *testing.T) {
 		"a move that needs its learner": {voters: three, learners: []ID{4}, target: nodes{1, 2, 4}, dead: []ID{2}, want: swap(4, 3)},
 		"growth that leaves half":       {voters: three, learners: []ID{4}, target: nodes{1, 2, 3, 4}, dead: []ID{2, 4}},
 
+		"one to two":               {voters: []ID{1}, learners: []ID{2}, target: nodes{1, 2}, want: swap(2, 0)},
+		"never two on the way":     {voters: []ID{1}, learners: []ID{2, 3}, target: nodes{1, 2, 3, 4, 5}, behind: []ID{3}},
+		"but straight on to three": {voters: []ID{1}, learners: []ID{2, 3}, target: nodes{1, 2, 3}, want: Change{Step: EnterJoint, Add: 2, AddToo: 3}},
+
 		"shrinking":                      {voters: five, target: nodes{1, 2, 3}, want: swap(0, 4)},
 		"the dead first":                 {voters: five, target: nodes{1, 2, 3}, dead: []ID{5}, want: swap(0, 5)},
 		"never the leader":               {voters: three, target: nodes{2, 3}},
