@@ -102,6 +102,9 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	c.begin("checking", 0)
 	unsettled := c.settleAll(ctx, c.spool.groups())
 	if r := c.refutation; r != nil {
+		if err := c.spool.trustWatermarks(in.names); err != nil { // an order needs no trust, but blame does
+			return Result{}, err
+		}
 		result.Verdict = Invalid
 		in.faults = append(in.faults, c.spool.faults...)
 		c.report(ctx, in, r, &result)

@@ -91,6 +91,24 @@ func TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark(t *testin
 	}
 }
 
+func TestJoinedFilesOfTwoRecordersBlameNobody(t *testing.T) {
+	const (
+		set  = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n"
+		ends = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n" + endMark + "\n"
+		dies = `{"op":"get","keys":["k"],"saw":["a"],"call":3,"return":4,"outcome":"ok"}` + "\n" + `{"watermark":10}` + "\n"
+	)
+	far := strings.Repeat(`{"watermark":10}`+"\n", 200_000) // into another chunk
+	for i, text := range []string{set + ends + dies, dies + set + ends, dies + far + set + ends} {
+		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", text)}, unhurried)
+		if err == nil || !strings.Contains(err.Error(), "before a watermark") {
+			t.Errorf("case %d: %v\n%s", i, err, result)
+		}
+	}
+	if result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", dies+set)}, unhurried); result.Verdict != check.Valid {
+		t.Errorf("%v\n%s", err, result)
+	}
+}
+
 // All events are on one line, as most encoders write an array, and calls have the same time.
 func TestTheQuotedCoreIsTheOneThatWasProved(t *testing.T) {
 	event := func(process int, kind, f, value string, time int) string {

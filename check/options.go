@@ -15,6 +15,7 @@ import (
 const (
 	DefaultMemoryBytesMax       = 7 << 30
 	DefaultFollowMemoryBytesMax = 900 << 20
+	FollowReserveBytes          = 80 << 20 // what a process that follows takes besides
 )
 
 // Options adjust a check. The zero value is ready to use.

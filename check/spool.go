@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -46,6 +47,28 @@ type page struct {
 	data        []byte // nil if it is in the file
 	offset      int64
 	size        int
+	order       order
+}
+
+// An order is what some lines show of whether their watermarks are true.
+type order struct {
+	watermark int64 // the greatest
+	call      int64 // the earliest,
+	line      int   // and where it is
+	belied    int   // the first line that was called before a watermark above it, or 0
+}
+
+var noLines = order{watermark: math.MinInt64, call: math.MaxInt64}
+
+// add takes in the lines that come next.
+func (o *order) add(next order) {
+	if next.call < o.watermark {
+		next.belied = next.line
+	}
+	if next.call < o.call {
+		o.call, o.line = next.call, next.line
+	}
+	o.watermark, o.belied = max(o.watermark, next.watermark), cmp.Or(o.belied, next.belied)
 }
 
 type tally struct{ ops, cells, bytes int }
@@ -87,6 +110,7 @@ func (s *spool) add(c chunk) error {
 	var ops, answered int
 	var lastName string
 	var faults []history.Fault
+	lines := noLines
 	for entry, err := range c.entries {
 		op := entry.Op
 		if err != nil {
@@ -95,10 +119,12 @@ func (s *spool) add(c chunk) error {
 			faults = append(faults, *entry.Fault)
 		} else if op == nil {
 			s.noteWatermark(c.part, entry.Watermark)
+			lines.watermark = max(lines.watermark, entry.Watermark)
 		}
 		if op == nil {
 			continue
 		}
+		lines.add(order{watermark: math.MinInt64, call: op.Call, line: op.Line})
 		if ops++; op.Answered() {
 			answered++
 		} else if !op.Writes() {
@@ -134,7 +160,7 @@ func (s *spool) add(c chunk) error {
 		s.leaders.join(keys[0], keys[1:t.cells]...)
 		keys = keys[t.cells:]
 	}
-	if err := s.keep(page{part: c.part, index: c.index, size: len(w.data)}, w.data); err != nil {
+	if err := s.keep(page{part: c.part, index: c.index, size: len(w.data), order: lines}, w.data); err != nil {
 		return fmt.Errorf("%w: %w", errSpool, err)
 	}
 	return nil
@@ -155,6 +181,23 @@ func (s *spool) watermark() int64 {
 		least = min(least, mark)
 	}
 	return least
+}
+
+var errBelied = errors.New("this was called before a watermark above it, so the file cannot say if it is complete; give each recorder's file by itself")
+
+// trustWatermarks fails for a part that belies its own, as the joined files of two recorders do.
+func (s *spool) trustWatermarks(names []string) error {
+	pages := slices.SortedFunc(slices.Values(s.pages), func(a, b page) int { return cmp.Or(a.part-b.part, a.index-b.index) })
+	var lines order
+	for i, p := range pages {
+		if i == 0 || p.part != pages[i-1].part {
+			lines = noLines
+		}
+		if lines.add(p.order); lines.belied != 0 {
+			return &lineError{names[p.part], lines.belied, errBelied}
+		}
+	}
+	return nil
 }
 
 func (t *tally) add(more tally) {

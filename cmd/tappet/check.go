@@ -45,6 +45,9 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 			if follow && !cmd.Flags().Changed("memory") {
 				options.MemoryBytesMax = check.DefaultFollowMemoryBytesMax
 			}
+			if follow { // neither the plan nor the collector counts the program, or the batch in hand
+				options.MemoryBytesMax -= min(check.FollowReserveBytes, options.MemoryBytesMax/2)
+			}
 			debug.SetMemoryLimit(options.MemoryBytesMax)
 			options.Progress = showProgress()
 			result, err := run(cmd.Context(), paths, options)

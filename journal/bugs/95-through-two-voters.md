@@ -4,10 +4,12 @@
 though the founder held all its data. An aimed kill did it 3 times in 3, and a random one once in 19.
 
 **Cause.** A leader promoted the first learner that caught up, so a group went from one voter to two, and then to three. Two voters stop with either.
+From three founders it went through four, which the loss of two nodes of the five stopped.
 
-**Fix.** A sole voter that is to have two or more others waits for two learners, and adds both in one change. That needs the founder and either newcomer. The model has this as its sizes *one to three*.
+**Fix.** An odd number of voters that is to grow by two or more waits for two learners, and adds both in one change. That was already done where zones called for it.
+The model has this as its sizes *one to three* and *three to five*. Until the change is over a group needs a majority of its old voters, as it did before it grew.
 
-**Test.** `membership.TestNext`, in its cases "never two on the way" and "but straight on to three".
+**Test.** `membership.TestNext`, in its cases "never two on the way", "nor four" and "but straight on to three". The tester's script for one founder, aimed at the first newcomer that votes, then passed 3 times in 3.
 
-**Cost.** If only one of several newcomers is up, a group stays with its founder until another is back, or the dead are removed.
+**Cost.** If only one of several newcomers is up, a group stays with its old voters until another is back, or the dead are removed.
 A cluster that is grown one node at a time is a cluster of two on the way, and cannot outlive either: start two or more together.

@@ -60,6 +60,8 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 		return c.survives(change, progress) && !c.exposes(change, target, zones, progress)
 	}
 	growth := len(target.Nodes) - len(c.Voters)
+	// An even number of voters needs one more for a majority, and can spare no more. Nor can three zones spread four.
+	inPairs := growth >= 2 && len(c.Voters)%2 == 1
 	var ready []ID // have caught up, on nodes that have no voter
 	for _, learner := range c.Learners {
 		if !target.Has(learner.Node()) || progress(learner).Lost {
@@ -72,21 +74,17 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 		if places[0] == 0 {
 			places = c.surplusVoters(leader, learner, target, zones, progress)
 			ready = append(ready, learner)
-			if len(c.Voters) == 1 && growth >= 2 {
-				continue
-			} else if growth > 0 {
+			if growth > 0 {
 				places = append(places, 0) // a new place, if no swap will do
 			}
 		}
 		for _, place := range places {
 			swap := Change{Step: EnterJoint, Add: learner, Remove: place}
-			if place != leader && safe(swap) {
+			if place != leader && (place != 0 || !inPairs) && safe(swap) {
 				return swap, true
 			}
 		}
 	}
-	// Two voters stop with either, so a group of one goes straight to three. And three zones
-	// cannot spread four voters, so a group of three goes straight to five.
 	for i, learner := range ready {
 		for _, other := range ready[:i] {
 			if both := (Change{Step: EnterJoint, Add: other, AddToo: learner}); growth >= 2 && safe(both) {

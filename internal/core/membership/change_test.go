@@ -59,6 +59,7 @@ func TestNext(t *testing.T) {
 
 		"one to two":               {voters: []ID{1}, learners: []ID{2}, target: nodes{1, 2}, want: swap(2, 0)},
 		"never two on the way":     {voters: []ID{1}, learners: []ID{2, 3}, target: nodes{1, 2, 3, 4, 5}, behind: []ID{3}},
+		"nor four":                 {voters: three, learners: []ID{4, 5}, target: nodes{1, 2, 3, 4, 5}, behind: []ID{5}},
 		"but straight on to three": {voters: []ID{1}, learners: []ID{2, 3}, target: nodes{1, 2, 3}, want: Change{Step: EnterJoint, Add: 2, AddToo: 3}},
 
 		"shrinking":                      {voters: five, target: nodes{1, 2, 3}, want: swap(0, 4)},

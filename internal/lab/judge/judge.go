@@ -111,7 +111,7 @@ func (j *Judge) follow() (err error) {
 			return err
 		}
 	}
-	memory := max(check.DefaultFollowMemoryBytesMax, bytesPerSeat*plan.Seats*plan.OnSales/plan.Parts)
+	memory := max(check.DefaultFollowMemoryBytesMax, bytesPerSeat*plan.Seats*plan.OnSales/plan.Parts) + check.FollowReserveBytes
 	j.cmd = exec.Command(j.Binary, "check", "--follow", "--json",
 		fmt.Sprint("--memory=", memory), fmt.Sprint("--clock-rate-error=", plan.ClockRateError), "-")
 	j.cmd.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "TAPPET_") })

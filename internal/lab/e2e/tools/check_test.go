@@ -2,12 +2,14 @@ package tools
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
@@ -47,5 +49,27 @@ func TestCheckSaysItsVerdictInItsExitStatus(t *testing.T) {
 		if html, _ := os.ReadFile(page); c.status == 1 && (len(result.Core) != 2 || result.Core[1].Line != 2 || !strings.Contains(string(html), "as absent")) {
 			t.Errorf("the counterexample is %s\n%s", out, html)
 		}
+	}
+}
+
+func TestAStreamOfManyKeysKeepsToItsMemory(t *testing.T) {
+	const limitMiB = 200
+	cmd := exec.CommandContext(t.Context(), e2e.Binary, "check", "--follow", fmt.Sprint("--memory=", limitMiB, "MiB"), "--max-lag=0", "-")
+	pipe, err := cmd.StdinPipe()
+	e2e.NoError(t, err)
+	e2e.NoError(t, cmd.Start())
+	var peakBytes int64
+	for i := 0; i < 1_500_000 && err == nil; i++ {
+		_, err = fmt.Fprintf(pipe, `{"watermark":%d}
+{"op":"set","keys":["%08[2]d"],"values":["%[2]d"],"call":%[1]d,"return":%[3]d,"outcome":"ok"}
+{"op":"get","keys":["%08[2]d"],"saw":["%[2]d"],"call":%[4]d,"return":%[4]d,"outcome":"ok"}
+`, 4*i, i, 4*i+1, 4*i+2)
+		if i%2000 == 0 {
+			peakBytes = max(peakBytes, lab.UsageOf(cmd.Process.Pid).MemoryBytes)
+		}
+	}
+	pipe.Close()
+	if _ = cmd.Wait(); cmd.ProcessState.ExitCode() != 3 || peakBytes>>20 > limitMiB {
+		t.Errorf("it took %d MiB, and ended with %v", peakBytes>>20, cmd.ProcessState)
 	}
 }
