@@ -202,15 +202,17 @@ func (e *Engine) tickStorage() {
 }
 
 // CanSendSnapshot spares a node whose disk has stopped: each snapshot would wait in its memory.
-// One that can take no more gets only those that the cluster cannot do without.
+// One that can take no more gets only those that the cluster cannot do without. A voter in doubt
+// cannot wait until then: no leader is elected with its help, and only a leader could send it one.
 func (h host) CanSendSnapshot(group placement.GroupID, to placement.NodeID, urgent bool) bool {
-	transfers, bytes := h.peer(to).transfers, h.byGroup[group].Bytes()
+	p, g := h.peer(to), h.byGroup[group]
+	transfers, bytes := p.transfers, g.Bytes()
 	for _, t := range transfers {
 		bytes += t.bytes
 	}
 	room := len(transfers) < transfersMax || urgent && len(transfers) < urgentTransfersMax && bytes <= urgentBytesMax
-	fits := urgent || group == placement.Meta || !h.peer(to).takesNoMore()
-	return room && fits && h.policy.Health(to).Stores
+	wanted := !p.takesNoMore() || urgent || group == placement.Meta || g.Replica().DoubtsVoter(to)
+	return room && wanted && !p.refuses(group) && h.policy.Health(to).Stores
 }
 
 // A transfer is a snapshot on its way to a peer.
@@ -248,9 +250,11 @@ var errBeingSaved = errors.New("another of that index is being saved")
 // Only one that is past the replica's own is saved, and nothing else is written under its name meanwhile. So no history's replaces another's.
 func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
 	h, f := e.touch(install.Group), file{install.Group, install.Index}
-	switch {
-	case h == nil:
+	if h == nil {
 		return false, nil
+	}
+	h.refusedUntil = 0 // it has fitted
+	switch {
 	case !h.Replica().Needs(install):
 		h.Install(install, nil) // to acknowledge it
 		return false, nil
