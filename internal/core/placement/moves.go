@@ -62,7 +62,8 @@ func (m *Map) StartMoves(v *View) {
 		if len(members) < len(g.Members) && m.Newcomers() > 0 {
 			continue // one of those is about to fill the place, and four voters can lose only one
 		}
-		if spread := Zones(m.Zone).Spread; spread(g.Members) && !spread(members) && !v.AllUp() && !slices.ContainsFunc(g.Members, leaving) {
+		mayWait := len(members) <= len(g.Members) && !slices.ContainsFunc(g.Members, leaving)
+		if spread := Zones(m.Zone).Spread; mayWait && spread(g.Members) && !spread(members) && !v.AllUp() {
 			continue // it would take any zone before a node that is down, and this move can wait
 		}
 		if g.Moving() {

@@ -139,3 +139,16 @@ func arranged(m *Map) *Map {
 	}
 	return m
 }
+
+// Five voters in two live zones can spare a node. Three, of which one is dead, cannot.
+func TestAGroupWithADeadMemberGrowsOntoAnyZone(t *testing.T) {
+	m := foundInZones(t, 1, 1, 1).Next()
+	for _, name := range []string{"n4", "n5"} {
+		if err := m.Add(Node{Name: name, Zone: "z0"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if m, _ = settle(t, m, 3); len(m.Groups[1].Members) != 5 {
+		t.Errorf("it stayed on %v", m.Groups[1].Members)
+	}
+}
