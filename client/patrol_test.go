@@ -1,11 +1,7 @@
 package client
 
 import (
-	"context"
-	"net"
-	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -96,22 +92,5 @@ func TestALeaderThatCanBeReachedIsShownTheStrandedCallToo(t *testing.T) {
 	})
 	if r := f.dial(t, Options{Timeout: 10 * time.Second, AttemptTimeout: time.Hour}).Do(t.Context(), write); r.Outcome != Done {
 		t.Errorf("%+v", r)
-	}
-}
-
-// One that holds every command on keys, as its group cannot commit, is not out of reach.
-func TestALeaderIsSaidToBeMissedOnlyIfItAnswersNothing(t *testing.T) {
-	for _, reached := range []bool{false, true} {
-		f := startFake(t, 2, func(node int, _ string) string { return []string{goSilent, "+OK"}[node] })
-		dial := func(ctx context.Context, addr string) (net.Conn, error) {
-			if addr == f.addrs[0] && !reached {
-				return nil, syscall.EHOSTUNREACH
-			}
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
-		f.dial(t, Options{Timeout: 5 * time.Second, Dial: dial}).Do(t.Context(), write)
-		if missed := slices.Contains(f.commands(), "UNREACHED "+f.addrs[0]); missed == reached {
-			t.Errorf("it is reached: %v; it is said to be missed: %v", reached, missed)
-		}
 	}
 }

@@ -28,6 +28,10 @@ const (
 	// The pause after an answer. A large cluster's is long, so it is asked for less often.
 	askPauseMin      = 20 * time.Millisecond
 	askPausePerRange = 20 * time.Microsecond
+
+	// A link that has been in trouble for longer than most elections take is appealed against, so often.
+	appealAfter = time.Second
+	appealPause = 50 * time.Millisecond
 )
 
 // A node is one server, as far as the client knows it.
@@ -38,8 +42,8 @@ type node struct {
 	lanes     lanes
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
-	appeals
-	mu sync.Mutex // for making links and lanes
+	appealing atomic.Bool
+	mu        sync.Mutex // for making links and lanes
 }
 
 // No held command may delay routes, and an appeal may be held like any command. So each has a link of its own.
@@ -93,10 +97,11 @@ type routes struct {
 	discovered atomic.Bool                    // until then, only discover asks
 	doubted    atomic.Bool                    // some node has given cause since the last question
 
-	mu      sync.Mutex
-	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
-	nextAsk time.Time
+	mu         sync.Mutex
+	byAddr     map[string]*node
+	nodes      []*node // worth asking: the seeds, and the leaders in use or in the latest answer
+	nextAsk    time.Time
+	nextAppeal time.Time
 }
 
 func (r *routes) init(c *Client) {
@@ -214,6 +219,28 @@ func (r *routes) ask(now time.Time, then func(error)) {
 		n.asking.Store(false)
 		then(err)
 	}, "CLUSTER", "SLOTS")
+}
+
+// appeal asks another node for a key whose leader has long been out of reach. The answer is only a redirection.
+// But a leader that is told of such redirections, and gets no request from anybody, hands its groups over.
+// So it is asked too, in case the trouble is with one connection, or a large command on a thin network.
+func (r *routes) appeal(now time.Time, leader *node, key string) {
+	r.mu.Lock()
+	other, due := r.nodes[rand.N(len(r.nodes))], !now.Before(r.nextAppeal) && !r.client.closed.Load()
+	if due = due && other != leader; due {
+		r.nextAppeal = now.Add(appealPause)
+	}
+	r.mu.Unlock()
+	if due {
+		r.askForKey(now, leader, key)
+		r.askForKey(now, other, key)
+	}
+}
+
+func (r *routes) askForKey(now time.Time, n *node, key string) {
+	if !n.appealing.Swap(true) {
+		n.appealsLink().ask(now, func(*reply, error) { n.appealing.Store(false) }, "EXISTS", key)
+	}
 }
 
 // learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.

@@ -63,7 +63,6 @@ type Store interface {
 	MapHeard(version uint64)
 	SetMap(*placement.Map)
 	Status() *engine.Status
-	Missed()
 	Vouch(ctx context.Context, force bool) (before, after []group.Status, err error)
 }
 
@@ -93,7 +92,6 @@ type Member struct {
 	caller    chan string // the address of a member that has called here for whoever bears the name
 	stranger  chan string // the address of a node of another cluster that has called here for one of its own
 	twin      chan string // the address in a report of this node that another process has made
-	missed    chan string // a client address that a client says that it cannot reach
 	dismissed chan error  // a peer's word that this node runs elsewhere too, or that its cluster is a second one
 	missedBy  recollection
 
@@ -125,7 +123,7 @@ func Open(config Config) (*Member, error) {
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), stranger: make(chan string, 1),
-		twin: make(chan string, 1), missed: make(chan string, 1), dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
+		twin: make(chan string, 1), dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
 	if err := m.readReservation(); err != nil {
 		return nil, err
@@ -206,7 +204,6 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { m.followMap(ctx); return nil })
-	tasks.Go(func() error { m.tellMissed(ctx); return nil })
 	tasks.Go(func() error { m.askForNewerMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	tasks.Go(func() error { return m.heedStrangers(ctx) })

@@ -30,7 +30,6 @@ const (
 	forGossip  purpose = "gossip"
 	forChange  purpose = "change"  // one request and its answer
 	forInquiry purpose = "inquiry" // the same, from a node of another cluster that this one has called
-	forMissed  purpose = "missed"  // a client cannot reach the node that is called
 )
 
 type hello struct {
@@ -192,9 +191,6 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 		return answer{Addr: m.config.Addrs.Peer, Nonce: m.nonce, GivesWay: h.Challenger != twin{} && m.givesWay(h.Challenger), Map: changed.Encode()}, nil
 	case !closed(m.running):
 		return answer{}, errStarting
-	case h.Purpose == forMissed:
-		m.store.Missed()
-		return answer{}, nil
 	default:
 		return answer{Node: self}, m.checkForTwin(ctx, h)
 	}

@@ -87,14 +87,6 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	return appendUnknownSubcommand(b, args, "INFO, KEYSLOT, MYID, NODES, SHARDS and SLOTS")
 }
 
-// unreached is `UNREACHED address`. It can move leaders, so only a client that could do worse may say it.
-func unreached(c *conn, args [][]byte, b []byte) []byte {
-	if missed := c.loop.server.config.Missed; missed != nil {
-		missed(string(args[1]))
-	}
-	return append(b, ok...)
-}
-
 func appendSlots(b []byte, view *placement.View) []byte {
 	b = resp.AppendArray(b, view.Map.DataGroups())
 	for _, m := range mastersOf(view) {

@@ -91,7 +91,6 @@ func init() {
 		{name: "command", arity: -1, role: reader, local: describe},
 		{name: "info", arity: -1, role: reader, local: info},
 		{name: "cluster", arity: -2, role: reader, local: cluster},
-		{name: "unreached", arity: 2, role: writer, local: unreached},
 	} {
 		commands[c.name] = &c
 	}

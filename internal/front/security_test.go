@@ -46,10 +46,8 @@ func TestRoles(t *testing.T) {
 		}
 	}
 	u.play(passwords.Replace(`
-		UNREACHED 10.0.0.1:7000 -> NOPERM…
 		AUTH $W -> OK
 		SET k v -> OK
-		UNREACHED 10.0.0.1:7000 -> OK
 		TAPPET x -> NOPERM…
 		AUTH a $A -> OK
 		TAPPET x -> "1"`))

@@ -41,9 +41,7 @@ type Config struct {
 	ConnectionsMax int
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
-	// Missed takes at once a client's word that it cannot reach the node at an address.
-	Missed func(addr string)
-	Log    *slog.Logger
+	Log  *slog.Logger
 
 	tick time.Duration // tests shorten it
 }

@@ -14,11 +14,11 @@ A stranger, where there are passwords, is never redirected. It is all an ordinar
 
 **What no node can tell.** In each pair, every node gets the same bytes at the same times.
 
-- Most clients are cut off from a node, and one is not. Or all are well, and one hostile client plays the many. To move would let it move busy leaders at will, so they stay, unless it may write and says so outright ([below](#a-writer-is-believed)).
+- Most clients are cut off from a node, and one is not. Or all are well, and one hostile client plays the many. To move would let it move busy leaders at will, so they stay.
 - Clients that are cut off only ask for the slots again, or reach no node at all. Or they are idle, and refresh their routes. Nothing moves, and the signals are green.
 - A node is cut off from all clients, of which one is active. Or only that client's network is bad, and the others are idle. The first must be served, so in both the groups move.
 
-**Still open.** If stock clients reach no node of one cell, nodes of other cells redirect them and could tell, but they exchange no frames with it. Its groups cannot be served, and only `tappet status` says so.
+**Still open.** If clients reach no node of one cell, nodes of other cells redirect them and could tell, but they exchange no frames with it. Its groups cannot be served, and only `tappet status` says so.
 For the same reason a lone Go client in a cluster of many cells may too seldom ask a node of the right one.
 
 **Tests.** `slow.TestANodeThatNoClientReachesKeepsNoGroup`; `sim.TestANodeThatClientsDoNotReachGivesWayToOneThatTheyDo`, `TestALeaderKeepsItsGroupsUnlessItIsUnreached` and `TestAnUnreachedLeaderThatMustStaySaysSo`;
@@ -39,25 +39,25 @@ so about once a minute some groups return and stop as long again. A client that 
 To take such questions for redirections would move the groups of every idle node whenever programs start, or a monitor polls. It needs other evidence, such as peers that reach every client address but one; that was not built.
 A cell that no client reaches has nobody to hand over to, so only the signal could be mended. The word would have to come from other cells by gossip, and a client that ignores `MOVED` could then turn any idle cell red.
 
-## A writer is believed
+## Tried and undone: believing a writer
 
-**How it showed.** The audit's Go client could not reach a node that other clients did, and its calls failed for as long as that lasted (P7, P45).
+The audit's Go client cannot reach a node that other clients do, and its calls for that node's groups fail for as long as that lasts (P7, P45). A client that may write can delete every key, so it seemed that nothing was gained by doubting it.
+In `41a8027` the Go client told other nodes when a leader had answered nothing for 2 s. They passed that on, and the leader handed its groups over. The audit's case then held, in 3.8 to 4.0 s.
 
-**Cause.** Nodes only guessed from redirections, and one request from anybody overruled the guess, in case the client was hostile. But a client that may write can delete every key, so nothing is gained by doubting it.
+An independent tester of that fix found three new bugs on real processes, none of them a wrong answer:
 
-**Fix.** Once a leader has answered nothing in a second of appeals, not even `CLUSTER MYID` on a connection where nothing is held, the Go client adds `UNREACHED address` to them (`client/appeal.go`). Strangers and readers are refused it.
-Any node passes it on by the peer port (`cluster/missed.go`), so it crosses cells. A node that has heard that for 1.5 s on end hands its groups to the peers that redirect to it, and rests as for any other fault.
-Its groups count as stopped only if it has had no request for 2 s, so one client with a bad network turns no busy cluster red. Appeals are now paced for each node, or a second one that is out of reach would wait for the first.
-No request takes a new way, so answers, pipelines and tokens are as they were. The guess stays, for clients that cannot speak.
+| | With the fix | Before it | With the tester's mend |
+|---|---|---|---|
+| Writers that between them miss three of five nodes: changes of leader in 67 s, for 20 groups (P35) | 114 to 548 | 0 | 38 to 61 |
+| Clients that only fill their own uplink, or lose half their packets: changes of leader (P35) | 31 to 154 | 0 | 8 to 22 |
+| A slow leader, while one client is firewalled from its cell: time to give way (P34) | 12.6 to over 30 s | 0.8 to 2.3 s | 1.9 s, and once 25 s |
 
-**Tests.** `sim.TestANodeThatOneClientMissesGivesWayThoughOthersReachIt`, `TestACellThatIsMissedSaysSoUnlessOthersReachIt`, `TestAFewComplaintsMoveNothing`; `client.TestALeaderIsSaidToBeMissedOnlyIfItAnswersNothing`;
-`slow.TestAClientIsServedThoughOnlyOthersReachTwoNodes` (3.8 s), `TestACellThatTheGoClientDoesNotReachIsNotReady`. The audit's three cases hold.
-
-**Cost.** One more command, and one more purpose of a hello, on which an earlier build hangs up. One writer with a bad network can keep leaders off the nodes that it misses; they return about once a minute, and it waits 4 s again.
-If it misses a majority, they may return sooner, as only a minority rests. A hostile writer can draw all groups to one node, or turn idle ones red.
-The hand-over still needs a redirection from a peer of the leader, so among very many cells a lone client may wait longer.
+With the mend, clients that miss different nodes starved again, and one that reached a single node waited 6 s. The tester would have kept it even so, as calls that fail for good are worse than changes of leader.
+We undid it. The old bug harms only the client whose network is broken, and the new ones let any such client, or a hostile writer, move everybody's leaders.
+Where two clients reach no node in common, no choice of leader serves both. Only forwarding would, and that is a feature which was never built.
 
 **Tried for stock clients, and not kept.** They take a key only to the node that the slots name. So we had each node name itself for the slots of the one that was out of reach, to make them come and be redirected.
 Where connections were refused, go-redis and rueidis were then served after 2.1 and 2.5 s. Where they hung, neither was in 5 s: each follows one redirection, and then waits. And the trial was told which node was out of reach.
 A real node would have to do it for every idle leader, and a client that scans each master in the slots would then miss that one's keys, which is a wrong answer.
 Two other ways were not built. To forward requests would not help those two, which send none to forward. A probe by the peers would find a wrong address but no firewall, and would shun a sound node behind NAT.
+

@@ -28,9 +28,6 @@ func (e *Engine) SetSpace(s Space) { e.space = s }
 // Probed ends what World.Probe began.
 func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
 
-// Missed says that a client which may write has told another node that it cannot reach this one.
-func (e *Engine) Missed() { e.policy.Missed() }
-
 // A seat shows a group to package leading.
 type seat struct {
 	*consensus.Replica

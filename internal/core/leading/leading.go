@@ -110,7 +110,6 @@ type Policy struct {
 	links
 	loads
 	clients
-	complaints complaints
 
 	reason        string        // for standing aside; "" if it is willing to lead
 	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
@@ -294,7 +293,7 @@ func (p *Policy) standAside(outdone bool, replicas []Replica) {
 		p.reason = "its disk is full or has stopped, or it cannot reach a majority whose disks work"
 	case p.Now < p.outdoneUntil:
 		p.reason = "writes wait much longer here than they would at a peer, for its CPU, its disk or its links"
-	case p.strands() || p.Now < p.shunnedUntil:
+	case p.Now < p.shunnedUntil:
 		p.reason = "clients that were sent to it have not arrived; check its advertised address, and their way to it"
 	case p.own.rest > probationTime:
 		p.reason = "it has lately had to give way, and may only seem well because it leads less"
@@ -308,7 +307,7 @@ func (p *Policy) standAside(outdone bool, replicas []Replica) {
 
 // quota is how many groups to give away now. All at once, for a little slowness, would swamp the others.
 func (p *Policy) quota(outdone bool, groups int) int {
-	if p.strands() {
+	if p.Unreached() {
 		return groups
 	}
 	if !outdone {
@@ -368,7 +367,7 @@ func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
 	for _, node := range r.Successors() {
 		peer := p.peer(node)
 		welcome := node == r.Preferred() && peer.welcomes(r.Group())
-		helps := sheds && (peer.seeks() || !p.strands()) // clients reach one that seeks
+		helps := sheds && (peer.seeks() || !p.Unreached()) // clients reach one that seeks
 		if peer.willing() && (going || peer.steady() && (helps || welcome)) {
 			s.triedAt = p.Now
 			r.HandOver(node)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -100,66 +99,4 @@ func TestACellThatNoClientReachesSaysSo(t *testing.T) {
 		c.readOnlyFrom([]*machine{c.spare()}, 6*sec)
 		c.expect(!c.n1.process.engine.Status().Groups[1].Condition().Serves(), "no client has reached it, and it says that it serves")
 	})
-}
-
-// complain is a client that reaches only some machines, and says that it misses any other to which it is sent.
-// Another client reaches them all, unless it is alone. It returns the first one's longest time with no answer.
-func (c stage) complain(reached []*machine, alone bool, length time.Duration) (longest time.Duration) {
-	for i, servedAt, end := 0, c.now, c.now+length; c.now < end; i++ {
-		c.end(c.readData(reached[i%len(reached)]))
-		for _, m := range c.machines {
-			switch g := m.replica(1); {
-			case g == nil || !g.Status().Serving:
-			case slices.Contains(reached, m):
-				servedAt = c.now
-			default:
-				m.process.input(m.process.engine.Missed)
-				if !alone {
-					c.end(c.readData(m))
-				}
-			}
-		}
-		longest = max(longest, c.now-servedAt)
-		c.wait(100 * ms)
-	}
-	return longest
-}
-
-func TestANodeThatOneClientMissesGivesWayThoughOthersReachIt(t *testing.T) {
-	for _, unreached := range []int{1, 2, 4} {
-		scenario(t, withData, func(c stage) {
-			c.wait(2 * sec)
-			first := c.dataTerm()
-			longest := c.complain(c.machines[unreached:], false, 3*time.Minute)
-			c.expect(longest < 2*sec, "with %d nodes out of reach, the client went unserved for %v", unreached, longest)
-			c.expect(c.dataTerm()-first <= 7, "%d changes of leader in three minutes", c.dataTerm()-first)
-
-			c.readOnlyFrom(c.machines, 65*sec)
-			c.expect(c.n1.replica(1).Status().Serving, "it is reached again, and does not get its group back")
-		})
-	}
-}
-
-// As come from a client whose network is just back, or from the queue of a node that was paused.
-func TestAFewComplaintsMoveNothing(t *testing.T) {
-	scenario(t, withData, func(c stage) {
-		c.wait(2 * sec)
-		first := c.dataTerm()
-		for range 5 {
-			c.complain(c.machines[1:], false, 1400*ms)
-			c.wait(1500 * ms)
-		}
-		c.expect(c.dataTerm() == first, "the leader gave way")
-	})
-}
-
-// The client reaches only a node that has no replica of its group, so the leader has nobody to hand over to.
-func TestACellThatIsMissedSaysSoUnlessOthersReachIt(t *testing.T) {
-	for _, alone := range []bool{true, false} {
-		scenario(t, withData, func(c stage) {
-			c.complain([]*machine{c.spare()}, alone, 3*sec)
-			serves := c.n1.process.engine.Status().Groups[1].Condition().Serves()
-			c.expect(serves != alone, "the client is alone: %v; the leader says that it serves: %v", alone, serves)
-		})
-	}
 }

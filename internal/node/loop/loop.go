@@ -246,9 +246,6 @@ func (l *Loop) MapHeard(version uint64) {
 	l.inbox.addEvent(func(e *engine.Engine) { e.MapHeard(version) })
 }
 
-// Missed says that a client cannot reach this node.
-func (l *Loop) Missed() { l.inbox.addEvent((*engine.Engine).Missed) }
-
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
 // It returns the groups as they were just before and just after.
 func (l *Loop) Vouch(ctx context.Context, force bool) (before, after []group.Status, err error) {
