@@ -91,7 +91,6 @@ func init() {
 		{name: "command", arity: -1, role: reader, local: describe},
 		{name: "info", arity: -1, role: reader, local: info},
 		{name: "cluster", arity: -2, role: reader, local: cluster},
-		{name: "unreached", arity: 2, role: writer, local: unreached},
 	} {
 		commands[c.name] = &c
 	}
@@ -210,6 +209,9 @@ func (c *conn) submit(cmd *row, args [][]byte) {
 	k := c.newCall(shape)
 	k.Slot, k.Session, k.Caller = slot, c.session, k
 	c.pipeline.Add(&k.Request)
+	if c.head != nil && c.head.Slot != slot && op.Verb >= command.Set {
+		c.head.passable = true
+	}
 	member := l.server.member.Load()
 	if member == nil {
 		k.shape = verbatim

@@ -31,7 +31,7 @@ const (
 
 // Progress is what a leader knows of a member.
 type Progress struct {
-	Live     bool // it answers promptly, and its word counts
+	Live     bool // it answers promptly, its disk takes writes, and its word counts
 	Lost     bool // it has been silent for long
 	CaughtUp bool
 }
@@ -60,6 +60,8 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 		return c.survives(change, progress) && !c.exposes(change, target, zones, progress)
 	}
 	growth := len(target.Nodes) - len(c.Voters)
+	// An even number of voters needs one more for a majority, and can spare no more. Nor can three zones spread four.
+	inPairs := growth >= 2 && len(c.Voters)%2 == 1
 	var ready []ID // have caught up, on nodes that have no voter
 	for _, learner := range c.Learners {
 		if !target.Has(learner.Node()) || progress(learner).Lost {
@@ -78,12 +80,11 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 		}
 		for _, place := range places {
 			swap := Change{Step: EnterJoint, Add: learner, Remove: place}
-			if place != leader && safe(swap) {
+			if place != leader && (place != 0 || !inPairs) && safe(swap) {
 				return swap, true
 			}
 		}
 	}
-	// Three zones cannot spread four voters, so a group of three goes straight to five.
 	for i, learner := range ready {
 		for _, other := range ready[:i] {
 			if both := (Change{Step: EnterJoint, Add: other, AddToo: learner}); growth >= 2 && safe(both) {
