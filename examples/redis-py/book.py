@@ -10,9 +10,13 @@ import sys
 import time
 import uuid
 
-from redis.cluster import ClusterNode, RedisCluster
+from redis import ResponseError
+from redis.cluster import ClusterNode, ClusterParser, RedisCluster
 
 logging.getLogger("redis").setLevel(logging.CRITICAL)  # or every retry prints a traceback
+
+# In order: by default, redis-py takes LOADING for a broken connection, and sends again what has run.
+ClusterParser.EXCEPTION_CLASSES["LOADING"] = ResponseError
 
 
 class Store(RedisCluster):
@@ -24,6 +28,7 @@ def connect():
     random.shuffle(nodes)
     # Within 5 s: by default, redis-py waits on a leader that has gone silent for 5 s, or for ever.
     # In order: by default, one CLUSTERDOWN makes it send a whole pipeline again, with what has run.
+    # In 4.3.4 the number counts attempts. In a version where it counts repeats, give 0.
     return Store(startup_nodes=nodes, socket_timeout=0.5, socket_connect_timeout=0.5, cluster_error_retry_attempts=1)
 
 

@@ -10,9 +10,10 @@ go-redis resends the whole batch, with what succeeded on other slots. No bar can
 to another slot has come behind it or more input waits. go-redis then returns that error to its caller, as it does for any later command of a batch.
 Another code, or `MOVED` to the node itself, would have done too, but would have changed what every other client does.
 
-redis-py 4.3.4, by its source, repeats a whole pipeline after a `CLUSTERDOWN` from any node. That node may have been sent nothing else, so no node can mend it. The example now turns that off.
+redis-py 4.3.4 repeats a whole pipeline after a `CLUSTERDOWN` from any node. That node may have been sent nothing else, so no node can mend it. The example now turns that off.
+An independent tester of this fix then found that redis-py also repeats a node's whole batch for a `LOADING` at any place in it, as when a restore opens its groups one by one. The example turns that off too.
 
-**Tests.** `front.TestGoRedisRepeatsNoWriteThatHasRun`, with the real client, and `TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt`. The tester's script then had no wrong answer in 19,562 pipelines.
+**Tests.** `front.TestGoRedisRepeatsNoWriteThatHasRun`, with the real client, and `TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt`. For redis-py, `clients.TestThePythonExampleRepeatsNoWriteThatHasRun`. The first tester's script then had no wrong answer in 19,562 pipelines.
 
 `TestAPipelineThatBeganBeforeTheClusterIsBarred` now requires the bare code for its first reply, which has half a command behind it.
 
