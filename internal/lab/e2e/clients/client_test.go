@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,4 +122,40 @@ func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
 	}})
 	slow.Store(true)
 	e2e.NoError(t, store.Set(t.Context(), "seat", "ann", 0))
+}
+
+// The readers ask for ten times as much as a node keeps for one connection. Only their first round may be turned away.
+func TestADeepBacklogOfLargeReadsIsWaitedFor(t *testing.T) {
+	const readers, rounds = 3200, 4
+	options := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).ClientOptions()
+	options.Timeout, options.AttemptTimeout = 2*time.Minute, time.Minute
+	store, err := client.Dial(t.Context(), options)
+	e2e.NoError(t, err)
+	defer store.Close()
+	e2e.NoError(t, store.Set(t.Context(), "{a}large", strings.Repeat("x", 100<<10), 0))
+
+	var callers sync.WaitGroup
+	var failed, resent atomic.Int64
+	start := func(command client.Command) {
+		left := rounds
+		callers.Add(1)
+		store.Go(&client.Call{Command: command, Finished: func(call *client.Call) {
+			if resent.Add(int64(call.Attempts - 1)); call.Err != nil {
+				failed.Add(1)
+			}
+			clear(call.Saw)
+			if left--; left > 0 {
+				store.Go(call)
+			} else {
+				callers.Done()
+			}
+		}})
+	}
+	for range readers {
+		start(client.Command{Kind: client.Get, Keys: []string{"{a}large"}})
+	}
+	start(client.Command{Kind: client.Incr, Keys: []string{"{a}count"}})
+	if callers.Wait(); failed.Load() > 0 || resent.Load() > 2*readers {
+		t.Errorf("%d calls failed, and %d attempts were turned away", failed.Load(), resent.Load())
+	}
 }
