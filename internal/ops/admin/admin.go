@@ -193,10 +193,10 @@ func (a Admin) Overview(ctx context.Context, addr string) (*cluster.Overview, er
 	return o, a.Call(ctx, addr, "overview", nil, o)
 }
 
-// await watches the cluster, through whichever of its nodes answers, until it is done.
+// await watches the cluster, through whichever of its nodes answers and is in touch, until it is done.
 func (a Admin) await(ctx context.Context, name string, addrs []string, judge func(*cluster.Overview) (progress string, done bool)) error {
 	var said string
-	for i := 0; ; {
+	for i, inTouchAt := 0, time.Now(); ; {
 		line, done := "", false
 		addr := addrs[i%len(addrs)]
 		o, err := a.Overview(ctx, addr)
@@ -207,6 +207,11 @@ func (a Admin) await(ctx context.Context, name string, addrs []string, judge fun
 			line, done = judge(o)
 		} else if i++; i > max(len(addrs), 5) {
 			line = err.Error()
+		}
+		if err != nil || hearsOfGroup0(o) {
+			inTouchAt = time.Now()
+		} else if time.Since(inTouchAt) > hearsayMax { // it may be cut off, and would never hear the end
+			i, inTouchAt = i+1, time.Now()
 		}
 		if line != said && line != "" && a.Progress != nil {
 			a.Progress(line)
@@ -219,6 +224,10 @@ func (a Admin) await(ctx context.Context, name string, addrs []string, judge fun
 			return fmt.Errorf("stopped watching, but the cluster carries on; see 'tappet status': %w", ctx.Err())
 		}
 	}
+}
+
+func hearsOfGroup0(o *cluster.Overview) bool {
+	return len(o.Groups) > 0 && o.Groups[placement.Meta].Commits
 }
 
 // Call sends one verb to one node, and decodes the answer into result unless that is nil.
