@@ -76,6 +76,9 @@ func (m *Member) join(ctx context.Context, addr string) error {
 		case err == nil:
 			offered = changed
 		case m.keepNumber(ctx, addr, c, err):
+			if was := offered.Zone(c.Replaces); m.checkZone(offered.Node(c.Replaces)) != nil {
+				return fmt.Errorf("group 0 is down, and only it can give a place in zone %q to a node in %q; bring its nodes back", was, m.config.Zone)
+			}
 			m.config.Log.Warn("group 0 is down, so this node keeps the number of the one that it replaces", "id", c.Replaces)
 			return m.admitAs(offered.Node(c.Replaces), offered)
 		default:
@@ -119,6 +122,9 @@ func (m *Member) admitAs(me *placement.Node, offered *placement.Map) error {
 	if me == nil {
 		return fmt.Errorf("the map of cluster %s has no node named %q with this directory; check --name and --dir", offered.Cluster, m.config.Name)
 	}
+	if err := m.checkZone(me); err != nil {
+		return err
+	}
 	a := m.admissionAs(me, offered)
 	if err := m.checkFormers(offered); a.Found && err != nil {
 		return err
@@ -127,6 +133,14 @@ func (m *Member) admitAs(me *placement.Node, offered *placement.Map) error {
 		return err
 	}
 	m.enter(a)
+	return nil
+}
+
+// checkZone keeps a process from being a node of another zone: groups are spread by the zone that the map has for a number.
+func (m *Member) checkZone(me *placement.Node) error {
+	if zone := m.config.Zone; zone != "" && zone != me.Zone {
+		return fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, zone)
+	}
 	return nil
 }
 
@@ -140,15 +154,22 @@ func (m *Member) errBelongs() error {
 	return fmt.Errorf("%s already belongs to cluster %s", m.config.Name, m.admission.Map.Cluster)
 }
 
+// successor returns the node that has this one's place, or nil. A namesake that is leaving has none to give back.
+func (m *Member) successor(v *placement.View) *placement.Node {
+	if n := v.Map.Named(m.config.Name); n != nil && n.ID != v.Self && n.State == placement.Active {
+		return n
+	}
+	return nil
+}
+
 // stay returns an error once the node has been removed, or a peer has dismissed it. But a node that has been
 // replaced may be a directory that is put back. So it stays while its successor is down, and asks
 // for its place again if that lasts, or at once if the successor's calls come here.
 func (m *Member) stay(ctx context.Context) error {
 	for unwanted, vacant := 0, 0; pause.Until(ctx, pause.Beat(joinEvery)); {
 		v := m.View()
-		successor := v.Map.Named(m.config.Name)
-		replaced := successor != nil && successor.ID != v.Self
-		missed := replaced && successor.State == placement.Active && v.Peer(successor.ID).Down
+		successor := m.successor(v)
+		missed := successor != nil && v.Peer(successor.ID).Down
 		if vacant++; !missed || v.Peer(v.Leaders[placement.Meta]).Down { // one that is cut off misses everybody
 			vacant = 0
 		}
@@ -161,10 +182,10 @@ func (m *Member) stay(ctx context.Context) error {
 				return err
 			}
 		case <-m.caller:
-			called = true
+			called = successor != nil
 		default:
 		}
-		if replaced && called || vacant >= vacantRounds {
+		if called || vacant >= vacantRounds {
 			_, _ = m.request(ctx, m.joining(v.Map, v.Self), true) // if that fails, it asks again
 		}
 		if unwanted++; missed || called || v.Map.Node(v.Self).State != placement.Removed {

@@ -143,11 +143,11 @@ func Open(config Config) (*Member, error) {
 	}
 	me := saved.Node(self)
 	m.config.Name = me.Name
-	switch {
-	case config.Name != "" && config.Name != me.Name:
+	if config.Name != "" && config.Name != me.Name {
 		return nil, fmt.Errorf("%s belongs to the node %q, not to %q; correct --dir or --name", config.Dir, me.Name, config.Name)
-	case config.Zone != "" && config.Zone != me.Zone:
-		return nil, fmt.Errorf("%s is in zone %q, not %q; to change zones, remove the node and let it join again", me.Name, me.Zone, config.Zone)
+	}
+	if err := m.checkZone(me); err != nil {
+		return nil, err
 	}
 	if m.stopped, err = readStop(config.FS, config.Dir, saved); err != nil {
 		return nil, err
@@ -164,7 +164,7 @@ func Open(config Config) (*Member, error) {
 type Removed struct{ error }
 
 func (m *Member) errRemoved() error {
-	if by := m.View().Map.Named(m.config.Name); by != nil {
+	if by := m.successor(m.View()); by != nil {
 		return Removed{fmt.Errorf("%s has been replaced by the directory at %s; to use this machine again, delete %s", by.Name, by.Peer, m.config.Dir)}
 	}
 	return Removed{fmt.Errorf("%s was removed from its cluster; to use this machine again, delete %s", m.config.Name, m.config.Dir)}

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
+)
+
+// answering is a Dial that leads to a node that answers so.
+func answering(to func(hello) answer) func(context.Context, string) (net.Conn, error) {
+	return func(context.Context, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			var h hello
+			if gossip.ReadFrame(far, &h, helloBytesMax) == nil {
+				_ = gossip.WriteFrame(far, to(h))
+			}
+		}()
+		return near, nil
+	}
+}
+
+// Group 0 is down. The directory is empty, or has lost only its record.
+func TestANodeThatIsLetInCanRestartWithItsFlags(t *testing.T) {
+	offered := foundWith(t, "").Next()
+	offered.Node(1).Zone = "a"
+	for _, owner := range []disk.Owner{{}, {Cluster: offered.Cluster, Node: 1}} {
+		for zone, fits := range map[string]bool{"": true, "a": true, "f": false} {
+			m := open(t, t.TempDir())
+			m.config.Zone, m.config.Owner, m.unheardSince = zone, owner, time.Now().Add(-keepNumberAfter)
+			m.config.Dial = answering(func(h hello) answer {
+				if h.Change.Join != nil {
+					return answer{Error: "group 0 has no leader"}
+				}
+				return answer{Map: offered.Encode(), MayKeep: true}
+			})
+			if err := m.join(t.Context(), "seed"); closed(m.admitted) != fits || !fits && !strings.Contains(err.Error(), "zone") {
+				t.Errorf("in zone %q, with the store of %v, joining gives %v", zone, owner, err)
+			}
+			if _, err := Open(m.config); err != nil {
+				t.Errorf("in zone %q, with the store of %v, a restart gives %v", zone, owner, err)
+			}
+		}
+	}
+}
+
+// Node 1 is dead, and a group that has stopped holds up its removal. Node 6 came under its name and address, and has been removed in its stead.
+func TestTheSuccessorOfANodeThatIsLeavingLeavesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, stuck := open(t, t.TempDir()), foundWith(t, "").Next()
+		stuck.Node(1).State = placement.Leaving
+		stuck.StartMoves(placement.NewView(stuck, 0))
+		_ = stuck.Add(placement.Node{Name: "n1"})
+		stuck.Node(6).State = placement.Removed
+		if !slices.Contains(stuck.Groups[1].Holders(), 1) || m.admitAs(stuck.Node(6), stuck) != nil {
+			t.Fatalf("the map is %+v", stuck)
+		}
+		close(m.running)
+		m.config.Dial = answering(func(hello) answer {
+			t.Error("it asks to be let in again")
+			return answer{Error: "no"}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		go func() {
+			for ctx.Err() == nil {
+				select {
+				case m.caller <- "a peer that calls for node 1":
+				case <-ctx.Done():
+				}
+			}
+		}()
+		if err := m.stay(ctx); !errors.As(err, new(Removed)) || !strings.Contains(err.Error(), "was removed") {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}
