@@ -33,7 +33,7 @@ type World interface {
 	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
 	Hangup(placement.NodeID)
 	// Transfer takes a snapshot to the node of install.To, which
-	// calls Offer. It leads to Transferred.
+	// calls Offer, or else Refused. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
 
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
@@ -129,6 +129,7 @@ type hosted struct {
 	leader  placement.NodeID // as of the last Flush
 
 	rest, retryAt time.Duration // after a snapshot that it wants has failed
+	refusedUntil  int           // a tick, or 0; see Refused
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
@@ -390,16 +391,20 @@ type Status struct {
 	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
 	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
 	Disk     Space         `json:"disk"`
+	Pressed  bool          `json:"pressed,omitempty"` // for CPU, so that it may have to give way
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
-	s.Local, s.Disk = e.policy.Health(e.Self).Local, e.space
+	s.Local, s.Disk, s.Pressed = e.policy.Health(e.Self).Local, e.space, e.policy.Pressed()
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
 		g.NoRoomAt = e.noRoomAt(h.id)
+		if e.awaitsMemory(h) {
+			g.Waiting = waitsForMemory
+		}
 		g.Unreached = e.policy.Unreached() && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
 	}

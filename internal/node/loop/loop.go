@@ -71,6 +71,8 @@ type Config struct {
 	LeadersChanged func() // Status has news of them; it must not block
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)
+	// ReserveMemory, if set, keeps room for a snapshot until that is loaded. It will take the place of so many bytes.
+	ReserveMemory func(bytes, replaced int64) (release func(), err error)
 
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default
@@ -243,9 +245,6 @@ func (l *Loop) SetMap(m *placement.Map) { l.inbox.addEvent(func(e *engine.Engine
 func (l *Loop) MapHeard(version uint64) {
 	l.inbox.addEvent(func(e *engine.Engine) { e.MapHeard(version) })
 }
-
-// Missed says that a client cannot reach this node.
-func (l *Loop) Missed() { l.inbox.addEvent((*engine.Engine).Missed) }
 
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
 // It returns the groups as they were just before and just after.
