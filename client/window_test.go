@@ -30,8 +30,10 @@ func TestAWindowHoldsOnlyAfterARefusalAmongLargeReplies(t *testing.T) {
 		allows("after a refusal that came before any large reply", 1000)
 
 		together := sentNow()
-		if !w.observe(together, refusal) || !w.observe(together, refusal) {
-			t.Error("what was sent before there was a window counts as overload")
+		for range 2 {
+			if !w.observe(together, refusal) {
+				t.Error("what was sent before there was a window counts as overload")
+			}
 		}
 		allows("after one round of refusals", 8)
 		time.Sleep(2 * windowLasts)
