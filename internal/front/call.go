@@ -28,6 +28,7 @@ type call struct {
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
+	sent     int  // bytes of commands that came while it was the oldest, itself included
 
 	shown int // values that have been written, of a reply that takes several turns
 
@@ -165,12 +166,16 @@ func (k *call) appendReply(b []byte) []byte {
 	return resp.AppendInt(b, n)
 }
 
+// The network cuts no batch that is shorter than this, even with TLS.
+const segmentBytesMin = 400
+
 // appendError gives a bare code where go-redis would otherwise send a write again that has run. It repeats a
 // whole batch if the first reply is one of these codes and a space. To other clients the code means the same.
 func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
 	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
-	if resent && k.opens && (k.passable || k.conn.midInput()) {
+	mayBeCut := k.next != nil && k.sent >= segmentBytesMin || k.conn.midInput()
+	if resent && k.opens && (k.passable || mayBeCut) {
 		why = code
 	}
 	return resp.AppendError(b, why)

@@ -248,7 +248,9 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 			c.paused = true
 			break
 		}
-		rest = rest[n:]
+		if rest = rest[n:]; c.head != nil {
+			c.head.sent += n
+		}
 	}
 	clear(l.args) // each would keep all of its input alive
 	switch {

@@ -327,6 +327,7 @@ func TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt(t *testing.T) {
 	for sent, replies := range map[string][]string{
 		"GET k\r\nSET other 1\r\nGET k\r\n": {"TRYAGAIN", "OK", "TRYAGAIN the…"},
 		"GET k\r\nSET oth":                  {"TRYAGAIN"},
+		strings.Repeat("GET k\r\n", 100):    {"TRYAGAIN", "TRYAGAIN the…"},
 		"GET k\r\n":                         {"TRYAGAIN the…"},
 		"GET k\r\nSET k 1\r\nGET none\r\n":  {"TRYAGAIN the…", "TRYAGAIN the…", "nil"},
 	} {

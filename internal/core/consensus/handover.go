@@ -56,6 +56,7 @@ func (r *Replica) Resign() {
 	if r.lead != nil {
 		r.startRaft()
 		// Even if all are unfit, the others get the time to miss it and to vote: its log may hold what stalled it.
-		r.campaignIn += unfitTicks + 3*r.roundTripTicks()
+		r.campaignIn += unfitTicks
+		r.resignedTicks = 3 * r.roundTripTicks()
 	}
 }

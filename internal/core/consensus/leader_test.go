@@ -279,3 +279,17 @@ func TestOnlyAServingLeaderHandsOverOrResignsAndOnlyToOneThatCouldSucceed(t *tes
 	}
 	r.expect(r.lead.successor == 3, "it hands over to %v", r.lead.successor)
 }
+
+func TestALeaderThatHasResignedWaitsLongerOnlyIfTheOthersAreAMajority(t *testing.T) {
+	const trip = 20
+	waits := func(linked bool) int {
+		r := newRig(t, 3)
+		r.win()
+		r.healths = map[placement.NodeID]Health{1: {Linked: true, Stores: true, Fit: true, RoundTrip: trip * TickInterval}, 3: {Linked: linked}}
+		r.Resign()
+		return r.preStand()
+	}
+	if spared, needed := waits(true), waits(false); spared-needed < 2*trip {
+		t.Errorf("it stands after %d ticks if it is needed, and after %d if not", needed, spared)
+	}
+}
