@@ -22,3 +22,6 @@ it is a pause, as in B9's limits, and needs a first command that fills its last 
 `TestAPipelineThatBeganBeforeTheClusterIsBarred` now requires the bare code for its first reply, which has half a command behind it.
 
 **Cost.** Such an error has no explanation, and go-redis no longer retries it. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
+
+**Review.** Apart from those two finds, that tester saw the fix hold for `TRYAGAIN` and `LOADING`, with TLS, go-redis's `AutoPipeline`, pauses and restarts. It could not provoke `CLUSTERDOWN` at the head of a batch while other groups served.
+Its script for long batches then had no wrong answer in 1,330. It found the changed test as strict as before. ioredis and later versions of redis-py were not tried.

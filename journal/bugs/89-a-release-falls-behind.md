@@ -10,3 +10,5 @@ The node that ran the read had seen nothing of the release, so it could not have
 **Test.** `TestAReleaseGoesStraightToItsSeatsNode`, in `examples/go-redis`.
 
 **Cost.** None. A program that pipelines a bare `MDELIFEQ` through go-redis must copy the setting, which go-redis calls experimental.
+
+**Review.** An independent tester saw no stale read in 800 pipelines, with one key and with three.

@@ -7,3 +7,5 @@
 **Fix.** `status` tells of every replica of a group that is moving, and `/readyz` of every one whose group cannot commit.
 
 **Test.** `tools.TestALeavingNodeSaysThatItWaits`. **Cost.** None.
+
+**Review.** An independent tester saw the wait in `status` and `/readyz`.

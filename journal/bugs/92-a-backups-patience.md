@@ -9,3 +9,5 @@
 **Test.** `backup.TestACopyThatGoesWellSpendsNoPatience`.
 
 **Cost.** If every attempt hangs until its own timeout, the command now makes about ten before it gives up. About as many restarts within one group's copy still end it.
+
+**Review.** An independent tester ran the original case, which passes. With every node silent, a backup was still trying after 130 s, where it used to fail after 35.

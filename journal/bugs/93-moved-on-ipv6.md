@@ -7,3 +7,5 @@
 **Fix.** The brackets are left out, as they already were in `CLUSTER SLOTS`. The Go client reads either form.
 
 **Test.** `front.TestAnIPv6AddressIsNamedAsRedisNamesIt`. The tester's script now passes. **Cost.** None.
+
+**Review.** An independent tester ran `redis-cli -c` and redis-py on IPv6, and both worked.

@@ -13,3 +13,6 @@ The model has this as its sizes *one to three* and *three to five*. Until the ch
 
 **Cost.** If only one of several newcomers is up, a group stays with its old voters until another is back, or the dead are removed.
 A cluster that is grown one node at a time is a cluster of two on the way, and cannot outlive either: start two or more together.
+
+**Review.** An independent tester found no join or removal that hung, with dead, full, hung or slow newcomers, zones, or restarts of the founder.
+From one founder a group still goes through three voters, and then stops if it loses two of them. To go to five in one change would leave it with one voter for as long as any newcomer was missing, which is worse.
