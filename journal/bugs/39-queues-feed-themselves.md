@@ -181,3 +181,11 @@ The new one is slower on far links, and misses the 5 s there by 1 to 3 s, in the
 **The thin uplink's arithmetic.** Thirty groups need 300 answers to heartbeats a second, and the writes 60 more. At about 27 bytes each with their frames, that is 10 kB/s before any election.
 But late answers bring repeated probes: on 18 kB/s the node sent 630 answers a second, in 17 kB/s. While a dozen groups had no leader, it also had 360 questions and reports a second to send, half of the questions to the dead.
 So 12 kB/s leaves nothing for elections. 18 kB/s could do, if replicas said less; that is older than the bounded links.
+
+## The last mends, on real processes
+
+An independent tester ran `81ddb2f` beside `58d8208`. The outside auditor's four runs and its 19 `line` faults passed, once each. So did the modes of the script for links, but for `backlog` once in two, by the script's own known fault.
+The simulator's gain did not show: over 12 splits of far links each, the median stop was 2.9 s against 3.0, and the worst 4.6 s against 4.2. One more split took 5.015 s, on shared cores. It found the changed tests as strict as before.
+
+Two cases missed the 5 s on both builds, once each, and were not traced. At round trips of 300 ms, two nodes died 400 ms after a congested leader had resigned (5.1 to 6.0 s).
+And a group that needed an uplink of 300 kbit/s stopped for over 9 s behind an entry of 25 kB.
