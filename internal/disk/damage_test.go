@@ -154,6 +154,49 @@ func TestAMissingEmptyFileCostsNothing(t *testing.T) {
 	}
 }
 
+// The process ends between a frame's sync and its note. The next does without that frame's file, which is then put back (B103).
+func TestAFrameThatWasNeverAcknowledgedMayBePutBack(t *testing.T) {
+	for _, story := range []string{"sole", "one of several", "it was acknowledged"} {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(errors.Join(store(d, 1, 2), store(d, 2, 2)))
+		witnessed := d.log.Last()
+		r.must(store(d, 3, 2))
+		want := "1:sound 2:sound 4:sound"
+		if story == "it was acknowledged" {
+			witnessed, want = d.log.Last(), "1:amnesiac 2:amnesiac 3:amnesiac 4:sound"
+		}
+		newest := r.segment(int(d.who.Newest))
+		r.must(errors.Join(d.witness.write(witnessed), os.Rename(newest, r.root+"/away")))
+
+		r.Sole, r.Groups = story == "sole", []placement.GroupID{1, 2}
+		d, _ = r.start()
+		r.must(errors.Join(store(d, 4, 2), os.Rename(r.root+"/away", newest)))
+		if got := r.standings(); got != want {
+			t.Errorf("%s: it has %q", story, got)
+		}
+	}
+}
+
+// Files have been given more room, so the acknowledged frame is in the older one. No witness is left to say so.
+func TestAFrameThatIsPutBackSupersedesNoLaterOne(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	witnessed := d.log.Last()
+	r.must(store(d, 2, 2))
+	newest := r.segment(int(d.who.Newest))
+	r.must(errors.Join(d.witness.write(witnessed), os.Rename(newest, r.root+"/away")))
+
+	r.SegmentBytes *= 4
+	d, _ = r.start()
+	r.must(errors.Join(store(d, 3, 2), os.Rename(r.root+"/away", newest)))
+	r.Boot = "another"
+	if got := r.standings(); !strings.Contains(got, "3:amnesiac") {
+		t.Errorf("it has %q", got)
+	}
+}
+
 // No witness is left to say so, and no file is missing.
 func TestALogThatHasBeenEmptiedIsDamage(t *testing.T) {
 	r := threeGroups(t)
