@@ -55,6 +55,10 @@ const (
 // before it makes a large one. This bounds those that have yet to be written.
 const connReplyBytesMax = 2 * command.ReplyBytesMax
 
+// Each newcomer may take half of what is left of the pool, so a few slow readers leave nothing. Beyond it lies a reserve, of which
+// any client may have enough for a modest reply. Once half of that is gone, the client that holds the most is shed.
+const replyReserveBytes, replyFloorBytes = 16 << 20, 64 << 10
+
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (c *conn) newCall(shape shape) *call {
@@ -74,7 +78,8 @@ func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why))
 
 func (k *call) Spend(n int) bool {
 	c := k.conn
-	if c.held[replies]+n > connReplyBytesMax || !c.fits(replies, c.held[replies], n) {
+	modest := c.parent.held[replies]+n <= replyFloorBytes && c.loop.held[replies]+n <= poolBytes[replies]+replyReserveBytes
+	if c.held[replies]+n > connReplyBytesMax || !modest && !c.fits(replies, c.held[replies], n) {
 		return false
 	}
 	k.replyBytes += n

@@ -161,22 +161,30 @@ func (l *loop) tick() {
 	})
 }
 
-// shed closes the largest connections of the client that holds the most memory, until the loop is within its budget.
+// shed closes the largest connections of the client that holds the most memory, until the loop is within its budgets.
 func (l *loop) shed() {
-	for l.held[buffers] > poolBytes[buffers] {
-		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[buffers] - b.held[buffers] })
+	l.shedTo(buffers, poolBytes[buffers])
+	l.shedTo(replies, poolBytes[replies]+replyReserveBytes/2)
+}
+
+func (l *loop) shedTo(p pool, budget int) {
+	for l.held[p] > budget {
+		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[p] - b.held[p] })
 		var largest *conn
 		seen := 0
 		for c := range l.conns {
-			if c.parent != client || c.held[buffers]*client.held[sockets] < client.held[buffers] {
+			if c.parent != client || c.held[p]*client.held[sockets] < client.held[p] {
 				continue
 			}
-			if largest == nil || c.held[buffers] > largest.held[buffers] {
+			if largest == nil || c.held[p] > largest.held[p] {
 				largest = c
 			}
 			if seen++; seen == shedSampleMax {
 				break
 			}
+		}
+		if largest == nil { // it is held by closed connections, until the store answers them
+			return
 		}
 		l.warn(largest, "clients' buffers are full, and this one held the most")
 		largest.close()

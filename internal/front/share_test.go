@@ -2,6 +2,7 @@ package front
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
 	"runtime"
@@ -15,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -308,6 +310,36 @@ func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
 	}
 	if !l.arrive(1).newCall(asValues).Spend(command.ReplyBytesMax) {
 		t.Error("the other is refused")
+	}
+}
+
+// Each takes all that it may, and never reads it (B104).
+func TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply(t *testing.T) {
+	l := newLoop(New(Config{Log: slog.New(slog.DiscardHandler)}))
+	other := l.arrive(0)
+	pipe, _ := net.Pipe()
+	for i := range 1000 {
+		client := origin{source: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(i >> 8), byte(i)}), 32)}
+		for range 4 {
+			c := &conn{server: l.server, loop: l, origin: client, socket: poll.Wrap(pipe)}
+			l.open(c)
+			l.enqueue(c)
+			l.conns[c] = true
+			k := c.newCall(asValues)
+			for k.Spend(1 << 10) {
+			}
+			k.done = true
+			c.push(k)
+			l.shed()
+		}
+		k := other.newCall(asValues)
+		if !k.Spend(64<<10) || l.held[replies] > 128<<20 {
+			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.held[replies], k.replyBytes)
+		}
+		k.release()
+		if dropped := l.server.dropped.Load(); i < 100 && dropped > 0 {
+			t.Fatalf("of only %d slow readers, %d are dropped", i+1, dropped)
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	pools
 )
 
-var poolBytes = [pools]int{smallWindow: 2 * windowBytes, largeWindow: 2 * windowBytes, calls: 64 << 20, replies: 128 << 20, buffers: 128 << 20}
+var poolBytes = [pools]int{smallWindow: 2 * windowBytes, largeWindow: 2 * windowBytes, calls: 64 << 20, replies: 128<<20 - replyReserveBytes, buffers: 128 << 20}
 
 const (
 	windowBytes   = resp.PipelineDepthMax * callWeightMin // what one connection can have of either
