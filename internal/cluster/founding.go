@@ -35,6 +35,10 @@ func (r *reservation) has(in *placement.Map, n *placement.Node) bool {
 	return r != nil && in.Version == 1 && in.Cluster == r.cluster && n.Nonce == r.nonce
 }
 
+func (r *reservation) stands(cluster string) bool {
+	return r != nil && r.cluster == cluster && time.Now().Before(r.until)
+}
+
 // readReservation finds one that an earlier process has neither spent nor been released from.
 func (m *Member) readReservation() error {
 	self, first, err := readPlace(m.config.FS, m.reservationPath())
@@ -104,6 +108,10 @@ func (m *Member) found(_ context.Context, encoded []byte) (any, error) {
 	}
 	if me := m.place(first); me != nil && me.Nonce != m.nonce {
 		return nil, errRestarted
+	}
+	// The first node was reserved before the others, so while its reservation lasts no other init can have taken them.
+	if !m.reserved.Load().stands(first.Cluster) && !closed(m.admitted) {
+		return nil, fmt.Errorf("%s is no longer reserved for this init, which has taken too long; run it again", m.config.Name)
 	}
 	return nil, m.admit(first)
 }

@@ -79,3 +79,25 @@ func TestAReservationKeepsOtherInitsOffForAWhile(t *testing.T) {
 		}
 	})
 }
+
+// An init is paused after it has reserved its nodes, and another may since have taken any of them (B105).
+func TestAnInitThatHasLostItsReservationFoundsNothing(t *testing.T) {
+	for _, story := range []string{"it stands", "it has lapsed", "another has it"} {
+		synctest.Test(t, func(t *testing.T) {
+			m, first := reserved(t)
+			if story != "it stands" {
+				time.Sleep(ReservedFor)
+			}
+			if story == "another has it" {
+				other := foundWith(t, m.nonce)
+				other.Cluster = "other"
+				if _, err := m.reserve(t.Context(), other.Encode()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if _, err := m.found(t.Context(), first.Encode()); closed(m.admitted) != (story == "it stands") {
+				t.Errorf("%s; founded: %v; %v", story, closed(m.admitted), err)
+			}
+		})
+	}
+}
