@@ -73,3 +73,26 @@ of leader, and found no wrong answer. Every reply but a refusal to run rests on 
 - The model never let a replica that holds requests succeed an early leader with its own, earlier log. It does now, and passes over three terms (117M states).
 
 The judge of the 5 s excuses nothing for slowness that it did not before, and is stricter with leases and with steady faults.
+
+## Both at once, traced
+
+Found by a developer, from every vote after a power cut with steady syncs of 500 ms and round trips of 400. In 73 seeds of 100, some group needed a second election.
+
+**Cause.** All replicas stand within 160 ms of the start, and all but the first withdraw. One that has withdrawn waits by the latest round trip, but none is known for the first 400 ms or more.
+So it tried again at once, took the answers to its first attempt for new ones, and split the vote. **Fix:** while no trip has been timed, it waits for up to 600 ms (`sim.TestTheFirstVoteAfterAPowerCutIsNotSplit`).
+**Cost:** if its rival dies just then, it stands up to 500 ms later.
+
+The longest stop of five groups: the median and the worst of 100 seeds, and in brackets how many missed the 5 s. A power cut includes the start's 3S.
+
+| | Before | Now |
+|---|---|---|
+| Power cut | 6.4, 7.1 (73) | 4.9, 5.2 (12) |
+| The same, with syncs and trips that vary by half | 5.9, 8.8 (99) | 5.4, 7.4 (96) |
+| Power cut, with leases | 5.8, 5.9 (100) | the same |
+| Split | 4.0, 4.3 (0) | the same |
+| Split, with leases | 4.4, 4.7 (0) | the same |
+| Split, varying by half | 5.0, 5.7 (43) | the same |
+
+**What is left** is the critical path. The start takes 3S, the pre-vote R, the vote R + 2S, finding the logs' ends R, and the first entry R + 2S: 7S + 4R, or 5.1 s, less what a sync that is already under way has done.
+Leases add 1 s, which is the promise that a restarted node may have made. In the slowest steady seed that was traced, one group's vote began a round trip late.
+Faults that vary reach 750 and 600 ms, which is beyond the guarantee. There, in 3 seeds of 24, a candidate that had set its timer before it knew a round trip gave up just before its votes came. **The bug stays open.**

@@ -338,6 +338,26 @@ func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
 	}
 }
 
+// All stand before any has timed a round trip. One that withdrew and soon tried again would count the answers to its first attempt.
+func TestTheFirstVoteAfterAPowerCutIsNotSplit(t *testing.T) {
+	scenarios(t, 4, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		c.spread()
+		each(func(m *machine) { m.syncTime = syncMax }, c.machines...)
+		c.delayAll(roundTripMax / 2)
+		c.steady = true
+		stop := c.writeEvery(200*ms, 1)
+		c.wait(3*sec + c.upTo(sec))
+		stop()
+		each((*machine).reboot, c.machines...)
+		c.wait(3 * syncMax)
+		each((*machine).start, c.machines...)
+		before := c.marks["leader elected"]
+		c.wait(2500 * ms) // two pre-votes, and a vote behind another sync
+		elected := c.marks["leader elected"] - before
+		c.expect(elected == c.groups, "%d groups of %d have a leader", elected, c.groups)
+	})
+}
+
 // A failover on slow disks has no time for a frame that a new map delays.
 func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
 	for seed := range uint64(24) {
