@@ -91,3 +91,39 @@ Growing fourfold, 900 KiB takes five bursts, or six to seven where trips vary by
 - A majority that lacks it needs 4R for the election, R to find the end of the logs, those bursts, and R for the write: 11 to 13 R, or 3.3 to 3.9 s at 300 ms, with every step on time. The simulator's median is 4.5 s.
 - A write that cannot be carried gets 3 s, and the failover then takes about 8R: 5.4 s. Giving it only 1.8 s on such links was tried. It left 19 seeds of 60 over 5 s,
   and a wide majority needs 2.5 s to store 1 MiB, so it would throw away writes that the links can carry. It was dropped.
+
+## Opening sooner, tried
+
+A developer traced the bursts on wide links, at round trips of 300 ms that vary by half. They mostly do grow fourfold, and two things were mended.
+
+- **A baseline that is low by chance** (230 ms, where a burst lands with its slowest frame after 350) made a burst seem to have queued, and the window then grew by less than twice a trip.
+  Bursts are now timed against the baseline's recent peak, once the link has shown over 12 KiB (`link.TestBurstsGrowThoughTheBaselineIsLowByChance`).
+- **A write that was nearly across was thrown away** at 3 s, for an election of 2.5 s. If the rest will be sent within the horizon, it now gets three round trips more, and 2 s at most
+  (`sim.TestAWriteThatIsNearlyAcrossFarLinksIsNotThrownAway`). The first mend needs this one, as it fills a thin link sooner, which ends the excuse of a window that is opening.
+
+The group's longest stop in the simulator: median, worst, and how many seeds missed the 5 s.
+
+| | Before | Now |
+|---|---|---|
+| 1 MiB on wide links | 2.5, 3.6 (0 of 100) | 2.3, 2.7 (0) |
+| A majority lacks 900 KiB | 4.5, 5.9 (14 of 100) | 4.5, 5.2 (6) |
+| 420 kB on 200 kB/s | 3.8, 5.7 (13 of 40) | 3.6, 3.8 (0) |
+| 500 kB | 5.5, 8 or more (28 of 40) | 4.0, 4.4 (0) |
+| 600 kB | 5.7, 8 or more (40 of 40) | 4.6, 5.7 (10) |
+| 700 kB | 5.6, 6.2 (100 of 100) | 5.6, **7.1** (100) |
+| 1 MiB on one uplink of 200 kB/s, at 500 ms | 7.0, 8.2 (97 of 100) | 6.6, 8.1 (97) |
+
+**Cost.** The worst stop of a write that is just too large, as 700 kB is there, is a second longer. Seven other scenarios, most of them of thin links, were no worse with 30 seeds each.
+
+**Tried, and dropped.** Each would send more before the link has shown that it bears it.
+
+| | Gain | Why not |
+|---|---|---|
+| Remembering a link's largest burst for 10 s | the majority that lacks 900 KiB stops for 2.8 s, and a second write of 1 MiB takes 0.8 s | If the link has shrunk since, every group stops for 2.5 s, where the others stopped for 0.7 |
+| Remembering only 24, 40 or 64 KiB | 4.2, 3.9 or 3.8 s | After a shrink to 20 kB/s, other groups stopped for up to 5.9, 7.1 or 6.9 s, in place of 2.2 |
+| Growing sixteenfold while trips stay at their floor | none where trips vary | |
+| Growing sixfold | 0.3 s on 1 MiB; none for the majority | On 20 kB/s the worst stop doubled |
+| The peak from the first burst on | the majority misses with 1 seed of 100 | On 20 kB/s at 400 ms, 4 seeds of 200 missed the 5 s, in place of none |
+
+Neither the simulator nor the fault injector has TCP's own slow start. By its usual rules, an idle connection starts again from 14 kB and doubles, so 1 MiB needs seven round trips under any design,
+and whatever is put into the socket ahead of that holds up the heartbeats. That was not measured, but it is one more reason not to remember. **So a window still needs five round trips for 1 MiB, and the bug stays open.**

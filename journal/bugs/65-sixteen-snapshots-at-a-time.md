@@ -34,3 +34,6 @@ And a group goes to its preferred leader only when it has served for 2 s; those 
 **Review.** An independent review found no fault in the receiver's bound. It is for each sender, so a node with eight peers may hold eight times as much behind a hung disk.
 Since a far link's window was made to open faster, the bug has not shown: the test passed 106 times of 106 on a busy machine, the 42 that were timed in 3.9 to 4.7 s, and the outside
 auditor's case held with three seeds. The mark stays, as that leaves no time for a second election. The largest snapshot still takes 1.7 s on its way.
+
+**Measured again,** 30 times on a busy machine: 3.8 to 5.1 s, with a median of 4.3 s, and one run over 5 s. So it has not gone, and the mark stays. It was not traced anew. By the figures above, what is left is
+1.3 s to connect and elect, 0.25 s to find what the others lack, 1.7 s for the largest snapshot, 0.4 s for the first entry, and 0.25 s for the write: 3.9 s, or about 16 round trips, each of which needs the one before.

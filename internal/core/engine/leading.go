@@ -66,6 +66,10 @@ func (e *Engine) tickPolicy() {
 func (h host) Probe()                               { h.World.Probe() }
 func (h host) Pad(node placement.NodeID, bytes int) { h.peer(node).link.Pad(bytes) }
 
+func (h host) Ending(node placement.NodeID, group placement.GroupID) bool {
+	return h.peer(node).link.Ending(group)
+}
+
 func (h host) Saturated(node placement.NodeID) bool { return h.peer(node).link.Saturated() }
 func (h host) Rate(node placement.NodeID) int       { return h.peer(node).link.Rate() }
 

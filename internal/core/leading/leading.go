@@ -65,6 +65,8 @@ type Host interface {
 	Rate(placement.NodeID) int
 	// Backlog is how many bytes are in flight to a node, if a group's entries wait behind those and they are moving; or 0.
 	Backlog(placement.NodeID, placement.GroupID) int
+	// Ending reports whether the link to a node will have sent the last of a group's entries in about two round trips.
+	Ending(placement.NodeID, placement.GroupID) bool
 	// Saturated reports whether the link to a node carries all that it can.
 	Saturated(placement.NodeID) bool
 	// Pad has the link to a node carry so many bytes of nothing.
@@ -136,6 +138,7 @@ type seat struct {
 	appliedAt time.Duration
 	crossedAt time.Duration // its entries were last seen to wait for full links; see load.go
 	opening   bool          // or only for their windows to open
+	ending    bool          // the last of them is about to be sent
 }
 
 // New returns the policy of a node that has just started.

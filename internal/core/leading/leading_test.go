@@ -30,24 +30,25 @@ type cell struct {
 func (c *cell) Backlog(to placement.NodeID, _ placement.GroupID) int { return c.backlog[to] }
 func (c *cell) Pad(_ placement.NodeID, bytes int)                    { c.padded += bytes }
 
-func (*cell) Saturated(placement.NodeID) bool           { return true }
-func (*cell) Rate(placement.NodeID) int                 { return 0 }
-func (*cell) Unanswered(placement.NodeID) time.Duration { return 0 }
-func (*cell) Reconnect(placement.NodeID)                {}
-func (*cell) Applied() consensus.Position               { return consensus.Position{} }
-func (*cell) Probe()                                    {}
-func (*cell) Hangup(placement.NodeID)                   {}
-func (*cell) Group() placement.GroupID                  { return 0 }
-func (c *cell) Config() *membership.Config              { return &c.config }
-func (c *cell) Leads() bool                             { return !c.resigned }
-func (*cell) Current() bool                             { return true }
-func (c *cell) Wait() time.Duration                     { return c.wait }
-func (c *cell) Stalled() bool                           { return c.wait > time.Second }
-func (*cell) Preferred() placement.NodeID               { return 1 }
-func (*cell) Going() bool                               { return false }
-func (*cell) Successors() []placement.NodeID            { return nil }
-func (*cell) HandOver(placement.NodeID)                 {}
-func (c *cell) Resign()                                 { c.resigned = true }
+func (*cell) Ending(placement.NodeID, placement.GroupID) bool { return false }
+func (*cell) Saturated(placement.NodeID) bool                 { return true }
+func (*cell) Rate(placement.NodeID) int                       { return 0 }
+func (*cell) Unanswered(placement.NodeID) time.Duration       { return 0 }
+func (*cell) Reconnect(placement.NodeID)                      {}
+func (*cell) Applied() consensus.Position                     { return consensus.Position{} }
+func (*cell) Probe()                                          {}
+func (*cell) Hangup(placement.NodeID)                         {}
+func (*cell) Group() placement.GroupID                        { return 0 }
+func (c *cell) Config() *membership.Config                    { return &c.config }
+func (c *cell) Leads() bool                                   { return !c.resigned }
+func (*cell) Current() bool                                   { return true }
+func (c *cell) Wait() time.Duration                           { return c.wait }
+func (c *cell) Stalled() bool                                 { return c.wait > time.Second }
+func (*cell) Preferred() placement.NodeID                     { return 1 }
+func (*cell) Going() bool                                     { return false }
+func (*cell) Successors() []placement.NodeID                  { return nil }
+func (*cell) HandOver(placement.NodeID)                       {}
+func (c *cell) Resign()                                       { c.resigned = true }
 
 var all = nodes{1, 2, 3, 4, 5}
 

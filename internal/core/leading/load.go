@@ -18,6 +18,9 @@ const (
 	crossingTime = 3 * time.Second
 )
 
+// An entry that is nearly across gets three round trips more, up to this. To throw it away would only make the stop longer.
+const overtimeMax = 2 * time.Second
+
 // A write that outlasts its deadline would be sent again, and keep its group from answering again. So for a while
 // all refuse those that the links would not carry in a second, unless they are small.
 const (
@@ -49,6 +52,7 @@ func (p *Policy) tickLoad(replicas []Replica) {
 		if load > 0 {
 			s.crossedAt, p.jammed = p.Now, p.jammed || r.Wait() >= stuck
 			s.opening = !slices.ContainsFunc(p.awaitedLinks(r), p.host.Saturated)
+			s.ending = p.ending(r)
 		}
 		if load > 0 && !s.opening && p.sinceCommit(r) >= answerTime {
 			p.own.writeBytesMax, p.refusesUntil = max(writeBytesMin, p.awaitedRate(r, (*series[int]).usual)), p.Now+refusalTime
@@ -78,6 +82,12 @@ func (p *Policy) awaitedLinks(r Replica) (nodes []placement.NodeID) {
 		return nil
 	}
 	return nodes
+}
+
+// ending reports whether a majority is about to have been sent all of the group's entries.
+func (p *Policy) ending(r Replica) bool {
+	slow := slices.DeleteFunc(p.awaitedLinks(r), func(node placement.NodeID) bool { return p.host.Ending(node, r.Group()) })
+	return p.present.toMajority(p.self, r.Config(), slow...) < never
 }
 
 // awaitedRate is what the best of those links has lately carried, by a figure of its series; or 0.

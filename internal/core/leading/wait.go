@@ -155,8 +155,11 @@ func (p *Policy) sinceCommit(r Replica) time.Duration {
 
 // waited leaves out the time that its entries take to cross, too, up to crossingTime if the links are full.
 func (p *Policy) waited(r Replica) time.Duration {
-	wait := p.sinceCommit(r)
-	if s := &p.seats[r.Group()]; wait < crossingTime || s.opening {
+	wait, s, overtime := p.sinceCommit(r), &p.seats[r.Group()], time.Duration(0)
+	if s.ending {
+		overtime = min(3*p.roundTrip, overtimeMax)
+	}
+	if wait < crossingTime+overtime || s.opening {
 		wait = min(wait, p.Now-s.crossedAt)
 	}
 	return wait

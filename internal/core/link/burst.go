@@ -42,10 +42,19 @@ func (w *window) launchBurst(bytes int, now time.Duration) {
 	}
 }
 
+// burstTrip is how long a burst takes that meets no queue. It lands with the slowest of its frames, and the baseline may
+// be low by chance. But the peak may be a queue itself, on a link so thin that heartbeats make one.
+func (w *window) burstTrip() time.Duration {
+	if w.shown > 2*burstBytesMin {
+		return w.peak
+	}
+	return w.baseline
+}
+
 func (w *window) landBursts(now time.Duration) {
 	for ; len(w.timed) > 0 && w.timed[0].start < w.acked; w.timed = w.timed[1:] {
 		b, allowed := w.timed[0], min(w.baseline+queueTime, burstTimeMax)
-		took := max(now-b.at-w.baseline, allowed/burstGrowth)
+		took := max(now-b.at-w.burstTrip(), allowed/burstGrowth)
 		if bytes := int(time.Duration(min(b.end, w.acked)-b.start) * allowed / took); bytes > w.shown {
 			w.shown, w.shownAt = bytes, now
 		}

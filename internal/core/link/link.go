@@ -215,6 +215,17 @@ func (l *Link) Backlog(group placement.GroupID) int {
 	return max(1, int(l.sent-max(l.acked, l.paddingEnd)))
 }
 
+// Ending reports whether the last of the group's entries will have been sent within the horizon.
+func (l *Link) Ending(group placement.GroupID) bool {
+	rest := 0
+	if i := l.lane(group); i >= 0 {
+		for _, p := range l.lanes[i] {
+			rest += len(p.data) - p.sent
+		}
+	}
+	return rest*len(l.lanes) <= l.carried
+}
+
 // Pad fills the link with so many bytes of nothing, for a moment and behind all else, to show how it would bear them.
 func (l *Link) Pad(bytes int) {
 	l.padding, l.padsUntil = bytes, l.host.Now()+paddingHorizons*l.horizon()

@@ -88,3 +88,17 @@ func TestPaddingEndsWhenAGroupHasNoLeader(t *testing.T) {
 		t.Errorf("%d bytes are in flight", e.flying())
 	}
 }
+
+func TestBurstsGrowThoughTheBaselineIsLowByChance(t *testing.T) {
+	const bytes = 10 * burstBytesMin
+	w := window{timing: timing{baseline: farTrip}}
+	for _, w.trip = range []time.Duration{farTrip, farTrip * 4 / 3, farTrip * 2 / 3, farTrip * 2 / 3} {
+		w.time(0, true, time.Second)
+	}
+	w.shown, w.sent = bytes, bytes
+	w.launchBurst(bytes, time.Second)
+	w.acknowledge(receipt{heard: bytes}, 1, time.Second+farTrip*4/3)
+	if w.shown < 3*bytes {
+		t.Errorf("a burst of %d bytes met no queue, and allows %d", bytes, w.shown)
+	}
+}

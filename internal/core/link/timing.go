@@ -16,6 +16,7 @@ const (
 	doubtTime     = 500 * time.Millisecond
 	wideDoubtTime = 2 * time.Second  // or a full link would do little but drain
 	fullTime      = 10 * time.Second // for which a link that was found full is held to be
+	peakTrips     = 8                // over which the baseline's peak fades
 
 	// A window takes several round trips to open. So where even the quickest are long, small messages go beyond it on trust.
 	trustPerSecond = 2 << 20
@@ -26,6 +27,7 @@ const (
 type timing struct {
 	trip     time.Duration // the latest; 0 if it is unknown
 	baseline time.Duration
+	peak     time.Duration // of the baseline, lately
 
 	confirmedAt time.Duration // a trip last bore the baseline out
 	longest     time.Duration // since then
@@ -98,8 +100,10 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 		t.baseline = min(t.baseline, t.trip)
 	case alone: // trips vary, and the baseline should be a usual one
 		t.baseline = min(max(t.trip, (t.trip+t.baseline)/2), baselineMax)
+		t.peak -= (t.peak - t.baseline) / peakTrips
 	}
 	t.baseline, t.transit = min(t.baseline, 2*t.trip), min(t.transit, transit)
+	t.peak = min(max(t.peak, t.baseline), 2*t.baseline)
 	t.queueBack = max(0, min(transit-t.transit, t.trip-t.baseline))
 }
 

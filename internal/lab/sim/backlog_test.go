@@ -367,6 +367,20 @@ func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
 	})
 }
 
+// It needs 3 to 4 s. An election would take longer than the rest of it.
+func TestAWriteThatIsNearlyAcrossFarLinksIsNotThrownAway(t *testing.T) {
+	scenarios(t, 4, roomy, func(c stage) {
+		c.spread()
+		c.delayAll(150 * ms)
+		c.narrow(200_000, c.machines...)
+		c.wait(5 * sec)
+		stop := c.writeEvery(100*ms, 1)
+		c.writeToEach(500_000, 0)
+		c.wait(8 * sec)
+		c.within5s(stop())
+	})
+}
+
 // It has the longest log, so it wins if it stands before the others have voted. It would then send its entry anew.
 func TestALeaderThatResignsOnFarLinksIsNotElectedAgain(t *testing.T) {
 	scenarios(t, 12, roomy, func(c stage) {
