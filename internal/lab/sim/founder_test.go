@@ -89,6 +89,18 @@ func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
 	})
 }
 
+// The judge gives it no operator, though it once needed one.
+func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.n1.reboot()
+		c.startAndVouch(c.n1)
+		c.awaitSettled()
+		c.n1.kill()
+		c.n1.start()
+		c.awaitSettled()
+	})
+}
+
 // It sees just what it would see had it only rebooted, and never grown, so it waits in both cases: see journal/bugs/02-old-founder.md.
 func TestAnOldFounderThatNobodyReaches(t *testing.T) {
 	scenario(t, one, func(c stage) {

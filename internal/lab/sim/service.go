@@ -56,13 +56,20 @@ type survey struct {
 // A need is one set of voters, and where those of them are that have their data.
 type need struct {
 	voters         int
+	sole           bool // see soleIsOnItsOwn
 	sound, suspect nodeSet
 }
 
-// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, and all of 3 or 4.
+// metBy is docs/guarantees.md: a majority, or counting suspects 4 of 5, and all of 3 or 4. A cluster's only node needs just itself, until it loses its witness.
 func (n need) metBy(set nodeSet) bool {
 	counted := (set & (n.sound | n.suspect)).size()
-	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) > n.voters
+	return 2*(set&n.sound).size() > n.voters || 2*(counted-1) > n.voters || n.sole && counted == 1
+}
+
+// soleIsOnItsOwn reports whether the cluster has one node, which has kept its witness since it last recovered.
+// Whatever that node says of itself, it is owed no operator.
+func (s *simulation) soleIsOnItsOwn() bool {
+	return s.plan.Sole() && !s.machine(s.plan.Groups[0].Members[0]).suspect
 }
 
 // entitles reports whether the machines are all that the group should need.
@@ -143,7 +150,7 @@ func (s *simulation) survey() *survey {
 	}
 	for g := range s.ledgers {
 		for _, voters := range s.ledgers[g].voterSets() {
-			n := need{voters: len(voters)}
+			n := need{voters: len(voters), sole: s.soleIsOnItsOwn()}
 			for _, id := range voters {
 				m := s.machine(id.Node())
 				switch r := m.replica(g); {

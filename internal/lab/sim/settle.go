@@ -35,7 +35,7 @@ func (s *simulation) awaitSettled() {
 func (s *simulation) needsOperator() bool {
 	small := func(voters []membership.ID) bool { return len(voters) <= 2 }
 	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.lost }) ||
-		slices.ContainsFunc(s.ledgers, func(l ledger) bool { return slices.ContainsFunc(l.voterSets(), small) })
+		!s.soleIsOnItsOwn() && slices.ContainsFunc(s.ledgers, func(l ledger) bool { return slices.ContainsFunc(l.voterSets(), small) })
 }
 
 func (p *process) asksForVouching() bool {

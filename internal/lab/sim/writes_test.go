@@ -118,12 +118,9 @@ func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	})
 }
 
-// restartAndRead returns at the first answer, which is due as soon as the only node has listened for others.
+// readAtOnce returns at the first answer, which is due as soon as the only node has started and listened for others.
 // That outlasts a request, so a second one follows the first.
-func (c stage) restartAndRead() {
-	if c.n1.start(); c.status(c.n1).Doubted {
-		c.n1.process.vouch(c.n1.process.engine.Vouch)
-	}
+func (c stage) readAtOnce() {
 	first := c.begin(c.n1, reading)
 	if c.within(consensus.ListenTicks*consensus.TickInterval-group.Deadline, 100*µs, first.Answered); !first.Answered() {
 		c.do(c.n1, reading)
@@ -136,7 +133,8 @@ func TestFailedFsyncEndsTheProcess(t *testing.T) {
 		write := c.end(c.begin(c.n1, setting("perhaps")))
 		c.expect(!write.Answered() && c.n1.process == nil, "n1 went on after a failed fsync")
 		// The page cache has the write, whether the disk does or not. What the next process shows a client must last.
-		c.restartAndRead()
+		c.n1.start()
+		c.readAtOnce()
 		c.n1.reboot()
 	})
 }
@@ -147,9 +145,11 @@ func TestAFrameThatOnlyThePageCacheHasIsNotReplayed(t *testing.T) {
 		for i := range 8 {
 			c.n1.fs.failsSync = true
 			c.end(c.begin(c.n1, setting(fmt.Sprint("perhaps ", i))))
-			c.restartAndRead()
+			c.n1.start()
+			c.readAtOnce()
 			c.n1.reboot()
-			c.restartAndRead()
+			c.startAndVouch(c.n1)
+			c.readAtOnce()
 		}
 	})
 }
