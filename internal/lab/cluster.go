@@ -42,8 +42,9 @@ type Config struct {
 
 	// lasting is for a cluster that a later process will resume: its witnesses stay where
 	// `tappet serve` puts them, instead of in a directory that Close removes.
-	lasting bool
-	founded bool // Dir already holds the cluster
+	lasting  bool
+	founded  bool // Dir already holds the cluster
+	founding bool // it may: the last run ended during init
 }
 
 // A Node is one `tappet serve`.
@@ -73,6 +74,8 @@ func (n *Node) Reboot() error {
 type Cluster struct {
 	Dir   string
 	Nodes []*Node // Add appends to it
+	// Vouched says that Dev has given an operator's word for the nodes.
+	Vouched bool
 
 	// If Config.Secure: the cluster's credentials, and its admin's login.
 	Credentials security.Set
@@ -114,23 +117,31 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if !c.config.founded {
-		if err := c.waitListening(ctx, c.Nodes); err != nil {
-			return err
-		}
-		args := append([]string{"init", "--groups", strconv.Itoa(c.config.Groups)}, c.Addrs()...)
-		if _, err := c.Tappet(ctx, args...); err != nil {
-			return err
-		}
-		if err := writeJSON(filepath.Join(c.Dir, shapeFile), shape{c.config.Nodes, c.config.Groups}); err != nil {
-			return err
-		}
-	} else if len(c.Nodes) <= 2 {
-		if err := c.vouchForFew(ctx); err != nil {
-			return err
-		}
+	fresh, err := c.isFresh(ctx)
+	if err == nil && fresh {
+		err = c.found(ctx)
+	}
+	if err == nil && !c.config.founded {
+		err = c.noteShape(false)
+	}
+	if err == nil && !fresh && len(c.Nodes) <= 2 {
+		err = c.vouchForFew(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	return c.WaitServing(ctx)
+}
+
+func (c *Cluster) found(ctx context.Context) error {
+	if err := c.waitListening(ctx, c.Nodes); err != nil {
+		return err
+	}
+	if err := c.noteShape(true); err != nil {
+		return err
+	}
+	_, err := c.Tappet(ctx, append([]string{"init", "--groups", strconv.Itoa(c.config.Groups)}, c.Addrs()...)...)
+	return err
 }
 
 // settle finds the binary and makes the directories.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -20,8 +21,10 @@ const (
 	// NodesFile, in a dev cluster's directory, lists its nodes as NodeRecords.
 	// It appears once every group serves.
 	NodesFile = "nodes.json"
-	// shapeFile says that the directory holds a founded cluster, and of what size.
+	// shapeFile says that the directory holds a cluster, and of what size.
 	shapeFile = "dev.json"
+	// vouchAfter is how long nodes get to serve unaided, or to be called by others. A single one listens for 2 s.
+	vouchAfter = 3 * time.Second
 )
 
 // A NodeRecord is all that a stranger needs to stop a node and start it again.
@@ -36,6 +39,12 @@ type NodeRecord struct {
 type shape struct {
 	Nodes  int `json:"nodes"`
 	Groups int `json:"groups"`
+	// Founding says that init has begun, and was not seen to end.
+	Founding bool `json:"founding,omitempty"`
+}
+
+func (c *Cluster) noteShape(founding bool) error {
+	return writeJSON(filepath.Join(c.Dir, shapeFile), shape{c.config.Nodes, c.config.Groups, founding})
 }
 
 // Dev starts or resumes the cluster in config.Dir, calls serving once every group serves, and
@@ -99,12 +108,27 @@ func resume(config *Config) error {
 		return foreign(path)
 	}
 	config.Nodes, config.Groups = cmp.Or(config.Nodes, was.Nodes), cmp.Or(config.Groups, was.Groups)
-	if was != (shape{config.Nodes, config.Groups}) {
+	if was.Nodes != config.Nodes || was.Groups != config.Groups {
 		return fmt.Errorf("%s holds a cluster of %d nodes and %d groups; leave out --nodes and --groups to resume it, or choose another --dir",
 			config.Dir, was.Nodes, was.Groups)
 	}
-	config.founded = true
+	config.founded, config.founding = !was.Founding, was.Founding
 	return nil
+}
+
+// isFresh reports whether the nodes need init. One that was cut short goes on by itself if it has founded any of them.
+func (c *Cluster) isFresh(ctx context.Context) (bool, error) {
+	if !c.config.founding {
+		return !c.config.founded, nil
+	}
+	for _, n := range c.Nodes {
+		var id cluster.Identity
+		identify := func(ctx context.Context) error { return admin.Admin{}.Call(ctx, n.Addr, "identify", nil, &id) }
+		if err := n.Await(ctx, identify); err != nil || id.ID != 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // removeList removes the last run's list of nodes, which would mislead whoever waits for this one's.
@@ -143,23 +167,40 @@ func writeJSON(path string, value any) error {
 	return os.Rename(file.Name(), path)
 }
 
-// vouchForFew is the operator whom one or two nodes wait for after a reboot. While all run, and none knows of another
-// node, that is safe unless all directories went back, which no number of nodes would notice.
+// vouchForFew is the operator whom one or two nodes wait for after a reboot. It is wrong if all their directories
+// went back, and no other node has called: nothing in them can show that.
 func (c *Cluster) vouchForFew(ctx context.Context) error {
-	var operator admin.Admin
+	if grown, err := c.hasGrown(ctx); err != nil || grown {
+		return err
+	}
+	// An old directory knows of no other node until one calls, and a vouch before that would strand it (B101).
+	unaided, cancel := context.WithTimeout(ctx, vouchAfter)
+	defer cancel()
+	if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Await(unaided, n.Ready) != nil }) {
+		return nil
+	}
+	if grown, err := c.hasGrown(ctx); err != nil || grown {
+		return err
+	}
+	for _, n := range c.Nodes {
+		if _, err := (admin.Admin{}).Vouch(ctx, n.Addr, false); err != nil {
+			return err
+		}
+	}
+	c.Vouched = true
+	return nil
+}
+
+// hasGrown waits until each node has a map, and reports whether one of those has nodes that Dev does not run.
+func (c *Cluster) hasGrown(ctx context.Context) (bool, error) {
 	for _, n := range c.Nodes {
 		var o *cluster.Overview
 		if err := n.Await(ctx, func(ctx context.Context) (err error) {
-			o, err = operator.Overview(ctx, n.Addr)
+			o, err = admin.Admin{}.Overview(ctx, n.Addr)
 			return err
 		}); err != nil || len(o.Nodes) != len(c.Nodes) {
-			return err
+			return err == nil, err
 		}
 	}
-	for _, n := range c.Nodes {
-		if _, err := operator.Vouch(ctx, n.Addr, false); err != nil {
-			return err
-		}
-	}
-	return nil
+	return false, nil
 }

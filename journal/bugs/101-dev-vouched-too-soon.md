@@ -1,0 +1,15 @@
+# B101: `tappet dev` vouched for an old founder before its cluster could call
+
+**How it showed.** Found by an independent tester of [B2](02-old-founder.md)'s last fix, which caused it. Two nodes were joined by hand to `dev --nodes 1`. Its directory was then put back to when it was alone,
+and its witness deleted. Beside those two, which were up, the node was stranded as one that "has served alone", and dev never got past "Starting". At `58d8208` it had caught up by itself.
+
+**Cause.** dev vouched as soon as the node said that it knew of no other. An old directory never does, until one calls. The vouch began a lineage.
+
+**Fix** (`vouchForFew`). dev gives the nodes 3 s to serve unaided, and then looks at their maps again. The same goes for two nodes. It no longer vouches for nodes that need no word, and says so when it does.
+
+**Test.** `tools.TestDevDoesNotVouchForAnOldFounderAmongItsCluster`.
+
+**Cost.** After a reboot, dev resumes one node 1 s later, and two nodes 3 s later.
+
+**What is left.** If the other two are stopped, dev vouches, and the node serves its past: a sold seat was read as free, as at `58d8208`. dev is then an operator who is wrong.
+It sees just what it sees after a plain reboot, when it must resume, and any note that it kept in its directory would go back with the copy. Its help and the documents now say what running it means.
