@@ -22,7 +22,7 @@ func volumeCases() []trial {
 		{"B42 a disk is damaged beside one that hangs", mendedDisk((*attack).besideAHungDisk)},
 		{"B42 a disk is damaged, and a quorum lasts for one commit", mendedDisk((*attack).forOneCommit)},
 		{"B13 the power fails during a start", quiet("case", 1, 2, (*attack).tornStart)},
-		{"P39 a sole node reboots, and its seeds are gone", quiet("case", 1, 2, (*attack).soleReboot)},
+		{"P39 a sole node reboots", quiet("case", 1, 2, (*attack).soleReboot)},
 		{"B15 the directory has another program's store", quiet("case", 3, 2, (*attack).foreignStore)},
 		{"B15 tools are pointed at files that they did not make", foreignFiles},
 		{"B21 another user made the witness directory", quiet("case", 1, 2, (*attack).foreignWitness)},
@@ -268,13 +268,17 @@ func (a *attack) tornStart(n []*node) {
 	}
 }
 
-// soleReboot requires that a sole node needs no operator, though nothing runs at its --join addresses.
+// soleReboot requires that a sole node needs no operator, as P39 says. It does need one, which is the cost of B2,
+// so the case fails. It goes on to require that a vouch is enough.
 func (a *attack) soleReboot(n []*node) {
 	kill(n...)
 	reboot(n...)
 	start(n...)
 	unaided.faults.Add(1)
-	a.settle(a.doing)
+	if !a.settle(a.doing) {
+		a.vouch(n)
+		a.settle(a.doing + ", and is vouched for")
+	}
 }
 
 const foreignText = `{"client":1,"op":"set","keys":["k"],"values":["v"],"call":1,"return":2,"outcome":"ok"}` + "\n"

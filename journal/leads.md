@@ -43,9 +43,14 @@ What was seen once, and what became of it.
 - **A cluster that had shrunk to one node might refuse to start over an old hollow.** It did: [B85](bugs/85-an-old-gap-stops-a-single-node.md).
 - **`tappet node vouch` might say that a node trusts its disk while it waits.** It did: [B86](bugs/86-what-a-vouch-says.md).
 - **A node that dies after old cells have begun to be mixed could cost a group its spread.** That is [B87](bugs/87-a-move-that-could-wait.md).
+- **An interrupted `tappet dev` would not resume.** That is [B102](bugs/102-an-interrupted-dev.md).
+- **`node remove` was refused three times just after a reboot, as it "would cost group 0 its majority".** No bug. Each would have left two of three nodes, one of which had started some 0.1 s before.
+  The refusal says that one of those two was not yet seen to be up, so it was right by what was known, and it changes nothing. With the tester's build it came again in one of four reboots, and ended 0.11 s after the start.
+  A node now tries a refused removal again for 3 s, and in the same four there was none.
 
 ## Still to be tried
 
 Each was found by reading, and has no test yet.
 
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
+- **Seeds 2594 and 9474 miss the 5 s** at `1d75351`, the only two of the first 15,000. In both, nodes start as every sync comes to take 500 ms, one takes in a snapshot, and the lead changes hands twice more. Not traced; these were found by running.

@@ -10,3 +10,6 @@ And where a vouch ended a sole voter's wait ([B69](69-a-sole-voter-waits-for-a-m
 **Tests.** `cluster.TestAVouchIsAnsweredWithWhatCameOfIt`, `loop.TestVouchEndsTheWait`.
 
 **Cost.** None.
+
+**Review.** An independent tester kept this fix. It vouched for a single node after reboots, rollbacks and cut logs, under 28,000 increments, and got no wrong answer.
+It never reached the reply that says that groups are saving snapshots.
