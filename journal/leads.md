@@ -47,6 +47,10 @@ What was seen once, and what became of it.
 - **`node remove` was refused three times just after a reboot, as it "would cost group 0 its majority".** No bug. Each would have left two of three nodes, one of which had started some 0.1 s before.
   The refusal says that one of those two was not yet seen to be up, so it was right by what was known, and it changes nothing. With the tester's build it came again in one of four reboots, and ended 0.11 s after the start.
   A node now tries a refused removal again for 3 s, and in the same four there was none.
+- **A single node exited at every start after its newest log file had been put back.** That is [B103](bugs/103-a-frame-put-back.md).
+- **`found` did not check that the reservation still stands.** That is [B105](bugs/105-a-paused-init.md).
+- **Keys of 8 MiB raised others' median wait from 11 ms to between 21 and 25.** Unfair, but no broken promise, as the others were served. By reading, such a key is hashed to find its lane before it is refused,
+  and a refused command is charged 400 µs at most. It was not run again, and is not mended.
 
 ## Still to be tried
 
@@ -54,3 +58,6 @@ Each was found by reading, and has no test yet.
 
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 miss the 5 s** at `1d75351`, the only two of the first 15,000. In both, nodes start as every sync comes to take 500 ms, one takes in a snapshot, and the lead changes hands twice more. Not traced; these were found by running.
+- **A reader's `SCAN`s of 8 MiB cut others' writes of 16 KiB four to six times.** Found by running, and not traced; the writes were still served. By reading, such a command takes its turn in the large window at its full size, as a write does.
+- **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). Seen once, and not in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
+  and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out.
