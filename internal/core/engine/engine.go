@@ -391,13 +391,12 @@ type Status struct {
 	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
 	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
 	Disk     Space         `json:"disk"`
-	Pressed  bool          `json:"pressed,omitempty"` // for CPU, so that it may have to give way
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
-	s.Local, s.Disk, s.Pressed = e.policy.Health(e.Self).Local, e.space, e.policy.Pressed()
+	s.Local, s.Disk = e.policy.Health(e.Self).Local, e.space
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta

@@ -114,7 +114,6 @@ type Policy struct {
 	reason        string        // for standing aside; "" if it is willing to lead
 	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
 	beaten        uint8         // a bit for each of the latest stretches in which it had a rival
-	pressedUntil  time.Duration // see Pressed
 	rivalledTicks int           // in a row
 	arrears       float64       // of a step
 	steppedAt     time.Duration
@@ -195,15 +194,8 @@ func (p *Policy) outdone(replicas []Replica) bool {
 	}
 	p.rivalledTicks++
 	p.beaten |= 1
-	if p.lateness >= tolerated/margin && p.wait < stuck {
-		p.pressedUntil = p.Now + showTime
-	}
 	return bits.OnesCount8(p.beaten) > stretches/2
 }
-
-// Pressed reports whether the node has lately had a rival while it was short of CPU. One stretch makes it so, and it takes
-// five to be outdone: time enough to put off whatever work can wait. A node that is cut off is not, as it must let its peers in.
-func (p *Policy) Pressed() bool { return p.Now < p.pressedUntil }
 
 // rivalledInAGroup is for a cell that has no majority without this node. If the cell is larger than a group, that may still have one.
 // Otherwise the cell decides: between distant sites, every node might lead some group that would be quicker elsewhere.

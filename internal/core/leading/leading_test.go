@@ -224,39 +224,3 @@ func TestANodeIsSluggishOnlyBesideAMajorityThatCouldDoWithoutIt(t *testing.T) {
 		}
 	}
 }
-
-func TestANodeIsNotPressedWhileAllAreLate(t *testing.T) {
-	c := newCell()
-	for _, n := range all {
-		c.states[n].Late = 5 * time.Millisecond
-	}
-	if c.run(2 * showTime); c.policies[1].Pressed() {
-		t.Error("it has no rival, and is pressed")
-	}
-}
-
-func TestANodeIsPressedBeforeItGivesWayAndOnlyForWantOfCPU(t *testing.T) {
-	for name, tc := range map[string]struct {
-		ail     func(*cell)
-		pressed bool
-	}{
-		"it is late":       {func(c *cell) { c.states[1].Late = 5 * time.Millisecond }, true},
-		"its disk is slow": {func(c *cell) { c.states[1].Unsynced = 30 * time.Millisecond }, false},
-	} {
-		c := newCell()
-		tc.ail(c)
-		p := c.policies[1]
-		if c.run(2 * sampleTime); p.Pressed() != tc.pressed {
-			t.Errorf("%s: pressed is %v", name, p.Pressed())
-		}
-		c.states = [6]Circumstances{}
-		for range 2 * showTime / sampleTime {
-			if c.run(sampleTime); p.Unfit() != "" {
-				t.Fatalf("%s: that has passed, and it says %q", name, p.Unfit())
-			}
-		}
-		if p.Pressed() {
-			t.Errorf("%s: it stays pressed", name)
-		}
-	}
-}

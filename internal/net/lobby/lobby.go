@@ -27,15 +27,11 @@ import (
 const (
 	coresMax       = 4
 	timeParts      = 8    // strangers get one part in so many
-	pressedParts   = 8    // and one in so many of that, while the node is pressed
 	acceptsPerCore = 1250 // a second, at each port
 )
 
 // A Lobby serves all of a process's ports.
 type Lobby struct {
-	// Pressed reports whether the node needs the strangers' time for its own work. It may be set before the first Serve, and must not block.
-	Pressed func() bool
-
 	log        *slog.Logger
 	complaints rate.Sometimes
 	accepts    int
@@ -55,8 +51,7 @@ func New(log *slog.Logger) *Lobby {
 	cores := min(runtime.GOMAXPROCS(0), coresMax)
 	_, files := Files()
 	l := &Lobby{
-		Pressed: func() bool { return false },
-		log:     log, complaints: rate.Sometimes{Interval: 10 * time.Second}, accepts: cores * acceptsPerCore,
+		log: log, complaints: rate.Sometimes{Interval: 10 * time.Second}, accepts: cores * acceptsPerCore,
 		leastBytes: lobbyBytesMax / files, strangers: room{free: strangersBytesMax},
 		turns: turns{free: max(1, cores/2), share: float64(cores) / timeParts, credit: creditMax, earnedAt: time.Now()},
 	}
@@ -98,7 +93,6 @@ func (l *Lobby) Serve(ctx context.Context, p Port) error {
 	defer stop()
 	port := l.newPort(&l.strangers)
 	rationed := tcp.Ration(p.Listener, l.accepts)
-	rationed.Surcharge = l.surcharge
 	if !p.Open {
 		p.Listener = rationed
 	}
@@ -124,14 +118,6 @@ func (l *Lobby) Serve(ctx context.Context, p Port) error {
 			pause.For(ctx, 100*time.Millisecond)
 		}
 	}
-}
-
-// surcharge is the factor by which all that strangers are allowed shrinks just now.
-func (l *Lobby) surcharge() int {
-	if l.Pressed() {
-		return pressedParts
-	}
-	return 1
 }
 
 func (l *Lobby) newPort(r *room) *port {

@@ -147,27 +147,6 @@ func TestHonestGuestsAreNotRationed(t *testing.T) {
 	}
 }
 
-func TestStrangersMakeWayForANodeThatIsPressed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, lasts := newLobby(), 40*time.Second
-		l.Pressed = func() bool { return true }
-		flooded, other := l.newPort(&l.strangers), l.newPort(&l.strangers)
-		stop := l.flood(flooded, 1, 10)
-		time.Sleep(lasts)
-		if took := l.rush(t, other, 1, 1); took > 100*time.Millisecond {
-			t.Errorf("a peer took %v to get in", took)
-		}
-		if work, share := time.Duration(stop())*handshake, creditMax+lasts/4/pressedParts; work > share || work < share/2 {
-			t.Errorf("strangers got %v of work, where their share is %v", work, share)
-		}
-		const guests = 3000
-		time.Sleep(10 * time.Second) // for the credit to return
-		if took := l.rush(t, other, guests, 50); took > guests*handshake*3/2 {
-			t.Errorf("%v of honest work took %v", guests*handshake, took)
-		}
-	})
-}
-
 func TestAFloodHardlyDelaysAnotherAddressOrPort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLobby()

@@ -38,16 +38,12 @@ func (g *Guest) wake() {
 }
 
 func (l *Lobby) grant() {
-	now, share := time.Now(), l.share
-	if l.Pressed() {
-		// Its turns are long for want of a processor, and one of them must not shut the lobby for seconds.
-		share, l.credit = share/pressedParts, max(l.credit, -turnMax/pressedParts)
-	}
-	l.credit = min(l.credit+time.Duration(share*float64(now.Sub(l.earnedAt))), creditMax)
+	now := time.Now()
+	l.credit = min(l.credit+time.Duration(l.share*float64(now.Sub(l.earnedAt))), creditMax)
 	l.earnedAt = now
 	for l.free > 0 && len(l.everyone.line) > 0 {
 		if l.credit < 0 {
-			l.alarm.Reset(time.Duration(float64(-l.credit) / share))
+			l.alarm.Reset(time.Duration(float64(-l.credit) / l.share))
 			return
 		}
 		g := l.everyone.first()

@@ -37,9 +37,6 @@ const (
 // have some grace first, which only logins restore.
 type Rationed struct {
 	net.Listener
-	// Surcharge is how many times over an arrival counts just now, if nobody has logged in from its address. It may be set before the first Accept.
-	Surcharge func() int
-
 	ration *rate.Limiter // in refusals
 
 	mu      sync.Mutex
@@ -60,10 +57,7 @@ func (c *caller) barred() bool { return c.excess >= excessMax }
 // Ration takes over a listener.
 func Ration(l net.Listener, perSecond int) *Rationed {
 	refusals := perSecond * refusalsPer
-	return &Rationed{
-		Listener: l, Surcharge: func() int { return 1 },
-		ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax,
-	}
+	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax}
 }
 
 // Accept returns the next connection that is not thrown out.
@@ -73,23 +67,14 @@ func (l *Rationed) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if source := Source(conn); l.admits(source) {
-			l.spend(l.price(source))
+		if l.admits(Source(conn)) {
+			l.spend(refusalsPer)
 			return conn, nil
 		}
 		conn.(interface{ SetLinger(int) error }).SetLinger(0) // so that the kernel keeps nothing of it either
 		conn.Close()
-		l.spend(1) // with no surcharge, or a few addresses could keep the queue full
+		l.spend(1)
 	}
-}
-
-func (l *Rationed) price(source netip.Prefix) (refusals int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.trusted[source] {
-		return refusalsPer
-	}
-	return refusalsPer * l.Surcharge()
 }
 
 func (l *Rationed) spend(refusals int) { time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay()) }

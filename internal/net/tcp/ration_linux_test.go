@@ -177,25 +177,3 @@ func TestALongRushThatLogsInIsNotBarred(t *testing.T) {
 		time.Sleep(2 * barSeconds * time.Second)
 	})
 }
-
-func TestOnlyAddressesWithNoLoginPayTheSurcharge(t *testing.T) {
-	const perSecond, arrivals = 100, 200
-	socket := listen(t).(*net.TCPListener)
-	for trusted, want := range map[bool]time.Duration{true: time.Second, false: 15 * time.Second} { // the first second's worth is there already
-		synctest.Test(t, func(t *testing.T) {
-			b := &backlog{TCPListener: socket}
-			l := Ration(b, perSecond)
-			l.Surcharge = func() int { return 8 }
-			for i := range arrivals {
-				from := netip.AddrFrom4([4]byte{10, 0, 0, byte(i)})
-				if b.queue = append(b.queue, from.String()); trusted {
-					l.Trust(netip.PrefixFrom(from, 32))
-				}
-			}
-			start := time.Now()
-			if drain(l); time.Since(start).Round(time.Second) != want {
-				t.Errorf("with trusted %v, they took %v", trusted, time.Since(start))
-			}
-		})
-	}
-}
