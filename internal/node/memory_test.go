@@ -36,24 +36,24 @@ func TestMemoryThatNobodyCountsIsNoticedAndSoIsItsEnd(t *testing.T) {
 func TestSnapshotsAreLetInOnlyIfAllOfThemFit(t *testing.T) {
 	const gib = 1 << 30 // beside which the test's own heap is nothing
 	in := &intake{heapBytesMax: 14 * gib}
-	fits := func(bytes, replaced int64) bool {
-		release, err := in.reserve(bytes, replaced)
+	fits := func(bytes int64, owed bool) bool {
+		release, err := in.reserve(bytes, owed)
 		if err == nil {
 			release()
 		}
 		return err == nil
 	}
-	if fits(15*gib, 0) || !fits(15*gib, 2*gib) || fits(17*gib, 10*gib) {
-		t.Error("a snapshot may borrow what it replaces, up to an eighth, and no more")
+	if fits(15*gib, false) || !fits(15*gib, true) {
+		t.Error("a snapshot that does not fit is let in if it is owed a place, and only then")
 	}
-	release, err := in.reserve(8*gib, 0)
+	release, err := in.reserve(8*gib, false)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if fits(8*gib, 0) || !fits(5*gib, 0) {
+	if fits(8*gib, false) || fits(8*gib, true) || !fits(5*gib, false) {
 		t.Error("one that is still arriving was not counted")
 	}
-	if release(); !fits(8*gib, 0) {
+	if release(); !fits(8*gib, false) {
 		t.Error("its room was not given back")
 	}
 }

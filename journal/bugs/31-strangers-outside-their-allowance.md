@@ -15,7 +15,7 @@ A guest that waits for a turn, or for room to write, is muted: its socket leaves
 | The same beside three busy loops | 26 to 27% | 15 to 16% |
 | There, its median wait over its peers' (it gives way at 3) | 1.6 to 1.8 | 1.3 to 1.6 |
 
-That left the elections: strangers' share is half of what such a node gets of its core, and now and then that was enough to make it give way. See the last section.
+**The elections are still open.** Strangers' share is half of what such a node gets of its core, and now and then that is still enough to make it give way. The last section has an attempt that was undone.
 
 A thread of the loop's own, which [starved.md](../starved.md) suggested, was tried too. It gave 1.2 to 1.4 under the drip, but 1.6 to 2.0 with no drip at all, so it was left out.
 
@@ -29,10 +29,10 @@ and would have kept all apart once a spare one expired. Such chains pass again. 
 
 A second review looked for a way in through the spare certificates, and found none. The first must lead from the authority, TLS proves its key with that one alone, no session is resumed, and a spare one's dates can only make the check later.
 
-## Strangers make way first
+## Tried and undone: strangers make way first
 
-A node gives way once it has had a rival in five stretches of eight. Now the first such stretch in which its ticks were late too makes it *pressed* for 5 s. The lobby then has an eighth of its time,
-and an arrival from an address with no login counts eight times. So the node gives way only to a wait that goes on without most of what strangers did. A node that is cut off is not pressed, as its peers must get in.
+A node gives way once it has had a rival in five stretches of eight. The first such stretch in which its ticks were late too was made to leave it *pressed* for 5 s. The lobby then had an eighth of its time,
+and an arrival from an address with no login counted eight times.
 
 One node had a core and some busy loops, and its two peers shared another. These are single runs; with no flood there was no election.
 
@@ -43,9 +43,9 @@ One node had a core and some busy loops, and its two peers shared another. These
 | 5 and 3 | the drip | 7 in 20 s | 0 in 40 s |
 | 3 and 2 | connections to all ports, from thousands of addresses | 5 in 25 s | 0 in 25 s |
 
-**Tests.** `leading.TestANodeIsPressedBeforeItGivesWayAndOnlyForWantOfCPU`, `lobby.TestStrangersMakeWayForANodeThatIsPressed`, `tcp.TestOnlyAddressesWithNoLoginPayTheSurcharge`.
+**That made a worse bug.** Found by an independent tester of the fix. A port has one queue in the kernel and one loop that accepts, so trusted addresses waited behind the surcharge too. Pressed, a core accepted 156 a second,
+and an address is barred only from 32 a second. Twelve addresses at 28 filled the queues of the client and peer ports: every login timed out, where all took 0.06 s before, and a peer that restarted needed 7.7 s instead of 0.2.
+Nor did it end after 5 s, since a starved node stays pressed even when it leads nothing. A hand-over costs far less, so all of it was undone.
 
-**Cost.** In the lobby's own test, a rush of 3,000 logins at a node that is both pressed and flooded took three times as long; with no flood it keeps to the old limit. A queue of arrivals from new addresses moves an eighth as fast.
-
-**What is left.** A starved node may be just short of giving way, so any share above none can tip it; one run reached five stretches of eight for a moment. With none, it would let in no peer and no client, since all begin as strangers.
+**No smaller share would end it.** A starved node may be just short of giving way, so any share above none can tip it. With none, it would let in no peer and no client, since all begin as strangers.
 To leave strangers' time out of the measure would keep groups where writes really do wait three times as long. So the drip's test keeps its mark.
