@@ -37,14 +37,28 @@ Now a snapshot says what it will take, and the receiver reserves that from its r
 | 100 MiB of small ones | 230 MiB | 481 | it serves |
 | 130 MiB of small ones | 260 MiB | 376, refused | the group is stopped |
 
-**Where the two promises conflict.** For a limit L the heap may take 7/8 of 3L + 448 MiB, and the last eighth too while one copy replaces another. Small values take 4/3 of their size. With equal limits, the worst is one group
-of 9/8 L, twice: 3L, which fits. With a limit of 8 MiB the heap has 413, so no 650 fit. A voter must hold a group to acknowledge its writes, so such a node's vote would only elect a leader that cannot commit.
-The bound wins, since a process that its machine kills is lost to all of its groups.
+**Where the two promises conflict.** For a limit L the heap may take 7/8 of 3L + 448 MiB, and small values take 4/3 of their size. (The table is from when a copy that replaced another could borrow the last eighth.)
+With a limit of 8 MiB the heap has 413, so no 650 fit. A voter must hold a group to acknowledge its writes, so such a node's vote would only elect a leader that cannot commit.
+Where the data is over the limit the bound wins, since a process that its machine kills is lost to all of its groups.
 
 The tests are `sim.TestNoSnapshotTakesANodePastItsBound`, `TestMovesThatAreRefusedHoldUpNoOthers`, `loop.TestASnapshotThatDoesNotFitWaitsUntilItDoes` and `node.TestSnapshotsAreLetInOnlyIfAllOfThemFit`.
 The cost is peer protocol 10, for a size with each snapshot and a list of the groups refused; up to four forced collections a second; and that a group stops where it used to take such a node past its bound.
 
-**Still open.** Found by its developer, while measuring the above. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. The same node, with 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
+**That made a bug too.** Found by an independent tester of the fix. With equal limits and data under them, a follower that had been paused was refused its snapshot for good, so the loss of the leader stopped the group.
+Pages keep their memory after deletes, and its old copy held 2.35 times its data, not 4/3. It applied nothing, so nothing freed that. At a lower limit the snapshot was let in, and the borrowed eighth took the node past its bound.
+
+Now the old copy is compacted, a few pages a turn, when a snapshot does not fit beside it, and nothing is borrowed. If it still does not fit, but the node's data would be within its limit and an eighth, it is let in as soon as no other is arriving.
+
+| Three nodes, one group, 58% of its small values deleted, 99% full | Before | After |
+|---|---|---|
+| A limit of 768 MiB, so a bound of 2,816 | refused 21 times in 44 s; the group stopped | caught up, with a peak of 2,399 |
+| 512 MiB, so 2,048 | a peak of 2,106 | 1,896 |
+
+The tests are `kv.TestCompactingGivesBackWhatDeletesLeftAndChangesNothing` and `loop.TestASnapshotIsOwedAPlaceOnlyWithinTheLimit`. The cost is a pass over the old copy when memory is tight, and that a node far over its limit is refused a little sooner.
+
+**Still open.** A snapshot that is let in without fitting can pass the bound. No run has shown that, but other groups' pages and retry records are not compacted, and a checkpoint that is being written keeps the old pages.
+
+The rest was found by its developer, while measuring the above. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. The same node, with 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
 `sim.TestNoBacklogOfEntriesTakesANodePastItsBound` is marked. To drop entries at the bound would also drop the deletes that mend it, so that was not done.
 And a start reads all the log that the last limit allowed: with 190 MiB of data, a node whose limit had just been lowered from 2 GiB to 8 MiB peaked at 637, and at 449 with 195 MiB if it had been 8 all along.
 
