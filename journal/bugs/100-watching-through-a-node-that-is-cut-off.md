@@ -5,8 +5,12 @@ The removal was over in 8 s. The command went on saying that 25 replicas were le
 
 **Cause.** It turned to another node only if the first gave no answer.
 
-**Fix** (`await`). It also turns from one that has not known group 0 to commit for 3 s.
+**Fix** (`await`). It also turns from one that has not known group 0 to commit for 3 s, and comes back to it if the next gives no answer.
 
 **Test.** `admin.TestTheEndIsSeenThoughTheFirstNodeIsCutOff`. On real processes the same cut now ends with `Removed n5`.
 
-**Cost.** None.
+**Review.** An independent tester of the fix found that it made a small bug. An operator who could reach only one of seven nodes, as through a tunnel, saw the command end 45 s late after a 7 s outage of group 0:
+it left the node that answered, and waited 10 s for each of the others. A second developer added the coming back, and the same case ends 5 s late. Cutting off the node that was asked still ends with the removal,
+also if it leads group 0 or is the one that leaves. `admin.TestANodeThatAnswersIsAskedAgainAfterEachThatDoesNot` fails without it.
+
+**Cost.** After such an outage, the command may end up to 10 s late if the other nodes are out of its reach, however many they are.

@@ -196,22 +196,29 @@ func (a Admin) Overview(ctx context.Context, addr string) (*cluster.Overview, er
 // await watches the cluster, through whichever of its nodes answers and is in touch, until it is done.
 func (a Admin) await(ctx context.Context, name string, addrs []string, judge func(*cluster.Overview) (progress string, done bool)) error {
 	var said string
-	for i, inTouchAt := 0, time.Now(); ; {
+	var fallback string // a node that answers, and was left because it is out of touch
+	for i, addr, inTouchAt := 0, addrs[0], time.Now(); ; {
 		line, done := "", false
-		addr := addrs[i%len(addrs)]
 		o, err := a.Overview(ctx, addr)
 		if err == nil && o.Cluster != name {
 			err = fmt.Errorf("%s belongs to another cluster, %s", addr, o.Cluster)
 		}
 		if err == nil {
 			line, done = judge(o)
-		} else if i++; i > max(len(addrs), 5) {
-			line = err.Error()
 		}
-		if err != nil || hearsOfGroup0(o) {
-			inTouchAt = time.Now()
-		} else if time.Since(inTouchAt) > hearsayMax { // it may be cut off, and would never hear the end
-			i, inTouchAt = i+1, time.Now()
+		switch {
+		case err != nil && fallback != "": // it may be the only one within reach
+			addr, fallback, inTouchAt = fallback, "", time.Now()
+		case err != nil:
+			if i++; i > max(len(addrs), 5) {
+				line = err.Error()
+			}
+			addr, inTouchAt = addrs[i%len(addrs)], time.Now()
+		case hearsOfGroup0(o):
+			fallback, inTouchAt = "", time.Now()
+		case time.Since(inTouchAt) > hearsayMax: // it may be cut off, and would never hear the end
+			i++
+			addr, fallback, inTouchAt = addrs[i%len(addrs)], addr, time.Now()
 		}
 		if line != said && line != "" && a.Progress != nil {
 			a.Progress(line)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,16 +15,23 @@ import (
 
 // nodeThatSays returns the address of a node that has this overview for ever.
 func nodeThatSays(t *testing.T, o cluster.Overview) string {
+	return nodeThatAsks(t, func() *cluster.Overview { return &o })
+}
+
+// nodeThatAsks hangs up if it is given no overview.
+func nodeThatAsks(t *testing.T, overview func() *cluster.Overview) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	text, _ := json.Marshal(o)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			_, _ = resp.NewReader(conn).Read()
-			fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(text), text)
+			if o := overview(); o != nil {
+				text, _ := json.Marshal(o)
+				fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(text), text)
+			}
 			conn.Close()
 		}
 	}()
@@ -40,5 +48,29 @@ func TestTheEndIsSeenThoughTheFirstNodeIsCutOff(t *testing.T) {
 	addrs := []string{nodeThatSays(t, cutOff), nodeThatSays(t, inTouch)}
 	if err := (Admin{}).await(ctx, "", addrs, func(o *cluster.Overview) (string, bool) { return "", o.Version == 6 }); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each node that gives no answer may cost a callTimeout.
+func TestANodeThatAnswersIsAskedAgainAfterEachThatDoesNot(t *testing.T) {
+	var unanswered atomic.Uint64
+	addrs := []string{nodeThatAsks(t, func() *cluster.Overview {
+		var o cluster.Overview
+		o.Version = unanswered.Load()
+		return &o
+	})}
+	var asked [4]atomic.Int32
+	for i := range asked {
+		addrs = append(addrs, nodeThatAsks(t, func() *cluster.Overview {
+			asked[i].Add(1)
+			unanswered.Add(1)
+			return nil
+		}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := Admin{}.await(ctx, "", addrs, func(o *cluster.Overview) (string, bool) { return "", o.Version >= 2 })
+	if err != nil || unanswered.Load() != 2 || asked[1].Load() != 1 {
+		t.Errorf("%d calls went unanswered, %d of them to the second such node: %v", unanswered.Load(), asked[1].Load(), err)
 	}
 }
