@@ -201,8 +201,8 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 	return call.request.appendTo(batch)
 }
 
-// answered acts on a node's reply. For tooEarly, see window.observe.
-func (c *Client) answered(call *Call, from *node, r *reply, tooEarly bool) {
+// answered acts on a node's reply.
+func (c *Client) answered(call *Call, from *node, r *reply) {
 	if call.raw != nil {
 		call.raw(r, nil)
 		c.pending.Add(-1)
@@ -230,7 +230,7 @@ func (c *Client) answered(call *Call, from *node, r *reply, tooEarly bool) {
 		c.routes.doubt(from)
 	case "TRYAGAIN":
 		// A write in doubt is worth settling whatever the load.
-		if !(call.maybe && call.writes()) && !tooEarly && !c.budget.spend() {
+		if !(call.maybe && call.writes()) && !c.budget.spend() {
 			c.fail(call, fmt.Errorf("%w: %w", ErrOverloaded, cause))
 			return
 		}

@@ -116,15 +116,6 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 	return err
 }
 
-// bytes is the size of the values in a reply.
-func (r *reply) bytes() int {
-	n := len(r.text)
-	for i := range r.items {
-		n += r.items[i].bytes()
-	}
-	return n
-}
-
 // endsConnection reports whether these are a node's last words. They answer no attempt: a copy of the next may have run just before.
 func (r *reply) endsConnection() bool {
 	return r.kind == '-' && (strings.HasPrefix(r.text, "NOAUTH") || strings.HasPrefix(r.text, resp.Closing))

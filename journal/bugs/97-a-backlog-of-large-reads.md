@@ -1,27 +1,30 @@
-# B97: the Go client refused a fixed backlog of large reads, and the small writes beside it
+# B97: the Go client refuses a fixed backlog of large reads, and the small writes beside it
+
+**Open.** A fix was made, and undone.
 
 **How it showed.** Found by an independent tester of the clients. On a healthy cluster, 2,000 goroutines of one client each read a value of 50 kB and waited for it, and one more did `INCR` on the same slot.
 Within seconds most calls ended with `ErrOverloaded`, long before their deadline (P45, P48). No answer was wrong.
 
-**Cause.** The client put no bound on the replies that it asked for. A node keeps 32 MiB of them for a connection and says `TRYAGAIN` to the rest, and since [B9](09-pipeline-order.md) to all that follows on the slot.
-Each call was resent into the same pile, which spent the retry budget.
+**Cause.** The client puts no bound on the replies that it asks for. A node keeps 32 MiB of them for a connection and says `TRYAGAIN` to the rest, and since [B9](09-pipeline-order.md) to all that follows on the slot.
+Each call is resent into the same pile, which spends the retry budget.
 
-**Fix** ([window.go](../../client/window.go)). Once a read is turned away among large replies, the connection keeps the replies that it is owed to a window of 1 to 16 MiB, going by their recent size.
-Each round of refusals halves it, replies widen it, and it lapses 2 s after it last held a call back. What had left before it began is resent without charge to the budget; any later refusal is charged as before.
-It goes by the code `TRYAGAIN`, and not by its text. A connection without large replies, or without refusals, is treated as it was.
+**Test.** `clients.TestADeepBacklogOfLargeReadsIsWaitedFor`, marked. It counts the attempts that are turned away: 28,642, and 3,160 with the attempt below.
 
-**Tests.** `clients.TestADeepBacklogOfLargeReadsIsWaitedFor` (28,642 attempts turned away without the fix, 3,160 with it) and `client.TestAWindowHoldsOnlyAfterARefusalAmongLargeReplies`.
-The tester's program, for 15 s on four cores:
+**The attempt** (`5049974`). Once a read was turned away among large replies, the connection kept the replies that it was owed to a window of 1 to 16 MiB, going by their recent size, and its other calls waited unsent.
+On loopback no call failed any more, from 1,000 readers of 1 MiB to 100,000 of 10 kB. Before, 2,000 readers of 50 kB had lost 355,032 reads in 15 s, and 155 of 281 `INCR`s.
 
-| Readers, value | Calls that failed | Longest `INCR` |
-|---|---|---|
-| 2,000, 50 kB, before | 355,032 reads, and 155 of 281 `INCR`s | 0.7 s |
-| 2,000, 50 kB | none | 0.2 s |
-| 5,000, 100 kB | none | 0.7 s |
-| 1,000, 1 MiB | none | 1.6 s |
-| The same over 20 clients | none | 0.5 s |
-| 100,000, 10 kB | none | 2.9 s |
+**Review.** An independent tester of the fix found that it made a worse bug. The window made a connection strictly first in, first out, where `TRYAGAIN` had shuffled it. Once the backlog outlasted the deadline, each call
+was sent just before it expired, and its reply filled the wire for nobody. With 2,000 readers of 100 kB on 100 Mbit/s, reads fell from 120 a second to none, for good, and writes to other slots ended as unknown.
+The tester also found that 3% of calls were still refused if 20,000 callers mixed large reads with small ones, and proposed a further rule: do not send a call whose reply would come too late.
 
-The three middle rows were run before the first round was made free of charge. At that point the last row still failed, in part as a load that was deepening, which P48 excepts.
+A second developer measured that rule, with the same load on one node for 35 s. It brings the reads back, but every call on the connection still waits behind the whole backlog:
 
-**Cost.** Calls leave in order, so a small one waits behind the whole backlog of its connection. A caller that must not can use a client of its own. No format or protocol changed.
+| Client | Reads done | `INCR`s of other slots | The longest of those |
+|---|---|---|---|
+| `58d8208` | 4,294 | 289 done | 3.5 s |
+| The window and that rule | 4,352 | 68 done, 7 failed | 10 s, their deadline |
+| The window undone | 4,050 | 298 done | 3.7 s |
+
+So the window was undone: it spread to all of a node's slots a harm that is otherwise kept to the slots being read. `client.TestAWriteIsSentWhileManyLargeRepliesAreOwed` fails with it.
+
+**Left to try.** Hold back only the reads that are likely to be large, or give them a connection of their own. Either needs a guess at each reply's size, as well as the rule about deadlines.

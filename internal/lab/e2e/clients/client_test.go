@@ -18,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
@@ -126,6 +127,7 @@ func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
 
 // The readers ask for ten times as much as a node keeps for one connection. Only their first round may be turned away.
 func TestADeepBacklogOfLargeReadsIsWaitedFor(t *testing.T) {
+	known.Sometimes(t, 97, `\d+ calls failed, and \d+ attempts were turned away`)
 	const readers, rounds = 3200, 4
 	options := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).ClientOptions()
 	options.Timeout, options.AttemptTimeout = 2*time.Minute, time.Minute
