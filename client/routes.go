@@ -36,14 +36,15 @@ const (
 
 // A node is one server, as far as the client knows it.
 type node struct {
-	client    *Client
-	addr      string
-	links     []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
-	lanes     lanes
-	doubtedAt atomic.Pointer[time.Time]
-	asking    atomic.Bool
-	appealing atomic.Bool
-	mu        sync.Mutex // for making links and lanes
+	client     *Client
+	addr       string
+	links      []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
+	lanes      lanes
+	doubtedAt  atomic.Pointer[time.Time]
+	asking     atomic.Bool
+	appealing  atomic.Bool
+	nextAppeal time.Time  // under routes.mu; paced apart, or a second node that is out of reach would wait for the first
+	mu         sync.Mutex // for making links and lanes
 }
 
 // No held command may delay routes, and an appeal may be held like any command. So each has a link of its own.
@@ -97,11 +98,10 @@ type routes struct {
 	discovered atomic.Bool                    // until then, only discover asks
 	doubted    atomic.Bool                    // some node has given cause since the last question
 
-	mu         sync.Mutex
-	byAddr     map[string]*node
-	nodes      []*node // worth asking: the seeds, and the leaders in use or in the latest answer
-	nextAsk    time.Time
-	nextAppeal time.Time
+	mu      sync.Mutex
+	byAddr  map[string]*node
+	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
+	nextAsk time.Time
 }
 
 func (r *routes) init(c *Client) {
@@ -226,9 +226,9 @@ func (r *routes) ask(now time.Time, then func(error)) {
 // So it is asked too, in case the trouble is with one connection, or a large command on a thin network.
 func (r *routes) appeal(now time.Time, leader *node, key string) {
 	r.mu.Lock()
-	other, due := r.nodes[rand.N(len(r.nodes))], !now.Before(r.nextAppeal) && !r.client.closed.Load()
+	other, due := r.nodes[rand.N(len(r.nodes))], !now.Before(leader.nextAppeal) && !r.client.closed.Load()
 	if due = due && other != leader; due {
-		r.nextAppeal = now.Add(appealPause)
+		leader.nextAppeal = now.Add(appealPause)
 	}
 	r.mu.Unlock()
 	if due {

@@ -56,7 +56,7 @@ const (
 const connReplyBytesMax = 2 * command.ReplyBytesMax
 
 // Each newcomer may take half of what is left of the pool, so a few slow readers leave nothing. Beyond it lies a reserve, of which
-// any client may have enough for a modest reply. Once half of that is gone, the client that holds the most is shed.
+// any client may have enough for a modest reply.
 const replyReserveBytes, replyFloorBytes = 16 << 20, 64 << 10
 
 var callPool = sync.Pool{New: func() any { return new(call) }}

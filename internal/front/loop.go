@@ -161,30 +161,22 @@ func (l *loop) tick() {
 	})
 }
 
-// shed closes the largest connections of the client that holds the most memory, until the loop is within its budgets.
+// shed closes the largest connections of the client that holds the most memory, until the loop is within its budget.
 func (l *loop) shed() {
-	l.shedTo(buffers, poolBytes[buffers])
-	l.shedTo(replies, poolBytes[replies]+replyReserveBytes/2)
-}
-
-func (l *loop) shedTo(p pool, budget int) {
-	for l.held[p] > budget {
-		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[p] - b.held[p] })
+	for l.held[buffers] > poolBytes[buffers] {
+		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[buffers] - b.held[buffers] })
 		var largest *conn
 		seen := 0
 		for c := range l.conns {
-			if c.parent != client || c.held[p]*client.held[sockets] < client.held[p] {
+			if c.parent != client || c.held[buffers]*client.held[sockets] < client.held[buffers] {
 				continue
 			}
-			if largest == nil || c.held[p] > largest.held[p] {
+			if largest == nil || c.held[buffers] > largest.held[buffers] {
 				largest = c
 			}
 			if seen++; seen == shedSampleMax {
 				break
 			}
-		}
-		if largest == nil { // it is held by closed connections, until the store answers them
-			return
 		}
 		l.warn(largest, "clients' buffers are full, and this one held the most")
 		largest.close()

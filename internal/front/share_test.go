@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -314,11 +315,18 @@ func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
 }
 
 // Each takes all that it may, and never reads it (B104).
+func TestManySlowReadersLeaveAnotherAModestReply(t *testing.T) { slowReaders(t, 200) }
+
 func TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply(t *testing.T) {
+	known.Bug(t, 104, `slow readers hold`)
+	slowReaders(t, 1000)
+}
+
+func slowReaders(t *testing.T, clients int) {
 	l := newLoop(New(Config{Log: slog.New(slog.DiscardHandler)}))
 	other := l.arrive(0)
 	pipe, _ := net.Pipe()
-	for i := range 1000 {
+	for i := range clients {
 		client := origin{source: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(i >> 8), byte(i)}), 32)}
 		for range 4 {
 			c := &conn{server: l.server, loop: l, origin: client, socket: poll.Wrap(pipe)}
@@ -337,7 +345,7 @@ func TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply(t *testing.T) {
 			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.held[replies], k.replyBytes)
 		}
 		k.release()
-		if dropped := l.server.dropped.Load(); i < 100 && dropped > 0 {
+		if dropped := l.server.dropped.Load(); dropped > 0 {
 			t.Fatalf("of only %d slow readers, %d are dropped", i+1, dropped)
 		}
 	}

@@ -270,7 +270,7 @@ func (c *Cluster) Tappet(ctx context.Context, args ...string) ([]byte, error) {
 	}
 	var complaint strings.Builder
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
-	cmd.Stderr = &complaint
+	cmd.Stderr, cmd.SysProcAttr = &complaint, childAttributes() // an init that outlived us would found the next run's nodes
 	out, err := cmd.Output()
 	if err != nil {
 		return out, fmt.Errorf("tappet %s: %w: %s", args[0], err, strings.TrimSpace(complaint.String()))

@@ -13,3 +13,5 @@ and its witness deleted. Beside those two, which were up, the node was stranded 
 
 **What is left.** If the other two are stopped, dev vouches, and the node serves its past: a sold seat was read as free, as at `58d8208`. dev is then an operator who is wrong.
 It sees just what it sees after a plain reboot, when it must resume, and any note that it kept in its directory would go back with the copy. Its help and the documents now say what running it means.
+
+**Review.** An independent tester resumed 15 clusters with old, wiped, paused and grown nodes, and saw no stale read. It found the simulator's changed judges as strict as before, but for the wait after a lost witness.

@@ -4,10 +4,13 @@
 
 **Cause.** Each new client may take half of what is left of the pool of replies, and nothing took it back. The other pools have a floor, or shed the largest holder. This one had neither.
 
-**Fix** ([call.go](../../internal/front/call.go)). Of the 128 MiB, 16 are now a reserve, from which any client may have up to 64 KiB. That alone would yield to 256 addresses,
-so once half of the reserve is gone, the client that holds the most loses its largest connections, as it does for buffers. The bound on memory is as it was.
+**Fix** ([call.go](../../internal/front/call.go)). Of the 128 MiB, 16 are now a reserve, from which any client may have up to 64 KiB. The bound on memory is as it was.
 
-**Test.** `front.TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply`, with 1,000 of them.
+**Tests.** `front.TestManySlowReadersLeaveAnotherAModestReply`, with 200 of them. `TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply` has 1,000, and is marked.
 
-**Cost.** The shared part is an eighth smaller. With the pool full and over 128 clients in the reserve, a connection is closed where it was only refused.
-While such readers keep the pool full, a client's replies beyond 64 KiB at once are still refused.
+**Cost.** The shared part is an eighth smaller.
+
+**Still open.** The reserve yields to about 256 addresses. And while such readers keep the pool full, a client's replies beyond 64 KiB at once are still refused.
+
+**Review.** At first, once half of the reserve was gone, the client that held the most lost its largest connections. An independent tester of the fix found that this closed honest ones, which read at full speed:
+7 to 13 in 5 s among 300, and 344 among 1,000, each leaving a write in doubt. A burst fills the pool for some milliseconds, before any of it is written. So that part is undone.

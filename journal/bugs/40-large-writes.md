@@ -83,7 +83,8 @@ and was held back for just 0.5 s. So now and then it won, and sent its entry ane
 - A leader that resigns waits three round trips more: for the others to miss it, for their pre-vote, and for their vote (`sim.TestALeaderThatResignsOnFarLinksIsNotElectedAgain`).
 
 The stop is now 5.7 s, and 6.0 s at worst in 30 seeds; it was 6.4 and 14 s. An independent tester of this fix found that where that leader was the only one that could win, the wait took a bare majority from 3.5 s to 5.4.
-It is now skipped once the others that it is linked to are no majority (`consensus.TestALeaderThatHasResignedWaitsLongerOnlyIfTheOthersAreAMajority`).
+A second tester found the same in a partial split, where the others are up but do not reach each other (10 of 19 runs over 5 s; none of 14 with the mend).
+The wait is now skipped once no other voter could commit without it (`consensus.TestALeaderThatHasResignedWaitsLongerOnlyIfTheOthersAreAMajority`).
 A group that stays without a leader cuts other groups' padding short, so a full link may be compared with links that are less so.
 
 **The arithmetic of what is left,** with round trips of R. Nothing tells a wide link from one of 20 kB/s until something has crossed it, and more than 6 KiB would bury the thin one's heartbeats.

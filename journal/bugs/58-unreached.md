@@ -61,3 +61,7 @@ Where connections were refused, go-redis and rueidis were then served after 2.1 
 A real node would have to do it for every idle leader, and a client that scans each master in the slots would then miss that one's keys, which is a wrong answer.
 Two other ways were not built. To forward requests would not help those two, which send none to forward. A probe by the peers would find a wrong address but no firewall, and would shun a sound node behind NAT.
 
+
+**What was kept.** An independent tester of the undoing found one part that stands alone. Appeals are paced for each node, or a second one that is out of reach waits for the first.
+A lone Go client that missed three of five nodes had waited over 5 s in 6 runs of 6, and now took 3.1 to 3.4 s (`client.TestAnAppealForOneLeaderDelaysNoneForAnother`).
+`slow.TestAClientIsServedThoughOnlyOthersReachTwoNodes` is marked.

@@ -1,7 +1,10 @@
 package slow
 
 import (
+	"context"
 	"net"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,6 +43,36 @@ func TestANodeThatNoClientReachesKeepsNoGroup(t *testing.T) {
 	if stopped > 0 {
 		t.Errorf("%d groups took no write in 5 s, and the error of /readyz is %v", stopped, c.Nodes[1].Ready(t.Context()))
 	}
+}
+
+// dialAvoiding returns a client that has no way to some nodes.
+func dialAvoiding(t *testing.T, c *lab.Cluster, lost []*lab.Node) *client.Client {
+	return e2e.DialStore(t, c, client.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if slices.ContainsFunc(lost, func(n *lab.Node) bool { return n.Addr == addr }) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+}
+
+func TestAClientIsServedThoughOnlyOthersReachTwoNodes(t *testing.T) {
+	known.Sometimes(t, 58, `was not served in time`)
+	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5})
+	cutOff, other := dialAvoiding(t, c, c.Nodes[3:]), e2e.DialStore(t, c, client.Options{})
+	ctx, stop := context.WithCancel(t.Context())
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer stop()
+	for _, key := range e2e.KeysOfGroups(5) {
+		others.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				_ = other.Set(ctx, key, "v", 0)
+			}
+		})
+	}
+	write := func(ctx context.Context, key string) error { return cutOff.Set(ctx, key, "v", 0) }
+	writeEveryGroup(t, "with two nodes out of reach", map[string]writer{"ours": write}, time.Now())
 }
 
 // They ask other nodes only for the slots, so nobody is redirected.
