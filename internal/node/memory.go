@@ -92,20 +92,20 @@ type intake struct {
 	collectedAt time.Time
 }
 
-// reserve makes an exception of a snapshot that is owed a place, once no other is arriving.
-func (in *intake) reserve(bytes int64, owed bool) (release func(), err error) {
+// reserve lends a snapshot the eighth that limitHeap keeps back, as far as the state that it replaces will repay that.
+func (in *intake) reserve(bytes, replaced int64) (release func(), err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	room := func() int64 {
 		held := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}} // with garbage, but never out of date
 		metrics.Read(held)
-		return in.heapBytesMax - in.arriving - int64(held[0].Value.Uint64())
+		return in.heapBytesMax + min(replaced, in.heapBytesMax/7) - in.arriving - int64(held[0].Value.Uint64())
 	}
 	if bytes > room() && time.Since(in.collectedAt) >= memoryInterval {
 		runtime.GC()
 		in.collectedAt = time.Now()
 	}
-	if room := room(); bytes > room && (!owed || in.arriving > 0) {
+	if room := room(); bytes > room {
 		return nil, fmt.Errorf("it needs %d MiB, and the bound on this process's memory leaves %d", bytes>>20, max(0, room)>>20)
 	}
 	in.arriving += bytes

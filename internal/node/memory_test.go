@@ -36,24 +36,24 @@ func TestMemoryThatNobodyCountsIsNoticedAndSoIsItsEnd(t *testing.T) {
 func TestSnapshotsAreLetInOnlyIfAllOfThemFit(t *testing.T) {
 	const gib = 1 << 30 // beside which the test's own heap is nothing
 	in := &intake{heapBytesMax: 14 * gib}
-	fits := func(bytes int64, owed bool) bool {
-		release, err := in.reserve(bytes, owed)
+	fits := func(bytes, replaced int64) bool {
+		release, err := in.reserve(bytes, replaced)
 		if err == nil {
 			release()
 		}
 		return err == nil
 	}
-	if fits(15*gib, false) || !fits(15*gib, true) {
-		t.Error("a snapshot that does not fit is let in if it is owed a place, and only then")
+	if fits(15*gib, 0) || !fits(15*gib, 2*gib) || fits(17*gib, 10*gib) {
+		t.Error("a snapshot may borrow what it replaces, up to an eighth, and no more")
 	}
-	release, err := in.reserve(8*gib, false)
+	release, err := in.reserve(8*gib, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if fits(8*gib, false) || fits(8*gib, true) || !fits(5*gib, false) {
+	if fits(8*gib, 0) || !fits(5*gib, 0) {
 		t.Error("one that is still arriving was not counted")
 	}
-	if release(); !fits(8*gib, false) {
+	if release(); !fits(8*gib, 0) {
 		t.Error("its room was not given back")
 	}
 }

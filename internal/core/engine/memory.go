@@ -164,24 +164,6 @@ func (e *Engine) toldSizes() map[placement.GroupID]groupSize {
 // takesNoMore reports whether a peer is near its bound, and has been given more than fits. Deletes end that too.
 func (w *weighed) takesNoMore() bool { return w.told.short && tooMuch(w.heldBytes, w.told.limit) }
 
-// Compact takes a step of [kv.State.Compact] in a group's copy, to make room for a snapshot beside it.
-func (e *Engine) Compact(id placement.GroupID, from int) (next int) {
-	if h := e.touch(id); h != nil {
-		return h.State().Compact(from)
-	}
-	return 0
-}
-
-// Affords reports whether the node's data would be within what its leaders allow it, were the group of that size.
-func (e *Engine) Affords(id placement.GroupID, bytes int64) bool {
-	for _, h := range e.replicas {
-		if h.id != id {
-			bytes += h.Bytes()
-		}
-	}
-	return !tooMuch(bytes, e.MemoryBytesMax)
-}
-
 // Refused says that a snapshot of the group was turned away, as the process had no room for it.
 // Only the receiver can tell: it alone knows what it holds, and what other leaders are sending.
 func (e *Engine) Refused(id placement.GroupID) {

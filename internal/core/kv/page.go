@@ -105,15 +105,6 @@ func (p *page) reallocate(extra int) {
 	p.frozen = false
 }
 
-// compact gives up p's gaps and its room for growth, unless they are little more than allocating adds anyway.
-func (p *page) compact() {
-	if cap(p.entries)*entryBytes+cap(p.data) > withRoom(len(p.entries)*entryBytes+p.live) {
-		p.entries = fitted(p.entries)
-		p.packInto(slices.Grow([]byte(nil), p.live))
-		p.frozen = false
-	}
-}
-
 func (p *page) thaw() {
 	if p.frozen {
 		p.reallocate(0)

@@ -58,19 +58,6 @@ func (s *State) Expiring() int { return s.keys.expiring }
 // Room for growth adds about a third.
 func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes + s.shelf.bytes }
 
-// Compact gives back what the keys' pages hold beyond their records, which after deletes can be twice as much again.
-// So as to cause no stall it does a few pages, from the given one on, and returns where to go on, or 0 at the end.
-func (s *State) Compact(from int) (next int) {
-	const pagesMax = 128
-	for next = from; next < len(s.keys.pages); next++ {
-		if next == from+pagesMax {
-			return next
-		}
-		s.keys.pages[next].compact()
-	}
-	return 0
-}
-
 func (s *State) advance(to time.Duration) {
 	passed := max(0, to-s.now)
 	s.now += passed

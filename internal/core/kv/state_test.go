@@ -291,38 +291,3 @@ func TestAnEntryIsDueWhenAHoldEndsOrRecordsWaitToBeSwept(t *testing.T) {
 		t.Errorf("for the record it is due at %v", at)
 	}
 }
-
-func TestCompactingGivesBackWhatDeletesLeftAndChangesNothing(t *testing.T) {
-	const seats = 50_000
-	s, twin := New(), New()
-	both := func(do func(*Draft)) { commit(s, 0, do); commit(twin, 0, do) }
-	both(putting(0, seats, Never))
-	both(func(d *Draft) {
-		for i := range seats {
-			if i%5 < 3 {
-				d.Delete(seat(i))
-			}
-		}
-	})
-	held := func() (bytes int64) {
-		for _, p := range s.keys.pages {
-			bytes += int64(cap(p.entries)*entryBytes + cap(p.data))
-		}
-		return bytes
-	}
-	before, frozen, steps := held(), s.Freeze(), 1
-	for next := s.Compact(0); next != 0; next = s.Compact(next) {
-		steps++
-	}
-	if before < 2*s.Size() || held() > s.Size()*5/4 || steps == 1 {
-		t.Errorf("for %d bytes it held %d, and after %d steps %d", s.Size(), before, steps, held())
-	}
-	want := snapshot(twin.Freeze())
-	if !bytes.Equal(snapshot(s.Freeze()), want) {
-		t.Error("the state has changed")
-	}
-	both(putting(0, seats/2, 1000))
-	if s.Digest() != twin.Digest() || !bytes.Equal(snapshot(frozen), want) {
-		t.Error("later writes went astray")
-	}
-}

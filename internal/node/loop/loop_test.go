@@ -171,7 +171,7 @@ func TestASnapshotThatDoesNotFitWaitsUntilItDoes(t *testing.T) {
 	var room, reserved atomic.Int64
 	c := newClusterOf(t, 5, func(config *loop.Config) {
 		config.MemoryBytesMax = 1 << 30
-		config.ReserveMemory = func(bytes int64, _ bool) (func(), error) {
+		config.ReserveMemory = func(bytes, _ int64) (func(), error) {
 			if config.Self == 1 && bytes > room.Load() {
 				return nil, errors.New("no room")
 			}
@@ -190,33 +190,6 @@ func TestASnapshotThatDoesNotFitWaitsUntilItDoes(t *testing.T) {
 	room.Store(1 << 20)
 	c.await(1, "votes", func(s group.Status) bool { return votes(s) && s.Waiting == "" })
 	c.await(1, "gives the room back", func(group.Status) bool { return reserved.Load() == 0 })
-}
-
-func TestASnapshotIsOwedAPlaceOnlyWithinTheLimit(t *testing.T) {
-	var limit atomic.Int64
-	limit.Store(1 << 30)
-	c := newClusterOf(t, 5, func(config *loop.Config) {
-		config.MemoryBytesMax = limit.Load()
-		config.ReserveMemory = func(_ int64, owed bool) (func(), error) {
-			if config.Self == 1 && !owed {
-				return nil, errors.New("no room")
-			}
-			return func() {}, nil
-		}
-	})
-	c.write(0, 400)
-	restart := func(limitBytes int64) {
-		c.stops[1]()
-		c.remove("data", 1)
-		limit.Store(limitBytes)
-		c.start(1, false)
-	}
-	restart(10_000) // less than any group's values
-	c.await(1, "waits for memory", func(s group.Status) bool {
-		return s.Group == placement.Meta || s.Keys == 0 && strings.Contains(s.Waiting, "for memory")
-	})
-	restart(1 << 20)
-	c.await(1, "votes", func(s group.Status) bool { return votes(s) && s.Waiting == "" })
 }
 
 func TestLogStaysBoundedAndSurvivesARebootOfAll(t *testing.T) {

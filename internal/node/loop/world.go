@@ -107,29 +107,17 @@ func (l *Loop) loadIfItFits(id placement.GroupID, heapBytes int64, body io.Reade
 	if l.config.ReserveMemory == nil || id == placement.Meta {
 		return kv.Load(body)
 	}
-	release, err := l.makeRoom(id, heapBytes)
+	var replaced int64
+	for _, g := range l.status.Load().Groups {
+		if g.Group == id {
+			replaced = g.Bytes
+		}
+	}
+	release, err := l.config.ReserveMemory(heapBytes, replaced)
 	if err != nil {
 		l.inbox.addEvent(func(e *engine.Engine) { e.Refused(id) })
 		return nil, err
 	}
 	defer release()
 	return kv.Load(body)
-}
-
-// makeRoom compacts the group's old copy if need be. Data within the node's limit is then owed a place, since to wait would free no more.
-func (l *Loop) makeRoom(id placement.GroupID, heapBytes int64) (release func(), err error) {
-	if release, err = l.config.ReserveMemory(heapBytes, false); err == nil {
-		return release, nil
-	}
-	next, owed := 0, false
-	step := func(e *engine.Engine) {
-		next, owed = e.Compact(id, next), e.Affords(id, heapBytes/4*3) // less the room for growth
-	}
-	for {
-		if err := l.await(l.ctx, step); err != nil {
-			return nil, err
-		} else if next == 0 {
-			return l.config.ReserveMemory(heapBytes, owed)
-		}
-	}
 }
