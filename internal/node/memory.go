@@ -2,11 +2,9 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -81,37 +79,4 @@ func (n *node) watchMemory(ctx context.Context, tell func(short bool)) {
 			n.config.Log.Info("the process has memory to spare again")
 		}
 	}
-}
-
-// An intake lets in only those snapshots that the heap has room for, all together.
-type intake struct {
-	heapBytesMax int64
-
-	mu          sync.Mutex
-	arriving    int64
-	collectedAt time.Time
-}
-
-// reserve lends a snapshot the eighth that limitHeap keeps back, as far as the state that it replaces will repay that.
-func (in *intake) reserve(bytes, replaced int64) (release func(), err error) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	room := func() int64 {
-		held := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}} // with garbage, but never out of date
-		metrics.Read(held)
-		return in.heapBytesMax + min(replaced, in.heapBytesMax/7) - in.arriving - int64(held[0].Value.Uint64())
-	}
-	if bytes > room() && time.Since(in.collectedAt) >= memoryInterval {
-		runtime.GC()
-		in.collectedAt = time.Now()
-	}
-	if room := room(); bytes > room {
-		return nil, fmt.Errorf("it needs %d MiB, and the bound on this process's memory leaves %d", bytes>>20, max(0, room)>>20)
-	}
-	in.arriving += bytes
-	return func() {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.arriving -= bytes
-	}, nil
 }

@@ -32,28 +32,3 @@ func TestMemoryThatNobodyCountsIsNoticedAndSoIsItsEnd(t *testing.T) {
 		t.Error("its end was not noticed")
 	}
 }
-
-func TestSnapshotsAreLetInOnlyIfAllOfThemFit(t *testing.T) {
-	const gib = 1 << 30 // beside which the test's own heap is nothing
-	in := &intake{heapBytesMax: 14 * gib}
-	fits := func(bytes, replaced int64) bool {
-		release, err := in.reserve(bytes, replaced)
-		if err == nil {
-			release()
-		}
-		return err == nil
-	}
-	if fits(15*gib, 0) || !fits(15*gib, 2*gib) || fits(17*gib, 10*gib) {
-		t.Error("a snapshot may borrow what it replaces, up to an eighth, and no more")
-	}
-	release, err := in.reserve(8*gib, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if fits(8*gib, 0) || !fits(5*gib, 0) {
-		t.Error("one that is still arriving was not counted")
-	}
-	if release(); !fits(8*gib, 0) {
-		t.Error("its room was not given back")
-	}
-}

@@ -26,39 +26,20 @@ The cost is a byte among the sizes, and that such a node stops its groups' write
 **That fix made a bug.** A node that was kept behind after a reboot stayed a suspect, since only a leader can send what clears it. A bare majority that included it then elected nobody.
 Now a voter in doubt is sent its snapshot at once, as one is that a stopped group needs. Nothing changes in who counts. The test is `sim.TestARebootedNodeThatIsKeptBehindHelpsToElect`.
 
-**Snapshots still passed the bound.** One that a group needed was sent whatever the node's memory, and any other until the node was near its bound. With a limit of 8 MiB, a node that came back to one group of 650 MiB held 675 of its 536.
-Now a snapshot says what it will take, and the receiver reserves that from its real heap before it reads a byte (`node/memory.go`). If it does not fit, the node says that it waits for memory, and its leaders do not offer it again for 2 s.
+**Still open.** A snapshot that a group needs, or that a voter in doubt does, is sent whatever the node's memory, and any other until the node is near its bound. With a limit of 8 MiB, a node that came back to one group of 650 MiB held 675 of its 536.
+With equal limits of 768 MiB and one group, after 58% of its values had been deleted, a follower that caught up held 3,123 MiB of its 2,816. `sim.TestNoSnapshotTakesANodePastItsBound` is marked.
 
-| A rebooted node with a limit of 8 MiB had | It is sent | Peak, of 536 MiB | The leader is killed, and 5 s later |
-|---|---|---|---|
-| nothing | 650 MiB of large values | 24, refused | the group is stopped |
-| nothing | 380 MiB of large values | 431 | it serves |
-| nothing | 290 MiB of small ones | 420 | it serves |
-| 100 MiB of small ones | 230 MiB | 481 | it serves |
-| 130 MiB of small ones | 260 MiB | 376, refused | the group is stopped |
+**Tried and undone: refusing what does not fit.** Independent testers broke both attempts, on real processes. Neither lost or changed data.
 
-**Where the two promises conflict.** For a limit L the heap may take 7/8 of 3L + 448 MiB, and small values take 4/3 of their size. (The table is from when a copy that replaced another could borrow the last eighth.)
-With a limit of 8 MiB the heap has 413, so no 650 fit. A voter must hold a group to acknowledge its writes, so such a node's vote would only elect a leader that cannot commit.
-Where the data is over the limit the bound wins, since a process that its machine kills is lost to all of its groups.
-
-The tests are `sim.TestNoSnapshotTakesANodePastItsBound`, `TestMovesThatAreRefusedHoldUpNoOthers`, `loop.TestASnapshotThatDoesNotFitWaitsUntilItDoes` and `node.TestSnapshotsAreLetInOnlyIfAllOfThemFit`.
-The cost is peer protocol 10, for a size with each snapshot and a list of the groups refused; up to four forced collections a second; and that a group stops where it used to take such a node past its bound.
-
-**That made a bug too.** Found by an independent tester of the fix. With equal limits and data under them, a follower that had been paused was refused its snapshot for good, so the loss of the leader stopped the group.
-Pages keep their memory after deletes, and its old copy held 2.35 times its data, not 4/3. It applied nothing, so nothing freed that. At a lower limit the snapshot was let in, and the borrowed eighth took the node past its bound.
-
-Now the old copy is compacted, a few pages a turn, when a snapshot does not fit beside it, and nothing is borrowed. If it still does not fit, but the node's data would be within its limit and an eighth, it is let in as soon as no other is arriving.
-
-| Three nodes, one group, 58% of its small values deleted, 99% full | Before | After |
+| Attempt | What it gained | What it broke |
 |---|---|---|
-| A limit of 768 MiB, so a bound of 2,816 | refused 21 times in 44 s; the group stopped | caught up, with a peak of 2,399 |
-| 512 MiB, so 2,048 | a peak of 2,106 | 1,896 |
+| `8855b49`: a snapshot says what it will take, and the receiver reserves that from its real heap, or refuses it | The 650 MiB were refused, with a peak of 24 | With equal limits and data under them, a follower was refused for good, so the loss of the leader stopped the group. Pages keep their memory after deletes, and its old copy held 2.35 times its data |
+| `d2e35b9`: the old copy is compacted first, and a snapshot within the limit is then let in anyway | That follower caught up, with a peak of 2,399 of 2,816 | Compacting pages that a backup held added a whole copy: 2,416 MiB of 2,048, where it had been 1,896. And a node refused the small snapshot that would have shrunk it, which stopped a group |
 
-The tests are `kv.TestCompactingGivesBackWhatDeletesLeftAndChangesNothing` and `loop.TestASnapshotIsOwedAPlaceOnlyWithinTheLimit`. The cost is a pass over the old copy when memory is tight, and that a node far over its limit is refused a little sooner.
+A third rule was to hand, but each had made the next bug, and a group that stops with a majority up is worse than a bound that is passed. Where a node's data cannot fit at all, the two promises conflict:
+a voter must hold a group to acknowledge its writes. A true mend needs a replica that can drop its old copy from memory before it takes the new one.
 
-**Still open.** A snapshot that is let in without fitting can pass the bound. No run has shown that, but other groups' pages and retry records are not compacted, and a checkpoint that is being written keeps the old pages.
-
-The rest was found by its developer, while measuring the above. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. The same node, with 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
+The rest was found by a developer, while measuring the first attempt. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. A node with a limit of 8 MiB and 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
 `sim.TestNoBacklogOfEntriesTakesANodePastItsBound` is marked. To drop entries at the bound would also drop the deletes that mend it, so that was not done.
 And a start reads all the log that the last limit allowed: with 190 MiB of data, a node whose limit had just been lowered from 2 GiB to 8 MiB peaked at 637, and at 449 with 195 MiB if it had been 8 all along.
 

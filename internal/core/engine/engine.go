@@ -33,7 +33,7 @@ type World interface {
 	// Hangup closes the connection to a node, and throws away what has yet to be sent on it.
 	Hangup(placement.NodeID)
 	// Transfer takes a snapshot to the node of install.To, which
-	// calls Offer, or else Refused. It leads to Transferred.
+	// calls Offer. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
 
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
@@ -129,7 +129,6 @@ type hosted struct {
 	leader  placement.NodeID // as of the last Flush
 
 	rest, retryAt time.Duration // after a snapshot that it wants has failed
-	refusedUntil  int           // a tick, or 0; see Refused
 }
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
@@ -401,9 +400,6 @@ func (e *Engine) Status() *Status {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
 		g.NoRoomAt = e.noRoomAt(h.id)
-		if e.awaitsMemory(h) {
-			g.Waiting = waitsForMemory
-		}
 		g.Unreached = e.policy.Unreached() && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
 	}

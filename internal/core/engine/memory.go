@@ -15,18 +15,13 @@ const (
 	sizesPerTick = 8  // a longer list is told less often
 	untoldParts  = 32 // the groups that a node finds too small to tell of take this part of its limit at most
 	excessParts  = 8  // a follower may pass its limit by this part, so that it has something to gain by handing over
-
-	refusalTicks = 100 // a snapshot that did not fit is not offered again for so long
 )
-
-const waitsForMemory = "for memory, as a copy of the group would take the process past its bound: raise its --memory-bytes, add a node, or delete keys"
 
 // Holdings are what a node tells one peer of its memory.
 type holdings struct {
-	limit   int64
-	short   bool // its process is near its bound
-	sizes   []groupSize
-	refused []placement.GroupID // see Engine.Refused
+	limit int64
+	short bool // its process is near its bound
+	sizes []groupSize
 }
 
 type groupSize struct {
@@ -47,20 +42,13 @@ func (h *holdings) append(b []byte) []byte {
 	for _, s := range h.sizes {
 		b = wire.AppendUints(b, uint64(s.group), uint64(s.bytes), wire.Bit(s.leads))
 	}
-	b = wire.AppendUints(b, uint64(len(h.refused)))
-	for _, id := range h.refused {
-		b = wire.AppendUints(b, uint64(id))
-	}
 	return b
 }
 
 func decodeHoldings(d *wire.Decoder) *holdings {
-	h := &holdings{limit: int64(d.Uint()), short: d.Bool(), sizes: make([]groupSize, d.Count())}
+	h := &holdings{int64(d.Uint()), d.Bool(), make([]groupSize, d.Count())}
 	for i := range h.sizes {
 		h.sizes[i] = groupSize{placement.GroupID(d.Uint()), int64(d.Uint()), d.Bool()}
-	}
-	for range d.Count() {
-		h.refused = append(h.refused, placement.GroupID(d.Uint()))
 	}
 	return h
 }
@@ -76,11 +64,8 @@ func (e *Engine) holdingsFor(p *peer) *holdings {
 		if (leads || h.Bytes() > e.MemoryBytesMax/int64(untoldParts*len(e.replicas))) && !e.Map.Groups[h.id].Has(p.id) {
 			told.sizes = append(told.sizes, groupSize{h.id, h.Bytes(), leads})
 		}
-		if e.ticks < h.refusedUntil {
-			told.refused = append(told.refused, h.id)
-		}
 	}
-	p.tellAt = e.ticks + max(weighTicks, (len(told.sizes)+len(told.refused))/sizesPerTick)
+	p.tellAt = e.ticks + max(weighTicks, len(told.sizes)/sizesPerTick)
 	return told
 }
 
@@ -164,26 +149,11 @@ func (e *Engine) toldSizes() map[placement.GroupID]groupSize {
 // takesNoMore reports whether a peer is near its bound, and has been given more than fits. Deletes end that too.
 func (w *weighed) takesNoMore() bool { return w.told.short && tooMuch(w.heldBytes, w.told.limit) }
 
-// Refused says that a snapshot of the group was turned away, as the process had no room for it.
-// Only the receiver can tell: it alone knows what it holds, and what other leaders are sending.
-func (e *Engine) Refused(id placement.GroupID) {
-	if h := e.touch(id); h != nil {
-		h.refusedUntil = e.ticks + refusalTicks
-	}
-}
-
-func (w *weighed) refuses(id placement.GroupID) bool { return slices.Contains(w.told.refused, id) }
-
-// awaitsMemory outlasts the refusal, so that it holds from one offer to the next.
-func (e *Engine) awaitsMemory(h *hosted) bool {
-	return h.refusedUntil != 0 && e.ticks < h.refusedUntil+refusalTicks
-}
-
 // noRoomAt returns the node that a group's move waits for, or 0.
 func (e *Engine) noRoomAt(id placement.GroupID) placement.NodeID {
 	g := &e.Map.Groups[id]
 	for _, p := range e.neighbours {
-		if g.Moving() && id != placement.Meta && (p.takesNoMore() || p.refuses(id)) && g.Has(p.id) && !slices.Contains(g.Former, p.id) {
+		if g.Moving() && id != placement.Meta && p.takesNoMore() && g.Has(p.id) && !slices.Contains(g.Former, p.id) {
 			return p.id
 		}
 	}

@@ -205,14 +205,13 @@ func (e *Engine) tickStorage() {
 // One that can take no more gets only those that the cluster cannot do without. A voter in doubt
 // cannot wait until then: no leader is elected with its help, and only a leader could send it one.
 func (h host) CanSendSnapshot(group placement.GroupID, to placement.NodeID, urgent bool) bool {
-	p, g := h.peer(to), h.byGroup[group]
-	transfers, bytes := p.transfers, g.Bytes()
+	transfers, bytes := h.peer(to).transfers, h.byGroup[group].Bytes()
 	for _, t := range transfers {
 		bytes += t.bytes
 	}
 	room := len(transfers) < transfersMax || urgent && len(transfers) < urgentTransfersMax && bytes <= urgentBytesMax
-	wanted := !p.takesNoMore() || urgent || group == placement.Meta || g.Replica().DoubtsVoter(to)
-	return room && wanted && !p.refuses(group) && h.policy.Health(to).Stores
+	fits := urgent || group == placement.Meta || !h.peer(to).takesNoMore() || h.byGroup[group].Replica().DoubtsVoter(to)
+	return room && fits && h.policy.Health(to).Stores
 }
 
 // A transfer is a snapshot on its way to a peer.
@@ -250,11 +249,9 @@ var errBeingSaved = errors.New("another of that index is being saved")
 // Only one that is past the replica's own is saved, and nothing else is written under its name meanwhile. So no history's replaces another's.
 func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
 	h, f := e.touch(install.Group), file{install.Group, install.Index}
-	if h == nil {
-		return false, nil
-	}
-	h.refusedUntil = 0 // it has fitted
 	switch {
+	case h == nil:
+		return false, nil
 	case !h.Replica().Needs(install):
 		h.Install(install, nil) // to acknowledge it
 		return false, nil

@@ -33,23 +33,18 @@ type Frozen struct {
 	ran           tokenTimes
 	keys, retries []contents
 	larges        larges
-	heapBytes     int64
 }
 
 // Freeze returns the state as it is now. It copies no data: a page is copied when it next changes.
 func (s *State) Freeze() *Frozen {
-	room := (s.keys.bytes + s.retries.bytes) / 3 // that pages keep for growth
-	return &Frozen{s.clock, s.restoration, s.ran.clone(), s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values), s.Size() + room}
+	return &Frozen{s.clock, s.restoration, s.ran.clone(), s.keys.view(true), s.retries.view(true), slices.Clone(s.shelf.values)}
 }
-
-// HeapBytes is about what the state will take where it is loaded.
-func (f *Frozen) HeapBytes() int64 { return f.heapBytes }
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = (&Frozen{s.clock, s.restoration, s.ran, s.keys.view(false), s.retries.view(false), s.shelf.values, 0}).WriteTo(hash) // a hash never fails
+	_, _ = (&Frozen{s.clock, s.restoration, s.ran, s.keys.view(false), s.retries.view(false), s.shelf.values}).WriteTo(hash) // a hash never fails
 	return hash.Sum64()
 }
 

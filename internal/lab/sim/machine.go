@@ -44,8 +44,6 @@ type machine struct {
 	syncTime  time.Duration
 	saveTime  time.Duration // a checkpoint's snapshot takes this much longer
 	diskHangs bool
-	// heapBytesMax, unless it is 0, bounds its replicas together with a snapshot that arrives.
-	heapBytesMax int64
 	// uploadsUntil is when the last snapshot will have left it.
 	uploadsUntil time.Duration
 	// onFuse is how the process dies when the file system's fuse blows.

@@ -184,16 +184,6 @@ func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
 
 // A removal leaves n1 more than it can take, and the operator answers with another node.
 func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
-	movesWaitForRoom(t, func(n1 *machine, e *engine.Engine) { e.MemoryBytesMax, e.ShortOfMemory = e.Status().Bytes*11/12, true })
-}
-
-func TestMovesThatAreRefusedHoldUpNoOthers(t *testing.T) {
-	movesWaitForRoom(t, func(n1 *machine, e *engine.Engine) {
-		e.MemoryBytesMax, n1.heapBytesMax = 1<<30, e.Status().Bytes+5*storedBytes
-	})
-}
-
-func movesWaitForRoom(t *testing.T, fill func(*machine, *engine.Engine)) {
 	const groups = 24
 	s := newSimulation(newDice(*first), with(cramped, func(s *settings) { s.nodes, s.groups, s.scripted = 6, 1+groups, false }), audience())
 	err := s.play(func() {
@@ -207,7 +197,8 @@ func movesWaitForRoom(t *testing.T, fill func(*machine, *engine.Engine)) {
 			}
 		}
 		c.wait(sec)
-		fill(n1, n1.process.engine)
+		e := n1.process.engine
+		e.MemoryBytesMax, e.ShortOfMemory = e.Status().Bytes*11/12, true
 		c.wait(sec)
 		s.removeNode(n6)
 		removed := func() bool { return s.plan.Node(n6.id).State == placement.Removed }
@@ -222,6 +213,7 @@ func movesWaitForRoom(t *testing.T, fill func(*machine, *engine.Engine)) {
 
 // The simulator has no fixed allowance, so here the bound is three times the limit.
 func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
+	known.Bug(t, 30, `n1 holds \d+ bytes`)
 	for name, needed := range map[string]bool{"it is large": false, "the group needs it": true} {
 		t.Run(name, func(t *testing.T) {
 			shareOnlyN1(t, joining, func(c stage) {
@@ -229,21 +221,12 @@ func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
 				c.n1.start()
 				n1 := c.n1.process.engine
 				n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit/10, needed
-				c.n1.heapBytesMax = 3 * n1.MemoryBytesMax
 				if needed {
 					c.n3.kill()
 				}
 				c.wait(5 * sec)
 				c.expect(c.n1.replica(1).Bytes() <= 3*n1.MemoryBytesMax, "n1 holds %d bytes", c.n1.replica(1).Bytes())
-				offers := c.marks["a snapshot did not fit"]
-				c.expect(offers <= 3, "it was offered %d times in 5 s", offers)
-				says := func() bool { return strings.Contains(n1.Status().Groups[0].Waiting, "for memory") }
-				c.expect(!c.within(5*sec, 100*ms, func() bool { return !says() }), "n1 does not say what it waits for")
-
-				n1.MemoryBytesMax, n1.ShortOfMemory, c.n1.heapBytesMax = memoryLimit, false, 0
-				c.wait(3 * sec)
-				c.expect(c.n1.replica(1).Bytes() > storedBytes && !says(), "n1 has room, and still waits")
-				c.expect(c.servesKey(c.n2, 1, 0, history.Op{Kind: history.Del}), "the group does not serve")
+				n1.MemoryBytesMax, n1.ShortOfMemory = memoryLimit, false
 			})
 		})
 	}
@@ -259,10 +242,9 @@ func TestNoBacklogOfEntriesTakesANodePastItsBound(t *testing.T) {
 			}
 			c.expect(c.storesKey(c.n2, 1, i), "a write was refused")
 		}
-		c.n1.heapBytesMax = 55 * storedBytes
 		c.startN1Short()
-		c.expect(c.n1.replica(1).Bytes() <= c.n1.heapBytesMax, "n1 holds %d bytes", c.n1.replica(1).Bytes())
-		c.n1.process.engine.MemoryBytesMax, c.n1.process.engine.ShortOfMemory, c.n1.heapBytesMax = memoryLimit, false, 0
+		c.expect(c.n1.replica(1).Bytes() <= 55*storedBytes, "n1 holds %d bytes", c.n1.replica(1).Bytes())
+		c.n1.process.engine.MemoryBytesMax, c.n1.process.engine.ShortOfMemory = memoryLimit, false
 	})
 }
 

@@ -260,12 +260,6 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	s.auditMessage(p, install)
 	s.springTraps(install)
 	arrive := func(receiver *process) {
-		if to.heapBytesMax != 0 && receiver.engine.Status().Bytes+state.HeapBytes() > to.heapBytesMax {
-			s.marks["a snapshot did not fit"]++
-			receiver.input(func() { receiver.engine.Refused(install.Group) })
-			s.carry(to, p.machine, func(*process) { report(false) })
-			return
-		}
 		head, arrived := head, &consensus.Message{}
 		var state *kv.State
 		err := arrived.Decode(&head)

@@ -27,7 +27,7 @@ import (
 // node. The version covers everything that follows, down to the messages.
 const (
 	magic      = "tappet"
-	version    = 10
+	version    = 9
 	helloBytes = len(magic) + 4
 
 	forFrames, forBulk = 1, 2

@@ -71,8 +71,6 @@ type Config struct {
 	LeadersChanged func() // Status has news of them; it must not block
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)
-	// ReserveMemory, if set, keeps room for a snapshot until that is loaded. It will take the place of so many bytes.
-	ReserveMemory func(bytes, replaced int64) (release func(), err error)
 
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default

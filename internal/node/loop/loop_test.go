@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -165,31 +164,6 @@ func TestWipedNodesCatchUpAndThenCarryTheMajority(t *testing.T) {
 	c.stops[3]()
 	c.stops[4]()
 	c.verify(400)
-}
-
-func TestASnapshotThatDoesNotFitWaitsUntilItDoes(t *testing.T) {
-	var room, reserved atomic.Int64
-	c := newClusterOf(t, 5, func(config *loop.Config) {
-		config.MemoryBytesMax = 1 << 30
-		config.ReserveMemory = func(bytes, _ int64) (func(), error) {
-			if config.Self == 1 && bytes > room.Load() {
-				return nil, errors.New("no room")
-			}
-			reserved.Add(bytes)
-			return func() { reserved.Add(-bytes) }, nil
-		}
-	})
-	c.write(0, 400)
-	room.Store(10_000) // less than any group's values
-	c.stops[1]()
-	c.remove("data", 1)
-	c.start(1, false)
-	c.await(1, "waits for memory", func(s group.Status) bool {
-		return s.Group == placement.Meta || s.Keys == 0 && strings.Contains(s.Waiting, "for memory")
-	})
-	room.Store(1 << 20)
-	c.await(1, "votes", func(s group.Status) bool { return votes(s) && s.Waiting == "" })
-	c.await(1, "gives the room back", func(group.Status) bool { return reserved.Load() == 0 })
 }
 
 func TestLogStaysBoundedAndSurvivesARebootOfAll(t *testing.T) {

@@ -22,8 +22,7 @@ func (w world) Hangup(to placement.NodeID)             { w.transport.Hangup(to) 
 
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
-		head := wire.AppendUints(install.Append(nil), uint64(state.HeapBytes()))
-		err := w.transport.SendBulk(install.To.Node(), head, state)
+		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
 		w.failedIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
@@ -79,13 +78,11 @@ func (w world) AwaitAside() { w.aside.pending.Wait() }
 // receiveSnapshot loads a leader's snapshot and saves it if the engine says so.
 func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
 	install, d := &consensus.Message{}, wire.NewDecoder(head)
-	err = install.Decode(&d)
-	heapBytes := int64(d.Uint())
-	if err != nil || d.Err() != nil || heapBytes < 0 || install.Kind != consensus.Install || install.From.Node() != from {
+	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
 		return wire.ErrMalformed
 	}
 	defer func() { l.failedIf(err, "cannot take in a snapshot", install.Group) }()
-	state, err := l.loadIfItFits(install.Group, heapBytes, body)
+	state, err := kv.Load(body)
 	if err != nil {
 		return err
 	}
@@ -100,24 +97,4 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	saved := err == nil
 	l.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state, saved) })
 	return err
-}
-
-// loadIfItFits makes an exception of the map's group, which is small, and which every remedy needs.
-func (l *Loop) loadIfItFits(id placement.GroupID, heapBytes int64, body io.Reader) (*kv.State, error) {
-	if l.config.ReserveMemory == nil || id == placement.Meta {
-		return kv.Load(body)
-	}
-	var replaced int64
-	for _, g := range l.status.Load().Groups {
-		if g.Group == id {
-			replaced = g.Bytes
-		}
-	}
-	release, err := l.config.ReserveMemory(heapBytes, replaced)
-	if err != nil {
-		l.inbox.addEvent(func(e *engine.Engine) { e.Refused(id) })
-		return nil, err
-	}
-	defer release()
-	return kv.Load(body)
 }

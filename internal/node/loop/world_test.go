@@ -12,7 +12,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/peer"
 	"github.com/harrowgate/tappet/internal/node/loop"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // It is at the very index of the replica's own, and a start would take it for that (B84).
@@ -35,7 +34,7 @@ func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 		Kind: consensus.Install, Group: 1, From: 2, To: 1, Lineage: membership.Generation(0).Next(7), Term: 9, LogTerm: 9,
 		Index: c.nodes[1].Status().Groups[1].Snapshot, Config: &membership.Config{Term: 2, Index: 2, Voters: []membership.ID{1, 2}},
 	}
-	if err := stranger.SendBulk(1, wire.AppendUints(install.Append(nil), 0), kv.New().Freeze()); err != nil {
+	if err := stranger.SendBulk(1, install.Append(nil), kv.New().Freeze()); err != nil {
 		t.Fatal(err)
 	}
 	c.stops[1]()
