@@ -101,12 +101,6 @@ func (r *reading) Beheaded(damage error, after int) {
 	}
 }
 
-// Supersedes holds for the first frame after a start that the witness vouched for: what that start did not see was never acknowledged (W2).
-func (r *reading) Supersedes(data []byte) bool {
-	d := wire.NewDecoder(data)
-	return decodeHead(&d).doubt == recovery.Sound && d.Err() == nil
-}
-
 func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	d := wire.NewDecoder(data)
 	h, previous := decodeHead(&d), r.end.Last

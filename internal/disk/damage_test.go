@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -156,6 +157,7 @@ func TestAMissingEmptyFileCostsNothing(t *testing.T) {
 
 // The process ends between a frame's sync and its note. The next does without that frame's file, which is then put back (B103).
 func TestAFrameThatWasNeverAcknowledgedMayBePutBack(t *testing.T) {
+	known.Bug(t, 103, `synced data is missing|one of several: it has`)
 	for _, story := range []string{"sole", "one of several", "it was acknowledged"} {
 		r := newRig(t)
 		d, _ := r.start()
@@ -192,8 +194,10 @@ func TestAFrameThatIsPutBackSupersedesNoLaterOne(t *testing.T) {
 	d, _ = r.start()
 	r.must(errors.Join(store(d, 3, 2), os.Rename(r.root+"/away", newest)))
 	r.Boot = "another"
-	if got := r.standings(); !strings.Contains(got, "3:amnesiac") {
-		t.Errorf("it has %q", got)
+	for start := range 2 {
+		if got := r.standings(); !strings.Contains(got, "3:amnesiac") {
+			t.Errorf("at start %d it has %q", start, got)
+		}
 	}
 }
 

@@ -6,9 +6,9 @@ It then exited at every start: "synced data is missing before offset 0". Nothing
 **Cause.** The file held one frame, which had been synced but neither noted by the witness nor acknowledged. So the witness rightly vouched for the log without it, and the log went on in the next file.
 With the file back, two frames followed the same one, and that was taken for a gap.
 
-**Fix** ([open.go](../../internal/disk/wal/open.go)). The reader is told of a frame only once the next has been seen. It is left out if the next file's first frame follows the same frame, and was written after a start that the witness vouched for.
-After any other start both are replayed and doubted, as before. So they are if the log has since gone back to the older file, where the frame may be the later one. No format changes, so a directory that was stuck now starts.
+**Still open.** `disk.TestAFrameThatWasNeverAcknowledgedMayBePutBack` is marked.
 
-**Tests.** `disk.TestAFrameThatWasNeverAcknowledgedMayBePutBack` and `TestAFrameThatIsPutBackSupersedesNoLaterOne`.
-
-**Cost.** A start copies the last frame of each file. If a node of a larger cluster has meanwhile hollowed out the later frame, it still doubts its groups and catches up.
+**Tried and undone** (`f3420b1`). Replay left a frame out if the next file's first frame followed the same one, and had been written after a start that the witness vouched for.
+An independent tester of that fix made it drop an *acknowledged* frame instead, at the second start after the log had gone back to the older file. Three real nodes lost a confirmed write that way, 4 times in 4,
+though only with a hidden file, a raised `--log-bytes`, a lost disk and `vouch --force`. Its mend still left a case, by reading: nothing in two such frames says which is the later.
+A refusal to start is better than that. `TestAFrameThatIsPutBackSupersedesNoLaterOne` now starts twice, and guards against it.

@@ -10,3 +10,5 @@ So if one was paused for 30 s between its two steps, and another took some of it
 **Test.** `cluster.TestAnInitThatHasLostItsReservationFoundsNothing`.
 
 **Cost.** Such an `init` must be run again. A founder that hears nothing of its cluster until its own reservation has lapsed is still an empty node to another `init`, as in [B3](03-a-second-cluster.md).
+
+**Review.** An independent tester delayed `found` by 33 s. The old build founded two clusters, and the new one refused. An `init` of `8d8a9ea` is now refused too, with the misleading advice to run it again.

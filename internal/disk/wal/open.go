@@ -18,9 +18,6 @@ type Reader interface {
 	Gap(damage error)
 	// Beheaded says, at the end, that a file is missing, which belongs after so many frames.
 	Beheaded(damage error, after int)
-	// Supersedes is asked of a frame that was written in the stead of the one before, which was then out of sight.
-	// If its writer knew that nothing rested on that one, the reader is not told of it.
-	Supersedes(data []byte) bool
 }
 
 // Open replays the log in the directory, which must exist, and readies it for appending. It changes nothing.
@@ -41,15 +38,13 @@ func Open(config Config, reader Reader) (*Log, error) {
 		if n := len(r.segments); n > 0 && r.segments[n-1].number != number-1 {
 			missing, missingAfter = number-1, r.frames
 		}
-		if err := ReadFile(uncached{r.FS}, r.path(number), r.load); err != nil {
+		err := ReadFile(uncached{r.FS}, r.path(number), r.load)
+		if err == nil {
+			err = r.scan(number)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", r.path(number), err)
 		}
-		if err := r.scan(number); err != nil {
-			return nil, err
-		}
-	}
-	if err := r.tell(); err != nil {
-		return nil, err
 	}
 	if r.first > r.oldest {
 		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"), 0)
@@ -84,7 +79,6 @@ type replay struct {
 	contents   []byte // of one segment
 	unreadable []int  // the offsets of its bad blocks, which read as zeros
 
-	untold *frame // the newest, until the next shows that it counts
 	frames int    // so far
 	first  uint64 // the segment of the oldest frame
 	hidden error  // a bad sector is where the frame after the newest would be
@@ -134,24 +128,19 @@ func (r *replay) scan(number uint64) error {
 			at += r.BlockBytes
 			continue
 		}
-		if at == 0 && r.supersedes(number, &f) {
-			r.frames--
-		} else if err := r.tell(); err != nil {
-			return err
-		} else if chained := r.first == 0 || f.previous == r.last.Sum; at != end || !chained {
+		if chained := r.first == 0 || f.previous == r.last.Sum; at != end || !chained {
 			r.reader.Gap(r.damage(number, fmt.Sprint("synced data is missing before offset ", at)))
 		} else if f.Batch <= r.last.Batch {
-			return r.damage(number, fmt.Sprintf("batch %d is out of order", f.Batch))
+			return fmt.Errorf("%w: batch %d is out of order", wire.ErrDamaged, f.Batch)
 		}
-		r.untold = &f
+		if err := r.reader.Frame(f.Mark, f.data); err != nil {
+			return err
+		}
 		r.first, r.last, r.oldest, r.hidden = cmp.Or(r.first, number), f.Mark, number-uint64(f.reach), nil
 		at += r.frameBytes(len(f.data))
 		r.readBytes += int64(r.frameBytes(len(f.data)))
 		r.replayed, end = number, at
 		r.frames++
-	}
-	if r.untold != nil {
-		r.untold.data = slices.Clone(r.untold.data) // the next segment is loaded over it
 	}
 	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
 	r.offset, r.fileBytes = int64(end), int64(len(r.contents))
@@ -159,22 +148,6 @@ func (r *replay) scan(number uint64) error {
 	rest := r.contents[min(end, len(r.contents)):]
 	if next, _ := extent(rest, salt); slices.ContainsFunc(r.unreadable, func(at int) bool { return end <= at && at < end+next }) {
 		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
-	}
-	return nil
-}
-
-// supersedes is for a segment's first frame. If the owner has since gone back to an earlier segment, the other frame is the later one.
-func (r *replay) supersedes(number uint64, f *frame) bool {
-	return r.untold != nil && f.previous == r.untold.previous && number <= r.Newest && r.reader.Supersedes(f.data)
-}
-
-// tell gives the reader the newest frame, if there is one.
-func (r *replay) tell() error {
-	if r.untold == nil {
-		return nil
-	}
-	if err := r.reader.Frame(r.untold.Mark, r.untold.data); err != nil {
-		return fmt.Errorf("%s: %w", r.path(r.replayed), err)
 	}
 	return nil
 }

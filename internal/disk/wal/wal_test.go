@@ -27,14 +27,9 @@ type reader struct {
 func (r *reader) Frame(m Mark, data []byte) error { return r.frame(m, data) }
 func (r *reader) Gap(damage error)                { r.damage = errors.Join(r.damage, damage) }
 func (r *reader) Beheaded(damage error, _ int)    { r.Gap(damage) }
-func (r *reader) Supersedes([]byte) bool          { return false }
 
 func scan(id string, contents []byte, frame func(Mark, []byte) error) error {
-	r := &replay{Log: &Log{Config: Config{ID: id, BlockBytes: 512}}, reader: &reader{frame: frame}, contents: contents}
-	if err := r.scan(1); err != nil {
-		return err
-	}
-	return r.tell()
+	return (&replay{Log: &Log{Config: Config{ID: id, BlockBytes: 512}}, reader: &reader{frame: frame}, contents: contents}).scan(1)
 }
 
 // newest is what the owner of each directory would keep.
