@@ -58,6 +58,5 @@ Each was found by reading, and has no test yet.
 
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 miss the 5 s** at `1d75351`, the only two of the first 15,000. In both, nodes start as every sync comes to take 500 ms, one takes in a snapshot, and the lead changes hands twice more. Not traced; these were found by running.
-- **A reader's `SCAN`s of 8 MiB cut others' writes of 16 KiB four to six times.** Found by running, and not traced; the writes were still served. By reading, such a command takes its turn in the large window at its full size, as a write does.
 - **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). Seen once, and not in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
-  and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out.
+  and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out. Ten more cuts, with up to 3,000 connections, had no wait over 2.04 s.

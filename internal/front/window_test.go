@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
@@ -294,5 +295,13 @@ func TestNoNumberOfClientsOverfillsAPool(t *testing.T) {
 	}
 	if l.held[calls] > 64<<20+2000*callBytesMin || l.held[replies] > 128<<20 {
 		t.Errorf("they hold %v", l.held)
+	}
+}
+
+// Its padding reaches no link and no log, but keeps others' large writes out while it asks each group in turn.
+func TestAPaddedScanDoesNotFillTheLargeWindow(t *testing.T) {
+	known.Bug(t, 106, `weighs`)
+	if weight := commands["scan"].weigh(8 << 20); weight >= poolBytes[largeWindow] {
+		t.Errorf("one SCAN weighs %d, and the window holds %d", weight, poolBytes[largeWindow])
 	}
 }

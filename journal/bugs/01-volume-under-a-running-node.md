@@ -1,5 +1,7 @@
 # B1: a volume that was mounted under a running node was overwritten
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Three nodes were started without their volumes, which were then mounted, as the manual said. The nodes wrote their
 own files over the only copies: 257 of 600 sold seats could not be read. `init` likewise replaced the `member` files of volumes that came late.
 

@@ -1,5 +1,7 @@
 # B4: the Go client strays into another cluster, and `status` takes another's word
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A retired machine ran a node of another cluster at its old address, which a client still had among its seeds.
 In a rolling restart the client asked it for routes, and sold seats there that it had sold before. And `tappet status` of a dead
 cluster exited 0, as a new cluster answered at three of its addresses.

@@ -1,5 +1,7 @@
 # B5: one call of the Go client applied twice, and a write that was "not done" was done
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** The network repeated an attempt that a node had turned away. The copy ran, after the call had ended as
 not done, or had succeeded with a new token.
 

@@ -1,5 +1,7 @@
 # B6: a reused token ended nodes, or was acknowledged and not applied
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A writer sent a used token with another command of the same XXH64, and got the first one's `OK`. If the second
 asked for the old value and the first had not, the leader panicked, and so did each next one.
 

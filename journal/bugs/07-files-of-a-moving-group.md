@@ -1,5 +1,7 @@
 # B7: a node deleted what a stopped group needed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A group was moving off a node that started without a file, and had stopped for want of that node's vote. The node
 deleted the rest of the replica, or all that it had set aside, so to put the file back no longer helped.
 

@@ -1,5 +1,7 @@
 # B8: a backup that says "Saved" is not
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Two backups that were given one directory wrote over each other's files. And a request that the network
 repeated took 256 KiB out of a file, which still verified where the records were of one size.
 

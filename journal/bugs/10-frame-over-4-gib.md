@@ -1,5 +1,7 @@
 # B10: a log frame over 4 GiB was acknowledged, and then vanished
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A frame of 4 GiB and 1,000 bytes was synced, and the next start read none of it, and reported no damage.
 `vouch --force` restates every replica of a node in one frame, so a large node can make one.
 

@@ -14,3 +14,6 @@ it left the node that answered, and waited 10 s for each of the others. A second
 also if it leads group 0 or is the one that leaves. `admin.TestANodeThatAnswersIsAskedAgainAfterEachThatDoesNot` fails without it.
 
 **Cost.** After such an outage, the command may end up to 10 s late if the other nodes are out of its reach, however many they are.
+
+A second tester found that this mend sat out another 3 s at the cut-off node after each one that it could not reach, and ended 29 s late with eight. That node now gets one question
+(`admin.TestANodeThatIsOutOfTouchIsWaitedForOnlyOnce`), which took it to 5.6 s.

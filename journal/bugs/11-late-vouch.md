@@ -1,5 +1,7 @@
 # B11: a late copy of a vouch counted after a later rollback
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** An operator vouched for a rebooted node, rightly. The node was later rolled back, and the network delivered a copy of
 the request. The old disk counted, and a sold seat read as free.
 

@@ -1,5 +1,7 @@
 # B12: two old disks of two voters elected each other
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** In a group of two, B moved to another machine, and the log recorded that. The group grew to five. B then went back to the directory that it had left,
 and A was rolled back and rebooted. That is one deceiver beside one disowned directory, which the guarantees allow. The two elected a leader, and answered with old data.
 

@@ -1,5 +1,7 @@
 # B13: a start could tear a frame that had been acknowledged
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** On a stub file system that tears its first write: power failed again during a start, and a sole node came back
 with one of its two replicas, and said nothing.
 

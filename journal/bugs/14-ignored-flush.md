@@ -1,5 +1,7 @@
 # B14: under gVisor no acknowledged write was flushed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** One node under gVisor, on a loop device: 200 writes were acknowledged one after another, and the device was flushed 38 times in all.
 
 **Cause.** The loop's asynchronous writes are durable only by their flag `RWF_DSYNC`. gVisor accepts them and ignores all their flags.

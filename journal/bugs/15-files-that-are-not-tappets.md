@@ -1,5 +1,7 @@
 # B15: Tappet destroyed files that were not its own
 
+Found by an independent review of `8d8a9ea`.
+
 ## In the node
 
 **How it showed.** A node was given a `--dir` that had some other program's `store`. It set that aside, and deleted it once it had caught up.

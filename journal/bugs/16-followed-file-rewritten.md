@@ -1,5 +1,7 @@
 # B16: `check --follow` passed a bad history whose file was rewritten
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A file was emptied and written anew while it was followed, as `my-test > FILE` does. The verdict was valid, though the file had a stale read.
 
 **Cause.** The follower read on from its old offset, so it judged the start of one run, alone or joined to the end of another.

@@ -1,5 +1,7 @@
 # B17: three bad Jepsen histories passed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** These were valid: a history whose fractional times put a read before its write; one whose only write was discarded by `#_`; and log
 lines with a key and a value, of which the key was taken for the value.
 

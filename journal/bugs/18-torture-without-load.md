@@ -1,5 +1,7 @@
 # B18: torture passed with no load running, and `bench merge` with a bad part
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** In CI's plan, 17 of 70 faults struck after the load had ended, every wipe and flipped bit among them, and the
 run passed. `bench merge` exited 0 if one part was invalid and another unchecked, or if one part was named twice in place of another.
 

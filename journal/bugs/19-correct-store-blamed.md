@@ -1,5 +1,7 @@
 # B19: a correct store was called invalid
 
+Found by an independent review of `8d8a9ea`.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A file whose recorder died had a read of a write that was still in flight. Following said so, and advised to check it as a file, which said invalid | Only following heeded watermarks | A file that has watermarks but not the last is blamed only for what lies before its latest, as a stream is. Of several files, the least complete decides | `check.TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark`, `check.TestAStreamThatStopsIsNotBlamedForWhatWasInFlight` |

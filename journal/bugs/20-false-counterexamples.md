@@ -1,5 +1,7 @@
 # B20: a counterexample was misquoted, not minimal, or falsely explained
 
+Found by an independent review of `8d8a9ea`.
+
 | How it showed | Cause | Fix | Test in `check` |
 |---|---|---|---|
 | A core quoted operations on an innocent key | The original of a record was found by its line and its call, which a Jepsen array on one line repeats | It must also say, of each key, just what the record does | `TestTheQuotedCoreIsTheOneThatWasProved` |

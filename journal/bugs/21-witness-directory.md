@@ -1,5 +1,7 @@
 # B21: a local user could have the node overwrite any file
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Another user made `/dev/shm/tappet-UID` first, and put a link in place of the node's note. The node wrote through it.
 
 **Cause.** Nothing checked whose the directory was.

@@ -1,5 +1,7 @@
 # B22: the unit never restarted a crashed node, and the container did not survive a reboot
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A node that crashes ends with status 2, which the unit took for a bad flag. The Docker recipe had no restart policy, and
 after a reboot Docker would make `/run/tappet` again as root's, in which the node cannot write.
 

@@ -1,5 +1,7 @@
 # B23: the Go client overflowed its stack, and `Close` left a connection
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A `Finished` that started a call at `PendingMax` ended the program, and so did a long session whose calls were
 all over. A write that was stuck in its socket outlived `Close`. A caller who started its call again after every error also kept `Close` waiting.
 

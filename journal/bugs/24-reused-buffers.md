@@ -1,5 +1,7 @@
 # B24: any user could pin gigabytes for good
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A hundred commands of 8 MiB, each with one argument fewer than the last, took an empty node past its bound, and it then answered `OOM`. So did one large write to each group.
 
 **Cause.** Buffers that are reused were cut to nothing and not cleared, so what lay past their length kept whole inputs alive. And every group kept its own, as large as its last use.

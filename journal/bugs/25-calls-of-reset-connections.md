@@ -1,5 +1,7 @@
 # B25: the calls of connections that were reset piled up without limit
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** One client sent a write of 1 MiB to a stalled group, reset the connection, and did so again, until it had 300 MiB in flight. With `SCAN`, others' scans hung for over 10 s.
 
 **Cause.** A connection left every account but the window when it closed, though the store still had its calls. Each new one may have one call whatever others hold,

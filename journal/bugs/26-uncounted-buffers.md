@@ -1,5 +1,7 @@
 # B26: connections had buffers that nothing counted
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A node passed its bound with 13,000 idle TLS connections that had each written 50 KB once; with 3,000 that had each sent half a handshake message;
 and with 200 that had read nearly all of a reply of 8 MiB.
 

@@ -1,5 +1,7 @@
 # B27: one SCAN copied any number of keys that share a hash
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A writer forged 28 MB of keys with one slot and hash. Each `SCAN 0 COUNT 1` then copied all of them, and 24 at once took the node past its bound.
 
 **Cause.** A cursor is a slot and a hash, so it cannot point between such keys. The reply of a command that runs off the loop asked no budget.

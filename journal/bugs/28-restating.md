@@ -1,5 +1,7 @@
 # B28: what was logged during a snapshot was written again, as one record
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** One client overwrote the values of one slot, at 80% of the limit. The node passed its bound on memory, and could say `OOM` long after the load had gone.
 
 **Cause.** A replica's base was written once its snapshot was saved, and had to restate every entry since the snapshot began. So those stayed in memory, and were then

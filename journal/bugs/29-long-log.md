@@ -1,5 +1,7 @@
 # B29: the log outgrew the data, and stayed long
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** 4 MB in 1,200 groups took 1,149 MiB of disk, and twice the bound on memory to start. After a burst, an idle node with the peak's data kept 857 MiB, too much to read in 5 s.
 
 **Causes.** A node took one checkpoint a tick, so a round took 20 ms a group whatever was logged meanwhile. Only new log brought on a checkpoint. Log was released only at a moment when no base

@@ -1,5 +1,7 @@
 # B30: in a cell of nine a node held five times its limit, and retry records kept their memory for minutes
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A writer filled one node's groups in turn, each through a leader that still had room. Separately, 25 s of 100,000 tokens a second took memory for over three minutes.
 
 **Cause.** Only a leader's own memory could refuse a write, and a follower must store what is committed. And once writes stopped, lapsed records were swept at 8 pages an entry, however many there were. So were expired keys.

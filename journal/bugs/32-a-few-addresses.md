@@ -1,5 +1,7 @@
 # B32: four addresses with no password kept clients out, and eight kept a majority apart
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Each address connected and reset as fast as it could, for half a second in turn. It was first seen only on a very busy machine, but the tests do not measure the machine:
 held to four cores, both failed at the first try, while the same flood from one address passed. 13 of 30 logins gave up after 8 s, and two nodes of three served only after 11 s.
 

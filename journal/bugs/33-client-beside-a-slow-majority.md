@@ -1,5 +1,7 @@
 # B33: the Go client starved beside a slow majority, and took an election for overload
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** With two nodes cut off and writes that took over 150 ms, calls got no answer for the whole split. Under a
 steady, light load some ended with `ErrOverloaded`.
 

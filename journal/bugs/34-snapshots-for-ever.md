@@ -1,5 +1,7 @@
 # B34: a follower took snapshots for ever
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** In a busy group, a follower that could take entries several times as fast as they were written never caught up.
 
 **Cause.** The leader kept the log that follows a snapshot only until the follower had acknowledged the first entry of it.

@@ -1,5 +1,7 @@
 # B35: a majority with two lagging nodes waited up to 23 s
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Two nodes returned as two others failed. With a few MB of data and round trips of 80 to 250 ms, the last group served after 7 to 23 s.
 
 **Cause.** A leader sent a peer two snapshots at a time. Each takes about five round trips however small it is, and 60 groups took turns.

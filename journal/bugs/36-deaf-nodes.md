@@ -1,5 +1,7 @@
 # B36: nodes that were heard, but heard nothing, kept a majority from standing
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Two nodes could send but not receive, with round trips of 300 ms. The other three had no leader for 22 s.
 
 **Cause.** A replica that grants a pre-vote puts off its own attempt, to let the rival go first. The deaf nodes asked again before that wait was over, without end.

@@ -1,5 +1,7 @@
 # B38: a leader resigned for a useless suspect, and a sick one stayed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Seeds 140097888, 900057696, 900082334 and 900140164 missed the 5 s.
 
 **Causes, and their fixes.**

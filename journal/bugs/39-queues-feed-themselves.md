@@ -1,5 +1,7 @@
 # B39: queues fed themselves
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A follower whose link was 57% full never caught up. A backlog stopped a majority after the load had gone. Torture at the peak failed after a congested uplink.
 
 **Cause.** Votes, heartbeats and reports shared one socket with entries, and nothing bounded what waited in it. A follower threw away what came late, so its leader sent that again.

@@ -1,5 +1,7 @@
 # B40: one large write on thin links was never stored, and stopped other groups
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A write that needed 1.8 s on every link caused 200 elections, and other groups stopped for 17 s. Three sound nodes stopped for 5.7 s after large entries.
 
 **Cause.** The entry was one frame, with every group's heartbeats behind it. And its leader compared its full links with its peers' idle ones, so it always had a rival. It resigned, and the next did the same.

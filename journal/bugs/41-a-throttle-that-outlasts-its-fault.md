@@ -1,5 +1,7 @@
 # B41: the fault injector went on throttling after its fault had ended
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** In torture at the peak, the cluster was not whole a minute after a congested uplink had been lifted.
 
 **Cause.** The injector delivered what it had held back, up to 4 MiB, at the low rate. The store should have survived that too, and did not: that is [B39](39-queues-feed-themselves.md).

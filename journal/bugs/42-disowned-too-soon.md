@@ -1,5 +1,7 @@
 # B42: a voter was disowned by what was never committed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Twice a healed group never had a leader again, with no wrong answer.
 
 1. In seed 900184317, a node went back to its first machine and caught up. Another's old log recorded the copy that had run meanwhile, in an entry that was

@@ -1,5 +1,7 @@
 # B43: a sole node never started again, or started without its store
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A cluster's only node was started while the end of its log was missing. Once that was put back, it refused to start. And with no `store` at all it made a new one, and ran.
 
 **Cause.** The first start began a new file, so as to write over nothing. Its first frame did not follow the whole log, which looked like lost frames. And an empty `store` was always taken for a new one.

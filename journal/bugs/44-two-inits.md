@@ -1,5 +1,7 @@
 # B44: founding got stuck until every node was emptied
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** No data was lost, but nodes belonged to a cluster that could never serve:
 
 1. Each machine ran `init` with the same addresses in an order of its own, and each node ended in a cluster of its own.

@@ -1,5 +1,7 @@
 # B45: newcomers that died during a move could never be removed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Five nodes joined five, and died before anything was copied to them. Every group had five live voters,
 but `node remove` refused each newcomer: "group 1 has lost its majority".
 

@@ -1,5 +1,7 @@
 # B46: groups were left a voter short by a node that could have caught up
 
+Found by an independent review of `8d8a9ea`.
+
 ## A directory that was put back exited
 
 **How it showed.** A node was started without its volume, and the empty directory replaced it. The real one was then started at a new address, as in a container, or

@@ -1,5 +1,7 @@
 # B47: one leap of its clock stopped the Go client's writes
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** After one write with the clock an hour ahead, every write got `ERR` for an hour, though the clock was right again.
 
 **Cause.** Tokens came from `uuid.NewV7`, whose times never fall while the process lives.

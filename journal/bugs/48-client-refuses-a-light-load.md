@@ -1,5 +1,7 @@
 # B48: the Go client refused for two minutes at 30% load
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** An overload ended, but one call in a hundred was a write that took 600 ms. The client went on refusing most
 calls. Three tests of overload had also been loosened, and their old forms failed.
 

@@ -1,5 +1,7 @@
 # B49: with credentials, two wrong clocks stopped the cluster
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** Two nodes restarted with clocks 48 hours behind, and a third was killed. The two refused their own certificate, and their peers'.
 
 **Cause.** Certificates' dates were judged by the wall clock, which may be wrong by any amount. They begin a day before they are made.

@@ -1,5 +1,7 @@
 # B50: a group did not outlive the loss of a zone
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** In three ways. During plain growth a group had three voters in one zone, and stopped when that zone was lost.
 It had two of four there on its way from three voters to five. It had three there for good after a machine was replaced in another zone, and after growth to zones of 9, 7 and 7.
 

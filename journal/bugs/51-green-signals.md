@@ -1,5 +1,7 @@
 # B51: a cluster that had stopped wholly paged nobody, and a hub said that it could be spared
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** With two clusters in one Prometheus, one died; or the only nodes that answered had loaded no store. No alert paged.
 And where one node alone reaches the others, its `/ok-to-stop` says yes.
 

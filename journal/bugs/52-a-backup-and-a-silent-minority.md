@@ -1,5 +1,7 @@
 # B52: a backup fails when two of five nodes fall silent
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** With two nodes paused, the other three served every group within 5 s, but the backup gave up.
 
 **Cause.** After a call to a silent leader had timed out, it asked one node who leads. If that was silent too, it called the old leader

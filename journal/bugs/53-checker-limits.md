@@ -1,5 +1,7 @@
 # B53: the checker overran `--timeout`, `--memory` and `--max-lag`
 
+Found by an independent review of `8d8a9ea`.
+
 | How it showed | Cause | Fix | Test in `check` |
 |---|---|---|---|
 | 8,000 equal appends took many times the memory allowed | Each may have made any prefix of the list, and that table was not counted | It counts against the search's memory, and heeds the time | `TestRepeatedAppendsKeepToTheMemoryLimit` |

@@ -1,5 +1,7 @@
 # B54: a compressed history that grew slowly could not be followed
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** After 5 s of watermarks, a `.zst` file was still empty, so `--follow` took it for empty or cut off.
 
 **Cause.** A watermark sent lines on as far as the compressor, which kept them until it had a full block.

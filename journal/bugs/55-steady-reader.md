@@ -1,5 +1,7 @@
 # B55: a client that read 100 replies a second was closed as one that read none
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** It pipelined 20,000 reads of 500 bytes, read the replies steadily, and got an error.
 
 **Cause.** Progress was noticed only when the kernel called the socket writable, which it does once a third of its buffer of several MB is free. That took over 10 s.

@@ -1,5 +1,7 @@
 # B56: one bad sector cost a node every group
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** On ext4 over a device with one unreadable sector, in a frame that held one group, a start lost all 13.
 
 **Cause.** The log was read through the page cache, which fails a whole folio, of up to 2 MiB. Two frames in a row cost every group.

@@ -1,5 +1,7 @@
 # B57: the manual's rolling restart restarted nothing with `https://` addresses
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** With credentials, the manual's `ssh "${1%:*}"` was given `https://HOST`, and failed. The loop went on, found the node ready, and ended well.
 That restart is a step in moving from a leaked key.
 

@@ -1,5 +1,7 @@
 # B59: a node with a wrong MTU took its groups back within seconds
 
+Found by an independent review of `8d8a9ea`.
+
 **How it showed.** A node's packets of over 1,400 bytes were lost. It lost its 13 groups within a second, led six again after five, and lost those too. The guarantees say that it takes them back from 25 s later.
 
 **Cause.** The rest went by how a group had left. A hand-over or a resignation began one, and a loss against the node's will counted as an accident the first time. But one lost packet

@@ -1,5 +1,7 @@
 # B61: torture's `slow-disk` failed a sound store on a busy machine
 
+Found by torture, on a busy machine.
+
 **How it showed.** A node with syncs of 30 ms still led 11 groups after 5 s, while two tortures shared four cores. With two on two cores, both failed at their first strike, of 50 ms.
 
 **Cause.** The test was wrong. A node gives way if it waits three times as long as its peers, and an evenly overloaded cluster must change no leaders.

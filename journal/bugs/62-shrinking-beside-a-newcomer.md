@@ -1,5 +1,7 @@
 # B62: groups shrank to four while a fifth node waited to come in
 
+Found by fresh seeds of the simulator.
+
 **How it showed.** Seed 3450002156 never settled. Of five nodes, n2 had lost its disk and n5 was to be removed. A sixth joined, and then n4 died for good.
 A moment later the groups shrank to n1 to n4, before anyone had missed n4. One was left with two of four voters, for ever.
 

@@ -1,5 +1,7 @@
 # B64: a change of leader forgets that tokens are being refused
 
+Found by the independent check of the promises.
+
 Only signals were wrong, and no answer was.
 
 **How it showed.** Most nodes' wall clocks were wrong, the clients' were right, and the power failed. One group took no token for 10 s. `tappet status` exited 0 for the first 4 s after the start,

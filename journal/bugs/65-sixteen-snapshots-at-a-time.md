@@ -1,5 +1,7 @@
 # B65: Three of five, two of them behind, need over 6 s on long links
 
+Found by the independent check of the promises.
+
 It cost time, and no answer was wrong. It was what was left of [B35](35-two-laggards.md).
 
 **How it showed.** Round trips take 250 ms, and there are 60 groups. Two nodes are cut off for 4 s under load, all five are killed, and those two return with one other.

@@ -1,5 +1,7 @@
 # B66: a slow leader stayed, because its cell had no majority without it
 
+Found by fresh seeds of the simulator.
+
 **How it showed.** Seed 5100050617, one of 60,000, missed the 5 s. A node with a thin uplink won an election, and led for 2.7 s without
 acknowledging a write, beside three sound voters. With leases and slow clocks, the failovers before and after took the rest.
 

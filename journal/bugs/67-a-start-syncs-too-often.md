@@ -1,5 +1,7 @@
 # B67: on slow disks, a start's own syncs use up the 5 s
 
+Found by the independent check of the promises.
+
 **How it showed.** In the audit's last check, on `47a440a`, the case "B37 the power fails, with syncs of 200 ms" served after 5.7 s. It had held on `fd74002`.
 The guarantees allow syncs of 350 ms. No answer was wrong. The case was run once, on a busy machine.
 

@@ -1,5 +1,7 @@
 # B68: the simulator blames a node for noticing a real rollback
 
+Found by fresh seeds of the simulator.
+
 No answer was wrong, and the store did what it should.
 
 **How it showed.** Seed 5200092689, one of 100,000 on `ea132d1`: "n4 distrusts a disk that nobody has touched".

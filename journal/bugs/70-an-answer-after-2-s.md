@@ -1,5 +1,7 @@
 # B70: a request that times out is answered just after its 2 s
 
+Found by the independent check of the promises.
+
 It cost milliseconds, and no answer was wrong.
 
 **How it showed.** With every disk hung, 32 of 32 writes got `UNCERTAIN` after more than 2 s, by 3 to 23 ms where that was logged. Under load, the longest waits of the second auditor were 2.03 to 2.11 s.

@@ -1,5 +1,7 @@
 # B71: the Go client took a group that had stopped for an overloaded one
 
+Found by the independent check of the promises.
+
 **How it showed.** The audit counted 2,325 calls that ended with `ErrOverloaded` while a sole node's disk hung, and about 700 in a long split. Neither had overload, so P48 was broken.
 
 **Cause.** There were two. A traced run with the hung disk gave over 2,000 again, all from the budget of retries: a leader whose entries had stalled said `TRYAGAIN` at once, and some

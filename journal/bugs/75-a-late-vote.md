@@ -1,5 +1,7 @@
 # B75: a replica that had just voted stood at once
 
+Found by a scenario of the simulator.
+
 It cost time, and no answer was wrong.
 
 **How it showed.** In `TestAFaultThatLastsCostsTwoSeconds`, a group that was handed to a node with a thin uplink changed leader three times in a second.

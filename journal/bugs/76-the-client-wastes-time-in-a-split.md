@@ -1,5 +1,7 @@
 # B76: the Go client wastes time in a split
 
+Found by an outside audit.
+
 No answer was wrong.
 
 **How it showed.** In an outside audit's long split, one call of the Go client took 5.9 s, though no group stopped for over 4.75 s.

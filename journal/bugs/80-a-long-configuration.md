@@ -1,5 +1,7 @@
 # B80: a group with some 4,600 records of generations could send no snapshot
 
+Found by an independent review of B77's fix.
+
 **How it showed.** By reading, in the review of [B77](77-forgotten-generations.md), whose fix brought it in. No release had it.
 
 **Cause.** A snapshot's head has the group's configuration, which now grows for good, by about 14 bytes a record. The receiver read only 64 KiB of a head, and refused what was cut off.

@@ -1,5 +1,7 @@
 # B81: mixing old cells again while a node was down cost a group its spread over zones
 
+Found by an independent review of B50's fix.
+
 **How it showed.** In the review of [B50](50-zones.md), whose fix brought it in. No release had it. Of some 2,000 random layouts that an earlier build had mixed badly, each with one node down,
 113 sent a group that would have outlived any zone to nodes of which one zone had three, until that node was back.
 

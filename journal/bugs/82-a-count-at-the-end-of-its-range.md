@@ -1,5 +1,7 @@
 # B82: the checker was inconclusive on a count at the end of its range
 
+Found by an independent review of B79's fix.
+
 **How it showed.** In the review of [B79](79-a-count-that-rises.md), one of 40,000 small histories that count near ±2^63 got no verdict. The first search found no order, and the second search found one.
 
 **Cause.** Where a key's start is unknown, the search tries each number from which the unseen increments lead to one that was found. It left out the unanswered ones, since to start elsewhere does as well.

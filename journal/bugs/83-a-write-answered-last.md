@@ -1,5 +1,7 @@
 # B83: the stream checker gave up on a hold that was answered after its successor
 
+Found by torture at the peak.
+
 **How it showed.** `tappet torture --seats 2000000 --rate 150000 --party 4 --duration 10m --seed 1` was inconclusive on two coaches, just after every disk had been full. That history was not kept.
 Two runs with mostly such faults were recorded, and the checker gave up on 22 and 27 windows in the same way. Both histories are valid: the second as a file too (30.8M operations). The store and the client were right.
 

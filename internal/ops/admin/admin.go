@@ -208,7 +208,7 @@ func (a Admin) await(ctx context.Context, name string, addrs []string, judge fun
 		}
 		switch {
 		case err != nil && fallback != "": // it may be the only one within reach
-			addr, fallback, inTouchAt = fallback, "", time.Now()
+			addr, fallback, inTouchAt = fallback, "", time.Time{} // one question, unless it is in touch again
 		case err != nil:
 			if i++; i > max(len(addrs), 5) {
 				line = err.Error()

@@ -74,3 +74,17 @@ func TestANodeThatAnswersIsAskedAgainAfterEachThatDoesNot(t *testing.T) {
 		t.Errorf("%d calls went unanswered, %d of them to the second such node: %v", unanswered.Load(), asked[1].Load(), err)
 	}
 }
+
+func TestANodeThatIsOutOfTouchIsWaitedForOnlyOnce(t *testing.T) {
+	addrs := []string{nodeThatSays(t, cluster.Overview{})}
+	for range 20 {
+		addrs = append(addrs, nodeThatAsks(t, func() *cluster.Overview { return nil }))
+	}
+	var end cluster.Overview
+	end.Version = 1
+	ctx, cancel := context.WithTimeout(t.Context(), 15*hearsayMax)
+	defer cancel()
+	if err := (Admin{}).await(ctx, "", append(addrs, nodeThatSays(t, end)), func(o *cluster.Overview) (string, bool) { return "", o.Version == 1 }); err != nil {
+		t.Error(err)
+	}
+}
