@@ -104,7 +104,7 @@ func wantsCheckpoint(h *hosted) bool { return h.Replica().WantsCheckpoint() }
 
 func (e *Engine) saves(h *hosted) bool {
 	return slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return s.Group == h.id }) ||
-		slices.ContainsFunc(e.receiving, func(f file) bool { return f.group == h.id })
+		slices.ContainsFunc(e.receiving, func(o offer) bool { return o.group == h.id })
 }
 
 func (e *Engine) savesEnough() bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -34,7 +35,7 @@ type storage struct {
 	unsynced      []unsyncedBatch
 	unsyncedBytes int
 	discards      []discard
-	receiving     []file // see Offer
+	receiving     []offer
 	mapShown      uint64 // see MapShown
 
 	syncs    uint64
@@ -242,29 +243,44 @@ type file struct {
 	index uint64
 }
 
+// An offer is a leader's snapshot that is being saved. Equal ones hold the same state.
+type offer struct {
+	file
+	lineage membership.Generation
+	term    uint64
+}
+
+func offerOf(install *consensus.Message) offer {
+	return offer{file{install.Group, install.Index}, install.Lineage, install.LogTerm}
+}
+
 var errBeingSaved = errors.New("another of that index is being saved")
 
 // Offer is told of a leader's snapshot before anything is written. If it says to save that, Install must follow.
 //
-// Only one that is past the replica's own is saved, and nothing else is written under its name meanwhile. So no history's replaces another's.
+// Only one that is past the replica's own is saved, and no other state is written under its name meanwhile. So no history's replaces another's.
+// A copy is saved too: its sender has given up on the first, which may be stuck.
 func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
-	h, f := e.touch(install.Group), file{install.Group, install.Index}
+	h, o := e.touch(install.Group), offerOf(install)
 	switch {
 	case h == nil:
 		return false, nil
 	case !h.Replica().Needs(install):
 		h.Install(install, nil) // to acknowledge it
 		return false, nil
-	case slices.Contains(e.receiving, f) || slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return f == file{s.Group, s.Index} }):
+	case slices.ContainsFunc(e.receiving, func(other offer) bool { return other.file == o.file && other != o }),
+		slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return o.file == file{s.Group, s.Index} }):
 		return false, errBeingSaved
 	}
-	e.receiving = append(e.receiving, f)
+	e.receiving = append(e.receiving, o)
 	return true, nil
 }
 
 // Install ends what Offer began, and takes in the snapshot if its file has been saved.
 func (e *Engine) Install(install *consensus.Message, state *kv.State, saved bool) {
-	e.receiving = slices.DeleteFunc(e.receiving, func(f file) bool { return f == file{install.Group, install.Index} })
+	if i := slices.Index(e.receiving, offerOf(install)); i >= 0 {
+		e.receiving = slices.Delete(e.receiving, i, i+1)
+	}
 	if h := e.touch(install.Group); h != nil && saved {
 		h.Install(install, state)
 	}

@@ -345,11 +345,23 @@ func TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName(t *testing.T
 	}
 	e.saving = nil
 	first, save, _ := offer(asItIs)
-	if _, again, err := offer(asItIs); !save || again || err == nil || !e.saves(e.byGroup[1]) {
-		t.Error("it is not saved, or a copy or a checkpoint may be saved beside it")
+	ofAnotherTerm := func(m *consensus.Message) { m.LogTerm++ }
+	standsAlone := func() bool {
+		_, other, err := offer(ofAnotherTerm)
+		return !other && err != nil && e.saves(e.byGroup[1])
 	}
-	e.Install(first, nil, false)
-	if _, save, _ := offer(asItIs); !save {
-		t.Error("it is not saved once the first attempt has failed")
+	if !save || !standsAlone() {
+		t.Error("it is not saved, or another history's or a checkpoint may be saved beside it")
+	}
+	second, save, _ := offer(asItIs)
+	if !save {
+		t.Fatal("a copy has to wait for the first, which may be stuck")
+	}
+	if e.Install(first, nil, false); !standsAlone() {
+		t.Error("another history's or a checkpoint may be saved beside the copy")
+	}
+	e.Install(second, nil, false)
+	if _, save, _ := offer(ofAnotherTerm); !save {
+		t.Error("none is saved once those attempts have failed")
 	}
 }

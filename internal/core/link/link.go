@@ -171,8 +171,15 @@ func DecodeHead(d *wire.Decoder) Head { return Head{decodeReceipt(d), decodePiec
 // transit on its way here, going by the two ends' clocks.
 func (l *Link) Hear(h Head, bytes int, trip, transit time.Duration, timed bool) {
 	now := l.host.Now()
-	l.trip = min(trip, tripMax)
+	if h.receipt.heard < l.acked { // it was overtaken, or answers one that was: that shows no queue, nor that the link works
+		l.acknowledge(h.receipt, bytes, now)
+		return
+	}
+	l.trip, l.heardAt = min(trip, tripMax), now
 	if l.acknowledge(h.receipt, bytes, now); timed {
+		if !l.drained && beyond(l.longest, l.trip) { // a delay that has ended by itself must not be put down to the next drain
+			l.longest = 0
+		}
 		l.time(transit, h.receipt.alone && h.receipt.heardAlone && !l.crowded, now)
 	}
 }

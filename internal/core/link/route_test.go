@@ -102,3 +102,29 @@ func TestBurstsGrowThoughTheBaselineIsLowByChance(t *testing.T) {
 		t.Errorf("a burst of %d bytes met no queue, and allows %d", bytes, w.shown)
 	}
 }
+
+// It may be from a node that has died, whose link would then seem to crowd the others.
+func TestAnOvertakenFrameIsNotTimed(t *testing.T) {
+	e := grown()
+	e.timeAlone()
+	was, heardAt := e.timing, e.heardAt
+	e.now += time.Second
+	if e.Hear(Head{receipt: receipt{heard: e.acked - 1}}, 1, 10*farTrip, 0, true); e.timing != was || e.heardAt != heardAt {
+		t.Errorf("heard at %v: %+v", e.heardAt, e.timing)
+	}
+}
+
+func TestAPauseBeforeADrainIsNotTakenForAQueue(t *testing.T) {
+	e := newEnd()
+	for _, trip := range []time.Duration{time.Millisecond, 10 * farTrip, farTrip} {
+		e.now += trip
+		e.Hear(Head{}, 1, trip, 0, true)
+	}
+	e.Send(entry(1, 0, 100_000))
+	if e.flush(e.now); !e.doubts {
+		t.Fatal("the link is not drained")
+	}
+	if e.timeAlone(); e.full || e.baseline != farTrip {
+		t.Errorf("after the drain: %+v", e.timing)
+	}
+}

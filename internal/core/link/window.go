@@ -177,7 +177,7 @@ func (w *window) launch(r receipt, bytes int, entries, waited bool, now time.Dur
 
 func (w *window) acknowledge(r receipt, bytes int, now time.Duration) {
 	r.pressed = r.pressed || w.peer.pressed && !w.answered
-	w.peer, w.heard, w.heardAt, w.answered = r, r.offset+uint64(bytes), now, false
+	w.peer, w.heard, w.answered = r, r.offset+uint64(bytes), false
 	if r.heard > w.acked && r.heard <= w.sent { // or it speaks of an earlier process
 		// Acknowledgements that have queued come in a bunch, and would pass for a wider link.
 		landed := int(time.Duration(r.heard-w.acked) * w.horizon() / max(w.trip, w.horizon()))

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// Frames of an earlier fault arrive seconds late, and their trips must not pass for a queue (B107).
+func TestAMajorityServesThoughLateFramesFollowARouteThatGrows(t *testing.T) { lateFramesFollow(t, 4) }
+
+func TestLateFramesWithAnUnluckySeed(t *testing.T) {
+	known.Sometimes(t, 107, `acknowledged no write for`)
+	withSeed(t, 10)
+	lateFramesFollow(t, 1)
+}
+
+func lateFramesFollow(t *testing.T, seeds uint64) {
+	scenarios(t, seeds, with(five, func(s *settings) { s.groups, s.hop = 3, 15*ms }), func(c stage) {
+		repeat := func(share float64) {
+			each(func(m *machine) { c.uplinks(m, func(l *link) { l.duplicate = share }) }, c.machines...)
+		}
+		c.spread()
+		stop := c.writeEvery(50*ms, 1)
+		repeat(0.2)
+		c.wait(2 * sec)
+		repeat(0)
+		stop()
+		c.delayAll(roundTripMax / 2)
+		c.steady = true
+		each((*machine).kill, c.n1, c.n2)
+		stop = c.askEvery(20*ms, c.n3, c.n4, c.n5)
+		c.wait(6 * sec)
+		c.within5s(stop())
+	})
+}
