@@ -53,3 +53,5 @@ A third found that two moves which waited for room took up all the places for mo
 and the controller treats that node as it does one that is down (`sim.TestMovesThatWaitForRoomHoldUpNoOthers`, which failed on 12 seeds of 12). That is one more field in gossip.
 A sound voter that is kept behind was serving 0.6 s after either other voter was killed. The share for unseen groups can refuse a write that would have fitted, but only with a node down, uneven data, and a group of which no member is heard; group 0 is never refused.
 A fourth review read the new field, and found nothing: a node that is unknown or down is ignored, and a claim counts only while its leader is up.
+
+An independent tester found the undoing exact. With a voter in doubt and two of three nodes up, `58d8208` failed 22 of 80 reads, and this build none, at a peak of 779 MiB of 536.

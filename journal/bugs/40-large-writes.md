@@ -131,3 +131,6 @@ The group's longest stop in the simulator: median, worst, and how many seeds mis
 
 Neither the simulator nor the fault injector has TCP's own slow start. By its usual rules, an idle connection starts again from 14 kB and doubles, so 1 MiB needs seven round trips under any design,
 and whatever is put into the socket ahead of that holds up the heartbeats. That was not measured, but it is one more reason not to remember. **So a window still needs five round trips for 1 MiB, and the bug stays open.**
+
+A third tester saw 0 of 14 partial splits over 5 s, and tightened that test. The second also saw stops longer than those above, which it did not trace: 8.7 s, 11.1 s with jitter at 380 ms,
+and over 15 s when links shrank in the middle of a write. Builds without the last mends showed those more often.

@@ -285,7 +285,10 @@ func TestALeaderThatHasResignedWaitsLongerOnlyIfTheOthersAreAMajority(t *testing
 	waits := func(linked bool) int {
 		r := newRig(t, 3)
 		r.win()
-		r.healths = map[placement.NodeID]Health{1: {Linked: true, Stores: true, Fit: true, RoundTrip: trip * TickInterval}, 2: {Linked: true, Stores: linked}, 3: {Linked: true, Stores: linked}}
+		r.healths = map[placement.NodeID]Health{1: {Linked: true, Stores: true, Fit: true, RoundTrip: trip * TickInterval}}
+		if !linked {
+			r.hub = 1
+		}
 		r.Resign()
 		return r.preStand()
 	}

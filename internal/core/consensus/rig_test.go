@@ -32,6 +32,7 @@ type rig struct {
 	late    placement.NodeID // is overdue
 	unfit   placement.NodeID
 	healths map[placement.NodeID]Health // in place of those
+	hub     placement.NodeID            // the others reach only this one
 
 	records       [][]byte                  // one batch each
 	doubts        map[int]recovery.Standing // by the record that they follow
@@ -71,8 +72,8 @@ const catchUpBytesMax = 8 << 20
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return !r.busy }
 
-func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config, _ ...placement.NodeID) bool {
-	return r.Health(node).Stores
+func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config, without ...placement.NodeID) bool {
+	return r.Health(node).Stores && !slices.Contains(without, r.hub)
 }
 
 func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {
