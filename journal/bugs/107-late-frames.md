@@ -6,7 +6,7 @@
 The link then kept its baseline of 30 ms and its shut window, and was drained again and again. That is as old as [B39](39-queues-feed-themselves.md)'s fix. But the first trip on the new route had usually raised the baseline before any drain, until `d7159b8` made it wait for a second.
 Late frames from a node that had died also made its link seem to work, and to crowd the node's others, so that those could not be timed.
 
-**Fix** (`Link.Hear`). A frame that acknowledges less than has been acknowledged was overtaken, or answers one that was. It is not timed, and does not show that the link works. And a long trip is forgotten if trips halve with no drain.
+**Fix** (`Link.Hear`). A frame that acknowledges less than has been acknowledged was overtaken, or answers one that was. It is not timed, and does not show that the link works. And a trip of over a second is forgotten if trips halve with no drain.
 
 **Tests.** `link.TestAnOvertakenFrameIsNotTimed`, `link.TestAPauseBeforeADrainIsNotTakenForAQueue` and `sim.TestAMajorityServesThoughLateFramesFollowARouteThatGrows`. The four seeds pass at `ed50dd1` with this fix and [B108](108-a-copy-was-refused.md)'s.
 Of 200 seeds of the scenario, 20 miss the 5 s at `58d8208`, 128 did before the fix, and 15 do with it. With no late frames, none did.

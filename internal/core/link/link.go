@@ -177,7 +177,7 @@ func (l *Link) Hear(h Head, bytes int, trip, transit time.Duration, timed bool) 
 	}
 	l.trip, l.heardAt = min(trip, tripMax), now
 	if l.acknowledge(h.receipt, bytes, now); timed {
-		if !l.drained && beyond(l.longest, l.trip) { // a delay that has ended by itself must not be put down to the next drain
+		if !l.drained && l.longest >= staleTime && beyond(l.longest, l.trip) { // a pause that has ended by itself must not be put down to the next drain
 			l.longest = 0
 		}
 		l.time(transit, h.receipt.alone && h.receipt.heardAlone && !l.crowded, now)
