@@ -14,4 +14,4 @@ Of 200 seeds of the scenario, 20 miss the 5 s at `58d8208`, 128 did before the f
 **Still open** (`TestLateFramesWithAnUnluckySeed`). Those 15. In the one that was traced, no link was taken for full, but two leaders gave way because writes seemed to wait longer there than at a peer.
 Package `leading` still takes in the trips of overtaken frames, which may be why. One TCP connection does not reorder frames.
 
-**Cost.** After a connection ends, its link is not timed until a frame of the next has been acknowledged. Nothing was run on real processes.
+**Cost.** After a connection ends, its link is not timed until a frame of the next has been acknowledged. An even overload of very thin links cost an election with 1 seed of 100, and with none before. Nothing was run on real processes.
