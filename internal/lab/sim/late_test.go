@@ -34,3 +34,11 @@ func lateFramesFollow(t *testing.T, seeds uint64) {
 		c.within5s(stop())
 	})
 }
+
+// The leader's uplink is throttled, and then round trips grow to 400 ms.
+func TestASeedInWhichALeaderIsLateToSayThatAWriteWaits(t *testing.T) {
+	known.Sometimes(t, 110, `false comfort`)
+	if _, err := Run(7400002004, audience()); err != nil {
+		t.Errorf("%.100v", err)
+	}
+}
