@@ -15,3 +15,5 @@ Of 200 seeds of the scenario, 20 miss the 5 s at `58d8208`, 128 did before the f
 Package `leading` still takes in the trips of overtaken frames, which may be why. One TCP connection does not reorder frames.
 
 **Cost.** After a connection ends, its link is not timed until a frame of the next has been acknowledged. An even overload of very thin links cost an election with 1 seed of 100, and with none before. Nothing was run on real processes.
+
+**Review.** An independent tester ran 40 jumps of the round trip on real processes, half of them without the fix, and saw no difference beyond noise.

@@ -344,6 +344,11 @@ func TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName(t *testing.T
 		t.Error("it is saved beside that of a replica which has left")
 	}
 	e.saving = nil
+	e.receiving = append(e.receiving, offerOf(&consensus.Message{Group: 1, Lineage: consensus.Message{}.Lineage.Next(7), LogTerm: 9, Index: 9}))
+	if _, save, err := offer(asItIs); save || err == nil {
+		t.Error("it is saved beside another lineage's, which was for a replica that has left")
+	}
+	e.receiving = nil
 	first, save, _ := offer(asItIs)
 	ofAnotherTerm := func(m *consensus.Message) { m.LogTerm++ }
 	standsAlone := func() bool {
