@@ -54,10 +54,11 @@ What was seen once, and what became of it.
 
 ## Still to be tried
 
-Each was found by reading, and has no test yet.
+None has a test yet.
 
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
-- **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). Seen once, and not in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
+- **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). It did not show in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
   and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out. Ten more cuts, with up to 3,000 connections, had no wait over 2.04 s.
+  The next full check of the promises saw it again (`6254ef4`, seed 791205376), at a load average of 60: one node kept 1,208 requests for over 3 s, and the Go client went unserved on one slot for 8.0 s.
 - **A replica that is outgrown and replaced while a snapshot's first copy is stuck** might rest on a file that a pending discard then removes. It would take a forced vouch. A stuck copy also holds up its group's checkpoints.
