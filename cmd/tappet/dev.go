@@ -23,8 +23,9 @@ func init() {
 		Long: `Starts a cluster on loopback, one process a node, and stays in the foreground.
 On a directory that it has used before, it resumes with the data that is there.
 
-After a reboot, one or two nodes wait for an operator, and dev is that operator: it vouches for
-them if no other node calls within 3 s. So whoever runs it answers for DIR being the newest copy.
+After a reboot, one or two nodes wait for your word that DIR is the newest copy of their data. dev keeps
+them running, and prints the command that gives it. More nodes check each other and need no word, but
+they cannot notice if all of DIR went back to an old copy across a reboot.
 
 Once every group serves, it writes DIR/nodes.json, with each node's addresses, process id
 and command line. Kill any node and start it again by hand: dev says that it ended, and does not interfere.`,
@@ -49,10 +50,12 @@ and command line. Kill any node and start it again by hand: dev says that it end
 				config.MemoryBytes = node.DefaultMemoryBytes
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Starting the cluster in %s ...\n", config.Dir)
-			return lab.Dev(cmd.Context(), config, func(c *lab.Cluster) {
-				if c.Vouched {
-					fmt.Fprintf(cmd.ErrOrStderr(), "The nodes did not serve unaided, so dev has vouched that %s is the newest copy of their data.\n", config.Dir)
+			return lab.Dev(cmd.Context(), config, func(n *lab.Node, why error) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "\n%s does not serve yet: %v\n", n.Name, why)
+				if strings.Contains(why.Error(), "'tappet node vouch'") {
+					fmt.Fprintf(cmd.ErrOrStderr(), "Only if %s is the newest copy of its data, run this in another terminal:\n\n  %s node vouch %s\n", n.Dir, n.Argv[0], n.Addr)
 				}
+			}, func(c *lab.Cluster) {
 				for _, n := range c.Nodes {
 					fmt.Printf("  %-4s %s   status page http://%s   pid %d\n", n.Name, n.Addr, n.HTTP, n.PID())
 				}

@@ -45,6 +45,8 @@ type Config struct {
 	lasting  bool
 	founded  bool // Dir already holds the cluster
 	founding bool // it may: the last run ended during init
+
+	waiting func(*Node, error) // Dev's
 }
 
 // A Node is one `tappet serve`.
@@ -74,8 +76,6 @@ func (n *Node) Reboot() error {
 type Cluster struct {
 	Dir   string
 	Nodes []*Node // Add appends to it
-	// Vouched says that Dev has given an operator's word for the nodes.
-	Vouched bool
 
 	// If Config.Secure: the cluster's credentials, and its admin's login.
 	Credentials security.Set
@@ -124,8 +124,8 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err == nil && !c.config.founded {
 		err = c.noteShape(false)
 	}
-	if err == nil && !fresh && len(c.Nodes) <= 2 {
-		err = c.vouchForFew(ctx)
+	if err == nil && c.config.waiting != nil {
+		err = c.awaitReady(ctx)
 	}
 	if err != nil {
 		return err

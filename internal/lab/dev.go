@@ -15,6 +15,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 	NodesFile = "nodes.json"
 	// shapeFile says that the directory holds a cluster, and of what size.
 	shapeFile = "dev.json"
-	// vouchAfter is how long nodes get to serve unaided, or to be called by others. A single one listens for 2 s.
-	vouchAfter = 3 * time.Second
+	// quietFor is how long nodes get to serve, or to be called by others, before Dev says why they wait. A single one listens for 2 s.
+	quietFor = 3 * time.Second
 )
 
 // A NodeRecord is all that a stranger needs to stop a node and start it again.
@@ -49,7 +50,8 @@ func (c *Cluster) noteShape(founding bool) error {
 
 // Dev starts or resumes the cluster in config.Dir, calls serving once every group serves, and
 // stops the nodes when ctx ends. If one ends before that, it calls ended, and does nothing more.
-func Dev(ctx context.Context, config Config, serving func(*Cluster), ended func(*Node)) error {
+// Until they serve, it calls waiting with each new reason that a node gives.
+func Dev(ctx context.Context, config Config, waiting func(*Node, error), serving func(*Cluster), ended func(*Node)) error {
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return err
 	}
@@ -68,7 +70,7 @@ func Dev(ctx context.Context, config Config, serving func(*Cluster), ended func(
 		return err
 	}
 
-	config.lasting = true
+	config.lasting, config.waiting = true, waiting
 	c, err := Start(ctx, config)
 	if err != nil {
 		return err
@@ -167,40 +169,23 @@ func writeJSON(path string, value any) error {
 	return os.Rename(file.Name(), path)
 }
 
-// vouchForFew is the operator whom one or two nodes wait for after a reboot. It is wrong if all their directories
-// went back, and no other node has called: nothing in them can show that.
-func (c *Cluster) vouchForFew(ctx context.Context) error {
-	if grown, err := c.hasGrown(ctx); err != nil || grown {
-		return err
-	}
-	// An old directory knows of no other node until one calls, and a vouch before that would strand it (B101).
-	unaided, cancel := context.WithTimeout(ctx, vouchAfter)
-	defer cancel()
-	if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Await(unaided, n.Ready) != nil }) {
-		return nil
-	}
-	if grown, err := c.hasGrown(ctx); err != nil || grown {
-		return err
-	}
-	for _, n := range c.Nodes {
-		if _, err := (admin.Admin{}).Vouch(ctx, n.Addr, false); err != nil {
+// awaitReady has no deadline: the nodes may wait for an operator, who can vouch only while they run.
+// Dev never does that itself, as an old copy of its directory looks just like the newest (B111).
+func (c *Cluster) awaitReady(ctx context.Context) error {
+	told := map[*Node]string{}
+	for quietUntil := time.Now().Add(quietFor); pause.For(ctx, pollEvery); {
+		ready, tells := true, time.Now().After(quietUntil)
+		for _, n := range c.Nodes {
+			err := n.Ready(ctx)
+			ready = ready && err == nil
+			if tells && err != nil && ctx.Err() == nil && err.Error() != told[n] {
+				told[n], quietUntil = err.Error(), time.Now().Add(quietFor)
+				c.config.waiting(n, err)
+			}
+		}
+		if err := c.Crashed(); err != nil || ready {
 			return err
 		}
 	}
-	c.Vouched = true
-	return nil
-}
-
-// hasGrown waits until each node has a map, and reports whether one of those has nodes that Dev does not run.
-func (c *Cluster) hasGrown(ctx context.Context) (bool, error) {
-	for _, n := range c.Nodes {
-		var o *cluster.Overview
-		if err := n.Await(ctx, func(ctx context.Context) (err error) {
-			o, err = admin.Admin{}.Overview(ctx, n.Addr)
-			return err
-		}); err != nil || len(o.Nodes) != len(c.Nodes) {
-			return err == nil, err
-		}
-	}
-	return false, nil
+	return fmt.Errorf("stopped before the nodes served: %w", ctx.Err())
 }

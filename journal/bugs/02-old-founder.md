@@ -135,10 +135,10 @@ so while it reaches nobody, only a vouch at every start of the process could sto
 **Tests.** `sim.TestAnOldFounderThatNobodyReaches`, no longer marked, with a planted bug; `disks.TestAFoundersOldDiskThatReachesNobody`, which now has no other node in `--join`.
 
 **Cost.** After every reboot, a cluster of one node serves nothing until `tappet node vouch`, and says so. The same goes for one that has lost its witness otherwise, or that ended in the middle of `init`.
-A restart of the process needs nobody. `tappet dev` vouches for its own node, as for its pair. No format or protocol changes.
+A restart of the process needs nobody. `tappet dev` vouched for its own node, until [B111](111-dev-vouched.md). No format or protocol changes.
 
 **Review.** An independent tester kept this fix. On real processes it ran a single node through kills, reboots, rollbacks, cut logs, growth, shrinking and upgrades, under 28,000 increments. It found two things.
 
-- *`tappet dev` vouched at once,* for any directory: [B101](101-dev-vouched-too-soon.md). That gave the only wrong answer, and dev is still an operator who can be wrong.
+- *`tappet dev` vouched at once,* for any directory: [B101](101-dev-vouched-too-soon.md). That gave the only wrong answer. Since [B111](111-dev-vouched.md) it never vouches.
 - *The simulator excused too much.* Its judges gave an operator to any single node that said that it needed one, so a node that doubted its own witness passed 400 seeds of 400.
   They now go by whether the machine has lost its witness since it last recovered, and scenarios vouch only where they have rebooted. That bug is planted (`sim.TestASoleNodeThatKeepsItsWitnessRestartsUnaided`).

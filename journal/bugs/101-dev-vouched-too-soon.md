@@ -5,13 +5,12 @@ and its witness deleted. Beside those two, which were up, the node was stranded 
 
 **Cause.** dev vouched as soon as the node said that it knew of no other. An old directory never does, until one calls. The vouch began a lineage.
 
-**Fix** (`vouchForFew`). dev gives the nodes 3 s to serve unaided, and then looks at their maps again. The same goes for two nodes. It no longer vouches for nodes that need no word, and says so when it does.
+**Fix.** dev gives the nodes 3 s to serve unaided, and then looks at their maps again. The same goes for two nodes. It no longer vouches for nodes that need no word, and says so when it does.
 
 **Test.** `tools.TestDevDoesNotVouchForAnOldFounderAmongItsCluster`.
 
 **Cost.** After a reboot, dev resumes one node 1 s later, and two nodes 3 s later.
 
-**What is left.** If the other two are stopped, dev vouches, and the node serves its past: a sold seat was read as free, as at `58d8208`. dev is then an operator who is wrong.
-It sees just what it sees after a plain reboot, when it must resume, and any note that it kept in its directory would go back with the copy. Its help and the documents now say what running it means.
+**What that left.** If the other two were stopped, dev vouched, and the node served its past. That is [B111](111-dev-vouched.md), whose fix replaces this one: dev never vouches.
 
 **Review.** An independent tester resumed 15 clusters with old, wiped, paused and grown nodes, and saw no stale read. It found the simulator's changed judges as strict as before, but for the wait after a lost witness.

@@ -23,5 +23,5 @@ A has an old log and no witness, and B the same log and a witness that vouches f
 no longer catches up by itself: see "A lost majority" in [the guide](../../docs/operating.md#a-lost-majority). Clusters that stay at three nodes or more are not affected.
 
 **Review.** An independent review found no hole in the rule, and that the simulator's judge and operator excuse only sets of one or two voters. But `tappet dev --nodes 2` no longer resumed
-after a reboot: it now vouches for the pair, if both run and know of no third (`tools.TestDevResumesOneOrTwoNodesAfterAReboot`). And the guide's advice on the old one of two was unsafe for a
+after a reboot: it vouched for the pair until [B111](111-dev-vouched.md), and now says how to. And the guide's advice on the old one of two was unsafe for a
 disk from while the second was still joining, which is a sole voter. It is narrower now, and `sim.TestTheOldOneOfTwoMayBeVouchedFor` follows it.

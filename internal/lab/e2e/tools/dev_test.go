@@ -8,10 +8,14 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -71,19 +75,77 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 	}
 }
 
-// One or two nodes wait for an operator after a reboot (B2, B12), and dev is theirs.
-func TestDevResumesOneOrTwoNodesAfterAReboot(t *testing.T) {
+// One or two nodes wait for an operator after a reboot (B2, B12). dev cannot know that its directory is the newest, so it only says how to vouch (B111).
+func TestDevLeavesVouchingToItsUser(t *testing.T) {
 	for _, nodes := range []string{"1", "2"} {
-		dir, port := t.TempDir(), freePorts(t, 2)
-		for _, boot := range []string{"first", "second"} {
-			t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(dir, boot))
-			dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, boot+".log"), Argv: []string{e2e.Binary, "dev", "--dir", dir, "--port", port, "--nodes", nodes, "--groups", "2"}}
-			e2e.NoError(t, dev.Start())
-			t.Cleanup(dev.Kill)
+		t.Run(nodes, func(t *testing.T) {
+			dir, old, witnesses, port := t.TempDir(), t.TempDir(), t.TempDir(), freePorts(t, 2)
+			run := func(dir, boot string) *lab.Process {
+				t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(witnesses, boot))
+				return startDev(t, dir, "--port", port, "--nodes", nodes, "--groups", "2")
+			}
+			dev := run(dir, "first")
 			e2e.AwaitLog(t, dev, "Every group serves")
 			dev.Stop()
-		}
+			e2e.NoError(t, os.CopyFS(old, os.DirFS(dir)))
+
+			dev = run(dir, "first")
+			e2e.AwaitLog(t, dev, "Every group serves")
+			store, err := client.Dial(t.Context(), client.Options{Addrs: []string{"127.0.0.1:" + port}})
+			e2e.NoError(t, err)
+			defer store.Close()
+			e2e.NoError(t, store.Set(t.Context(), "seat", "sold", 0))
+			dev.Stop()
+
+			dev = run(old, "second")
+			awaitAdvice(t, dev)
+			brief, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if got, _, err := store.Get(brief, "seat"); err == nil {
+				t.Fatalf("an old copy serves, and the sold seat holds %q", got)
+			}
+			dev.Stop()
+
+			followAdvice(t, run(dir, "third"))
+			if got, _, err := store.Get(t.Context(), "seat"); got != "sold" {
+				t.Errorf("the seat holds %q (%v)", got, err)
+			}
+		})
 	}
+}
+
+// awaitAdvice returns the commands that dev has printed for a vouch, or nil once it serves.
+func awaitAdvice(t *testing.T, dev *lab.Process) (commands []string) {
+	t.Helper()
+	e2e.Eventually(t, func() error {
+		log := dev.LogTail(100)
+		if commands = regexp.MustCompile(`(?m)^  .* node vouch \S+\n`).FindAllString(log, -1); strings.Contains(log, "Every group serves") {
+			commands = nil
+		} else if commands == nil {
+			return fmt.Errorf("dev neither serves nor asks for a vouch:\n%s", log)
+		}
+		return nil
+	})
+	return commands
+}
+
+// followAdvice runs what dev prints, until it serves.
+func followAdvice(t *testing.T, dev *lab.Process) {
+	t.Helper()
+	done := map[string]bool{}
+	e2e.Eventually(t, func() error {
+		commands := awaitAdvice(t, dev)
+		if commands == nil {
+			return nil
+		}
+		for _, command := range commands {
+			if !done[command] {
+				done[command] = true
+				e2e.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", command).Run())
+			}
+		}
+		return fmt.Errorf("dev still waits:\n%s", dev.LogTail(20))
+	})
 }
 
 // The last run ends as init begins, or once that has founded a node (B102).
@@ -98,6 +160,9 @@ func TestDevResumesAnInterruptedFounding(t *testing.T) {
 		}))
 		dev.Stop()
 		dev = startDev(t, dir, "--port", freePorts(t, 3))
+		if c.nodes == "1" { // it may have ended before it had a witness
+			followAdvice(t, dev)
+		}
 		e2e.AwaitLog(t, dev, "Every group serves")
 		dev.Stop()
 	}
