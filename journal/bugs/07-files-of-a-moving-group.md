@@ -22,8 +22,8 @@ answered was from in between. No report can be shown to be the newest, so a stan
 (`sim.TestAStandInThatIsMisledDropsNothing`, with a planted bug).
 
 A second review had an interrupted replica do the same to a later life of its group, in the missing end of the log (`sim.TestAnInterruptedReplicaThatIsMisledDropsNothing`). Now no replica that lives only in
-memory writes a drop record. The cost: if a group has left a node that comes back on an old disk, its snapshot stays there until the group returns. The log is also kept while any peer has a newer
-map (`engine.TestTheLogIsKeptWhileAPeerHasANewerMap`).
+memory writes a drop record. The cost: if a group has left a node that comes back on an old disk, its snapshot stays there until the group returns. The log was also kept while any peer had a newer
+map, until the mend below replaced that rule.
 
 **The root.** One case was left: a file is missing, `member` has gone back to before that group came, and the node serves other groups among nodes whose maps are all as old. It released the log.
 Each of these trusted a map to say what a disk holds, with nothing to show that the map was as new as the disk.
