@@ -18,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/check/internal/synth"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // TestTranscripts checks each history in testdata as a file. Run it with -rewrite, and read the diff.
@@ -106,6 +107,22 @@ func TestJoinedFilesOfTwoRecordersBlameNobody(t *testing.T) {
 	}
 	if result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", dies+set)}, unhurried); result.Verdict != check.Valid {
 		t.Errorf("%v\n%s", err, result)
+	}
+}
+
+// The first recorder died with a write of b in flight. The second began after its last watermark, so one sound recorder could have written the file.
+func TestJoinedFilesOfRecordersThatRanInTurnBlameNobody(t *testing.T) {
+	known.Bug(t, 96, `joined, they blame the store`)
+	const (
+		dies = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n" + `{"watermark":10}` + "\n"
+		ends = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n" + endMark + "\n"
+	)
+	dir := t.TempDir()
+	if result, err := check.Files(t.Context(), []string{writeFile(t, dir, "dies", dies), writeFile(t, dir, "ends", ends)}, unhurried); err != nil || result.Verdict != check.Inconclusive {
+		t.Fatalf("as two files: %v\n%s", err, result)
+	}
+	if result, _ := check.Files(t.Context(), []string{writeFile(t, dir, "joined", dies+ends)}, unhurried); result.Verdict == check.Invalid {
+		t.Errorf("joined, they blame the store:\n%s", result)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func startOtherFake(t *testing.T) *fakeCluster {
@@ -46,6 +48,21 @@ func TestDialChoosesTheClusterOfMostSeeds(t *testing.T) {
 	_, err := Dial(t.Context(), Options{Addrs: []string{other.addrs[0], ours.addrs[0]}})
 	if err == nil || !strings.Contains(err.Error(), "different clusters") {
 		t.Errorf("with one seed of each, Dial returned %v", err)
+	}
+}
+
+// Two of its three seeds have passed to another cluster. It would be given the same, and hear the same, if that one were meant.
+func TestDialKeepsToItsClusterThoughMostSeedsHaveLeftIt(t *testing.T) {
+	known.Bug(t, 4, `the other cluster got .*sales`)
+	ours, other := startFake(t, 1, inTurn(":2")), startFake(t, 2, inTurn(":1"))
+	other.cluster.Store(1)
+	c, err := Dial(t.Context(), Options{Addrs: slices.Concat(ours.addrs, other.addrs)})
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	if _, err := c.Incr(t.Context(), "sales"); len(other.commands()) > 0 {
+		t.Errorf("the call ended with %v, and the other cluster got %q", err, other.commands())
 	}
 }
 

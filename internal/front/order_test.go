@@ -1,6 +1,8 @@
 package front
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // busyOnce turns the first request away, and from then on heeds bars as a group does.
@@ -319,6 +322,72 @@ func TestGoRedisRepeatsNoWriteThatHasRun(t *testing.T) {
 		if get.Err() != redis.Nil || incr.Val() != 1 {
 			t.Errorf("it got %v, and then %v", get, incr)
 		}
+	}
+}
+
+// A meddler is a network that stops once, just before a batch's INCR, until the node has begun to answer.
+// If it loses replies, it breaks once the INCR has been answered too.
+type meddler struct {
+	net.Conn
+	replies      *bufio.Reader
+	done         *atomic.Bool
+	losesReplies bool
+}
+
+func (m meddler) Read(p []byte) (int, error) { return m.replies.Read(p) }
+
+func (m meddler) Write(p []byte) (int, error) {
+	cut := bytes.Index(p, []byte("*2\r\n$4\r\nincr"))
+	if cut < 0 || m.done.Swap(true) {
+		return m.Conn.Write(p)
+	}
+	_, _ = m.Conn.Write(p[:cut])
+	_, _ = m.replies.Peek(1)
+	n, err := m.Conn.Write(p[cut:])
+	if m.losesReplies {
+		_, _ = m.replies.ReadString(':') // the INCR has run
+		m.replies.Reset(strings.NewReader(""))
+	}
+	return cut + n, err
+}
+
+func (r *rig) goRedisThroughAMeddler(t *testing.T, losesReplies bool) redis.Pipeliner {
+	done := new(atomic.Bool)
+	stock := redis.NewClusterClient(&redis.ClusterOptions{
+		ReadTimeout: time.Minute, WriteTimeout: time.Minute,
+		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
+			return []redis.ClusterSlot{{End: placement.Slots - 1, Nodes: []redis.ClusterNode{{Addr: r.addr}}}}, nil
+		},
+		Dialer: func(_ context.Context, network, addr string) (net.Conn, error) {
+			conn, err := net.Dial(network, addr)
+			return meddler{conn, bufio.NewReader(conn), done, losesReplies}, err
+		},
+	})
+	t.Cleanup(func() { stock.Close() })
+	return stock.Pipeline()
+}
+
+// The node sees one client that sends a pipeline and dies, and another that must see what it wrote.
+func TestAPipelineThatIsSentAgainAfterLostRepliesKeepsItsOrder(t *testing.T) {
+	known.Bug(t, 9, `the GET saw the INCR behind it`)
+	pipe := newRig(t, Config{}).goRedisThroughAMeddler(t, true)
+	get := pipe.Get(t.Context(), "k")
+	pipe.Incr(t.Context(), "k")
+	if _, _ = pipe.Exec(t.Context()); get.Val() != "" {
+		t.Errorf("the GET saw the INCR behind it: %v", get)
+	}
+}
+
+// The batch's first command fills its last packet. The node takes it for a lone command, which go-redis should retry.
+func TestGoRedisRepeatsNoWriteOfABatchThatIsCutAfterItsFirstCommand(t *testing.T) {
+	known.Bug(t, 88, `one INCR of a new key returned 2`)
+	r := newRig(t, Config{})
+	pipe := r.goRedisThroughAMeddler(t, false)
+	r.busyOnce()
+	pipe.Set(t.Context(), "first", strings.Repeat("x", 1400), 0)
+	incr := pipe.Incr(t.Context(), "k")
+	if _, _ = pipe.Exec(t.Context()); incr.Val() > 1 {
+		t.Errorf("one INCR of a new key returned %d", incr.Val())
 	}
 }
 

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +22,13 @@ func TestMain(m *testing.M) {
 		os.Exit(3)
 	case "sleep":
 		time.Sleep(time.Minute)
+	case "owner":
+		_ = os.Setenv("PLAY", "caller")
+		_, _ = (&Cluster{config: Config{Binary: os.Args[0]}}).Tappet(context.Background(), "init")
+	case "caller":
+		if conn, err := net.Dial("tcp", os.Getenv("CALL")); err == nil {
+			_, _ = conn.Read(make([]byte, 1))
+		}
 	default:
 		m.Run()
 	}
@@ -55,5 +65,30 @@ func TestAProcessThatWeEndHasNotCrashed(t *testing.T) {
 		if err := p.Start(); err != nil || !p.Running() {
 			t.Fatal("did not start again:", err)
 		}
+	}
+}
+
+// An init that outlived dev would found the next run's nodes (B102). Here it holds a connection for as long as it lives.
+func TestACommandEndsWithTheProcessThatRanIt(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux can tie a child to its parent")
+	}
+	port, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	t.Setenv("CALL", port.Addr().String())
+	owner := play(t, "owner")
+	_ = port.SetDeadline(time.Now().Add(time.Minute))
+	conn, err := port.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	owner.Kill()
+	_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the command lives on: %v", err)
 	}
 }

@@ -142,3 +142,14 @@ A restart of the process needs nobody. `tappet dev` vouched for its own node, un
 - *`tappet dev` vouched at once,* for any directory: [B101](101-dev-vouched-too-soon.md). That gave the only wrong answer. Since [B111](111-dev-vouched.md) it never vouches.
 - *The simulator excused too much.* Its judges gave an operator to any single node that said that it needed one, so a node that doubted its own witness passed 400 seeds of 400.
   They now go by whether the machine has lost its witness since it last recovered, and scenarios vouch only where they have rebooted. That bug is planted (`sim.TestASoleNodeThatKeepsItsWitnessRestartsUnaided`).
+
+## What is left
+
+A single node moves to another machine, is vouched for there, and takes writes. The directory that it left is then started, on a machine that has not rebooted, and reaches nobody. It serves its past.
+Assumption 3 excludes that, but a supervisor on the old machine can do it with no operator. `sim.TestAFounderGoesBackToItsMachineAndReachesNobody` is marked as expected to fail.
+
+A copy changes nothing in its original, so that start has the disk, the witness and the input of a plain restart. An independent review weighed three ways out, and built none:
+
+- *A vouch at every start.* It is the only safe one. But every crash of a single node would then be an outage until a person comes, and a vouch in a start script, the obvious cure, would also pass every restored disk.
+- *A clean stop drops the witness.* Every upgrade then needs a vouch, and a node that was killed before its move is as exposed as before.
+- *A witness grows stale.* A script can move a node faster than a supervisor restarts one, so no age is safe, and an answer would rest on a clock.

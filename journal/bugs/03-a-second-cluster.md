@@ -35,6 +35,7 @@ No clock is used while the founding process still runs. It has had its address s
 **Tests.** In `cluster`: `TestANodeThatIsCalledByAnotherNameFoundsNoCluster`, `TestANodeWhoseSeedHasAClusterFoundsNone`, `TestOnlyASecondClusterStops`,
 `TestAStoppedNodeStopsOnlyItsOwnCluster`. In `e2e`: `TestNoSecondClusterSellsTheSeatsAgain`, `TestAllOfASecondClusterStopsForGood`,
 `TestASecondClusterLearnsOfTheFirstFromItsSeed`, and `TestStatusTakesNoOtherClustersWord` for a stale cluster that must stop nobody.
+`founding.TestAWipedNodeThatNobodyCallsFoundsNoSecondCluster` shows the first pair, and is marked as expected to fail.
 
 **Cost.** `init` waits up to 2 s for a silent seed, and is refused at an address that another cluster still calls. The map, the hello and a leader's
 condition gain fields, which earlier versions ignore; such a version also ignores the file `stopped`.

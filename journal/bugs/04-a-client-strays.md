@@ -21,6 +21,7 @@ know better, every `Dial` would have to call every seed. A stock client checks n
 
 **Tests.** `client.TestARedirectionToAnotherClusterIsNotFollowed`, `TestAClusterThatIsFoundedAtTheSameAddressIsAnother`,
 `TestDialChoosesTheClusterOfMostSeeds`; `founding.TestAClientKeepsToItsCluster`, `TestStatusTakesNoOtherClustersWord`.
+`client.TestDialKeepsToItsClusterThoughMostSeedsHaveLeftIt` shows what is left, and is marked as expected to fail.
 
 **Cost.** One round trip for each new connection. `Dial` opens five more, or one for each seed if those do not agree, and waits up to 1 s if half of them or more are silent.
 A client does not follow a restore into a new cluster at the same addresses: the program must dial anew.

@@ -15,6 +15,7 @@ repeated took 256 KiB out of a file, which still verified where the records were
 
 **Older backups** have the same format, and are read as before. One that another backup spoiled fails its checksums. One that lost a chunk
 cannot be told from a whole one: a group that never had those keys gives the very same bytes. Take a new backup after upgrading.
+`backup.TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify` shows it, and is marked as expected to fail.
 
 **Tests.** In `backup`: `TestABackupSurvivesCopiesOfEveryRequest`, `TestAChunkThatChangesOnItsWayIsNoticed`, `TestOfTwoBackupsOneGetsTheDirectory`,
 `TestABackupThatWasGivenUpSpoilsNoLaterOne`, `TestABackupThatLostAFileMeanwhileIsNotSaved`. In `e2e`: `TestASlowBackupSpoilsNoneThatWasSaved`, `TestARepeatedRequestTakesNoKeysOutOfABackup`.

@@ -32,6 +32,7 @@ For the same reason a bar's own error raises no new bar. The node sees a pause w
 **Tests.** `group.TestAReadIsAnsweredWithTheWriteThatFollowedIt`, `TestNoRequestPassesOneThatWillBeSentAgain` and `bars_test.go`; `front/order_test.go`;
 on real processes, `TestAPipelinedReadDoesNotSeeTheWriteAfterIt` and `TestAPipelinedReadOfALargeValueSeesNoLaterWrite`.
 The simulator requires of every pipeline that nothing has run behind an answer that a stock client would resend on.
+`front.TestAPipelineThatIsSentAgainAfterLostRepliesKeepsItsOrder` shows the first pair with go-redis, and is marked as expected to fail.
 
 **Cost.** After an error, the rest of that slot's pipeline is turned away though it could have run, and a client that shares a busy connection may be told so once more.
 A pipelined read can now be `UNCERTAIN`, and at a deposed leader it waits as long as the write behind it. While a bar stands, its connection costs one more system call a go. Its replies come in bursts meanwhile, at most 2 s apart.

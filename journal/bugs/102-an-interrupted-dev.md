@@ -11,4 +11,4 @@ Once a founding has been seen to end, dev never runs `init` there again, as befo
 
 **Cost.** `dev.json` has one more field while `init` runs. A directory that an earlier version left in this state is still refused; dev never announced it, so it can be deleted.
 
-**Review.** An independent tester resumed 96 of 96 interrupted foundings. It found that if dev alone was killed just as it began, its `init` lived on and founded the next run's nodes, which gave the old error once. That command now ends with dev, on Linux.
+**Review.** An independent tester resumed 96 of 96 interrupted foundings. It found that if dev alone was killed just as it began, its `init` lived on and founded the next run's nodes, which gave the old error once. That command now ends with dev, on Linux (`lab.TestACommandEndsWithTheProcessThatRanIt`, which fails without that).

@@ -7,7 +7,8 @@ And where a vouch ended a sole voter's wait ([B69](69-a-sole-voter-waits-for-a-m
 
 **Fix.** The node answers once the engine has it, with what came of it in each group. The command says how many groups wait for a snapshot, and to vouch again if the node stops first.
 
-**Tests.** `cluster.TestAVouchIsAnsweredWithWhatCameOfIt`, `loop.TestVouchEndsTheWait`.
+**Tests.** `cluster.TestAVouchIsAnsweredWithWhatCameOfIt`, `loop.TestVouchEndsTheWait`. They do not compile against the old code, so its forecast was put back behind the new signatures.
+The first then fails in just the two cases above, and the second fails too.
 
 **Cost.** None.
 

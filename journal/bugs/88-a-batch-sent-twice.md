@@ -16,6 +16,7 @@ An independent tester of this fix then found that redis-py also repeats a node's
 The same tester found that a long batch which begins with reads could be cut, by go-redis's buffer or the network, at the end of a command and before its first write.
 So the code is also bare if the batch so far has two commands and 400 bytes. **What is left** is a cut just after a batch's first command. A node cannot tell that from a lone command, which go-redis should retry;
 it is a pause, as in B9's limits, and needs a first command that fills its last packet exactly, or a write buffer of go-redis's.
+`front.TestGoRedisRepeatsNoWriteOfABatchThatIsCutAfterItsFirstCommand` shows it, and is marked as expected to fail.
 
 **Tests.** `front.TestGoRedisRepeatsNoWriteThatHasRun`, with the real client, and `TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt`. For redis-py, `clients.TestThePythonExampleRepeatsNoWriteThatHasRun`. The first tester's script then had no wrong answer in 19,562 pipelines.
 

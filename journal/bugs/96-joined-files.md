@@ -13,3 +13,4 @@
 The tester also saw that two Jepsen numbers which round to one double are taken as equal. So they are in Clojure, which wrote them; that is left.
 
 **Review.** An independent tester got the right exit status for 40 generated files. If the dead recorder's file comes first, and the other began after its last watermark, the joined file is just what one sound recorder could have written, and is still *invalid*.
+`check.TestJoinedFilesOfRecordersThatRanInTurnBlameNobody` shows that, and is marked as expected to fail.

@@ -89,6 +89,17 @@ func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
 	})
 }
 
+// Likewise, but it reaches nobody, and so sees just what a restarted process sees: see journal/bugs/02-old-founder.md.
+func TestAFounderGoesBackToItsMachineAndReachesNobody(t *testing.T) {
+	known.Bug(t, 2, `a stale read`)
+	scenario(t, one, func(c stage) {
+		c.leaveAndGoBack()
+		c.split(c.n1)
+		c.keepReading(c.n1, 4*sec)
+		c.leaderless(c.n1)
+	})
+}
+
 // The judge gives it no operator, though it once needed one.
 func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
 	scenario(t, one, func(c stage) {

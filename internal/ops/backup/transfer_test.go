@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -115,6 +117,27 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 	})
 	if err := download(t.Context(), admin.Admin{}, addr, "c", 1, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// An earlier version could miss a chunk, and took its checksum and its count of keys from what had arrived.
+func TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify(t *testing.T) {
+	known.Bug(t, 8, `it verifies with \d+ of \d+ keys`)
+	var whole bytes.Buffer
+	if err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), "c", 1, &whole); err != nil {
+		t.Fatal(err)
+	}
+	dir, arrived := t.TempDir(), slices.Delete(whole.Bytes(), chunkBytes, 2*chunkBytes)
+	sum, err := writeFile(dir, fileOf(1), func(w io.Writer) error {
+		_, err := w.Write(arrived)
+		return err
+	})
+	m := Manifest{Format: 2, Cluster: "c", Groups: 1, Keys: int64(bytes.Count(arrived, []byte("sold:")))}
+	if err := errors.Join(err, seal(dir, &m, []string{sum})); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Verify(t.Context(), dir, func(string) {}); err == nil {
+		t.Errorf("it verifies with %d of %d keys", m.Keys, seats)
 	}
 }
 
