@@ -228,7 +228,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 	case "UNCERTAIN":
 		call.maybe = true
 		c.routes.doubt(from)
-	case "TRYAGAIN":
+	case "TRYAGAIN", "TRYAGAIN:":
 		// A write in doubt is worth settling whatever the load.
 		if !(call.maybe && call.writes()) && !c.budget.spend() {
 			c.fail(call, fmt.Errorf("%w: %w", ErrOverloaded, cause))

@@ -33,6 +33,7 @@ func TestOutcomes(t *testing.T) {
 	}{
 		{"answered", write, []string{"+OK"}, Done},
 		{"answered after setbacks", write, []string{hangUp, "-UNCERTAIN x", "-TRYAGAIN x", "-CLUSTERDOWN x", "+OK"}, Done},
+		{"answered once the links are wide enough", write, []string{"-TRYAGAIN: x", "+OK"}, Done},
 		{"answered on a new connection", write, []string{goSilent, "+OK"}, Done},
 		{"always turned away", write, []string{"-CLUSTERDOWN x"}, NotDone},
 		{"rejected", write, []string{"-OOM x"}, NotDone},
@@ -72,7 +73,7 @@ func TestOutcomes(t *testing.T) {
 func liveAttempts(sent, answers []string) (live []string) {
 	for i, command := range sent {
 		code, _, _ := strings.Cut(answers[min(i, len(answers)-1)], " ")
-		if unmarked(command) == command || !slices.Contains([]string{"-CLUSTERDOWN", "-TRYAGAIN", "-OOM"}, code) {
+		if unmarked(command) == command || !slices.Contains([]string{"-CLUSTERDOWN", "-TRYAGAIN", "-TRYAGAIN:", "-OOM"}, code) {
 			live = append(live, unmarked(command))
 		}
 	}

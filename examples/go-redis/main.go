@@ -21,6 +21,7 @@ func options(addrs []string) *redis.ClusterOptions {
 		Addrs: addrs,
 		// Within 5 s: by default, go-redis keeps asking a leader that has gone silent for a minute.
 		DialTimeout:                500 * time.Millisecond,
+		DialerRetries:              1, // it counts attempts, and five take 3 s at a machine that has gone dark
 		ReadTimeout:                500 * time.Millisecond,
 		ClusterStateReloadInterval: time.Second,
 		// In order: otherwise go-redis takes MDELIFEQ's count for a key, and it falls behind the rest of its pipeline.

@@ -5,14 +5,10 @@
 import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster } from "ioredis";
 import { v7 as uuid7 } from "uuid";
+import { Store, settings } from "./store.mjs";
 
-const store = new Cluster(process.argv.slice(2), {
-  // Within 5 s: by default, ioredis waits for ever on a leader that has gone silent.
-  redisOptions: { connectTimeout: 500, socketTimeout: 500 },
-  slotsRefreshTimeout: 500,
-});
+const store = new Store(process.argv.slice(2), settings);
 store.on("error", (error) => console.error(error.message));
 
 // Never twice: ioredis resends a write whose reply it missed. With one token on every attempt,

@@ -171,6 +171,8 @@ func (k *call) appendReply(b []byte) []byte {
 	return resp.AppendInt(b, n)
 }
 
+const errThinLinks = "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
+
 // The network cuts no batch that is shorter than this, even with TLS.
 const segmentBytesMin = 400
 
@@ -179,8 +181,11 @@ const segmentBytesMin = 400
 func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
 	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
-	mayBeCut := k.next != nil && k.sent >= segmentBytesMin || k.conn.midInput()
+	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()
 	if resent && k.opens && (k.passable || mayBeCut) {
+		if why == errThinLinks { // the guarantees promise this text, so only the space moves
+			code += ":" + why[len(code):]
+		}
 		why = code
 	}
 	return resp.AppendError(b, why)
@@ -232,7 +237,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case group.Busy:
 		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
 	case group.TooLarge:
-		return "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
+		return errThinLinks
 	case group.Full:
 		return "OOM a node of this slot's group is at its memory limit; reads and deletes still work"
 	}

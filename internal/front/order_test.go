@@ -19,14 +19,16 @@ import (
 )
 
 // busyOnce turns the first request away, and from then on heeds bars as a group does.
-func (r *rig) busyOnce() {
+func (r *rig) busyOnce() { r.refuseOnce(group.Busy) }
+
+func (r *rig) refuseOnce(outcome group.Outcome) {
 	busy := true
 	r.setIntercept(func(req *group.Request) bool {
 		if !busy {
 			return req.EndIfBarred()
 		}
 		busy = false
-		req.Answer(group.Busy, 0)
+		req.Answer(outcome, 0)
 		return true
 	})
 }
@@ -378,16 +380,22 @@ func TestAPipelineThatIsSentAgainAfterLostRepliesKeepsItsOrder(t *testing.T) {
 	}
 }
 
-// The batch's first command fills its last packet. The node takes it for a lone command, which go-redis should retry.
+// The batch's first command fills its last packet, so the node cannot tell it from a lone command.
 func TestGoRedisRepeatsNoWriteOfABatchThatIsCutAfterItsFirstCommand(t *testing.T) {
-	known.Bug(t, 88, `one INCR of a new key returned 2`)
-	r := newRig(t, Config{})
-	pipe := r.goRedisThroughAMeddler(t, false)
-	r.busyOnce()
-	pipe.Set(t.Context(), "first", strings.Repeat("x", 1400), 0)
-	incr := pipe.Incr(t.Context(), "k")
-	if _, _ = pipe.Exec(t.Context()); incr.Val() > 1 {
-		t.Errorf("one INCR of a new key returned %d", incr.Val())
+	for outcome, want := range map[group.Outcome]string{
+		group.Busy: "TRYAGAIN", group.Unavailable: "CLUSTERDOWN", group.TooLarge: "TRYAGAIN: the links",
+	} {
+		r := newRig(t, Config{})
+		pipe := r.goRedisThroughAMeddler(t, false)
+		r.refuseOnce(outcome)
+		first := pipe.Set(t.Context(), "first", strings.Repeat("x", 1400), 0)
+		incr := pipe.Incr(t.Context(), "k")
+		if _, _ = pipe.Exec(t.Context()); incr.Val() != 1 {
+			t.Errorf("one INCR of a new key returned %d", incr.Val())
+		}
+		if err := first.Err(); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("the first command got %v, want %s", err, want)
+		}
 	}
 }
 

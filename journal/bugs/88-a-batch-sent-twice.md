@@ -14,15 +14,17 @@ redis-py 4.3.4 repeats a whole pipeline after a `CLUSTERDOWN` from any node. Tha
 An independent tester of this fix then found that redis-py also repeats a node's whole batch for a `LOADING` at any place in it, as when a restore opens its groups one by one. The example turns that off too.
 
 The same tester found that a long batch which begins with reads could be cut, by go-redis's buffer or the network, at the end of a command and before its first write.
-So the code is also bare if the batch so far has two commands and 400 bytes. **What is left** is a cut just after a batch's first command. A node cannot tell that from a lone command, which go-redis should retry;
-it is a pause, as in B9's limits, and needs a first command that fills its last packet exactly, or a write buffer of go-redis's.
-`front.TestGoRedisRepeatsNoWriteOfABatchThatIsCutAfterItsFirstCommand` shows it, and is marked as expected to fail.
+So the code is also bare if the batch so far has 400 bytes.
+
+At first that needed two commands too, so that go-redis would still retry a lone one. But a batch can be cut just after its first command, and no node can tell the two apart.
+So a lone command of 400 bytes gets the bare code as well (`front.TestGoRedisRepeatsNoWriteOfABatchThatIsCutAfterItsFirstCommand`).
+The guarantees promise that a write which is too large for the links is told why. So that one error keeps its text, behind `TRYAGAIN:`, which go-redis does not match. The Go client reads it as `TRYAGAIN`.
 
 **Tests.** `front.TestGoRedisRepeatsNoWriteThatHasRun`, with the real client, and `TestAnErrorLosesItsTextOnlyWhereAWriteMayPassIt`. For redis-py, `clients.TestThePythonExampleRepeatsNoWriteThatHasRun`. The first tester's script then had no wrong answer in 19,562 pipelines.
 
 `TestAPipelineThatBeganBeforeTheClusterIsBarred` now requires the bare code for its first reply, which has half a command behind it.
 
-**Cost.** Such an error has no explanation, and go-redis no longer retries it. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
+**Cost.** Such an error has no explanation, and go-redis no longer retries it, though it be for a lone command of 400 bytes. ioredis and redis-py return `TRYAGAIN:` to their callers, and an older Go client ends that write as unknown. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
 
 **Review.** Apart from those two finds, that tester saw the fix hold for `TRYAGAIN` and `LOADING`, with TLS, go-redis's `AutoPipeline`, pauses and restarts. It could not provoke `CLUSTERDOWN` at the head of a batch while other groups served.
-Its script for long batches then had no wrong answer in 1,330. It found the changed test as strict as before. ioredis and later versions of redis-py were not tried.
+Its script for long batches then had no wrong answer in 1,330. It found the changed test as strict as before. Later versions of redis-py were not tried; for ioredis, see [B113](113-ioredis-splits-a-pipeline.md).

@@ -54,6 +54,15 @@ func refusingOnce(t *testing.T, refusal string) (addr string, ran func() int) {
 		}
 		return ":1\r\n"
 	}
+	serve(listener, reply)
+	return listener.Addr().String(), func() int {
+		mu.Lock()
+		defer mu.Unlock()
+		return counts["ran"]
+	}
+}
+
+func serve(listener net.Listener, reply func(args []resp.Value) string) {
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func(conn net.Conn) {
@@ -65,9 +74,4 @@ func refusingOnce(t *testing.T, refusal string) (addr string, ran func() int) {
 			}(conn)
 		}
 	}()
-	return listener.Addr().String(), func() int {
-		mu.Lock()
-		defer mu.Unlock()
-		return counts["ran"]
-	}
 }
