@@ -34,8 +34,8 @@ type fileSystem struct {
 // An inode is a file or a directory: what reads see, and what the medium holds.
 type inode struct {
 	cached, stored []byte
-	dirty          []bool // by sector
-	dropped        []int  // the sectors that a failed sync did not store
+	dirty          []int // the sectors written since the last sync
+	dropped        []int // the sectors that a failed sync did not store
 
 	entries, storedEntries map[string]*inode
 	changes                []change
@@ -162,7 +162,7 @@ func (f file) ReadAt(p []byte, at int64) (int, error) {
 // SkipCache forgets what failed syncs have left in memory.
 func (f file) SkipCache() {
 	for _, sector := range f.dropped {
-		if at := sector * sectorBytes; at < len(f.cached) && !f.dirty[sector] {
+		if at := sector * sectorBytes; at < len(f.cached) && !slices.Contains(f.dirty, sector) {
 			p := f.cached[at:min(at+sectorBytes, len(f.cached))]
 			clear(p[copy(p, f.stored[min(at, len(f.stored)):]):])
 		}
@@ -180,9 +180,9 @@ func (f file) WriteAt(p []byte, offset int64) (n int, err error) {
 	case f.fs.full && f.data && at+len(p) > len(f.cached):
 		p, err = p[:f.fs.rand.IntN(len(p))], syscall.ENOSPC
 	}
-	f.cached, f.dirty = extended(f.cached, at+len(p)), extended(f.dirty, (at+len(p))/sectorBytes+1)
+	f.cached = extended(f.cached, at+len(p))
 	for sector := at / sectorBytes; sector*sectorBytes < at+len(p); sector++ {
-		f.dirty[sector] = true
+		f.dirty = append(f.dirty, sector)
 	}
 	return copy(f.cached[at:], p), err
 }
@@ -203,14 +203,13 @@ func (f file) Sync() (err error) {
 	if f.fs.failsSync {
 		f.fs.failsSync, err = false, syscall.EIO
 	}
-	for sector, dirty := range f.dirty {
-		if dirty && (err == nil || f.fs.chance(0.5)) {
+	for _, sector := range f.takeDirty() {
+		if err == nil || f.fs.chance(0.5) {
 			f.store(sector, sectorBytes)
-		} else if dirty {
+		} else {
 			f.dropped = append(f.dropped, sector)
 		}
 	}
-	clear(f.dirty)
 	if err == nil {
 		f.stored = f.stored[:min(len(f.stored), len(f.cached))]
 	}
@@ -240,6 +239,14 @@ func (q *queue) Reap() (done bool, err error) {
 	return true, nil
 }
 
+// takeDirty returns each dirty sector once, in order, and leaves none.
+func (n *inode) takeDirty() []int {
+	sectors := n.dirty
+	n.dirty = nil
+	slices.Sort(sectors)
+	return slices.Compact(sectors)
+}
+
 // store copies the first bytes of a sector to the medium.
 func (n *inode) store(sector, bytes int) {
 	start := sector * sectorBytes
@@ -248,12 +255,18 @@ func (n *inode) store(sector, bytes int) {
 	copy(n.stored[start:end], n.cached[start:end])
 }
 
-func extended[T any](s []T, size int) []T { return append(s, make([]T, max(0, size-len(s)))...) }
+// extended doubles the room when it runs out. Append alone would copy a large file many times over.
+func extended(b []byte, size int) []byte {
+	if size > cap(b) {
+		b = slices.Grow(b, max(size-len(b), len(b)))
+	}
+	return append(b, make([]byte, max(0, size-len(b)))...)
+}
 
 // losePower keeps each unsynced thing under n with the given probability, and tears some.
 func (f *fileSystem) losePower(n *inode, luck float64) {
-	for sector, dirty := range n.dirty {
-		if dirty && f.chance(luck) {
+	for _, sector := range n.takeDirty() {
+		if f.chance(luck) {
 			n.store(sector, oneOf(f.dice, sectorBytes, sectorBytes, f.rand.IntN(sectorBytes)))
 		}
 	}
@@ -262,7 +275,7 @@ func (f *fileSystem) losePower(n *inode, luck float64) {
 			c.apply(n.storedEntries)
 		}
 	}
-	n.cached, n.entries, n.dirty, n.changes = slices.Clone(n.stored), maps.Clone(n.storedEntries), nil, nil
+	n.cached, n.entries, n.changes = slices.Clone(n.stored), maps.Clone(n.storedEntries), nil
 	n.dropped = nil
 	for _, name := range n.names() {
 		f.losePower(n.entries[name], luck)
