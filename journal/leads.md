@@ -51,6 +51,8 @@ What was seen once, and what became of it.
 - **`found` did not check that the reservation still stands.** That is [B105](bugs/105-a-paused-init.md).
 - **Keys of 8 MiB raised others' median wait from 11 ms to between 21 and 25.** Unfair, but no broken promise, as the others were served. By reading, such a key is hashed to find its lane before it is refused,
   and a refused command is charged 400 µs at most. It was not run again, and is not mended.
+- **A replica that is replaced might rest on a file that a pending discard then removes.** It could, if an operator had made the group's history shorter: [B112](bugs/112-a-pending-discard.md). A stuck first copy has no part in it.
+  That such a copy holds up its group's checkpoints is no bug, by reading. The snapshot is all in memory by then, so only the node's own disk can hold it up, as it can any checkpoint. The log is kept meanwhile.
 
 ## Still to be tried
 
@@ -61,4 +63,3 @@ None has a test yet.
 - **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). It did not show in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
   and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out. Ten more cuts, with up to 3,000 connections, had no wait over 2.04 s.
   The next full check of the promises saw it again (`6254ef4`, seed 791205376), at a load average of 60: one node kept 1,208 requests for over 3 s, and the Go client went unserved on one slot for 8.0 s.
-- **A replica that is outgrown and replaced while a snapshot's first copy is stuck** might rest on a file that a pending discard then removes. It would take a forced vouch. A stuck copy also holds up its group's checkpoints.

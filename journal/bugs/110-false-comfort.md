@@ -1,8 +1,14 @@
-# B110: a leader says that it commits while a write waits (open)
+# B110: a leader said that it commits while a write waited
 
-**How it showed.** Found by fresh seeds: 7400002004 fails with "false comfort" at `ed50dd1` and `4df2f4c`. It passes at `58d8208`, where it may be another run.
-Syncs take 250 ms, the leader's uplink is throttled at 3.0 s, and round trips grow at 4.4 s. At 4.7 s a write is overdue, and the leader's margin still says that the group commits.
+**How it showed.** Found by fresh seeds: 7400002004 failed with "false comfort" at `ed50dd1`, and 8100030309 at `5c4a30c`. In each, a write had waited for 1.5 s on slow disks and links, and the leader's margin still said that the group commits.
 
-**Not mended,** and not traced.
+**Cause.** The leader times one entry or round at a time, and begins anew when that is answered. A request can wait for longer than any one of them. Both writes changed nothing, and so waited for a round.
 
-**Test.** `sim.TestASeedInWhichALeaderIsLateToSayThatAWriteWaits`, marked.
+- In the first seed the uplink was throttled. The round that was being timed was confirmed after 1.1 s. The write's own had been asked just after it, and was timed from nothing.
+- In the second the write waited for the entries before it. One of those added a voter, whom the majority now needed, and who had confirmed no round. So it waited for one again.
+
+**Fix** (`Group.keepsWaiting`). A leader that has held any request for 1.4 s says that it cannot commit, whatever the request waits for. A first attempt timed every round, and missed the second seed.
+
+**Tests.** `sim.TestAWriteIsLateThoughARoundWasJustConfirmed`, with a planted bug; `group.TestALeaderThatKeepsARequestWaitingDoesNotSayThatItCommits`; `sim.TestASeedInWhichALeaderIsLateToSayThatAWriteWaits`.
+
+**Cost.** A new leader that has held requests through a long election says that it commits only once it has answered them. Nothing in the core acts on this word, so every seed is the same run as before.

@@ -50,7 +50,7 @@ type World interface {
 	Hollow(batch uint64)
 	// Save writes a snapshot file and leads to Saved.
 	Save(*Snapshot)
-	// Discard deletes a group's snapshot files from before the index.
+	// Discard deletes a group's snapshot files from before the index, and leads to Discarded.
 	Discard(group placement.GroupID, index uint64)
 }
 

@@ -35,6 +35,7 @@ type storage struct {
 	unsynced      []unsyncedBatch
 	unsyncedBytes int
 	discards      []discard
+	discarding    []file // the World is at work on those before each
 	receiving     []offer
 	mapShown      uint64 // see MapShown
 
@@ -63,8 +64,7 @@ type need struct {
 // A discard waits until the records that make the files garbage are durable.
 type discard struct {
 	batch uint64
-	group placement.GroupID
-	index uint64
+	file  // the first to stay
 }
 
 func (h host) Write(record []byte) uint64 {
@@ -75,7 +75,7 @@ func (h host) Write(record []byte) uint64 {
 func (h host) Synced() uint64 { return h.synced }
 
 func (h host) DiscardSnapshots(group placement.GroupID, index uint64) {
-	h.discards = append(h.discards, discard{h.batch, group, index})
+	h.discards = append(h.discards, discard{h.batch, file{group, index}})
 }
 
 // LogBytesMin is one replica's part of what all of them keep in memory, however many they are.
@@ -131,8 +131,21 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 	}
 	for len(e.discards) > 0 && e.discards[0].batch <= batch {
 		e.World.Discard(e.discards[0].group, e.discards[0].index)
-		e.discards = e.discards[1:]
+		e.discards, e.discarding = e.discards[1:], append(e.discarding, e.discards[0].file)
 	}
+}
+
+// Discarded ends what World.Discard began, whether or not the files are gone.
+func (e *Engine) Discarded(group placement.GroupID, index uint64) {
+	if i := slices.Index(e.discarding, file{group, index}); i >= 0 {
+		e.discarding = slices.Delete(e.discarding, i, i+1)
+	}
+}
+
+// doomed reports whether a discard may yet take the file. Only a replica that has left can have been past one that its successor needs.
+func (e *Engine) doomed(f file) bool {
+	takes := func(before file) bool { return before.group == f.group && f.index < before.index }
+	return slices.ContainsFunc(e.discarding, takes) || slices.ContainsFunc(e.discards, func(d discard) bool { return takes(d.file) })
 }
 
 // padding takes room too, and a start must read it. Under a light load it is most of the log.
@@ -254,7 +267,10 @@ func offerOf(install *consensus.Message) offer {
 	return offer{file{install.Group, install.Index}, install.Lineage, install.LogTerm}
 }
 
-var errBeingSaved = errors.New("another of that index is being saved")
+var (
+	errBeingSaved = errors.New("another of that index is being saved")
+	errDoomed     = errors.New("those of an earlier replica have yet to be deleted")
+)
 
 // Offer is told of a leader's snapshot before anything is written. If it says to save that, Install must follow.
 //
@@ -271,6 +287,8 @@ func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
 	case slices.ContainsFunc(e.receiving, func(other offer) bool { return other.file == o.file && other != o }),
 		slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return o.file == file{s.Group, s.Index} }):
 		return false, errBeingSaved
+	case e.doomed(o.file):
+		return false, errDoomed
 	}
 	e.receiving = append(e.receiving, o)
 	return true, nil

@@ -10,6 +10,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -368,5 +370,62 @@ func TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName(t *testing.T
 	e.Install(second, nil, false)
 	if _, save, _ := offer(ofAnotherTerm); !save {
 		t.Error("none is saved once those attempts have failed")
+	}
+}
+
+// A replica leaves at index 9. Its successor is offered a history that an operator has cut short (B112).
+func TestASnapshotIsNotSavedWhereAnEarlierReplicasDiscardWouldTakeIt(t *testing.T) {
+	s := newSwitchboard()
+	e := s.engine
+	offer := func(index uint64) (save bool, err error) {
+		id := e.Group(0).Replica().ID()
+		m := &consensus.Message{Kind: consensus.Install, From: 2, To: id, Term: 2, LogTerm: 2, Index: index}
+		m.Config = &membership.Config{Term: 2, Index: index, Voters: []membership.ID{id, 2, 3}}
+		if save, err = e.Offer(m); save {
+			e.Install(m, kv.New(), true)
+		}
+		e.Flush()
+		return save, err
+	}
+	move := func(members ...placement.NodeID) membership.Target {
+		next := e.Map.Next()
+		next.Groups[0] = placement.Group{Members: members, Epoch: next.Version}
+		e.SetMap(next)
+		return membership.Target{Epoch: next.Version, Nodes: members}
+	}
+	if save, err := offer(9); !save {
+		t.Fatalf("the first replica takes none: %v", err)
+	}
+	without := membership.Config{Term: 2, Index: 10, Voters: []membership.ID{2, 3}, Target: move(2, 3)}
+	resigns := consensus.Message{Kind: consensus.Ask, From: 2, To: 1}
+	_ = e.Receive(2, frameOf(resigns, consensus.Message{Kind: consensus.Report, From: 2, To: 1, Config: &without}))
+	e.Flush()
+	e.Begin(Time{Monotonic: e.NextTick()})
+	if e.Flush(); e.Group(0) != nil {
+		t.Fatal("the first replica has not left")
+	}
+	move(1, 2, 3)
+
+	waits := func(until string) {
+		t.Helper()
+		for _, index := range []uint64{9, 5} {
+			if save, err := offer(index); save || err == nil {
+				t.Fatalf("one of index %d is saved, or will not be sent again, before %s", index, until)
+			}
+		}
+	}
+	waits("the first replica's end is synced")
+	s.sync(s.appended)
+	for _, index := range s.discarded {
+		waits("its files are gone")
+		e.Discarded(0, index)
+	}
+	if save, err := offer(5); !save || !slices.Contains(s.discarded, 10) {
+		t.Errorf("none is saved once those before %v are gone: %v", s.discarded, err)
+	}
+	for _, f := range []file{{0, 5}, {0, 6}, {1, 4}} {
+		if e.doomed(f) {
+			t.Errorf("%+v waits for a discard that would leave it", f)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -26,6 +27,15 @@ func (s *Status) Condition() Condition {
 		return Condition{}
 	}
 	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Unreached, s.Restored}
+}
+
+// lateAfter is just over the most that a voter is allowed, and leaves time to say so before the Deadline.
+const lateAfter = 1400 * time.Millisecond
+
+// keepsWaiting sees what the replica cannot. That times one entry or round at a time, and a request may wait for several in a row.
+func (g *Group) keepsWaiting() bool {
+	due := g.host.Now() + Deadline - lateAfter
+	return g.decided.overdue(due) || g.waiting.overdue(due) || g.unconfirmed().overdue(due)
 }
 
 // Serves reports whether the group would take any client's write.

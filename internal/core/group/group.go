@@ -262,7 +262,11 @@ type Counts struct {
 
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
-	return Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
+	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
+	if g.keepsWaiting() {
+		s.Margin.Commits, s.Margin.Spare = false, 0
+	}
+	return s
 }
 
 // Stored is a group as read from the disk.

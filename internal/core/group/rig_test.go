@@ -26,6 +26,7 @@ type rig struct {
 	leases bool
 	full   bool
 	thin   bool
+	stores bool
 	walls  [5]int64
 	sync   time.Duration
 
@@ -71,7 +72,7 @@ func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false 
 func (r *rig) Zone(placement.NodeID) string { return "" }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {
-	return consensus.Health{Linked: !r.unlinked[node], Fit: true, Leases: r.leases, Wall: r.walls[node], Local: r.sync}
+	return consensus.Health{Linked: !r.unlinked[node], Stores: r.stores, Fit: true, Leases: r.leases, Wall: r.walls[node], Local: r.sync}
 }
 
 func (r *rig) Send(m *consensus.Message) {

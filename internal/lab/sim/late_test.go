@@ -35,10 +35,11 @@ func lateFramesFollow(t *testing.T, seeds uint64) {
 	})
 }
 
-// The leader's uplink is throttled, and then round trips grow to 400 ms.
+// The runs that showed B110. Any change to the core makes a seed another run.
 func TestASeedInWhichALeaderIsLateToSayThatAWriteWaits(t *testing.T) {
-	known.Sometimes(t, 110, `false comfort`)
-	if _, err := Run(7400002004, audience()); err != nil {
-		t.Errorf("%.100v", err)
+	for _, seed := range []uint64{7400002004, 8100030309} {
+		if _, err := Run(seed, audience()); err != nil {
+			t.Error(err)
+		}
 	}
 }

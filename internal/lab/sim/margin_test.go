@@ -186,3 +186,26 @@ func TestAVoterThatCatchesUpOnSlowDisksIsSoonCountedOn(t *testing.T) {
 		stop()
 	})
 }
+
+// A read's round is confirmed just in time. A write that changes nothing has waited nearly as long for the next (B110).
+func TestAWriteIsLateThoughARoundWasJustConfirmed(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.steady = true
+		each(func(m *machine) { m.syncTime = 500 * ms }, c.machines...)
+		c.busy(c.n1, 3)
+		c.wait(2 * sec)
+		c.watchSignals()
+		c.hold(kind(consensus.ConfirmReply))
+		read := c.begin(c.n1, reading)
+		c.wait(50 * ms)
+		confirmFirst := c.take()
+		c.begin(c.n1, history.Op{Kind: history.Del, Keys: theKey})
+		c.wait(1100 * ms)
+		confirmFirst()
+		c.wait(50 * ms)
+		c.expect(read.Answered() && c.margin().Commits, "the script is stuck: the first round was late")
+		c.wait(sec)
+		c.release()
+		c.says(2)
+	})
+}

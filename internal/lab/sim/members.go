@@ -16,12 +16,12 @@ import (
 
 // A proposal is a change of members that some log has held.
 type proposal struct {
-	index                  uint64
+	term, index            uint64
 	adds, addsToo, removes membership.ID // voters; 0 for none
 }
 
 func (s *simulation) noteProposal(from *process, g int, e *pb.Entry) {
-	change, p := &pb.ConfChangeV2{}, proposal{index: e.GetIndex()}
+	change, p := &pb.ConfChangeV2{}, proposal{term: e.GetTerm(), index: e.GetIndex()}
 	if err := proto.Unmarshal(e.Data, change); err != nil {
 		s.violated("%v proposed a bad change: %v", from, err)
 	}

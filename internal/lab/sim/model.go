@@ -1,6 +1,11 @@
 package sim
 
-import "github.com/harrowgate/tappet/internal/core/recovery"
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
 
 // The fault model. Any machine may be killed, paused, cut off or lose power at
 // any moment, all of them together too. Only harm to what a disk had synced is limited:
@@ -130,9 +135,14 @@ func (m *machine) recovered() bool {
 		if status := r.Status(); !status.Voting || !status.Settled || r.Replica().Applied().Term != status.Term {
 			return false
 		}
-		if m.returnedAt != nil && r.Replica().Applied().Index <= m.returnedAt[g] {
+		if m.returnedAt != nil && (r.Replica().Applied().Index <= m.returnedAt[g] || m.sim.ledgers[g].hasChangeBeyond(r.Replica())) {
 			return false
 		}
 	}
 	return true
+}
+
+// hasChangeBeyond reports whether the replica lacks a change of its own term. That may record its copy, and so disown it though it is not committed (R5).
+func (l *ledger) hasChangeBeyond(r *consensus.Replica) bool {
+	return slices.ContainsFunc(l.proposals, func(p proposal) bool { return p.term == r.Term() && p.index > r.LogEnd().Index })
 }

@@ -1,15 +1,44 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
-// Of four nodes, n3 learns that a copy of its disk has run elsewhere only once n4 has moved too.
+// The run that first showed B109. Any change to the core makes the seed another run.
 func TestASeedInWhichADiskIsDisownedJustAfterAnotherMoves(t *testing.T) {
-	known.Sometimes(t, 109, `a healed cluster did not settle`)
 	if _, err := Run(7300025328, audience()); err != nil {
-		t.Errorf("%.100v", err)
+		t.Error(err)
 	}
+}
+
+// n3 goes back to a directory with a write that is then committed. The next entry records its copy, and cannot be (B109).
+func TestADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy(t *testing.T) {
+	scenario(t, with(five, func(s *settings) { s.nodes = 4 }), func(c stage) {
+		c.hold(kind(consensus.AppendReply))
+		write := c.begin(c.n1, setting("before the move"))
+		c.wait(20 * ms)
+		commit := c.take()
+		c.release()
+		c.n2.diskHangs = true
+
+		c.n3.kill()
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+		c.n3.restartWith(newDirectory())
+		var entries pattern = func(m *consensus.Message) bool { return len(m.Entries) > 0 }
+		c.hold(kind(consensus.AppendReply).from(c.n2, c.n4), entries.to(c.n3))
+		c.await("the record", func() bool { return len(c.ledgers[0].proposals) > 0 })
+		c.n3.kill()
+		c.n3.fs.root.put(witnessRoot[1:], witness)
+		c.n3.swapDirectory(directory)
+		c.n3.noteReturn()
+		commit()
+		c.await("n3 to apply the write", func() bool { return write.Answered() && c.status(c.n3).Applied == c.status(c.n1).Commit })
+
+		c.expect(c.status(c.n3).Voting && slices.Contains(c.margin().Lacks, c.n3.id), "the script is stuck: n3 knows, or n1 counts on it")
+		c.expect(!c.n3.recovered(), "another disk may be lost while n3 counts for nothing")
+		c.release()
+	})
 }

@@ -200,7 +200,9 @@ func (p *process) Save(s *engine.Snapshot) {
 }
 
 func (p *process) Discard(group placement.GroupID, index uint64) {
-	p.onDisk(p.sim.upTo(10*p.syncTime), "discarding", func() error { return p.disk.DiscardSnapshots(group, index) }, func(error) {})
+	p.onDisk(p.sim.upTo(10*p.syncTime), "discarding", func() error { return p.disk.DiscardSnapshots(group, index) }, func(error) {
+		p.inbox = append(p.inbox, func() { p.engine.Discarded(group, index) }) // it can wait for the next turn
+	})
 }
 
 func (p *process) Send(to placement.NodeID, frame []byte) {

@@ -37,7 +37,10 @@ func (w world) Save(s *engine.Snapshot) {
 }
 
 func (w world) Discard(group placement.GroupID, index uint64) {
-	w.workers.Go(func() { w.failedIf(w.disk.DiscardSnapshots(group, index), "cannot delete an old snapshot", group) })
+	w.workers.Go(func() {
+		w.failedIf(w.disk.DiscardSnapshots(group, index), "cannot delete an old snapshot", group)
+		w.inbox.addEvent(func(e *engine.Engine) { e.Discarded(group, index) })
+	})
 }
 
 // failedIf carries on without what could not be done, unless the disk can no longer be trusted.
