@@ -52,7 +52,7 @@ links, since such a node cannot hear the others. It now applies to every cause, 
 
 Then two seeds in 61,000 showed what was wrong with choosing option 2 alone: it asks the sick node to act, and that node may be frozen. So we took
 option 1 as well. A leader's frame that was a second on the way is no sign of life. We thought that the old objection had gone, and dropped such frames whole.
-An independent review showed within minutes that it had not: a large frame on a thin link is always late, and was resent for ever. Its entries are now kept. This one rule covers for three older ones in their scenarios (`covered` in `internal/lab/sim/planted_test.go`). They act sooner, and we have
+An independent review showed within minutes that it had not: a large frame on a thin link is always late, and was resent for ever. Its entries are now kept. This one rule covers for three older ones in their scenarios (`covered` in `internal/lab/sim/planted/planted_test.go`). They act sooner, and we have
 not yet measured whether that is worth keeping them for.
 
 ## Not flapping

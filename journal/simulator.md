@@ -86,7 +86,7 @@ end with only a bare quorum left alive.
 | A suspect that confirms reads | 50 of 1,539 |
 | A leader that waits for suspects | 40 of 2,000 |
 
-(`go test ./internal/lab/sim -run TestHitRates -v -timeout 0 -hunt 2000`; a hunt stops at 50 failures, and the counts move with
+(`go test ./internal/lab/sim/planted -run TestHitRates -v -timeout 0 -hunt 2000`; a hunt stops at 50 failures, and the counts move with
 every change to the code.) CI requires the first three from random seeds. The missing snapshot is caught only by its scenario; we think
 that the next election hides it, and most spells hold one.
 
@@ -142,7 +142,7 @@ They are 3.5% of a profile of the seeds (`-cpuprofile`). In three pairs of runs 
 CPU time, at a load average of 26 on 32 cores; the last had 16 s of steal time, and the others 5 and 2.
 
 A guard ends a run before the harm, and would so hide whether a scenario still sets its trap. So the planted bugs are tried with the guards
-off, and `TestEachGuardCatchesAPlantedBug` tries each guard.
+off, and `planted.TestEachGuardCatchesAPlantedBug` tries each guard.
 
 They are as lenient as the model: an answer counts once it is sent, though it may never arrive, and a suspect counts if it started
 before the term did, heard of or not. They believe the standing on a message, and do not judge a leader's count of confirmations, or leases.

@@ -46,7 +46,7 @@ The same exercise showed two more things:
   chose among 60 groups, and a step strikes only the 12 that one node leads. Every group now always has a hold watched.
 
 Nine planted bugs are now each caught, by the promise that they break:
-`go test ./internal/lab/sim -run TestTortureCatchesPlantedBugs -tags torture`. The rest need a moment that only the simulator
+`go test ./internal/lab/sim/planted -run TestTortureCatchesPlantedBugs -tags torture`. The rest need a moment that only the simulator
 can arrange, or were not tried. Real processes keep their own time, so this test can miss, and is not part of CI. A read
 before the term's first commit has to land in the moment after an election, and went unnoticed in one run of five.
 The simulator's scenario for that bug is in CI, and does not depend on chance.

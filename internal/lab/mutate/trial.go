@@ -35,10 +35,7 @@ type trial struct {
 var kinds = []string{"a unit test", "a scenario", "a seed"}
 
 // notTrials are about the simulator itself, or are split up here.
-var notTrials = []string{
-	"TestSeeds", "TestASeedReplaysExactly", "TestPlantedBugsAreCaught", "TestRandomRunsFindTheBugsThatTheyOnceMissed", "TestHitRates",
-	"TestEachGuardCatchesAPlantedBug",
-}
+var notTrials = []string{"TestSeeds", "TestASeedReplaysExactly"}
 
 // buildTrials compiles each package's tests once, over the rewritten source.
 func buildTrials(scratch, overlay string) (trials []*trial, err error) {

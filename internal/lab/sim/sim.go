@@ -8,7 +8,7 @@
 // model.go, faults.go and backups.go say what may go wrong, and nemesis.go and
 // plots.go when. invariants.go, guards.go, members.go, service.go and settle.go say
 // what must hold anyway, and clocks.go has both for wall clocks. The tests add
-// scripted scenarios, and plant bugs to show that they would be noticed.
+// scripted scenarios, and package planted puts in bugs to show that they would be noticed.
 package sim
 
 import (

@@ -3,7 +3,7 @@
 // This measures how sharp torture is. It takes minutes and can miss by chance, so it is not part of the gate.
 // It caught all nine bugs. Give the tag after changing torture. See journal/torture.md.
 
-package sim
+package planted
 
 import (
 	"flag"
@@ -20,7 +20,7 @@ var checkerAlone = flag.Bool("checker-alone", false, "follow every run, and only
 
 // The bugs left out need a moment that only the simulator can arrange.
 func TestTortureCatchesPlantedBugs(t *testing.T) {
-	binary := buildWithPlantedBugs(t, "../../../cmd/tappet", "build")
+	binary := buildWithPlantedBugs(t, "../../../../cmd/tappet", "build")
 	for _, tc := range []struct{ bug, faults, flags, promise string }{
 		{"reads with no confirmation", "deposed-leader", "", "old data"},
 		// A leader that was paused in mid-sync may wake thinking its disk hung, and give up its lease.

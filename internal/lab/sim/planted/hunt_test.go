@@ -1,4 +1,4 @@
-package sim
+package planted
 
 import (
 	"flag"
@@ -63,7 +63,7 @@ var spreadBugs = []plantedBug{
 // An independent review found these three after 100,000 seeds had not. The rarest is now noticed by
 // about one seed in 300, so only a blunted nemesis can miss one in as many seeds as are allowed here.
 func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
-	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
 	t.Setenv("PLANTED_TOO", noGuards)
 	for bug, complaint := range map[string]string{
 		heirs:                                lost + "|" + stale + "|two leaders in a term",
@@ -80,7 +80,7 @@ func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
 }
 
 func TestEachGuardCatchesAPlantedBug(t *testing.T) {
-	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
 	for _, tc := range []struct{ bug, test, complaint string }{
 		{"a quorum that needs its suspect", "ThreeOfFiveCannotRuleOutARollback", "a win without a quorum"},
 		{"a suspect's acknowledgement shown in full", "ForgottenVote", "a commit without a quorum"},
@@ -100,12 +100,12 @@ func TestEachGuardCatchesAPlantedBug(t *testing.T) {
 
 // TestHitRates measures the nemesis, and requires nothing:
 //
-//	go test ./internal/lab/sim -run TestHitRates -v -timeout 0 -hunt 5000
+//	go test ./internal/lab/sim/planted -run TestHitRates -v -timeout 0 -hunt 5000
 func TestHitRates(t *testing.T) {
 	if *hunt == 0 {
 		return
 	}
-	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
 	for _, bug := range slices.CompactFunc(slices.Concat(spreadBugs, plantedBugs), func(a, b plantedBug) bool { return a.name == b.name }) {
 		t.Run(bug.name, func(t *testing.T) {
 			out, _ := runPlanted(binary, bug.name, "-test.run=^TestSeeds$", "-test.v", "-failures=50", fmt.Sprint("-seeds=", *hunt))

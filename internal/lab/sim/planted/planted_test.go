@@ -1,4 +1,4 @@
-package sim
+package planted
 
 import (
 	"cmp"
@@ -535,7 +535,7 @@ var covered = map[string]string{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	binary := buildWithPlantedBugs(t, ".", "test", "-c", "-vet=off")
+	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Setenv("PLANTED_TOO", cmp.Or(covered[bug.name], noGuards))

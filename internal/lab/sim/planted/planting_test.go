@@ -1,8 +1,12 @@
-package sim
+// Package planted puts bugs into a copy of the source, and requires that the simulator's tests catch them.
+// It is apart from those tests so that each package ends within Go's ten minutes on two cores.
+package planted
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +14,10 @@ import (
 	"strings"
 	"testing"
 )
+
+const simulator = ".."
+
+var first = flag.Uint64("first", 1, "the first seed, and the seed of each scenario")
 
 func runPlanted(binary, bug string, args ...string) (string, error) {
 	cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
@@ -20,7 +28,11 @@ func runPlanted(binary, bug string, args ...string) (string, error) {
 
 // buildWithPlantedBugs runs a go command that compiles a package over the altered copies.
 func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary string) {
-	internal, _ := filepath.Abs("../..")
+	internal, _ := filepath.Abs("../../..")
+	// Go repeats an earlier pass unless something that the test has looked at has changed.
+	if err := filepath.WalkDir(internal, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+		t.Fatal(err)
+	}
 	sources := map[string]string{}
 	for _, bug := range slices.Concat(plantedBugs, spreadBugs) {
 		name := filepath.Join(internal, bug.file)
