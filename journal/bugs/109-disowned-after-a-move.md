@@ -5,6 +5,7 @@
 **What happened.** n1's disk is full, and entries 29 to 39 wait. n3 moves to another machine, and the leader records that copy in entry 40. At 5.39 s n3 goes back to the directory that it left, which ends at 39.
 From then on it counts for nothing (R5), and the leader ignores it until the group has committed without it ([B42](42-disowned-too-soon.md)). At 5.78 s entries up to 39 are committed, and n3 applies them.
 The simulator takes n3 for recovered, and moves n4. So two of four are unsound, and the groups wait for an operator. The simulated one never vouches for a node that has left a directory behind.
+Seed 8100078616 did the same to a group of three at `5c4a30c`: its n3 ended at 98, and the record was entry 99.
 
 **Cause.** The judge was wrong, and the store right. The fault model harms a disk only while a majority is sound without it. The judge asked of a directory that had come back only that it apply an entry which was *committed* since.
 But these entries were *made* before, and n3 lacked the one that disowns it. [The model](../../spec/README.md#what-may-go-wrong) asks for an entry that was made since.

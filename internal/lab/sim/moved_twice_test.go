@@ -7,10 +7,12 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
-// The run that first showed B109. Any change to the core makes the seed another run.
+// The runs that showed B109. Any change to the core makes a seed another run.
 func TestASeedInWhichADiskIsDisownedJustAfterAnotherMoves(t *testing.T) {
-	if _, err := Run(7300025328, audience()); err != nil {
-		t.Error(err)
+	for _, seed := range []uint64{7300025328, 8100078616} {
+		if _, err := Run(seed, audience()); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
