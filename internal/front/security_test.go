@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -143,6 +145,9 @@ func TestStrangersHoldBoundedMemory(t *testing.T) {
 			before := heapBytes(t)
 			for range tc.connections {
 				stranger, err := net.Dial("tcp", r.addr)
+				for errors.Is(err, syscall.ECONNRESET) { // the port throws out some of so many, and may be quicker than the dial
+					stranger, err = net.Dial("tcp", r.addr)
+				}
 				must(t, err)
 				defer stranger.Close()
 				stranger.Write(tc.sent)

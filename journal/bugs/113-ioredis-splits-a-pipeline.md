@@ -10,6 +10,7 @@ They come back by `MOVED`, in any order. The bare code does the same. So does `M
 So [the example](../../examples/ioredis/store.mjs) has a subclass that leaves the command in its pipeline. ioredis then resends the pipeline whole, to one node, if all its errors are the same and no write has run. Otherwise it returns the errors.
 
 **Test.** `clients.TestTheNodeExampleKeepsAPipelinesOrder`, with the real client, for each of those errors, and also with `enableAutoPipelining`.
+The tester's script then had no wrong answer: all 30 of its pipelines, whose replies never fit, returned `TRYAGAIN`. Of 31,793 short ones through kills, pauses and splits, none was reordered.
 
 **Cost.** A program must copy the subclass. It rests on a field that ioredis does not document, so run the test before changing its version. More errors reach the caller: a pipeline over several slots gets its `MOVED`s, and one whose replies
 never fit gets its `TRYAGAIN`s, after 16 tries. Calls outside a `pipeline()` are still resent one by one, so await each before the next that must follow it.

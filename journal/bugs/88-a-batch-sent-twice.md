@@ -24,7 +24,8 @@ The guarantees promise that a write which is too large for the links is told why
 
 `TestAPipelineThatBeganBeforeTheClusterIsBarred` now requires the bare code for its first reply, which has half a command behind it.
 
-**Cost.** Such an error has no explanation, and go-redis no longer retries it, though it be for a lone command of 400 bytes. ioredis and redis-py return `TRYAGAIN:` to their callers, and an older Go client ends that write as unknown. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
+**Cost.** Such an error has no explanation, and go-redis no longer retries it, though it be for a lone command of 400 bytes. ioredis and redis-py return `TRYAGAIN:` to their callers, and an older Go client ends that write as unknown.
+Through 80 s of splits and kills, with values of 500 bytes to 1 MiB, go-redis and the example's loop made 37,930 writes. They met the bare code 164 times, and the slowest took 1.6 s; the Go client's took 1.4 s. A release of go-redis that matched the bare code would bring the bug back, and fail the first test.
 
 **Review.** Apart from those two finds, that tester saw the fix hold for `TRYAGAIN` and `LOADING`, with TLS, go-redis's `AutoPipeline`, pauses and restarts. It could not provoke `CLUSTERDOWN` at the head of a batch while other groups served.
 Its script for long batches then had no wrong answer in 1,330. It found the changed test as strict as before. Later versions of redis-py were not tried; for ioredis, see [B113](113-ioredis-splits-a-pipeline.md).
