@@ -156,7 +156,7 @@ func (m *Member) errBelongs() error {
 
 // successor returns the node that has this one's place, or nil. A namesake that is leaving has none to give back.
 func (m *Member) successor(v *placement.View) *placement.Node {
-	if n := v.Map.Named(m.config.Name); n != nil && n.ID != v.Self && n.State == placement.Active {
+	if n := v.Map.Named(m.config.Name); n != nil && n.ID != v.Self && n.State == placement.Active && !v.Map.Node(v.Self).Retired {
 		return n
 	}
 	return nil

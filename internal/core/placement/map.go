@@ -57,6 +57,8 @@ type Node struct {
 	Zone  string `json:"zone,omitempty"`
 	Cell  int    `json:"cell"` // from 1; 0 while it has none
 	State State  `json:"state,omitempty"`
+	// Retired says that an operator has removed its name. Whoever bears that later is no successor, and owes it no place.
+	Retired bool `json:"retired,omitempty"`
 	// Addrs are the addresses last recorded. A View has the current ones.
 	Addrs
 	// Nonce names the process that made the directory a node. No other can take this place.

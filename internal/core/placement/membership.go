@@ -48,6 +48,7 @@ func (m *Map) Add(n Node) error {
 func (m *Map) Replace(old, by NodeID) {
 	from, to := m.Node(old), m.Node(by)
 	to.Zone, to.Cell, to.State, from.State = cmp.Or(to.Zone, from.Zone), from.Cell, from.State, Leaving
+	to.Retired = from.Retired
 	for _, id := range m.GroupsOn(old) {
 		g := &m.Groups[id]
 		g.Former, g.Members, g.Epoch = g.Holders(), append(without(g.Members, old), by), m.Version
@@ -92,5 +93,10 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 		}
 	}
 	m.Nodes = after.Nodes
+	for i, n := range m.Nodes {
+		if n.Name == m.Node(id).Name { // also those that it had replaced
+			m.Nodes[i].Retired = true
+		}
+	}
 	return nil
 }

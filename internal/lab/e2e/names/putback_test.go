@@ -194,3 +194,25 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 		}
 	})
 }
+
+// A name is removed, and later given to a new machine, which is then down. Two old directories bore it, of which the first was replaced by the second.
+func TestARetiredNodeDoesNotOustALaterNamesake(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Groups: 6})
+	via, replaced := c.Nodes[0], c.Nodes[4]
+	replaced.Kill()
+	retired := takeOver(t, c, replaced)
+	e2e.AwaitStatus(t, via, e2e.SettledOn(5))
+	_, err := c.Tappet(t.Context(), "node", "remove", via.Addr, retired.Name)
+	e2e.NoError(t, err)
+	exitsSaying(t, retired, "was removed")
+
+	later := takeOver(t, c, retired)
+	e2e.AwaitStatus(t, via, e2e.SettledOn(5))
+	later.Kill()
+	for _, old := range []*lab.Node{retired, replaced} {
+		e2e.NoError(t, old.Start())
+		exitsSaying(t, old, "was removed")
+	}
+	e2e.NoError(t, later.Start())
+	e2e.AwaitStatus(t, via, func(s *admin.Status) bool { return e2e.SettledOn(5)(s) && s.Nodes[4].ID == 7 })
+}
