@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 // answering is a Dial that leads to a node that answers so.
@@ -41,7 +42,7 @@ func TestANodeThatIsLetInCanRestartWithItsFlags(t *testing.T) {
 				if h.Change.Join != nil {
 					return answer{Error: "group 0 has no leader"}
 				}
-				return answer{Map: offered.Encode(), MayKeep: true}
+				return answer{Streams: peer.Version, Map: offered.Encode(), MayKeep: true}
 			})
 			if err := m.join(t.Context(), "seed"); closed(m.admitted) != fits || !fits && !strings.Contains(err.Error(), "zone") {
 				t.Errorf("in zone %q, with the store of %v, joining gives %v", zone, owner, err)
@@ -83,4 +84,37 @@ func TestTheSuccessorOfANodeThatIsLeavingLeavesOnce(t *testing.T) {
 			t.Errorf("it ends with %v", err)
 		}
 	})
+}
+
+// Earlier builds name no version.
+var otherVersions = []int{0, peer.Version - 1, peer.Version + 1}
+
+func TestANodeJoinsNoClusterOfAnotherBuildAndFoundsNoneBesideIt(t *testing.T) {
+	for _, version := range otherVersions {
+		m, offered := open(t, t.TempDir()), foundWith(t, "")
+		m.config.Dial = answering(func(h hello) answer {
+			if h.Change.Join != nil {
+				t.Errorf("it asks a cluster of version %d for a place", version)
+			}
+			return answer{Streams: version, Map: offered.Encode()}
+		})
+		if err := m.join(t.Context(), "seed"); err != errOtherBuild || m.identity().Formers.Outlive(nil) == nil {
+			t.Errorf("with version %d it answers %v, and has %+v", version, err, m.identity())
+		}
+	}
+}
+
+func TestANodeOfAnotherBuildIsGivenNoPlace(t *testing.T) {
+	m := open(t, t.TempDir())
+	if err := m.admit(foundWith(t, m.nonce)); err != nil {
+		t.Fatal(err)
+	}
+	for _, version := range otherVersions {
+		for _, h := range []hello{{Keep: 2}, {Change: m.joining(m.admission.Map, 0)}} {
+			h.Purpose, h.Streams = forChange, version
+			if _, err := m.consider(t.Context(), &h); err != errOtherBuild {
+				t.Errorf("%+v gets %v", h, err)
+			}
+		}
+	}
 }

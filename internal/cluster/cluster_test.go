@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 func open(t *testing.T, dir string) *Member {
@@ -115,7 +116,7 @@ func TestADirectoryWithDataNeverJoinsAsNew(t *testing.T) {
 				if gossip.ReadFrame(far, &h, helloBytesMax) != nil || h.Change.Join != nil {
 					t.Errorf("%s asked to join", name)
 				}
-				_ = gossip.WriteFrame(far, answer{Map: foundWith(t, "").Encode()})
+				_ = gossip.WriteFrame(far, answer{Streams: peer.Version, Map: foundWith(t, "").Encode()})
 			}()
 			return near, nil
 		}
@@ -150,7 +151,7 @@ func TestCallingAFounderBackForgetsNoSurvivor(t *testing.T) {
 		near, far := net.Pipe()
 		go func() {
 			if gossip.ReadFrame(far, new(hello), helloBytesMax) == nil {
-				_ = gossip.WriteFrame(far, answer{Map: first.Encode()})
+				_ = gossip.WriteFrame(far, answer{Streams: peer.Version, Map: first.Encode()})
 			}
 		}()
 		return near, nil

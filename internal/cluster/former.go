@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 // An empty node cannot tell whether it is new or has been wiped. So it founds no cluster
@@ -87,11 +87,19 @@ func (m *Member) called(h *hello) {
 	}
 }
 
-// offerFrom asks a node for its map.
+// offerFrom asks a node for its map. A cluster of another build cannot be joined, but keeps this node from founding one all the same.
 func (m *Member) offerFrom(ctx context.Context, addr string) (*placement.Map, error) {
-	offered, err := m.ask(ctx, addr, 0, controller.Change{})
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forChange})
+	if err != nil {
+		return nil, err
+	}
+	conn.Close()
+	offered, err := placement.Decode(a.Map)
 	if err == nil && m.place(offered) == nil {
 		m.missedBy.note(Former{offered.Cluster, offered.Present()}, true)
+	}
+	if err == nil && a.Streams != peer.Version {
+		return nil, errOtherBuild
 	}
 	return offered, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 // Every connection to the peer port opens with a hello and its answer. So one
@@ -34,6 +35,7 @@ const (
 
 type hello struct {
 	Protocol  int               `json:"protocol"`
+	Streams   int               `json:"streams,omitempty"` // the version of what follows forRaft
 	Purpose   purpose           `json:"purpose"`
 	Cluster   string            `json:"cluster,omitempty"` // none from a node that asks to join
 	Tip       tip               `json:"tip,omitzero"`
@@ -53,6 +55,7 @@ type hello struct {
 type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
+	Streams int              `json:"streams,omitempty"` // as in a hello
 	Node    placement.NodeID `json:"node,omitempty"`
 	Addr    string           `json:"addr,omitempty"`   // the one that the node advertises
 	Map     []byte           `json:"map,omitempty"`    // after a change
@@ -66,8 +69,9 @@ type answer struct {
 }
 
 var (
-	errNoCluster = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
-	errStarting  = errors.New("the node is still reading its disk")
+	errNoCluster  = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
+	errStarting   = errors.New("the node is still reading its disk")
+	errOtherBuild = errors.New("the cluster runs a build with another peer protocol; run one version of Tappet on all nodes")
 )
 
 // Serve answers the peer port until ctx ends.
@@ -98,6 +102,7 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
 			a.Second, _ = errors.AsType[Second](err)
 		}
+		a.Streams = peer.Version
 		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
 			a.Tip = tipOf(v.Map)
 		}
@@ -181,6 +186,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
+	case h.Cluster == "" && h.Streams != peer.Version && (h.Change.Join != nil || h.Keep != 0):
+		return answer{}, errOtherBuild // it may have the map all the same, or it might found a second cluster
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
@@ -198,7 +205,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 
 // dial connects to a peer port and says hello. The caller closes the connection.
 func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answer, error) {
-	h.Protocol, h.FromAddr = protocol, m.config.Addrs.Peer
+	h.Protocol, h.Streams, h.FromAddr = protocol, peer.Version, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
 		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
 		h.FromNonce = v.Map.Node(v.Self).Nonce

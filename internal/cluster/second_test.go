@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 func TestANodeThatIsCalledByAnotherNameFoundsNoCluster(t *testing.T) {
@@ -38,7 +39,7 @@ func TestANodeWhoseSeedHasAClusterFoundsNone(t *testing.T) {
 		near, far := net.Pipe()
 		go func() {
 			if gossip.ReadFrame(far, new(hello), helloBytesMax) == nil && addr == "survivor" {
-				_ = gossip.WriteFrame(far, answer{Map: old.Encode()})
+				_ = gossip.WriteFrame(far, answer{Streams: peer.Version, Map: old.Encode()})
 			}
 		}()
 		return near, nil

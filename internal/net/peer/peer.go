@@ -27,7 +27,7 @@ import (
 // node. The version covers everything that follows, down to the messages.
 const (
 	magic      = "tappet"
-	version    = 9
+	Version    = 9
 	helloBytes = len(magic) + 4
 
 	forFrames, forBulk = 1, 2
@@ -107,8 +107,8 @@ func (t *Transport) greet(conn net.Conn) error {
 	switch {
 	case string(hello[:len(magic)]) != magic:
 		return fmt.Errorf("%w: not a Tappet node", wire.ErrMalformed)
-	case rest[0] != version:
-		return fmt.Errorf("%w: it speaks version %d of the peer protocol, and this node only %d", wire.ErrMalformed, rest[0], version)
+	case rest[0] != Version:
+		return fmt.Errorf("%w: it speaks version %d of the peer protocol, and this node only %d", wire.ErrMalformed, rest[0], Version)
 	case rest[1] == forBulk:
 		return t.receiveBulk(from, patient{conn})
 	}
@@ -140,7 +140,7 @@ func (t *Transport) connect(to placement.NodeID, purpose byte) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), version, purpose), uint16(t.Self))
+	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), Version, purpose), uint16(t.Self))
 	if _, err := (patient{conn}).Write(hello); err != nil {
 		conn.Close()
 		return nil, err

@@ -213,7 +213,7 @@ func TestOneSendersBodiesDoNotKeepOutAnothers(t *testing.T) {
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
 	speaking := func(v byte) string { return magic + string([]byte{v, forFrames, 1, 0}) }
-	for _, hello := range []string{"GET / HTTP", speaking(version - 1), speaking(version + 1)} {
+	for _, hello := range []string{"GET / HTTP", speaking(Version - 1), speaking(Version + 1)} {
 		conn, _ := p.sender.Dial(t.Context(), 2)
 		conn.SetDeadline(time.Now().Add(10 * time.Second))
 		conn.Write(appendFrame([]byte(hello), []byte("forged")))
