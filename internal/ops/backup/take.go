@@ -10,6 +10,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,11 +37,14 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 	sums := make([]string, m.Groups)
 	origins := make([]kv.BackupID, m.Groups)
 	var keys atomic.Int64
+	var copies turns
 	err = eachGroup(ctx, 1, m.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
 		name, sum := fileOf(group), &sums[group-1]
-		err := l.at(ctx, group, func(leader string) (err error) {
-			*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, m.Cluster, group, w) })
-			return err
+		err := l.at(ctx, group, func(leader string) error {
+			return copies.run(func() (err error) {
+				*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, m.Cluster, group, w) })
+				return err
+			})
 		})
 		if err != nil {
 			return err
@@ -68,6 +73,22 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 		return nil, fmt.Errorf("%w; %s is unfinished, so delete it and try again", err, dir)
 	}
 	return m, nil
+}
+
+// turns lets a backup's copies run side by side. One that a node has no room for waits for the others,
+// and then runs alone: to keep asking would use up its patience.
+type turns struct{ sync.RWMutex }
+
+func (t *turns) run(copyGroup func() error) error {
+	t.RLock()
+	err := copyGroup()
+	t.RUnlock()
+	if err == nil || !strings.HasSuffix(err.Error(), errOneAtATime.Error()) {
+		return err
+	}
+	t.Lock()
+	defer t.Unlock()
+	return copyGroup()
 }
 
 // otherCluster ends a backup, as the groups that it has yet to copy may be gone.

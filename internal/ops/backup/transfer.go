@@ -20,6 +20,8 @@ const (
 	transferIdleMax = 10 * time.Second
 )
 
+var errOneAtATime = errors.New("the node is short of memory, and copies one group at a time")
+
 // A transfer is a frozen group that is being read. It keeps its latest
 // chunk, the last one too, as the network may have repeated the request for it.
 type transfer struct {
@@ -78,7 +80,7 @@ func (a *Agent) addTransfer(name string, write func(io.Writer) error) error {
 	case a.transfers[name] != nil: // a copy of the request was quicker
 		return nil
 	case a.ShortOfMemory() && underWay > 0:
-		return errors.New("the node is short of memory, and copies one group at a time")
+		return errOneAtATime
 	case underWay >= transfersMax:
 		return errors.New("too many backups are under way")
 	case len(a.transfers) >= transfersMax:

@@ -13,7 +13,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -49,13 +51,17 @@ func sound(request []byte, deliver func([]byte) (any, error)) (any, error) { ret
 
 // startNode returns the address of a cluster's only node, each of whose groups holds all the seats.
 func startNode(t *testing.T, groups int, through network) string {
+	return startNodeWith(t, groups, through, func() bool { return false })
+}
+
+func startNodeWith(t *testing.T, groups int, through network, shortOfMemory func() bool) string {
 	state := kv.New()
 	for i := range seats {
 		set := command.Command{Verb: command.Set, Keys: [][]byte{fmt.Appendf(nil, "{t}:seat:%05d", i)}, Values: [][]byte{fmt.Appendf(nil, "sold:%041d", i)}}
 		commandtest.Run(state, set.Append(nil), 0, new(command.Reply))
 	}
 	store, view := frozenStore{frozen: state.Freeze()}, &placement.View{Map: &placement.Map{Cluster: "c"}}
-	agent := &Agent{Store: func() front.Store { return store }, View: func() *placement.View { return view }, ShortOfMemory: func() bool { return false }}
+	agent := &Agent{Store: func() front.Store { return store }, View: func() *placement.View { return view }, ShortOfMemory: shortOfMemory}
 
 	port, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -85,6 +91,24 @@ func startNode(t *testing.T, groups int, through network) string {
 		}
 	}()
 	return port.Addr().String()
+}
+
+// Each refusal costs patience, so their number must not grow with the time that the first copy takes.
+func TestACopyWaitsItsTurnAtANodeThatIsShortOfMemory(t *testing.T) {
+	var refusals atomic.Int32
+	var slowed atomic.Bool
+	addr := startNodeWith(t, groupsAtOnce, func(request []byte, deliver func([]byte) (any, error)) (any, error) {
+		answer, err := deliver(request)
+		if err != nil {
+			refusals.Add(1)
+		} else if !slowed.Swap(true) {
+			time.Sleep(10 * retryEvery)
+		}
+		return answer, err
+	}, func() bool { return true })
+	if _, err := Take(t.Context(), admin.Admin{}, addr, t.TempDir()); err != nil || refusals.Load() > groupsAtOnce {
+		t.Errorf("after %d refusals: %v", refusals.Load(), err)
+	}
 }
 
 // Before each request come a copy of it, and late copies of its transfer's earlier ones.
