@@ -76,3 +76,17 @@ func TestTheServiceLeavesARemovedNodeDown(t *testing.T) {
 		t.Errorf("the unit would start it again: %v", c.Crashed())
 	}
 }
+
+// The later steps give the nodes no new users, so the new directory must have the ones that they know.
+func TestTheDocumentedMoveToANewAuthorityKeepsItsUsers(t *testing.T) {
+	doc, err := os.ReadFile("../../../../docs/operating.md")
+	e2e.NoError(t, err)
+	step := regexp.MustCompile("(?s)To move to a new authority.*?`(.*?)`").FindSubmatch(doc)[1]
+	sh := exec.Command("sh", "-ec", `tappet() { "$0" "$@"; }; tappet credentials new secrets localhost
+		`+strings.Replace(string(step), "HOST…", "localhost", 1)+`
+		diff secrets/node/users fresh/node/users; diff -r secrets/logins fresh/logins`, e2e.Binary)
+	sh.Dir = t.TempDir()
+	if out, err := sh.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
