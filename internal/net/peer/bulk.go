@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -19,6 +22,15 @@ const (
 	largeBulksMax = 2        // but for so many, which may be of any size
 )
 
+// A group may have no majority until its snapshot has arrived. Meanwhile the sender makes no other, and the receiver may
+// have no room for one. So both must give up a connection that has died without a word, in time to try again within the 5 s.
+const bulkSilenceMax = 3 * time.Second
+
+func endWhenSilent(conn net.Conn) {
+	socket, _ := poll.Under(conn)
+	tcp.EndWhenSilent(socket.Conn, bulkSilenceMax)
+}
+
 // SendBulk sends a head that would fit a frame and a body of any size, and returns once the
 // other node has accepted them. It may be called from any goroutine.
 func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) error {
@@ -28,6 +40,7 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 	}
 	defer conn.Close()
 	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
+	endWhenSilent(conn)
 	known, _ := t.baselines.LoadOrStore(to, new(baseline))
 	c := &window{conn: patient{conn}, baseline: known.(*baseline)}
 	if err := wire.WriteChecked(c, "head", bytes.NewReader(head)); err != nil {
@@ -40,6 +53,7 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 }
 
 func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
+	endWhenSilent(conn.Conn)
 	known, _ := t.rooms.LoadOrStore(from, newRoom())
 	room := known.(*room)
 	select {

@@ -6,8 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 )
 
 func hasten(string, string, syscall.RawConn) error { return nil }
+
+// EndWhenSilent needs Linux.
+func EndWhenSilent(net.Conn, time.Duration) {}
 
 func ignore(net.Listener, []netip.Prefix) {}

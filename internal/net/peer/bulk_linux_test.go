@@ -1,0 +1,102 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// sendBulkTo sends a body of two chunks to a receiver that takes the connection and does as it likes.
+func sendBulkTo(t *testing.T, receive func(*net.TCPConn)) error {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	return New(t.Context(), Config{Dial: func(ctx context.Context, _ placement.NodeID) (net.Conn, error) {
+		near, err := new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
+		if err != nil {
+			return nil, err
+		}
+		far, err := l.AcceptTCP()
+		if err == nil {
+			t.Cleanup(func() { far.Close() })
+			receive(far)
+		}
+		return near, err
+	}}).SendBulk(2, nil, bytes.NewReader(make([]byte, 2*chunkBytes)))
+}
+
+// deafen has the kernel drop all that comes for the connection, as a dead machine would.
+func deafen(conn *net.TCPConn) {
+	raw, _ := conn.SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+	})
+}
+
+// The error shows that it was the kernel that gave up, and not the sender after its idleTimeout.
+func TestABulkConnectionThatDiesWithoutAWordIsGivenUp(t *testing.T) {
+	for name, receive := range map[string]func(*net.TCPConn){
+		"with bytes in flight": deafen,
+		"with none": func(conn *net.TCPConn) {
+			go func() {
+				_, _ = io.ReadFull(conn, make([]byte, helloBytes+chunkBytes))
+				time.Sleep(300 * time.Millisecond) // for TCP's acknowledgement
+				deafen(conn)
+			}()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := sendBulkTo(t, receive); !errors.Is(err, syscall.ETIMEDOUT) {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestASenderThatDiesWithoutAWordGivesUpItsRoom(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	near, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	far, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	deafen(near.(*net.TCPConn))
+	if err := New(t.Context(), Config{}).receiveBulk(1, patient{far}); !errors.Is(err, syscall.ETIMEDOUT) {
+		t.Error(err)
+	}
+}
+
+func TestAReceiverThatIsSlowToSaveIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	if err := sendBulkTo(t, func(conn *net.TCPConn) {
+		go func() {
+			_, _ = io.CopyN(io.Discard, &acknowledger{conn: conn}, 2*chunkBytes)
+			time.Sleep(bulkSilenceMax + 2*time.Second)
+			_, _ = conn.Write([]byte{bulkAccepted})
+		}()
+	}); err != nil {
+		t.Error(err)
+	}
+}
