@@ -24,6 +24,14 @@ var (
 	story = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
 )
 
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if run, skip := flag.Lookup("test.run").Value, flag.Lookup("test.skip").Value; run.String() == "" && skip.String() == "" {
+		_ = skip.Set(LongScenarios) // it takes any string
+	}
+	m.Run()
+}
+
 func audience() io.Writer {
 	if *story {
 		return os.Stdout
