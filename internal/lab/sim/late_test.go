@@ -37,7 +37,7 @@ func lateFramesFollow(t *testing.T, seeds uint64) {
 
 // The runs that showed B110. Any change to the core makes a seed another run.
 func TestASeedInWhichALeaderIsLateToSayThatAWriteWaits(t *testing.T) {
-	for _, seed := range []uint64{7400002004, 8100030309} {
+	for _, seed := range []uint64{7400002004, 8100030309, 8100124520} {
 		if _, err := Run(seed, audience()); err != nil {
 			t.Error(err)
 		}
