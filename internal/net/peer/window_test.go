@@ -1,9 +1,12 @@
 package peer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A bottleneck is a link with an endless buffer, and a receiver behind it. Each write must be a whole chunk.
@@ -58,4 +61,29 @@ func TestBulkFillsTheLinkAgainAfterTheRouteGetsLonger(t *testing.T) {
 			t.Errorf("32 MB still take %v", took)
 		}
 	})
+}
+
+// Both links are wide. Each way, one takes 100 ms, and the other from 20 to 100, drawn anew every 20 ms.
+func TestJitterCostsNoMoreThanItsLongestDelay(t *testing.T) {
+	known.Bug(t, 121, `with jitter`)
+	const ms = time.Millisecond
+	copyOver := func(delay func() time.Duration) (took time.Duration) {
+		synctest.Test(t, func(*testing.T) {
+			link, chunk := bottleneck{perChunk: ms / 4}, make([]byte, chunkBytes)
+			start, w, drawnAt := time.Now(), &window{conn: &link, baseline: new(baseline)}, time.Time{}
+			for range 1000 {
+				if time.Since(drawnAt) >= 20*ms {
+					link.roundTrip, drawnAt = delay()+delay(), time.Now()
+				}
+				_, _ = w.Write(chunk)
+			}
+			took = time.Since(start)
+		})
+		return took
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	steady := copyOver(func() time.Duration { return 100 * ms })
+	if took := copyOver(func() time.Duration { return time.Duration(20+random.IntN(81)) * ms }); took > 2*steady {
+		t.Errorf("32 MB take %v with jitter, and %v without", took, steady)
+	}
 }

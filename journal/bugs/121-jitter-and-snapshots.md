@@ -1,0 +1,18 @@
+# B121: jitter shrinks a snapshot's window
+
+**How it showed.** Found by an independent tester of the core. Over wide links whose delay each way varied from 20 to 100 ms, a node needed 80 to 85 s to catch up on 30 groups of 7 MB. At a steady 100 ms it needed 19.
+Six groups of 4 MB that had no majority without it served after 9 to 12 s, against 5.3. No answer was wrong.
+
+**Cause.** The sender takes any round trip that is 25 ms above the quickest of the last minute for a queue of its own making. With more jitter than that, it keeps only a chunk or two in flight.
+
+**Still open.** `peer.TestJitterCostsNoMoreThanItsLongestDelay` is marked: 32 MB take 76 s, against 5.8.
+
+**Tried.** The sender went by the quickest of its last few trips, as jitter seldom makes all of them long.
+
+| Trips | With jitter | Longest queue on a link of 9 Mbit/s, where 100 ms are allowed |
+|---|---|---|
+| 4 | 41 s | within that |
+| 8 | 24 s | 209 ms |
+| 32 | under 12 s | 779 ms |
+
+What mends it also hides a real queue, behind which every vote and write then waits. A true mend must drain the link now and then to tell the two apart, as [the links for frames](39-queues-feed-themselves.md) do.
