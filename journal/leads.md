@@ -54,6 +54,7 @@ What was seen once, and what became of it.
 - **A replica that is replaced might rest on a file that a pending discard then removes.** It could, if an operator had made the group's history shorter: [B112](bugs/112-a-pending-discard.md). A stuck first copy has no part in it.
   That such a copy holds up its group's checkpoints is no bug, by reading. The snapshot is all in memory by then, so only the node's own disk can hold it up, as it can any checkpoint. The log is kept meanwhile.
 - **After `node remove`, `tappet dev` does not resume.** It starts every node that it made, and ends with the removed one's error, which says to delete that node's directory. With that done it resumed with its data, and the node joined anew. Left so.
+- **`tappet status` said that a node waits "for 2 of the group's 1 nodes".** By reading, that is a node that rebooted before it had become a voter of a group of one. The count is wrong, but the advice, to start the others, is right. Left so.
 
 ## Still to be tried
 
