@@ -6,6 +6,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log"
@@ -84,11 +85,18 @@ func confirm(ctx context.Context, store *redis.ClusterClient, seat, booking stri
 // Never twice: go-redis resends a write whose reply it missed. With one token on every attempt,
 // that is harmless, and so is this loop. If it gives up, the write may or may not have happened.
 func once(ctx context.Context, store *redis.ClusterClient, command, key string, args ...any) *redis.Cmd {
-	args = append([]any{"ONCE", key, uuid.Must(uuid.NewV7()).String(), command, key}, args...)
+	args = append([]any{"ONCE", key, token(), command, key}, args...)
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(50 * time.Millisecond) {
 		reply := store.Do(ctx, args...)
 		if err := reply.Err(); err == nil || err == redis.Nil || time.Now().After(deadline) {
 			return reply
 		}
 	}
+}
+
+// token makes a UUIDv7. Those of uuid.NewV7 never go back, so they would stay ahead of a clock that had once leapt, and be refused.
+func token() string {
+	id := uuid.New()
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|7<<12|uint64(id[7]))
+	return id.String()
 }

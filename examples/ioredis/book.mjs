@@ -5,8 +5,7 @@
 import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { v7 as uuid7 } from "uuid";
-import { Store, settings } from "./store.mjs";
+import { Store, newToken, settings } from "./store.mjs";
 
 const store = new Store(process.argv.slice(2), settings);
 store.on("error", (error) => console.error(error.message));
@@ -14,7 +13,7 @@ store.on("error", (error) => console.error(error.message));
 // Never twice: ioredis resends a write whose reply it missed. With one token on every attempt,
 // that is harmless, and so is this loop. If it gives up, the write may or may not have happened.
 async function once(attempt) {
-  const token = uuid7();
+  const token = newToken();
   for (const deadline = Date.now() + 10_000; ; await sleep(50)) {
     try {
       return await attempt(token);

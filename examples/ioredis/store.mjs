@@ -1,6 +1,10 @@
 // ioredis 6.1, set up for Tappet.
 
 import { Cluster } from "ioredis";
+import { v7 as uuid7 } from "uuid";
+
+// Unless it is given the time, uuid7 never goes back. It would stay ahead of a clock that had once leapt, and be refused.
+export const newToken = () => uuid7({ msecs: Date.now() });
 
 export const settings = {
   // Within 5 s: by default, ioredis waits for ever on a leader that has gone silent.

@@ -33,7 +33,7 @@ def connect():
 
 
 def uuid7():
-    """Python 3.14 has this as uuid.uuid7."""
+    """Unlike Python 3.14's uuid.uuid7, this follows a clock that has leapt and been set back."""
     millis = time.time_ns() // 1_000_000
     return uuid.UUID(int=millis << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62))
 

@@ -48,6 +48,19 @@ process.exit();`
 	}
 }
 
+func TestTheNodeExamplesTokensFollowAClockThatIsSetBack(t *testing.T) {
+	argv := nodeExample(t)
+	cmd := exec.CommandContext(t.Context(), argv[0], "--input-type=module", "-e", `
+import { newToken } from "./store.mjs";
+newToken();
+Date.now = () => 0x5678;
+console.log(newToken());`)
+	cmd.Dir, cmd.Stderr = filepath.Dir(argv[1]), t.Output()
+	if out, err := cmd.Output(); err != nil || !strings.HasPrefix(string(out), "00000000-5678-7") {
+		t.Errorf("the token is %s(%v)", out, err)
+	}
+}
+
 // refusingPipelines stands in for two nodes. Whichever leads the key turns one pipeline away with each refusal, and
 // then counts. With a MOVED, it hands the key to the other.
 func refusingPipelines(t *testing.T, refusals []string) (addr string) {
