@@ -202,6 +202,23 @@ func TestEveryAddressChanges(t *testing.T) {
 	})
 }
 
+// Two of three come back, each at an address that was another's, with no seed.
+func TestNodesFindEachOtherAtEachOthersAddresses(t *testing.T) {
+	for _, takes := range [][2]placement.NodeID{{2, 1}, {2, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 3)
+			for _, n := range w.m.Nodes {
+				w.nodes[n.ID].stop()
+			}
+			first := w.start(1, w.m.Node(takes[0]).Peer)
+			w.start(2, w.m.Node(takes[1]).Peer)
+			if time.Sleep(time.Minute); !first.News().Up[2] {
+				t.Errorf("at the addresses of %v, they have not met", takes)
+			}
+		})
+	}
+}
+
 func TestRestartWithClockSetBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 10)

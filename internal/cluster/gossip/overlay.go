@@ -121,19 +121,27 @@ func (g *Gossip) doubled(l *link) bool {
 // one whose neighbours are all gone, or have all moved.
 func (g *Gossip) search(heard *news.News) (addr string, id placement.NodeID) {
 	var down []placement.NodeID
-	seeds := slices.Clone(g.config.Seeds)
+	var recorded []string
+	taken := map[string]bool{}
 	for _, n := range heard.Map.Nodes {
 		if heard.Up[n.ID] {
-			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == heard.Addrs(n.ID).Peer })
+			taken[heard.Addrs(n.ID).Peer] = true
 		} else if n.State != placement.Removed {
 			down = append(down, n.ID)
 		}
+		if n.State != placement.Removed {
+			recorded = append(recorded, n.Peer)
+		}
 	}
+	isTaken := func(addr string) bool { return taken[addr] }
+	seeds, vacant := slices.DeleteFunc(slices.Clone(g.config.Seeds), isTaken), slices.DeleteFunc(recorded, isTaken)
 	switch {
 	case len(down) == 0:
 		return "", 0
 	case len(seeds) > 0 && rand.IntN(2) == 0:
 		return seeds[rand.IntN(len(seeds))], 0
+	case len(vacant) > 0 && rand.IntN(2) == 0: // nodes may have taken each other's addresses
+		return vacant[rand.IntN(len(vacant))], 0
 	}
 	id = down[rand.IntN(len(down))]
 	return heard.Addrs(id).Peer, id
