@@ -9,4 +9,7 @@ directory was started. After 12 s it had its place back, and the new machine exi
 
 **Test.** `names.TestARetiredNodeDoesNotOustALaterNamesake`, which also starts a directory that the retired one had replaced. The tester's script now ends with the retired node gone, and the new one in its place.
 
+**Review.** An independent tester found that `node remove n6@6`, of a node that was already being replaced, marked nothing. It now marks that node (`placement.TestRemovingANodeThatIsBeingReplacedRetiresItAlone`).
+Seven other orders of removal and replacement held, and a directory that is put back still gets its place.
+
 **Cost.** One more field in the map, which earlier builds ignore. Their maps do not have it, so a node that they removed is still taken for one that was replaced.

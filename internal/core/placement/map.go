@@ -57,7 +57,7 @@ type Node struct {
 	Zone  string `json:"zone,omitempty"`
 	Cell  int    `json:"cell"` // from 1; 0 while it has none
 	State State  `json:"state,omitempty"`
-	// Retired says that an operator has removed its name. Whoever bears that later is no successor, and owes it no place.
+	// Retired says that an operator has removed it, or its successor. Whoever bears its name from then on owes it no place.
 	Retired bool `json:"retired,omitempty"`
 	// Addrs are the addresses last recorded. A View has the current ones.
 	Addrs

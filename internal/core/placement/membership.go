@@ -67,8 +67,12 @@ func (m *Map) Replace(old, by NodeID) {
 // has come nor whose disk is full, so word gives a group's leader's: whether it works, and which voters it lacks.
 func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lacks []NodeID)) error {
 	id, err := m.Find(name)
-	if err != nil || m.Node(id).State == Leaving {
+	if err != nil {
 		return err
+	}
+	if n := m.Node(id); n.State == Leaving { // its successor, if it has one, stays
+		n.Retired = true
+		return nil
 	}
 	if len(m.active()) == 1 {
 		return fmt.Errorf("%s is the last node", name)

@@ -57,6 +57,18 @@ func TestDeadNewcomersCanBeRemoved(t *testing.T) {
 	}
 }
 
+func TestRemovingANodeThatIsBeingReplacedRetiresItAlone(t *testing.T) {
+	m := found(t, 5, 3, 10).Next()
+	name := m.Node(1).Name
+	if err := m.Add(Node{Name: name}); err != nil {
+		t.Fatal(err)
+	}
+	m.Replace(1, 6)
+	if err := m.Retire(name+"@1", viewWithDown(m, 1), allCommit); err != nil || !m.Node(1).Retired || m.Node(6).Retired || m.Node(6).State != Active {
+		t.Errorf("%v: %+v", err, m.Nodes)
+	}
+}
+
 func TestRetireRefusesAmidMovesToo(t *testing.T) {
 	m, dead := stranded(t, 5, 5)
 	if m.Retire("new0", viewWithDown(m, dead...), noneCommits) == nil {
