@@ -8,4 +8,7 @@
 
 **Test.** `backup.TestACopyWaitsItsTurnAtANodeThatIsShortOfMemory`. The tester's script now saves its backup.
 
+**Review.** An independent tester found that it still waited for itself after a broken connection. The node kept the abandoned copy for 10 s, so two such faults used up the patience.
+A new try now names those that it gives up (`backup.TestACopyThatBrokeOffTakesUpNoRoom`), and that script saves its backup too.
+
 **Cost.** While such a copy runs, the backup reads from no other node. A second backup at the same time can still fail in this way, and says so.

@@ -40,6 +40,8 @@ type chunkRequest struct {
 	Begin    string `json:"begin,omitempty"`
 	Transfer string `json:"transfer,omitempty"`
 	Number   int    `json:"number,omitempty"` // of the chunk, from 0
+	// Abandons names the caller's earlier tries, which would take up room until they timed out.
+	Abandons []string `json:"abandons,omitempty"`
 }
 
 type chunk struct {
@@ -81,6 +83,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 }
 
 func (a *Agent) begin(req chunkRequest) error {
+	a.drop(req.Abandons...)
 	requests, err := a.submit(req.Group, (&command.Command{Verb: command.Freeze}).Append(nil))
 	if err != nil {
 		return err

@@ -40,9 +40,12 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 	var copies turns
 	err = eachGroup(ctx, 1, m.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
 		name, sum := fileOf(group), &sums[group-1]
+		var tries []string
 		err := l.at(ctx, group, func(leader string) error {
 			return copies.run(func() (err error) {
-				*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, m.Cluster, group, w) })
+				first := chunkRequest{Cluster: m.Cluster, Group: group, Begin: rand.Text(), Abandons: tries}
+				tries = append(tries, first.Begin)
+				*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, first, w) })
 				return err
 			})
 		})
@@ -99,15 +102,15 @@ func (e otherCluster) Error() string {
 }
 
 // download succeeds only if what it has written is what the node has read from the frozen group.
-func download(ctx context.Context, a admin.Admin, leader, cluster string, group placement.GroupID, w io.Writer) error {
-	name, hash := rand.Text(), sha256.New()
-	for req := (chunkRequest{Cluster: cluster, Group: group, Begin: name}); ; req.Number++ {
+func download(ctx context.Context, a admin.Admin, leader string, first chunkRequest, w io.Writer) error {
+	hash := sha256.New()
+	for req := first; ; req.Number++ {
 		var c chunk
 		switch err := a.Call(ctx, leader, "backup", req, &c); {
 		case err != nil:
 			return err
 		case c.OtherCluster != "":
-			return otherCluster{addr: leader, is: c.OtherCluster, was: cluster}
+			return otherCluster{addr: leader, is: c.OtherCluster, was: req.Cluster}
 		case c.Refusal != command.OK:
 			return refusal(c.Refusal)
 		case c.Next != req.Number+1:
@@ -118,7 +121,7 @@ func download(ctx context.Context, a admin.Admin, leader, cluster string, group 
 		}
 		switch c.Sum {
 		case "":
-			req.Begin, req.Transfer = "", name
+			req.Begin, req.Transfer, req.Abandons = "", first.Begin, nil
 		case hex.EncodeToString(hash.Sum(nil)):
 			return nil
 		default:

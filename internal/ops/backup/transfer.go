@@ -84,22 +84,25 @@ func (a *Agent) addTransfer(name string, write func(io.Writer) error) error {
 	case underWay >= transfersMax:
 		return errors.New("too many backups are under way")
 	case len(a.transfers) >= transfersMax:
-		a.drop(oldest)
+		a.dropLocked(oldest)
 	case a.transfers == nil:
 		a.transfers = map[string]*transfer{}
 	}
 	r, w := io.Pipe()
-	a.transfers[name] = &transfer{file: r, begun: time.Now(), hash: sha256.New(), idle: time.AfterFunc(transferIdleMax, func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.drop(name)
-	})}
+	a.transfers[name] = &transfer{file: r, begun: time.Now(), hash: sha256.New(), idle: time.AfterFunc(transferIdleMax, func() { a.drop(name) })}
 	go func() { w.CloseWithError(write(w)) }()
 	return nil
 }
 
-// drop needs a.mu.
-func (a *Agent) drop(name string) {
+func (a *Agent) drop(names ...string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, name := range names {
+		a.dropLocked(name)
+	}
+}
+
+func (a *Agent) dropLocked(name string) {
 	if t := a.transfers[name]; t != nil {
 		t.idle.Stop()
 		t.file.Close()

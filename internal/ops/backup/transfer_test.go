@@ -111,6 +111,23 @@ func TestACopyWaitsItsTurnAtANodeThatIsShortOfMemory(t *testing.T) {
 	}
 }
 
+// The answer to the first request is lost, so the node holds a transfer that nobody will read.
+func TestACopyThatBrokeOffTakesUpNoRoom(t *testing.T) {
+	var lost atomic.Bool
+	addr := startNodeWith(t, 1, func(request []byte, deliver func([]byte) (any, error)) (any, error) {
+		answer, err := deliver(request)
+		if err == errOneAtATime {
+			t.Error(err)
+		} else if !lost.Swap(true) {
+			return nil, io.ErrUnexpectedEOF
+		}
+		return answer, err
+	}, func() bool { return true })
+	if _, err := Take(t.Context(), admin.Admin{}, addr, t.TempDir()); err != nil {
+		t.Error(err)
+	}
+}
+
 // Before each request come a copy of it, and late copies of its transfer's earlier ones.
 func TestABackupSurvivesCopiesOfEveryRequest(t *testing.T) {
 	const groups = transfersMax + 4
@@ -139,7 +156,7 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 		c.Data = bytes.Replace(c.Data, []byte("sold"), []byte("free"), 1)
 		return c, err
 	})
-	if err := download(t.Context(), admin.Admin{}, addr, "c", 1, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
+	if err := download(t.Context(), admin.Admin{}, addr, chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -148,7 +165,7 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 func TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify(t *testing.T) {
 	known.Bug(t, 8, `it verifies with \d+ of \d+ keys`)
 	var whole bytes.Buffer
-	if err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), "c", 1, &whole); err != nil {
+	if err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, &whole); err != nil {
 		t.Fatal(err)
 	}
 	dir, arrived := t.TempDir(), slices.Delete(whole.Bytes(), chunkBytes, 2*chunkBytes)
