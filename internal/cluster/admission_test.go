@@ -110,7 +110,7 @@ func TestANodeOfAnotherBuildIsGivenNoPlace(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, version := range otherVersions {
-		for _, h := range []hello{{Keep: 2}, {Change: m.joining(m.admission.Map, 0)}} {
+		for _, h := range []hello{{Keep: 2}, {Change: m.joining(m.admission.Map, 0)}, {Cluster: "c", From: 2, Change: m.joining(m.admission.Map, 0)}} {
 			h.Purpose, h.Streams = forChange, version
 			if _, err := m.consider(t.Context(), &h); err != errOtherBuild {
 				t.Errorf("%+v gets %v", h, err)

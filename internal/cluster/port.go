@@ -186,7 +186,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
-	case h.Cluster == "" && h.Streams != peer.Version && (h.Change.Join != nil || h.Keep != 0):
+	case h.Streams != peer.Version && (h.Change.Join != nil || h.Keep != 0):
 		return answer{}, errOtherBuild // it may have the map all the same, or it might found a second cluster
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil

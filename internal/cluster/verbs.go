@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/peer"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -18,6 +19,7 @@ type Identity struct {
 	placement.Node         // with a Nonce only if its directory is empty
 	Cluster        string  `json:"cluster,omitempty"` // that it belongs to
 	Formers        Formers `json:"formers,omitempty"`
+	Streams        int     `json:"streams,omitempty"` // as in a hello
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
@@ -171,7 +173,7 @@ func (m *Member) identify(ctx context.Context, _ []byte) (any, error) {
 }
 
 func (m *Member) identity() Identity {
-	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}}
+	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}, Streams: peer.Version}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if !m.config.HasData {

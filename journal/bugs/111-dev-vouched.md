@@ -16,3 +16,5 @@ Three or five nodes resume unaided after Ctrl-C, `kill -9` and a reboot, as befo
 
 **What is assumed.** Three nodes or more ask for no word, since they check each other. If all of dev's directory goes back across a reboot, every disk deceives at once,
 which [assumption 1](../../docs/guarantees.md#what-is-assumed) excludes, for dev as for any cluster. Its help says so.
+
+**Review.** An independent tester ran `dev` on one, two, three and five nodes, with old copies, reboots and the printed commands, and got no stale read.

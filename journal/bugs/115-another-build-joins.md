@@ -10,4 +10,7 @@ To raise the hello's own version would have been shorter. But a wiped node would
 
 **Tests.** `cluster.TestANodeOfAnotherBuildIsGivenNoPlace`, `TestANodeJoinsNoClusterOfAnotherBuildAndFoundsNoneBesideIt`. In the tester's script, with `f1ed660` joining and with `8d8a9ea` being joined, the map now stays as it was, and the newcomers say why they wait.
 
+**Review.** An independent tester found two more ways in. `init` founded a cluster on mixed builds, and now refuses (`admin.TestInitFoundsNothingOnMixedBuilds`). And a member that ran the newcomer's build
+passed its request on unchecked. Group 0's leader now checks that too, unless it is itself of a build from before this fix.
+
 **Cost.** Builds that speak version 9 but do not name it count as others too. Members that run different builds still gossip; no vote or data passes between them.

@@ -9,4 +9,6 @@ until the next renewal of the certificate stopped them all at once.
 
 **Test.** `tools.TestTheDocumentedMoveToANewAuthorityKeepsItsUsers` runs that first step from the manual. With the users kept, the tester's script could log in at every step.
 
+**Review.** An independent tester followed all six steps, with kills, a renewal and joins. A stolen key was refused after the fourth, and a stolen password after the last.
+
 **Cost.** None.

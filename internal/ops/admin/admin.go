@@ -111,6 +111,8 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 			return nil, fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
 		} else if id.Nonce == "" {
 			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
+		} else if id.Streams != ids[0].Streams {
+			return nil, fmt.Errorf("%s and %s speak different peer protocols; run one version of Tappet on all nodes", addrs[0], addrs[i])
 		}
 	}
 	for i, id := range ids {

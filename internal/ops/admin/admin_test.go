@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/cluster"
@@ -40,5 +41,15 @@ func TestRemoveDoesNotTakeAnOldMapForTheEnd(t *testing.T) {
 	}()
 	if _, err := (Admin{}).Remove(t.Context(), listener.Addr().String(), "n2"); err != nil || len(answers) > 0 {
 		t.Errorf("it returned %v, with %d maps still to come", err, len(answers))
+	}
+}
+
+func TestInitFoundsNothingOnMixedBuilds(t *testing.T) {
+	var addrs []string
+	for i, version := range []int{9, 9, 8} {
+		addrs = append(addrs, nodeThatSays(t, cluster.Identity{Node: placement.Node{Name: fmt.Sprint("n", i), Nonce: "empty"}, Streams: version}))
+	}
+	if _, err := (Admin{}).founders(t.Context(), addrs); err == nil || !strings.Contains(err.Error(), "run one version") {
+		t.Error(err)
 	}
 }

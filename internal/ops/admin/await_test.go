@@ -13,13 +13,13 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// nodeThatSays returns the address of a node that has this overview for ever.
-func nodeThatSays(t *testing.T, o cluster.Overview) string {
-	return nodeThatAsks(t, func() *cluster.Overview { return &o })
+// nodeThatSays returns the address of a node that has this overview, or other answer, for ever.
+func nodeThatSays[T any](t *testing.T, o T) string {
+	return nodeThatAsks(t, func() *T { return &o })
 }
 
 // nodeThatAsks hangs up if it is given no overview.
-func nodeThatAsks(t *testing.T, overview func() *cluster.Overview) string {
+func nodeThatAsks[T any](t *testing.T, overview func() *T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
