@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
-	{"core/placement", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history", "lab/known"},
+	{"core/placement", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
 }
 
 // A package of one of these sets imports none of ours from outside it.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/apart"
 )
 
 var (
@@ -23,6 +25,8 @@ var (
 	// when a size does not fit. See journal/leads.md.
 	hashes = flag.Int("hashes", 0, "keep only a hash of each state, with room for so many millions; see deep.h")
 )
+
+func TestMain(m *testing.M) { apart.Main(m) }
 
 // A model is its files in order: Murphi cannot include one in another.
 type model []string

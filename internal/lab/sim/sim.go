@@ -28,10 +28,6 @@ const (
 	sec = time.Second
 )
 
-// LongScenarios matches the tests that a plain run of this package leaves to package long, so that each
-// ends within Go's ten minutes on two cores. With -run they are played here, like any other.
-const LongScenarios = "^Test(ScenariosHoldWith(Other|Unlucky)Seeds|AFaultThatLastsCostsTwoSeconds|ANodeDoesNotRestAfterAPauseOrASplit|AMajorityServesBesideASickLeader)$"
-
 // settings are what stays the same throughout one run.
 type settings struct {
 	nodes, groups int

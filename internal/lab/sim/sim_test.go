@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/apart"
 )
 
 var (
@@ -24,13 +26,7 @@ var (
 	story = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
 )
 
-func TestMain(m *testing.M) {
-	flag.Parse()
-	if run, skip := flag.Lookup("test.run").Value, flag.Lookup("test.skip").Value; run.String() == "" && skip.String() == "" {
-		_ = skip.Set(LongScenarios) // it takes any string
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { apart.Main(m) }
 
 func audience() io.Writer {
 	if *story {

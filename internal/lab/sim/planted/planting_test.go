@@ -13,11 +13,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/apart"
 )
 
 const simulator = ".."
 
 var first = flag.Uint64("first", 1, "the first seed, and the seed of each scenario")
+
+func TestMain(m *testing.M) { apart.Main(m) }
 
 func runPlanted(binary, bug string, args ...string) (string, error) {
 	cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)

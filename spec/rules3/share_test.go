@@ -1,0 +1,9 @@
+package rules3
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/apart"
+)
+
+func TestShare(t *testing.T) { apart.Run(t, "..") }
