@@ -38,6 +38,8 @@ What was seen once, and what became of it.
   An independent review found that this was less strict. It planted input that stalls a leader once in each process, with busy goroutines: the old test failed, and the new one passed, as the nodes starved each other and each was tried again.
   Even a leader that only slept came to 230 to 550 ms on three cores. So each try now has a new cluster, ten at most, and that plant fails them all. The first write is among one leader's steps again.
   On a busy machine, a bug that deposes a leader only now and then can still pass.
+  The test can still fail for want of CPU: 11 of 24 runs did, at the lowest priority beside twelve busy processes on two cores. Three used up their ten tries, and eight got `UNCERTAIN`, which earns no new try.
+  The nodes had waited 1.5 s or more for a CPU in each of those tries. On two cores beside another package, and in 18 runs on what a busy machine had to spare, the first try passed.
 - **A received snapshot was saved before its lineage was checked.** That is [B84](bugs/84-a-snapshot-of-another-history.md).
 - **An old founder that served while unreached may make as many maps as its copy did.** It no longer serves, unless an operator is wrong ([B2](bugs/02-old-founder.md#one-rule-a-single-node-waits-too)).
 - **A cluster that had shrunk to one node might refuse to start over an old hollow.** It did: [B85](bugs/85-an-old-gap-stops-a-single-node.md).
