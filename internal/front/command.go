@@ -19,7 +19,7 @@ type row struct {
 	arity  int // as in Redis: how many words, with its name; if negative, at least that many
 	role   security.Role
 	keys   keyRange
-	weight int // in the window, if that is more than its size shows
+	weight int // in the window, if that is more than its size shows; it may then be no larger
 
 	translate translator // into an operation for one group
 	// local appends its reply to b, at once.
@@ -148,6 +148,8 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		c.refuse(fmt.Sprintf("NOPERM the '%s' command needs a user who is %s, and this one is %s", cmd.name, cmd.role, c.role))
 	case !cmd.accepts(args):
 		c.refuse(errArity(cmd.name).Error())
+	case cmd.weight > 0 && bytes > cmd.weight: // it would fill the window for as long as it asks group after group
+		c.refuse(fmt.Sprintf("ERR the '%s' command may be at most %d KiB", cmd.name, cmd.weight>>10))
 	case cmd.translate != nil:
 		c.submit(cmd, args)
 	case cmd.local != nil:

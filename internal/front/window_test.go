@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
@@ -298,10 +298,35 @@ func TestNoNumberOfClientsOverfillsAPool(t *testing.T) {
 	}
 }
 
-// Its padding reaches no link and no log, but keeps others' large writes out while it asks each group in turn.
-func TestAPaddedScanDoesNotFillTheLargeWindow(t *testing.T) {
-	known.Bug(t, 106, `weighs`)
-	if weight := commands["scan"].weigh(8 << 20); weight >= poolBytes[largeWindow] {
-		t.Errorf("one SCAN weighs %d, and the window holds %d", weight, poolBytes[largeWindow])
+// A SCAN lasts as long as it asks group after group. Beside one that filled the window, writes passed one at a time: here for 100 s.
+func TestAPaddedScanHoldsUpNoLargeWrites(t *testing.T) {
+	const writers, roundTrip = 200, 500 * time.Millisecond
+	r := newRig(t, Config{})
+	r.setIntercept(func(req *group.Request) bool {
+		if k, ok := req.Caller.(*call); ok {
+			req.Outcome, req.Reply.Int = group.Done, 1
+			time.AfterFunc(roundTrip, func() { r.loop.post(func(in *inbox) { in.finished = append(in.finished, k) }) })
+		} else {
+			r.held = append(r.held, req)
+		}
+		return true
+	})
+	defer r.config.Poller.Wake()
+	defer r.setIntercept(nil)
+	users := make([]user, writers)
+	for i := range users {
+		users[i] = r.dial()
+		users[i].play("PING -> PONG")
 	}
+	reader := r.dial()
+	reader.send(encode("SCAN", "0", "TYPE", strings.Repeat(bigValue, 7)))
+	await(t, "the SCAN is taken", func() bool { return r.Stats().Commands > writers })
+	for _, u := range users {
+		u.send(encode("SET", "b", bigValue[:16<<10]))
+	}
+	await(t, "every write is answered", func() bool { return r.Stats().Writes.Count == writers })
+	for _, u := range users {
+		u.expect("OK")
+	}
+	reader.expect("ERR the 'scan' command may be at most 64 KiB")
 }

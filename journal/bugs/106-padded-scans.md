@@ -1,11 +1,20 @@
-# B106: a reader's padded `SCAN`s hold up others' large writes
+# B106: a few connections with commands of 8 MB hold up others' large writes
+
+**Mended for `SCAN`, and open for commands that have keys.**
 
 **How it showed.** Found by an independent tester of the network code, and traced by another. Four connections looped `SCAN`s that were padded to 8 MB. At round trips of 20 ms, another client's 600 writers of 16 KiB
 then waited a median of 8.5 s, and up to 15.7 s, against 0.09 s without them (P62). No write failed.
 
-**Cause.** A command weighs its bytes in the window for large ones, though a `SCAN`'s reach no link and no log. It holds that while it asks each group in turn, and others pass only one in 25 ms.
+**Cause.** A command weighs its bytes in the window for large ones, and one of 8 MB fills that alone. Until it is answered, others pass only one in 25 ms. A `SCAN` holds its weight while it asks each group in turn.
 
-**Still open.** `front.TestAPaddedScanDoesNotFillTheLargeWindow` is marked; it shows the cause, and not the wait.
+**Fix.** A `SCAN` may be no larger than the 64 KiB that every one weighs. To weigh a padded one less would have done as well, but the window also bounds the memory of such commands.
 
-**A trial** that weighs a command without keys by its row alone brought the median to 0.10 s, in one run. It is not taken yet, as the window is also what bounds the memory of many such commands, and that was not tried.
-Nor does it touch a neighbour: four connections of 8 MB `MSET`s to one group held other groups' writes for up to 6.4 s.
+**Test.** `front.TestAPaddedScanHoldsUpNoLargeWrites`. On three real nodes, with 600 writers to one group, their median wait fell from 5.4 s to 0.78 s. Beside plain `SCAN`s it was 0.65 s.
+
+**Cost.** A `SCAN` of over 64 KiB gets an `ERR`. None needs that, as a pattern has at most 256 bytes.
+
+**Still open.** Four connections of 8 MB `MSET`s to one group hold those writers, of another group, for a median of 4 s, and up to 8 s. Their bytes do reach the links and the logs.
+`slow.TestLargeWritesToOneGroupHoldUpNoOther` is marked. By reading, a reader can fill the window too, with 8 MB of keys in an `MGET`, but only for a round trip at a time.
+
+**An attempt** let no command weigh more than half of the window. The median only went from 3.8 s to 3.5 s, and from 2.2 s to 1.4 s with the writers spread over 19 groups, in one run each.
+It was not kept: it lets more bytes onto the links, and two groups or two clients would fill the window as before.
