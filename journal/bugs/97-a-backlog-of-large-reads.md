@@ -8,7 +8,8 @@ Within seconds most calls ended with `ErrOverloaded`, long before their deadline
 **Cause.** The client puts no bound on the replies that it asks for. A node keeps 32 MiB of them for a connection and says `TRYAGAIN` to the rest, and since [B9](09-pipeline-order.md) to all that follows on the slot.
 Each call is resent into the same pile, which spends the retry budget.
 
-**Test.** `clients.TestADeepBacklogOfLargeReadsIsWaitedFor`, marked. It counts the attempts that are turned away: 28,642, and 3,160 with the attempt below.
+**Tests.** `clients.TestADeepBacklogOfLargeReadsIsWaitedFor`, marked. It counts the attempts that are turned away: 28,642, and 3,160 with the attempt below.
+`clients.TestAFixedBacklogOfLargeReadsIsNoOverload`, also marked, has the tester's load, and shows reads and the `INCR` ending with `ErrOverloaded`.
 
 **The attempt** (`5049974`). Once a read was turned away among large replies, the connection kept the replies that it was owed to a window of 1 to 16 MiB, going by their recent size, and its other calls waited unsent.
 On loopback no call failed any more, from 1,000 readers of 1 MiB to 100,000 of 10 kB. Before, 2,000 readers of 50 kB had lost 355,032 reads in 15 s, and 155 of 281 `INCR`s.

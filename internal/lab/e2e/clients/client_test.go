@@ -161,3 +161,34 @@ func TestADeepBacklogOfLargeReadsIsWaitedFor(t *testing.T) {
 		t.Errorf("%d calls failed, and %d attempts were turned away", failed.Load(), resent.Load())
 	}
 }
+
+// Each caller waits for its answer, so the backlog never grows, and no call is anywhere near its deadline.
+func TestAFixedBacklogOfLargeReadsIsNoOverload(t *testing.T) {
+	known.Sometimes(t, 97, `\d+ reads and \d+ writes ended with ErrOverloaded`)
+	options := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).ClientOptions()
+	options.Timeout, options.AttemptTimeout = 2*time.Minute, time.Minute
+	store, err := client.Dial(t.Context(), options)
+	e2e.NoError(t, err)
+	defer store.Close()
+	e2e.NoError(t, store.Set(t.Context(), "{a}large", strings.Repeat("x", 50_000), 0))
+
+	var callers sync.WaitGroup
+	var reads, writes atomic.Int64
+	end := time.Now().Add(15 * time.Second)
+	repeat := func(kind client.Kind, key string, refused *atomic.Int64) {
+		callers.Go(func() {
+			for writes.Load() == 0 && time.Now().Before(end) {
+				if errors.Is(store.Do(t.Context(), client.Command{Kind: kind, Keys: []string{key}}).Err, client.ErrOverloaded) {
+					refused.Add(1)
+				}
+			}
+		})
+	}
+	for range 2000 {
+		repeat(client.Get, "{a}large", &reads)
+	}
+	repeat(client.Incr, "{a}count", &writes)
+	if callers.Wait(); reads.Load()+writes.Load() > 0 {
+		t.Errorf("%d reads and %d writes ended with ErrOverloaded", reads.Load(), writes.Load())
+	}
+}
