@@ -51,8 +51,8 @@ func slowCases() []trial {
 	}
 }
 
-// slowSyncs has strace delay every sync of these nodes from their next start, and nothing else. It denies them
-// asynchronous writes, whose ends it could not delay.
+// slowSyncs has strace delay every sync of these nodes from their next start. It denies them asynchronous writes, whose
+// ends it could not delay. It also stops each thread at every call until its first sync, which tells on a busy machine (B119).
 func slowSyncs(delay time.Duration, nodes ...*node) {
 	for _, n := range nodes {
 		n.wrapper = traced("-e", "trace=io_setup,fsync,fdatasync",

@@ -49,6 +49,7 @@ What was seen once, and what became of it.
   A node now tries a refused removal again for 3 s, and in the same four there was none.
 - **A single node exited at every start after its newest log file had been put back.** That is [B103](bugs/103-a-frame-put-back.md).
 - **`found` did not check that the reservation still stands.** That is [B105](bugs/105-a-paused-init.md).
+- **After a power cut on slow disks, one node left requests unanswered for over 4 s.** That is [B119](bugs/119-a-rush-at-a-starved-node.md).
 - **Keys of 8 MiB raised others' median wait from 11 ms to between 21 and 25.** Unfair, but no broken promise, as the others were served. By reading, such a key is hashed to find its lane before it is refused,
   and a refused command is charged 400 µs at most. It was not run again, and is not mended.
 - **A replica that is replaced might rest on a file that a pending discard then removes.** It could, if an operator had made the group's history shorter: [B112](bugs/112-a-pending-discard.md). A stuck first copy has no part in it.
@@ -60,6 +61,3 @@ None has a test yet.
 
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
-- **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). It did not show in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
-  and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out. Ten more cuts, with up to 3,000 connections, had no wait over 2.04 s.
-  The next full check of the promises saw it again (`6254ef4`, seed 791205376), at a load average of 60: one node kept 1,208 requests for over 3 s, and the Go client went unserved on one slot for 8.0 s.

@@ -1,0 +1,36 @@
+# B119: a node that is short of CPU keeps a rush of new connections waiting
+
+**Open.** No answer is wrong, and nothing is lost.
+
+**How it showed.** Found by the second auditor, in two full checks on a busy machine (`fca7372`, seed 909759317; `6254ef4`, seed 791205376). After a power cut, with each sync begun 120 ms late, one node kept 1,208 requests
+waiting for over 3 s (P20, as a client sees it), and the Go client went unserved on one slot for 8.0 s (P45). Thirty aimed cuts on a quieter machine showed nothing.
+
+**Reproduced** with that auditor's `power-all-4-return`. The five nodes and their clients shared four cores with busy loops. A cut is *late* if some request then had no answer for 3 s.
+
+| Syncs are slowed by | Busy loops | Cuts | Late | Longest outage |
+|---|---|---|---|---|
+| a sleep in the node | 24 | 6 | 0 | 3.0 s |
+| | 72 | 13 | 1 | 5.8 s |
+| `strace --seccomp-bpf` | 6 | 4 | 0 | 3.0 s |
+| | 24 | 3 | 0 | 4.6 s |
+| | 48 | 4 | 1 | 6.5 s |
+| | 72 | 9 | 6 | 14.2 s |
+| the same, but one node's `strace` stops it at every call | 8 | 3 | 3, all at that node | 18.9 s |
+
+**Cause.** The wait comes before a request reaches its group, where its 2 s begin. Where that was timed, no group kept one for over 2.2 s, on nodes whose turns took up to 0.3 s.
+The auditor's probes do not wait for each other, and each that finds no idle connection opens one. So a node that falls behind gets about 1,000 new connections a second, and they keep it behind. They wait in two places:
+
+- **In the loop, for their first go:** up to 2.9 s without `strace`, and 8.4 s with it. The loop took 10 to 40 turns a second, and its clients have a bounded part of each. Nothing turns away a request that has waited long unread.
+- **In the kernel, to be accepted:** 0.2 s without `strace`, 2.3 s with it, and 7.9 s when it stops every call. The port is served while the node reads its directory, so that is not the cause.
+
+The Go client hangs up on a connection that has been silent for 3 s, and its next one joins the same queue.
+
+**The harness makes it worse.** Even with `--seccomp-bpf`, strace 6.1 stops a thread at every system call until that thread has made one of the traced ones. A `getppid` took 33 µs on a new thread, and 0.14 µs once it had synced.
+On a busy machine each stop also waits for a core. The two runs that first showed the bug were at a much lower load than those above, and their logs were not traced, so the share of `strace` in them is not known.
+
+**An attempt.** Clients get less of a turn when a tick is due, which on a starved node is always. With their full 1.5 ms in every turn, 3 of 8 cuts were still late under `strace` and 72 busy loops, and the longest outage was 12.2 s.
+It was not kept: the node lacks CPU either way, and heartbeats would pay for it.
+
+**Test.** `slow.TestAStarvedNodeAnswersARushOfConnectionsInTime`, marked. It needs no power cut, slow disk or `strace`.
+
+**What helps.** Give a node cores of its own, and bound each client's pool of connections.
