@@ -5,20 +5,15 @@
 import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster } from "ioredis";
-import { v7 as uuid7 } from "uuid";
+import { Store, newToken, settings } from "./store.mjs";
 
-const store = new Cluster(process.argv.slice(2), {
-  // Within 5 s: by default, ioredis waits for ever on a leader that has gone silent.
-  redisOptions: { connectTimeout: 500, socketTimeout: 500 },
-  slotsRefreshTimeout: 500,
-});
+const store = new Store(process.argv.slice(2), settings);
 store.on("error", (error) => console.error(error.message));
 
 // Never twice: ioredis resends a write whose reply it missed. With one token on every attempt,
 // that is harmless, and so is this loop. If it gives up, the write may or may not have happened.
 async function once(attempt) {
-  const token = uuid7();
+  const token = newToken();
   for (const deadline = Date.now() + 10_000; ; await sleep(50)) {
     try {
       return await attempt(token);

@@ -1,0 +1,26 @@
+// ioredis 6.1, set up for Tappet.
+
+import { Cluster } from "ioredis";
+import { v7 as uuid7 } from "uuid";
+
+// Unless it is given the time, uuid7 never goes back. It would stay ahead of a clock that had once leapt, and be refused.
+export const newToken = () => uuid7({ msecs: Date.now() });
+
+export const settings = {
+  // Within 5 s: by default, ioredis waits for ever on a leader that has gone silent.
+  redisOptions: { connectTimeout: 500, socketTimeout: 500 },
+  slotsRefreshTimeout: 500,
+};
+
+// In order: ioredis takes a command that was turned away out of its pipeline, and resends it alone, often to
+// a random node. No option turns that off. With this it resends the whole pipeline, or returns the errors.
+export class Store extends Cluster {
+  sendCommand(command, ...rest) {
+    const error = command.redirection?.error;
+    if (!error) return super.sendCommand(command, ...rest);
+    command.redirection = undefined;
+    if (error.message.startsWith("MOVED")) this.refreshSlotsCache();
+    command.reject(error);
+    return command.promise;
+  }
+}
