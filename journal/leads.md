@@ -38,6 +38,8 @@ What was seen once, and what became of it.
   An independent review found that this was less strict. It planted input that stalls a leader once in each process, with busy goroutines: the old test failed, and the new one passed, as the nodes starved each other and each was tried again.
   Even a leader that only slept came to 230 to 550 ms on three cores. So each try now has a new cluster, ten at most, and that plant fails them all. The first write is among one leader's steps again.
   On a busy machine, a bug that deposes a leader only now and then can still pass.
+  The test can still fail for want of CPU: 11 of 24 runs did, at the lowest priority beside twelve busy processes on two cores. Three used up their ten tries, and eight got `UNCERTAIN`, which earns no new try.
+  The nodes had waited 1.5 s or more for a CPU in each of those tries. On two cores beside another package, and in 18 runs on what a busy machine had to spare, the first try passed.
 - **A received snapshot was saved before its lineage was checked.** That is [B84](bugs/84-a-snapshot-of-another-history.md).
 - **An old founder that served while unreached may make as many maps as its copy did.** It no longer serves, unless an operator is wrong ([B2](bugs/02-old-founder.md#one-rule-a-single-node-waits-too)).
 - **A cluster that had shrunk to one node might refuse to start over an old hollow.** It did: [B85](bugs/85-an-old-gap-stops-a-single-node.md).
@@ -49,6 +51,7 @@ What was seen once, and what became of it.
   A node now tries a refused removal again for 3 s, and in the same four there was none.
 - **A single node exited at every start after its newest log file had been put back.** That is [B103](bugs/103-a-frame-put-back.md).
 - **`found` did not check that the reservation still stands.** That is [B105](bugs/105-a-paused-init.md).
+- **After a power cut on slow disks, one node left requests unanswered for over 4 s.** That is [B119](bugs/119-a-rush-at-a-starved-node.md).
 - **Keys of 8 MiB raised others' median wait from 11 ms to between 21 and 25.** Unfair, but no broken promise, as the others were served. By reading, such a key is hashed to find its lane before it is refused,
   and a refused command is charged 400 µs at most. It was not run again, and is not mended.
 - **A replica that is replaced might rest on a file that a pending discard then removes.** It could, if an operator had made the group's history shorter: [B112](bugs/112-a-pending-discard.md). A stuck first copy has no part in it.
@@ -62,6 +65,3 @@ None has a test yet.
 
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
-- **After a power cut on slow disks, one node left requests unanswered for over 4 s** (`fca7372`, seed 909759317). It did not show in 20 more cuts, whose worst wait was 2.17 s. Those had up to 270 connections waiting to be accepted,
-  and an open port greets them one by one, so the requests may have waited before their 2 s began. A starved machine is not ruled out. Ten more cuts, with up to 3,000 connections, had no wait over 2.04 s.
-  The next full check of the promises saw it again (`6254ef4`, seed 791205376), at a load average of 60: one node kept 1,208 requests for over 3 s, and the Go client went unserved on one slot for 8.0 s.
