@@ -14,11 +14,11 @@ store.on("error", (error) => console.error(error.message));
 // that is harmless, and so is this loop. If it gives up, the write may or may not have happened.
 async function once(attempt) {
   const token = newToken();
-  for (const deadline = Date.now() + 10_000; ; await sleep(50)) {
+  for (const deadline = performance.now() + 10_000; ; await sleep(50)) {
     try {
       return await attempt(token);
     } catch (error) {
-      if (Date.now() > deadline) throw error;
+      if (performance.now() > deadline) throw error;
     }
   }
 }

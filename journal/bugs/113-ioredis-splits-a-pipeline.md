@@ -14,3 +14,6 @@ The tester's script then had no wrong answer: all 30 of its pipelines, whose rep
 
 **Cost.** A program must copy the subclass. It rests on a field that ioredis does not document, so run the test before changing its version. More errors reach the caller: a pipeline over several slots gets its `MOVED`s, and one whose replies
 never fit gets its `TRYAGAIN`s, after 16 tries. Calls outside a `pipeline()` are still resent one by one, so await each before the next that must follow it.
+
+**Review.** An independent tester sent 135,000 pipelines and 125,000 single commands through kills, pauses, splits and replacements. The slowest took 1.9 s, and order broke only after a timeout or a broken connection (B9).
+With `enableAutoPipelining`, the subclass returns `MOVED` for `ONCE`, which cost 38% of the bookings, so the example leaves that off.

@@ -8,4 +8,7 @@
 
 **Tests.** `TestTokensFollowAClockThatIsSetBack` in `examples/go-redis`, and `clients.TestTheNodeExamplesTokensFollowAClockThatIsSetBack`.
 
+**Review.** An independent tester found that the first case still hung. The ioredis example also timed its ten seconds of retries by the wall clock, so it kept resending the one token that it had made during the leap.
+It now uses the monotonic clock (`clients.TestTheNodeExampleGivesUpWhateverItsClockDoes`). That one write fails after ten seconds, which ends the example; with the error caught, the tester saw the next booking succeed. A real leap was not tried with go-redis.
+
 **Cost.** None.

@@ -29,3 +29,5 @@ Through 80 s of splits and kills, with values of 500 bytes to 1 MiB, go-redis an
 
 **Review.** Apart from those two finds, that tester saw the fix hold for `TRYAGAIN` and `LOADING`, with TLS, go-redis's `AutoPipeline`, pauses and restarts. It could not provoke `CLUSTERDOWN` at the head of a batch while other groups served.
 Its script for long batches then had no wrong answer in 1,330. It found the changed test as strict as before. Later versions of redis-py were not tried; for ioredis, see [B113](113-ioredis-splits-a-pipeline.md).
+
+Another tester tried the last mend on real links of 2 Mbit/s. All four clients got `TRYAGAIN:`, no write ran twice, and none that was "not done" was there. It found the test stricter than before.

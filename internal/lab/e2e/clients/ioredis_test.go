@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os/exec"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -58,6 +60,35 @@ console.log(newToken());`)
 	cmd.Dir, cmd.Stderr = filepath.Dir(argv[1]), t.Output()
 	if out, err := cmd.Output(); err != nil || !strings.HasPrefix(string(out), "00000000-5678-7") {
 		t.Errorf("the token is %s(%v)", out, err)
+	}
+}
+
+// Its clock runs backwards, so by that its ten seconds would never end.
+func TestTheNodeExampleGivesUpWhateverItsClockDoes(t *testing.T) {
+	argv := nodeExample(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	e2e.NoError(t, err)
+	defer listener.Close()
+	serve(listener, func(args []resp.Value) string {
+		switch strings.ToUpper(args[0].Text) {
+		case "ONCE":
+			return "-ERR this token is over 30 s ahead\r\n"
+		case "HELLO":
+			return "-NOPROTO\r\n"
+		case "CLUSTER":
+			if strings.EqualFold(args[1].Text, "SLOTS") {
+				return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:%d\r\n", listener.Addr().(*net.TCPAddr).Port)
+			}
+		}
+		return "+OK\r\n"
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, argv[0], "--import", "data:text/javascript,let now = Date.now(); Date.now = () => now--", argv[1], listener.Addr().String())
+	cmd.Stdin = strings.NewReader("ann\n")
+	start := time.Now()
+	if out, err := cmd.CombinedOutput(); err == nil || ctx.Err() != nil || time.Since(start) < 10*time.Second {
+		t.Errorf("after %v: %v: %.500s", time.Since(start), err, out)
 	}
 }
 
