@@ -16,3 +16,5 @@ A real operator is told. From 4.9 s until n4 moved, both leaders said that they 
 A healed cluster must still settle in the same time, with every machine recovered. The store is unchanged.
 
 **Tests.** `sim.TestADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy`, which has the old judge as a planted bug; `sim.TestASeedInWhichADiskIsDisownedJustAfterAnotherMoves`.
+
+**Review.** An independent review agreed that the old judge was wrong, as the unchanged spec asks for an entry *made* since the return. It found the new one as strict, and both seeds fail again with the old one put back.

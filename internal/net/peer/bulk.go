@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -24,23 +25,35 @@ const (
 
 // A group may have no majority until its snapshot has arrived. Meanwhile the sender makes no other, and the receiver may
 // have no room for one. So both must give up a connection that has died without a word, in time to try again within the 5 s.
-const bulkSilenceMax = 3 * time.Second
+// But short cuts that recur look the same, and no snapshot would ever arrive. So those that begin soon after are waited for.
+const (
+	bulkSilenceMax = 3 * time.Second
+	silenceMemory  = time.Minute
+)
 
-func endWhenSilent(conn net.Conn) {
-	socket, _ := poll.Under(conn)
-	tcp.EndWhenSilent(socket.Conn, bulkSilenceMax)
+// endWhenSilent returns a function that is to be told how the connection has ended.
+func (t *Transport) endWhenSilent(node placement.NodeID, conn net.Conn) func(*error) {
+	if at, ok := t.silences.Load(node); !ok || time.Since(at.(time.Time)) > silenceMemory {
+		socket, _ := poll.Under(conn)
+		tcp.EndWhenSilent(socket.Conn, bulkSilenceMax)
+	}
+	return func(err *error) {
+		if errors.Is(*err, syscall.ETIMEDOUT) {
+			t.silences.Store(node, time.Now())
+		}
+	}
 }
 
 // SendBulk sends a head that would fit a frame and a body of any size, and returns once the
 // other node has accepted them. It may be called from any goroutine.
-func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) error {
+func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) (err error) {
 	conn, err := t.connect(to, forBulk)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
-	endWhenSilent(conn)
+	defer t.endWhenSilent(to, conn)(&err)
 	known, _ := t.baselines.LoadOrStore(to, new(baseline))
 	c := &window{conn: patient{conn}, baseline: known.(*baseline)}
 	if err := wire.WriteChecked(c, "head", bytes.NewReader(head)); err != nil {
@@ -52,8 +65,8 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 	return c.awaitAcceptance()
 }
 
-func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
-	endWhenSilent(conn.Conn)
+func (t *Transport) receiveBulk(from placement.NodeID, conn patient) (err error) {
+	defer t.endWhenSilent(from, conn.Conn)(&err)
 	known, _ := t.rooms.LoadOrStore(from, newRoom())
 	room := known.(*room)
 	select {

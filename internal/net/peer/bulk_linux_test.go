@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -17,11 +18,15 @@ import (
 
 // sendBulkTo sends a body of two chunks to a receiver that takes the connection and does as it likes.
 func sendBulkTo(t *testing.T, receive func(*net.TCPConn)) error {
+	return senderTo(t, receive).SendBulk(2, nil, bytes.NewReader(make([]byte, 2*chunkBytes)))
+}
+
+func senderTo(t *testing.T, receive func(*net.TCPConn)) *Transport {
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
+	t.Cleanup(func() { l.Close() })
 	return New(t.Context(), Config{Dial: func(ctx context.Context, _ placement.NodeID) (net.Conn, error) {
 		near, err := new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
 		if err != nil {
@@ -33,7 +38,7 @@ func sendBulkTo(t *testing.T, receive func(*net.TCPConn)) error {
 			receive(far)
 		}
 		return near, err
-	}}).SendBulk(2, nil, bytes.NewReader(make([]byte, 2*chunkBytes)))
+	}})
 }
 
 // deafen has the kernel drop all that comes for the connection, as a dead machine would.
@@ -62,6 +67,17 @@ func TestABulkConnectionThatDiesWithoutAWordIsGivenUp(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// Otherwise a cut of 3 s in every ten would end every snapshot that takes longer than seven.
+func TestTheNextTryOutwaitsASilence(t *testing.T) {
+	t.Parallel()
+	sender := senderTo(t, deafen)
+	for _, want := range []error{syscall.ETIMEDOUT, os.ErrDeadlineExceeded} {
+		if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, want) {
+			t.Fatalf("got %v, want %v", err, want)
+		}
 	}
 }
 
