@@ -5,8 +5,10 @@ What was seen once, and what became of it.
 - **A request's 2 s were often 2.05 s.** That is [B70](bugs/70-an-answer-after-2-s.md). The 2.83 s at the peak were not seen again. They were timed at the client, and the 2 s begin only when a request reaches its group.
 - **`tappet status` was green 4 s into a gap, on slow disks.** Not reproduced as a false signal. In three failovers with syncs of 300 ms, every group acknowledged a write 0.67 to 0.70 s after `status` had turned green, which is the write's own syncs.
   The second auditor allows 0.5 s for that, so on slow disks it would blame a true signal. When slow disks came to hang, `status` was red within its 2 s. Both are now cases of the audit (P54).
-- **`/readyz` was green 6.6 s into a gap, in a storm during a replacement.** Not reproduced: its seed (991733) drew no replacement in the default two minutes, and four such storms on another seed showed nothing.
-  By reading, `/readyz` speaks only for a node's own groups, and during a replacement there are six nodes. The second auditor holds each node to all groups below ten nodes, so it can blame a true signal.
+- **`/readyz` was green some 6.5 s into a gap, in a storm during a replacement** (seeds 991733 and 1887925743). No bug: it speaks only for a node's own groups, and the second auditor holds each node to all groups below ten nodes.
+  In the second run the green node was the newcomer, and the slot was group 11's. Groups were moving in order, two at a time. By the logs, 9 and 10 were then on their way, and 11 arrived over 5 s later. The first run was not traced.
+  In 28 runs on real processes, three of five nodes were killed or paused before, during or after the moves onto a newcomer, under a new name or an old one. One that the map gave any group said 503 within 0.5 s, and went on saying so, also across a restart.
+  One under a new name that has no group yet is ready, even if the whole cluster has stopped. No procedure rests on that: a successor under the old name has all its groups at once, `node remove` asks the leaders, and a rolling restart asks `/ok-to-stop`.
 - **With two nodes starved of CPU and two others killed, the three served after 5.2 s** (`f1ed660`, `-only tls`, seed 266174359). Not traced. Three other cases were sharing its six cores, one of them writing gigabytes,
   and 2 s earlier all five nodes had reported a stopped disk within 20 ms of each other. With leases the same fault had taken 1.2 s.
 - **Over 16,000 connections that wait with a large command were never tried.** That is [B72](bugs/72-a-crowd-waits-for-the-window.md).

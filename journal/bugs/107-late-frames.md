@@ -14,6 +14,9 @@ Of 200 seeds of the scenario, 20 miss the 5 s at `58d8208`, 128 did before the f
 **Still open** (`TestLateFramesWithAnUnluckySeed`). Those 15. In the one that was traced, no link was taken for full, but two leaders gave way because writes seemed to wait longer there than at a peer.
 Package `leading` still takes in the trips of overtaken frames, which may be why. One TCP connection does not reorder frames.
 
+Seed 8500027823 is another case, at `5c4a30c` as at `8ea4910`. Its leader had just restarted, so by reading it could not tell that the late frames of four dead nodes were overtaken. They crowded its two live links, which kept a baseline of 0 for over 3 s,
+and a write of 1.4 kB waited there. The leader also took a dead node for a rival, and resigned; but the seed fails without that too. It passes if those 20 frames are dropped.
+
 **Cost.** After a connection ends, its link is not timed until a frame of the next has been acknowledged. An even overload of very thin links cost an election with 1 seed of 100, and with none before. Nothing was run on real processes.
 
 **Review.** An independent tester ran 40 jumps of the round trip on real processes, half of them without the fix, and saw no difference beyond noise.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The runs that showed B109. Any change to the core makes a seed another run.
@@ -42,5 +43,33 @@ func TestADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy(t *testing.T) {
 		c.expect(c.status(c.n3).Voting && slices.Contains(c.margin().Lacks, c.n3.id), "the script is stuck: n3 knows, or n1 counts on it")
 		c.expect(!c.n3.recovered(), "another disk may be lost while n3 counts for nothing")
 		c.release()
+	})
+}
+
+// n3 moves while only three of five can store, and goes back. The record of its copy disowns it, so the group waits for a fourth, but n3 is not told (B126).
+func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
+	known.Bug(t, 126, `a quorum did not serve within 5 s: group 0 had \[n1 n2 n3\]`)
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "before the move")
+		c.n5.kill()
+		c.n4.diskHangs = true // it answers, so n1 goes on leading, and no election tells n3
+
+		c.n3.kill()
+		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
+		c.n3.restartWith(newDirectory())
+		c.await("the record", func() bool { return len(c.ledgers[0].proposals) > 0 })
+		c.wait(100 * ms)
+		c.n3.kill()
+		c.n3.fs.root.put(witnessRoot[1:], witness)
+		c.n3.swapDirectory(directory)
+		c.n3.noteReturn()
+
+		c.startJudge()
+		for range 7 {
+			c.begin(c.n1, counting)
+			c.wait(sec)
+			c.expect(slices.Contains(c.margin().Lacks, c.n3.id), "n1 counts on a directory that is disowned")
+		}
+		c.lulled = true
 	})
 }
