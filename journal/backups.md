@@ -64,7 +64,7 @@ What we got wrong on the way:
 - Killing the command at random, we hit the moment after its last step. The next run said only that the cluster had keys, which reads as a failure
   and invites wiping it. It now says that the restore has finished. It still exits 1, or someone who meant to roll back would think that they had.
 
-The million holds now go into one node whose limit is 4 KiB above their size: `go test ./internal/lab/e2e -run NoMoreMemory`.
+The million holds now go into one node whose limit is 4 KiB above their size: `go test ./internal/lab/e2e/... -run NoMoreMemory`.
 
 ## Numbers
 

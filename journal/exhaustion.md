@@ -47,11 +47,11 @@ list of what holds memory stays complete, the node also reads the live heap, and
 
 In the worst case, one group whose every key changes during a backup, a node with a limit of 256 MiB held 1,548 MiB before, and
 1,078 now, of the 1,280 allowed. Under 512 greedy readers, one with a limit of 32 MiB held 846 before, and 140 now
-(`go test ./internal/lab/e2e -v -run 'Hostile|MemoryStays'`; `-against` names another build).
+(`go test ./internal/lab/e2e/... -v -run 'Hostile|MemoryStays'`; `-against` names another build).
 
 ## What a bystander sees
 
-`go test ./internal/lab/e2e -run '^$' -bench Bystander -benchtime 1x` writes 500 times a second to the very group under attack. These are
+`go test ./internal/lab/e2e/... -run '^$' -bench Bystander -benchtime 1x` writes 500 times a second to the very group under attack. These are
 its p99 in milliseconds, one run of 4 s each. **No quiet machine was to be had.** The 32 cores had a load of about 33 in the runs
 called busy, 50 to 94 in those called swamped, and about 95 before. The busy runs came before the cure for a token's first reply.
 

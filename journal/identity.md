@@ -44,7 +44,7 @@ the repair of a dead node will need.
   Two that come at once, to different peers, are not caught.
 - **Rule 7 went by gossip,** which takes 3.5 s to miss a machine that goes silent. With two others down, a node that had moved served after 4.4 to 4.6 s, and after
   1.5 to 1.8 s with no rule at all. A peer now calls the old address and waits a second, which makes it 1.6 to 2.4 s. A copy that went on trying would
-  get in at the first call that was lost, so it exits. (`go test ./internal/lab/e2e -v -run NewAddressIsNot`)
+  get in at the first call that was lost, so it exits. (`go test ./internal/lab/e2e/... -v -run NewAddressIsNot`)
 - **A removed node stayed until its successor was up,** in case it had been put back. At a new address that was for ever. One that is put back
   is called within half a second anyway, so that clause went, and with it the check that kept other removed nodes from starting.
 - **`node remove` took the newer of two nodes of one name.** Taking the older would leave no way to remove a successor that has died, and
@@ -64,7 +64,7 @@ the repair of a dead node will need.
 | Kinds of hello and fields on the wire that serve only this | 4 | 1 | 2 |
 | Lines of code outside tests and the lab, less comments and blanks | | 31 more | 38 more again |
 
-`go test ./internal/lab/e2e -run 'OldMachine|Replaced|PutBackGet|ACopy|TwoBear|ForgotWho'` has the scenarios. The lines did not fall. The probe's gossip went, but a wiped node
+`go test ./internal/lab/e2e/... -run 'OldMachine|Replaced|PutBackGet|ACopy|TwoBear|ForgotWho'` has the scenarios. The lines did not fall. The probe's gossip went, but a wiped node
 used to be let in by a lookup, and now needs a change of the map, a way back from it, and its store's word for who it is.
 `git grep -hvE '^\s*(//|$)' COMMIT -- internal/cluster internal/core/placement internal/ops/admin ':!*_test.go' | wc -l` counts them.
 

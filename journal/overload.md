@@ -118,5 +118,5 @@ All five nodes ran on one core, through a script that calls `taskset`, with work
 A refusal takes as long as the generator is late; those of 5 s are timeouts. Capacity is measured a minute earlier, and drifted with the other work, hence the 109%.
 With the peak's own mix on two cores (no flags after `--binary`, `--seats 100000`), one run had a capacity of 252,000 a second, served 99%, and refused within 51.5 ms, from a generator that was 52.2 ms late; what was served had a p99 of 1483 ms.
 
-Without overload, `go test ./internal/lab/e2e -run '^$' -bench FarAway -benchtime 1x` moves a client of 50,000 a second to 30 ms, 200 ms and 1 s away. None of 2M requests failed in any, and the p99 was 38, 206 and 1,008 ms.
+Without overload, `go test ./internal/lab/e2e/slow -run '^$' -bench FarAway -benchtime 1x` moves a client of 50,000 a second to 30 ms, 200 ms and 1 s away. None of 2M requests failed in any, and the p99 was 38, 206 and 1,008 ms.
 Four of the last at once, beside other runs that swamped the machine, had 1 to 3% fail, with medians of up to 1.6 s; we took that for real overload, and did not trace it.

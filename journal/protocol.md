@@ -24,7 +24,7 @@ The last column shaped the server:
   run its commands one by one.
 
 To find where we differ from Redis by accident, random pipelines go to both. 641,776 replies were equal, errors' words included
-(`go test ./internal/lab/e2e -run SameReplies -rapid.checks 3000`). It passed the first time, so we made `EXPIRE … XX LT` ignore its `XX`;
+(`go test ./internal/lab/e2e/clients -run SameReplies -rapid.checks 3000`). It passed the first time, so we made `EXPIRE … XX LT` ignore its `XX`;
 the test caught that in its 11th pipeline.
 
 ## Event loops, not a goroutine for each connection

@@ -53,7 +53,7 @@ are now listed last. In the split, redis-py 4.3 went from not being served withi
 
 The Go client's minute of memory is gone, and with it the slower failover past dead nodes. It had none in any row but the first.
 
-`go test ./internal/lab/e2e -run FindTheMajority -v` repeats the split. In three runs go-redis took at most 2.3 s, rueidis 2.9 and ours 0.9.
+`go test ./internal/lab/e2e/... -run FindTheMajority -v` repeats the split. In three runs go-redis took at most 2.3 s, rueidis 2.9 and ours 0.9.
 
 **Whom to name took three tries,** and an independent audit broke the first two. In turn by the clock, the names could fall in step with a client's timeout, and send it to the same
 silent node for ever. In turn by request, go-redis resent each command of a pipeline to another node: 89 of 89 pipelines were applied out of order. Now a whole batch gets one name, from rounds

@@ -64,7 +64,7 @@ This made the mechanism about 145 lines longer, for the level of clients and the
 ## Figures
 
 ```sh
-bench() { TMPDIR=/dev/shm go test ./internal/lab/e2e -run '^$' -benchtime 1x -timeout 0 -bench "$@"; }
+bench() { TMPDIR=/dev/shm go test ./internal/lab/e2e/... -run '^$' -benchtime 1x -timeout 0 -bench "$@"; }
 bench Bulk; bench Bulk -against /path/to/a/build/of/fde404a    # innocent loads: run them in turn
 bench Crowds       # 500 connections, beside a bystander that reads 72 KiB 500 times a second
 bench Bystander    # 1 and 64, beside one that writes to the attacked group

@@ -21,7 +21,7 @@ meters: the code runs only in turns, its real time is charged, and what it reads
 
 ## Figures
 
-`go test ./internal/lab/e2e -run '^$' -bench 'Strangers|Rush' -benchtime 1x`, with `-against` for the build before. One run each, on 32 shared
+`go test ./internal/lab/e2e/... -run '^$' -bench 'Strangers|Rush' -benchtime 1x`, with `-against` for the build before. One run each, on 32 shared
 cores with a load of 13 to 20 after, and 20 to 46 before; steal time was under 0.1%. The bystander writes 500 times a second.
 
 | Flood | Before: p99, ms | Peak, MiB | Also | After: p99, ms | Peak, MiB | Worst login, ms | Worst scrape, ms |

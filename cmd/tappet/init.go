@@ -16,8 +16,8 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "init ADDRESS...",
 		Short: "Found a cluster, once, on nodes that are running and empty",
-		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group has
-a leader. It changes nothing unless every one of them is empty, and none has heard of a cluster
+		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group can
+commit. It changes nothing unless every one of them is empty, and none has heard of a cluster
 that it may have belonged to. Run it by hand, never from a start script: wiped nodes that are
 cut off from their cluster look just like new ones, and would serve as a second, empty cluster
 until the first reaches them.

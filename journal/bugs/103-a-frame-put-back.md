@@ -1,5 +1,7 @@
 # B103: a log file that was put back stopped a single node
 
+**Open.**
+
 **How it showed.** Found by an independent tester of the network code. A single node was killed, its newest log file was taken away, it started and served, and the file was put back.
 It then exited at every start: "synced data is missing before offset 0". Nothing was lost, but the advice was wrong, as only taking the file away again would have helped. A node of a larger cluster doubted all of its groups.
 

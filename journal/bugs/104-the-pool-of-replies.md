@@ -1,5 +1,7 @@
 # B104: slow readers at many addresses had everybody's larger replies refused
 
+**Partly [open](../../README.md#known-issues).**
+
 **How it showed.** Found by an independent tester of the network code. One user read wide `MGET`s slowly, from 16 to 30 addresses. Another, with one request in flight, got `TRYAGAIN` for every reply over 1 KiB (P62).
 
 **Cause.** Each new client may take half of what is left of the pool of replies, and nothing took it back. The other pools have a floor, or shed the largest holder. This one had neither.

@@ -1,5 +1,7 @@
 # B107: late frames and pauses passed for a queue when a route grew
 
+**Partly [open](../../README.md#known-issues).**
+
 **How it showed.** Found by fresh seeds. At `ed50dd1`, 7200013095, 7200016453, 7200036734 and 7200078683 missed the 5 s just after round trips had grown to 400 ms. A new leader's appends stayed in its links for seconds.
 
 **Cause.** A drain finds a link full if its trip is under half the longest since the baseline was last borne out. One trip of seconds was enough for that: of a frame that an earlier fault had delayed, or of a peer that had been paused.

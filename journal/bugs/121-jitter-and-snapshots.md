@@ -1,5 +1,7 @@
 # B121: jitter shrinks a snapshot's window
 
+**Open.**
+
 **How it showed.** Found by an independent tester of the core. Over wide links whose delay each way varied from 20 to 100 ms, a node needed 80 to 85 s to catch up on 30 groups of 7 MB. At a steady 100 ms it needed 19.
 Six groups of 4 MB that had no majority without it served after 9 to 12 s, against 5.3. No answer was wrong.
 

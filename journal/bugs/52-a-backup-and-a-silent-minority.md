@@ -1,4 +1,4 @@
-# B52: a backup fails when two of five nodes fall silent
+# B52: a backup failed when two of five nodes fell silent
 
 Found by an independent review of `8d8a9ea`.
 

@@ -1,4 +1,4 @@
-# B60: a late copy of `node remove` removes a later node of that name
+# B60: a late copy of `node remove` removed a later node of that name
 
 Found by a developer, by reading.
 

@@ -1,4 +1,4 @@
-# B64: a change of leader forgets that tokens are being refused
+# B64: a change of leader forgot that tokens were being refused
 
 Found by the independent check of the promises.
 

@@ -1,4 +1,4 @@
-# B67: on slow disks, a start's own syncs use up the 5 s
+# B67: on slow disks, a start's own syncs used up the 5 s
 
 Found by the independent check of the promises.
 

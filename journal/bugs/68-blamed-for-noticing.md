@@ -1,4 +1,4 @@
-# B68: the simulator blames a node for noticing a real rollback
+# B68: the simulator blamed a node for noticing a real rollback
 
 Found by fresh seeds of the simulator.
 

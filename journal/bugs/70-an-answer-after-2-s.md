@@ -1,4 +1,4 @@
-# B70: a request that times out is answered just after its 2 s
+# B70: a request that timed out was answered just after its 2 s
 
 Found by the independent check of the promises.
 

@@ -1,4 +1,4 @@
-# B76: the Go client wastes time in a split
+# B76: the Go client wasted time in a split
 
 Found by an outside audit.
 

@@ -1,5 +1,7 @@
 # B96: the checker blamed a correct store for two recorders' joined files
 
+**Partly [open](../../README.md#known-issues).**
+
 **How it showed.** Found by an independent tester of the operator's tools. One recorder finished, and one died with a write in flight. As two files the history was rightly inconclusive. Through `cat` it was *invalid*.
 
 **Cause.** [B19](19-correct-store-blamed.md)'s fix takes a file's greatest watermark as its word on how complete it is. It never looked whether the file's own lines belied that, as `--follow` does.
