@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Ways to lose a write, or a leader, while a group changes its members.
@@ -452,5 +453,24 @@ func TestLearnerDoesNotAnswerForItsNodesVoter(t *testing.T) {
 		c.n1.resume()
 		c.end(c.begin(c.n1, setting("in the old term")))
 		c.n5.swapDirectory(voter)
+	})
+}
+
+// The operator picks a machine to replace, and only then sees that it has been removed (B127).
+func TestAMachineThatHasGoneLosesNoDisk(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		var last *machine
+		for c.nodesWanted < machinesMax-2 { // so that the operator asks for no other first
+			last = c.spare()
+			c.nodesWanted++
+		}
+		last.kill()
+		last.plan = nil
+		next := c.plan.Next()
+		next.Node(last.id).State = placement.Removed
+		c.publish(next)
+		c.replaceNode(last)
+		c.expect(last.gone, "the script is stuck: %v is still there", last)
+		c.expect(c.unsound() == 0, "the cluster would have to wait for the disk of a machine that has gone")
 	})
 }

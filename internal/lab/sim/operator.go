@@ -124,7 +124,7 @@ func (s *simulation) removeNode(m *machine) (leaving bool) {
 // replaceNode has a machine die for good, and the operator bring in another.
 func (s *simulation) replaceNode(m *machine) {
 	s.addNode()
-	if m.mayLoseDisk() && s.removeNode(m) {
+	if m.mayLoseDisk() && s.removeNode(m) && !m.gone { // the operator may only now have seen that it was removed
 		m.tamper("died for good", 0)
 		m.dead = true
 	}
