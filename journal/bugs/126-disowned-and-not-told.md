@@ -1,8 +1,8 @@
 # B126: a directory that is disowned is not told while its group cannot commit
 
-**How it showed.** Found by fresh seeds: 8500021803 missed the 5 s at `8ea4910`. It is the very same run at `5c4a30c`.
+**How it showed.** Found by fresh seeds: 8500021803 and 8500100975 missed the 5 s at `8ea4910`, in the same way. They are the very same runs at `5c4a30c`.
 
-**What happened.** In group 2, n5 is dead and n6's disk hangs. n1 moves to another machine, where it is a suspect, so the group stops. The leader records that copy, in an entry that it cannot commit.
+**What happened.** In group 2 of the first, n5 is dead and n6's disk hangs. n1 moves to another machine, where it is a suspect, so the group stops. The leader records that copy, in an entry that it cannot commit.
 Then n1 goes back to the directory that it left. Its witness vouches for that, so n1 takes itself for sound, and so does the judge of the 5 s. But the record disowns it (R5), and the group waits for a fourth node.
 
 **Cause.** The wait is right: n1 has forgotten what its copy acknowledged, and [a node that has not caught up is no part of a majority](../../docs/guarantees.md#a-minority-refuses-and-a-majority-serves-again-within-5-s).
