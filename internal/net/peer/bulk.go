@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -49,7 +50,24 @@ func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo)
 	if err := wire.WriteChecked(c, "body", body); err != nil {
 		return err
 	}
-	return c.awaitAcceptance()
+	return t.awaitAcceptance(to, conn)
+}
+
+const saveTimeMax = 10 * time.Minute
+
+// awaitAcceptance passes over the last chunks' acknowledgements. A save may be stuck, and so is given up in time. But if each
+// were, a busy group would send snapshots for ever. So a peer gets twice as long as its last one took, or was waited for.
+func (t *Transport) awaitAcceptance(from placement.NodeID, conn net.Conn) (err error) {
+	last, _ := t.saveTimes.LoadOrStore(from, time.Duration(0))
+	start, wait := time.Now(), min(max(2*last.(time.Duration), idleTimeout), saveTimeMax)
+	for answer := []byte{chunkReceived}; answer[0] != bulkAccepted && err == nil; {
+		_ = conn.SetReadDeadline(time.Now().Add(wait))
+		_, err = io.ReadFull(conn, answer)
+	}
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.saveTimes.Store(from, time.Since(start))
+	}
+	return err
 }
 
 func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {

@@ -77,14 +77,6 @@ func (w *window) awaitChunk() error {
 	return nil
 }
 
-// awaitAcceptance passes over the last chunks' acknowledgements.
-func (w *window) awaitAcceptance() (err error) {
-	for answer := []byte{chunkReceived}; answer[0] != bulkAccepted && err == nil; {
-		_, err = io.ReadFull(w.conn, answer)
-	}
-	return err
-}
-
 // An acknowledger is the receiver's end.
 type acknowledger struct {
 	conn   io.ReadWriter
