@@ -38,6 +38,9 @@ func (r *Replica) couldSucceed(id membership.ID) bool {
 		(r.Wait() == 0 || f.round >= r.lead.demands.round)
 }
 
+// Quick reports whether the links and the disks would commit an entry in about a tick.
+func (r *Replica) Quick() bool { return r.roundTripTicks()+r.syncTicks() == 0 }
+
 // HandOver begins to pass the leadership to one of the Successors.
 func (r *Replica) HandOver(to placement.NodeID) {
 	for _, id := range r.config.Voters {

@@ -152,6 +152,10 @@ func (g *Group) Tick() {
 
 // HandOver begins to pass the leadership on.
 func (g *Group) HandOver(to placement.NodeID) {
+	// The successor carries on from the last stamp, and what each loses adds up. But clients wait while it syncs one more.
+	if g.replica.Serving() && g.replica.Idle() && g.state.Expiring() > 0 && g.replica.Quick() {
+		g.reign.overlay.Stamp(g.logTime())
+	}
 	g.propose() // it would be refused afterwards
 	g.replica.HandOver(to)
 }
