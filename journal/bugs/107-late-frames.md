@@ -1,5 +1,7 @@
 # B107: late frames and pauses passed for a queue when a route grew
 
+**Partly [open](../../README.md#known-issues).**
+
 **How it showed.** Found by fresh seeds. At `ed50dd1`, 7200013095, 7200016453, 7200036734 and 7200078683 missed the 5 s just after round trips had grown to 400 ms. A new leader's appends stayed in its links for seconds.
 
 **Cause.** A drain finds a link full if its trip is under half the longest since the baseline was last borne out. One trip of seconds was enough for that: of a frame that an earlier fault had delayed, or of a peer that had been paused.
@@ -13,6 +15,9 @@ Of 200 seeds of the scenario, 20 miss the 5 s at `58d8208`, 128 did before the f
 
 **Still open** (`TestLateFramesWithAnUnluckySeed`). Those 15. In the one that was traced, no link was taken for full, but two leaders gave way because writes seemed to wait longer there than at a peer.
 Package `leading` still takes in the trips of overtaken frames, which may be why. One TCP connection does not reorder frames.
+
+Seed 8500027823 is another case, at `5c4a30c` as at `8ea4910`. Its leader had just restarted, so by reading it could not tell that the late frames of four dead nodes were overtaken. They crowded its two live links, which kept a baseline of 0 for over 3 s,
+and a write of 1.4 kB waited there. The leader also took a dead node for a rival, and resigned; but the seed fails without that too. It passes if those 20 frames are dropped.
 
 **Cost.** After a connection ends, its link is not timed until a frame of the next has been acknowledged. An even overload of very thin links cost an election with 1 seed of 100, and with none before. Nothing was run on real processes.
 
