@@ -50,4 +50,4 @@ for each one that the last entry added.
 When no write moves time on, the leader proposes an empty entry, which is replicated and synced like any other. A tick for each
 expiry could double a group's entries, so ticks come at least 25 ms after the last entry. A busy group then needs none,
 and a hold ends at most 25 ms late, plus the leader's timer and one commit. While any key has an expiry there is also a
-tick every 500 ms, which bounds the time that a change of leader loses. A group with no holds and no retry records is silent.
+tick every 500 ms, which bounds the time that a change of leader loses, and one before a hand-over [where that is cheap](bugs/124-hand-overs-and-holds.md). A group with no holds and no retry records is silent.

@@ -18,3 +18,8 @@ Six groups of 4 MB that had no majority without it served after 9 to 12 s, again
 | 32 | under 12 s | 779 ms |
 
 What mends it also hides a real queue, behind which every vote and write then waits. A true mend must drain the link now and then to tell the two apart, as [the links for frames](39-queues-feed-themselves.md) do.
+
+**In a busy group** the node may not catch up until the writes ease, as more is logged during one copy than [the leader keeps](34-snapshots-for-ever.md). With that jitter, a group of 40 MB that was written at 0.9 MB/s needed 80 to 100 s for each snapshot,
+and the node was not ready after 270 s. At a steady 100 ms it was after 20, and with jitter and a group of 20 MB after 67.
+
+**A route that grows longer** does the same, until a minute after the quickest trip was timed. On the tests' model of a link, 32 MB took 61 s just after round trips had grown from 20 to 100 ms, 32 s half a minute later, and 2.1 s after a minute.

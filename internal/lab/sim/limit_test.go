@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// The links are wide, and no write is refused. But a follower gets only so much of a group's log in a round trip, however far behind it is.
+func TestAFollowerCatchesUpInAGroupAtItsLimit(t *testing.T) {
+	known.Bug(t, 128, `n5 still lacks \d\d+ entries`)
+	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
+		c.delayAll(100 * ms)
+		c.n5.kill()
+		stopped := false
+		var write func()
+		write = func() {
+			if !stopped {
+				value := fmt.Sprint(c.calls, strings.Repeat("x", 50_000))
+				c.begin(c.n1, history.Op{Kind: history.Set, Keys: []string{key(0, fmt.Sprint("k", c.calls%20))}, Values: []string{value}}).ended = func() { c.after(ms, write) }
+			}
+		}
+		for i := range time.Duration(10) {
+			c.after(sec+i*20*ms, write)
+		}
+		c.wait(8 * sec)
+		c.transfer = 4 * sec
+		c.n5.start()
+		level := c.within(time.Minute, 100*ms, func() bool { return c.margin().Spare == 2 })
+		c.expect(level, "n5 still lacks %d entries, after %d snapshots and %d writes", c.lagOf(c.n5), c.marks["took in a snapshot"], c.calls)
+		stopped, c.transfer = true, 0
+	})
+}

@@ -1,0 +1,25 @@
+# B124: hand-overs made holds end late
+
+**How it showed.** Found by an independent tester of the core. Each of 60 groups had one hold and no other writes, while five nodes were replaced by five new ones, with no fault. Seven holds ended over 1 s late, the worst by 3 s. None ended early.
+
+**Cause.** A new leader carries on from the last stamp in the log, and a group with no writes is stamped only every 500 ms. So a hand-over of a few milliseconds lost up to 500 ms, and the losses added up.
+
+**Fix** (`Group.HandOver`). A leader with holds and nothing in flight stamps the time first, if round trips are under 20 ms and syncs under 10. In the tester's script no hold is now over 0.5 s late.
+
+**Test.** `sim.TestHandOversDoNotLengthenAHold`.
+
+**Cost.** One more entry: 4 ms in the first row below.
+
+**Still open** on slower disks and farther links. `sim.TestHandOversOnFarLinksDoNotLengthenAHold` is marked.
+
+**Tried.** To stamp always. The successor must have synced that entry before it stands, and clients wait meanwhile. This is the mean time with no leader that serves, over 20 simulated hand-overs of an idle group with a hold:
+
+| Sync | Round trip | Never stamped | Always | As now |
+|---|---|---|---|---|
+| 1 ms | 2 ms | 13 ms | 17 ms | 17 ms |
+| 1 ms | 100 ms | 259 ms | 363 ms | 259 ms |
+| 100 ms | 100 ms | 471 ms | 600 ms | 471 ms |
+| 200 ms | 400 ms | 2.04 s | 2.21 s | 2.04 s |
+| 350 ms | 100 ms | 1.13 s | 1.19 s | 1.13 s |
+
+In the last row the slowest hand-over took 2.9 s instead of 1.5. A hold that ends late is the lesser harm.

@@ -1,0 +1,14 @@
+# B125: a snapshot that was slow to save was sent for ever
+
+**How it showed.** An independent tester of the core suspected it by reading. On real processes, a returning node took 12 s to save each snapshot of a group that was written at 400 kB/s. After 100 s and ten snapshots it had not caught up.
+With saves of 8 s, it had after 10. No answer was wrong.
+
+**Cause.** The sender waited 10 s for the save, and then let go of the log that follows the snapshot. So when the follower had it, it needed another, as in [B34](34-snapshots-for-ever.md).
+
+**Fix** (`Transport.awaitAcceptance`). A peer gets twice as long as its last save took or was waited for, from 10 s to 10 minutes. A disk that was quick and is now stuck is given up as soon as before.
+The node now catches up after 24 s, and with saves of 30 s after 62.
+
+**Test.** `peer.TestASaveThatIsAlwaysSlowIsWaitedForInTheEnd`.
+
+**Cost.** After a save of over 5 s, the next one that is stuck is given up later. So is a connection that dies during that save, where [B120](120-a-snapshot-on-a-dead-connection.md)'s fix does not notice.
+Each sender learns for itself, and a quick save of another group makes it begin again, so a slow one may still be sent a few times.
