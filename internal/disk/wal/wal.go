@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 )
@@ -202,7 +203,7 @@ func (l *Log) nextSegment() error {
 		return err
 	}
 	if l.spare(0) {
-		if err := l.FS.Rename(l.path(l.segments[0].number), l.path(next.number)); err != nil {
+		if err := l.FS.Rename(l.path(l.segments[0].number), l.path(next.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		l.segments = l.segments[1:]
@@ -220,7 +221,7 @@ func (l *Log) nextSegment() error {
 // removeWhile goes oldest first and one at a time, so that a crash leaves no gap but the hollow.
 func (l *Log) removeWhile(unwanted func() (i int, ok bool)) error {
 	for i, ok := unwanted(); ok; i, ok = unwanted() {
-		if err := l.FS.Remove(l.path(l.segments[i].number)); err != nil {
+		if err := l.FS.Remove(l.path(l.segments[i].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		l.segments = slices.Delete(l.segments, i, i+1)

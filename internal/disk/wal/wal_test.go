@@ -213,6 +213,30 @@ func TestARestartedLogReusesOnlyWhatIsReleased(t *testing.T) {
 	}
 }
 
+// Someone makes room under a running node. One spare would have been reused, and most of many removed.
+func TestASpareSegmentThatIsGoneStopsNoWrite(t *testing.T) {
+	for _, spares := range []uint64{1, 8} {
+		dir, segments := fill(t, 40, 0)
+		l, _, _ := open(t, dir)
+		l.Release(4*spares + 1)
+		for batch := uint64(41); batch <= 60; batch++ {
+			if err := l.Append(batch, data(batch)); err != nil {
+				t.Fatal(err)
+			}
+			if batch == 41 {
+				for _, name := range segments[:spares] {
+					if err := os.Remove(name); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		}
+		if _, batches, err := open(t, dir); err != nil || batches[0] != 4*spares+1 || batches[len(batches)-1] != 60 {
+			t.Errorf("it replayed %v, %v", batches, err)
+		}
+	}
+}
+
 // The newest frame is what the witness is compared with, and what the next one is chained to.
 func TestTheNewestFrameIsNeverReleased(t *testing.T) {
 	dir, segments := fill(t, 4, 0)

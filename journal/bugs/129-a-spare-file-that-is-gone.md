@@ -1,0 +1,12 @@
+# B129: a spare log file that was deleted stopped a running node's writes
+
+**How it showed.** Found by an independent tester of the disk code, who deleted the oldest log file of a running node, as one might to make room. The node acknowledged nothing from then on, and said that it waited for room.
+On three of five nodes, that stopped every group until they were restarted. Nothing was lost.
+
+**Cause.** Once the file was no longer needed, the log tried to reuse or remove it, and took the error for a full disk.
+
+**Fix.** A spare file that is gone is as good as removed. One that goes while it is still needed is missed at the next start, as before.
+
+**Test.** `wal.TestASpareSegmentThatIsGoneStopsNoWrite`. In the tester's script the writes now go on.
+
+**Cost.** None.
