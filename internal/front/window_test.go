@@ -329,4 +329,6 @@ func TestAPaddedScanHoldsUpNoLargeWrites(t *testing.T) {
 		u.expect("OK")
 	}
 	reader.expect("ERR the 'scan' command may be at most 64 KiB")
+	reader.send(encode("SCAN", "0", "TYPE", bigValue[:64<<10]))
+	reader.expect("ERR the 'scan' command may be at most 64 KiB")
 }

@@ -9,3 +9,5 @@
 **Test.** `gossip.TestNodesFindEachOtherAtEachOthersAddresses`. In the second tester's script, the two now serve.
 
 **Cost.** Half of the searches that asked for a node by its number now ask for any member. Calls to a node's neighbours are as before.
+
+**Review.** An independent tester shuffled addresses eight times with three of five nodes up, and put twins, removed nodes and another cluster at reused addresses. Only the right nodes ended.

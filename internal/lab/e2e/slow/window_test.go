@@ -48,7 +48,10 @@ func TestLargeWritesToOneGroupHoldUpNoOther(t *testing.T) {
 		defer conn.Close()
 		for ctx.Err() == nil {
 			began := time.Now()
-			conn.Do(ctx, args...) // the last is cut short, which only lowers the median
+			// The last is cut short, which only lowers the median. A refusal is no quick write.
+			if _, err := conn.Do(ctx, args...); err != nil && ctx.Err() == nil {
+				continue
+			}
 			mu.Lock()
 			waits[args[0]] = append(waits[args[0]], time.Since(began))
 			mu.Unlock()
