@@ -65,5 +65,7 @@ What was seen once, and what became of it.
 
 None has a test yet.
 
+- **Three limits of the disk code, by reading.** A crash between a replica's drop record and its discard leaves the snapshot on disk until that group returns. A running node does not notice a snapshot that is deleted,
+  and misses it only at its next start. After a full disk, up to 64 MiB go out as one frame, so to free less may not be enough.
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.

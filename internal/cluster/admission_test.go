@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
@@ -116,5 +118,30 @@ func TestANodeOfAnotherBuildIsGivenNoPlace(t *testing.T) {
 				t.Errorf("%+v gets %v", h, err)
 			}
 		}
+	}
+}
+
+type failingSyncs struct {
+	wal.FS
+	err error
+}
+
+func (f failingSyncs) SyncDir(string) error { return f.err }
+
+func TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot(t *testing.T) {
+	for failure, want := range map[error]error{syscall.EIO: wal.ErrSync, syscall.ENOSPC: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			m := open(t, t.TempDir())
+			if err := m.admit(foundWith(t, m.nonce)); err != nil {
+				t.Fatal(err)
+			}
+			m.config.FS = failingSyncs{m.config.FS, failure}
+			offer(m.newMap, struct{}{})
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if err := m.followMap(ctx); !errors.Is(err, want) {
+				t.Errorf("%v ends in %v", failure, err)
+			}
+		})
 	}
 }

@@ -203,7 +203,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
-	tasks.Go(func() error { m.followMap(ctx); return nil })
+	tasks.Go(func() error { return m.followMap(ctx) })
 	tasks.Go(func() error { m.askForNewerMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	tasks.Go(func() error { return m.heedStrangers(ctx) })
@@ -224,15 +224,17 @@ func (m *Member) started() error {
 
 // followMap hands each new map to the store, but only once it is saved: after
 // a restart the store must not be given an older one than it has acted on.
-func (m *Member) followMap(ctx context.Context) {
+func (m *Member) followMap(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-m.newMap:
 		}
 		latest := m.View().Map
-		if err := writeRecord(m.config.FS, m.config.Dir, m.admission.Self, latest); err != nil {
+		if err := writeRecord(m.config.FS, m.config.Dir, m.admission.Self, latest); errors.Is(err, wal.ErrFatal) {
+			return err
+		} else if err != nil {
 			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)
 			pause.For(ctx, time.Second)
 			offer(m.newMap, struct{}{})
