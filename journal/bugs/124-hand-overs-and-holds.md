@@ -1,5 +1,7 @@
 # B124: hand-overs made holds end late
 
+**Partly [open](../../README.md#known-issues).**
+
 **How it showed.** Found by an independent tester of the core. Each of 60 groups had one hold and no other writes, while five nodes were replaced by five new ones, with no fault. Seven holds ended over 1 s late, the worst by 3 s. None ended early.
 
 **Cause.** A new leader carries on from the last stamp in the log, and a group with no writes is stamped only every 500 ms. So a hand-over of a few milliseconds lost up to 500 ms, and the losses added up.

@@ -1,5 +1,7 @@
 # B126: a directory that is disowned is not told while its group cannot commit
 
+**Open.**
+
 **How it showed.** Found by fresh seeds: 8500021803 missed the 5 s at `8ea4910`. It is the very same run at `5c4a30c`.
 
 **What happened.** In group 2, n5 is dead and n6's disk hangs. n1 moves to another machine, where it is a suspect, so the group stops. The leader records that copy, in an entry that it cannot commit.
