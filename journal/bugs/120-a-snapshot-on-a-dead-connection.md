@@ -1,5 +1,7 @@
 # B120: a snapshot on a dead connection stopped its group for 10 s
 
+**Partly open.**
+
 **How it showed.** Found by an independent tester of the core. Two of five nodes were down, and a third needed snapshots. While those were on their way, its machine died without a word and was back a second later,
 or a firewall forgot its connections. New ones worked at once, but some groups served only after 8.9 to 10 s.
 
@@ -21,4 +23,4 @@ So an end that has given one up now leaves the old 10 s to those that begin with
 | 2.5 MB/s, cut for 3 s in 10, and the group needs it | 35, 35 s | 121 s, over 90 | 65, 71 s |
 
 **Cost.** The last column: a snapshot may begin again, once for each end, after a cut of 2 or 3 s, or if its receiver reads nothing for 3 s with a full buffer.
-A dead connection still costs 10 s if it is the second within a minute, if a proxy answers for the dead machine, or on a system other than Linux.
+A dead connection still costs 10 s if it is the second within a minute, if a proxy answers for the dead machine, or on a system other than Linux. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.

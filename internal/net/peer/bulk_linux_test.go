@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // sendBulkTo sends a body of two chunks to a receiver that takes the connection and does as it likes.
@@ -78,6 +79,16 @@ func TestTheNextTryOutwaitsASilence(t *testing.T) {
 		if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, want) {
 			t.Fatalf("got %v, want %v", err, want)
 		}
+	}
+}
+
+// The proxy's kernel goes on answering for the machine behind it.
+func TestADeadMachineBehindAProxyIsGivenUpInTime(t *testing.T) {
+	known.Bug(t, 120, `given up after \S+`)
+	start := time.Now()
+	err := sendBulkTo(t, func(conn *net.TCPConn) { go io.Copy(io.Discard, conn) })
+	if took := time.Since(start); took > 5*time.Second {
+		t.Errorf("it was given up after %v: %v", took, err)
 	}
 }
 
