@@ -6,4 +6,4 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/apart"
 )
 
-func TestShare(t *testing.T) { apart.Run(t, "..") }
+func TestShare(t *testing.T) { apart.Run(t) }

@@ -56,18 +56,32 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Run runs this directory's share of the tests above it, which depend on what is under sources.
-func Run(t *testing.T, sources string) {
+// Watch is for a test that builds or runs another. Go repeats an earlier pass unless something that the test has looked at has changed.
+func Watch(t *testing.T) {
+	_ = os.Getenv("CI")
+	module, err := exec.Command("go", "list", "-m", "-f={{.Dir}}").Output()
+	if err == nil {
+		err = filepath.WalkDir(strings.TrimSpace(string(module)), func(_ string, entry fs.DirEntry, _ error) error {
+			if entry != nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "node_modules") {
+				return fs.SkipDir
+			}
+			return nil // other tests' files may come and go
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Run runs this directory's share of the tests above it.
+func Run(t *testing.T) {
 	here, _ := os.Getwd() // without it, there is no pattern
 	all := shares[filepath.Base(filepath.Dir(here))]
 	pattern := all[filepath.Base(here)]
 	if pattern == "" {
 		t.Fatalf("%s has no share", here)
 	}
-	// Go repeats an earlier pass unless something that the test has looked at has changed.
-	if err := filepath.WalkDir(sources, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
-		t.Fatal(err)
-	}
+	Watch(t)
 	var limit time.Duration
 	if deadline, ok := t.Deadline(); ok {
 		limit = time.Until(deadline) * 98 / 100

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,10 +32,7 @@ func runPlanted(binary, bug string, args ...string) (string, error) {
 // buildWithPlantedBugs runs a go command that compiles a package over the altered copies.
 func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary string) {
 	internal, _ := filepath.Abs("../../..")
-	// Go repeats an earlier pass unless something that the test has looked at has changed.
-	if err := filepath.WalkDir(internal, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
-		t.Fatal(err)
-	}
+	apart.Watch(t)
 	sources := map[string]string{}
 	for _, bug := range slices.Concat(plantedBugs, spreadBugs) {
 		name := filepath.Join(internal, bug.file)
