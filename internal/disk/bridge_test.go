@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -39,6 +40,30 @@ func TestAStartNamesTheMissingFileAndNotTheHollow(t *testing.T) {
 	r.must(os.Rename(r.root+"/away", r.segment(2)))
 	if got := r.standings(); got != "1:sound 2:sound" {
 		t.Errorf("with the file back, it has %q", got)
+	}
+}
+
+// A later file is moved away while the node waits for the first, and both are put back.
+func TestAFileMayBePutBackIntoAHollow(t *testing.T) {
+	known.Bug(t, 131, `with both files back, it has "1:amnesiac`)
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(errors.Join(store(d, 1, 2), store(d, 2, 2), store(d, 2, 3)))
+	r.Groups = []placement.GroupID{1, 2}
+	r.must(errors.Join(os.Rename(r.segment(2), r.root+"/needed"), os.Remove(r.segment(1))))
+
+	d, _ = r.start()
+	for index := uint64(4); index < 14; index++ {
+		r.must(store(d, 2, index))
+		if d.who.Newest == 9 {
+			r.must(os.Rename(r.segment(9), r.root+"/later"))
+		}
+		d.Hollow(d.LastBatch())
+	}
+	r.must(os.Rename(r.root+"/needed", r.segment(2)))
+	r.must(os.Rename(r.root+"/later", r.segment(9)))
+	if got := r.standings(); got != "1:sound 2:sound" {
+		t.Errorf("with both files back, it has %q", got)
 	}
 }
 

@@ -9,4 +9,6 @@ On three of five nodes, that stopped every group until they were restarted. Noth
 
 **Test.** `wal.TestASpareSegmentThatIsGoneStopsNoWrite`. In the tester's script the writes now go on.
 
-**Cost.** None.
+**Review.** An independent tester moved 2,816 files away from running nodes, with kills and power cuts, and got no stale answer. No write was lost whose files still existed.
+
+**Cost.** [B131](131-a-file-in-the-hollow.md) can now come about. And a single node whose whole store is emptied under it goes on confirming writes, where it soon stalled. Neither way can it start again.
