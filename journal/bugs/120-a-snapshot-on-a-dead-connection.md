@@ -14,7 +14,8 @@ To close snapshots whenever a node's stream is made anew would have been wrong o
 **Tests.** `peer.TestABulkConnectionThatDiesWithoutAWordIsGivenUp`, `TestASenderThatDiesWithoutAWordGivesUpItsRoom`, `TestAReceiverThatIsSlowToSaveIsWaitedFor`. In the tester's script every group now serves within 3.9 s.
 
 **That fix made a bug,** which an independent tester of it found. A cut of 2 s can pass for 3 s of silence, as TCP backs off, and a snapshot begins again from its first byte. With such a cut every 8 s, one of 30 MB took 91 s or more, where it had taken 25 to 29.
-So an end that has given one up now leaves the old 10 s to those that begin within a minute (`peer.TestTheNextTryOutwaitsASilence`).
+So an end that has given one up now leaves the old 10 s to the next (`peer.TestTheNextTryOutwaitsASilence`).
+At first that lasted a minute, and a second tester had the two ends take turns for ever, with tries longer than that. It now lasts until a snapshot has arrived (`TestAnEndStaysPatientUntilASnapshotArrives`), as that tester proposed.
 
 | 30 MB, by that tester's script | Before any fix | The first fix | Now |
 |---|---|---|---|
@@ -23,4 +24,4 @@ So an end that has given one up now leaves the old 10 s to those that begin with
 | 2.5 MB/s, cut for 3 s in 10, and the group needs it | 35, 35 s | 121 s, over 90 | 65, 71 s |
 
 **Cost.** The last column: a snapshot may begin again, once for each end, after a cut of 2 or 3 s, or if its receiver reads nothing for 3 s with a full buffer.
-A dead connection still costs 10 s if it is the second within a minute, if a proxy answers for the dead machine, or on a system other than Linux. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.
+A dead connection still costs 10 s if it is the second in a row, if a proxy answers for the dead machine, or on a system other than Linux. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.

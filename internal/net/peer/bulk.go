@@ -26,21 +26,20 @@ const (
 
 // A group may have no majority until its snapshot has arrived. Meanwhile the sender makes no other, and the receiver may
 // have no room for one. So both must give up a connection that has died without a word, in time to try again within the 5 s.
-// But short cuts that recur look the same, and no snapshot would ever arrive. So those that begin soon after are waited for.
-const (
-	bulkSilenceMax = 3 * time.Second
-	silenceMemory  = time.Minute
-)
+// But short cuts that recur look the same, and no snapshot would ever arrive. So the next are waited for, until one has.
+const bulkSilenceMax = 3 * time.Second
 
 // endWhenSilent returns a function that is to be told how the connection has ended.
 func (t *Transport) endWhenSilent(node placement.NodeID, conn net.Conn) func(*error) {
-	if at, ok := t.silences.Load(node); !ok || time.Since(at.(time.Time)) > silenceMemory {
+	if _, givenUp := t.silences.Load(node); !givenUp {
 		socket, _ := poll.Under(conn)
 		tcp.EndWhenSilent(socket.Conn, bulkSilenceMax)
 	}
 	return func(err *error) {
 		if errors.Is(*err, syscall.ETIMEDOUT) {
-			t.silences.Store(node, time.Now())
+			t.silences.Store(node, true)
+		} else if *err == nil {
+			t.silences.Delete(node)
 		}
 	}
 }

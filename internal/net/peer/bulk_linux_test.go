@@ -82,6 +82,33 @@ func TestTheNextTryOutwaitsASilence(t *testing.T) {
 	}
 }
 
+// If time alone made an end impatient again, the two could take turns to give up for ever.
+func TestAnEndStaysPatientUntilASnapshotArrives(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	transport := New(t.Context(), Config{})
+	for _, try := range []struct {
+		patient bool
+		ends    error
+	}{{false, syscall.ETIMEDOUT}, {true, syscall.ECONNRESET}, {true, nil}, {false, nil}} {
+		near, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer near.Close()
+		transport.endWhenSilent(2, near)(&try.ends)
+		raw, _ := near.(*net.TCPConn).SyscallConn()
+		_ = raw.Control(func(fd uintptr) {
+			if limit, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); (limit == 0) != try.patient {
+				t.Errorf("%+v has a limit of %d ms", try, limit)
+			}
+		})
+	}
+}
+
 // The proxy's kernel goes on answering for the machine behind it.
 func TestADeadMachineBehindAProxyIsGivenUpInTime(t *testing.T) {
 	known.Bug(t, 120, `given up after \S+`)
