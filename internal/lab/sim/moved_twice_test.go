@@ -73,3 +73,11 @@ func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
 		c.lulled = true
 	})
 }
+
+// Any change to the core makes a seed another run.
+func TestASeedInWhichAnOldDiskDeletesItsReplica(t *testing.T) {
+	known.Sometimes(t, 133, `a replica was deleted too soon`)
+	if _, err := Run(8700041121, audience()); err != nil {
+		t.Error(err)
+	}
+}
