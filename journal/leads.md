@@ -60,12 +60,16 @@ What was seen once, and what became of it.
   That such a copy holds up its group's checkpoints is no bug, by reading. The snapshot is all in memory by then, so only the node's own disk can hold it up, as it can any checkpoint. The log is kept meanwhile.
 - **After `node remove`, `tappet dev` does not resume.** It starts every node that it made, and ends with the removed one's error, which says to delete that node's directory. With that done it resumed with its data, and the node joined anew. Left so.
 - **`tappet status` said that a node waits "for 2 of the group's 1 nodes".** By reading, that is a node that rebooted before it had become a voter of a group of one. The count is wrong, but the advice, to start the others, is right. Left so.
+- **A running node does not notice a snapshot that is deleted.** True: like any damage to a file that is not being read, it shows at the next start. An idle group's was deleted on three nodes of five, and a restart of all at once stopped that group.
+  On two, or on all five with a rolling restart, it recovered. Nothing reads a disk in the background to check it.
+- **To free 30 MB on five full disks was not enough** beside 200 large writers. Up to 64 MiB that have waited go out as one frame, and the log takes the room first. With more freed they served within 1 s. The manual now says how much.
+- **A node that runs out of files can exit, and blame a sync,** if it cannot open its directory to sync the log's. That is on purpose (`wal.TestNoShortageExcusesTheLogsSync`), and a restart mends it.
 
 ## Still to be tried
 
 None has a test yet.
 
-- **Three limits of the disk code, by reading.** A crash between a replica's drop record and its discard leaves the snapshot on disk until that group returns. A running node does not notice a snapshot that is deleted,
-  and misses it only at its next start. After a full disk, up to 64 MiB go out as one frame, so to free less may not be enough.
+- **A crash between a replica's drop record and its discard** leaves the snapshot on disk until that group returns, by reading.
+- **While only `member.tmp` could not be written,** `node remove` waited, for 55 s until the fault ended. A real quota was not tried.
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.

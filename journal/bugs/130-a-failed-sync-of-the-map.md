@@ -8,4 +8,6 @@
 
 **Test.** `cluster.TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot`. In the tester's script the node now exits.
 
+**Review.** An independent tester changed the map on full, frozen and failing disks, and with too few files. A node stayed up through each shortage, and exited only for an I/O error or an injected `ENOMEM`.
+
 **Cost.** None.

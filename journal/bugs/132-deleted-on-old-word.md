@@ -1,4 +1,4 @@
-# B133: an old disk deletes its replica on old word, though the group has moved back
+# B132: an old disk deletes its replica on old word, though the group has moved back
 
 **Open.**
 
@@ -8,6 +8,7 @@
 n2, whose disk is full, has not got past the first move, and reports a configuration without n3. n3 has heard of no later move, and deletes the replica, whose id is a voter's.
 
 **What it costs.** The replica was an amnesiac already, so it counted for nothing. But its old log can no longer be vouched for. With that one check left out, the run settles and its history is valid.
-It was traced only this far. Whether a suspect, which may count as one of four, can do the same was not tried.
+By reading, a disk that is current has the second move in its own log, and ignores such a report, so no write can be lost this way. A suspect that was rolled back could do the same,
+and its group would then lack one of the four that it needs after a power cut. That was not tried.
 
 **Still open** (`sim.TestASeedInWhichAnOldDiskDeletesItsReplica`).
