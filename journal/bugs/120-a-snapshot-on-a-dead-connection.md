@@ -15,9 +15,9 @@ To close snapshots whenever a node's stream is made anew would have been wrong o
 
 **That fix made a bug,** which an independent tester of it found. A cut of 2 s can pass for 3 s of silence, as TCP backs off, and a snapshot begins again from its first byte. With such a cut every 8 s, one of 30 MB took 91 s or more, where it had taken 25 to 29.
 So an end that has given one up now leaves the old 10 s to the next (`peer.TestTheNextTryOutwaitsASilence`).
-At first that lasted a minute, and a second tester had the two ends take turns for ever, with tries longer than that. It now lasts until a snapshot has arrived (`TestAnEndStaysPatientUntilASnapshotArrives`), as that tester proposed.
+At first that lasted a minute, and a second tester had the two ends take turns for ever, with tries longer than that. It now lasts until a snapshot has arrived (`TestAnEndStaysPatientUntilASnapshotArrives`), as that tester proposed. Its case then took 170 s, against 106 before any fix.
 
-| 30 MB, by that tester's script | Before any fix | The first fix | Now |
+| 30 MB, by that tester's script | Before any fix | The first fix | The second |
 |---|---|---|---|
 | 2.5 MB/s, cut for 2 s in 8 | 25, 29 s | 91 s, over 100 | 25, 25 s |
 | 1 MB/s, cut for 3 s in 20 | 42 s | over 90 | 65 s |

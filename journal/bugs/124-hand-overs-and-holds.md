@@ -25,3 +25,6 @@
 | 350 ms | 100 ms | 1.13 s | 1.19 s | 1.13 s |
 
 In the last row the slowest hand-over took 2.9 s instead of 1.5. A hold that ends late is the lesser harm.
+
+**Review.** An independent tester ran 56 rounds of hand-overs through kills, pauses and slow disks. None of 2,161 holds ended early, and sick leaders gave way as soon as before.
+It found one more cost: a leader that is told to stop just as its inbound links fail is replaced by an election, in 0.9 s, where its hand-over took 0.05.

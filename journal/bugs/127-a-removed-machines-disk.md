@@ -8,3 +8,5 @@ The fault went on, and marked its disk as lost. A machine that has gone never re
 **Fix** (`replaceNode`). A machine that has gone is left alone. No check is changed, and only runs that came to this are: they could never settle. No other fault harms a machine after it has asked for its removal.
 
 **Test.** `sim.TestAMachineThatHasGoneLosesNoDisk`. The seed passes.
+
+**Review.** An independent review agreed: a machine that was removed holds no replica, and no check has changed.

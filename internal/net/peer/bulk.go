@@ -26,15 +26,17 @@ const (
 
 // A group may have no majority until its snapshot has arrived. Meanwhile the sender makes no other, and the receiver may
 // have no room for one. So both must give up a connection that has died without a word, in time to try again within the 5 s.
-// But short cuts that recur look the same, and no snapshot would ever arrive. So the next are waited for, until one has.
+// But short cuts that recur look the same, and no snapshot would ever arrive. So the next get longer, until one has.
 const bulkSilenceMax = 3 * time.Second
 
 // endWhenSilent returns a function that is to be told how the connection has ended.
 func (t *Transport) endWhenSilent(node placement.NodeID, conn net.Conn) func(*error) {
-	if _, givenUp := t.silences.Load(node); !givenUp {
-		socket, _ := poll.Under(conn)
-		tcp.EndWhenSilent(socket.Conn, bulkSilenceMax)
+	limit := bulkSilenceMax
+	if _, givenUp := t.silences.Load(node); givenUp {
+		limit = idleTimeout // and no more, however long a save is waited for
 	}
+	socket, _ := poll.Under(conn)
+	tcp.EndWhenSilent(socket.Conn, limit)
 	return func(err *error) {
 		if errors.Is(*err, syscall.ETIMEDOUT) {
 			t.silences.Store(node, true)

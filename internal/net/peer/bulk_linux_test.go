@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -75,9 +74,11 @@ func TestABulkConnectionThatDiesWithoutAWordIsGivenUp(t *testing.T) {
 func TestTheNextTryOutwaitsASilence(t *testing.T) {
 	t.Parallel()
 	sender := senderTo(t, deafen)
-	for _, want := range []error{syscall.ETIMEDOUT, os.ErrDeadlineExceeded} {
-		if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, want) {
-			t.Fatalf("got %v, want %v", err, want)
+	sender.saveTimes.Store(placement.NodeID(2), 30*time.Second) // which must not lengthen the wait for a dead connection
+	for _, least := range []time.Duration{bulkSilenceMax, idleTimeout} {
+		start := time.Now()
+		if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, syscall.ETIMEDOUT) || time.Since(start) < least*9/10 {
+			t.Fatalf("after %v: %v", time.Since(start), err)
 		}
 	}
 }
@@ -102,7 +103,7 @@ func TestAnEndStaysPatientUntilASnapshotArrives(t *testing.T) {
 		transport.endWhenSilent(2, near)(&try.ends)
 		raw, _ := near.(*net.TCPConn).SyscallConn()
 		_ = raw.Control(func(fd uintptr) {
-			if limit, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); (limit == 0) != try.patient {
+			if limit, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); (limit == int(idleTimeout.Milliseconds())) != try.patient {
 				t.Errorf("%+v has a limit of %d ms", try, limit)
 			}
 		})
