@@ -24,4 +24,4 @@ At first that lasted a minute, and a second tester had the two ends take turns f
 | 2.5 MB/s, cut for 3 s in 10, and the group needs it | 35, 35 s | 121 s, over 90 | 65, 71 s |
 
 **Cost.** The last column: a snapshot may begin again, once for each end, after a cut of 2 or 3 s, or if its receiver reads nothing for 3 s with a full buffer.
-A dead connection still costs 10 s if it is the second in a row, if a proxy answers for the dead machine, or on a system other than Linux. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.
+A dead connection still costs 10 s if it is the second in a row, or follows a slow save that passed for a silence, if a proxy answers for the dead machine, or on a system other than Linux. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.
