@@ -8,20 +8,19 @@ or a firewall forgot its connections. New ones worked at once, but some groups s
 **Cause.** A snapshot has a connection of its own. Its sender mostly waits to read an acknowledgement, so TCP had nothing to resend, and nothing ended the wait but a timeout of 10 s. Meanwhile the leader sent no other.
 A receiver likewise kept a dead sender's share of its room.
 
-**Fix.** Both ends have the kernel ask the other machine every second, and end the connection after 3 s with no answer. A process that is only slow to save still has its 10 s, as its kernel answers for it.
-To close snapshots whenever a node's stream is made anew would have been wrong on thin links, where that happens while a snapshot still moves.
+**Fix, for the machine that restarts.** Both ends have the kernel ask the other machine every second, and so get its reset at once. In three runs of the tester's script, every group then served within 1.4 s.
+The kernel also ends a connection after 10 s with no answer, however long [a save is waited for](125-a-slow-save.md). This needs Linux, and costs two small packets a second.
 
-**Tests.** `peer.TestABulkConnectionThatDiesWithoutAWordIsGivenUp`, `TestASenderThatDiesWithoutAWordGivesUpItsRoom`, `TestAReceiverThatIsSlowToSaveIsWaitedFor`. In the tester's script every group now serves within 3.9 s.
+**Tests.** `peer.TestBothEndsLearnOfAMachineThatHasRestarted`, `TestASilentConnectionIsGivenUpAfterTheIdleTimeout`, `TestAReceiverThatIsSlowToSaveIsWaitedFor`.
 
-**That fix made a bug,** which an independent tester of it found. A cut of 2 s can pass for 3 s of silence, as TCP backs off, and a snapshot begins again from its first byte. With such a cut every 8 s, one of 30 MB took 91 s or more, where it had taken 25 to 29.
-So an end that has given one up now leaves the old 10 s to the next (`peer.TestTheNextTryOutwaitsASilence`).
-At first that lasted a minute, and a second tester had the two ends take turns for ever, with tries longer than that. It now lasts until a snapshot has arrived (`TestAnEndStaysPatientUntilASnapshotArrives`), as that tester proposed. Its case then took 170 s, against 106 before any fix.
+**Still open** where no reset comes: behind a firewall that forgets, or a proxy that answers for a dead machine. That costs 10 s, as before. `peer.TestAConnectionThatAFirewallHasForgottenIsGivenUpInTime` is marked.
 
-| 30 MB, by that tester's script | Before any fix | The first fix | The second |
+**Tried and undone: giving up after 3 s of silence** (`9819f20`). That mended the firewall's case too, in 3.3 s. But a short cut looks the same, and a snapshot begins again from its first byte. Independent testers broke each form of it.
+
+| The limit was 3 s | What broke it | Without the limit | With it |
 |---|---|---|---|
-| 2.5 MB/s, cut for 2 s in 8 | 25, 29 s | 91 s, over 100 | 25, 25 s |
-| 1 MB/s, cut for 3 s in 20 | 42 s | over 90 | 65 s |
-| 2.5 MB/s, cut for 3 s in 10, and the group needs it | 35, 35 s | 121 s, over 90 | 65, 71 s |
+| always | A cut of 2 s in every 8, as TCP backs off | 25, 29 s | 91 s; not in 100 |
+| but for a minute after a timeout | Tries of over a minute: the two ends took turns to give up | 106 s | not in 560 |
+| but from a timeout until a snapshot had arrived | A link that goes down for 3.3 s in every 10: Linux then reports another error | 21 s | not in 70 |
 
-**Cost.** The last column: a snapshot may begin again, once for each end, after a cut of 2 or 3 s, or if its receiver reads nothing for 3 s with a full buffer.
-A dead connection still costs 10 s if it is the second in a row, or follows a slow save that passed for a silence, if a proxy answers for the dead machine, or on a system other than Linux. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.
+Each mend had made the next bug, and a snapshot that never arrives is worse than a wait of 10 s. With the limit gone, the last case took 16 s.

@@ -10,8 +10,8 @@ The node now catches up after 24 s, and with saves of 30 s after 62.
 
 **Test.** `peer.TestASaveThatIsAlwaysSlowIsWaitedForInTheEnd`.
 
-**That fix made a bug,** which an independent tester of it found. After one silence, [B120](120-a-snapshot-on-a-dead-connection.md)'s fix set no limit at all, so a dead connection now cost the whole wait: 33 to 76 s, where it had been 2 to 6.
-The kernel now ends one after 10 s at the latest (`peer.TestTheNextTryOutwaitsASilence`). Two of that tester's cases then took 9.4 and 9.6 s, which is still more than before this fix.
+**That fix made a bug,** which an independent tester of it found. After one silence, [B120](120-a-snapshot-on-a-dead-connection.md)'s fix of the time set no limit at all, so a dead connection now cost the whole wait: 33 to 76 s, where it had been 2 to 6.
+The kernel now ends one after 10 s at the latest (`peer.TestASilentConnectionIsGivenUpAfterTheIdleTimeout`). Two of that tester's cases then took 9.4 and 9.6 s, which is what is left of B120.
 
 **Cost.** After a save of over 5 s, the next one that is stuck is given up later. So is a connection that dies during that save, behind a proxy or on a system other than Linux.
 Each sender learns for itself, and a quick save of another group makes it begin again, so a slow one may still be sent a few times.

@@ -16,3 +16,5 @@ Or stop the node whose disk hangs: the leader then resigns, the directory is tol
 
 **Still open** (`sim.TestADisownedDirectoryDoesNotPassForSound`). To tell it sooner would let a record that is never committed disown a disk, which was B42. And it would not make the group serve.
 The judge still goes by a replica's own word, so a rare fresh seed may fail in this way. It could leave out a directory that has come back, and lacks an uncommitted record of its copy.
+
+By their stories, seeds 8700024198, 8700095470 and 8700124414 at `a57a2b9` are this bug too. The last is a group of three.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -24,38 +23,23 @@ const (
 	largeBulksMax = 2        // but for so many, which may be of any size
 )
 
-// A group may have no majority until its snapshot has arrived. Meanwhile the sender makes no other, and the receiver may
-// have no room for one. So both must give up a connection that has died without a word, in time to try again within the 5 s.
-// But short cuts that recur look the same, and no snapshot would ever arrive. So the next get longer, until one has.
-const bulkSilenceMax = 3 * time.Second
-
-// endWhenSilent returns a function that is to be told how the connection has ended.
-func (t *Transport) endWhenSilent(node placement.NodeID, conn net.Conn) func(*error) {
-	limit := bulkSilenceMax
-	if _, givenUp := t.silences.Load(node); givenUp {
-		limit = idleTimeout // and no more, however long a save is waited for
-	}
+// A group may have no majority until its snapshot has arrived, and both ends mostly wait to read. So they keep asking, and
+// learn at once of a machine that has restarted. A shorter limit would have recurring cuts end every snapshot.
+func endWhenSilent(conn net.Conn) {
 	socket, _ := poll.Under(conn)
-	tcp.EndWhenSilent(socket.Conn, limit)
-	return func(err *error) {
-		if errors.Is(*err, syscall.ETIMEDOUT) {
-			t.silences.Store(node, true)
-		} else if *err == nil {
-			t.silences.Delete(node)
-		}
-	}
+	tcp.EndWhenSilent(socket.Conn, idleTimeout)
 }
 
 // SendBulk sends a head that would fit a frame and a body of any size, and returns once the
 // other node has accepted them. It may be called from any goroutine.
-func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) (err error) {
+func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) error {
 	conn, err := t.connect(to, forBulk)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
-	defer t.endWhenSilent(to, conn)(&err)
+	endWhenSilent(conn)
 	known, _ := t.baselines.LoadOrStore(to, new(baseline))
 	c := &window{conn: patient{conn}, baseline: known.(*baseline)}
 	if err := wire.WriteChecked(c, "head", bytes.NewReader(head)); err != nil {
@@ -84,8 +68,8 @@ func (t *Transport) awaitAcceptance(from placement.NodeID, conn net.Conn) (err e
 	return err
 }
 
-func (t *Transport) receiveBulk(from placement.NodeID, conn patient) (err error) {
-	defer t.endWhenSilent(from, conn.Conn)(&err)
+func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
+	endWhenSilent(conn.Conn)
 	known, _ := t.rooms.LoadOrStore(from, newRoom())
 	room := known.(*room)
 	select {

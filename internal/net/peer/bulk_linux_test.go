@@ -49,97 +49,57 @@ func deafen(conn *net.TCPConn) {
 	})
 }
 
-// The error shows that it was the kernel that gave up, and not the sender after its idleTimeout.
-func TestABulkConnectionThatDiesWithoutAWordIsGivenUp(t *testing.T) {
-	for name, receive := range map[string]func(*net.TCPConn){
-		"with bytes in flight": deafen,
-		"with none": func(conn *net.TCPConn) {
-			go func() {
-				_, _ = io.ReadFull(conn, make([]byte, helloBytes+chunkBytes))
-				time.Sleep(300 * time.Millisecond) // for TCP's acknowledgement
-				deafen(conn)
-			}()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if err := sendBulkTo(t, receive); !errors.Is(err, syscall.ETIMEDOUT) {
-				t.Error(err)
-			}
-		})
-	}
+// vanish closes the connection without a word, as a restart of its machine would: the next packet for it gets a reset.
+// Only root may do that. For others the reset goes at once, which shows less.
+func vanish(conn *net.TCPConn) {
+	_ = conn.SetLinger(0)
+	raw, _ := conn.SyscallConn()
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_REPAIR, 1) })
+	conn.Close()
 }
 
-// Otherwise a cut of 3 s in every ten would end every snapshot that takes longer than seven.
-func TestTheNextTryOutwaitsASilence(t *testing.T) {
+// The error shows that the kernel asked, and that the sender did not wait out its idleTimeout.
+func TestBothEndsLearnOfAMachineThatHasRestarted(t *testing.T) {
 	t.Parallel()
-	sender := senderTo(t, deafen)
-	sender.saveTimes.Store(placement.NodeID(2), 30*time.Second) // which must not lengthen the wait for a dead connection
-	for _, least := range []time.Duration{bulkSilenceMax, idleTimeout} {
-		start := time.Now()
-		if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, syscall.ETIMEDOUT) || time.Since(start) < least*9/10 {
-			t.Fatalf("after %v: %v", time.Since(start), err)
-		}
+	err := sendBulkTo(t, func(conn *net.TCPConn) {
+		go func() {
+			_, _ = io.ReadFull(conn, make([]byte, helloBytes+chunkBytes))
+			time.Sleep(300 * time.Millisecond) // for TCP's acknowledgement
+			vanish(conn)
+		}()
+	})
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the sender ends with %v", err)
 	}
-}
 
-// If time alone made an end impatient again, the two could take turns to give up for ever.
-func TestAnEndStaysPatientUntilASnapshotArrives(t *testing.T) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	transport := New(t.Context(), Config{})
-	for _, try := range []struct {
-		patient bool
-		ends    error
-	}{{false, syscall.ETIMEDOUT}, {true, syscall.ECONNRESET}, {true, nil}, {false, nil}} {
-		near, err := net.Dial("tcp", l.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer near.Close()
-		transport.endWhenSilent(2, near)(&try.ends)
-		raw, _ := near.(*net.TCPConn).SyscallConn()
-		_ = raw.Control(func(fd uintptr) {
-			if limit, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); (limit == int(idleTimeout.Milliseconds())) != try.patient {
-				t.Errorf("%+v has a limit of %d ms", try, limit)
-			}
-		})
-	}
-}
-
-// The proxy's kernel goes on answering for the machine behind it.
-func TestADeadMachineBehindAProxyIsGivenUpInTime(t *testing.T) {
-	known.Bug(t, 120, `given up after \S+`)
-	start := time.Now()
-	err := sendBulkTo(t, func(conn *net.TCPConn) { go io.Copy(io.Discard, conn) })
-	if took := time.Since(start); took > 5*time.Second {
-		t.Errorf("it was given up after %v: %v", took, err)
-	}
-}
-
-func TestASenderThatDiesWithoutAWordGivesUpItsRoom(t *testing.T) {
-	t.Parallel()
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	near, err := net.Dial("tcp", l.Addr().String())
+	var far *net.TCPConn
+	near, err := senderTo(t, func(conn *net.TCPConn) { far = conn }).Dial(t.Context(), 2)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer near.Close()
-	far, err := l.Accept()
-	if err != nil {
-		t.Fatal(err)
+	vanish(far)
+	if err := New(t.Context(), Config{}).receiveBulk(2, patient{near}); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the receiver ends with %v", err)
 	}
-	defer far.Close()
-	deafen(near.(*net.TCPConn))
-	if err := New(t.Context(), Config{}).receiveBulk(1, patient{far}); !errors.Is(err, syscall.ETIMEDOUT) {
-		t.Error(err)
+}
+
+// A cut of a few seconds is outwaited. But a slow save must not lengthen the wait for a dead connection.
+func TestASilentConnectionIsGivenUpAfterTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	sender, start := senderTo(t, deafen), time.Now()
+	sender.saveTimes.Store(placement.NodeID(2), 30*time.Second)
+	if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, syscall.ETIMEDOUT) || time.Since(start) < idleTimeout*9/10 {
+		t.Errorf("after %v: %v", time.Since(start), err)
+	}
+}
+
+func TestAConnectionThatAFirewallHasForgottenIsGivenUpInTime(t *testing.T) {
+	known.Bug(t, 120, `given up after \S+`)
+	start := time.Now()
+	err := sendBulkTo(t, deafen)
+	if took := time.Since(start); took > 5*time.Second {
+		t.Errorf("it was given up after %v: %v", took, err)
 	}
 }
 
@@ -148,7 +108,7 @@ func TestAReceiverThatIsSlowToSaveIsWaitedFor(t *testing.T) {
 	if err := sendBulkTo(t, func(conn *net.TCPConn) {
 		go func() {
 			_, _ = io.CopyN(io.Discard, &acknowledger{conn: conn}, 2*chunkBytes)
-			time.Sleep(bulkSilenceMax + 2*time.Second)
+			time.Sleep(5 * time.Second)
 			_, _ = conn.Write([]byte{bulkAccepted})
 		}()
 	}); err != nil {

@@ -56,7 +56,7 @@ type Transport struct {
 	ctx     context.Context
 	dialers sync.WaitGroup
 
-	rooms, baselines, silences, saveTimes sync.Map // by node
+	rooms, baselines, saveTimes sync.Map // by node
 
 	mu     sync.Mutex
 	opened []*stream // for the loop to adopt
