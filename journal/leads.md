@@ -69,6 +69,8 @@ What was seen once, and what became of it.
 
 None has a test yet.
 
+- **Linux 7.3 refused the filter that ignores a flooding address, to a node that was not root,** which is how the service file and the image run it. The node says nothing, and its ration still holds.
+  A light flood delayed no other address by a second. A heavy one was not tried, and nor was `CAP_NET_ADMIN`.
 - **A crash between a replica's drop record and its discard** leaves the snapshot on disk until that group returns, by reading.
 - **While only `member.tmp` could not be written,** `node remove` waited, for 55 s until the fault ended. A real quota was not tried.
 - **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.

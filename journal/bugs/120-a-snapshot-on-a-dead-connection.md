@@ -13,7 +13,7 @@ The kernel also ends a connection after 10 s with no answer, however long [a sav
 
 **Tests.** `peer.TestBothEndsLearnOfAMachineThatHasRestarted`, `TestASilentConnectionIsGivenUpAfterTheIdleTimeout`, `TestAReceiverThatIsSlowToSaveIsWaitedFor`.
 
-**Still open** where no reset comes: behind a firewall that forgets, or a proxy that answers for a dead machine. That costs 10 s, as before. `peer.TestAConnectionThatAFirewallHasForgottenIsGivenUpInTime` is marked.
+**Still open** where no reset comes: behind a firewall that forgets, or a proxy that answers for a dead machine. That costs 10 s, as before. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.
 
 **Tried and undone: giving up after 3 s of silence** (`9819f20`). That mended the firewall's case too, in 3.3 s. But a short cut looks the same, and a snapshot begins again from its first byte. Independent testers broke each form of it.
 
@@ -24,3 +24,5 @@ The kernel also ends a connection after 10 s with no answer, however long [a sav
 | but from a timeout until a snapshot had arrived | A link that goes down for 3.3 s in every 10: Linux then reports another error | 21 s | not in 70 |
 
 Each mend had made the next bug, and a snapshot that never arrives is worse than a wait of 10 s. With the limit gone, the last case took 16 s.
+
+**Review.** An independent tester of what is left found no snapshot that used to arrive and now does not, through lost packets and links that flap. It found the tests too lax, which `TestTheKernelAsksEverySecondBeneathTLSToo` mends.

@@ -15,3 +15,4 @@ The kernel now ends one after 10 s at the latest (`peer.TestASilentConnectionIsG
 
 **Cost.** After a save of over 5 s, the next one that is stuck is given up later. So is a connection that dies during that save, behind a proxy or on a system other than Linux.
 Each sender learns for itself, and a quick save of another group makes it begin again, so a slow one may still be sent a few times.
+A proxy that drops a very small snapshot looks like a stuck save, so each such drop in a row doubles the wait: three took 70 s, where they had taken 30.

@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 // sendBulkTo sends a body of two chunks to a receiver that takes the connection and does as it likes.
@@ -42,11 +44,17 @@ func senderTo(t *testing.T, receive func(*net.TCPConn)) *Transport {
 }
 
 // deafen has the kernel drop all that comes for the connection, as a dead machine would.
-func deafen(conn *net.TCPConn) {
-	raw, _ := conn.SyscallConn()
-	_ = raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
-	})
+func deafen(t *testing.T) func(*net.TCPConn) {
+	return func(conn *net.TCPConn) {
+		var err error
+		raw, _ := conn.SyscallConn()
+		_ = raw.Control(func(fd uintptr) {
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+		})
+		if err == unix.EPERM {
+			t.Skip("this kernel lets only root filter a socket")
+		}
+	}
 }
 
 // vanish closes the connection without a word, as a restart of its machine would: the next packet for it gets a reset.
@@ -87,20 +95,37 @@ func TestBothEndsLearnOfAMachineThatHasRestarted(t *testing.T) {
 // A cut of a few seconds is outwaited. But a slow save must not lengthen the wait for a dead connection.
 func TestASilentConnectionIsGivenUpAfterTheIdleTimeout(t *testing.T) {
 	t.Parallel()
-	sender, start := senderTo(t, deafen), time.Now()
+	sender, start := senderTo(t, deafen(t)), time.Now()
 	sender.saveTimes.Store(placement.NodeID(2), 30*time.Second)
-	if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, syscall.ETIMEDOUT) || time.Since(start) < idleTimeout*9/10 {
+	if err := sender.SendBulk(2, nil, bytes.NewReader(nil)); !errors.Is(err, syscall.ETIMEDOUT) || time.Since(start) < idleTimeout*9/10 || time.Since(start) > 3*idleTimeout {
 		t.Errorf("after %v: %v", time.Since(start), err)
 	}
 }
 
-func TestAConnectionThatAFirewallHasForgottenIsGivenUpInTime(t *testing.T) {
+func TestADeadMachineBehindAProxyIsGivenUpInTime(t *testing.T) {
 	known.Bug(t, 120, `given up after \S+`)
 	start := time.Now()
-	err := sendBulkTo(t, deafen)
+	err := sendBulkTo(t, func(conn *net.TCPConn) { go io.Copy(io.Discard, conn) }) // its kernel answers, and nothing else does
 	if took := time.Since(start); took > 5*time.Second {
 		t.Errorf("it was given up after %v: %v", took, err)
 	}
+}
+
+func TestTheKernelAsksEverySecondBeneathTLSToo(t *testing.T) {
+	conn, err := senderTo(t, func(*net.TCPConn) {}).Dial(t.Context(), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	endWhenSilent(tls.Client(poll.Wrap(conn), &tls.Config{}))
+	raw, _ := conn.(*net.TCPConn).SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		for option, want := range map[int]int{unix.TCP_KEEPIDLE: 1, unix.TCP_KEEPINTVL: 1, unix.TCP_USER_TIMEOUT: 10_000} {
+			if got, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, option); got != want {
+				t.Errorf("option %d is %d, and not %d: %v", option, got, want, err)
+			}
+		}
+	})
 }
 
 func TestAReceiverThatIsSlowToSaveIsWaitedFor(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // connects reports whether the kernel completes a connection from that address.
@@ -31,7 +33,19 @@ func listen(t *testing.T) net.Listener {
 	return l
 }
 
+func requireFilters(t *testing.T) {
+	var err error
+	raw, _ := listen(t).(*net.TCPListener).SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+	})
+	if err == unix.EPERM {
+		t.Skip("this kernel lets only root filter a socket")
+	}
+}
+
 func TestOnlyAnIgnoredAddressIsKeptOut(t *testing.T) {
+	requireFilters(t)
 	for ignored, other := range map[string]string{"127.0.0.66": "127.0.0.1", "::1": "127.0.0.1", "127.0.0.1": "::1"} {
 		t.Run(ignored, func(t *testing.T) {
 			l := listen(t)
@@ -49,6 +63,7 @@ func TestOnlyAnIgnoredAddressIsKeptOut(t *testing.T) {
 }
 
 func TestAnAddressThatKeepsComingIsIgnoredForAWhile(t *testing.T) {
+	requireFilters(t)
 	l := Ration(listen(t), 100)
 	for arrivals := 0; connects(t, l, "127.0.0.66", 500*time.Millisecond); arrivals++ {
 		conn, err := l.Accept()
