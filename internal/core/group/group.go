@@ -184,6 +184,7 @@ func (g *Group) Close() {
 }
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
+	overlay.SetSecret(g.host.Random())
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, latest: map[stream]*Request{}}
 }
 

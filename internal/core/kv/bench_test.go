@@ -29,7 +29,7 @@ func newBooking(perTag int) *booking {
 	}
 	for i := range bookingSeats {
 		key, group := l.seat(i)
-		group.apply(Effect{Kind: Put, Key: key, Value: holder})
+		group.put(&Effect{Kind: Put, Slot: placement.Slot(key), Key: key, Value: holder})
 	}
 	return l
 }
@@ -49,8 +49,8 @@ func (l *booking) entry(b []byte, random *rand.Rand) ([]byte, *State) {
 	key, group := l.seat(random.IntN(bookingSeats))
 	token := tokenAt(today+l.now.Milliseconds(), uint64(l.now))
 	b = Effect{Kind: Stamp, N: uint64(l.now)}.append(b)
-	b = Effect{Remember, token[:], holder[:12], uint64(31_000 - l.now.Milliseconds()%1000)}.append(b)
-	return Effect{Put, key, holder, uint64(random.IntN(2) * 20_000)}.append(b), group
+	b = Effect{Kind: Remember, Key: token[:], Value: holder[:12], N: uint64(31_000 - l.now.Milliseconds()%1000)}.append(b)
+	return Effect{Kind: Put, Slot: placement.Slot(key), Key: key, Value: holder, N: uint64(random.IntN(2) * 20_000)}.append(b), group
 }
 
 func BenchmarkBooking(b *testing.B) {

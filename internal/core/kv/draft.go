@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"iter"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/wire"
@@ -11,20 +12,20 @@ import (
 // Any number of commands may run against one. It ends with Admit or Discard, before anything else is done to the overlay.
 type Draft struct {
 	clock
-	over *Overlay
+	over  *Overlay
+	start Savepoint
 
 	effects    []byte
-	record     []byte // the effects that make a retry record, which go first
-	needsStamp bool   // it has met an expiry that is not committed
+	record     []byte // The effects that make a retry record, which are logged first.
+	needsStamp bool   // The draft has met an expiry that is not committed.
 	adds       bool
-
-	keysBefore, retriesBefore int // the numbers of the last changes that are not its own
 }
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.
 func (o *Overlay) Draft(now time.Duration) *Draft {
 	d := &o.draft
-	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0], keysBefore: o.keys.last(), retriesBefore: o.retries.last()}
+	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0]}
+	d.start = d.savepoint()
 	return d
 }
 
@@ -38,9 +39,56 @@ func (d *Draft) Admit() {
 }
 
 // Discard leaves the overlay as if the draft had never been.
-func (d *Draft) Discard() {
-	d.over.keys.undo(d.keysBefore)
-	d.over.retries.undo(d.retriesBefore)
+func (d *Draft) Discard() { d.rollback(d.start) }
+
+// A Savepoint is a point in a draft to which it can go back.
+type Savepoint struct {
+	effects, record int    // The lengths of the draft's lists.
+	changes         [4]int // The number of the last change in each of the overlay's layers.
+	adds            bool
+}
+
+func (d *Draft) savepoint() Savepoint {
+	p := Savepoint{effects: len(d.effects), record: len(d.record), adds: d.adds}
+	for i, l := range d.over.layers() {
+		p.changes[i] = l.last()
+	}
+	return p
+}
+
+// rollback leaves needsStamp as it is, since even the error of a failed script may rest on an expiry.
+func (d *Draft) rollback(to Savepoint) {
+	d.effects, d.record, d.adds = d.effects[:to.effects], d.record[:to.record], to.adds
+	for i, l := range d.over.layers() {
+		for l.last() > to.changes[i] {
+			undone := l.undo()
+			if l == &d.over.elements {
+				undone.delta.index(undone.key, undone.delta.latest(undone.key))
+			}
+		}
+	}
+}
+
+// A Change names a key that a draft has changed, or with All every key of a slot.
+type Change struct {
+	Slot uint16
+	Key  []byte
+	All  bool
+}
+
+// Changed yields what the draft has changed so far, even if it has changed it back. A key may come more than once.
+func (d *Draft) Changed() iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		for e := range Effects(d.effects) {
+			changes := kinds[e.Kind].changes
+			if changes != noKeys && !yield(Change{e.Slot, e.Key, changes == allKeys}) {
+				return
+			}
+			if changes == twoKeys && !yield(Change{Slot: e.Slot, Key: e.Value}) {
+				return
+			}
+		}
+	}
 }
 
 // Changes reports whether the draft changes anything but the time.
@@ -52,58 +100,18 @@ func (d *Draft) Adds() bool { return d.adds }
 // Records reports whether it makes a retry record.
 func (d *Draft) Records() bool { return len(d.record) > 0 }
 
-// Get returns a key's value, which is valid until the draft ends, and its expiry.
-func (d *Draft) Get(key []byte) (v Value, expiry int64, present bool) {
-	if v, expiry, present = d.over.get(key); d.expired(expiry) {
-		d.needsStamp = d.needsStamp || !d.over.state.expired(expiry)
-		return Value{}, Never, false
-	}
-	return v, expiry, present
-}
-
-// Put stores a copy of a value. With an expiry that has passed, it deletes.
-func (d *Draft) Put(key, value []byte, expiry int64) {
-	if d.expired(expiry) {
-		d.Delete(key)
-		return
-	}
-	d.adds = true
-	d.change(Effect{Put, key, value, d.lifeUntil(expiry)}, ValueOf(value), expiry)
-}
-
-// Delete reports whether the key was there.
-func (d *Draft) Delete(key []byte) bool {
-	_, _, present := d.Get(key)
-	if present {
-		d.change(Effect{Kind: Remove, Key: key}, Value{}, 0)
-	}
-	return present
-}
-
-// Expire gives a key a new expiry, if it is there. The log gets no copy of its value.
-func (d *Draft) Expire(key []byte, expiry int64) {
-	if d.expired(expiry) {
-		d.Delete(key)
-	} else if v, _, present := d.Get(key); present {
-		d.change(Effect{Kind: Renew, Key: key, N: d.lifeUntil(expiry)}, v, expiry)
-	}
-}
-
-func (d *Draft) change(e Effect, v Value, expiry int64) {
-	d.effects = e.append(d.effects)
-	d.over.keys.add(change{key: e.Key, value: v, expiry: expiry, stamp: d.now}, max(0, len(e.Value)-len(v.Small)))
-}
-
 // Recall returns the reply in a token's record. Records and spans both go by committed time:
 // at any later one a record could be gone, and the span that takes its place not yet closed.
 func (d *Draft) Recall(token Token) (reply Value, found bool) {
 	state := d.over.state
-	reply, expiry, found := d.over.retries.get(token[:])
-	if !found {
-		reply, expiry, found = state.retries.get(token.rank(), token[:])
+	var expiry int64
+	if c := d.over.retries.get(0, token[:]); c != nil {
+		reply, expiry = c.value, c.expiry
+	} else {
+		reply, expiry, _ = state.retries.get(token.rank(), token[:])
 	}
 	// An expired record may still be in memory here and not on another replica, so it must not count.
-	if !found || state.expired(expiry) {
+	if state.expired(expiry) {
 		return Value{}, false
 	}
 	reply.Small = reply.Small[slotBytes:]
@@ -118,11 +126,11 @@ func (d *Draft) Remember(r Record) {
 	o := d.over
 	o.buffer = append(binary.BigEndian.AppendUint16(append(o.buffer[:0], r.Token[:]...), r.Slot), r.Reply.Small...)
 	token, stored := o.buffer[:len(r.Token)], o.buffer[len(r.Token):]
-	d.record = Effect{Remember, token, stored, d.lifeUntil(r.Expiry)}.append(d.record)
+	d.record = Effect{Kind: Remember, Key: token, Value: stored, N: d.lifeUntil(r.Expiry)}.append(d.record)
 	if r.Reply.Large != nil {
-		d.record = Effect{Kind: Attach, Key: r.Key, Value: token}.append(d.record)
+		d.record = Effect{Kind: Attach, Slot: r.Slot, Key: r.Key, Value: token}.append(d.record)
 	}
-	o.retries.add(change{key: token, value: Value{stored, r.Reply.Large}, expiry: r.Expiry, stamp: d.now}, 0)
+	o.retries.add(change{key: token, holding: holding{value: Value{Small: stored, Large: r.Reply.Large}, expiry: r.Expiry}, stamp: d.now}, 0)
 }
 
 // The rest is about the group as a whole, which the overlay does not follow. What these read is

@@ -1,19 +1,20 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
-	"time"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // An Effect is one change to a state. A log entry is a series of them, and begins with a Stamp.
-// Each is stored as its kind, key, value and number.
+// Each is stored as its kind, its slot and name if the kind has them, and its key, value and number.
 type Effect struct {
 	Kind       Kind
+	Slot       uint16
 	Key, Value []byte
+	Name       []byte // An element of the collection at Key.
 	N          uint64
 }
 
@@ -24,118 +25,122 @@ type Effect struct {
 type Kind uint8
 
 const (
-	Stamp    Kind = iota + 1 // log time becomes N nanoseconds
-	Put                      // Key holds Value, with a life of N
-	Remove                   // Key goes
-	Renew                    // Key keeps its value, with a life of N
-	Remember                 // the token Key has the record Value, with a life of N
-	Attach                   // the record of the token Value also holds what Key holds
-	Restore                  // the Restoration becomes Value
-	Exhaust                  // no token runs that was made from Unix millisecond N to the one in Value
+	Stamp         Kind = iota + 1 // Log time becomes N nanoseconds.
+	Put                           // Key holds the string Value, with a life of N.
+	Remove                        // Key goes.
+	Renew                         // Key keeps its value, with a life of N.
+	Remember                      // The token Key has the record Value, with a life of N.
+	Attach                        // The record of the token Value also holds what Key holds.
+	Restore                       // The Restoration becomes Value.
+	Exhaust                       // No token runs that was made from Unix millisecond N to the one in Value.
+	Rename                        // Key's value and expiry pass to the key Value.
+	Create                        // Key holds an empty collection of the type in Value, with a life of N.
+	PutElement                    // Key's element Name holds Value.
+	RemoveElement                 // Key's element Name goes.
+	Flush                         // All of the slot's keys go.
+	Seed                          // The slot, which is empty, orders its keys by the secret N from now on.
+	Describe                      // The slot's Attribute N becomes Value.
+
+	kindsEnd
 )
 
-// errNewerEffect ends the process. Other replicas have applied the effect, so one that went on would answer differently.
-const errNewerEffect = "the log holds a kind of write that this version of Tappet does not know, so this node stops; " +
-	"its data is sound: start it with the newer version that the other nodes run"
+// A scope is the part of a state that an effect changes.
+type scope uint8
 
-func (e Effect) append(b []byte) []byte {
-	return binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(append(b, byte(e.Kind)), e.Key), e.Value), e.N)
+const (
+	noKeys scope = iota
+	oneKey
+	oneElement
+	twoKeys // Key, and the key in Value.
+	allKeys
+)
+
+// kinds says all that the readers of effects need to know about each kind.
+var kinds = [kindsEnd]struct {
+	hasSlot bool
+	changes scope
+	apply   func(*State, *Effect)
+	follow  func(*Overlay, Effect, clock) // It is nil if an overlay cannot show the effect.
+}{
+	Stamp:         {false, noKeys, (*State).stamp, (*Overlay).stamp},
+	Put:           {true, oneKey, (*State).put, (*Overlay).put},
+	Remove:        {true, oneKey, (*State).remove, (*Overlay).remove},
+	Renew:         {true, oneKey, (*State).renew, (*Overlay).renew},
+	Remember:      {false, noKeys, (*State).remember, (*Overlay).remember},
+	Attach:        {true, noKeys, (*State).attach, nil},
+	Restore:       {false, noKeys, (*State).restore, nil},
+	Exhaust:       {false, noKeys, (*State).exhaust, nil},
+	Rename:        {true, twoKeys, (*State).rename, (*Overlay).rename},
+	Create:        {true, oneKey, (*State).create, (*Overlay).create},
+	PutElement:    {true, oneElement, (*State).edit, (*Overlay).edit},
+	RemoveElement: {true, oneElement, (*State).edit, (*Overlay).edit},
+	Flush:         {true, allKeys, (*State).flush, (*Overlay).flush},
+	Seed:          {true, noKeys, (*State).seed, (*Overlay).seed},
+	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},
 }
 
-// Effects yields an entry's effects, which point into it. One that is cut short has no Kind.
+// slotFollows is set in the stored kind of an effect that names its slot. Logs from before 1.0
+// never do, and then the slot is the one to which the key hashes.
+const slotFollows = 0x80
+
+func (e Effect) append(b []byte) []byte {
+	if kinds[e.Kind].hasSlot {
+		b = binary.BigEndian.AppendUint16(append(b, byte(e.Kind)|slotFollows), e.Slot)
+	} else {
+		b = append(b, byte(e.Kind))
+	}
+	if kinds[e.Kind].changes == oneElement {
+		b = wire.AppendBytes(b, e.Name)
+	}
+	return binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(b, e.Key), e.Value), e.N)
+}
+
+// decode reads the next effect. One that is cut short, or that this version does not know, gets no Kind.
+func (e *Effect) decode(d *wire.Decoder) {
+	first := d.Take(1)[0]
+	*e = Effect{Kind: Kind(first &^ slotFollows)}
+	if e.Kind >= kindsEnd {
+		e.Kind = 0
+	}
+	if first&slotFollows != 0 {
+		if slot := d.Take(slotBytes); slot != nil {
+			e.Slot = binary.BigEndian.Uint16(slot)
+		}
+	}
+	if kinds[e.Kind].changes == oneElement {
+		e.Name = d.Bytes()
+	}
+	e.Key, e.Value, e.N = d.Bytes(), d.Bytes(), d.Uint()
+	if first&slotFollows == 0 && kinds[e.Kind].hasSlot {
+		e.Slot = placement.Slot(e.Key)
+	}
+	if d.Err() != nil || !e.known() {
+		*e = Effect{}
+		d.Fail()
+	}
+}
+
+func (e *Effect) known() bool {
+	switch {
+	case e.Kind == 0 || e.Slot >= Slots:
+		return false
+	case e.Kind == Create:
+		return len(e.Value) == 1 && Type(e.Value[0]) < typesEnd
+	case e.Kind == Describe:
+		return e.N < uint64(attributesEnd)
+	}
+	return true
+}
+
+// Effects yields an entry's effects, which point into it. One that cannot be read has no Kind, and is the last.
 func Effects(entry []byte) iter.Seq[Effect] {
 	return func(yield func(Effect) bool) {
+		var e Effect
 		for d := wire.NewDecoder(entry); d.More(); {
-			e := Effect{Kind(d.Take(1)[0]), d.Bytes(), d.Bytes(), d.Uint()}
-			if d.Err() != nil {
-				e = Effect{}
-			}
+			e.decode(&d)
 			if !yield(e) {
 				return
 			}
 		}
 	}
-}
-
-// Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
-func (s *State) Apply(entries ...[]byte) {
-	for _, entry := range entries {
-		for e := range Effects(entry) {
-			if e.Kind == Put || e.Kind == Remove || e.Kind == Renew {
-				s.prefetcher.Add(s, e.Key)
-			}
-			if s.window = append(s.window, e); s.prefetcher.Full() || len(s.window) == windowMax {
-				s.applyWindow()
-			}
-		}
-	}
-	s.applyWindow()
-	s.keys.shed()
-	s.retries.shed()
-}
-
-const windowMax = 4 * prefetchMax
-
-func (s *State) applyWindow() {
-	s.prefetcher.Run()
-	for _, e := range s.window {
-		s.apply(e)
-	}
-	clear(s.window)
-	s.window = s.window[:0]
-}
-
-func (s *State) apply(e Effect) {
-	switch e.Kind {
-	case Stamp:
-		s.advance(time.Duration(e.N))
-	case Put:
-		s.keys.put(rankOf(e.Key), e.Key, ValueOf(e.Value), s.expiryAfter(e.N))
-	case Remove:
-		s.keys.remove(rankOf(e.Key), e.Key)
-	case Renew:
-		v, _, _ := s.Get(e.Key)
-		s.keys.put(rankOf(e.Key), e.Key, s.borrow(v), s.expiryAfter(e.N))
-	case Remember:
-		token, expiry := Token(e.Key), s.expiryAfter(e.N)
-		s.retries.put(token.rank(), e.Key, Value{Small: e.Value}, expiry)
-		s.ran.note(token.UnixMilli(), expiry)
-	case Attach:
-		v, _, _ := s.Get(e.Key)
-		if v.Large == nil { // the leader's version may draw the line elsewhere
-			v.Large = &Large{bytes: bytes.Clone(v.Small)}
-		}
-		rank := Token(e.Value).rank()
-		record, expiry, _ := s.retries.get(rank, e.Value)
-		s.retries.put(rank, e.Value, s.borrow(Value{record.Small, v.Large}), expiry)
-	case Restore:
-		d := wire.NewDecoder(e.Value)
-		s.restoration = restorationOf(d.Uint)
-	case Exhaust:
-		to, _ := binary.Varint(e.Value)
-		s.spend(int64(e.N), to)
-	default:
-		panic(errNewerEffect)
-	}
-}
-
-// borrow returns a value of a table in a form that can be put back, until the next call.
-func (s *State) borrow(v Value) Value {
-	s.buffer = append(s.buffer[:0], v.Small...)
-	return Value{s.buffer, v.Large}
-}
-
-func (c clock) expiryAfter(life uint64) int64 {
-	if life == 0 {
-		return Never
-	}
-	return c.now.Milliseconds() + int64(life)
-}
-
-// lifeUntil is for an expiry that is yet to come.
-func (c clock) lifeUntil(expiry int64) uint64 {
-	if expiry == Never {
-		return 0
-	}
-	return uint64(expiry - c.now.Milliseconds())
 }

@@ -3,116 +3,172 @@ package kv
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
 )
 
-// A layer is the uncommitted changes to one table, numbered from 1, in a chained hash table. Each chain runs from
+// A layer is a list of uncommitted changes, numbered from 1, with a chained hash table over it. Each chain runs from
 // the latest change to the earliest, so a lookup finds a key's last, and dropping the oldest needs no unlinking.
 type layer struct {
-	changes []change // in order
-	dropped int      // the number of the change before changes[0]
-	chains  []int    // the number of each one's latest change; there are at least as many as changes
-	chunk   []byte   // keys and small values share allocations
-	bytes   int64    // as a table counts them
+	changes []change
+	dropped int     // The number of the change before changes[0].
+	chains  []links // The latest change of each chain. There are at least as many as changes.
+	chunk   []byte  // Keys and small values share allocations.
+	bytes   int64   // What the changes would take in a table.
 }
 
-type change struct {
-	key    []byte
-	value  Value
-	expiry int64 // 0 if the key goes
-	stamp  time.Duration
+// A space keeps equal keys apart. It is a key's slot, or an element's collection.
+type space uint64
 
+// links are numbers of changes. Each change is in one chain for its key, and in one for its space.
+type links struct{ byKey, bySpace int }
+
+// A holding is what a key or an element holds.
+type holding struct {
+	value  Value
+	expiry int64
+	delta  *delta // Every collection in an overlay has one, and so do its elements.
+}
+
+// deleted is the expiry of what is absent. It has always passed.
+const deleted = 0
+
+type change struct {
+	space space
+	key   []byte
+	holding
+	stamp time.Duration
+
+	number  int
 	hash    uint64
-	earlier int // the number of the next in its chain
+	earlier links
 	bytes   int64
 }
 
 const (
-	changeOverheadBytes = 104 // beyond an entry's
+	changeOverheadBytes = 144 // What a change takes in a layer, beyond what it would in a table.
 	chunkBytes          = 4 << 10
 	chainsMin           = 8
-	idleChainsMax       = 1024 // an empty layer keeps no more
+	idleChainsMax       = 1024 // An empty layer keeps no more.
 )
 
-// seed keeps an attacker from picking keys of one chain. Nothing that a layer answers depends on it.
-var seed = maphash.MakeSeed()
+// layerSeed keeps an attacker from picking keys of one chain. Nothing that a layer answers depends on it.
+var layerSeed = maphash.MakeSeed()
 
-func (l *layer) chain(hash uint64) *int { return &l.chains[hash&uint64(len(l.chains)-1)] }
+func layerHash(in space, key []byte) uint64 { return maphash.Bytes(layerSeed, key) + uint64(in) }
+
+func (l *layer) chain(hash uint64) *links { return &l.chains[hash&uint64(len(l.chains)-1)] }
 
 // last returns the number of the latest change.
 func (l *layer) last() int { return l.dropped + len(l.changes) }
 
-func (l *layer) get(key []byte) (v Value, expiry int64, found bool) {
-	if len(l.changes) > 0 {
-		hash := maphash.Bytes(seed, key)
-		for n := *l.chain(hash); n > l.dropped; {
-			c := &l.changes[n-l.dropped-1]
-			if c.hash == hash && bytes.Equal(c.key, key) {
-				return c.value, c.expiry, true
+func (l *layer) at(number int) *change { return &l.changes[number-l.dropped-1] }
+
+// get returns a key's latest change or nil. The pointer is valid until the layer changes.
+func (l *layer) get(in space, key []byte) *change {
+	if len(l.changes) == 0 {
+		return nil
+	}
+	hash := layerHash(in, key)
+	for n := l.chain(hash).byKey; n > l.dropped; {
+		c := l.at(n)
+		if c.hash == hash && c.space == in && bytes.Equal(c.key, key) {
+			return c
+		}
+		n = c.earlier.byKey
+	}
+	return nil
+}
+
+// all yields the latest change of each key in a space, if that came after the given number.
+func (l *layer) all(in space, after int) iter.Seq[*change] {
+	return func(yield func(*change) bool) {
+		if len(l.changes) == 0 {
+			return
+		}
+		for n := l.chain(uint64(in)).bySpace; n > max(after, l.dropped); n = l.at(n).earlier.bySpace {
+			if c := l.at(n); c.space == in && l.get(in, c.key) == c && !yield(c) {
+				return
 			}
-			n = c.earlier
 		}
 	}
-	return Value{}, 0, false
 }
 
 // add copies the change's key and small value. So many bytes of its large value are new.
 func (l *layer) add(c change, largeBytes int) {
-	c.key, c.value.Small, c.hash = l.keep(c.key), l.keep(c.value.Small), maphash.Bytes(seed, c.key)
+	c.key, c.value.Small = l.keep(c.key), l.keep(c.value.Small)
+	c.number, c.hash = l.last()+1, layerHash(c.space, c.key)
 	c.bytes = int64(entryBytes + recordSize(c.key, c.value.Small) + largeBytes)
 	l.changes, l.bytes = append(l.changes, c), l.bytes+c.bytes
 	if len(l.changes) > len(l.chains) {
 		l.rehash()
 	} else {
-		l.link(len(l.changes) - 1)
+		l.link(l.at(c.number))
 	}
 }
 
 func (l *layer) rehash() {
-	l.chains = make([]int, max(chainsMin, 1<<bits.Len(uint(len(l.changes)))))
-	l.link(0)
-}
-
-func (l *layer) link(from int) {
-	for i := from; i < len(l.changes); i++ {
-		chain := l.chain(l.changes[i].hash)
-		l.changes[i].earlier, *chain = *chain, l.dropped+i+1
+	l.chains = make([]links, max(chainsMin, 1<<bits.Len(uint(len(l.changes)))))
+	for i := range l.changes {
+		l.link(&l.changes[i])
 	}
 }
 
+func (l *layer) link(c *change) {
+	byKey, bySpace := &l.chain(c.hash).byKey, &l.chain(uint64(c.space)).bySpace
+	c.earlier = links{*byKey, *bySpace}
+	*byKey, *bySpace = c.number, c.number
+}
+
+// keep returns a copy of b that stays as it is until the layer is trimmed, even if its change is undone.
 func (l *layer) keep(b []byte) []byte {
+	if len(b) > chunkBytes/4 {
+		return slices.Clip(bytes.Clone(b))
+	}
 	if len(b) > cap(l.chunk)-len(l.chunk) {
-		l.chunk = make([]byte, 0, max(4*len(b), chunkBytes))
+		l.chunk = make([]byte, 0, chunkBytes)
 	}
 	l.chunk = append(l.chunk, b...)
-	return l.chunk[len(l.chunk)-len(b):]
+	return slices.Clip(l.chunk[len(l.chunk)-len(b):])
 }
 
-// undo takes back the changes after the given number.
-func (l *layer) undo(last int) {
-	for l.last() > last {
-		c := &l.changes[len(l.changes)-1]
-		*l.chain(c.hash) = c.earlier
-		l.changes, l.bytes, *c = l.changes[:len(l.changes)-1], l.bytes-c.bytes, change{}
-	}
+// undo takes back the latest change, and returns it.
+func (l *layer) undo() change {
+	c := *l.at(l.last())
+	l.chain(c.hash).byKey, l.chain(uint64(c.space)).bySpace = c.earlier.byKey, c.earlier.bySpace
+	l.changes = slices.Delete(l.changes, len(l.changes)-1, len(l.changes))
+	l.bytes -= c.bytes
+	return c
 }
 
-// trim drops the changes up to a stamp. So a key leaves with its last change, not its first.
-func (l *layer) trim(stamp time.Duration) {
+// upTo returns the changes that are stamped no later than the given time.
+func (l *layer) upTo(stamp time.Duration) []change {
 	n := 0
-	for ; n < len(l.changes) && l.changes[n].stamp <= stamp; n++ {
-		l.bytes, l.changes[n] = l.bytes-l.changes[n].bytes, change{}
+	for n < len(l.changes) && l.changes[n].stamp <= stamp {
+		n++
 	}
-	if l.dropped += n; 4*n >= len(l.changes) {
-		l.changes = slices.Delete(l.changes, 0, n) // which keeps the memory
+	return l.changes[:n]
+}
+
+// trim drops those. So a key leaves with its last change, not its first.
+func (l *layer) trim(stamp time.Duration) {
+	n := len(l.upTo(stamp))
+	for i := range n {
+		l.bytes -= l.changes[i].bytes
+	}
+	l.dropped += n
+	if 4*n >= len(l.changes) { // Moving the rest is cheap enough, and keeps the memory.
+		l.changes = slices.Delete(l.changes, 0, n)
 	} else {
+		clear(l.changes[:n])
 		l.changes = l.changes[n:]
 	}
 	if len(l.changes) == 0 {
-		if l.chunk = l.chunk[:0]; len(l.chains) > idleChainsMax {
-			*l = layer{}
+		l.chunk = l.chunk[:0]
+		if len(l.chains) > idleChainsMax {
+			l.shed()
 		}
 	}
 }
@@ -120,7 +176,7 @@ func (l *layer) trim(stamp time.Duration) {
 // shed fits the layer to the changes that it has now. The chains show how many it once had.
 func (l *layer) shed() {
 	if len(l.changes) == 0 {
-		*l = layer{}
+		*l = layer{dropped: l.dropped}
 	} else if len(l.chains) > chainsMin*len(l.changes) {
 		l.changes = slices.Clone(l.changes)
 		l.rehash()

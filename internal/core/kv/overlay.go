@@ -3,6 +3,7 @@ package kv
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/kv/tree"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -12,53 +13,44 @@ import (
 // Each entry's stamps are later than those of the entries before it, so a stamp names an entry,
 // and what is stamped no later than the state's time is committed.
 type Overlay struct {
-	state         *State
-	keys, retries layer
-	draft         Draft
-	buffer        []byte
+	state *State
 
-	entry   []byte        // open: it has yet to be proposed
-	stamped time.Duration // the latest stamp
-	sealed  time.Duration // the latest that is not in the open entry
+	keys     layer // Its spaces are slots.
+	elements layer // Its spaces are deltas.
+	slots    layer // It has the changes to a slot as a whole: a flush, its seed and its attributes.
+	retries  layer
+
+	deltas space  // The number of deltas made so far.
+	secret uint64 // The seeds of new slots come from this.
+
+	draft  Draft
+	buffer []byte
+
+	entry   []byte        // The open entry, which has yet to be proposed.
+	stamped time.Duration // The latest stamp.
+	sealed  time.Duration // The latest stamp that is not in the open entry.
 }
 
 // NewOverlay is for a state that has the whole log, but for what the overlay is to Inherit.
 func NewOverlay(s *State) *Overlay { return &Overlay{state: s, stamped: s.now, sealed: s.now} }
 
+// SetSecret gives the overlay a random number that no client knows, from which it seeds the order of new slots' keys.
+func (o *Overlay) SetSecret(random uint64) { o.secret = random }
+
 // Inherit takes in the log's next entry, as if this overlay had sealed it. It comes before any draft.
 // If the entry has an effect that no overlay follows, it reports false, and the overlay is of no use.
 func (o *Overlay) Inherit(entry []byte) bool {
 	for e := range Effects(entry) {
-		c := change{key: e.Key, expiry: clock{o.stamped}.expiryAfter(e.N), stamp: o.stamped}
-		switch e.Kind {
-		case Stamp:
-			o.stamped, o.sealed = time.Duration(e.N), time.Duration(e.N)
-		case Put:
-			c.value = ValueOf(e.Value)
-			o.keys.add(c, len(e.Value)-len(c.value.Small))
-		case Remove:
-			c.expiry = 0
-			o.keys.add(c, 0)
-		case Renew:
-			c.value, _, _ = o.get(e.Key)
-			o.keys.add(c, 0)
-		case Remember:
-			c.value.Small = e.Value
-			o.retries.add(c, 0)
-		default:
+		follow := kinds[e.Kind].follow
+		if follow == nil {
 			return false
 		}
+		follow(o, e, clock{o.stamped})
 	}
 	return true
 }
 
-// get returns a key's latest value, even if that has expired.
-func (o *Overlay) get(key []byte) (v Value, expiry int64, found bool) {
-	if v, expiry, found = o.keys.get(key); found {
-		return v, expiry, true
-	}
-	return o.state.Get(key)
-}
+func (o *Overlay) layers() [4]*layer { return [...]*layer{&o.keys, &o.elements, &o.slots, &o.retries} }
 
 // Sealed returns the last stamp of the last entry that was sealed.
 func (o *Overlay) Sealed() time.Duration { return o.sealed }
@@ -70,15 +62,18 @@ func (o *Overlay) Open() int { return len(o.entry) }
 func (o *Overlay) Empty() bool { return o.stamped <= o.state.now }
 
 // Bytes is what the overlay would add to the state's Size, if it replaced nothing.
-func (o *Overlay) Bytes() int64 { return o.keys.bytes + o.retries.bytes }
+func (o *Overlay) Bytes() int64 { return o.keys.bytes + o.elements.bytes + o.retries.bytes }
 
 // Memory is about what the overlay itself takes.
-func (o *Overlay) Memory() int64 {
-	return o.Bytes() + changeOverheadBytes*int64(len(o.keys.changes)+len(o.retries.changes))
+func (o *Overlay) Memory() (bytes int64) {
+	for _, l := range o.layers() {
+		bytes += l.bytes + changeOverheadBytes*int64(len(l.changes))
+	}
+	return bytes
 }
 
-// RecordBytes returns the part of that, and of the state's Size, that retry records take.
-func (o *Overlay) RecordBytes() int64 { return o.retries.bytes + o.state.retries.bytes }
+// RecordBytes returns the part of Bytes, and of the state's Size, that retry records take.
+func (o *Overlay) RecordBytes() int64 { return o.retries.bytes + o.state.records.bytes }
 
 // Stamp has the open entry move log time on. The time must be after Sealed, and never go back.
 func (o *Overlay) Stamp(now time.Duration) {
@@ -93,17 +88,44 @@ func (o *Overlay) Seal() (entry []byte) {
 	return entry
 }
 
-// Trim lets go of what the state has since applied.
+// Trim lets go of what the state has applied. It must be called between an Apply and the next draft.
 func (o *Overlay) Trim() {
-	o.keys.trim(o.state.now)
-	o.retries.trim(o.state.now)
+	if o.deltas > 0 {
+		o.rebase()
+	}
+	for _, l := range o.layers() {
+		l.trim(o.state.now)
+	}
+}
+
+// rebase has the deltas follow their collections' committed elements, so that what the leader sees stays the same.
+func (o *Overlay) rebase() {
+	now := o.state.now
+	keys, elements := o.keys.upTo(now), o.elements.upTo(now)
+	for i := range keys {
+		if c := &keys[i]; c.delta != nil {
+			c.delta.commitAt(c.key)
+		}
+	}
+	for i := range elements {
+		d, name := elements[i].delta, elements[i].key
+		if d.stamp <= now {
+			d.added, d.hidden = tree.Tree{}, tree.Tree{}
+		} else if latest := d.latest(name); latest.stamp > now {
+			d.index(name, latest)
+		} else {
+			d.index(name, nil)
+		}
+	}
 }
 
 // Shed lets go of the memory that a burst has left. There must be no draft.
 func (o *Overlay) Shed() {
-	if o.draft, o.buffer = (Draft{}), nil; len(o.entry) == 0 {
+	o.draft, o.buffer = Draft{}, nil
+	if len(o.entry) == 0 {
 		o.entry = nil
 	}
-	o.keys.shed()
-	o.retries.shed()
+	for _, l := range o.layers() {
+		l.shed()
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 var large = bytes.Repeat([]byte{'v'}, 10*smallBytesMax)
@@ -59,7 +61,7 @@ func TestKeysOfOneHashAreToldApart(t *testing.T) {
 	var l layer
 	l.add(change{key: []byte("a")}, 0)
 	l.changes[0].key = []byte("b")
-	if _, _, found := l.get([]byte("a")); found {
+	if l.get(0, []byte("a")) != nil {
 		t.Error("it found the other")
 	}
 }
@@ -79,7 +81,7 @@ func TestAnOverlayGivesBackTheMemoryOfABurst(t *testing.T) {
 // The leader's version may call large what this one calls small.
 func TestARecordMayBeAttachedToASmallValue(t *testing.T) {
 	s, token := holdSeats(1), tokenAt(today, 0)
-	s.Apply(Effect{Kind: Attach, Key: seat(0), Value: token[:]}.append(nil))
+	s.Apply(Effect{Kind: Attach, Slot: placement.Slot(seat(0)), Key: seat(0), Value: token[:]}.append(nil))
 	commit(s, 1, func(d *Draft) { d.Put(seat(0), []byte("bob"), Never) })
 	if reply, _ := NewOverlay(s).Draft(2).Recall(token); reply.Large == nil || string(reply.Bytes()) != "ann" {
 		t.Errorf("the record holds %q", reply.Bytes())
@@ -91,8 +93,8 @@ func TestALargeValueThatGoesLeavesItsPlaceToTheNext(t *testing.T) {
 	for range 3 {
 		commit(s, 0, func(d *Draft) { d.Put(seat(0), large, Never); d.Delete(seat(0)) })
 	}
-	if !slices.Equal(s.shelf.values, larges{nil}) {
-		t.Errorf("the shelf has %v", s.shelf.values)
+	if got := s.slots.at(placement.Slot(seat(0))).keys.shelf.values; !slices.Equal(got, []*Large{nil}) {
+		t.Errorf("the shelf has %v", got)
 	}
 }
 

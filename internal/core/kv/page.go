@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -17,14 +16,11 @@ const (
 	pageBytesMax   = 32 << 10
 )
 
-// Never is the expiry of a record that has none. Expiries are milliseconds of log time.
-const Never = math.MaxInt64
-
 // An entry places one record. It has no pointers, so the garbage collector skips pages' contents.
 type entry struct {
 	rank         uint64
 	expiry       int64
-	offset, size uint16 // in data: the key's length as a varint, the key, the small value
+	offset, size uint16 // in data: the type, the key's length as a varint, the key, the small value
 	large        uint32 // the place on the shelf of its large value, or 0
 }
 
@@ -37,14 +33,14 @@ type contents struct {
 }
 
 func (c *contents) record(e entry) (key, value []byte) {
-	record := c.data[e.offset : e.offset+e.size]
+	record := c.data[e.offset+1 : e.offset+e.size : e.offset+e.size]
 	keyBytes, n := binary.Uvarint(record)
 	return record[n:][:keyBytes], record[n:][keyBytes:]
 }
 
 func recordSize(key, value []byte) int {
 	varintBytes := (bits.Len(uint(len(key))|1) + 6) / 7
-	return varintBytes + len(key) + len(value)
+	return 1 + varintBytes + len(key) + len(value)
 }
 
 // search returns where (rank, key) is or belongs.
@@ -86,13 +82,12 @@ func (c *contents) packInto(data []byte) {
 // A page holds a range of a table's records.
 type page struct {
 	contents
-	live    int   // bytes of data that entries point to; the rest are gaps
-	soonest int64 // no entry expires before this
-	frozen  bool  // a Frozen may be reading contents: copy them before any change
+	timer
+	live   int  // bytes of data that entries point to; the rest are gaps
+	frozen bool // a Frozen may be reading contents: copy them before any change
 
-	low      uint64 // the range starts at (low, lowKey)
-	lowKey   []byte // nil unless the page before ends with the same rank
-	schedule int    // place in table.schedule
+	low    uint64 // the range starts at (low, lowKey)
+	lowKey []byte // nil unless the page before ends with the same rank
 }
 
 // withRoom is the capacity given to n entries or bytes, so that growth is paid for rarely.
@@ -112,8 +107,8 @@ func (p *page) thaw() {
 }
 
 // store writes a record for the i'th entry. It may use scratch.
-func (p *page) store(i int, key, value []byte, scratch *[]byte) {
-	size := recordSize(key, value)
+func (p *page) store(i int, key []byte, v Value, scratch *[]byte) {
+	size := recordSize(key, v.Small)
 	if e := p.entries[i]; size > int(e.size) {
 		p.live -= int(e.size)
 		p.entries[i].size = 0
@@ -124,7 +119,7 @@ func (p *page) store(i int, key, value []byte, scratch *[]byte) {
 	e := &p.entries[i]
 	p.live += size - int(e.size)
 	e.size = uint16(size)
-	_ = append(wire.AppendBytes(p.data[e.offset:e.offset], key), value...) // fits, so writes in place
+	_ = append(wire.AppendBytes(append(p.data[e.offset:e.offset], byte(v.Type)), key), v.Small...) // fits, so writes in place
 }
 
 // reserve makes room for size more bytes of data: by closing the gaps, if that frees enough to last.

@@ -18,14 +18,14 @@ type probe struct {
 	contents
 }
 
-// Add names a key that is about to be looked up. The state must not change before Run.
-func (p *Prefetcher) Add(s *State, key []byte) {
-	if t := &s.keys; t.records > 0 && !p.Full() {
-		p.probes = append(p.probes, probe{table: t, rank: rankOf(key), n: len(t.lows)})
+// Fetch names a key that is about to be looked up. The state must not change before Run.
+func (p *Prefetcher) Fetch(tx Tx, key []byte) {
+	if s := tx.committed(); s.keys.records > 0 && !p.Full() {
+		p.probes = append(p.probes, probe{table: &s.keys, rank: hashOf(s.seed, key), n: len(s.keys.lows)})
 	}
 }
 
-// Full reports whether Add would do nothing more.
+// Full reports whether Fetch would do nothing more.
 func (p *Prefetcher) Full() bool { return len(p.probes) == prefetchMax }
 
 // Run loads what the lookups will read, and forgets them.

@@ -33,8 +33,8 @@ type Record struct {
 	Key   []byte
 }
 
-// RecordBytesMax leaves room for any small value.
-const RecordBytesMax = 2 * smallBytesMax
+// RecordBytesMax leaves room for a few small values.
+const RecordBytesMax = 4 * smallBytesMax
 
 const slotBytes = 2
 

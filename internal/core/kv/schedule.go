@@ -1,47 +1,50 @@
 package kv
 
-// A schedule is a heap of a table's pages, the one with the soonest expiry on top. Scheduling pages
+// A timer is what a schedule needs of each of its items.
+type timer struct {
+	soonest int64 // Nothing in the item expires before this.
+	place   int   // The item's index in its schedule.
+}
+
+func (t *timer) scheduled() *timer { return t }
+
+// A schedule is a heap of tables or pages, the one with the soonest expiry on top. Scheduling those
 // instead of keys costs no memory for each key, and leaves nothing behind when an expiry is replaced.
-type schedule []*page
+type schedule[T interface{ scheduled() *timer }] []T
 
 // soonest returns a time before which nothing expires.
-func (s schedule) soonest() int64 {
+func (s schedule[T]) soonest() int64 {
 	if len(s) == 0 {
 		return Never
 	}
-	return s[0].soonest
+	return s[0].scheduled().soonest
 }
 
-// expired counts the records that expire by the given time, in the subtree at i.
-func (s schedule) expired(i int, by int64) (n int) {
-	if i >= len(s) || s[i].soonest > by {
+// sum adds up a count over the items that are due by the given time, in the subtree at i.
+func (s schedule[T]) sum(i int, by int64, count func(T) int) int {
+	if i >= len(s) || s[i].scheduled().soonest > by {
 		return 0
 	}
-	for _, e := range s[i].entries {
-		if e.expiry <= by {
-			n++
-		}
-	}
-	return n + s.expired(2*i+1, by) + s.expired(2*i+2, by)
+	return count(s[i]) + s.sum(2*i+1, by, count) + s.sum(2*i+2, by, count)
 }
 
-func (s schedule) Len() int           { return len(s) }
-func (s schedule) Less(i, j int) bool { return s[i].soonest < s[j].soonest }
+func (s schedule[T]) Len() int           { return len(s) }
+func (s schedule[T]) Less(i, j int) bool { return s[i].scheduled().soonest < s[j].scheduled().soonest }
 
-func (s schedule) Swap(i, j int) {
+func (s schedule[T]) Swap(i, j int) {
 	s[i], s[j] = s[j], s[i]
-	s[i].schedule, s[j].schedule = i, j
+	s[i].scheduled().place, s[j].scheduled().place = i, j
 }
 
-func (s *schedule) Push(p any) {
-	p.(*page).schedule = len(*s)
-	*s = append(*s, p.(*page))
+func (s *schedule[T]) Push(item any) {
+	item.(T).scheduled().place = len(*s)
+	*s = append(*s, item.(T))
 }
 
-func (s *schedule) Pop() any {
+func (s *schedule[T]) Pop() any {
 	last := len(*s) - 1
-	p := (*s)[last]
-	(*s)[last] = nil
+	item := (*s)[last]
+	clear((*s)[last:])
 	*s = (*s)[:last]
-	return p
+	return item
 }

@@ -38,7 +38,7 @@ func TestASnapshotIsWrittenInPiecesAndEndsAtItsFirstError(t *testing.T) {
 	}
 }
 
-// A snapshotText is a snapshot that is made by hand.
+// A snapshotText is a snapshot of version 5 that is made by hand.
 type snapshotText struct {
 	version, now  uint64
 	closed        Spans
@@ -57,7 +57,7 @@ func recordText(keyBytes, smallBytes int, large ...byte) []byte {
 
 // A checksum does not vouch for a backup that somebody has made up, nor for a peer's bug.
 func TestLoadRefusesWhatNoStateCouldHaveWritten(t *testing.T) {
-	const tokenBytes, v = len(Token{}), snapshotVersion
+	const tokenBytes, v = len(Token{}), 5
 	for _, good := range []snapshotText{
 		{v, 1, Spans{{From: 0, To: 0}, {From: 1, To: 1}}, recordText(KeyBytesMax, 0, 1, 1, 'x'), recordText(tokenBytes, slotBytes, 1)},
 		{version: v, retries: recordText(tokenBytes, slotBytes+RecordBytesMax, 0)},
@@ -96,7 +96,7 @@ func TestLoadRefusesWhatNoStateCouldHaveWritten(t *testing.T) {
 
 // So a passing error of the disk is not taken for damage.
 func TestLoadReportsItsFirstError(t *testing.T) {
-	whole := snapshotText{snapshotVersion, 1, Spans{{From: 1, To: 2}}, recordText(KeyBytesMax, 0, 0), recordText(len(Token{}), slotBytes, 0)}.bytes()
+	whole := snapshotText{5, 1, Spans{{From: 1, To: 2}}, recordText(KeyBytesMax, 0, 0), recordText(len(Token{}), slotBytes, 0)}.bytes()
 	for n := range whole {
 		if _, err := Load(bytes.NewReader(whole[:n])); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Fatalf("cut at %d: %v", n, err)

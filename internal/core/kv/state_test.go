@@ -74,7 +74,14 @@ func reload(t *testing.T, s *State) *State {
 }
 
 func TestAnEffectOfALaterVersionStopsTheReplica(t *testing.T) {
-	for _, entry := range [][]byte{Effect{Kind: Exhaust + 1}.append(nil), {byte(Put), 9}} {
+	for _, entry := range [][]byte{
+		{byte(kindsEnd), 0, 0, 0},
+		{byte(Put), 9},
+		{byte(Put) | slotFollows, 0},
+		Effect{Kind: Put, Slot: Slots}.append(nil),
+		Effect{Kind: Create, Value: []byte{byte(typesEnd)}}.append(nil),
+		Effect{Kind: Describe, N: uint64(attributesEnd)}.append(nil),
+	} {
 		func() {
 			defer func() {
 				if got := recover(); got != errNewerEffect {
@@ -254,7 +261,7 @@ func TestScanFindsAboutAsMuchAsItIsAskedForWithinBounds(t *testing.T) {
 	short, long, colliding := holdSeats(2*scanKeysMax), New(), New()
 	for i := range 100 {
 		commit(long, 0, func(d *Draft) { d.Put(bytes.Repeat([]byte{byte(i)}, KeyBytesMax), nil, Never) })
-		colliding.keys.put(uint64(1+i/5), seat(i), Value{}, Never)
+		colliding.openSlot(0).keys.put(uint64(1+i/5)<<(64-PositionBits)+uint64(i), seat(i), Value{}, Never)
 	}
 	got := []int{scan(short, 10), scan(short, 1<<40), scan(long, 100), scan(colliding, 7)}
 	if want := []int{10, scanKeysMax, scanBytesMax / KeyBytesMax, 10}; !slices.Equal(got, want) {

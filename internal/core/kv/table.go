@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"iter"
 	"slices"
-	"time"
 )
 
 // A table is a sorted run of small pages: a B+tree of height two. Its user gives each key a rank,
@@ -16,14 +15,12 @@ import (
 type table struct {
 	pages    []*page  // in order; none is empty, and the first starts at rank 0
 	lows     []uint64 // pages[i].low, side by side for the cache's sake
-	schedule schedule
-	shelf    *shelf // shared with the state's other table
+	schedule schedule[*page]
+	shelf    shelf
 
-	records  int
-	expiring int   // records that have an expiry
-	bytes    int64 // of the records and their entries, without large values
-	splits   int   // since the last call of allowance
-	scratch  []byte
+	pool *pool
+	timer
+	tally
 }
 
 // A record is a view into a table, valid until the table changes.
@@ -55,9 +52,11 @@ func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
 	return at, i, found
 }
 
-func (t *table) record(p *page, e entry) record {
-	key, small := p.record(e)
-	return record{e.rank, key, Value{small, t.shelf.values.at(e.large)}, e.expiry}
+func (t *table) record(p *page, e entry) record { return recordOf(&p.contents, e, &t.shelf) }
+
+func recordOf(c *contents, e entry, s *shelf) record {
+	key, small := c.record(e)
+	return record{e.rank, key, Value{small, s.at(e.large), Type(c.data[e.offset])}, e.expiry}
 }
 
 func (t *table) get(rank uint64, key []byte) (_ Value, expiry int64, found bool) {
@@ -75,7 +74,7 @@ func (t *table) get(rank uint64, key []byte) (_ Value, expiry int64, found bool)
 // put adds or replaces a record. Neither key nor v.Small may point into the table.
 func (t *table) put(rank uint64, key []byte, v Value, expiry int64) {
 	if t.records == 0 {
-		t.attach(0, &page{soonest: Never})
+		t.attach(0, &page{timer: timer{soonest: Never}})
 	}
 	at, i, found := t.seek(rank, key)
 	p := t.pages[at]
@@ -85,14 +84,15 @@ func (t *table) put(rank uint64, key []byte, v Value, expiry int64) {
 	} else {
 		p.insert(i, rank)
 	}
-	p.store(i, key, v.Small, &t.scratch)
+	p.store(i, key, v, &t.pool.scratch)
 	p.entries[i].expiry, p.entries[i].large = expiry, t.shelf.hold(v.Large)
 	t.count(p.entries[i], +1)
 	if expiry < p.soonest {
 		p.soonest = expiry
-		heap.Fix(&t.schedule, p.schedule)
+		heap.Fix(&t.schedule, p.place)
 	}
 	t.balance(at)
+	t.reschedule()
 }
 
 func (t *table) remove(rank uint64, key []byte) {
@@ -109,10 +109,12 @@ func (t *table) remove(rank uint64, key []byte) {
 	p.live -= int(p.entries[i].size)
 	p.entries = slices.Delete(p.entries, i, i+1)
 	t.join(at)
+	t.reschedule()
 }
 
-// sweep removes the records of p that expire by the given time.
-func (t *table) sweep(p *page, by int64) {
+// sweep removes the records that expire by the given time from the page that has the soonest.
+func (t *table) sweep(by int64) {
+	p := t.schedule[0]
 	p.thaw()
 	kept := p.entries[:0]
 	for _, e := range p.entries {
@@ -125,33 +127,7 @@ func (t *table) sweep(p *page, by int64) {
 	p.entries = kept
 	t.recount(p)
 	t.join(t.pageOf(p.low, p.lowKey))
-}
-
-// shed lets go of memory that is out of proportion to what the table holds now.
-func (t *table) shed() {
-	if 16*int64(cap(t.scratch)) > t.bytes {
-		t.scratch = nil
-	}
-	if cap(t.pages) > 4*len(t.pages)+16 {
-		t.pages, t.lows, t.schedule = fitted(t.pages), fitted(t.lows), fitted(t.schedule)
-	}
-}
-
-// fitted is a copy that shares no memory with s, even if that is empty.
-func fitted[S ~[]E, E any](s S) S { return append(S(nil), s...) }
-
-const (
-	sweepTime     = 10 * time.Second // for all of a table's pages, at the pace of its present size
-	sweepPagesMax = 512              // at once, for that reason
-)
-
-// allowance returns how many pages to sweep now: few enough to cause no stall, and more than were added since the last
-// call, so that sweeping keeps up with any rate of writes. Once those stop, it goes by the log time that has passed.
-func (t *table) allowance(passed time.Duration) int {
-	due := time.Duration(len(t.pages)) * min(passed, 2*tickGapMin) / sweepTime
-	pages := 8 + 2*t.splits + min(int(due), sweepPagesMax)
-	t.splits = 0
-	return pages
+	t.reschedule()
 }
 
 // from yields the records of at least the given rank, in order.
@@ -172,14 +148,59 @@ func (t *table) from(rank uint64) iter.Seq[record] {
 	}
 }
 
-// view returns every page's contents. If frozen, they will never change.
-func (t *table) view(frozen bool) []contents {
+// A view is a table's records at one instant.
+type view struct {
+	pages []contents
+	shelf shelf
+}
+
+// view returns the records. If frozen, they will never change; otherwise they are valid until the table changes.
+func (t *table) view(frozen bool) view {
 	all := make([]contents, len(t.pages))
 	for i, p := range t.pages {
 		all[i] = p.contents
 		p.frozen = p.frozen || frozen
 	}
-	return all
+	return view{all, shelf{values: slices.Clone(t.shelf.values)}}
+}
+
+func (v *view) all() iter.Seq[record] {
+	return func(yield func(record) bool) {
+		for i := range v.pages {
+			for _, e := range v.pages[i].entries {
+				if !yield(recordOf(&v.pages[i], e, &v.shelf)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// clear drops all records at once.
+func (t *table) clear() {
+	t.add(tally{-t.records, -t.expiring, -t.bytes})
+	t.pool.pages -= len(t.pages)
+	t.pages, t.lows, t.schedule, t.shelf = nil, nil, nil, shelf{}
+	t.reschedule()
+}
+
+// expired counts the records that expire by the given time.
+func (t *table) expired(by int64) int {
+	return t.schedule.sum(0, by, func(p *page) (n int) {
+		for _, e := range p.entries {
+			if e.expiry <= by {
+				n++
+			}
+		}
+		return n
+	})
+}
+
+func (t *table) reschedule() {
+	if soonest := t.schedule.soonest(); soonest != t.soonest {
+		t.soonest = soonest
+		heap.Fix(&t.pool.schedule, t.place)
+	}
 }
 
 func (t *table) drop(e entry) {
@@ -188,16 +209,24 @@ func (t *table) drop(e entry) {
 }
 
 func (t *table) count(e entry, sign int) {
-	t.records += sign
-	t.bytes += int64(sign) * (entryBytes + int64(e.size))
+	change := tally{records: sign, bytes: int64(sign) * (entryBytes + int64(e.size))}
 	if e.expiry != Never {
-		t.expiring += sign
+		change.expiring = sign
 	}
+	if l := t.shelf.at(e.large); l != nil {
+		change.bytes += t.pool.charge(l, sign)
+	}
+	t.add(change)
+}
+
+func (t *table) add(change tally) {
+	t.tally.add(change)
+	t.pool.add(change)
 }
 
 func (t *table) recount(p *page) {
 	p.recount()
-	heap.Fix(&t.schedule, p.schedule)
+	heap.Fix(&t.schedule, p.place)
 }
 
 // balance halves a page until its parts are within bounds, and gives back memory that it wastes.
@@ -223,7 +252,6 @@ func (t *table) balance(at int) {
 		right.lowKey = bytes.Clone(key)
 	}
 	t.attach(at+1, right)
-	t.splits++
 	t.balance(at + 1)
 	t.balance(at)
 }
@@ -252,14 +280,23 @@ func (t *table) attach(at int, p *page) {
 	t.pages = slices.Insert(t.pages, at, p)
 	t.lows = slices.Insert(t.lows, at, p.low)
 	heap.Push(&t.schedule, p)
+	t.pool.pages++
+	t.pool.splits++
 }
 
 // detach drops a page, whose range passes to a neighbour.
 func (t *table) detach(at int) {
-	heap.Remove(&t.schedule, t.pages[at].schedule)
+	heap.Remove(&t.schedule, t.pages[at].place)
 	t.pages = slices.Delete(t.pages, at, at+1)
 	t.lows = slices.Delete(t.lows, at, at+1)
+	t.pool.pages--
+	if cap(t.pages) > 4*len(t.pages) {
+		t.pages, t.lows, t.schedule = fitted(t.pages), fitted(t.lows), fitted(t.schedule)
+	}
 	if at == 0 && len(t.pages) > 0 {
 		t.lows[0], t.pages[0].low, t.pages[0].lowKey = 0, 0, nil
 	}
 }
+
+// fitted is a copy that shares no memory with s, even if that is empty.
+func fitted[S ~[]E, E any](s S) S { return append(S(nil), s...) }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 )
 
@@ -21,7 +20,7 @@ func TestTableUnderChurn(t *testing.T) {
 	for name, rank := range ranks {
 		t.Run(name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
-			table := New().keys
+			table := &New().openSlot(0).keys
 			want := map[int]record{}
 			var frozen *Frozen
 			var frozenBytes []byte
@@ -47,7 +46,7 @@ func TestTableUnderChurn(t *testing.T) {
 					continue
 				}
 				for table.schedule.soonest() <= 100 {
-					table.sweep(table.schedule[0], 100)
+					table.sweep(100)
 				}
 				for id, r := range want {
 					value, expiry, found := table.get(r.rank, r.key)
@@ -57,11 +56,11 @@ func TestTableUnderChurn(t *testing.T) {
 						t.Fatalf("step %d: key %d is wrong", step, id)
 					}
 				}
-				checkShape(t, &table, len(want))
+				checkShape(t, table, len(want))
 				if frozen != nil && !bytes.Equal(snapshot(frozen), frozenBytes) {
 					t.Fatalf("step %d: frozen pages changed", step)
 				}
-				frozen = &Frozen{keys: table.view(true), larges: slices.Clone(table.shelf.values)}
+				frozen = &Frozen{slots: []frozenSlot{{keys: table.view(true)}}}
 				frozenBytes = snapshot(frozen)
 			}
 		})
@@ -81,14 +80,14 @@ func checkShape(t *testing.T, table *table, records int) {
 			size += r.value.Large.size()
 		}
 	}
-	if table.records != records || table.expiring != records || table.bytes+table.shelf.bytes != size {
+	if table.records != records || table.expiring != records || table.bytes != size {
 		t.Fatalf("counted %d records, %d expiring, %d bytes; want %d and %d bytes", table.records, table.expiring, table.bytes, records, size)
 	}
 	for i, p := range table.pages {
 		exact := *p
 		exact.recount()
 		if len(p.entries) == 0 || fills(len(p.entries), p.live) || cap(p.data) > 3*p.live+1024 || p.live != exact.live ||
-			p.soonest > exact.soonest || p.soonest < table.schedule.soonest() || table.schedule[p.schedule] != p || table.lows[i] != p.low {
+			p.soonest > exact.soonest || p.soonest < table.schedule.soonest() || table.schedule[p.place] != p || table.lows[i] != p.low {
 			t.Fatalf("page %d is out of shape: %d entries, %d of %d bytes", i, len(p.entries), p.live, cap(p.data))
 		}
 	}
@@ -97,7 +96,7 @@ func checkShape(t *testing.T, table *table, records int) {
 // The long records are all at one end, so to halve the page once leaves them together.
 func TestAPageIsHalvedUntilItsPartsFit(t *testing.T) {
 	for _, rank := range []uint64{0, 1000} {
-		table := New().keys
+		table := &New().openSlot(0).keys
 		table.remove(0, nil)
 		for i := range 40 {
 			table.put(500, []byte{byte(i)}, Value{}, 1)
@@ -105,13 +104,13 @@ func TestAPageIsHalvedUntilItsPartsFit(t *testing.T) {
 		for i := range 8 {
 			table.put(rank, bytes.Repeat([]byte{byte(i)}, KeyBytesMax), Value{}, 1)
 		}
-		checkShape(t, &table, 48)
+		checkShape(t, table, 48)
 	}
 }
 
 func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
 	const records = 100 * pageEntriesMax
-	table := New().keys
+	table := &New().openSlot(0).keys
 	for i := range uint64(records) {
 		table.put(i, nil, Value{}, 1)
 	}
@@ -127,7 +126,7 @@ func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
 
 // To append to a page's old memory, gaps and all, could take it past what 16 bits reach.
 func TestAFoldedPageHasMemoryOfItsOwn(t *testing.T) {
-	table := New().keys
+	table := &New().openSlot(0).keys
 	for i := range uint64(pageEntriesMax + 1) {
 		table.put(i, nil, Value{}, 1)
 	}

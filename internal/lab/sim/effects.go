@@ -48,7 +48,8 @@ func (e *effects) takeKeysFrom(state *kv.State) {
 
 // auditEffects is given the committed entries in order.
 func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
-	for logged := slices.Collect(kv.Effects(entry)); len(logged) > 0; {
+	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), func(e kv.Effect) bool { return e.Kind == kv.Seed })
+	for len(logged) > 0 {
 		if logged[0].Kind != kv.Stamp {
 			s.violated("the log holds a write that no client sent: %+v", logged[0])
 		}

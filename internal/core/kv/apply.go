@@ -1,0 +1,159 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv/tree"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// errNewerEffect ends the process. Other replicas have applied the effect, so one that went on would answer differently.
+const errNewerEffect = "the log holds a kind of write that this version of Tappet does not know, so this node stops; " +
+	"its data is sound: start it with the newer version that the other nodes run"
+
+// windowMax bounds the effects that are decoded ahead, while their keys are fetched into the cache.
+const windowMax = 4 * prefetchMax
+
+// Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
+func (s *State) Apply(entries ...[]byte) {
+	for _, entry := range entries {
+		for e := range Effects(entry) {
+			if e.Kind == 0 {
+				panic(errNewerEffect)
+			}
+			if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
+				s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
+			}
+			s.window = append(s.window, e)
+			if s.prefetcher.Full() || len(s.window) == windowMax {
+				s.applyWindow()
+			}
+		}
+	}
+	s.applyWindow()
+	s.keys.shed()
+	s.records.shed()
+}
+
+func (s *State) applyWindow() {
+	s.prefetcher.Run()
+	for i := range s.window {
+		e := &s.window[i]
+		kinds[e.Kind].apply(s, e)
+	}
+	clear(s.window)
+	s.window = s.window[:0]
+}
+
+func (s *State) stamp(e *Effect) { s.advance(time.Duration(e.N)) }
+
+func (s *State) put(e *Effect) {
+	s.openSlot(e.Slot).put(e.Key, ValueOf(e.Value), s.expiryAfter(e.N))
+}
+
+func (s *State) remove(e *Effect) { s.openSlot(e.Slot).remove(e.Key) }
+
+func (s *State) renew(e *Effect) {
+	slot := s.openSlot(e.Slot)
+	v, _, _ := slot.get(e.Key)
+	slot.put(e.Key, s.borrow(v), s.expiryAfter(e.N))
+}
+
+func (s *State) rename(e *Effect) {
+	slot := s.openSlot(e.Slot)
+	v, expiry, _ := slot.get(e.Key)
+	v = s.borrow(v)
+	slot.remove(e.Key)
+	slot.put(e.Value, v, expiry)
+}
+
+func (s *State) create(e *Effect) {
+	s.openSlot(e.Slot).put(e.Key, Value{Type: Type(e.Value[0])}, s.expiryAfter(e.N))
+}
+
+// edit puts or removes an element.
+func (s *State) edit(e *Effect) {
+	slot := s.openSlot(e.Slot)
+	v, expiry, _ := slot.get(e.Key)
+	elements := s.borrow(v).elements()
+	inPlace := v.Large != nil && v.Large.epoch == s.epoch
+	if v.Large != nil && !inPlace {
+		elements = elements.Fork()
+	}
+	if e.Kind == PutElement {
+		elements.Put(e.Name, e.Value)
+	} else {
+		elements.Remove(e.Name)
+	}
+	// A tree becomes small again only well below the bound, so that one which hovers there does not go back and forth.
+	if inPlace && elements.Size() > smallBytesMax/2 {
+		slot.keys.add(tally{bytes: int64(elements.Size() - v.Large.tree.Size())})
+		*v.Large.tree = elements
+	} else {
+		slot.put(e.Key, s.collection(v.Type, elements), expiry)
+	}
+}
+
+// collection returns the value that holds the elements, which is valid until the next call.
+func (s *State) collection(t Type, elements tree.Tree) Value {
+	var small bool
+	s.packed, small = elements.Pack(s.packed[:0], smallBytesMax)
+	if small {
+		return Value{Type: t, Small: s.packed}
+	}
+	s.borrowed = nil // The tree may have grown in that buffer, and then keeps it.
+	return Value{Type: t, Large: &Large{tree: new(elements), epoch: s.epoch}}
+}
+
+func (s *State) flush(e *Effect) { s.openSlot(e.Slot).keys.clear() }
+
+// seed drops the keys that this replica has yet to sweep. Leaders seed only an empty slot, but no key depends on that.
+func (s *State) seed(e *Effect) {
+	slot := s.openSlot(e.Slot)
+	old := slot.keys.view(false)
+	slot.keys.clear()
+	slot.seed = e.N
+	for r := range old.all() {
+		if !s.expired(r.expiry) {
+			slot.put(r.key, r.value, r.expiry)
+		}
+	}
+}
+
+func (s *State) describe(e *Effect) { s.openSlot(e.Slot).attributes[e.N] = bytes.Clone(e.Value) }
+
+func (s *State) remember(e *Effect) {
+	token, expiry := Token(e.Key), s.expiryAfter(e.N)
+	s.retries.put(token.rank(), e.Key, Value{Small: e.Value}, expiry)
+	s.ran.note(token.UnixMilli(), expiry)
+}
+
+func (s *State) attach(e *Effect) {
+	v, _, _ := s.Tx(e.Slot).Get(e.Key)
+	if v.Large == nil { // The leader's version may call large what this one calls small.
+		v.Large = &Large{bytes: bytes.Clone(v.Small)}
+	}
+	rank := Token(e.Value).rank()
+	record, expiry, _ := s.retries.get(rank, e.Value)
+	record.Large = v.Large
+	s.retries.put(rank, e.Value, s.borrow(record), expiry)
+}
+
+func (s *State) restore(e *Effect) {
+	d := wire.NewDecoder(e.Value)
+	s.restoration = restorationOf(d.Uint)
+}
+
+func (s *State) exhaust(e *Effect) {
+	to, _ := binary.Varint(e.Value)
+	s.spend(int64(e.N), to)
+}
+
+// borrow copies a value out of its table, so that it can be put back. The copy is valid until the next call.
+func (s *State) borrow(v Value) Value {
+	s.borrowed = append(s.borrowed[:0], v.Small...)
+	v.Small = s.borrowed
+	return v
+}

@@ -1,0 +1,148 @@
+package kv
+
+import (
+	"bytes"
+	"sort"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv/tree"
+)
+
+// A delta puts one collection's uncommitted changes in order of name. The changes themselves are in the overlay's layer
+// of elements. The leader sees the committed elements, less the hidden ones, plus the added ones, and a rank is the same sum.
+//
+// A delta follows its collection through a Rename. A collection that is deleted and made again gets a new one.
+type delta struct {
+	over  *Overlay
+	space space // It tells this collection's changes from others' in the layer.
+	slot  uint16
+
+	// The committed elements are at the key home, if the collection's making is committed.
+	home      []byte
+	committed bool
+
+	added  tree.Tree // The changed names that the leader sees.
+	hidden tree.Tree // The changed names that are committed.
+
+	stamp time.Duration // No element was changed later.
+	edits int           // It lets a walk notice that the trees have changed under it.
+}
+
+// unchanged is the delta of every collection that has no uncommitted changes.
+var unchanged delta
+
+func (o *Overlay) newDelta(slot uint16) *delta {
+	o.deltas++
+	return &delta{over: o, space: o.deltas, slot: slot}
+}
+
+// commitAt notes that the committed state has the collection at a key.
+func (d *delta) commitAt(key []byte) { d.home, d.committed = append(d.home[:0], key...), true }
+
+func (d *delta) base() tree.Tree {
+	if !d.committed {
+		return tree.Tree{}
+	}
+	v, _, _ := d.over.state.slots.at(d.slot).get(d.home)
+	return v.elements()
+}
+
+// latest returns the last uncommitted change to an element, or nil.
+func (d *delta) latest(name []byte) *change {
+	if d == &unchanged {
+		return nil
+	}
+	return d.over.elements.get(d.space, name)
+}
+
+// index brings the trees up to date for one name, given its last uncommitted change or nil.
+// That is all that it takes to follow a write, an undo or a commit.
+func (d *delta) index(name []byte, latest *change) {
+	committed := false
+	if latest != nil {
+		base := d.base()
+		_, committed = base.Get(name)
+	}
+	include(&d.added, name, latest != nil && latest.expiry != deleted)
+	include(&d.hidden, name, committed)
+	d.edits++
+}
+
+func include(names *tree.Tree, name []byte, included bool) {
+	if included {
+		names.Put(name, nil)
+	} else {
+		names.Remove(name)
+	}
+}
+
+// A collection is the elements that one view has at a key.
+type collection struct {
+	base tree.Tree
+	*delta
+}
+
+func (c *collection) len() int { return c.base.Len() - c.hidden.Len() + c.added.Len() }
+
+func (c *collection) rank(name []byte) int {
+	return c.base.Rank(name) - c.hidden.Rank(name) + c.added.Rank(name)
+}
+
+func (c *collection) get(name []byte) (value []byte, present bool) {
+	if latest := c.latest(name); latest != nil {
+		return latest.value.Small, latest.expiry != deleted
+	}
+	return c.base.Get(name)
+}
+
+// cut returns how many elements of each of the three trees come before a rank of the view.
+func (c *collection) cut(rank int) (base, hidden, added int) {
+	addedNames, hiddenNames := c.added.Cursor(), c.hidden.Cursor()
+	added = sort.Search(c.added.Len(), func(i int) bool {
+		name, _, _ := addedNames.At(i)
+		return c.rank(name) >= rank
+	})
+	visible := rank - added
+	hidden = sort.Search(c.hidden.Len(), func(i int) bool {
+		name, _, _ := hiddenNames.At(i)
+		return c.base.Rank(name)-i >= visible
+	})
+	return visible + hidden, hidden, added
+}
+
+// walk yields the elements between two ranks of the view, by merging the three trees.
+func (c *collection) walk(from, to int, direction Direction, yield func(name, value []byte) bool) {
+	if from >= to {
+		return
+	}
+	var b, h, a int
+	if direction == Ascending {
+		b, h, a = c.cut(from)
+	} else {
+		b, h, a = c.cut(to)
+		b, h, a = b-1, h-1, a-1
+	}
+	base, hidden, added := c.base.Cursor(), c.hidden.Cursor(), c.added.Cursor()
+	step, edits := int(direction), c.edits
+	for left := to - from; left > 0; {
+		if c.edits != edits {
+			panic("kv: a collection was changed during a range over it")
+		}
+		name, value, inBase := base.At(b)
+		if other, _, ok := hidden.At(h); ok && bytes.Equal(name, other) {
+			b, h = b+step, h+step
+			continue
+		}
+		if other, _, ok := added.At(a); ok && (!inBase || bytes.Compare(name, other) == step) {
+			latest := c.latest(other) // Its bytes outlast later writes, as those in a tree would not.
+			name, value = latest.key, latest.value.Small
+			a += step
+		} else {
+			b += step
+		}
+		if !yield(name, value) {
+			return
+		}
+		left--
+	}
+}

@@ -1,0 +1,101 @@
+package kv
+
+import (
+	"iter"
+	"math"
+)
+
+// Elements is the collection at a key: an ordered map from names to values, both of bytes. Each type of collection is
+// an encoding on top of that. It always shows what the key holds now, and is empty if that is nothing or a string.
+//
+// Every method takes logarithmic time, and a range then takes constant time for each element.
+type Elements struct {
+	tx  Tx
+	key []byte
+}
+
+// Elements returns the collection at a key.
+func (tx Tx) Elements(key []byte) Elements { return Elements{tx, key} }
+
+// open looks up the key, and reports whether it holds a collection.
+func (e Elements) open() (_ collection, ok bool) {
+	h, _ := e.tx.find(e.key)
+	if h.delta != nil {
+		return collection{h.delta.base(), h.delta}, true
+	}
+	return collection{h.value.elements(), &unchanged}, h.value.Type != String
+}
+
+// Len returns the number of elements.
+func (e Elements) Len() int {
+	c, _ := e.open()
+	return c.len()
+}
+
+// Size returns about how many bytes the committed elements take.
+func (e Elements) Size() int {
+	c, _ := e.open()
+	return c.base.Size()
+}
+
+// Get returns an element's value.
+func (e Elements) Get(name []byte) (value []byte, present bool) {
+	c, _ := e.open()
+	return c.get(name)
+}
+
+// Rank returns the number of elements whose names sort before the given one, which need not be present.
+// So the ranks of two names bound the range between them.
+func (e Elements) Rank(name []byte) int {
+	c, _ := e.open()
+	return c.rank(name)
+}
+
+// At returns the element of a rank, and false if there is none.
+func (e Elements) At(rank int) (name, value []byte, present bool) {
+	for name, value := range e.Range(rank, rank+1, Ascending) {
+		return name, value, true
+	}
+	return nil, nil, false
+}
+
+// A Direction is the order in which a range is read.
+type Direction int
+
+const (
+	Ascending  Direction = 1
+	Descending Direction = -1
+)
+
+// Range yields the name and value of each element whose rank is at least from, and less than to.
+// The loop must not change this collection and then go on. It may keep the names, and change it afterwards.
+func (e Elements) Range(from, to int, direction Direction) iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
+		c, _ := e.open()
+		c.walk(max(from, 0), min(to, c.len()), direction, yield)
+	}
+}
+
+// All yields every element, in order.
+func (e Elements) All() iter.Seq2[[]byte, []byte] { return e.Range(0, math.MaxInt, Ascending) }
+
+// Put adds or replaces an element, and reports whether it is new. The key must hold a collection, which Tx.Create makes.
+func (e Elements) Put(name, value []byte) (added bool) {
+	c, ok := e.open()
+	if !ok {
+		panic("kv: an element was put where there is no collection")
+	}
+	_, present := c.get(name)
+	e.tx.draft.adds = true
+	e.tx.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
+	return !present
+}
+
+// Remove reports whether the element was there. The key stays when its last element goes.
+func (e Elements) Remove(name []byte) bool {
+	_, present := e.Get(name)
+	if present {
+		e.tx.write(Effect{Kind: RemoveElement, Key: e.key, Name: name})
+	}
+	return present
+}

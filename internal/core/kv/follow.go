@@ -1,0 +1,149 @@
+package kv
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+)
+
+// This file is how an overlay shows each kind of effect before it is committed. A draft's own
+// effects and those that a new leader inherits both come through here.
+
+// The keys of the layer of slots.
+var (
+	flushKey = []byte{byte(Flush)} // It holds the number of the last change to a key before the flush.
+	seedKey  = []byte{byte(Seed)}
+)
+
+func attributeKey(a Attribute) []byte { return []byte{byte(Describe), byte(a)} }
+
+func (o *Overlay) setNumber(slot uint16, key []byte, n uint64, at clock) {
+	o.buffer = binary.BigEndian.AppendUint64(o.buffer[:0], n)
+	o.slots.add(change{space: space(slot), key: key, holding: holding{value: Value{Small: o.buffer}}, stamp: at.now}, 0)
+}
+
+func (o *Overlay) number(slot uint16, key []byte) (n uint64, found bool) {
+	if c := o.slots.get(space(slot), key); c != nil {
+		return binary.BigEndian.Uint64(c.value.Small), true
+	}
+	return 0, false
+}
+
+// base returns the committed slot that shows through the overlay, which is an empty one after a flush.
+func (o *Overlay) base(slot uint16) *slot {
+	if _, flushed := o.number(slot, flushKey); flushed {
+		return &unusedSlot
+	}
+	return o.state.slots.at(slot)
+}
+
+// find returns what a key will hold, even if that has expired.
+func (o *Overlay) find(slot uint16, key []byte) (h holding) {
+	flushedUpTo, flushed := o.number(slot, flushKey)
+	if c := o.keys.get(space(slot), key); c != nil && c.number > int(flushedUpTo) {
+		return c.holding
+	}
+	if !flushed {
+		h.value, h.expiry, _ = o.state.slots.at(slot).get(key)
+	}
+	return h
+}
+
+// changedIn yields the latest change to each of a slot's keys since its last flush.
+func (o *Overlay) changedIn(slot uint16) iter.Seq[*change] {
+	flushedUpTo, _ := o.number(slot, flushKey)
+	return o.keys.all(space(slot), int(flushedUpTo))
+}
+
+// carry returns what a key holds, for a change that keeps its value. A collection's elements stay where they are.
+func (o *Overlay) carry(slot uint16, key []byte) holding {
+	h := o.find(slot, key)
+	if h.value.Type != String && h.delta == nil {
+		h.value, h.delta = Value{Type: h.value.Type}, o.newDelta(slot)
+		h.delta.commitAt(key)
+	}
+	return h
+}
+
+func (o *Overlay) set(slot uint16, key []byte, h holding, at clock) {
+	o.keys.add(change{space: space(slot), key: key, holding: h, stamp: at.now}, 0)
+}
+
+func (o *Overlay) stamp(e Effect, _ clock) {
+	o.stamped, o.sealed = time.Duration(e.N), time.Duration(e.N)
+}
+
+func (o *Overlay) put(e Effect, at clock) {
+	o.fixSeed(e.Slot, at)
+	h := holding{value: ValueOf(e.Value), expiry: at.expiryAfter(e.N)}
+	o.keys.add(change{space: space(e.Slot), key: e.Key, holding: h, stamp: at.now}, len(e.Value)-len(h.value.Small))
+}
+
+func (o *Overlay) create(e Effect, at clock) {
+	o.fixSeed(e.Slot, at)
+	o.set(e.Slot, e.Key, holding{Value{Type: Type(e.Value[0])}, at.expiryAfter(e.N), o.newDelta(e.Slot)}, at)
+}
+
+func (o *Overlay) remove(e Effect, at clock) { o.set(e.Slot, e.Key, holding{expiry: deleted}, at) }
+
+func (o *Overlay) renew(e Effect, at clock) {
+	h := o.carry(e.Slot, e.Key)
+	h.expiry = at.expiryAfter(e.N)
+	o.set(e.Slot, e.Key, h, at)
+}
+
+func (o *Overlay) rename(e Effect, at clock) {
+	o.set(e.Slot, e.Value, o.carry(e.Slot, e.Key), at)
+	o.remove(e, at)
+}
+
+// edit puts or removes an element.
+func (o *Overlay) edit(e Effect, at clock) {
+	h := o.carry(e.Slot, e.Key)
+	// The key leads to the delta, so it must stay in the overlay for as long as the element does.
+	if c := o.keys.get(space(e.Slot), e.Key); c == nil || c.stamp < at.now {
+		o.set(e.Slot, e.Key, h, at)
+	}
+	d := h.delta
+	element := holding{expiry: deleted, delta: d}
+	if e.Kind == PutElement {
+		element.value.Small, element.expiry = e.Value, Never
+	}
+	o.elements.add(change{space: d.space, key: e.Name, holding: element, stamp: at.now}, 0)
+	d.stamp = at.now
+	d.index(e.Name, o.elements.at(o.elements.last()))
+}
+
+func (o *Overlay) flush(e Effect, at clock) { o.setNumber(e.Slot, flushKey, uint64(o.keys.last()), at) }
+
+func (o *Overlay) seed(e Effect, at clock) { o.setNumber(e.Slot, seedKey, e.N, at) }
+
+// seedOf returns a slot's seed, and whether that has to stay. A slot whose keys were written before 1.0 keeps the seed 0
+// until it is empty, since a new order would make the scans that are under way miss keys.
+func (o *Overlay) seedOf(slot uint16) (seed uint64, fixed bool) {
+	committed := o.state.slots.at(slot)
+	if committed.seed != 0 {
+		return committed.seed, true
+	}
+	seed, pending := o.number(slot, seedKey)
+	return seed, pending || committed.keys.records > 0
+}
+
+// fixSeed notes that a key is on its way to such a slot, which may be empty for a moment before it arrives.
+func (o *Overlay) fixSeed(slot uint16, at clock) {
+	if seed, _ := o.seedOf(slot); seed == 0 {
+		o.setNumber(slot, seedKey, 0, at)
+	}
+}
+
+func (o *Overlay) newSeed(slot uint16) uint64 {
+	return hashOf(o.secret, []byte{byte(slot >> 8), byte(slot)}) | 1
+}
+
+func (o *Overlay) describe(e Effect, at clock) {
+	o.slots.add(change{space: space(e.Slot), key: attributeKey(Attribute(e.N)), holding: holding{value: Value{Small: e.Value}}, stamp: at.now}, 0)
+}
+
+func (o *Overlay) remember(e Effect, at clock) {
+	o.retries.add(change{key: e.Key, holding: holding{value: Value{Small: e.Value}, expiry: at.expiryAfter(e.N)}, stamp: at.now}, 0)
+}

@@ -1,0 +1,142 @@
+package kv
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv/tree"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// Load reads a snapshot, to the end of r.
+//
+// Directories and backups outlive programs, so it also reads earlier versions. Version 5 has only strings, and no slots.
+// In version 4 retry records name no slot either, so their tokens are only marked as spent, and there are three more clocks.
+// Version 3 also has a watermark in place of the spans. Version 2 also has every value in its record, and version 1 lacks
+// the restoration and one clock.
+func Load(r io.Reader) (*State, error) {
+	s := New()
+	in := snapshotReader{in: bufio.NewReader(r)}
+	in.version = in.number()
+	if in.version > snapshotVersion {
+		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", in.version, snapshotVersion)
+	}
+	in.require(in.version > 0)
+	in.header(s)
+	if in.version < 6 {
+		in.keys(s, placement.Slot)
+	} else {
+		in.slots(s)
+	}
+	in.retries(s)
+	s.ran.closeDue(s.now.Milliseconds())
+	if in.err != nil {
+		return nil, fmt.Errorf("reading snapshot: %w", in.err)
+	}
+	// The caller's reader may only report a bad checksum at its end.
+	if _, err := in.in.ReadByte(); err != io.EOF {
+		return nil, fmt.Errorf("reading the end of snapshot: %w", errors.Join(errDamaged, err))
+	}
+	s.keys.splits, s.records.splits = 0, 0
+	return s, nil
+}
+
+func (r *snapshotReader) header(s *State) {
+	s.now = time.Duration(r.number())
+	r.require(s.now >= 0 && s.now < math.MaxInt64-time.Minute)
+	r.skipBefore(5, 2)
+	if r.version < 4 {
+		watermark, _ := r.number(), r.number()
+		s.spend(0, int64(watermark)-1)
+	}
+	if r.version > 1 {
+		r.skipBefore(5, 1)
+		s.restoration = restorationOf(r.number)
+	}
+	if r.version > 3 {
+		s.ran = tokenTimes{open: r.spans(), closed: r.spans()}
+	}
+}
+
+func (r *snapshotReader) slots(s *State) {
+	for tag, last := r.number(), uint64(0); tag > 0 && r.require(last < tag && tag <= Slots); tag, last = r.number(), tag {
+		number := uint16(tag - 1)
+		slot := s.openSlot(number)
+		slot.seed = r.number()
+		for tag := r.number(); tag > 0 && r.require(tag <= uint64(attributesEnd)); tag = r.number() {
+			slot.attributes[tag-1] = bytes.Clone(r.bytes())
+		}
+		r.keys(s, func([]byte) uint16 { return number })
+	}
+}
+
+func (r *snapshotReader) keys(s *State, slotOf func(key []byte) uint16) {
+	for rec, ok := r.record(s); ok; rec, ok = r.record(s) {
+		v := rec.value
+		if v.Type == String && v.Large == nil {
+			v = ValueOf(v.Small)
+		}
+		if r.require(v.Large == nil || len(v.Small) == 0) {
+			s.openSlot(slotOf(rec.key)).put(rec.key, v, rec.expiry)
+		}
+	}
+}
+
+func (r *snapshotReader) retries(s *State) {
+	for rec, ok := r.record(s); ok && r.require(len(rec.key) == len(Token{})); rec, ok = r.record(s) {
+		token, size := Token(rec.key), len(rec.value.Small)
+		if r.version < 5 {
+			s.ran.note(token.UnixMilli(), s.now.Milliseconds())
+		} else if r.require(rec.value.Type == String && slotBytes <= size && size <= slotBytes+RecordBytesMax) {
+			s.retries.put(token.rank(), rec.key, rec.value, rec.expiry)
+		}
+	}
+}
+
+// record returns the next record, which is valid until the next read, or false at the end of a series.
+func (r *snapshotReader) record(s *State) (rec record, ok bool) {
+	tag := r.number()
+	if tag == 0 {
+		return rec, false
+	}
+	rec.expiry = r.expiry()
+	if r.version < 6 {
+		rec.key, rec.value = r.untypedRecord(tag)
+	} else if r.require(tag <= uint64(typesEnd)) {
+		r.key = append(r.key[:0], r.bytes()...)
+		rec.key, rec.value = r.key, r.value(s, Type(tag-1))
+	}
+	return rec, r.require(len(rec.key) <= KeyBytesMax)
+}
+
+func (r *snapshotReader) value(s *State, t Type) Value {
+	if t == String {
+		r.small = append(r.small[:0], r.bytes()...)
+		return Value{Small: r.small, Large: r.large()}
+	}
+	var elements tree.Tree
+	count := r.number()
+	for i := uint64(0); i < count && r.err == nil; i++ {
+		r.name = append(r.name[:0], r.bytes()...)
+		elements.Put(r.name, r.bytes())
+	}
+	r.require(uint64(elements.Len()) == count)
+	return s.collection(t, elements)
+}
+
+// untypedRecord reads the rest of a record of version 5 or earlier, which began with the size of its key and small value.
+func (r *snapshotReader) untypedRecord(size uint64) (key []byte, v Value) {
+	if r.version > 2 {
+		v.Large = r.large()
+	}
+	d := wire.NewDecoder(r.take(size))
+	key, v.Small = d.Bytes(), d.Rest()
+	r.require(d.Err() == nil)
+	return key, v
+}

@@ -1,0 +1,197 @@
+package tree
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// A node is split beyond these bounds, and merged with a neighbour below a quarter of them.
+// An element that exceeds leafBytesMax by itself has a leaf of its own.
+const (
+	childrenMax     = 32
+	leafBytesMax    = 2 << 10
+	leafElementsMax = 128
+)
+
+// nodeBytes is the size of a node in its parent's list.
+const nodeBytes = 88
+
+// A node has either children or a leaf. Nodes lie in their parent's list and not behind pointers, so each fork
+// that has copied a list has its own mark on every node in it.
+type node struct {
+	low      string // No name below this node sorts before low. It is empty in a first child.
+	count    int    // The number of elements below this node.
+	bytes    int    // What they and the nodes below this one take.
+	children []node
+	leaf     leaf
+	shared   bool // Another tree may be reading children or leaf.
+}
+
+func (n *node) isLeaf() bool { return n.children == nil }
+
+// childFor returns the index of the child whose range holds the name.
+func (n *node) childFor(name []byte) int {
+	return sort.Search(len(n.children)-1, func(i int) bool { return n.children[i+1].low > string(name) })
+}
+
+// unshare gives n memory of its own.
+func (n *node) unshare() {
+	if !n.shared {
+		return
+	}
+	n.leaf, n.children, n.shared = slices.Clone(n.leaf), slices.Clone(n.children), false
+	for i := range n.children {
+		n.children[i].shared = true
+	}
+}
+
+// change makes an edit below n. It leaves n's children within bounds, and n itself for its parent to mend.
+func (n *node) change(e *edit) {
+	if n.isLeaf() {
+		n.changeLeaf(e)
+		return
+	}
+	n.unshare()
+	i := n.childFor(e.name)
+	if !e.removes && n.children[i].leaf.oversized() {
+		i = n.leafBeside(i, e.name)
+	}
+	child := &n.children[i]
+	count, size := child.count, child.bytes
+	child.change(e)
+	n.count += child.count - count
+	n.bytes += child.bytes - size
+	if child.overfull() {
+		n.split(i)
+		n.recount()
+	} else if child.underfull() && n.merge(i) {
+		n.recount()
+	}
+}
+
+func (n *node) changeLeaf(e *edit) {
+	at := n.leaf.search(e.name)
+	if at.found() {
+		n.count--
+	} else if e.removes {
+		return
+	}
+	if !e.removes {
+		n.count++
+	}
+	n.leaf = n.leaf.splice(at, e, n.shared)
+	n.bytes, n.shared = len(n.leaf), false
+}
+
+// leafBeside returns the child in which to put a name that falls in the range of an oversized leaf.
+// Unless it is that leaf's own name, this is a new leaf, so that a short edit never copies a long element.
+func (n *node) leafBeside(i int, name []byte) int {
+	long := &n.children[i]
+	other, _, _ := long.leaf.element(0)
+	var added node
+	switch bytes.Compare(name, other) {
+	case 0:
+		return i
+	case -1:
+		added.low, long.low = long.low, separator(name, other)
+	default:
+		added.low = separator(other, name)
+		i++
+	}
+	n.children = slices.Insert(n.children, i, added)
+	n.recount()
+	return i
+}
+
+// separator returns the shortest string that sorts after one name, and not after the next.
+func separator(name, next []byte) string {
+	common := 0
+	for common < len(name) && name[common] == next[common] {
+		common++
+	}
+	return string(next[:common+1])
+}
+
+// fits reports whether one node could hold so many times the contents of both.
+func fits(times int, a, b *node) bool {
+	if a.isLeaf() {
+		return times*(a.bytes+b.bytes) <= leafBytesMax && times*(a.count+b.count) <= leafElementsMax
+	}
+	return times*(len(a.children)+len(b.children)) <= childrenMax
+}
+
+func (n *node) overfull() bool  { return n.count > 1 && !fits(1, n, &node{}) }
+func (n *node) underfull() bool { return fits(4, n, &node{}) }
+
+// pushDown makes a root the only child of a new one.
+func (n *node) pushDown() {
+	*n = node{children: []node{*n}}
+	n.recount()
+}
+
+// split halves the i'th child until its parts are within bounds. Each part gets only the memory that it needs,
+// so elements that arrive in order leave no half-empty leaves behind them.
+func (n *node) split(i int) {
+	whole := n.children[i]
+	if !whole.overfull() {
+		return
+	}
+	left, right := node{low: whole.low}, node{}
+	if whole.isLeaf() {
+		var cut int
+		cut, left.count, right.low = whole.leaf.middle()
+		left.leaf, right.leaf = slices.Clone(whole.leaf[:cut]), slices.Clone(whole.leaf[cut:])
+		left.bytes, right.bytes, right.count = len(left.leaf), len(right.leaf), whole.count-left.count
+	} else {
+		half := len(whole.children) / 2
+		left.children, right.children = slices.Clone(whole.children[:half]), slices.Clone(whole.children[half:])
+		right.low, right.children[0].low = right.children[0].low, ""
+		left.recount()
+		right.recount()
+	}
+	n.children = slices.Replace(n.children, i, i+1, left, right)
+	n.split(i + 1)
+	n.split(i)
+}
+
+// merge drops the i'th child if it is empty, or joins it to a neighbour that has room. It reports whether it did either.
+func (n *node) merge(i int) bool {
+	if n.children[i].count == 0 && len(n.children) > 1 {
+		n.children = slices.Delete(n.children, i, i+1)
+		n.children[0].low = ""
+		return true
+	}
+	for at := max(i, 1); at <= min(i+1, len(n.children)-1); at++ {
+		if left, right := &n.children[at-1], &n.children[at]; fits(1, left, right) {
+			left.absorb(right)
+			n.children = slices.Delete(n.children, at, at+1)
+			return true
+		}
+	}
+	return false
+}
+
+// absorb takes in the contents of n's right neighbour.
+func (n *node) absorb(right *node) {
+	n.unshare()
+	if n.isLeaf() {
+		n.leaf = slices.Concat(n.leaf, right.leaf)
+		n.count, n.bytes = n.count+right.count, len(n.leaf)
+		return
+	}
+	right.unshare()
+	right.children[0].low = right.low
+	n.children = slices.Concat(n.children, right.children)
+	n.recount()
+}
+
+// recount derives an inner node's totals from its children's.
+func (n *node) recount() {
+	n.count, n.bytes = 0, 0
+	for i := range n.children {
+		child := &n.children[i]
+		n.count += child.count
+		n.bytes += nodeBytes + len(child.low) + child.bytes
+	}
+}

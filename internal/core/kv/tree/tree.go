@@ -1,0 +1,93 @@
+// Package tree is an ordered map from names to values, both of bytes, in which every element also has a rank.
+// It holds the elements of a hash, a set, a sorted set, a list or a stream.
+//
+// It is a B+tree. Leaves are packed bytes, which the garbage collector does not scan. Each node counts the elements
+// below it, so a rank costs as little as a lookup. A tree can be forked at no cost, and copies a node when it first changes it.
+package tree
+
+import "encoding/binary"
+
+// A Tree is empty at first. Any number of goroutines may read one, if none changes it.
+// The bytes that it returns are valid until it changes.
+type Tree struct{ root node }
+
+// Len returns the number of elements.
+func (t *Tree) Len() int { return t.root.count }
+
+// Size returns the bytes that the elements and their index take, without room to grow.
+func (t *Tree) Size() int { return t.root.bytes }
+
+// Get returns an element's value.
+func (t *Tree) Get(name []byte) (value []byte, found bool) {
+	n := &t.root
+	for !n.isLeaf() {
+		n = &n.children[n.childFor(name)]
+	}
+	at := n.leaf.search(name)
+	return at.value, at.found()
+}
+
+// Rank returns the number of elements whose names sort before the given one, which need not be present.
+func (t *Tree) Rank(name []byte) (rank int) {
+	n := &t.root
+	for !n.isLeaf() {
+		i := n.childFor(name)
+		for before := range i {
+			rank += n.children[before].count
+		}
+		n = &n.children[i]
+	}
+	return rank + n.leaf.search(name).rank
+}
+
+// Put adds or replaces an element. It copies its arguments, which must not point into the tree.
+func (t *Tree) Put(name, value []byte) { t.change(&edit{name: name, value: value}) }
+
+// Remove takes out an element, if it is there.
+func (t *Tree) Remove(name []byte) { t.change(&edit{name: name, removes: true}) }
+
+// An edit is one Put or Remove, on its way down to a leaf.
+type edit struct {
+	name, value []byte
+	removes     bool
+}
+
+func (t *Tree) change(e *edit) {
+	root := &t.root
+	if root.leaf.oversized() {
+		root.pushDown()
+	}
+	root.change(e)
+	if root.overfull() {
+		root.pushDown()
+		root.split(0)
+		root.recount()
+	}
+	for len(root.children) == 1 {
+		root.unshare()
+		*root = root.children[0]
+	}
+}
+
+// Fork returns a tree with the same elements that can be changed without disturbing t's readers.
+// After that, t itself must not be changed.
+func (t *Tree) Fork() Tree {
+	fork := *t
+	fork.root.shared = true
+	return fork
+}
+
+// Pack appends the whole tree to b, if it is one leaf and takes at most so many bytes.
+func (t *Tree) Pack(b []byte, bytesMax int) (_ []byte, ok bool) {
+	if !t.root.isLeaf() || binary.MaxVarintLen16+len(t.root.leaf) > bytesMax {
+		return b, false
+	}
+	return append(binary.AppendUvarint(b, uint64(t.Len())), t.root.leaf...), true
+}
+
+// Unpack returns the tree that Pack wrote, or an empty one for no bytes. It copies nothing,
+// so changing the tree overwrites b, up to its capacity.
+func Unpack(b []byte) Tree {
+	count, n := binary.Uvarint(b)
+	return Tree{node{leaf: b[n:], count: int(count), bytes: len(b) - n}}
+}

@@ -1,0 +1,197 @@
+package kv
+
+import (
+	"bytes"
+	"time"
+)
+
+// A Tx is what a command sees of one slot: either what is committed, or a leader's draft. It is the caller who
+// decides which slot a key is in. Keys have at most KeyBytesMax bytes.
+//
+// A Tx copies the bytes that it is given. Those that it returns must not be changed, and are valid
+// until the draft ends or the state changes, whatever is written meanwhile.
+type Tx struct {
+	state *State
+	draft *Draft // It is nil in the committed view.
+	slot  uint16
+}
+
+// Tx returns the committed view of a slot, which is only for reading.
+func (s *State) Tx(slot uint16) Tx { return Tx{state: s, slot: slot} }
+
+// Tx returns the draft's view of a slot.
+func (d *Draft) Tx(slot uint16) Tx { return Tx{d.over.state, d, slot} }
+
+// Slot returns the slot's number.
+func (tx Tx) Slot() uint16 { return tx.slot }
+
+// Writable reports whether tx is a draft's.
+func (tx Tx) Writable() bool { return tx.draft != nil }
+
+// Now returns the log time by which the view's keys expire.
+func (tx Tx) Now() time.Duration {
+	if tx.draft != nil {
+		return tx.draft.now
+	}
+	return tx.state.now
+}
+
+// Restoration returns the group's, as it is committed.
+func (tx Tx) Restoration() Restoration { return tx.state.restoration }
+
+func (tx Tx) committed() *slot { return tx.state.slots.at(tx.slot) }
+
+// expired reports whether an expiry has passed in this view, and has a draft log its time if the answer rests on that.
+func (tx Tx) expired(expiry int64) bool {
+	if tx.state.expired(expiry) {
+		return true
+	}
+	if tx.draft == nil || !tx.draft.expired(expiry) {
+		return false
+	}
+	tx.draft.needsStamp = true
+	return true
+}
+
+// find returns what a key holds in this view, or nothing if it has expired.
+func (tx Tx) find(key []byte) (h holding, present bool) {
+	if tx.draft != nil {
+		h = tx.draft.over.find(tx.slot, key)
+	} else {
+		h.value, h.expiry, _ = tx.committed().get(key)
+	}
+	if tx.expired(h.expiry) {
+		return holding{expiry: Never}, false
+	}
+	return h, true
+}
+
+// Get returns a key's value and its expiry.
+func (tx Tx) Get(key []byte) (v Value, expiry int64, present bool) {
+	h, present := tx.find(key)
+	if h.value.Type != String {
+		h.value = Value{Type: h.value.Type}
+	}
+	return h.value, h.expiry, present
+}
+
+// Put stores a string, in place of whatever the key held. With an expiry that has passed, it deletes.
+func (tx Tx) Put(key, value []byte, expiry int64) {
+	tx.store(Effect{Kind: Put, Key: key, Value: value}, expiry)
+}
+
+// Create stores an empty collection, as Put does a string. It stays until it is deleted, even with no elements.
+func (tx Tx) Create(key []byte, t Type, expiry int64) {
+	if t == String || t >= typesEnd {
+		panic("kv: Create needs a type of collection")
+	}
+	tx.store(Effect{Kind: Create, Key: key, Value: []byte{byte(t)}}, expiry)
+}
+
+func (tx Tx) store(e Effect, expiry int64) {
+	d := tx.draft
+	if d.expired(expiry) {
+		tx.Delete(e.Key)
+		return
+	}
+	if _, fixed := d.over.seedOf(tx.slot); !fixed {
+		tx.write(Effect{Kind: Seed, N: d.over.newSeed(tx.slot)})
+	}
+	d.adds, e.N = true, d.lifeUntil(expiry)
+	tx.write(e)
+}
+
+// write adds an effect to the draft, and has the overlay show it.
+func (tx Tx) write(e Effect) {
+	d := tx.draft
+	e.Slot = tx.slot
+	d.effects = e.append(d.effects)
+	kinds[e.Kind].follow(d.over, e, d.clock)
+}
+
+// Delete reports whether the key was there. It takes constant time, however many elements the key has.
+func (tx Tx) Delete(key []byte) bool {
+	_, present := tx.find(key)
+	if present {
+		tx.write(Effect{Kind: Remove, Key: key})
+	}
+	return present
+}
+
+// Expire gives a key a new expiry, if it is there. The log gets no copy of its value.
+func (tx Tx) Expire(key []byte, expiry int64) {
+	if tx.draft.expired(expiry) {
+		tx.Delete(key)
+	} else if _, present := tx.find(key); present {
+		tx.write(Effect{Kind: Renew, Key: key, N: tx.draft.lifeUntil(expiry)})
+	}
+}
+
+// Rename passes a key's value and expiry to another key, in place of whatever that held, and reports whether
+// the first was there. The log gets no copy of the value.
+func (tx Tx) Rename(from, to []byte) bool {
+	_, present := tx.find(from)
+	if present && !bytes.Equal(from, to) {
+		tx.draft.adds = tx.draft.adds || len(to) > len(from)
+		tx.write(Effect{Kind: Rename, Key: from, Value: to})
+	}
+	return present
+}
+
+// Copy is like Rename, but leaves the first key as it is. It writes the whole value to the log, so a
+// command that bounds its work should look at a collection's length first.
+func (tx Tx) Copy(from, to []byte) bool {
+	v, expiry, present := tx.Get(from)
+	switch {
+	case !present || bytes.Equal(from, to):
+	case v.Type == String:
+		tx.Put(to, v.Bytes(), expiry)
+	default:
+		tx.Create(to, v.Type, expiry)
+		for name, value := range tx.Elements(from).All() {
+			tx.Elements(to).Put(name, value)
+		}
+	}
+	return present
+}
+
+// Flush deletes all of the slot's keys, in constant time.
+func (tx Tx) Flush() { tx.write(Effect{Kind: Flush}) }
+
+// Attribute returns one of the slot's attributes, which is empty until it is set.
+func (tx Tx) Attribute(a Attribute) []byte {
+	if tx.draft != nil {
+		if c := tx.draft.over.slots.get(space(tx.slot), attributeKey(a)); c != nil {
+			return c.value.Small
+		}
+	}
+	return tx.committed().attributes[a]
+}
+
+// SetAttribute replaces it.
+func (tx Tx) SetAttribute(a Attribute, value []byte) {
+	tx.write(Effect{Kind: Describe, N: uint64(a), Value: value})
+}
+
+// Written returns the bytes of effects that the draft has so far, in all slots.
+func (tx Tx) Written() int {
+	if tx.draft == nil {
+		return 0
+	}
+	return len(tx.draft.effects)
+}
+
+// Savepoint marks how far the draft has got, in all slots.
+func (tx Tx) Savepoint() Savepoint {
+	if tx.draft == nil {
+		return Savepoint{}
+	}
+	return tx.draft.savepoint()
+}
+
+// Rollback undoes what the draft has written since a savepoint. That one and earlier ones stay valid.
+func (tx Tx) Rollback(to Savepoint) {
+	if tx.draft != nil {
+		tx.draft.rollback(to)
+	}
+}

@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/harrowgate/tappet/internal/core/kv/tree"
+)
+
+// A Type says how commands read a key. This package only tells strings from the rest, which are collections of elements.
+// Types are stored in logs and snapshots: never renumber them.
+type Type uint8
+
+const (
+	String Type = iota
+	Hash
+	Set
+	SortedSet
+	List
+	Stream
+
+	typesEnd
+)
+
+// String returns the name that Redis gives the type.
+func (t Type) String() string {
+	return [typesEnd]string{"string", "hash", "set", "zset", "list", "stream"}[t]
+}
+
+// smallBytesMax is the longest value that is ever copied once it has been stored.
+const smallBytesMax = 1 << 10
+
+// A Value is what a key or a retry record holds: a few bytes in place, a reference to a large value, or for a record both.
+// Of a collection only the Type is of use to callers, who read the rest through Tx.Elements.
+type Value struct {
+	Small []byte
+	Large *Large
+	Type  Type
+}
+
+// ValueOf returns a string value. It copies b only if that is large.
+func ValueOf(b []byte) Value {
+	if len(b) > smallBytesMax {
+		return Value{Large: &Large{bytes: bytes.Clone(b)}}
+	}
+	return Value{Small: b}
+}
+
+// Bytes returns a string's contents.
+func (v Value) Bytes() []byte {
+	if v.Large != nil {
+		return v.Large.bytes
+	}
+	return v.Small
+}
+
+// elements returns a committed collection's elements, for reading. A string has none.
+func (v Value) elements() tree.Tree {
+	switch {
+	case v.Type == String:
+		return tree.Tree{}
+	case v.Large != nil:
+		return *v.Large.tree
+	}
+	return tree.Unpack(v.Small)
+}
+
+// A Large value is stored apart from its key. A large string is stored once, by the write that brought it, and never
+// changes. Tables, retry records, replies and Frozens all refer to it, so no short request costs a copy of it.
+type Large struct {
+	bytes []byte
+
+	tree  *tree.Tree
+	epoch uint64 // The tree may be changed in place only while this is the state's epoch.
+
+	records int // The number of retry records that refer to it.
+}
+
+const largeOverheadBytes = 64
+
+func (l *Large) size() int64 {
+	if l.tree != nil {
+		return int64(l.tree.Size()) + 2*largeOverheadBytes
+	}
+	return int64(cap(l.bytes)) + largeOverheadBytes
+}
