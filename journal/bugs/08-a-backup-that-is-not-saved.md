@@ -1,6 +1,6 @@
 # B8: a backup that said "Saved" was not
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+Found by an independent review of `8d8a9ea`.
 
 **How it showed.** Two backups that were given one directory wrote over each other's files. And a request that the network
 repeated took 256 KiB out of a file, which still verified where the records were of one size.
@@ -13,9 +13,18 @@ repeated took 256 KiB out of a file, which still verified where the records were
 - The caller names each transfer and numbers its chunks. The node keeps the latest chunk, so a repeat gets the same answer, and a late copy an error that nobody reads.
 - The node sends the SHA-256 of the whole file with the last chunk, and the caller compares it with what it wrote.
 
-**Older backups** have the same format, and are read as before. One that another backup spoiled fails its checksums. One that lost a chunk
-cannot be told from a whole one: a group that never had those keys gives the very same bytes. Take a new backup after upgrading.
-`backup.TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify` shows it, and is marked as expected to fail.
+**Older backups.** The first fix kept format 2, so its backups could not be told from those that had lost a chunk: a group that never had
+the missing keys gives the very same bytes. Backups are now written in format 3, and all earlier ones are *unproven*. A manifest can also give a reason of its own
+in the field `unproven`. What the commands do with such a backup was the real choice:
+
+| Option | |
+|---|---|
+| `--verify` prints a warning and exits 0 | No script breaks, but a script reads only the status, so to it a backup that lacks keys is still whole |
+| `--verify` exits 3, and `restore` refuses without a new flag | The prototype did this. It breaks a written recovery procedure at the worst moment, and protects nobody: whoever restores has no better copy |
+| **`--verify` exits 3; `restore` goes ahead and says that the backup is unproven** | A nightly job that takes a backup and verifies it sees no change. One that verifies old backups again sees a status that is neither "whole" nor "damaged". Chosen |
+
+A file of under one chunk cannot have lost one, so small backups could have been let through. We did not, since their checksums still do not come from the node.
+`backup.TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify` passes unchanged.
 
 **Tests.** In `backup`: `TestABackupSurvivesCopiesOfEveryRequest`, `TestAChunkThatChangesOnItsWayIsNoticed`, `TestOfTwoBackupsOneGetsTheDirectory`,
 `TestABackupThatWasGivenUpSpoilsNoLaterOne`, `TestABackupThatLostAFileMeanwhileIsNotSaved`. In `e2e`: `TestASlowBackupSpoilsNoneThatWasSaved`, `TestARepeatedRequestTakesNoKeysOutOfABackup`.

@@ -25,8 +25,13 @@ import (
 //
 // A group's file is a line that names the cluster, and a kv snapshot. Both come from the node, so
 // no file can pass for another cluster's. In format 1 the line is missing.
+//
+// Formats 2 and 3 have the same files. They differ in what their checksums prove: some releases that wrote
+// format 2 summed whatever had arrived, so a file that lost a chunk on its way still matches its checksum.
 const (
-	format       = 2
+	format            = 3
+	firstProvenFormat = 3
+
 	manifestName = "manifest.json"
 	sumsName     = "SHA256SUMS"
 )
@@ -50,6 +55,8 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	Groups   int       `json:"groups"`
 	Keys     int64     `json:"keys"`
+	// Unproven says why the backup may lack data even though its files are undamaged. It is empty if the backup is known to be whole.
+	Unproven string `json:"unproven,omitempty"`
 }
 
 const manifestBytesMax = 64 << 10
@@ -104,6 +111,9 @@ func open(dir string) (*archive, error) {
 	}
 	if files := len(a.sums) - 1; a.Groups < 1 || a.Groups != files {
 		return nil, fmt.Errorf("the backup is damaged: %s says %d groups, and %s lists %d; use another copy", manifestName, a.Groups, sumsName, files)
+	}
+	if a.Format < firstProvenFormat {
+		a.Unproven = fmt.Sprintf("an earlier release took it, in format %d, which cannot show that every key arrived", a.Format)
 	}
 	return a, nil
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -127,6 +128,13 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 func TestAHalfRestoredGroupIsNoBackup(t *testing.T) {
 	dir := backupOf(t, Manifest{Format: format, Groups: 1}, command.Command{Verb: command.Close, Backup: 7})
 	if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), "had not finished") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestABackupThatDoubtsItselfIsUnproven(t *testing.T) {
+	dir := backupOf(t, Manifest{Format: format, Groups: 1, Unproven: "a disk may be old"}, command.Command{Verb: command.Count})
+	if _, err := Verify(t.Context(), dir, nil); !errors.Is(err, ErrUnproven) || !strings.Contains(err.Error(), "a disk may be old") {
 		t.Fatalf("got %v", err)
 	}
 }

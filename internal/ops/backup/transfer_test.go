@@ -25,7 +25,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -163,7 +162,6 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 
 // An earlier version could miss a chunk, and took its checksum and its count of keys from what had arrived.
 func TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify(t *testing.T) {
-	known.Bug(t, 8, `it verifies with \d+ of \d+ keys`)
 	var whole bytes.Buffer
 	if err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, &whole); err != nil {
 		t.Fatal(err)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -9,13 +10,19 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// Verify reads all of a backup, and fails if any of it is missing or damaged.
+// ErrUnproven means that no damage was found in a backup, but that it cannot be shown to be whole. Such a backup can be restored.
+var ErrUnproven = errors.New("the backup is unproven")
+
+// Verify reads all of a backup, and fails unless it is whole. With ErrUnproven it also returns the manifest.
 func Verify(ctx context.Context, dir string, progress func(string)) (*Manifest, error) {
 	backup, _, err := verify(ctx, dir, progress)
 	if err != nil {
 		return nil, err
 	}
-	return &backup.Manifest, nil
+	if backup.Unproven != "" {
+		err = fmt.Errorf("%w: %s", ErrUnproven, backup.Unproven)
+	}
+	return &backup.Manifest, err
 }
 
 // verify also returns when the tokens were made that ran in the backup.
