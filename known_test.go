@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestTheReadmeListsTheBugsThatAreMarked(t *testing.T) {
+func TestTheKnownIssuesAreTheBugsThatAreMarked(t *testing.T) {
 	marked, listed := map[string]bool{}, map[string]bool{}
 	mark := regexp.MustCompile(`\bknown\.(?:Bug|Sometimes)\(t, (\d+)`)
 	eachGoFile(t, func(_ string, text []byte) {
@@ -17,16 +17,16 @@ func TestTheReadmeListsTheBugsThatAreMarked(t *testing.T) {
 			marked["B"+string(match[1])] = true
 		}
 	})
-	readme, err := os.ReadFile("README.md")
+	page, err := os.ReadFile("docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, match := range regexp.MustCompile(`(?m)^- \*\*(B\d.*?)\.\*\*`).FindAllSubmatch(readme, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^- \*\*(B\d.*?)\.\*\*`).FindAllSubmatch(page, -1) {
 		for bug := range strings.SplitSeq(string(match[1]), ", ") {
 			listed[bug] = true
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests are marked for %v, but the README lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests are marked for %v, but docs/known-issues.md lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }

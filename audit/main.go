@@ -1,5 +1,5 @@
 // Audit attacks the tappet binary as a black box, and checks what clients saw against each promise in the documents.
-// It shares no code with the store or the checker, and calls the Go client only as a user would. It needs Linux. See docs/audit.md.
+// It shares no code with the store or the checker, and calls the Go client only as a user would. It needs Linux. See README.md.
 package main
 
 import (

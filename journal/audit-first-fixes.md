@@ -1,6 +1,6 @@
 # Auditing the first fixes
 
-These are the runs from `8d8a9ea` to `47a440a`, as they were reported then. [docs/audit.md](../docs/audit.md) has the present result.
+These are the runs from `8d8a9ea` to `47a440a`, as they were reported then. [audit-after-the-fixes.md](audit-after-the-fixes.md) has the present result.
 
 ## The check of `47a440a`
 

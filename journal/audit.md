@@ -1,6 +1,6 @@
 # Auditing from outside
 
-[docs/audit.md](../docs/audit.md) says what the audit checks now. This is what it found on the way, and where it was itself wrong.
+[audit-after-the-fixes.md](audit-after-the-fixes.md) says what the audit checks now. This is what it found on the way, and where it was itself wrong.
 [audit-first-fixes.md](audit-first-fixes.md) has the runs that followed `8d8a9ea`.
 
 The store's own tests share their authors' blind spots. So the harness was written from the requirements and the documents alone, with its own
@@ -60,7 +60,7 @@ lead nothing, so each of its faults now waits until every node leads. A run on `
 | A healthy node can lead nothing for over a minute, which broke a promise of [torture](../docs/torture.md#an-hour-at-the-peak). Catching up on busy cores counts as being short of CPU. The node then takes no groups for 30 s, and for twice as long after each relapse, up to 8 minutes | fixed by `88f1168`: only a node that gave a group away rests, and always for 30 s. The seed that failed has passed twice since. No answer was wrong, and every group was served |
 | A cut-off node names the voters beyond its reach in turn, by the clock. A client that always goes back to it after a timeout can fall in step, and be sent to the same silent node for ever. In the simulator, with one node cut off and one paused, timeouts of 0.7 s and 1.5 s did so in one phase of four; 0.3, 0.5 and 1 s never did | `872ccfb` named them by request, which still left 2 of 400 simulated clients unserved for 30 s when another client was asking too. Fixed by `f0ce61f`, which shuffles the turns: all 400 were served within 5 s. Chance can still name a silent node several times running. It was not seen with a real client |
 | Since `872ccfb` named another voter for each command, go-redis resent a pipeline in parts, which **took effect out of order, with no error**: 89 of 89 pipelines of eight increments to a cut-off node, against none before. The harness and torture both missed it, as they test order on one connection | fixed by `f0ce61f`: none of 89, by hand. A pipeline that is redirected at two different moments can still be split, and [guarantees.md](../docs/guarantees.md#a-pipeline-keeps-its-order) now says so |
-| A majority took 5.46 s to serve, when two nodes that had been cut off were joined by a third that had just restarted (`-faults 'changes sides'`) | `95b2aaf` changed how nodes dial each other ([bugs.md](../docs/bugs.md)), and it has not recurred. The cause was inferred from logs, not reproduced, and the overloaded machine may have had a part |
+| A majority took 5.46 s to serve, when two nodes that had been cut off were joined by a third that had just restarted (`-faults 'changes sides'`) | `95b2aaf` changed how nodes dial each other ([bugs.md](bugs.md)), and it has not recurred. The cause was inferred from logs, not reproduced, and the overloaded machine may have had a part |
 | `tappet check` passed bad Jepsen histories: it dropped clients that were not numbers, and took `"1"` for `1` | fixed; now cases of the audit |
 | It also passed an old-style Jepsen log that had JSON lines appended, and an `:ok` that differed from its `:invoke` | fixed; now cases of the audit |
 | It passed an old-style log that was cut inside its last value, which looks like a missing newline | fixed by `5dacb2d`, which refuses such a log; now a case of the audit |

@@ -191,4 +191,4 @@ pauses once for 300 ms must keep its groups. On a slow network the first in turn
 
 ## What is left
 
-See [docs/bugs.md](../docs/bugs.md#still-open).
+See [bugs.md](bugs.md#still-open).

@@ -77,7 +77,7 @@ delay changed). At 500 ms both mostly fail; we suspect the library's own 600 ms 
 
 ## What is left
 
-A review of all this found five more ways to stall or flap, in half an hour ([docs/bugs.md](../docs/bugs.md)). Each was a node judging a group's
+A review of all this found five more ways to stall or flap, in half an hour ([bugs.md](bugs.md)). Each was a node judging a group's
 quorum by a figure for the whole node, or by its own slow ticks. Jams and stalls now end in one test, made by each group: have I a quorum, and might another leader?
 
 A node is still handed a group if it is fit for its cell, though not for that group's five. In a cell of more than five, with a partial split, that can flap.

@@ -55,7 +55,7 @@ Random runs seldom arrange two accidents at one spot. A scenario can, in thirty 
 can also play all the peers of one replica, and put it in any state in five. So the new tests are unit tests: the model and
 the simulator show that the rules suffice, and these hold the code to each rule. They take a few seconds together.
 
-**One bug,** which cost only time: a replica that a heartbeat had exposed went on counting itself as heard ([docs/bugs.md](../docs/bugs.md)).
+**One bug,** which cost only time: a replica that a heartbeat had exposed went on counting itself as heard ([bugs.md](bugs.md)).
 
 **Code that did nothing** was deleted: a second round of sending in `Flush`, three resets of tallies that the next campaign
 makes anyway, two halves of conditions, and a function that nobody called.

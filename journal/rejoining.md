@@ -68,4 +68,4 @@ With only three of five replicas present, and one of them suspect, no protocol c
 write was on the two that are away and on the one that was rolled back". The node waits, says for how many, and names
 `tappet node vouch`.
 
-The simulator attacks all of this; [simulator.md](simulator.md) and [docs/bugs.md](../docs/bugs.md) say what it found.
+The simulator attacks all of this; [simulator.md](simulator.md) and [bugs.md](bugs.md) say what it found.

@@ -149,7 +149,7 @@ before the term did, heard of or not. They believe the standing on a message, an
 
 ## What it found
 
-[docs/bugs.md](../docs/bugs.md) has the list. Nearly all of it was a group that
+[bugs.md](bugs.md) has the list. Nearly all of it was a group that
 stopped or stalled with all its data intact, mostly around a change of members. The one loss that chance found was a
 directory that was never synced.
 

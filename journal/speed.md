@@ -57,7 +57,7 @@ follower. We cannot make entries larger without making writes wait. Instead a fo
 it itself, and shows the library 16 at a time (2b6d422, `internal/replica/follow.go`). The peak's p99 came to 9.5 ms.
 
 This saving and the dropped commit announcements each had a price that only other tests showed: a stall in hand-overs
-([elections.md](elections.md)), and a wider window for an old bug in moves ([docs/bugs.md](../docs/bugs.md)).
+([elections.md](elections.md)), and a wider window for an old bug in moves ([bugs.md](bugs.md)).
 
 ## 4. Cache misses in the state (500,000 a second: p99 46 ms)
 

@@ -4,7 +4,7 @@
 
 [The first design](rejoining.md) had two ways back for a rebooted node: a new Raft id if there was a leader, and a fence
 and a floor if there was none. It passed 100,000 seeds and twelve audits. Then a reader lost an acknowledged write with
-it in half an hour, twice, and stopped a group for good in three more ways ([docs/bugs.md](../docs/bugs.md)).
+it in half an hour, twice, and stopped a group for good in three more ways ([bugs.md](bugs.md)).
 
 All five were where the two ways met. A node under a new id had given up its vote, so others waited for an id that would
 never answer; we mended that by excusing an id whose node had another; that rule was wrong in an old configuration, and

@@ -1,6 +1,6 @@
 # B8: a backup that said "Saved" was not
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** Two backups that were given one directory wrote over each other's files. And a request that the network
 repeated took 256 KiB out of a file, which still verified where the records were of one size.

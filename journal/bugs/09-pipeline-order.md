@@ -1,6 +1,6 @@
 # B9: a pipelined request overtook one that its client would resend
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A pipeline of `GET k` and `INCR k` through go-redis, across a pause of the leader: the `GET` returned what the `INCR` had written, and neither had an error.
 With forty reads of 1 MiB and a `SET` behind them, rueidis needed no fault.

@@ -1,6 +1,6 @@
 # B104: slow readers at many addresses had everybody's larger replies refused
 
-**Partly [open](../../README.md#known-issues).**
+**Partly [open](../../docs/known-issues.md).**
 
 **How it showed.** Found by an independent tester of the network code. One user read wide `MGET`s slowly, from 16 to 30 addresses. Another, with one request in flight, got `TRYAGAIN` for every reply over 1 KiB (P62).
 

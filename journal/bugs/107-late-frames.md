@@ -1,6 +1,6 @@
 # B107: late frames and pauses passed for a queue when a route grew
 
-**Partly [open](../../README.md#known-issues).**
+**Partly [open](../../docs/known-issues.md).**
 
 **How it showed.** Found by fresh seeds. At `ed50dd1`, 7200013095, 7200016453, 7200036734 and 7200078683 missed the 5 s just after round trips had grown to 400 ms. A new leader's appends stayed in its links for seconds.
 

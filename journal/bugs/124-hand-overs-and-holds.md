@@ -1,6 +1,6 @@
 # B124: hand-overs made holds end late
 
-**Partly [open](../../README.md#known-issues).**
+**Partly [open](../../docs/known-issues.md).**
 
 **How it showed.** Found by an independent tester of the core. Each of 60 groups had one hold and no other writes, while five nodes were replaced by five new ones, with no fault. Seven holds ended over 1 s late, the worst by 3 s. None ended early.
 

@@ -1,6 +1,6 @@
 # B30: in a cell of nine a node held five times its limit, and retry records kept their memory for minutes
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A writer filled one node's groups in turn, each through a leader that still had room. Separately, 25 s of 100,000 tokens a second took memory for over three minutes.
 

@@ -1,6 +1,6 @@
 # B31: strangers took memory and time that their allowance did not count
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** 115 callers showed the peer port a node's public certificate and a second one of 15,000 empty URIs, and then stalled: they held 319 MiB of the 96 allowed.
 And on a busy machine, single bytes on 500 connections to the HTTP port made a node hand groups over.

@@ -1,6 +1,6 @@
 # B37: evenly slow disks or links broke failover
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** With syncs of 200 to 500 ms, a majority served after 6 to 15 s. Round trips of 400 ms did the same.
 

@@ -1,6 +1,6 @@
 # B39: queues fed themselves
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A follower whose link was 57% full never caught up. A backlog stopped a majority after the load had gone. Torture at the peak failed after a congested uplink.
 

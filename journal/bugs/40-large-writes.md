@@ -1,6 +1,6 @@
 # B40: one large write on thin links was never stored, and stopped other groups
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A write that needed 1.8 s on every link caused 200 elections, and other groups stopped for 17 s. Three sound nodes stopped for 5.7 s after large entries.
 

@@ -1,6 +1,6 @@
 # B46: groups were left a voter short by a node that could have caught up
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 ## A directory that was put back exited
 

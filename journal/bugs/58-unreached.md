@@ -1,6 +1,6 @@
 # B58: a node that clients cannot reach kept its groups
 
-**Partly [open](../../README.md#known-issues).** Found by an independent review of `8d8a9ea`.
+**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A node's peers reached it, but its clients did not: a firewall, or a wrong `--advertise-client`. A fifth of the groups took no request for as long as that lasted, and every signal but `tappet status` was green.
 

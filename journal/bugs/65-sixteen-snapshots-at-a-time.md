@@ -1,6 +1,6 @@
 # B65: three of five, two of them behind, needed over 6 s on long links
 
-**Partly [open](../../README.md#known-issues).** Found by the independent check of the promises.
+**Partly [open](../../docs/known-issues.md).** Found by the independent check of the promises.
 
 It cost time, and no answer was wrong. It was what was left of [B35](35-two-laggards.md).
 

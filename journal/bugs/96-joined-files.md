@@ -1,6 +1,6 @@
 # B96: the checker blamed a correct store for two recorders' joined files
 
-**Partly [open](../../README.md#known-issues).**
+**Partly [open](../../docs/known-issues.md).**
 
 **How it showed.** Found by an independent tester of the operator's tools. One recorder finished, and one died with a write in flight. As two files the history was rightly inconclusive. Through `cat` it was *invalid*.
 

@@ -2,7 +2,7 @@
 
 The project ran this audit itself; no outside firm has. It is independent in a narrower sense: its authors wrote none of the store, and
 took [the promises](../audit/promises.md) from the requirements and these documents. Its harness, [audit/](../audit), treats the binary as a
-black box, and has its own clients, recorder and faults. [The journal](../journal/audit.md) has what it found earlier, and what it missed.
+black box, and has its own clients, recorder and faults. [The journal](audit.md) has what it found earlier, and what it missed.
 
 ```sh
 go run -C audit . -only cases                   # the known bugs' requests and faults: Linux, strace, redis-server, 6 cores, 15 minutes
@@ -17,9 +17,9 @@ To audit an older commit, copy `audit/` into a checkout of it, so that its Go cl
 ## The result
 
 Of 80 promises, 52 held as far as they were tried, 27 are broken, and 1 (P70) was checked in part. The last check was of `d4eece2`: 130 million observations and 28,395 faults, each run made once, on a fresh seed.
-**No record shows a stale read, a lost write or a write applied twice.** But a promise that an open bug in the [known issues](../README.md#known-issues) breaks counts as broken, even if its runs held,
+**No record shows a stale read, a lost write or a write applied twice.** But a promise that an open bug in the [known issues](../docs/known-issues.md) breaks counts as broken, even if its runs held,
 and that now includes the wrong answers at the top of that list. The runs of a broken row held unless it says *here*. † marks a promise whose own words except an open bug; P1 to P12 allow no exception.
-A bug counts against what it breaks directly, and not against every promise that rests on that. That a bug from B84 on is mended is [the journal's](../journal/bugs) word: only B94, B114 and B115 have a case here.
+A bug counts against what it breaks directly, and not against every promise that rests on that. That a bug from B84 on is mended is [the journal's](bugs) word: only B94, B114 and B115 have a case here.
 
 Each row sums the [runs](#the-runs) and [cases](#the-cases) that it names, whole.
 *Outside* is the ten runs from *outside* to *ten*. *Loaded* adds *plain*, *leases*, *tls*, *torture* and *disks*.
@@ -147,9 +147,9 @@ The last column is the longest that a majority took to serve, where 5 s are prom
 - **On `9819f20`, in *thin* (seed 1827107083), a group took no write for 5.3 s,** and one call of the Go client took 5.2 s. Round trips had just grown to 300 ms under large writes, and two nodes were then cut off. By its symptoms that is B39 or B40, but it was not traced or repeated. No answer was wrong.
   That *thin* held this time, on another seed, does not show that it is mended. *Far-restart* and *long-split* pass with little to spare.
 - **In *crowd*, requests were slow for 17 s** after two nodes were killed, and the slowest took 3.9 s. On `9819f20` those were 12 s and 2.1 s. The difference was not traced.
-- **go-redis reorders some of its pipelines when it waits only 500 ms:** 96 of 2,121 in *slow-disks*. Those were counted and not traced. [Earlier traces](../journal/bugs/09-pipeline-order.md#what-is-left) blamed its own resends,
+- **go-redis reorders some of its pipelines when it waits only 500 ms:** 96 of 2,121 in *slow-disks*. Those were counted and not traced. [Earlier traces](bugs/09-pipeline-order.md#what-is-left) blamed its own resends,
   and when it waited 30 s, on `564e79b`, none of 21,867 was reordered.
-- **On `9819f20`, 1,000 nodes did not form in 2 minutes.** That was not tried again. All were up, but at most 1,982 of 2,000 groups were seen able to commit. They shared one disk and 30 cores, which they kept full. That is the likely cause, but it was not shown. On 50 or 100 machines, [older commits](scaling.md) formed in 6 to 12 s.
+- **On `9819f20`, 1,000 nodes did not form in 2 minutes.** That was not tried again. All were up, but at most 1,982 of 2,000 groups were seen able to commit. They shared one disk and 30 cores, which they kept full. That is the likely cause, but it was not shown. On 50 or 100 machines, [older commits](../docs/scaling.md) formed in 6 to 12 s.
 - **The control failed, as it must:** the second auditor caught a vouch for a disk that had been rolled back. It is in no total.
 
 Runs on 19 earlier commits, from `afc28e3` to `9819f20`, made 588 million observations, with no stale read, lost write or write applied twice. Beside the known cases, these failed on the last nine, as did *thin* and the 1,000 nodes above (`9819f20`).
@@ -160,7 +160,7 @@ In *storms* a newcomer was ready while a group took no write (`794fa45`, seed 18
 ## The cases
 
 Random faults found none of the wrong answers that close reading did. So each of 104 cases tells one story on a small cluster, most of them under a light load whose record is checked.
-**Only a case that fails on an older commit shows that a bug is gone,** so only those bear a bug's number; [the journal](../journal/audit-first-fixes.md#the-cases) has most of them on `8d8a9ea`.
+**Only a case that fails on an older commit shows that a bug is gone,** so only those bear a bug's number; [the journal](audit-first-fixes.md#the-cases) has most of them on `8d8a9ea`.
 The others bear a promise's. Each repeated request, and each stranger, counts as a fault.
 
 | Cases | Commit | Seed | Operations | Faults | Held |
@@ -177,8 +177,8 @@ The others bear a promise's. Each repeated request, and each stranger, counts as
 | *Own*, not in this repository: commands against a model, limits, full disks, metrics, `dev`, another build, a removed node | `d4eece2` | 1018197505 | 199,911 | 40 | 8 of 9 |
 | P80, under systemd and under Docker | `58d8208` | 2462715130, 2669828550 | 397,099 | 32 | 2 of 2 |
 
-- **B58 fails** where the Go client cannot reach a node that other clients do. [No node can tell](../journal/bugs/58-unreached.md).
-- **P39 fails** after every reboot of a single node. It waits for an operator, on purpose, which is [the cost of B2](../journal/bugs/02-old-founder.md#one-rule-a-single-node-waits-too). So does `dev`, in *own*'s P79 ([B111](../journal/bugs/111-dev-vouched.md)).
+- **B58 fails** where the Go client cannot reach a node that other clients do. [No node can tell](bugs/58-unreached.md).
+- **P39 fails** after every reboot of a single node. It waits for an operator, on purpose, which is [the cost of B2](bugs/02-old-founder.md#one-rule-a-single-node-waits-too). So does `dev`, in *own*'s P79 ([B111](bugs/111-dev-vouched.md)).
 - The cases of P80 run the service file, and the manual's `docker run` and rolling restart, under systemd 252 and Docker 20.10, in namespaces that stood for five machines. The image was built on a stand-in for `golang:1.26`, and the limit on open files was 20,000.
 - The two cases of P22 strike new leaders within three syncs of their election, on slow disks and under pipelines. The one on five nodes was once run on a build whose new leader ignores what it has inherited, and both judges found wrong answers.
 

@@ -6,23 +6,23 @@ happens in one. A bug marked † is put back by `planted.TestPlantedBugsAreCaugh
 
 ## Still open
 
-The [README](../README.md#known-issues) lists the open bugs. These are further details, and limits that have no number.
+The [README](../docs/known-issues.md) lists the open bugs. These are further details, and limits that have no number.
 
 After a loss of power a node reads its whole directory before it serves. With the peak's data that is about 425 MiB, or 3.4 s at 125 MiB a second, so a much slower disk would miss the 5 s.
-So would that disk in the midst of a burst of writes, when the log can hold [twice the data](../journal/bugs/29-long-log.md).
+So would that disk in the midst of a burst of writes, when the log can hold [twice the data](bugs/29-long-log.md).
 
-`strangers.TestStrangersTakeNoMemoryLeadershipOrMetrics` and `tortured.Test500MillisecondsOfDrift` each failed once on an overloaded machine, and the output was lost, so the causes [can only be inferred](../journal/starved.md).
+`strangers.TestStrangersTakeNoMemoryLeadershipOrMetrics` and `tortured.Test500MillisecondsOfDrift` each failed once on an overloaded machine, and the output was lost, so the causes [can only be inferred](starved.md).
 The second has failed since only when all five disks stood still for over 3 s, and never with a wrong answer.
 The first has also failed once because its attacker could make no connection at all, on a machine where other floods had just run. It now says why.
 
-The pages of [B39](../journal/bugs/39-queues-feed-themselves.md#limits) and [B40](../journal/bugs/40-large-writes.md#limits) have the limits of thin and far links.
+The pages of [B39](bugs/39-queues-feed-themselves.md#limits) and [B40](bugs/40-large-writes.md#limits) have the limits of thin and far links.
 
-Disks that are all slow by turns, for a second at a time, move groups; [more so on slow links](../journal/giving-way.md#a-slow-disk-among-slow-links), where a hand-over can stop a group for 2 to 3 s at round trips of 300 ms or more.
+Disks that are all slow by turns, for a second at a time, move groups; [more so on slow links](giving-way.md#a-slow-disk-among-slow-links), where a hand-over can stop a group for 2 to 3 s at round trips of 300 ms or more.
 
 A leader that is needed for a majority does not give way, however slow it is, though it might do less harm as a follower.
 
 If nodes' and clients' clocks were all over two minutes ahead, for over two minutes, tokens are refused for longer than two minutes after they are set back.
-No safe rule avoids that: see [guarantees.md](guarantees.md#what-is-impossible).
+No safe rule avoids that: see [guarantees.md](../docs/guarantees.md#what-is-impossible).
 
 Programs that share an address and a user are one client, whose share goes by connection. Beside hundreds of greedy connections of its own client, one that needs more than
 an even part falls seconds behind, and may be refused or closed. A new one may be locked out by those that were closed politely and still wait for their go. Many addresses get many shares.
@@ -30,163 +30,163 @@ A client that keeps one node much busier than its peers can still make it hand a
 
 If several stalled groups, or one command of several MiB, fill the window, a client's large writes to other groups go one at a time, and only while no other group has had one in the last 25 ms.
 
-One deep pipeline, and writes of 16 KiB, are slower than at `fde404a`: [the loop is full](../journal/sharing.md#what-is-left).
+One deep pipeline, and writes of 16 KiB, are slower than at `fde404a`: [the loop is full](sharing.md#what-is-left).
 
 The Go client lets in the first 500 ms of an overload, so at ten times a connection's capacity those calls wait 5 s. At over 17 times it sees a burst or a silent node, and may not refuse before calls time out.
 Only the Go client refuses overload. Another client that sends without waiting for answers builds a queue in itself, until its own timeouts end it.
 
-Keys that a writer has forged to share one hash cannot be listed by `SCAN`, which [gives an error](../journal/bugs/27-keys-of-one-hash.md) and a cursor past them.
+Keys that a writer has forged to share one hash cannot be listed by `SCAN`, which [gives an error](bugs/27-keys-of-one-hash.md) and a cursor past them.
 
 Of 120,000 seeds from 6100000000 on `e63bc95`, none gave a wrong answer or lost a write. One missed the 5 s, after its round trips had jumped: by its symptoms, that is B39.
-Of 82,000 from 7200000000 on `ed50dd1`, none gave a wrong answer, but eight missed the 5 s; they led to [B107](../journal/bugs/107-late-frames.md) and [B108](../journal/bugs/108-a-copy-was-refused.md).
+Of 82,000 from 7200000000 on `ed50dd1`, none gave a wrong answer, but eight missed the 5 s; they led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md).
 With those mends, none of 50,000 missed it, and two failed in other ways (B109 and B110).
 Of 200,000 from 8100000000 on `5c4a30c`, none gave a wrong answer or missed the 5 s, and three were B109 or B110. With those mended, none of 60,000 from 8200000000 failed.
 Of 136,000 from 8500000000 on `8ea4910`, three missed the 5 s (B107, and B126 twice), and one was B127. Of 200,000 from 8700000000 on `a57a2b9`, whose core is the present one, three missed it (B126), and one was B132.
 None of them gave a wrong answer or lost a write.
 
-`tappet torture --seats 2000000 --rate 150000 --party 4 --duration 10m` passed with seed 1 just after [B83](../journal/bugs/83-a-write-answered-last.md)'s fix. On `e63bc95`, three such runs at once on 32 cores (seeds 1, 2006212958 and 13109745)
+`tappet torture --seats 2000000 --rate 150000 --party 4 --duration 10m` passed with seed 1 just after [B83](bugs/83-a-write-answered-last.md)'s fix. On `e63bc95`, three such runs at once on 32 cores (seeds 1, 2006212958 and 13109745)
 all **failed as inconclusive**: each checker fell a minute behind, after 48 to 79 million valid operations. They kept every other promise, and no group went 3.7 s without a write.
 The two fresh seeds were then run with 16 cores each and nothing beside them. Both passed, with 94M and 93M operations, and no stop over 2.6 s.
 So did seeds 1 and 730119245 on `5c4a30c`, in the same way: 97M and 93M operations, whose longest stops were 2.6 and 4.9 s.
 
 ## Numbered bugs
 
-B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones while those were mended. Each page names its tests. One that is *open*, in whole or in part, is among the [known issues](../README.md#known-issues).
+B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones while those were mended. Each page names its tests. One that is *open*, in whole or in part, is among the [known issues](../docs/known-issues.md).
 
 | | What happened |
 |---|---|
-| [B1](../journal/bugs/01-volume-under-a-running-node.md) | A volume that was mounted under a running node was overwritten |
-| [B2](../journal/bugs/02-old-founder.md) | A founder's old disk sold a sold seat (partly open) |
-| [B3](../journal/bugs/03-a-second-cluster.md) | `init` founded a second cluster beside a healthy one (partly open) |
-| [B4](../journal/bugs/04-a-client-strays.md) | The Go client strayed into another cluster, and `status` took another's word (partly open) |
-| [B5](../journal/bugs/05-copies-of-an-attempt.md) | One call of the Go client applied twice, and a write that was "not done" was done |
-| [B6](../journal/bugs/06-token-fingerprint.md) | A reused token ended nodes, or was acknowledged and not applied |
-| [B7](../journal/bugs/07-files-of-a-moving-group.md) | A node deleted what a stopped group needed |
-| [B8](../journal/bugs/08-a-backup-that-is-not-saved.md) | A backup that said "Saved" was not (partly open) |
-| [B9](../journal/bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend (partly open) |
-| [B10](../journal/bugs/10-frame-over-4-gib.md) | A log frame over 4 GiB was acknowledged, and then vanished |
-| [B11](../journal/bugs/11-late-vouch.md) | A late copy of a vouch counted after a later rollback |
-| [B12](../journal/bugs/12-two-voters.md) | Two old disks of two voters elected each other |
-| [B13](../journal/bugs/13-start-tears-a-frame.md) | A start could tear a frame that had been acknowledged |
-| [B14](../journal/bugs/14-ignored-flush.md) | Under gVisor no acknowledged write was flushed |
-| [B15](../journal/bugs/15-files-that-are-not-tappets.md) | Tappet destroyed files that were not its own |
-| [B16](../journal/bugs/16-followed-file-rewritten.md) | `check --follow` passed a bad history whose file was rewritten |
-| [B17](../journal/bugs/17-jepsen-misread.md) | Three bad Jepsen histories passed |
-| [B18](../journal/bugs/18-torture-without-load.md) | Torture passed with no load running, and `bench merge` with a bad part |
-| [B19](../journal/bugs/19-correct-store-blamed.md) | A correct store was called invalid |
-| [B20](../journal/bugs/20-false-counterexamples.md) | A counterexample was misquoted, not minimal, or falsely explained |
-| [B21](../journal/bugs/21-witness-directory.md) | A local user could have the node overwrite any file |
-| [B22](../journal/bugs/22-not-restarted.md) | The unit never restarted a crashed node, and the container did not survive a reboot |
-| [B23](../journal/bugs/23-client-stack.md) | The Go client overflowed its stack, and `Close` left a connection |
-| [B24](../journal/bugs/24-reused-buffers.md) | Any user could pin gigabytes for good |
-| [B25](../journal/bugs/25-calls-of-reset-connections.md) | The calls of connections that were reset piled up without limit |
-| [B26](../journal/bugs/26-uncounted-buffers.md) | Connections had buffers that nothing counted |
-| [B27](../journal/bugs/27-keys-of-one-hash.md) | One SCAN copied any number of keys that share a hash |
-| [B28](../journal/bugs/28-restating.md) | What was logged during a snapshot was written again, as one record |
-| [B29](../journal/bugs/29-long-log.md) | The log outgrew the data, and stayed long |
-| [B30](../journal/bugs/30-a-full-follower.md) | In a cell of nine a node held five times its limit, and retry records kept their memory for minutes (partly open) |
-| [B31](../journal/bugs/31-strangers-outside-their-allowance.md) | Strangers took memory and time that their allowance did not count (partly open) |
-| [B32](../journal/bugs/32-a-few-addresses.md) | Four addresses with no password kept clients out, and eight kept a majority apart |
-| [B33](../journal/bugs/33-client-beside-a-slow-majority.md) | The Go client starved beside a slow majority, and took an election for overload |
-| [B34](../journal/bugs/34-snapshots-for-ever.md) | A follower took snapshots for ever |
-| [B35](../journal/bugs/35-two-laggards.md) | A majority with two lagging nodes waited up to 23 s |
-| [B36](../journal/bugs/36-deaf-nodes.md) | Nodes that were heard, but heard nothing, kept a majority from standing |
-| [B37](../journal/bugs/37-slow-disks-and-links.md) | Evenly slow disks or links broke failover (partly open) |
-| [B38](../journal/bugs/38-resigning-and-staying.md) | A leader resigned for a useless suspect, and a sick one stayed |
-| [B39](../journal/bugs/39-queues-feed-themselves.md) | Queues fed themselves (partly open) |
-| [B40](../journal/bugs/40-large-writes.md) | One large write on thin links was never stored, and stopped other groups (partly open) |
-| [B41](../journal/bugs/41-a-throttle-that-outlasts-its-fault.md) | The fault injector went on throttling after its fault had ended |
-| [B42](../journal/bugs/42-disowned-too-soon.md) | A voter was disowned by what was never committed |
-| [B43](../journal/bugs/43-sole-node.md) | A sole node never started again, or started without its store |
-| [B44](../journal/bugs/44-two-inits.md) | Founding got stuck until every node was emptied |
-| [B45](../journal/bugs/45-dead-newcomers.md) | Newcomers that died during a move could never be removed |
-| [B46](../journal/bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up (partly open) |
-| [B47](../journal/bugs/47-client-clock-leap.md) | One leap of its clock stopped the Go client's writes |
-| [B48](../journal/bugs/48-client-refuses-a-light-load.md) | The Go client refused for two minutes at 30% load |
-| [B49](../journal/bugs/49-clocks-and-certificates.md) | With credentials, two wrong clocks stopped the cluster |
-| [B50](../journal/bugs/50-zones.md) | A group did not outlive the loss of a zone |
-| [B51](../journal/bugs/51-green-signals.md) | A cluster that had stopped wholly paged nobody, and a hub said that it could be spared |
-| [B52](../journal/bugs/52-a-backup-and-a-silent-minority.md) | A backup failed when two of five nodes fell silent |
-| [B53](../journal/bugs/53-checker-limits.md) | The checker overran `--timeout`, `--memory` and `--max-lag` |
-| [B54](../journal/bugs/54-following-a-compressed-history.md) | A compressed history that grew slowly could not be followed |
-| [B55](../journal/bugs/55-steady-reader.md) | A client that read 100 replies a second was closed as one that read none |
-| [B56](../journal/bugs/56-bad-sector.md) | One bad sector cost a node every group |
-| [B57](../journal/bugs/57-rolling-restart-with-tls.md) | The manual's rolling restart restarted nothing with `https://` addresses |
-| [B58](../journal/bugs/58-unreached.md) | A node that clients cannot reach kept its groups (partly open) |
-| [B59](../journal/bugs/59-a-wrong-mtu.md) | A node with a wrong MTU took its groups back within seconds |
-| [B60](../journal/bugs/60-late-removal.md) | A late copy of `node remove` removed a later node of that name |
-| [B61](../journal/bugs/61-slow-disk-on-a-busy-machine.md) | Torture's `slow-disk` failed a sound store on a busy machine |
-| [B62](../journal/bugs/62-shrinking-beside-a-newcomer.md) | Groups shrank to four while a fifth node waited to come in |
-| [B63](../journal/bugs/63-resting-together.md) | Nodes that rested together changed their minds at every tick |
-| [B64](../journal/bugs/64-a-new-leader-forgets-refusals.md) | A change of leader forgot that tokens were being refused |
-| [B65](../journal/bugs/65-sixteen-snapshots-at-a-time.md) | Three of five, two of them behind, needed over 6 s on long links (partly open) |
-| [B66](../journal/bugs/66-a-cell-that-needs-its-slow-node.md) | A slow leader stayed, because its cell had no majority without it |
-| [B67](../journal/bugs/67-a-start-syncs-too-often.md) | On slow disks, a start's own syncs used up the 5 s |
-| [B68](../journal/bugs/68-blamed-for-noticing.md) | The simulator blamed a node for noticing a real rollback |
-| [B69](../journal/bugs/69-a-sole-voter-waits-for-a-map.md) | A sole voter waited for a newer map without limit, and then 2 s more (partly open) |
-| [B70](../journal/bugs/70-an-answer-after-2-s.md) | A request that timed out was answered just after its 2 s |
-| [B71](../journal/bugs/71-stopped-is-not-overloaded.md) | The Go client took a group that had stopped for an overloaded one |
-| [B72](../journal/bugs/72-a-crowd-waits-for-the-window.md) | A crowd that waited with large commands took the whole of every turn |
-| [B73](../journal/bugs/73-a-lost-group-fills-disks.md) | While one group was lost on three nodes, their disks filled |
-| [B74](../journal/bugs/74-restating-a-damaged-replica.md) | A replica that had lost records was restated in one record |
-| [B75](../journal/bugs/75-a-late-vote.md) | A replica that had just voted stood at once |
-| [B76](../journal/bugs/76-the-client-wastes-time-in-a-split.md) | The Go client wasted time in a split |
-| [B77](../journal/bugs/77-forgotten-generations.md) | A replica that was let in again after 256 others had left could lose a write |
-| [B78](../journal/bugs/78-slow-voters-not-counted-on.md) | On evenly slow disks, leaders did not count on sound voters |
-| [B79](../journal/bugs/79-a-count-that-rises.md) | The checker was inconclusive on a count that only rises |
-| [B80](../journal/bugs/80-a-long-configuration.md) | A group with some 4,600 records of generations could send no snapshot |
-| [B81](../journal/bugs/81-mixing-during-an-outage.md) | Mixing old cells again while a node was down cost a group its spread over zones |
-| [B82](../journal/bugs/82-a-count-at-the-end-of-its-range.md) | The checker was inconclusive on a count at the end of its range |
-| [B83](../journal/bugs/83-a-write-answered-last.md) | The stream checker gave up on a hold that was answered after its successor |
-| [B84](../journal/bugs/84-a-snapshot-of-another-history.md) | A snapshot of another history could replace a replica's own |
-| [B85](../journal/bugs/85-an-old-gap-stops-a-single-node.md) | A single node refused to start over a gap that had cost it nothing |
-| [B86](../journal/bugs/86-what-a-vouch-says.md) | `tappet node vouch` said that a node trusted its disk while it still waited |
-| [B87](../journal/bugs/87-a-move-that-could-wait.md) | A group gave up its spread over zones for a move that could wait |
-| [B88](../journal/bugs/88-a-batch-sent-twice.md) | Go-redis ran a pipeline's acknowledged writes again |
-| [B89](../journal/bugs/89-a-release-falls-behind.md) | In a go-redis pipeline, `MDELIFEQ` took effect after what followed it |
-| [B90](../journal/bugs/90-a-removal-beside-a-full-disk.md) | Removing a sound node left groups to a full disk |
-| [B91](../journal/bugs/91-a-hidden-wait.md) | No signal said that a leaving node waited for a vouch |
-| [B92](../journal/bugs/92-a-backups-patience.md) | A backup gave up at the second restart of a node |
-| [B93](../journal/bugs/93-moved-on-ipv6.md) | On IPv6, `redis-cli -c` could follow no `MOVED` |
-| [B94](../journal/bugs/94-a-streams-memory.md) | `tappet check --follow` passed `--memory` on a stream of many keys |
-| [B95](../journal/bugs/95-through-two-voters.md) | Growing from one node, the loss of one newcomer could end a group |
-| [B96](../journal/bugs/96-joined-files.md) | The checker blamed a correct store for two recorders' joined files (partly open) |
-| [B97](../journal/bugs/97-a-backlog-of-large-reads.md) | The Go client refuses a fixed backlog of large reads, and the small writes beside it (open) |
-| [B98](../journal/bugs/98-a-kept-number-in-another-zone.md) | A successor in another zone kept the old number, and could never restart |
-| [B99](../journal/bugs/99-let-in-without-end.md) | The successor of a node that was being removed was let in again without end |
-| [B100](../journal/bugs/100-watching-through-a-node-that-is-cut-off.md) | `tappet node remove` never ended if the node that it had asked was cut off |
-| [B101](../journal/bugs/101-dev-vouched-too-soon.md) | `tappet dev` vouched for an old founder before its cluster could call |
-| [B102](../journal/bugs/102-an-interrupted-dev.md) | `tappet dev` did not resume a directory whose founding was interrupted |
-| [B103](../journal/bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node (open) |
-| [B104](../journal/bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused (partly open) |
-| [B105](../journal/bugs/105-a-paused-init.md) | An `init` that was paused founded after its reservations had lapsed |
-| [B106](../journal/bugs/106-padded-scans.md) | Commands of 8 MB hold up others' large writes (mended for `SCAN`, and otherwise open) |
-| [B107](../journal/bugs/107-late-frames.md) | Late frames and pauses passed for a queue when a route grew (partly open) |
-| [B108](../journal/bugs/108-a-copy-was-refused.md) | A snapshot that was sent again was refused while the first was slow to save |
-| [B109](../journal/bugs/109-disowned-after-a-move.md) | The simulator took a disowned directory for recovered |
-| [B110](../journal/bugs/110-false-comfort.md) | A leader said that it commits while a write waited for one round after another |
-| [B111](../journal/bugs/111-dev-vouched.md) | `tappet dev` vouched for an old copy of its directory, which then served stale data |
-| [B112](../journal/bugs/112-a-pending-discard.md) | A replica's successor could rest on a snapshot that was about to be discarded |
-| [B113](../journal/bugs/113-ioredis-splits-a-pipeline.md) | ioredis reordered a pipeline after one `TRYAGAIN` |
-| [B114](../journal/bugs/114-a-retired-node-returns.md) | A node that had been removed came back, and ousted a later one of its name |
-| [B115](../journal/bugs/115-another-build-joins.md) | An empty node of another build was let in |
-| [B116](../journal/bugs/116-a-new-authoritys-users.md) | The manual's move to a new authority never installed the new users |
-| [B117](../journal/bugs/117-five-dials.md) | The go-redis example missed the 5 s when a machine went dark |
-| [B118](../journal/bugs/118-a-backup-waits-for-itself.md) | A backup gave up while it waited for its own copy |
-| [B119](../journal/bugs/119-a-rush-at-a-starved-node.md) | A node that is short of CPU keeps a rush of new connections waiting (open) |
-| [B120](../journal/bugs/120-a-snapshot-on-a-dead-connection.md) | A snapshot on a dead connection stopped its group for 10 s (partly open) |
-| [B121](../journal/bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window (open) |
-| [B122](../journal/bugs/122-the-examples-tokens.md) | One leap of its clock stopped the writes of the go-redis and ioredis examples |
-| [B123](../journal/bugs/123-swapped-addresses.md) | Nodes that had swapped addresses did not find each other |
-| [B124](../journal/bugs/124-hand-overs-and-holds.md) | Hand-overs made holds end late (open on slow disks and far links) |
-| [B125](../journal/bugs/125-a-slow-save.md) | A snapshot that was slow to save was sent for ever |
-| [B126](../journal/bugs/126-disowned-and-not-told.md) | A directory that is disowned is not told while its group cannot commit (open) |
-| [B127](../journal/bugs/127-a-removed-machines-disk.md) | The simulator waited for the disk of a machine that had been removed |
-| [B128](../journal/bugs/128-a-group-at-its-limit.md) | A follower does not catch up in a group that is written at its limit (open) |
-| [B129](../journal/bugs/129-a-spare-file-that-is-gone.md) | A spare log file that was deleted stopped a running node's writes |
-| [B130](../journal/bugs/130-a-failed-sync-of-the-map.md) | A failed sync of the map's record did not end the process |
-| [B131](../journal/bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped (open) |
-| [B132](../journal/bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back (open) |
+| [B1](bugs/01-volume-under-a-running-node.md) | A volume that was mounted under a running node was overwritten |
+| [B2](bugs/02-old-founder.md) | A founder's old disk sold a sold seat (partly open) |
+| [B3](bugs/03-a-second-cluster.md) | `init` founded a second cluster beside a healthy one (partly open) |
+| [B4](bugs/04-a-client-strays.md) | The Go client strayed into another cluster, and `status` took another's word (partly open) |
+| [B5](bugs/05-copies-of-an-attempt.md) | One call of the Go client applied twice, and a write that was "not done" was done |
+| [B6](bugs/06-token-fingerprint.md) | A reused token ended nodes, or was acknowledged and not applied |
+| [B7](bugs/07-files-of-a-moving-group.md) | A node deleted what a stopped group needed |
+| [B8](bugs/08-a-backup-that-is-not-saved.md) | A backup that said "Saved" was not (partly open) |
+| [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend (partly open) |
+| [B10](bugs/10-frame-over-4-gib.md) | A log frame over 4 GiB was acknowledged, and then vanished |
+| [B11](bugs/11-late-vouch.md) | A late copy of a vouch counted after a later rollback |
+| [B12](bugs/12-two-voters.md) | Two old disks of two voters elected each other |
+| [B13](bugs/13-start-tears-a-frame.md) | A start could tear a frame that had been acknowledged |
+| [B14](bugs/14-ignored-flush.md) | Under gVisor no acknowledged write was flushed |
+| [B15](bugs/15-files-that-are-not-tappets.md) | Tappet destroyed files that were not its own |
+| [B16](bugs/16-followed-file-rewritten.md) | `check --follow` passed a bad history whose file was rewritten |
+| [B17](bugs/17-jepsen-misread.md) | Three bad Jepsen histories passed |
+| [B18](bugs/18-torture-without-load.md) | Torture passed with no load running, and `bench merge` with a bad part |
+| [B19](bugs/19-correct-store-blamed.md) | A correct store was called invalid |
+| [B20](bugs/20-false-counterexamples.md) | A counterexample was misquoted, not minimal, or falsely explained |
+| [B21](bugs/21-witness-directory.md) | A local user could have the node overwrite any file |
+| [B22](bugs/22-not-restarted.md) | The unit never restarted a crashed node, and the container did not survive a reboot |
+| [B23](bugs/23-client-stack.md) | The Go client overflowed its stack, and `Close` left a connection |
+| [B24](bugs/24-reused-buffers.md) | Any user could pin gigabytes for good |
+| [B25](bugs/25-calls-of-reset-connections.md) | The calls of connections that were reset piled up without limit |
+| [B26](bugs/26-uncounted-buffers.md) | Connections had buffers that nothing counted |
+| [B27](bugs/27-keys-of-one-hash.md) | One SCAN copied any number of keys that share a hash |
+| [B28](bugs/28-restating.md) | What was logged during a snapshot was written again, as one record |
+| [B29](bugs/29-long-log.md) | The log outgrew the data, and stayed long |
+| [B30](bugs/30-a-full-follower.md) | In a cell of nine a node held five times its limit, and retry records kept their memory for minutes (partly open) |
+| [B31](bugs/31-strangers-outside-their-allowance.md) | Strangers took memory and time that their allowance did not count (partly open) |
+| [B32](bugs/32-a-few-addresses.md) | Four addresses with no password kept clients out, and eight kept a majority apart |
+| [B33](bugs/33-client-beside-a-slow-majority.md) | The Go client starved beside a slow majority, and took an election for overload |
+| [B34](bugs/34-snapshots-for-ever.md) | A follower took snapshots for ever |
+| [B35](bugs/35-two-laggards.md) | A majority with two lagging nodes waited up to 23 s |
+| [B36](bugs/36-deaf-nodes.md) | Nodes that were heard, but heard nothing, kept a majority from standing |
+| [B37](bugs/37-slow-disks-and-links.md) | Evenly slow disks or links broke failover (partly open) |
+| [B38](bugs/38-resigning-and-staying.md) | A leader resigned for a useless suspect, and a sick one stayed |
+| [B39](bugs/39-queues-feed-themselves.md) | Queues fed themselves (partly open) |
+| [B40](bugs/40-large-writes.md) | One large write on thin links was never stored, and stopped other groups (partly open) |
+| [B41](bugs/41-a-throttle-that-outlasts-its-fault.md) | The fault injector went on throttling after its fault had ended |
+| [B42](bugs/42-disowned-too-soon.md) | A voter was disowned by what was never committed |
+| [B43](bugs/43-sole-node.md) | A sole node never started again, or started without its store |
+| [B44](bugs/44-two-inits.md) | Founding got stuck until every node was emptied |
+| [B45](bugs/45-dead-newcomers.md) | Newcomers that died during a move could never be removed |
+| [B46](bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up (partly open) |
+| [B47](bugs/47-client-clock-leap.md) | One leap of its clock stopped the Go client's writes |
+| [B48](bugs/48-client-refuses-a-light-load.md) | The Go client refused for two minutes at 30% load |
+| [B49](bugs/49-clocks-and-certificates.md) | With credentials, two wrong clocks stopped the cluster |
+| [B50](bugs/50-zones.md) | A group did not outlive the loss of a zone |
+| [B51](bugs/51-green-signals.md) | A cluster that had stopped wholly paged nobody, and a hub said that it could be spared |
+| [B52](bugs/52-a-backup-and-a-silent-minority.md) | A backup failed when two of five nodes fell silent |
+| [B53](bugs/53-checker-limits.md) | The checker overran `--timeout`, `--memory` and `--max-lag` |
+| [B54](bugs/54-following-a-compressed-history.md) | A compressed history that grew slowly could not be followed |
+| [B55](bugs/55-steady-reader.md) | A client that read 100 replies a second was closed as one that read none |
+| [B56](bugs/56-bad-sector.md) | One bad sector cost a node every group |
+| [B57](bugs/57-rolling-restart-with-tls.md) | The manual's rolling restart restarted nothing with `https://` addresses |
+| [B58](bugs/58-unreached.md) | A node that clients cannot reach kept its groups (partly open) |
+| [B59](bugs/59-a-wrong-mtu.md) | A node with a wrong MTU took its groups back within seconds |
+| [B60](bugs/60-late-removal.md) | A late copy of `node remove` removed a later node of that name |
+| [B61](bugs/61-slow-disk-on-a-busy-machine.md) | Torture's `slow-disk` failed a sound store on a busy machine |
+| [B62](bugs/62-shrinking-beside-a-newcomer.md) | Groups shrank to four while a fifth node waited to come in |
+| [B63](bugs/63-resting-together.md) | Nodes that rested together changed their minds at every tick |
+| [B64](bugs/64-a-new-leader-forgets-refusals.md) | A change of leader forgot that tokens were being refused |
+| [B65](bugs/65-sixteen-snapshots-at-a-time.md) | Three of five, two of them behind, needed over 6 s on long links (partly open) |
+| [B66](bugs/66-a-cell-that-needs-its-slow-node.md) | A slow leader stayed, because its cell had no majority without it |
+| [B67](bugs/67-a-start-syncs-too-often.md) | On slow disks, a start's own syncs used up the 5 s |
+| [B68](bugs/68-blamed-for-noticing.md) | The simulator blamed a node for noticing a real rollback |
+| [B69](bugs/69-a-sole-voter-waits-for-a-map.md) | A sole voter waited for a newer map without limit, and then 2 s more (partly open) |
+| [B70](bugs/70-an-answer-after-2-s.md) | A request that timed out was answered just after its 2 s |
+| [B71](bugs/71-stopped-is-not-overloaded.md) | The Go client took a group that had stopped for an overloaded one |
+| [B72](bugs/72-a-crowd-waits-for-the-window.md) | A crowd that waited with large commands took the whole of every turn |
+| [B73](bugs/73-a-lost-group-fills-disks.md) | While one group was lost on three nodes, their disks filled |
+| [B74](bugs/74-restating-a-damaged-replica.md) | A replica that had lost records was restated in one record |
+| [B75](bugs/75-a-late-vote.md) | A replica that had just voted stood at once |
+| [B76](bugs/76-the-client-wastes-time-in-a-split.md) | The Go client wasted time in a split |
+| [B77](bugs/77-forgotten-generations.md) | A replica that was let in again after 256 others had left could lose a write |
+| [B78](bugs/78-slow-voters-not-counted-on.md) | On evenly slow disks, leaders did not count on sound voters |
+| [B79](bugs/79-a-count-that-rises.md) | The checker was inconclusive on a count that only rises |
+| [B80](bugs/80-a-long-configuration.md) | A group with some 4,600 records of generations could send no snapshot |
+| [B81](bugs/81-mixing-during-an-outage.md) | Mixing old cells again while a node was down cost a group its spread over zones |
+| [B82](bugs/82-a-count-at-the-end-of-its-range.md) | The checker was inconclusive on a count at the end of its range |
+| [B83](bugs/83-a-write-answered-last.md) | The stream checker gave up on a hold that was answered after its successor |
+| [B84](bugs/84-a-snapshot-of-another-history.md) | A snapshot of another history could replace a replica's own |
+| [B85](bugs/85-an-old-gap-stops-a-single-node.md) | A single node refused to start over a gap that had cost it nothing |
+| [B86](bugs/86-what-a-vouch-says.md) | `tappet node vouch` said that a node trusted its disk while it still waited |
+| [B87](bugs/87-a-move-that-could-wait.md) | A group gave up its spread over zones for a move that could wait |
+| [B88](bugs/88-a-batch-sent-twice.md) | Go-redis ran a pipeline's acknowledged writes again |
+| [B89](bugs/89-a-release-falls-behind.md) | In a go-redis pipeline, `MDELIFEQ` took effect after what followed it |
+| [B90](bugs/90-a-removal-beside-a-full-disk.md) | Removing a sound node left groups to a full disk |
+| [B91](bugs/91-a-hidden-wait.md) | No signal said that a leaving node waited for a vouch |
+| [B92](bugs/92-a-backups-patience.md) | A backup gave up at the second restart of a node |
+| [B93](bugs/93-moved-on-ipv6.md) | On IPv6, `redis-cli -c` could follow no `MOVED` |
+| [B94](bugs/94-a-streams-memory.md) | `tappet check --follow` passed `--memory` on a stream of many keys |
+| [B95](bugs/95-through-two-voters.md) | Growing from one node, the loss of one newcomer could end a group |
+| [B96](bugs/96-joined-files.md) | The checker blamed a correct store for two recorders' joined files (partly open) |
+| [B97](bugs/97-a-backlog-of-large-reads.md) | The Go client refuses a fixed backlog of large reads, and the small writes beside it (open) |
+| [B98](bugs/98-a-kept-number-in-another-zone.md) | A successor in another zone kept the old number, and could never restart |
+| [B99](bugs/99-let-in-without-end.md) | The successor of a node that was being removed was let in again without end |
+| [B100](bugs/100-watching-through-a-node-that-is-cut-off.md) | `tappet node remove` never ended if the node that it had asked was cut off |
+| [B101](bugs/101-dev-vouched-too-soon.md) | `tappet dev` vouched for an old founder before its cluster could call |
+| [B102](bugs/102-an-interrupted-dev.md) | `tappet dev` did not resume a directory whose founding was interrupted |
+| [B103](bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node (open) |
+| [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused (partly open) |
+| [B105](bugs/105-a-paused-init.md) | An `init` that was paused founded after its reservations had lapsed |
+| [B106](bugs/106-padded-scans.md) | Commands of 8 MB hold up others' large writes (mended for `SCAN`, and otherwise open) |
+| [B107](bugs/107-late-frames.md) | Late frames and pauses passed for a queue when a route grew (partly open) |
+| [B108](bugs/108-a-copy-was-refused.md) | A snapshot that was sent again was refused while the first was slow to save |
+| [B109](bugs/109-disowned-after-a-move.md) | The simulator took a disowned directory for recovered |
+| [B110](bugs/110-false-comfort.md) | A leader said that it commits while a write waited for one round after another |
+| [B111](bugs/111-dev-vouched.md) | `tappet dev` vouched for an old copy of its directory, which then served stale data |
+| [B112](bugs/112-a-pending-discard.md) | A replica's successor could rest on a snapshot that was about to be discarded |
+| [B113](bugs/113-ioredis-splits-a-pipeline.md) | ioredis reordered a pipeline after one `TRYAGAIN` |
+| [B114](bugs/114-a-retired-node-returns.md) | A node that had been removed came back, and ousted a later one of its name |
+| [B115](bugs/115-another-build-joins.md) | An empty node of another build was let in |
+| [B116](bugs/116-a-new-authoritys-users.md) | The manual's move to a new authority never installed the new users |
+| [B117](bugs/117-five-dials.md) | The go-redis example missed the 5 s when a machine went dark |
+| [B118](bugs/118-a-backup-waits-for-itself.md) | A backup gave up while it waited for its own copy |
+| [B119](bugs/119-a-rush-at-a-starved-node.md) | A node that is short of CPU keeps a rush of new connections waiting (open) |
+| [B120](bugs/120-a-snapshot-on-a-dead-connection.md) | A snapshot on a dead connection stopped its group for 10 s (partly open) |
+| [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window (open) |
+| [B122](bugs/122-the-examples-tokens.md) | One leap of its clock stopped the writes of the go-redis and ioredis examples |
+| [B123](bugs/123-swapped-addresses.md) | Nodes that had swapped addresses did not find each other |
+| [B124](bugs/124-hand-overs-and-holds.md) | Hand-overs made holds end late (open on slow disks and far links) |
+| [B125](bugs/125-a-slow-save.md) | A snapshot that was slow to save was sent for ever |
+| [B126](bugs/126-disowned-and-not-told.md) | A directory that is disowned is not told while its group cannot commit (open) |
+| [B127](bugs/127-a-removed-machines-disk.md) | The simulator waited for the disk of a machine that had been removed |
+| [B128](bugs/128-a-group-at-its-limit.md) | A follower does not catch up in a group that is written at its limit (open) |
+| [B129](bugs/129-a-spare-file-that-is-gone.md) | A spare log file that was deleted stopped a running node's writes |
+| [B130](bugs/130-a-failed-sync-of-the-map.md) | A failed sync of the map's record did not end the process |
+| [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped (open) |
+| [B132](bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back (open) |
 
 ## Wrong answers and lost data
 
@@ -317,7 +317,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | The first reply to a token escaped the limits on replies | `strangers.BenchmarkBystander` | It was built without its budget, so that the record would be whole. | `command.TestBudgetChangesOnlyTheReply` |
 | At the memory limit, a repeat of an applied write got `OOM` and not its first reply | an independent audit | The limit was checked before the retry records. | `memory.TestMemoryLimit` |
 | A restore stopped at the memory limit, though its data fitted | an independent review | Each length of hold took a command with a token, and so a retry record. | `backups.TestARestoreNeedsNoMoreMemoryThanItsData` |
-| Large values ran at a tenth of their speed on an idle cluster, and that wait was in no metric | an independent review | Heavy work was rationed by the clock. | `front.TestAWaitCountsFromArrival`; [the journal](../journal/sharing.md) has the speeds |
+| Large values ran at a tenth of their speed on an idle cluster, and that wait was in no metric | an independent review | Heavy work was rationed by the clock. | `front.TestAWaitCountsFromArrival`; [the journal](sharing.md) has the speeds |
 | A loop could sleep through its input until the next packet or tick | a test that hung | Opening the gate made no edge if the set was still on its ready list. | `poll.TestNothingThatComesAsTheLoopParksIsMissed` |
 | One client that sent a byte in each TLS record held the loop for 300 ms at a time | an independent review | A go read all the records that had come, and parsed the unfinished command again for each. | `front.TestSmallRecordsDoNotLengthenATurn` |
 | A client that kept reconnecting went ahead of every open connection | an independent review | Each newcomer started at the least charge, which then never rose. | `front.TestReconnectingDoesNotStarveOthers` |
