@@ -93,6 +93,8 @@ func TestASyncAnswersWhatWaitedForItAndNoMore(t *testing.T) {
 		s.engine.Flush()
 		return req, s.appended
 	}
+	_, seeding := write() // A slot's first write is longer than the rest.
+	s.sync(seeding)
 	first, batch := write()
 	bytes, before := s.engine.unsyncedBytes, s.engine.Status()
 	second, _ := write()

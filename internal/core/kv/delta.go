@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sort"
 	"time"
 
@@ -21,11 +22,11 @@ type delta struct {
 	home      []byte
 	committed bool
 
-	added  tree.Tree // The changed names that the leader sees.
+	added  tree.Tree // The changed names that the leader sees, each with the number of its latest change.
 	hidden tree.Tree // The changed names that are committed.
 
 	stamp time.Duration // No element was changed later.
-	edits int           // It lets a walk notice that the trees have changed under it.
+	walks int           // The number of walks that are reading the trees.
 }
 
 // unchanged is the delta of every collection that has no uncommitted changes.
@@ -58,22 +59,25 @@ func (d *delta) latest(name []byte) *change {
 // index brings the trees up to date for one name, given its last uncommitted change or nil.
 // That is all that it takes to follow a write, an undo or a commit.
 func (d *delta) index(name []byte, latest *change) {
-	committed := false
-	if latest != nil {
-		base := d.base()
-		_, committed = base.Get(name)
+	if d.walks > 0 {
+		d.added, d.hidden = d.added.Fork(), d.hidden.Fork()
 	}
-	include(&d.added, name, latest != nil && latest.expiry != deleted)
-	include(&d.hidden, name, committed)
-	d.edits++
+	if latest != nil && latest.expiry != deleted {
+		d.added.Put(name, binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(latest.number)))
+	} else {
+		d.added.Remove(name)
+	}
+	if latest != nil && d.isCommitted(name) {
+		d.hidden.Put(name, nil)
+	} else {
+		d.hidden.Remove(name)
+	}
 }
 
-func include(names *tree.Tree, name []byte, included bool) {
-	if included {
-		names.Put(name, nil)
-	} else {
-		names.Remove(name)
-	}
+func (d *delta) isCommitted(name []byte) bool {
+	base := d.base()
+	_, found := base.Get(name)
+	return found
 }
 
 // A collection is the elements that one view has at a key.
@@ -122,19 +126,22 @@ func (c *collection) walk(from, to int, direction Direction, yield func(name, va
 		b, h, a = c.cut(to)
 		b, h, a = b-1, h-1, a-1
 	}
-	base, hidden, added := c.base.Cursor(), c.hidden.Cursor(), c.added.Cursor()
-	step, edits := int(direction), c.edits
+	if c.delta != &unchanged {
+		c.walks++
+		defer func() { c.walks-- }()
+	}
+	hiddenNames, addedNames := c.hidden, c.added // A write during the walk forks the trees, and leaves these as they are.
+	base, hidden, added := c.base.Cursor(), hiddenNames.Cursor(), addedNames.Cursor()
+	step := int(direction)
 	for left := to - from; left > 0; {
-		if c.edits != edits {
-			panic("kv: a collection was changed during a range over it")
-		}
 		name, value, inBase := base.At(b)
 		if other, _, ok := hidden.At(h); ok && bytes.Equal(name, other) {
 			b, h = b+step, h+step
 			continue
 		}
-		if other, _, ok := added.At(a); ok && (!inBase || bytes.Compare(name, other) == step) {
-			latest := c.latest(other) // Its bytes outlast later writes, as those in a tree would not.
+		if other, number, ok := added.At(a); ok && (!inBase || bytes.Compare(name, other) == step) {
+			n, _ := binary.Uvarint(number)
+			latest := c.over.elements.at(int(n)) // Its bytes outlast later writes, as those in a tree would not.
 			name, value = latest.key, latest.value.Small
 			a += step
 		} else {

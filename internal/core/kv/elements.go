@@ -68,7 +68,7 @@ const (
 )
 
 // Range yields the name and value of each element whose rank is at least from, and less than to.
-// The loop must not change this collection and then go on. It may keep the names, and change it afterwards.
+// The loop may change the collection, and still gets the elements as they were when it began.
 func (e Elements) Range(from, to int, direction Direction) iter.Seq2[[]byte, []byte] {
 	return func(yield func(name, value []byte) bool) {
 		c, _ := e.open()

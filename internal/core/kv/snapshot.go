@@ -48,6 +48,7 @@ func (s *State) Freeze() *Frozen {
 // view returns the state's contents. Unless they are frozen, they are valid only until it changes.
 func (s *State) view(frozen bool) *Frozen {
 	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), retries: s.retries.view(frozen)}
+	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len())
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
 	}

@@ -126,3 +126,30 @@ func TestNeitherADigestNorASweepChangesWhatIsFrozen(t *testing.T) {
 		t.Errorf("the snapshot changed, or %d keys are left, with %d expiring", s.Keys(), s.Expiring())
 	}
 }
+
+func TestLoadRefusesASlotThatNoStateCouldHaveWritten(t *testing.T) {
+	const seed, text, hash = 9, uint64(String) + 1, uint64(Hash) + 1
+	load := func(slots ...uint64) error {
+		header := wire.AppendUints(nil, snapshotVersion, 0, 0, 0, 0, 0, 0, 0)
+		_, err := Load(bytes.NewReader(wire.AppendUints(wire.AppendUints(header, slots...), 0, 0)))
+		return err
+	}
+	good := []uint64{1, seed, 1, 1, 'o', 0, text, 0, 1, 'a', 1, 'v', 0, 0, Slots, seed, 0, hash, 0, 0, 2, 0, 0, 1, 'n', 0, 0}
+	if err := load(good...); err != nil {
+		t.Fatal(err)
+	}
+	for name, bad := range map[string][]uint64{
+		"a slot beyond the last":        {Slots + 1, seed, 0, 0},
+		"a slot that comes twice":       {1, seed, 0, 0, 1, seed, 0, 0},
+		"an unknown attribute":          {1, seed, uint64(attributesEnd) + 1, 0, 0, 0},
+		"an unknown type":               {1, seed, 0, uint64(typesEnd) + 1, 0, 0, 0, 0},
+		"an element that comes twice":   {1, seed, 0, hash, 0, 0, 2, 0, 0, 0, 0, 0},
+		"a key with two values":         {1, seed, 0, text, 0, 0, 1, 'v', 1, 1, 'l', 0},
+		"a large value that never came": {1, seed, 0, text, 0, 0, 0, 2, 0},
+		"a long key":                    append([]uint64{1, seed, 0, text, 0, KeyBytesMax + 1}, make([]uint64, KeyBytesMax+4)...),
+	} {
+		if err := load(bad...); !errors.Is(err, errDamaged) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

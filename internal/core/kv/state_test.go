@@ -209,7 +209,9 @@ func TestFrozenIgnoresLaterWrites(t *testing.T) {
 }
 
 func TestLoadRefusesAnythingButAWholeSnapshot(t *testing.T) {
-	whole := snapshot(holdSeats(3).Freeze())
+	s := holdSeats(3)
+	commit(s, 0, fillLedger(3))
+	whole := snapshot(s.Freeze())
 	bad := []io.Reader{
 		io.MultiReader(bytes.NewReader(whole), strings.NewReader("x")),
 		io.MultiReader(bytes.NewReader(whole), iotest.ErrReader(errors.New("bad checksum"))),
@@ -226,7 +228,9 @@ func TestLoadRefusesAnythingButAWholeSnapshot(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	f.Add(snapshot(holdSeats(3).Freeze()))
+	s := holdSeats(3)
+	commit(s, 0, fillLedger(3))
+	f.Add(snapshot(s.Freeze()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if s, err := Load(bytes.NewReader(data)); err == nil {
 			commit(s, s.Now()+time.Second, putting(0, 1, Never))
