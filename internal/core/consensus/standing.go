@@ -133,3 +133,6 @@ func (r *Replica) onHeartbeat(m *Message) {
 func (r *Replica) holds(committed Position) bool {
 	return committed.Index <= r.commit || r.log.termAt(committed.Index) == committed.Term
 }
+
+// Incarnation returns a random number that this replica drew for itself, and that only its peers are told.
+func (r *Replica) Incarnation() uint64 { return r.incarnation }

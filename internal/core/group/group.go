@@ -184,7 +184,7 @@ func (g *Group) Close() {
 }
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
-	overlay.SetSecret(g.host.Random())
+	overlay.SetSecret(g.replica.Incarnation())
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, latest: map[stream]*Request{}}
 }
 
