@@ -40,13 +40,13 @@ var layers = [][]string{
 	{"core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
-	{"core/placement", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
+	{"core/placement", "core/kv/tree", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/kv", "core/placement", "wire",
+		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/kv", "core/kv/tree", "core/placement", "wire",
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
