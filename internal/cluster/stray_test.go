@@ -9,8 +9,10 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 )
@@ -98,8 +100,7 @@ type metaStore struct{ Store }
 func (metaStore) MapHeard(uint64) {}
 
 func (metaStore) Submit(requests ...*group.Request) {
-	requests[0].Reply.Add(nil, false)
-	requests[0].Reply.Int = 1
+	commandtest.Run(kv.New(), requests[0].Batch, 0, &requests[0].Reply)
 	requests[0].Answer(group.Done, 0)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -18,42 +19,27 @@ type call struct {
 	group.Request
 	conn    *conn
 	next    *call
-	shape   shape
 	version resp.Version  // as it was when the command came
 	arrived time.Duration // by the loop's clock
 	done    bool
 	large   bool   // which window it is in
 	alone   bool   // the connection runs nothing else meanwhile
-	text    []byte // the whole reply, if its shape is verbatim
+	text    []byte // the whole reply, if the call has no batch for the store
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 	sent     int  // bytes of commands that came while it was the oldest, itself included
 
-	shown int // values that have been written, of a reply that takes several turns
+	unshown reply.Cursor // the rest of a reply that takes several turns to write
 
 	weight     int // counted in a window, until it is done
 	bytes      int // counted in calls
 	replyBytes int // counted in replies
 }
 
-// A shape says how a command shows its command.Reply.
-type shape uint8
-
-const (
-	verbatim shape = iota
-	asValue
-	asValues
-	asInt
-	asFlag    // 1 for any number but 0
-	asSeconds // of milliseconds
-	asOK      // or null if the condition was false
-	asType
-)
-
 // A reply's size is not known when its command is taken, so the store asks
 // before it makes a large one. This bounds those that have yet to be written.
-const connReplyBytesMax = 2 * command.ReplyBytesMax
+const connReplyBytesMax = 2 * reply.BytesMax
 
 // Each newcomer may take half of what is left of the pool, so a few slow readers leave nothing. Beyond it lies a reserve, of which
 // any client may have enough for a modest reply.
@@ -61,15 +47,15 @@ const replyReserveBytes, replyFloorBytes = 16 << 20, 64 << 10
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
-func (c *conn) newCall(shape shape) *call {
+func (c *conn) newCall() *call {
 	k := callPool.Get().(*call)
-	k.conn, k.shape, k.version, k.arrived = c, shape, c.version, c.inAt
+	k.conn, k.version, k.arrived = c, c.version, c.inAt
 	return k
 }
 
 // say queues a reply that needs nothing of the store. It copies it.
 func (c *conn) say(reply []byte) {
-	k := c.newCall(verbatim)
+	k := c.newCall()
 	k.text, k.done = append(k.text, reply...), true
 	c.push(k)
 }
@@ -90,7 +76,7 @@ func (k *call) Spend(n int) bool {
 func (k *call) Answered(*group.Request) {
 	c := k.conn
 	k.countWeight(-1)
-	if values := k.Reply.Len(); values > 1 {
+	if values := k.Reply.Len() - 1; values > 1 { // The first item is their array.
 		c.parent.keyBytes = max(c.parent.keyBytes, min(k.replyBytes/values, largeBytesMin))
 	}
 	if k.done = true; c.phase == closed {
@@ -99,7 +85,7 @@ func (k *call) Answered(*group.Request) {
 		return
 	}
 	// A small reply does not ask, but may wait long.
-	if bytes := min(k.Reply.HeldBytes(), 2*command.FreeReplyBytes); bytes > keptBytesMax {
+	if bytes := min(k.Reply.HeldBytes(), 2*reply.FreeBytes); bytes > keptBytesMax {
 		k.bytes += bytes
 		c.hold(calls, bytes)
 	}
@@ -118,57 +104,33 @@ func (k *call) release() {
 		k.conn.hold(calls, -k.bytes)
 		k.conn.hold(replies, -k.replyBytes)
 	}
-	if k.Reply.Reset(); cap(k.Op)+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {
+	if k.Reply.Reset(); k.Batch.HeldBytes()+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {
 		*k = call{}
 	}
-	*k = call{Request: group.Request{Op: k.Op[:0], Reply: k.Reply}, text: k.text[:0]}
+	k.Reply.Budget = nil
+	*k = call{Request: group.Request{Batch: k.Emptied(), Reply: k.Reply}, text: k.text[:0]}
 	callPool.Put(k)
 }
 
-// partlyShown reports whether appendReply has more to append.
-func (k *call) partlyShown() bool { return k.shown > 0 && k.shown < k.Reply.Len() }
-
+// appendReply stops once b is long enough for one write, and leaves the rest in k.unshown for the next call.
 func (k *call) appendReply(b []byte) []byte {
-	if k.shape == verbatim && k.Outcome != 0 { // it came before the cluster
-		return k.appendError(b, k.Refusal(errNoCluster))
-	} else if k.shape == verbatim && bytes.HasPrefix(k.text, []byte("-")) {
+	switch {
+	case bytes.HasPrefix(k.text, []byte("-")):
 		return k.appendError(b, string(k.text[1:len(k.text)-2]))
-	} else if k.shape == verbatim {
+	case k.Outcome == 0:
 		return append(b, k.text...)
+	case !k.unshown.More():
+		if why := k.conn.loop.server.failure(&k.Request); why != "" {
+			return k.appendError(b, why)
+		}
+		k.unshown = k.Reply.Cursor()
 	}
-	if why := k.conn.loop.server.failure(&k.Request); why != "" {
-		return k.appendError(b, why)
-	}
-	n := k.Reply.Int
-	switch k.shape {
-	case asValue:
-		return k.appendValue(b, 0)
-	case asValues:
-		if k.shown == 0 {
-			b = resp.AppendArray(b, k.Reply.Len())
-		}
-		for ; k.shown < k.Reply.Len() && (k.shown == 0 || len(b) < writeBytesMax); k.shown++ {
-			b = k.appendValue(b, k.shown)
-		}
-		return b
-	case asOK:
-		if n == 0 {
-			return k.version.AppendNull(b)
-		}
-		return append(b, ok...)
-	case asType:
-		if n == 0 {
-			return resp.AppendStatus(b, "none")
-		}
-		return resp.AppendStatus(b, "string")
-	case asFlag:
-		n = min(n, 1)
-	case asSeconds:
-		if n > 0 {
-			n = (n + 500) / 1000
+	for {
+		b = k.version.AppendItem(b, k.unshown.Next())
+		if !k.unshown.More() || len(b) >= writeBytesMax {
+			return b
 		}
 	}
-	return resp.AppendInt(b, n)
 }
 
 const errThinLinks = "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
@@ -189,13 +151,6 @@ func (k *call) appendError(b []byte, why string) []byte {
 		why = code
 	}
 	return resp.AppendError(b, why)
-}
-
-func (k *call) appendValue(b []byte, i int) []byte {
-	if value, present := k.Reply.Value(i); present {
-		return resp.AppendBulk(b, value)
-	}
-	return k.version.AppendNull(b)
 }
 
 // failure returns the error to send for an answered request, or "", and counts it.
@@ -220,6 +175,8 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return r.Reply.Err.String()
 	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""
+	case r.Group == placement.Meta: // No client's request is for that group, so this one came before there was a map.
+		return errNoCluster
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
@@ -228,7 +185,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	}
 	switch r.Outcome {
 	case group.Done:
-		if r.Op.Writes() {
+		if r.Writes() {
 			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
 		}
 		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
@@ -241,7 +198,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case group.Full:
 		return "OOM a node of this slot's group is at its memory limit; reads and deletes still work"
 	}
-	if !r.Op.Writes() {
+	if !r.Writes() {
 		return "UNCERTAIN this read was not confirmed in time, and what follows it in the pipeline may take effect; a resend could see that"
 	}
 	return "UNCERTAIN the write may or may not take effect; resend it with the same ONCE token, or read the key"

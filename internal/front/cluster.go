@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -60,8 +61,8 @@ func redisID(m *placement.Map, id placement.NodeID) string {
 }
 
 func cluster(c *conn, args [][]byte, b []byte) []byte {
-	var w word
-	sub := string(w.of(args[1]))
+	var w command.Word
+	sub := string(w.Of(args[1]))
 	if sub == "keyslot" && len(args) == 3 {
 		return resp.AppendInt(b, int64(placement.Slot(args[2])))
 	}

@@ -1,10 +1,12 @@
 package front
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -13,87 +15,67 @@ import (
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
-// A row is one command of the table below. It has exactly one of three ways to run.
+// A row is a command as a connection sees it. Most are package command's, and go to the store.
+// Those about the connection or the node have one of the two functions below.
 type row struct {
-	name   string
-	arity  int // as in Redis: how many words, with its name; if negative, at least that many
-	role   security.Role
-	keys   keyRange
-	weight int // in the window, if that is more than its size shows; it may then be no larger
+	*command.Row
+	role   security.Role // The least that may send it.
+	weight int           // Its weight in the window, if that is more than its size shows. It may then be no larger.
 
-	translate translator // into an operation for one group
 	// local appends its reply to b, at once.
 	local func(c *conn, args [][]byte, b []byte) []byte
 	// slow makes its reply on a goroutine, while the connection runs nothing else.
 	slow func(t task, args [][]byte) []byte
 }
 
-// A keyRange tells clients where a command's keys are; last counts from the
-// end if negative. Keys share a slot, so where a count says how many there are
-// we name only the first, which spares clients a COMMAND GETKEYS for each call.
-type keyRange struct{ first, last, step int }
-
 var commands = map[string]*row{}
 
 func init() {
-	const anyone, reader, writer, admin = security.Nobody, security.ReadOnly, security.ReadWrite, security.Admin
-	one, all, pairs, counted := keyRange{1, 1, 1}, keyRange{1, -1, 1}, keyRange{1, -1, 2}, keyRange{2, 2, 1}
-	data := func(name string, arity int, role security.Role, keys keyRange, t translator) row {
-		return row{name: name, arity: arity, role: role, keys: keys, translate: t}
+	for r := range command.Rows() {
+		commands[r.Name] = &row{Row: r, role: roleFor(r.Flags)}
 	}
+	commands["multi"].local = multi
+	commands["discard"].local = discard
+
+	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
+	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
 	for _, c := range []row{
-		data("get", 2, reader, one, plain(command.Command{Verb: command.Get}, asValue)),
-		data("mget", -2, reader, all, plain(command.Command{Verb: command.Get}, asValues)),
-		data("exists", -2, reader, all, plain(command.Command{Verb: command.Exists}, asInt)),
-		data("type", 2, reader, one, plain(command.Command{Verb: command.Exists}, asType)),
-		data("ttl", 2, reader, one, plain(command.Command{Verb: command.TTL}, asSeconds)),
-		data("pttl", 2, reader, one, plain(command.Command{Verb: command.TTL}, asInt)),
-		data("strlen", 2, reader, one, plain(command.Command{Verb: command.Length}, asInt)),
+		{Row: named("scan", -2), role: reader, slow: scan, weight: surveyWeight},
+		{Row: named("dbsize", 1), role: reader, slow: dbsize, weight: surveyWeight},
+		{Row: named("tappet", -2), role: admin, slow: administer},
 
-		data("set", -3, writer, one, set),
-		data("setnx", 3, writer, one, setPairs(command.IfAbsent, asInt)),
-		data("setex", 4, writer, one, setExpiring(seconds)),
-		data("psetex", 4, writer, one, setExpiring(milliseconds)),
-		data("mset", -3, writer, pairs, setPairs(command.Always, asOK)),
-		data("msetnx", -3, writer, pairs, setPairs(command.IfAbsent, asInt)),
-		data("msetex", -4, writer, counted, msetex),
-		data("del", -2, writer, all, plain(command.Command{Verb: command.Delete}, asInt)),
-		data("unlink", -2, writer, all, plain(command.Command{Verb: command.Delete}, asInt)),
-		data("getdel", 2, writer, one, plain(command.Command{Verb: command.Delete, Previous: true}, asValue)),
-		data("delex", -2, writer, one, delex),
-		data("delifeq", 3, writer, one, delifeq),
-		data("mdelifeq", -4, writer, counted, mdelifeq),
-		data("incr", 2, writer, one, plain(command.Command{Verb: command.Incr, N: 1}, asInt)),
-		data("decr", 2, writer, one, plain(command.Command{Verb: command.Incr, N: -1}, asInt)),
-		data("incrby", 3, writer, one, incrBy(1)),
-		data("decrby", 3, writer, one, incrBy(-1)),
-		data("expire", -3, writer, one, expire(seconds)),
-		data("pexpire", -3, writer, one, expire(milliseconds)),
-		data("expireat", -3, writer, one, expire(unixSeconds)),
-		data("pexpireat", -3, writer, one, expire(unixMilliseconds)),
-		data("persist", 2, writer, one, plain(command.Command{Verb: command.Expire, If: command.IfExpiring}, asInt)),
-		data("once", -5, writer, one, once),
-		data("first", -7, writer, keyRange{3, 3, 1}, first),
-
-		{name: "scan", arity: -2, role: reader, slow: scan, weight: surveyWeight},
-		{name: "dbsize", arity: 1, role: reader, slow: dbsize, weight: surveyWeight},
-		{name: "tappet", arity: -2, role: admin, slow: administer},
-
-		{name: "hello", arity: -1, role: anyone, local: hello},
-		{name: "auth", arity: -2, role: anyone, local: auth},
-		{name: "quit", arity: -1, role: anyone, local: quit},
-		{name: "ping", arity: -1, role: reader, local: ping},
-		{name: "echo", arity: 2, role: reader, local: ping},
-		{name: "select", arity: 2, role: reader, local: selectDB},
-		{name: "readonly", arity: 1, role: reader, local: agree},
-		{name: "readwrite", arity: 1, role: reader, local: agree},
-		{name: "client", arity: -2, role: reader, local: client},
-		{name: "command", arity: -1, role: reader, local: describe},
-		{name: "info", arity: -1, role: reader, local: info},
-		{name: "cluster", arity: -2, role: reader, local: cluster},
+		{Row: named("hello", -1), role: anyone, local: hello},
+		{Row: named("auth", -2), role: anyone, local: auth},
+		{Row: named("quit", -1), role: anyone, local: quit},
+		{Row: named("readonly", 1), role: reader, local: agree},
+		{Row: named("readwrite", 1), role: reader, local: agree},
+		{Row: named("client", -2), role: reader, local: client},
+		{Row: named("command", -1), role: reader, local: describe},
+		{Row: named("info", -1), role: reader, local: info},
+		{Row: named("cluster", -2), role: reader, local: cluster},
 	} {
-		commands[c.name] = &c
+		commands[c.Name] = &c
 	}
+}
+
+// deniedTo returns the flags of the commands that a role may not run.
+func deniedTo(role security.Role) command.Flags {
+	switch role {
+	case security.Admin:
+		return 0
+	case security.ReadWrite:
+		return command.Admin
+	}
+	return command.Admin | command.Write
+}
+
+// roleFor returns the least role that may run commands with these flags.
+func roleFor(flags command.Flags) security.Role {
+	role := security.ReadOnly
+	for flags&deniedTo(role) != 0 {
+		role++
+	}
+	return role
 }
 
 const (
@@ -101,61 +83,38 @@ const (
 
 	errNoAuth    = "NOAUTH Authentication required."
 	errNoCluster = "CLUSTERDOWN this node is starting, or belongs to no cluster yet; found one with `tappet init`"
-	errMulti     = "ERR transactions are not supported, and nothing from MULTI to EXEC or DISCARD is run; " +
-		"MSETEX and MDELIFEQ change several keys at once"
+
+	errNotFirst command.Failure = "UNCERTAIN FIRST needs this connection's ticket and a token later than its last, or it may be a copy; resend it without FIRST"
 )
 
-// A word holds a command's name, or an option's, in lower case.
-type word [16]byte
-
-// of returns nothing for an argument that is too long to be a word.
-func (w *word) of(arg []byte) []byte {
-	if len(arg) > len(w) {
-		return nil
-	}
-	for i, c := range arg {
-		if 'A' <= c && c <= 'Z' {
-			c += 'a' - 'A'
-		}
-		w[i] = c
-	}
-	return w[:len(arg)]
-}
-
-// run takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
-func (c *conn) run(args [][]byte, bytes int) bool {
-	var w word
-	name := w.of(args[0])
-	cmd := commands[string(name)]
+// accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
+func (c *conn) accept(args [][]byte, bytes int) bool {
+	var w command.Word
+	cmd := commands[string(w.Of(args[0]))]
 	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
 		return false
 	}
-	weight := cmd.weigh(bytes)
+	if cmd == nil {
+		c.server.commands.Add(1)
+		c.unsupported(args[0])
+		return true
+	}
+	p := &c.loop.parsed
+	defer p.Clear()
+	parseErr := p.Parse(cmd.Row, args)
+	weight := c.weigh(cmd, p, bytes)
 	large := c.loop.isLarge(weight)
 	if large {
-		if c.group = c.groupOf(cmd, args); !c.mayAddLarge(0) {
+		if c.group = c.groupOf(p); !c.mayAddLarge(0) {
 			c.shutOut = weight
 			return false
 		}
 	}
 	c.server.commands.Add(1)
-	switch {
-	case cmd != nil && cmd.name == "first" && !c.admitFirst(args): // before any refusal that a copy might be spared
-		c.refuse(errNotFirst.Error())
-	case cmd == nil || c.inMulti && cmd.name != "quit":
-		c.unsupported(string(name), args[0])
-	case cmd.role > c.role:
-		c.refuse(fmt.Sprintf("NOPERM the '%s' command needs a user who is %s, and this one is %s", cmd.name, cmd.role, c.role))
-	case !cmd.accepts(args):
-		c.refuse(errArity(cmd.name).Error())
-	case cmd.weight > 0 && bytes > cmd.weight: // it would fill the window for as long as it asks group after group
-		c.refuse(fmt.Sprintf("ERR the '%s' command may be at most %d KiB", cmd.name, cmd.weight>>10))
-	case cmd.translate != nil:
-		c.submit(cmd, args)
-	case cmd.local != nil:
-		c.say(cmd.local(c, args, c.loop.out[:0]))
-	default:
-		c.spawn(cmd, args)
+	if err := cmp.Or(c.permit(cmd, p, bytes), parseErr); err != nil {
+		c.reject(p.Row, err)
+	} else if err := c.run(cmd, p); err != nil {
+		c.reject(p.Row, err)
 	}
 	if k := c.tail; !k.done {
 		k.weight, k.large = weight, large
@@ -165,116 +124,100 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 	return true
 }
 
-func (cmd *row) accepts(args [][]byte) bool {
-	return len(args) == cmd.arity || cmd.arity < 0 && len(args) >= -cmd.arity
+// permit returns why this connection may not send the command, whatever its arguments are.
+func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
+	needed := max(cmd.role, roleFor(p.Row.Flags|c.multi.flagsAt(p.Row)))
+	switch {
+	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
+		return errNotFirst
+	case needed > c.role:
+		return fmt.Errorf("NOPERM the '%s' command needs a user who is %s, and this one is %s", cmd.Name, needed, c.role)
+	case cmd.weight > 0 && bytes > cmd.weight: // It would fill the window for as long as it asks group after group.
+		return fmt.Errorf("ERR the '%s' command may be at most %d KiB", cmd.Name, cmd.weight>>10)
+	}
+	return nil
 }
 
-func (c *conn) unsupported(name string, asSent []byte) {
+// run gives the connection one more call, unless it returns an error.
+func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
-	case name == "post" || name == "host:":
+	case isExec(p.Row):
+		return c.exec(p)
+	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
+		return c.queue(p)
+	case cmd.local != nil:
+		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
+	case cmd.slow != nil:
+		c.spawn(cmd, p.Args)
+	default:
+		slot, err := p.Slot()
+		if err != nil {
+			return err
+		}
+		k := c.newCall()
+		k.Slot, k.Token, k.First = slot, p.Token, p.First
+		k.Add(p.Row, p.Args)
+		c.submit(k, len(p.Keys))
+	}
+	return nil
+}
+
+func (c *conn) unsupported(name []byte) {
+	var w command.Word
+	switch lower := string(w.Of(name)); {
+	case lower == "post" || lower == "host:":
 		// A web page can make a browser send this, with commands in the body.
 		c.fail("ERR this port speaks the Redis protocol, not HTTP")
-	case name == "exec" || name == "discard":
-		c.inMulti = false
-		c.refuse(errMulti)
-	case name == "multi" || c.inMulti:
-		// Clients send a whole transaction before they read MULTI's reply.
-		c.inMulti = true
-		c.refuse(errMulti)
-	case strings.HasPrefix(name, "eval") || name == "script":
-		c.refuse("ERR scripts are not supported; SET with IFEQ, DELIFEQ and MSETEX compare and write at one instant")
+	case strings.HasPrefix(lower, "eval") || lower == "script":
+		c.reject(nil, errors.New("ERR scripts are not supported; SET with IFEQ, DELIFEQ and MSETEX compare and write at one instant"))
 	default:
-		c.refuse(fmt.Sprintf("ERR unknown command '%.64s'; COMMAND LIST names those that Tappet has", asSent))
+		c.reject(nil, fmt.Errorf("ERR unknown command '%.64s'; COMMAND LIST names those that Tappet has", name))
 	}
 }
 
-// submit adds a data command to the loop's batch.
-func (c *conn) submit(cmd *row, args [][]byte) {
+// submit hands a call's batch, which names so many keys, to the store.
+func (c *conn) submit(k *call, keys int) {
 	l := c.loop
-	op := &l.command
-	defer op.Reset()
-	shape, err := cmd.translate(op, cmd.name, args[1:])
-	if err == nil {
-		err = checkSizes(op)
-	}
-	if err != nil {
-		c.refuse(err.Error())
+	if k.Stateless() {
+		c.answerStateless(k)
 		return
 	}
-	slot := placement.Slot(op.Keys[0])
-	for _, key := range op.Keys[1:] {
-		if placement.Slot(key) != slot {
-			c.refuse("CROSSSLOT Keys in request don't hash to the same slot")
-			return
-		}
+	member := l.server.member.Load()
+	if member != nil && keys == 0 {
+		k.Slot = slotLedHere(member.view())
 	}
-	k := c.newCall(shape)
-	k.Slot, k.Session, k.Caller = slot, c.session, k
+	k.Session, k.Denied, k.Caller, k.Reply.Budget = c.session, deniedTo(c.role), k, k
 	c.pipeline.Add(&k.Request)
-	if c.head != nil && c.head.Slot != slot && op.Verb >= command.Set {
+	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
-	member := l.server.member.Load()
+	c.push(k)
 	if member == nil {
-		k.shape = verbatim
-		c.push(k)
 		k.Answer(group.Unavailable, 0)
 		return
 	}
-	k.Group, k.Op, k.Reply.Budget = member.view().Map.GroupOf(slot), op.Append(k.Op), k
-	c.push(k)
-	l.chargeBytes((len(op.Keys) - 1) * max(callWeightMin, c.parent.keyBytes)) // what the store will do for the other keys
+	k.Group = member.view().Map.GroupOf(k.Slot)
+	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	l.batch = append(l.batch, &k.Request)
 }
 
-// describe is COMMAND, from which redis-py learns where keys are.
-func describe(c *conn, args [][]byte, b []byte) []byte {
-	names := slices.Sorted(maps.Keys(commands))
-	var w word
-	switch {
-	case len(args) == 1:
-	case string(w.of(args[1])) == "count":
-		return resp.AppendInt(b, int64(len(names)))
-	case string(w.of(args[1])) == "list":
-		return resp.AppendCommand(b, names...)
-	case string(w.of(args[1])) != "info":
-		return appendUnknownSubcommand(b, args, "COUNT, INFO and LIST")
-	case len(args) > 2:
-		names = nil
-		for _, arg := range args[2:] {
-			names = append(names, string(w.of(arg)))
-		}
+// answerStateless runs a batch that needs nothing of the store.
+func (c *conn) answerStateless(k *call) {
+	var runner command.Runner
+	runner.RunStateless(&k.Batch, time.Now().UnixMilli(), &k.Reply)
+	out := c.loop.out[:0]
+	for items := k.Reply.Cursor(); items.More(); {
+		out = k.version.AppendItem(out, items.Next())
 	}
-	b = resp.AppendArray(b, len(names))
-	for _, name := range names {
-		if cmd := commands[name]; cmd != nil {
-			b = cmd.appendDescription(b)
-		} else {
-			b = c.version.AppendNull(b)
-		}
-	}
-	return b
+	k.release()
+	c.say(out)
 }
 
-func (cmd *row) appendDescription(b []byte) []byte {
-	flag := "fast"
-	switch {
-	case cmd.role == security.Admin:
-		flag = "admin"
-	case cmd.role == security.ReadWrite:
-		flag = "write"
-	case cmd.local == nil:
-		flag = "readonly"
-	}
-	b = resp.AppendInt(resp.AppendBulk(resp.AppendArray(b, 10), cmd.name), int64(cmd.arity))
-	b = resp.AppendStatus(resp.AppendArray(b, 1), flag)
-	for _, n := range []int{cmd.keys.first, cmd.keys.last, cmd.keys.step} {
-		b = resp.AppendInt(b, int64(n))
-	}
-	for range 4 { // categories, tips, key specifications and subcommands
-		b = resp.AppendArray(b, 0)
-	}
-	return b
+// slotLedHere finds a place for a batch that names no key. If this node leads nothing, the client is sent to one that does.
+func slotLedHere(view *placement.View) uint16 {
+	g := 1 + max(0, slices.Index(view.Leaders[1:], view.Self))
+	slot, _ := view.Map.SlotsOf(placement.GroupID(g))
+	return slot
 }
 
 func appendUnknownSubcommand(b []byte, args [][]byte, known string) []byte {

@@ -13,10 +13,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // The commands that Redis 7 has are compared with it in package e2e. These are the others.
@@ -158,18 +156,6 @@ func TestEachReplyKeepsTheVersionInWhichItWasAsked(t *testing.T) {
 	}
 }
 
-func TestNothingInATransactionRuns(t *testing.T) {
-	newRig(t, Config{}).dial().play(`
-		MULTI -> ERR transactions are not supported…
-		SET k v -> ERR transactions…
-		EXEC -> ERR transactions…
-		GET k -> nil
-		multi -> ERR transactions…
-		INCR k -> ERR transactions…
-		DISCARD -> ERR transactions…
-		GET k -> nil`)
-}
-
 func TestOutcomes(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dial()
@@ -290,26 +276,6 @@ func TestNodeWithNoCluster(t *testing.T) {
 		TAPPET ECHO hi -> "["hi"]"
 		TAPPET fail -> ERR no
 		TAPPET what -> ERR unknown subcommand 'what', or wrong number of arguments; Tappet has TAPPET echo, fail`)
-}
-
-// Whatever a client sends, only well-formed operations may reach a log.
-func FuzzTranslate(f *testing.F) {
-	for _, seed := range []string{"set k v nx get ex 1", "msetex 1 k v ifeq x keepttl", "mdelifeq 1 k v", "expire k 1 xx lt",
-		"delex k ifne v", "mset a 1", "decrby k 1", "setex k 1 v", "once k 01941f29-7c00-73e4-a310-744d2167fc5b incr k"} {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, line string) {
-		args, n, _ := resp.ParseCommand([]byte(line+"\n"), nil)
-		if n == 0 || len(args) == 0 {
-			return
-		}
-		var op command.Command
-		if cmd := commands[string(args[0])]; cmd != nil && cmd.translate != nil && cmd.accepts(args) {
-			if _, err := cmd.translate(&op, cmd.name, args[1:]); err == nil && !new(command.Command).Decode(op.Append(nil)) {
-				t.Fatalf("%q became %+v", args, op)
-			}
-		}
-	})
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -75,7 +76,7 @@ type conn struct {
 	name    string
 	login   security.Login
 	role    security.Role
-	inMulti bool
+	multi   *transaction // It is nil outside MULTI.
 }
 
 func (c *conn) start() {
@@ -244,7 +245,7 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 			c.fail("ERR " + err.Error())
 		} else if n == 0 {
 			break
-		} else if outOfTime || len(args) > 0 && !(c.hasRoom() && c.run(args, n)) {
+		} else if outOfTime || len(args) > 0 && !(c.hasRoom() && c.accept(args, n)) {
 			c.paused = true
 			break
 		}
@@ -315,6 +316,9 @@ func (c *conn) settle() {
 // countBuffers counts all that the connection keeps alive, in use or not.
 func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
+	if c.multi != nil {
+		bytes += c.multi.HeldBytes()
+	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()
 	}
@@ -345,13 +349,13 @@ func (c *conn) reply() error {
 	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		out = k.appendReply(out)
-		if !k.partlyShown() {
+		if !k.unshown.More() {
 			l.observe(k)
 			c.pipeline.Replied(&k.Request)
 			c.pop().release()
 		}
 	}
-	if cap(out) <= 2*valueBytesMax {
+	if cap(out) <= 2*command.ValueBytesMax {
 		l.out = out
 	}
 	if c.repliedAt = l.ticks; !told {
@@ -429,6 +433,7 @@ func (c *conn) linger() {
 func (c *conn) close() {
 	l := c.loop
 	c.phase, c.in, c.stream, c.shutOut = closed, nil, nil, 0
+	c.endTransaction()
 	for c.head != nil {
 		if k := c.pop(); k.done {
 			k.release()
@@ -459,7 +464,7 @@ func (c *conn) push(k *call) {
 		c.tail.next = k
 	}
 	c.tail = k
-	k.bytes = max(k.bytes+len(k.Op)+len(k.text), callBytesMin)
+	k.bytes = max(k.bytes+k.Bytes()+len(k.text), callBytesMin)
 	c.hold(calls, k.bytes)
 }
 

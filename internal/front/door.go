@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
@@ -106,11 +107,11 @@ func (c *conn) awaitLogin() (replies []byte) {
 			}
 			read += n
 		} else if len(args) > 0 {
-			var w word
-			switch cmd := commands[string(w.of(args[0]))]; {
+			var w command.Word
+			switch cmd := commands[string(w.Of(args[0]))]; {
 			case cmd == nil || cmd.role > security.Nobody:
 				replies = resp.AppendError(replies, errNoAuth)
-			case cmd.name == "quit":
+			case cmd.Name == "quit":
 				return append(replies, ok...)
 			default:
 				replies = cmd.local(c, args, replies)

@@ -56,7 +56,7 @@ type loop struct {
 	// Scratch space, which spares every connection its own.
 	in, out []byte
 	args    [][]byte
-	command command.Command
+	parsed  command.Parsed
 }
 
 // An inbox is what other goroutines leave for a loop.

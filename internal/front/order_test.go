@@ -208,7 +208,7 @@ func TestABusyClientIsLetInAgainOnItsConnection(t *testing.T) {
 func TestRepliesDoNotWaitLongForAPause(t *testing.T) {
 	r := newRig(t, Config{tick: shortTick})
 	r.setIntercept(func(req *group.Request) bool {
-		if req.Op.Writes() {
+		if req.Writes() {
 			req.Answer(group.Busy, 0)
 		} else {
 			r.held = append(r.held, req)
@@ -278,7 +278,7 @@ func TestAClientWithABacklogOfRepliesIsLetInAgain(t *testing.T) {
 	u.expect("OK")
 	var turnedAway bool
 	r.setIntercept(func(req *group.Request) bool {
-		if turnedAway || !req.Op.Writes() {
+		if turnedAway || !req.Writes() {
 			return req.EndIfBarred()
 		}
 		turnedAway = true

@@ -119,7 +119,7 @@ func (r *rig) submit(requests []*group.Request) {
 }
 
 func (r *rig) execute(req *group.Request) {
-	commandtest.Run(r.states[req.Group], req.Op, r.wall, &req.Reply)
+	commandtest.Run(r.states[req.Group], req.Batch, r.wall, &req.Reply)
 	req.Answer(group.Done, 0)
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -29,15 +30,15 @@ func hello(c *conn, args [][]byte, b []byte) []byte {
 		version, args = resp.Version(n), args[1:]
 	}
 	for len(args) > 0 {
-		var w word
+		var w command.Word
 		var err error
-		switch option := w.of(args[0]); {
+		switch option := w.Of(args[0]); {
 		case string(option) == "auth" && len(args) >= 3:
 			err, args = c.logIn(args[1], args[2]), args[3:]
 		case string(option) == "setname" && len(args) >= 2:
 			err, args = c.setName(args[1]), args[2:]
 		default:
-			err = errSyntax
+			err = command.ErrSyntax
 		}
 		if err != nil {
 			return resp.AppendError(b, err.Error())
@@ -52,10 +53,10 @@ func hello(c *conn, args [][]byte, b []byte) []byte {
 }
 
 func auth(c *conn, args [][]byte, b []byte) []byte {
-	var err error = errSyntax
+	var err error = command.ErrSyntax
 	switch {
 	case len(args) == 1:
-		err = errArity("auth")
+		err = command.ErrArity("auth")
 	case len(args) == 2 && c.server.config.Users == nil:
 		err = errNoPassword
 	case len(args) == 2:
@@ -91,8 +92,8 @@ func (c *conn) setName(name []byte) error {
 }
 
 func client(c *conn, args [][]byte, b []byte) []byte {
-	var w word
-	switch sub := string(w.of(args[1])); {
+	var w command.Word
+	switch sub := string(w.Of(args[1])); {
 	case sub == "setinfo" && len(args) == 4:
 		return append(b, ok...)
 	case sub == "setname" && len(args) == 3:
@@ -114,38 +115,12 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 }
 
 // admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.
-// One that is malformed can never run, and is let in to be told so.
-func (c *conn) admitFirst(args [][]byte) bool {
-	var w word
-	if len(args) < 5 || string(w.of(args[2])) != "once" {
-		return true
-	}
-	token, err := parseToken(args[4])
-	if err != nil {
-		return true
-	}
-	if c.ticket == "" || c.ticket != string(args[1]) || bytes.Compare(token[:], c.first[:]) <= 0 {
+func (c *conn) admitFirst(p *command.Parsed) bool {
+	if c.ticket == "" || c.ticket != string(p.Ticket) || bytes.Compare(p.Token[:], c.first[:]) <= 0 {
 		return false
 	}
-	c.first = token
+	c.first = p.Token
 	return true
-}
-
-func ping(_ *conn, args [][]byte, b []byte) []byte {
-	switch len(args) {
-	case 1:
-		return resp.AppendStatus(b, "PONG")
-	case 2:
-		return resp.AppendBulk(b, args[1])
-	}
-	return appendResult(b, errArity("ping"))
-}
-
-func selectDB(_ *conn, args [][]byte, b []byte) []byte {
-	if string(args[1]) != "0" {
-		return resp.AppendError(b, "ERR SELECT is not allowed in cluster mode")
-	}
-	return append(b, ok...)
 }
 
 func agree(_ *conn, _ [][]byte, b []byte) []byte { return append(b, ok...) }

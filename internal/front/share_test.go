@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/poll"
@@ -26,11 +27,11 @@ func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
 	calls, value := make([]*call, 64), []byte(bigValue)
 	before := heapBytes(t)
 	for i := range calls {
-		k := c.newCall(asValue)
+		k := c.newCall()
 		k.Reply.Budget = k
-		k.Reply.Add(value, true)
+		k.Reply.Bulk(value)
 		k.release()
-		calls[i] = c.newCall(asValue) // likely the same one
+		calls[i] = c.newCall() // likely the same one
 	}
 	if kept := heapBytes(t) - before; kept > 1<<20 {
 		t.Errorf("they keep %d MiB, which nothing counts", kept>>20)
@@ -41,10 +42,10 @@ func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
 // The next command to use one may be a PING, which counts as callBytesMin.
 func TestRecycledCallsKeepLittle(t *testing.T) {
 	k, value := &call{}, []byte(bigValue[:1000])
-	k.Op = append(k.Op, value...)
-	k.Reply.Add(value, true)
+	k.Add(command.Lookup([]byte("echo")), [][]byte{nil, value})
+	k.Reply.Bulk(value)
 	k.release()
-	if kept := cap(k.Op) + k.Reply.HeldBytes(); kept > 2*callBytesMin {
+	if kept := k.HeldBytes() + k.Reply.HeldBytes(); kept > 2*callBytesMin {
 		t.Errorf("it keeps %d bytes", kept)
 	}
 }
@@ -86,7 +87,7 @@ func TestALightUserDoesNotQueueBehindHeavyOnes(t *testing.T) {
 	light.play("PING -> PONG")
 	heavy, passedBy := 0, make(chan int, 1)
 	r.setIntercept(func(req *group.Request) bool {
-		if !req.Op.Writes() {
+		if !req.Writes() {
 			passedBy <- heavy - hogs*each/2
 		} else if heavy++; heavy == hogs*each/2 {
 			light.send("GET k\r\n")
@@ -302,14 +303,14 @@ func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
 	l := newLoop(New(Config{}))
 	for _, bytes := range []int{1 << 20, 240 << 10, 2 << 10} {
 		for range 500 {
-			for k := l.arrive(66).newCall(asValues); k.Spend(bytes); {
+			for k := l.arrive(66).newCall(); k.Spend(bytes); {
 			}
 		}
 	}
 	if held := l.held[replies]; held > 96<<20 {
 		t.Errorf("one client holds %d MiB", held>>20)
 	}
-	if !l.arrive(1).newCall(asValues).Spend(command.ReplyBytesMax) {
+	if !l.arrive(1).newCall().Spend(reply.BytesMax) {
 		t.Error("the other is refused")
 	}
 }
@@ -333,14 +334,14 @@ func slowReaders(t *testing.T, clients int) {
 			l.open(c)
 			l.enqueue(c)
 			l.conns[c] = true
-			k := c.newCall(asValues)
+			k := c.newCall()
 			for k.Spend(1 << 10) {
 			}
 			k.done = true
 			c.push(k)
 			l.shed()
 		}
-		k := other.newCall(asValues)
+		k := other.newCall()
 		if !k.Spend(64<<10) || l.held[replies] > 128<<20 {
 			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.held[replies], k.replyBytes)
 		}

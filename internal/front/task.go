@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -24,7 +25,7 @@ type task struct {
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
 	args = slices.Clone(args)
-	k := c.newCall(verbatim)
+	k := c.newCall()
 	k.alone = true
 	for i, arg := range args {
 		args[i] = bytes.Clone(arg)
@@ -85,10 +86,9 @@ func (a *allowance) Spend(bytes int) bool {
 const taskReplyBytesMax = 256 << 10
 
 // ask reads from a group. One that another node leads gives an empty reply, and one that is too large is Withheld.
-func (t task) ask(g placement.GroupID, read command.Command) (command.Reply, error) {
+func (t task) ask(g placement.GroupID, read command.Batch) (command.Reply, error) {
 	member, answered := t.member.Load(), make(group.Signal, 1)
-	slot, _ := member.view().Map.SlotsOf(g)
-	r := &group.Request{Group: g, Slot: slot, Session: t.session, Op: read.Append(nil), Caller: answered}
+	r := &group.Request{Group: g, Batch: read, Session: t.session, Caller: answered}
 	r.Reply.Budget = new(allowance(taskReplyBytesMax))
 	member.store.Submit(r)
 	switch <-answered; r.Outcome {
@@ -111,8 +111,8 @@ func dbsize(t task, _ [][]byte) []byte {
 	var keys int64
 	for i := 0; i < len(groups) && err == nil; i++ {
 		var reply command.Reply
-		reply, err = t.ask(groups[i], command.Command{Verb: command.Count})
-		keys += reply.Int
+		reply, err = t.ask(groups[i], command.New[string](command.Count))
+		keys += reply.First().Int
 	}
 	if err != nil {
 		return appendResult(nil, err)
@@ -125,7 +125,34 @@ const (
 	scanBytesMax = 64 << 10 // of keys, after which it asks no further group
 )
 
-// scan's cursor is a group, above that group's own cursor.
+// A scanPage is what one group found.
+type scanPage struct {
+	next  uint64 // The slot and the position to go on from, or 0 at the end of the group.
+	keys  [][]byte
+	types []kv.Type
+	// crowded means that the keys were too many for one reply.
+	crowded bool
+}
+
+func (t task) scanGroup(g placement.GroupID, within uint64, count int64) (page scanPage, err error) {
+	read := command.New(command.Scan, fmt.Sprint(within&(1<<kv.PositionBits-1)), fmt.Sprint(count))
+	read.Slot = uint16(min(within>>kv.PositionBits, kv.Slots))
+	r, err := t.ask(g, read)
+	items := r.Cursor()
+	items.Next() // This is the array.
+	if slot, position := items.Next().Int, items.Next().Int; slot >= 0 {
+		page.next = uint64(slot<<kv.PositionBits | position)
+	}
+	for page.crowded = r.Withheld; items.More(); {
+		page.keys = append(page.keys, items.Next().Bytes)
+		page.types = append(page.types, kv.Type(items.Next().Int))
+	}
+	return page, err
+}
+
+// groupShift is where a cursor has its group. Below that are a slot and a position.
+const groupShift = 48
+
 func scan(t task, args [][]byte) []byte {
 	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
 	if err != nil {
@@ -140,40 +167,39 @@ func scan(t task, args [][]byte) []byte {
 		return appendResult(nil, err)
 	}
 
-	from, within := placement.GroupID(cursor>>kv.CursorBits), cursor&(1<<kv.CursorBits-1)
+	from, within := placement.GroupID(cursor>>groupShift), cursor&(1<<groupShift-1)
 	next, found := slices.BinarySearch(groups, from)
 	if groups = groups[next:]; !found {
 		within = 0
 	}
 	var keys []string
 	for bytes := 0; count > 0 && bytes < scanBytesMax && len(groups) > 0; {
-		reply, err := t.ask(groups[0], command.Command{Verb: command.Scan, Cursor: within, N: count})
+		page, err := t.scanGroup(groups[0], within, count)
 		if err != nil {
 			return appendResult(nil, err)
 		}
-		if reply.Withheld && bytes > 0 {
+		if page.crowded && bytes > 0 {
 			break
-		} else if reply.Withheld && count > 1 { // the keys before the crowd must not be lost with it
+		} else if page.crowded && count > 1 { // the keys before the crowd must not be lost with it
 			count = 1
 			continue
-		} else if reply.Withheld {
-			return appendResult(nil, errCrowded(groups[0], uint64(reply.Int)))
+		} else if page.crowded {
+			return appendResult(nil, errCrowded(groups[0], page.next))
 		}
 		t.matching.Lock()
-		for i := range reply.Len() {
-			key, _ := reply.Value(i)
-			if bytes += 1 + len(key); wanted && matches(pattern, key) {
+		for i, key := range page.keys {
+			if bytes += 1 + len(key); (wanted == "" || wanted == page.types[i].String()) && matches(pattern, key) {
 				keys = append(keys, string(key))
 			}
 		}
 		t.matching.Unlock()
-		if within = uint64(reply.Int); within != 0 {
+		if within = page.next; within != 0 {
 			break
 		}
-		groups, count = groups[1:], count-int64(reply.Len())
+		groups, count = groups[1:], count-int64(len(page.keys))
 	}
 	if cursor = 0; len(groups) > 0 {
-		cursor = uint64(groups[0])<<kv.CursorBits | within
+		cursor = uint64(groups[0])<<groupShift | within
 	}
 	return resp.AppendCommand(resp.AppendBulk(resp.AppendArray(nil, 2), fmt.Sprint(cursor)), keys...)
 }
@@ -184,32 +210,32 @@ func errCrowded(g placement.GroupID, next uint64) error {
 		g++
 	}
 	return resp.ServerError(fmt.Sprintf("ERR over 256 KiB of keys at this cursor were made to share one hash, "+
-		"and only 'tappet backup' can list them; to go on without them, scan from %d", uint64(g)<<kv.CursorBits|next))
+		"and only 'tappet backup' can list them; to go on without them, scan from %d", uint64(g)<<groupShift|next))
 }
 
-// scanOptions reports as wanted whether strings are of the type asked for.
-func scanOptions(args [][]byte) (pattern []byte, count int64, wanted bool, err error) {
-	pattern, count, wanted = []byte("*"), 10, true
+// scanOptions returns as wanted the name of a type, or nothing for any.
+func scanOptions(args [][]byte) (pattern []byte, count int64, wanted string, err error) {
+	pattern, count = []byte("*"), 10
 	for ; len(args) >= 2; args = args[2:] {
-		var w word
-		switch string(w.of(args[0])) {
+		var w command.Word
+		switch string(w.Of(args[0])) {
 		case "match":
 			if pattern = args[1]; len(pattern) > patternBytesMax {
-				return nil, 0, false, resp.ServerError("ERR a pattern may be at most 256 bytes")
+				return nil, 0, "", resp.ServerError("ERR a pattern may be at most 256 bytes")
 			}
 		case "type":
-			wanted = string(w.of(args[1])) == "string"
+			wanted = cmp.Or(string(w.Of(args[1])), "none")
 		case "count":
 			var ok bool
 			if count, ok = resp.ParseInt(args[1]); !ok {
-				return nil, 0, false, errNotInteger
+				return nil, 0, "", command.ErrNotInteger
 			}
 		default:
-			return nil, 0, false, errSyntax
+			return nil, 0, "", command.ErrSyntax
 		}
 	}
 	if len(args) > 0 || count < 1 {
-		err = errSyntax
+		err = command.ErrSyntax
 	}
 	return pattern, min(count, scanCountMax), wanted, err
 }

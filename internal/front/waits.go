@@ -39,9 +39,9 @@ func (l *loop) readClock() { l.now = time.Since(l.server.started) }
 
 func (l *loop) observe(k *call) {
 	switch {
-	case k.Op.Writes():
+	case k.Writes():
 		l.writes.observe(l.now - k.arrived)
-	case len(k.Op) > 0:
+	case !k.Stateless():
 		l.reads.observe(l.now - k.arrived)
 	}
 }

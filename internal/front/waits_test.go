@@ -10,7 +10,7 @@ import (
 // BenchmarkWaits is all that the histogram adds to a request that shares its turn with no other.
 func BenchmarkWaits(b *testing.B) {
 	l, k := &loop{server: &Server{started: time.Now()}}, &call{}
-	k.Op = (&command.Command{Verb: command.Count}).Append(nil)
+	k.Batch = command.New("get", "k")
 	for b.Loop() {
 		l.readClock()
 		k.arrived = l.now - 2*time.Millisecond

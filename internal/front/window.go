@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -137,21 +138,27 @@ func (l *loop) unblock() {
 	l.blocked = slices.Delete(l.blocked, waiting, len(l.blocked))
 }
 
-// weigh is for a command of so many bytes, which is nil if it is unknown.
-func (cmd *row) weigh(bytes int) int {
-	if cmd == nil || cmd.translate == nil && cmd.weight == 0 {
+// weigh returns what a command of so many bytes will count for in a window. A transaction counts at its EXEC.
+func (c *conn) weigh(cmd *row, p *command.Parsed, bytes int) int {
+	switch {
+	case c.multi != nil && isExec(p.Row):
+		return max(c.multi.Bytes(), max(c.multi.Len(), 1)*callWeightMin)
+	case c.multi != nil || cmd.Flags&(command.Read|command.Write) == 0 && cmd.weight == 0:
 		return 0
 	}
 	return max(bytes, cmd.weight, callWeightMin)
 }
 
 // groupOf is 0 for a command that is for no one group.
-func (c *conn) groupOf(cmd *row, args [][]byte) placement.GroupID {
-	member := c.server.member.Load()
-	if member == nil || cmd.translate == nil || !cmd.accepts(args) {
-		return 0
+func (c *conn) groupOf(p *command.Parsed) placement.GroupID {
+	switch member := c.server.member.Load(); {
+	case member == nil:
+	case c.multi != nil:
+		return member.view().Map.GroupOf(c.multi.Slot)
+	case len(p.Keys) > 0:
+		return member.view().Map.GroupOf(placement.Slot(p.Keys[0]))
 	}
-	return member.view().Map.GroupOf(placement.Slot(args[cmd.keys.first]))
+	return 0
 }
 
 // countWeight enters a call in its window, or with the opposite sign takes it out.

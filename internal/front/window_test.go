@@ -304,7 +304,8 @@ func TestAPaddedScanHoldsUpNoLargeWrites(t *testing.T) {
 	r := newRig(t, Config{})
 	r.setIntercept(func(req *group.Request) bool {
 		if k, ok := req.Caller.(*call); ok {
-			req.Outcome, req.Reply.Int = group.Done, 1
+			req.Outcome = group.Done
+			req.Reply.OK()
 			time.AfterFunc(roundTrip, func() { r.loop.post(func(in *inbox) { in.finished = append(in.finished, k) }) })
 		} else {
 			r.held = append(r.held, req)

@@ -56,7 +56,7 @@ func (n *node) hear(from placement.NodeID, claims ...news.Claim) {
 
 func (n *node) answer(req *group.Request) {
 	req.Outcome = group.Done
-	commandtest.Run(n.meta, req.Op, 0, &req.Reply)
+	commandtest.Run(n.meta, req.Batch, 0, &req.Reply)
 }
 
 func (n *node) run(u *Update) *Update {

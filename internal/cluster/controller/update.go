@@ -9,12 +9,13 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // The map is one value in the meta group. Changing it only by compare-and-set
 // makes the versions one line, even if two nodes both believe that they lead.
 // Version 1 is never stored: it is what no value means.
-var mapKey = [][]byte{[]byte(placement.MetaKey)}
+var mapKey = []byte(placement.MetaKey)
 
 var (
 	errNoLeader = errors.New("group 0, which holds the map, has no settled leader")
@@ -52,12 +53,13 @@ func (c *Controller) Edit(edit func(next *placement.Map) error) *Update {
 func (u *Update) Next() *group.Request {
 	switch last := u.request; {
 	case last == nil:
-		return u.ask(command.Command{Verb: command.Get, Keys: mapKey})
+		return u.ask("get", mapKey)
 	case last.Outcome != group.Done || last.Reply.Err != command.OK:
 		return u.fail(errNoLeader)
 	case u.next == nil:
-		return u.revise(last.Reply.Value(0))
-	case last.Reply.Int != 1:
+		stored := last.Reply.First()
+		return u.revise(stored.Bytes, stored.Kind != reply.Null)
+	case last.Reply.First().Kind != reply.Status:
 		return u.fail(errNoLeader)
 	}
 	u.controller.spread(u.next, u.encoded)
@@ -91,15 +93,14 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 	}
 	c.host.MapHeard(latest.Map.Version) // if group 0 lacks that one, the disk may be old, and this write would hide it (R8)
 	u.next, u.encoded = next, next.Encode()
-	set := command.Command{Verb: command.Set, Keys: mapKey, Values: [][]byte{u.encoded}, If: command.IfAbsent}
 	if present {
-		set.If, set.Expect = command.IfEqual, stored
+		return u.ask("set", mapKey, u.encoded, []byte("ifeq"), stored)
 	}
-	return u.ask(set)
+	return u.ask("set", mapKey, u.encoded, []byte("nx"))
 }
 
-func (u *Update) ask(c command.Command) *group.Request {
-	u.request = &group.Request{Group: placement.Meta, Op: c.Append(nil)}
+func (u *Update) ask(name string, args ...[]byte) *group.Request {
+	u.request = &group.Request{Group: placement.Meta, Batch: command.New(name, args...)}
 	return u.request
 }
 

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"fmt"
 	"runtime"
 	"strings"
@@ -14,26 +13,26 @@ var megabyte = strings.Repeat("v", 1<<20)
 func withLargeValue() *leader {
 	s := newLeader()
 	s.Advance(stamp{Agreed: today})
-	do(s, Command{Verb: Set, Keys: keys("big"), Values: keys(megabyte)})
+	do(s, cmd("set", "big", megabyte))
 	return s
 }
 
-func glance(serial int) Command {
-	return Command{Verb: Set, Keys: keys("big"), Values: keys("x"), If: IfAbsent, Previous: true, Token: tokenAt(today, uint64(serial))}
+func glance(serial int) Batch {
+	return once(tokenAt(today, uint64(serial)), cmd("set", "big", "x", "nx", "get"))
 }
 
 // While the state is frozen nothing can be overwritten, so every copy shows as an allocation.
 func TestNoShortRequestCopiesALargeValue(t *testing.T) {
-	for name, command := range map[string]func(i int) Command{
-		"a read":           func(int) Command { return Command{Verb: Get, Keys: keys("big")} },
-		"a new expiry":     func(i int) Command { return Command{Verb: Expire, Keys: keys("big"), Expiry: After, N: int64(1 + i)} },
-		"an INCR":          func(int) Command { return Command{Verb: Incr, Keys: keys("big")} },
+	for name, command := range map[string]func(i int) Batch{
+		"a read":           func(int) Batch { return cmd("get", "big") },
+		"a new expiry":     func(i int) Batch { return cmd("pexpire", "big", int64(1+i)) },
+		"an INCR":          func(int) Batch { return cmd("incrby", "big", 0) },
 		"a retry record":   glance,
-		"a repeated token": func(int) Command { return glance(0) },
-		"a GETDEL with a token": func(i int) Command {
-			return Command{Verb: Delete, Keys: keys("big"), Previous: true, Token: tokenAt(today, uint64(i))}
+		"a repeated token": func(int) Batch { return glance(0) },
+		"a GETDEL with a token": func(i int) Batch {
+			return once(tokenAt(today, uint64(i)), cmd("getdel", "big"))
 		},
-		"a key beside it": func(i int) Command { return Command{Verb: Set, Keys: keys(fmt.Sprint(i)), Values: keys("x")} },
+		"a key beside it": func(i int) Batch { return cmd("set", fmt.Sprint(i), "x") },
 	} {
 		const count = 100
 		s := withLargeValue()
@@ -42,7 +41,7 @@ func TestNoShortRequestCopiesALargeValue(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		for i := range count {
 			s.Freeze()
-			if op, r := new(command(i)).Append(nil), new(Reply); op.Writes() {
+			if op, r := command(i), new(Reply); op.Writes() {
 				s.Apply(op, r)
 			} else {
 				s.Read(op, 0, r)
@@ -62,15 +61,15 @@ func TestRetryRecordsShareALargeValueUntilTheLastGoes(t *testing.T) {
 	s := withLargeValue()
 	for i := range 1000 {
 		s.Advance(stamp{})
-		s.Apply(new(glance(i)).Append(nil), nil)
+		s.Apply(glance(i), nil)
 	}
-	do(s, Command{Verb: Delete, Keys: keys("big")})
+	do(s, cmd("del", "big"))
 	saved := len(snapshot(s.Freeze()))
 	s = reload(t, s)
 	if size := s.Size(); saved > 2<<20 || size > 2<<20 || size < 1<<20 {
 		t.Errorf("the state takes %d bytes, and its snapshot %d", size, saved)
 	}
-	if do(s, glance(500)) != "0 '"+megabyte+"'" {
+	if do(s, glance(500)) != "'"+megabyte+"'" {
 		t.Error("a repeat did not get its first reply")
 	}
 	for range 10 {
@@ -83,9 +82,9 @@ func TestRetryRecordsShareALargeValueUntilTheLastGoes(t *testing.T) {
 
 func TestAReplyOutlivesItsLargeValue(t *testing.T) {
 	s, r := withLargeValue(), new(Reply)
-	s.Read((&Command{Verb: Get, Keys: keys("big")}).Append(nil), 0, r)
-	do(s, Command{Verb: Set, Keys: keys("big"), Values: keys(strings.ToUpper(megabyte))})
-	if got, _ := r.Value(0); !bytes.Equal(got, []byte(megabyte)) {
+	s.Read(cmd("get", "big"), 0, r)
+	do(s, cmd("set", "big", strings.ToUpper(megabyte)))
+	if string(r.First().Bytes) != megabyte {
 		t.Error("a later write changed it")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // model is the state machine written as plainly as possible, with times in whole milliseconds.
@@ -37,103 +38,187 @@ func (m *model) advance(now, wall int64) {
 	}
 }
 
-func (m *model) run(c Command) (r Reply) {
-	if c.Verb == Get || c.Previous {
-		for _, key := range c.Keys {
-			value, present := m.values[string(key)]
-			r.Add([]byte(value), present)
+// An action is what a command means, apart from how it is spelt.
+type action struct {
+	name         string
+	keys, values []string
+	condition    string // An option such as "nx", or several.
+	expected     string
+	get          bool
+	unit         string // "px", "pxat", "keepttl" or nothing.
+	n            int64
+}
+
+func (a action) batch() Batch {
+	var words []string
+	if a.name == "msetex" || a.name == "mdelifeq" {
+		words = append(words, fmt.Sprint(len(a.keys)))
+	}
+	for i, key := range a.keys {
+		if words = append(words, key); a.sets() {
+			words = append(words, a.values[i])
 		}
 	}
-	millis := min(max(c.N, -1<<62), 1<<62) // so that the sums below cannot overflow
-	proposed := map[Expiry]int64{Never: kv.Never, Keep: kv.Never, After: m.now + millis, At: millis + m.lead}[c.Expiry]
-	if c.Expiry == At && millis <= m.wall {
+	switch {
+	case a.name == "mdelifeq":
+		return New(a.name, append(words, a.expected)...)
+	case a.name == "incrby" || strings.HasPrefix(a.name, "pexpire"):
+		words = append(words, fmt.Sprint(a.n))
+	case a.unit == "keepttl":
+		words = append(words, a.unit)
+	case a.unit != "":
+		words = append(words, a.unit, fmt.Sprint(a.n))
+	}
+	if words = append(words, strings.Fields(a.condition)...); strings.HasPrefix(a.condition, "if") {
+		words = append(words, a.expected)
+	}
+	if a.get {
+		words = append(words, "get")
+	}
+	return New(a.name, words...)
+}
+
+func (a action) sets() bool { return a.name == "set" || a.name == "msetex" }
+
+// run returns the reply as show has it.
+func (m *model) run(a action) string {
+	var found []string
+	for _, key := range a.keys {
+		value, present := m.values[key]
+		found = append(found, map[bool]string{false: "nil", true: "'" + value + "'"}[present])
+	}
+	n, err := m.apply(a)
+	m.advance(m.now, m.wall)
+	switch {
+	case err != nil:
+		return err.Error()
+	case a.name == "mget":
+		return "[" + strings.Join(found, " ") + "]"
+	case a.get || a.name == "get" || a.name == "getdel":
+		return found[0]
+	case a.name == "set":
+		return []string{"nil", "OK"}[n]
+	case a.name == "mdelifeq":
+		n = min(n, 1)
+	}
+	return fmt.Sprint(n)
+}
+
+func (m *model) allows(a action, key string, proposed int64) bool {
+	value, present := m.values[key]
+	at, expiring := m.expiries[key]
+	if strings.HasPrefix(a.name, "pexpire") {
+		return present && map[string]bool{
+			"": true, "nx": !expiring, "xx": expiring, "gt": expiring && proposed > at,
+			"lt": proposed < cmp.Or(at, kv.Never), "xx lt": expiring && proposed < at,
+		}[a.condition]
+	}
+	return map[string]bool{
+		"": true, "nx": !present, "xx": present, "ifeq": present && value == a.expected, "ifne": !present || value != a.expected,
+	}[a.condition]
+}
+
+func (m *model) apply(a action) (result int64, err error) {
+	proposed := map[string]int64{"px": m.now + a.n, "pxat": a.n + m.lead}[a.unit]
+	if a.unit == "pxat" && a.n <= m.wall {
 		proposed = 0
 	}
-	for _, key := range c.Keys {
-		value, present := m.values[string(key)]
-		at, expiring := m.expiries[string(key)]
-		if !map[Condition]bool{
-			Always: true, IfAbsent: !present, IfPresent: present,
-			IfEqual: present && value == string(c.Expect), IfDiffers: !present || value != string(c.Expect),
-			IfLasting: present && !expiring, IfExpiring: expiring, IfExtends: expiring && proposed > at,
-			IfShortens: present && proposed < cmp.Or(at, kv.Never), IfShortensXX: expiring && proposed < at,
-		}[c.If] {
-			return r
-		}
+	switch {
+	case a.name == Count:
+		return int64(len(m.values)), nil
+	case a.sets() && strings.HasPrefix(a.unit, "px") && a.n <= 0:
+		return 0, errExpiry([]byte(a.name))
+	case slices.ContainsFunc(a.keys, func(key string) bool { return !m.allows(a, key, proposed) }):
+		return 0, nil
 	}
-	for i, k := range c.Keys {
-		key := string(k)
+	for i, key := range a.keys {
 		value, present := m.values[key]
-		switch {
-		case c.Verb == Exists && present:
-			r.Int++
-		case c.Verb == Length:
-			r.Int = int64(len(value))
-		case c.Verb == TTL && !present:
-			r.Int = -2
-		case c.Verb == TTL:
-			r.Int = cmp.Or(m.expiries[key], m.now-1) - m.now
-		case c.Verb == Delete && present:
+		switch a.name {
+		case "exists":
+			result += int64(wire.Bit(present))
+		case "strlen":
+			result = int64(len(value))
+		case "pttl":
+			if result = cmp.Or(m.expiries[key], m.now-1) - m.now; !present {
+				result = -2
+			}
+		case "del", "getdel", "delex", "mdelifeq":
 			delete(m.values, key)
 			delete(m.expiries, key)
-			r.Int++
-		case c.Verb == Incr:
+			result += int64(wire.Bit(present))
+		case "persist":
+			result = min(m.expiries[key], 1)
+			delete(m.expiries, key)
+		case "incrby":
 			n, ok := new(big.Int).SetString(value, 10)
 			if !present {
 				n = new(big.Int)
 			} else if !ok || !n.IsInt64() || n.String() != value {
-				return Reply{Err: NotInteger}
+				return 0, ErrNotInteger
 			}
-			if !n.Add(n, big.NewInt(c.N)).IsInt64() {
-				return Reply{Err: Overflow}
+			if !n.Add(n, big.NewInt(a.n)).IsInt64() {
+				return 0, errOverflow
 			}
-			m.values[key], r.Int = n.String(), n.Int64()
-		case c.Verb == Set, c.Verb == Expire && present:
-			if r.Int = 1; c.Verb == Set {
-				m.values[key] = string(c.Values[i])
+			m.values[key], result = n.String(), n.Int64()
+		case "set", "msetex", "pexpire", "pexpireat":
+			if result = 1; a.sets() {
+				m.values[key] = a.values[i]
 			}
-			if c.Expiry == Never {
+			if a.unit == "" {
 				delete(m.expiries, key)
-			} else if c.Expiry != Keep {
+			} else if a.unit != "keepttl" {
 				m.expiries[key] = proposed
 			}
 		}
 	}
-	if c.Verb == Count {
-		r.Int = int64(len(m.values))
-	}
-	m.advance(m.now, m.wall)
-	return r
+	return result, nil
 }
 
-func drawCommand(t *rapid.T, wall int64) Command {
+func drawAction(t *rapid.T, wall int64) action {
 	values := rapid.SampledFrom([]string{"", "ann", "bob", "7", "07", "-0", "+1", "9223372036854775807", strings.Repeat("x", 9000)})
-	c := Command{Verb: rapid.SampledFrom([]Verb{Get, Exists, TTL, Length, Count, Set, Set, Set, Delete, Incr, Expire}).Draw(t, "verb")}
+	oneOf := func(what string, words ...string) string { return rapid.SampledFrom(words).Draw(t, what) }
+	a := action{name: oneOf("name", "get", "mget", "exists", "pttl", "strlen", Count, "set", "set", "set", "msetex", "msetex",
+		"del", "getdel", "delex", "mdelifeq", "incrby", "pexpire", "pexpireat", "persist")}
+	a.expected, a.n = values.Draw(t, "expected"), rapid.Int64Range(-2, 40).Draw(t, "n")
 	keys := 1
-	switch c.Verb {
-	case Count:
+	if a.name == Count {
 		keys = 0
-	case Get, Exists, Set, Delete:
+	} else if a.name[0] == 'm' || a.name == "exists" || a.name == "del" {
 		keys = rapid.IntRange(1, 3).Draw(t, "keys")
 	}
 	for range keys {
-		c.Keys = append(c.Keys, []byte(rapid.SampledFrom([]string{"", "a", "b", "c", "seat 1", "seat 2"}).Draw(t, "key")))
-		c.Values = append(c.Values, []byte(values.Draw(t, "value")))
+		a.keys = append(a.keys, oneOf("key", "", "a", "b", "c", "seat 1", "seat 2"))
+		a.values = append(a.values, values.Draw(t, "value"))
 	}
-	if c.Verb >= Set {
-		c.Previous = rapid.Bool().Draw(t, "previous")
-		if rapid.Bool().Draw(t, "conditional") {
-			c.If, c.Expect = Condition(rapid.IntRange(1, int(IfShortensXX)).Draw(t, "if")), []byte(values.Draw(t, "expect"))
-		}
-		c.Expiry, c.N = Expiry(rapid.IntRange(0, int(At)).Draw(t, "expiry")), rapid.Int64Range(-2, 40).Draw(t, "n")
-		if c.Expiry == At {
-			c.N += wall
-		}
-		if c.Verb == Incr {
-			c.N = rapid.SampledFrom([]int64{1, -1, math.MinInt64, math.MaxInt64}).Draw(t, "amount")
-		}
+	switch a.name {
+	case "set", "msetex":
+		a.condition, a.unit = oneOf("if", "", "", "", "nx", "xx", "ifeq", "ifne"), oneOf("unit", "", "keepttl", "px", "pxat")
+		a.get = a.name == "set" && rapid.Bool().Draw(t, "get")
+	case "delex":
+		a.condition = oneOf("if", "", "ifeq", "ifne")
+	case "mdelifeq":
+		a.condition = "ifeq"
+	case "pexpire", "pexpireat":
+		a.condition, a.unit = oneOf("if", "", "", "nx", "xx", "gt", "lt", "xx lt"), "px"+strings.TrimPrefix(a.name, "pexpire")
+	case "incrby":
+		a.n = rapid.SampledFrom([]int64{1, -1, math.MinInt64, math.MaxInt64}).Draw(t, "amount")
 	}
-	return c
+	if a.unit == "pxat" {
+		a.n += wall
+	}
+	return a
+}
+
+// batchOf makes a transaction of several actions. All keys are kept in slot 0, whatever they hash to.
+func batchOf(actions ...action) Batch {
+	var all []Batch
+	for _, a := range actions {
+		all = append(all, a.batch())
+	}
+	if all[0].Slot = 0; len(all) == 1 {
+		return all[0]
+	}
+	return transaction(all...)
 }
 
 // Three leaders answer as the model does: one commits at once, one is also often rebuilt from its snapshot, and one commits late.
@@ -145,26 +230,40 @@ func TestAgreesWithModel(t *testing.T) {
 		steady.Advance(start)
 		restored.Advance(start)
 		late.advance(start)
-		both := func(c Command) {
-			want := m.run(c)
-			if got := late.do(c, (*kv.Draft).Admit); c.Verb != Count && got != show(&want) {
-				t.Fatalf("over an overlay it got %.200s, want %.200s", got, show(&want))
+		both := func(actions ...action) {
+			var replies []string
+			for _, a := range actions {
+				replies = append(replies, m.run(a))
+			}
+			b, want := batchOf(actions...), strings.Join(replies, " ")
+			if b.Transaction {
+				want = "[" + want + "]"
+			}
+			if got := late.do(b, (*kv.Draft).Admit); !b.WholeGroup() && got != want {
+				t.Fatalf("over an overlay it got %.200s, want %.200s", got, want)
 			}
 			for _, s := range []*leader{steady, restored} {
-				if got := do(s, c); got != show(&want) {
-					t.Fatalf("got %.200s, want %.200s", got, show(&want))
+				if got := do(s, b); got != want {
+					t.Fatalf("got %.200s, want %.200s", got, want)
 				}
 			}
 		}
-		command := func(t *rapid.T) { both(drawCommand(t, m.wall)) }
+		command := func(t *rapid.T) { both(drawAction(t, m.wall)) }
 		t.Repeat(map[string]func(*rapid.T){
 			"command": command, "another command": command, "a third command": command,
-			"crowd": func(t *rapid.T) { // enough keys that sweeping falls behind
-				c := Command{Verb: Set, Expiry: After, N: rapid.Int64Range(1, 40).Draw(t, "ttl")}
-				for i := range rapid.SampledFrom([]int{50, 2000}).Draw(t, "size") {
-					c.Keys, c.Values = append(c.Keys, fmt.Append(nil, "seat ", i)), append(c.Values, []byte("eve"))
+			"transaction": func(t *rapid.T) {
+				actions := []action{{name: "get", keys: []string{"a"}}}
+				for range 4 {
+					actions = append(actions, drawAction(t, m.wall))
 				}
-				both(c)
+				both(slices.DeleteFunc(actions, func(a action) bool { return a.name == Count })...)
+			},
+			"crowd": func(t *rapid.T) { // enough keys that sweeping falls behind
+				a := action{name: "msetex", unit: "px", n: rapid.Int64Range(1, 40).Draw(t, "ttl")}
+				for i := range rapid.SampledFrom([]int{50, 2000}).Draw(t, "size") {
+					a.keys, a.values = append(a.keys, fmt.Sprint("seat ", i)), append(a.values, "eve")
+				}
+				both(a)
 			},
 			"advance": func(t *rapid.T) {
 				m.advance(m.now+rapid.Int64Range(0, 20).Draw(t, "ms"), rapid.Int64Range(0, 1000).Draw(t, "wall"))
@@ -174,7 +273,7 @@ func TestAgreesWithModel(t *testing.T) {
 				late.advance(now)
 			},
 			"commit":  func(t *rapid.T) { late.commit(rapid.IntRange(0, len(late.entries)).Draw(t, "entries")) },
-			"discard": func(t *rapid.T) { late.do(drawCommand(t, m.wall), (*kv.Draft).Discard) },
+			"discard": func(t *rapid.T) { late.do(batchOf(drawAction(t, m.wall)), (*kv.Draft).Discard) },
 			"restore": func(t *rapid.T) { restored = reload(t, restored) },
 			"scan": func(t *rapid.T) {
 				count := rapid.Int64Range(0, 300).Draw(t, "count")
@@ -212,10 +311,10 @@ func newLateLeader() *lateLeader {
 	return &lateLeader{leader: l, overlay: kv.NewOverlay(l.State)}
 }
 
-func (l *lateLeader) do(c Command, end func(*kv.Draft)) string {
+func (l *lateLeader) do(c Batch, end func(*kv.Draft)) string {
 	var r Reply
 	draft := l.overlay.Draft(l.Log)
-	l.runner.Run(draft, c.Append(nil), Clocks{Wall: l.Wall}, &r)
+	l.runner.Run(draft, &c, Clocks{Wall: l.Wall}, &r)
 	end(draft)
 	return show(&r)
 }
@@ -226,7 +325,7 @@ func (l *lateLeader) advance(to stamp) {
 		l.entries = append(l.entries, slices.Clone(l.overlay.Seal()))
 	}
 	l.stamp = to
-	l.runner.followWall(to.Log, to.Wall)
+	l.runner.call.advance(to.Log, to.Wall)
 }
 
 func (l *lateLeader) commit(entries int) {

@@ -5,37 +5,34 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// writeOnce records a refusal too: the client may have sent other copies, and one could succeed later.
-// A first attempt has none, unless its sender has given up on it, and then nobody hears of the refusal.
-func (x *Runner) writeOnce(d *kv.Draft, op Op, agreed int64, r *Reply) {
-	c := &x.command
-	made, fingerprint := c.Token.UnixMilli(), fingerprintOf(op[:len(op)-int(wire.Bit(c.First))])
-	switch first, found := d.Recall(c.Token); {
+// runOnce runs a batch unless its token has been seen, and records the reply. It does so even if nothing changed, since the
+// client may have sent other copies, and one of those could succeed later. A first attempt has no other copies, unless
+// its sender has given up on it, and then nobody hears its reply.
+func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
+	b := x.call.Batch
+	made, fingerprint := b.Token.UnixMilli(), b.fingerprint()
+	switch first, found := d.Recall(b.Token); {
 	case found:
-		repeatReply(first, fingerprint, c, r)
+		r.repeat(first, fingerprint)
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		r.Err = TokenTooOld
 	case made-kv.RetryWindowMillis > agreed:
 		r.Err = TokenTooNew
 	default:
-		whole := &x.whole // whatever r's Budget says, the record has all of the reply
-		x.write(d, c, whole)
-		record := kv.Record{Token: c.Token, Expiry: recordExpiry(d, made-agreed), Reply: x.encodeReply(fingerprint, whole)}
-		if len(c.Keys) > 0 {
-			record.Key, record.Slot = c.Keys[0], placement.Slot(c.Keys[0])
-		}
-		if d.Changes() || !c.First {
+		whole := &x.whole // The record does not depend on what the Budget of r allows.
+		x.run(whole)
+		if whole.Err == OK && (d.Changes() || !b.First) {
+			record := kv.Record{Token: b.Token, Slot: b.Slot, Expiry: recordExpiry(d, made-agreed), Key: x.call.original.key}
+			record.Reply = x.encodeRecord(fingerprint, whole)
 			d.Remember(record)
 		}
+		r.Err = whole.Err
+		r.Append(&whole.Values)
 		whole.Reset()
-		repeatReply(record.Reply, fingerprint, c, r)
 	}
 }
 
@@ -45,71 +42,54 @@ func recordExpiry(d *kv.Draft, aheadMillis int64) int64 {
 	return (kv.MillisUp(d.Now()) + max(0, aheadMillis) + kv.RetryWindowMillis + 999) / 1000 * 1000
 }
 
-// Timely reports whether the clock is near enough to op's token for that to run. Any clock will do without a token.
-func (op Op) Timely(clock int64) bool {
-	if !op.HasToken() {
-		return true
-	}
-	made := kv.Token(op[opHeaderBytes:]).UnixMilli()
-	return clock-kv.RetryWindowMillis <= made && made-kv.RetryWindowMillis <= clock
+// Timely reports whether a clock is near enough to the batch's token for that to run. Any clock will do without a token.
+func (b *Batch) Timely(clock int64) bool {
+	made := b.Token.UnixMilli()
+	return !b.HasToken() || clock-kv.RetryWindowMillis <= made && made-kv.RetryWindowMillis <= clock
 }
 
-// A fingerprint stands for an op in its retry record: its XXH64, a byte, and 192 bits of its SHA-256.
-//
-// Earlier builds had only the XXH64, for which anyone can find a second op, and then the reply's error. The byte in that place
-// is an error that they never recorded. So it tells their records from ours, and makes them answer UNCERTAIN from one of ours.
-type fingerprint [8 + 1 + 24]byte
+// A fingerprint stands for a batch in its retry record. It has 192 bits of the SHA-256 of the commands, with the record's
+// format in the middle of them, and then the slot and whether the batch is a transaction.
+type fingerprint [25 + 2 + 1]byte
 
-const formatAt, format = 8, byte(TokenTooOld)
+// Records from before 1.0 begin with eight bytes of a hash, and then a number below 16. They hashed
+// another encoding of the command, so they cannot show whether a repeat is the same command.
+const formatAt, recordFormat = 8, 16
 
-func fingerprintOf(op Op) (f fingerprint) {
-	sum := sha256.Sum256(op)
-	binary.LittleEndian.PutUint64(f[:], xxhash.Sum64(op))
-	f[formatAt] = format
-	copy(f[formatAt+1:], sum[:])
+func (b *Batch) fingerprint() (f fingerprint) {
+	sum := sha256.Sum256(b.args)
+	copy(f[:25], sum[:])
+	f[formatAt] = recordFormat
+	binary.BigEndian.PutUint16(f[25:], b.Slot)
+	f[27] = byte(wire.Bit(b.Transaction))
 	return f
 }
 
-// encodeReply gives what a retry record holds: the op's fingerprint, the error, the number, then the reply's one value
-// if it has any. A small one follows its length plus one, or 0 if absent; a large one is referred to.
-// The result is valid until the next command.
-func (x *Runner) encodeReply(f fingerprint, r *Reply) (record kv.Value) {
-	b := append(x.buffer[:0], f[:]...)
-	b = binary.AppendVarint(append(b, byte(r.Err)), r.Int)
-	if r.Len() > 0 {
-		record.Large = r.spans[0].large
-		if small, present := r.Value(0); !present {
-			b = append(b, 0)
-		} else if record.Large == nil {
-			b = append(binary.AppendUvarint(b, uint64(len(small))+1), small...)
-		}
+// encodeRecord returns what a retry record holds: the fingerprint, and then the reply if that fits.
+// The result is valid until the next batch.
+func (x *Runner) encodeRecord(f fingerprint, r *Reply) kv.Value {
+	original := kv.Value{Large: x.call.original.large}
+	stored, usesOriginal, fits := r.Store(append(x.record[:0], f[:]...), original.Bytes(), kv.RecordBytesMax)
+	x.record = stored
+	switch {
+	case !fits:
+		return kv.Value{Small: stored[:len(f)]}
+	case usesOriginal:
+		return kv.Value{Small: stored, Large: original.Large}
 	}
-	x.buffer, record.Small = b, b
-	return record
+	return kv.Value{Small: stored}
 }
 
-// repeatReply answers c from a record of its token. One that does not say what became of c is as good as forgotten.
-func repeatReply(record kv.Value, f fingerprint, c *Command, r *Reply) {
-	d := wire.NewDecoder(record.Small)
-	header := d.Take(uint64(len(f)) + 1)
-	if d.Err() != nil || header[formatAt] != format {
-		r.fail(TokenTooOld)
-		return
-	}
-	if !bytes.HasPrefix(header, f[:]) {
-		r.fail(TokenReused)
-		return
-	}
-	r.Err, r.Int = Error(header[len(f)]), d.Int()
-	hasValue := record.Large != nil || d.More()
-	if record.Large != nil {
-		r.add(kv.Value{Large: record.Large}, true)
-	} else if hasValue {
-		n := d.Uint()
-		r.Add(d.Take(max(n, 1)-1), n > 0)
-	}
-	needsValue := c.Previous && r.Err == OK
-	if d.Err() != nil || r.Err >= errorsEnd || needsValue && !hasValue {
-		r.fail(TokenTooOld)
+// repeat answers a batch from the record of its token. A record that cannot be read may be of this very batch,
+// so the answer then leaves open whether it ran.
+func (r *Reply) repeat(record kv.Value, f fingerprint) {
+	stored, same := bytes.CutPrefix(record.Small, f[:])
+	switch {
+	case len(record.Small) < len(f) || record.Small[formatAt] != recordFormat:
+		r.refuse(TokenTooOld)
+	case !same:
+		r.refuse(TokenReused)
+	case !r.Load(stored, kv.Value{Large: record.Large}.Bytes()):
+		r.refuse(ReplyForgotten)
 	}
 }

@@ -2,14 +2,15 @@ package command
 
 import (
 	"encoding/binary"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -23,58 +24,50 @@ func tokenAt(unixMilli int64, serial uint64) (t kv.Token) {
 	return t
 }
 
-func keys(names ...string) (all [][]byte) {
-	for _, name := range names {
-		all = append(all, []byte(name))
-	}
-	return all
-}
-
-func expect(t *testing.T, s *leader, c Command, want any) {
+func expect(t *testing.T, s *leader, c Batch, want any) {
 	t.Helper()
-	if e, ok := want.(Error); ok {
-		want = e.String()
-	}
-	if got := do(s, c); got != want {
-		t.Fatalf("got %q, want %q", got, want)
+	if got := do(s, c); got != fmt.Sprint(want) {
+		t.Fatalf("got %.200q, want %.200q", got, want)
 	}
 }
 
-func increment(token kv.Token) Command {
-	return Command{Verb: Incr, Keys: keys("n"), N: 1, Token: token}
+func increment(token kv.Token) Batch {
+	return once(token, cmd("incr", "n"))
 }
 
 func TestRepeatGetsFirstReply(t *testing.T) {
 	s := newLeader()
 	s.Advance(stamp{Agreed: today})
-	hold := func(who string, serial uint64) Command {
-		return Command{Verb: Set, Keys: keys("seat"), Values: keys(who), If: IfAbsent, Previous: true, Token: tokenAt(today, serial)}
+	hold := func(who string, serial uint64) Batch {
+		return once(tokenAt(today, serial), cmd("set", "seat", who, "nx", "get"))
 	}
 	do(s, hold("ann", 1))
-	expect(t, s, hold("bob", 2), "0 'ann'")
-	expect(t, s, Command{Verb: Delete, Keys: keys("seat")}, "1")
+	expect(t, s, hold("bob", 2), "'ann'")
+	expect(t, s, cmd("del", "seat"), "1")
 
 	s = reload(t, s)
-	expect(t, s, hold("ann", 1), "1 nil")
-	expect(t, s, hold("bob", 2), "0 'ann'")
+	expect(t, s, hold("ann", 1), "nil")
+	expect(t, s, hold("bob", 2), "'ann'")
 	expect(t, s, hold("eve", 2), TokenReused)
-	expect(t, s, Command{Verb: Get, Keys: keys("seat")}, "0 nil")
+	expect(t, s, cmd("get", "seat"), "nil")
 }
 
 func TestOnlyTheRefusalOfAFirstAttemptIsForgotten(t *testing.T) {
 	s := newLeader()
 	s.Advance(stamp{Agreed: today})
-	hold := func(who string, serial uint64, first bool) Command {
-		return Command{Verb: Set, Keys: keys("seat"), Values: keys(who), If: IfAbsent, Token: tokenAt(today, serial), First: first}
+	hold := func(who string, serial uint64, first bool) Batch {
+		b := once(tokenAt(today, serial), cmd("setnx", "seat", who))
+		b.First = first
+		return b
 	}
 	expect(t, s, hold("ann", 1, true), "1")
 	expect(t, s, hold("bob", 2, true), "0")
 	expect(t, s, hold("eve", 3, false), "0") // which has overtaken her first
-	expect(t, s, Command{Verb: Delete, Keys: keys("seat")}, "1")
+	expect(t, s, cmd("del", "seat"), "1")
 
 	expect(t, s, hold("ann", 1, false), "1")
 	expect(t, s, hold("eve", 3, true), "0")
-	expect(t, s, Command{Verb: Get, Keys: keys("seat")}, "0 nil")
+	expect(t, s, cmd("get", "seat"), "nil")
 	expect(t, s, hold("bob", 2, false), "1")
 }
 
@@ -157,13 +150,6 @@ func TestTokenNeverRunsTwiceWhateverClocksDo(t *testing.T) {
 	})
 }
 
-func TestOnlyAWriteWithATokenCanBeMarkedFirst(t *testing.T) {
-	c := increment(kv.Token{})
-	if c.First = true; new(Command).Decode(c.Append(nil)) {
-		t.Error("it was taken for well formed")
-	}
-}
-
 // withRecord returns a leader that remembers token by the given bytes.
 func withRecord(token kv.Token, reply []byte) *leader {
 	s := newLeader()
@@ -176,50 +162,49 @@ func withRecord(token kv.Token, reply []byte) *leader {
 	return s
 }
 
-func TestTwoCommandsWithOneXXH64DoNotPassForOne(t *testing.T) {
-	first := Command{Verb: Set, Keys: keys("k"), Values: keys("v"), Token: tokenAt(today, 1)}
-	for previous, value := range map[bool]string{false: "other\xf3\x71\x0e\x6e\xda\x15\xdb\x13", true: "other\xc7\x3e\x39\x0c\xb9\x45\x44\xc1"} {
-		twin := Command{Verb: Set, Keys: keys("k"), Values: keys(value), Previous: previous, Token: first.Token}
-		if xxhash.Sum64(twin.Append(nil)) != xxhash.Sum64(first.Append(nil)) {
-			t.Fatal("the encoding of an op has changed")
-		}
-		s := newLeader()
-		s.Advance(stamp{Agreed: today})
-		expect(t, s, first, "1")
-		expect(t, s, twin, TokenReused)
+func TestATokenPassesOnlyForTheBatchThatRan(t *testing.T) {
+	s, token := newLeader(), tokenAt(today, 1)
+	s.Advance(stamp{Agreed: today})
+	elsewhere := cmd("set", "k", "v")
+	elsewhere.Slot++
+	expect(t, s, once(token, cmd("set", "k", "v")), "OK")
+	for _, twin := range []Batch{
+		// These two once had the fingerprint of the first, when that was an XXH64.
+		cmd("set", "k", "other\xf3\x71\x0e\x6e\xda\x15\xdb\x13"), cmd("set", "k", "other\xc7\x3e\x39\x0c\xb9\x45\x44\xc1", "get"),
+		cmd("set", "k", "v", "get"), cmd("mset", "k", "v"), transaction(cmd("set", "k", "v")), elsewhere,
+	} {
+		expect(t, s, once(token, twin), TokenReused)
 	}
 }
 
 // Such a record cannot show that a command is the one that ran. Nor may the one that ran be told that it did not.
 func TestARecordOfAnEarlierBuildAnswersUncertain(t *testing.T) {
-	for _, value := range []string{"", "\x00", "\x41" + strings.Repeat("v", 0x40)} {
-		c := Command{Verb: Set, Keys: keys("k"), Values: keys("v"), Previous: value != "", Token: tokenAt(today, 1)}
-		old := append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(c.Append(nil))), "\x00\x02"+value...)
-		s := reload(t, withRecord(c.Token, old))
-		expect(t, s, c, TokenTooOld)
-		expect(t, s, Command{Verb: Get, Keys: keys("k")}, "0 nil")
-	}
-}
-
-func TestAnEarlierBuildWouldAnswerUncertainFromARecord(t *testing.T) {
-	s, c := newLeader(), increment(tokenAt(today, 1))
-	s.Advance(stamp{Agreed: today})
-	expect(t, s, c, "1")
-	record, _ := kv.NewOverlay(s.State).Draft(s.Now()).Recall(c.Token)
-	if binary.LittleEndian.Uint64(record.Small) != xxhash.Sum64(c.Append(nil)) || Error(record.Small[8]) != TokenTooOld {
-		t.Errorf("the record is %x", record.Small)
+	const xxh64, sha192 = "12345678", "123456789012345678901234"
+	for _, header := range []string{xxh64, xxh64 + "\x07" + sha192} {
+		for _, reply := range []string{"\x00\x02", "\x04\x00", "\x00\x02\x00", "\x00\x02\x41" + strings.Repeat("v", 0x40)} {
+			c := once(tokenAt(today, 1), cmd("set", "k", "v"))
+			s := reload(t, withRecord(c.Token, []byte(header+reply)))
+			expect(t, s, c, TokenTooOld)
+			c.First = true
+			expect(t, s, c, TokenTooOld)
+			expect(t, s, cmd("get", "k"), "nil")
+		}
 	}
 }
 
 func TestNoRecordGivesAReplyThatCannotBeShown(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := Command{Verb: Delete, Keys: keys("k"), Previous: rapid.Bool().Draw(t, "previous"), Token: tokenAt(today, 1)}
-		f := fingerprintOf(c.Append(nil))
-		record := append(f[:len(f)-rapid.SampledFrom([]int{0, 0, 1, 25, len(f)}).Draw(t, "cut")], rapid.SliceOfN(rapid.Byte(), 0, 6).Draw(t, "rest")...)
+		c := once(tokenAt(today, 1), cmd("getdel", "k"))
+		f := c.fingerprint()
+		record := append(f[:len(f)-rapid.SampledFrom([]int{0, 0, 1, 25, len(f)}).Draw(t, "cut")], rapid.SliceOfN(rapid.ByteMax(16), 0, 6).Draw(t, "rest")...)
 		var r Reply
-		withRecord(c.Token, record).Apply(c.Append(nil), &r)
-		if shown := show(&r); c.Previous && r.Err == OK && r.Len() != 1 {
-			t.Fatalf("the reply %q has no value", shown)
+		withRecord(c.Token, record).Apply(c, &r)
+		due := int64(wire.Bit(r.Err == OK))
+		for items := r.Cursor(); items.More(); {
+			due += items.Next().Children() - 1
+		}
+		if due != 0 {
+			t.Fatalf("the reply lacks %d values", due)
 		}
 	})
 }

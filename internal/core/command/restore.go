@@ -1,6 +1,11 @@
 package command
 
-import "github.com/harrowgate/tappet/internal/core/kv"
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/wire"
+)
 
 // A group's part in a restore goes one way, and only once:
 //
@@ -10,16 +15,45 @@ import "github.com/harrowgate/tappet/internal/core/kv"
 // sees part of a backup, and a restore's write cannot undo what a client did, however late it comes.
 // While the group is closed, a repeat of that write only does the same again. So it needs no retry record.
 
-// admit returns why the command may not run now, or OK.
-func admit(r kv.Restoration, c *Command) Error {
+// These are the commands of a restore, whose batches name their Backup.
+const (
+	// Close begins a restore or goes on with it, and replies with the highest Mark.
+	Close = "restore-close"
+	// Fill takes a key, a value and a life, any number of times. A life is 0 for no expiry, or else
+	// milliseconds from the Close, so that keys which are restored by separate commands still go together.
+	Fill = "restore-fill"
+	// Mark takes a number, and records that the restore has got that far.
+	Mark = "restore-mark"
+	// Spend takes two Unix milliseconds. From now on, no token runs that was made between them.
+	// It need not run alone, since no token runs until an Open has, and that does.
+	Spend = "restore-spend"
+	// Open ends a restore.
+	Open = "restore-open"
+)
+
+func init() {
+	const restores = Write | Internal
+	register(
+		Row{Name: Close, Arity: 1, Flags: restores | WholeGroup, Run: closeGroup},
+		Row{Name: Fill, Arity: -4, Flags: restores, Keys: KeyRange{1, -1, 3}, Run: fill},
+		Row{Name: Mark, Arity: 2, Flags: restores | WholeGroup, Run: mark},
+		Row{Name: Spend, Arity: 3, Flags: restores, Run: spend},
+		Row{Name: Open, Arity: 1, Flags: restores | WholeGroup, Run: openGroup},
+	)
+}
+
+// admit returns why the batch may not run now, or OK.
+func admit(r kv.Restoration, b *Batch) Error {
 	switch {
-	case c.Backup == 0 && r.Closed:
+	case b.Backup == 0 && r.Closed:
 		return Restoring
-	case c.Backup == 0:
+	case b.Backup == 0 && b.Writes() && b.flags&Internal != 0, b.Backup != 0 && b.HasToken():
+		return Malformed
+	case b.Backup == 0:
 		return OK
-	case c.Verb == Close && r.Backup == 0:
+	case b.is(Close) && r.Backup == 0:
 		return OK
-	case c.Backup != r.Backup:
+	case b.Backup != r.Backup:
 		return OtherBackup
 	case !r.Closed:
 		return Restored
@@ -27,27 +61,66 @@ func admit(r kv.Restoration, c *Command) Error {
 	return OK
 }
 
-// restore runs the verbs that only a restore has. A Spend need not run alone: no token runs until an Open has, and that does.
-func restore(d *kv.Draft, c *Command) (progress int64, _ Error) {
-	r := d.Restoration()
-	switch c.Verb {
-	case Close: // it checks that the group is empty in the step that closes it, so no write can come between
-		if r.Closed {
-			return r.Progress, OK
-		}
-		if d.Count() > 0 {
-			return 0, NotEmpty
-		}
-		d.SetRestoration(kv.Restoration{Backup: c.Backup, Closed: true, ClosedAt: kv.MillisUp(d.Now())})
-	case Mark:
-		r.Progress = max(r.Progress, c.N)
-		d.SetRestoration(r)
-	case Open:
-		r.Closed = false
-		d.SetRestoration(r)
-		d.Spend(0, c.N-1)
-	case Spend:
-		d.Spend(int64(c.Cursor), c.N)
+// closeGroup checks that the group is empty in the step that closes it, so no write can come between.
+func closeGroup(c *Call, _ [][]byte) error {
+	r := c.Restoration()
+	switch {
+	case r.Closed:
+	case c.countGroup() > 0:
+		c.Reply.Err = NotEmpty
+	default:
+		c.draft.SetRestoration(kv.Restoration{Backup: c.Batch.Backup, Closed: true, ClosedAt: kv.MillisUp(c.Now())})
 	}
-	return 0, OK
+	c.Reply.Int(r.Progress)
+	return nil
+}
+
+func fill(c *Call, args [][]byte) error {
+	if len(args)%3 != 1 {
+		return ErrArity(Fill)
+	}
+	for item := range slices.Chunk(args[1:], 3) {
+		life, ok := wire.ParseInt(item[2])
+		if !ok {
+			return ErrNotInteger
+		}
+		expiry := int64(kv.Never)
+		if life != 0 {
+			expiry = expiryAfter(c.Restoration().ClosedAt, life)
+		}
+		c.Put(item[0], item[1], expiry)
+	}
+	c.Reply.OK()
+	return nil
+}
+
+func mark(c *Call, args [][]byte) error {
+	progress, ok := wire.ParseInt(args[1])
+	if !ok {
+		return ErrNotInteger
+	}
+	r := c.Restoration()
+	r.Progress = max(r.Progress, progress)
+	c.draft.SetRestoration(r)
+	c.Reply.OK()
+	return nil
+}
+
+func spend(c *Call, args [][]byte) error {
+	from, fromOK := wire.ParseInt(args[1])
+	to, toOK := wire.ParseInt(args[2])
+	if !fromOK || !toOK {
+		return ErrNotInteger
+	}
+	c.draft.Spend(from, to)
+	c.Reply.OK()
+	return nil
+}
+
+func openGroup(c *Call, _ [][]byte) error {
+	r := c.Restoration()
+	r.Closed = false
+	c.draft.SetRestoration(r)
+	c.Reply.OK()
+	return nil
 }

@@ -2,13 +2,10 @@ package command
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/harrowgate/tappet/internal/wire"
 
@@ -17,95 +14,96 @@ import (
 
 const monday, tuesday kv.BackupID = 1, 2
 
-func restoreSeat(from kv.BackupID, key string) Command {
-	return Command{Verb: Set, Keys: keys(key), Values: keys("ann"), Expiry: AfterClose, N: 1000, Backup: from}
+func restoreSeat(from kv.BackupID, key string) Batch {
+	return restoring(from, cmd(Fill, key, "ann", 1000))
 }
 
 func TestClosedGroupRunsOnlyItsRestore(t *testing.T) {
 	s := newLeader()
 	s.Advance(stamp{Agreed: today})
 	expect(t, s, restoreSeat(monday, "a"), OtherBackup)
-	expect(t, s, Command{Verb: Open, Backup: monday}, OtherBackup)
-	expect(t, s, Command{Verb: Close, Backup: monday}, "0")
-	expect(t, s, restoreSeat(monday, "a"), "1")
-	expect(t, s, Command{Verb: Mark, N: 5, Backup: monday}, "0")
-	expect(t, s, Command{Verb: Mark, N: 3, Backup: monday}, "0")
+	expect(t, s, restoring(monday, cmd(Open)), OtherBackup)
+	expect(t, s, restoring(monday, cmd(Close)), "0")
+	expect(t, s, restoreSeat(monday, "a"), "OK")
+	expect(t, s, restoring(monday, cmd(Mark, 5)), "OK")
+	expect(t, s, restoring(monday, cmd(Mark, 3)), "OK")
 
 	s = reload(t, s)
 	before := s.Digest()
-	for _, c := range []Command{
-		{Verb: Get, Keys: keys("b")}, {Verb: Scan}, {Verb: Count}, {Verb: Freeze}, {Verb: Open},
-		{Verb: Delete, Keys: keys("a")}, increment(tokenAt(today, 1)),
+	for _, c := range []Batch{
+		cmd("get", "b"), cmd(Scan, 0, 0), cmd(Count), cmd(Freeze), cmd(Open),
+		cmd("del", "a"), increment(tokenAt(today, 1)),
 	} {
 		expect(t, s, c, Restoring)
 	}
-	for _, c := range []Command{{Verb: Close}, {Verb: Mark, N: 9}, {Verb: Open}, restoreSeat(0, "b")} {
+	for _, c := range []Batch{cmd(Close), cmd(Mark, 9), cmd(Open), restoreSeat(0, "b")} {
 		c.Backup = tuesday
 		expect(t, s, c, OtherBackup)
 	}
-	expect(t, s, Command{Verb: Close, Backup: monday}, "5")
+	expect(t, s, restoring(monday, cmd(Close)), "5")
 	if s.Digest() != before {
 		t.Fatal("the state changed")
 	}
-	expect(t, s, Command{Verb: Open, Backup: monday}, "0")
+	expect(t, s, restoring(monday, cmd(Open)), "OK")
 	expect(t, s, increment(tokenAt(today, 1)), "1")
 }
 
 func TestOnlyAnEmptyGroupCloses(t *testing.T) {
 	s := holdSeats(1)
-	expect(t, s, Command{Verb: Close, Backup: monday}, NotEmpty)
-	expect(t, s, Command{Verb: Count}, "1")
+	expect(t, s, restoring(monday, cmd(Close)), NotEmpty)
+	expect(t, s, cmd(Count), "1")
 	s.Advance(stamp{Log: time.Second})
-	expect(t, s, Command{Verb: Close, Backup: monday}, "0")
+	expect(t, s, restoring(monday, cmd(Close)), "0")
 }
 
 func TestNoLateCommandOfARestoreTouchesAnOpenGroup(t *testing.T) {
 	s := newLeader()
-	restore := []Command{{Verb: Close, Backup: monday}, restoreSeat(monday, "a"), {Verb: Mark, N: 1, Backup: monday}, {Verb: Open, Backup: monday}}
+	restore := []Batch{restoring(monday, cmd(Close)), restoreSeat(monday, "a"), restoring(monday, cmd(Mark, 1)), restoring(monday, cmd(Open))}
 	for _, c := range restore {
 		do(s, c)
 	}
-	expect(t, s, Command{Verb: Delete, Keys: keys("a")}, "1")
+	expect(t, s, cmd("del", "a"), "1")
 	s = reload(t, s)
 	for _, c := range restore {
 		expect(t, s, c, Restored)
 		c.Backup = tuesday
 		expect(t, s, c, OtherBackup)
 	}
-	expect(t, s, Command{Verb: Count}, "0")
+	expect(t, s, cmd(Count), "0")
 }
 
 func TestRestoredHoldsEndTogetherHoweverOftenTheyAreSent(t *testing.T) {
 	s := newLeader()
-	for i, c := range []Command{
-		{Verb: Close, Backup: monday}, restoreSeat(monday, "a"), {Verb: Close, Backup: monday},
-		restoreSeat(monday, "b"), restoreSeat(monday, "a"), {Verb: Open, Backup: monday},
+	for i, c := range []Batch{
+		restoring(monday, cmd(Close)), restoreSeat(monday, "a"), restoring(monday, cmd(Close)),
+		restoreSeat(monday, "b"), restoreSeat(monday, "a"), restoring(monday, cmd(Open)),
 	} {
 		s.Advance(stamp{Log: time.Minute + time.Duration(i)*100*time.Millisecond})
 		do(s, c)
 		s = reload(t, s)
 	}
 	s.Advance(stamp{Log: time.Minute + time.Second - 1})
-	expect(t, s, Command{Verb: Count}, "2")
+	expect(t, s, cmd(Count), "2")
 	s.Advance(stamp{Log: time.Minute + time.Second})
-	expect(t, s, Command{Verb: Count}, "0")
+	expect(t, s, cmd(Count), "0")
 }
 
 func TestOldTokensStayRefusedThroughASecondRestore(t *testing.T) {
 	s := newLeader()
-	do(s, Command{Verb: Close, Backup: monday})
-	do(s, Command{Verb: Spend, Cursor: uint64(today - 5), N: today, Backup: monday})
-	do(s, Command{Verb: Open, Backup: monday})
+	do(s, restoring(monday, cmd(Close)))
+	do(s, restoring(monday, cmd(Spend, today-5, today)))
+	do(s, restoring(monday, cmd(Open)))
 	if got, want := reload(t, s).Tokens(), (kv.Spans{{From: today - 5, To: today}}); !slices.Equal(got, want) {
 		t.Fatalf("tokens in %v, want %v", got, want)
 	}
 }
 
-func TestAnEarlierVersionsRestoreStillRefusesOldTokens(t *testing.T) {
+func TestARestoreRefusesTheTokensThatItHasSpent(t *testing.T) {
 	s := newLeader()
 	s.Advance(stamp{Agreed: today})
-	do(s, Command{Verb: Close, Backup: monday})
-	do(s, Command{Verb: Open, N: today, Backup: monday})
+	do(s, restoring(monday, cmd(Close)))
+	do(s, restoring(monday, cmd(Spend, 0, today-1)))
+	do(s, restoring(monday, cmd(Open)))
 	expect(t, s, increment(tokenAt(today-1, 1)), TokenTooOld)
 	expect(t, s, increment(tokenAt(today, 2)), "1")
 }
@@ -134,8 +132,9 @@ func TestSnapshotOfVersion4Loads(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Advance(stamp{Agreed: today})
-	expect(t, s, Command{Verb: Get, Keys: keys("a", "b")}, "0 'ann' 'bob'")
-	expect(t, s, Command{Verb: TTL, Keys: keys("b")}, "60000")
+	expect(t, s, cmd("get", "a"), "'ann'")
+	expect(t, s, cmd("get", "b"), "'bob'")
+	expect(t, s, cmd("pttl", "b"), "60000")
 	expect(t, s, increment(tokenAt(today, 1)), TokenTooOld)
 	expect(t, s, increment(tokenAt(today+1, 2)), "1")
 }
@@ -145,23 +144,23 @@ func TestSnapshotOfVersion1Loads(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expect(t, s, Command{Verb: Get, Keys: keys("a")}, "0 'ann'")
+	expect(t, s, cmd("get", "a"), "'ann'")
 }
 
 func TestSnapshotOfVersion2Loads(t *testing.T) {
 	long, token := bytes.Repeat([]byte("v"), 100_000), tokenAt(today, 1)
-	first := Command{Verb: Set, Keys: keys("a"), Values: keys("x"), If: IfAbsent, Previous: true, Token: token}
+	first := once(token, cmd("set", "a", "x", "nx", "get"))
 	series := func(key, value []byte) []byte {
 		record := append(wire.AppendBytes(nil, key), value...)
 		return append(append(wire.AppendUints(nil, uint64(len(record)), 0), record...), 0)
 	}
-	retry := binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(first.Append(nil)))
+	retry := []byte("an XXH64")
 	retry = append(wire.AppendUints(retry, 0, 0, uint64(len(long))+1), long...)
 	s, err := load(bytes.NewReader(slices.Concat([]byte{2}, make([]byte, 10), series([]byte("a"), long), series(token[:], retry))))
 	if err != nil {
 		t.Fatal(err)
 	}
 	s.Advance(stamp{Agreed: today})
-	expect(t, s, Command{Verb: Get, Keys: keys("a")}, "0 '"+string(long)+"'")
+	expect(t, s, cmd("get", "a"), "'"+string(long)+"'")
 	expect(t, s, first, TokenTooOld)
 }

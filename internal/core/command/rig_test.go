@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // A leader commits each write at once.
@@ -35,48 +37,97 @@ func (l *leader) Advance(to stamp) {
 	overlay.Stamp(to.Log)
 	l.State.Apply(overlay.Seal())
 	l.stamp = stamp{l.Now(), to.Wall, cmp.Or(to.Agreed, l.Agreed)}
-	l.runner.followWall(l.Now(), l.Wall)
+	l.runner.call.advance(l.Now(), l.Wall)
 }
 
-func (l *leader) Apply(op Op, r *Reply) {
+func (l *leader) Apply(b Batch, r *Reply) {
 	overlay := kv.NewOverlay(l.State)
 	draft := overlay.Draft(l.Now())
-	l.runner.Run(draft, op, Clocks{l.Wall, l.Agreed}, cmp.Or(r, &Reply{Budget: noBudget{}}))
+	l.runner.Run(draft, &b, Clocks{l.Wall, l.Agreed}, cmp.Or(r, &Reply{Values: reply.Values{Budget: noBudget{}}}))
 	draft.Admit()
 	l.logged += overlay.Open()
 	l.State.Apply(overlay.Seal())
 }
 
-func (l *leader) Read(op Op, now time.Duration, r *Reply) { l.runner.Read(l.State, op, now, r) }
+func (l *leader) Read(b Batch, now time.Duration, r *Reply) {
+	l.runner.Read(l.State, &b, now, l.Wall, r)
+}
 
 type noBudget struct{}
 
 func (noBudget) Spend(int) bool { return false }
 
-// do runs a command and shows its reply.
-func do(s *leader, c Command) string {
+func cmd(name string, args ...any) Batch {
+	var words []string
+	for _, arg := range args {
+		words = append(words, fmt.Sprint(arg))
+	}
+	return New(name, words...)
+}
+
+func once(token kv.Token, b Batch) Batch {
+	b.Token = token
+	return b
+}
+
+func restoring(backup kv.BackupID, b Batch) Batch {
+	b.Backup = backup
+	return b
+}
+
+// transaction joins commands, in the slot of the first.
+func transaction(commands ...Batch) Batch {
+	b := Batch{Transaction: true, Slot: commands[0].Slot}
+	for _, c := range commands {
+		for row, args := range c.Commands(new([][]byte)) {
+			b.Add(row, args)
+		}
+	}
+	return b
+}
+
+// do runs a batch and shows its reply.
+func do(s *leader, b Batch) string {
 	var r Reply
-	if op := c.Append(nil); op.Writes() {
-		s.Apply(op, &r)
+	if b.Writes() {
+		s.Apply(b, &r)
 	} else {
-		s.Read(op, s.Now(), &r)
+		s.Read(b, s.Now(), &r)
 	}
 	return show(&r)
 }
 
+// show panics unless the reply is exactly one value.
 func show(r *Reply) string {
 	if r.Err != OK {
 		return r.Err.String()
 	}
-	text := fmt.Sprint(r.Int)
-	for i := range r.Len() {
-		if value, present := r.Value(i); present {
-			text += " '" + string(value) + "'"
-		} else {
-			text += " nil"
-		}
+	items := r.Cursor()
+	text := showValue(&items)
+	if items.More() {
+		panic("the reply goes on after " + text)
 	}
 	return text
+}
+
+func showValue(items *reply.Cursor) string {
+	switch it := items.Next(); it.Kind {
+	case reply.Null, reply.NullArray:
+		return "nil"
+	case reply.Int:
+		return fmt.Sprint(it.Int)
+	case reply.Bulk:
+		return "'" + string(it.Bytes) + "'"
+	case reply.Status, reply.Error:
+		return string(it.Bytes)
+	case reply.Array:
+		var parts []string
+		for range it.Int {
+			parts = append(parts, showValue(items))
+		}
+		return "[" + strings.Join(parts, " ") + "]"
+	}
+	panic("the reply is cut short")
 }
 
 func snapshot(f *kv.Frozen) []byte {
@@ -96,7 +147,7 @@ func reload(t rapid.TB, s *leader) *leader {
 	if err != nil {
 		t.Fatal(err)
 	}
-	loaded.stamp, loaded.runner.wallToLog = s.stamp, s.runner.wallToLog
+	loaded.stamp, loaded.runner.call.wallToLog = s.stamp, s.runner.call.wallToLog
 	return loaded
 }
 
@@ -105,14 +156,16 @@ func covers(spans kv.Spans, made int64) bool {
 }
 
 func scanAll(s *leader, count int64, between func()) (keys []string) {
-	for r := (Reply{}); ; between() {
-		s.Read((&Command{Verb: Scan, Cursor: uint64(r.Int), N: count}).Append(nil), 0, &r)
-		for i := range r.Len() {
-			key, _ := r.Value(i)
-			keys = append(keys, string(key))
-		}
-		if r.Int == 0 {
-			return keys
+	for slot, position := int64(0), int64(0); slot >= 0; between() {
+		var r Reply
+		scan := cmd(Scan, position, count)
+		scan.Slot = uint16(slot)
+		s.Read(scan, 0, &r)
+		items := r.Cursor()
+		items.Next()
+		for slot, position = items.Next().Int, items.Next().Int; items.More(); items.Next() {
+			keys = append(keys, string(items.Next().Bytes))
 		}
 	}
+	return keys
 }

@@ -6,87 +6,107 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
-// A Runner runs one leader's commands. The zero value is ready.
-type Runner struct {
-	wall      int64
-	wallToLog int64 // log time less Unix time, in milliseconds; see followWall
+// WrittenBytesMax bounds the effects of one batch, which must fit in one log entry. It leaves room for all that the largest command can bring.
+const WrittenBytesMax = 9 << 20
 
-	// Reused by every command.
-	command Command
-	whole   Reply
-	buffer  []byte
+// A Runner runs one leader's batches. The zero value is ready.
+type Runner struct {
+	call Call
+
+	// Every batch reuses these.
+	args, keys [][]byte
+	whole      Reply
+	record     []byte
 }
 
 // Clocks are wall clocks as the leader knows them, in Unix milliseconds. They are never logged.
 type Clocks struct {
-	Wall   int64 // its own
-	Agreed int64 // a voter's that the others do not outvote, for judging a token
+	Wall   int64 // This is its own.
+	Agreed int64 // This is a voter's that the others do not outvote. Tokens are judged by it.
 }
 
-// A view is either what is committed, or a leader's draft. One command never sees both.
-type view interface {
-	Get(key []byte) (v kv.Value, expiry int64, present bool)
-	Restoration() kv.Restoration
-}
-
-// Read answers a command that does not write, from what is committed. The leader's log time, now,
+// Read answers a batch that does not write, from what is committed. The leader's log time, now,
 // only makes a TTL more exact: a key is gone when a committed entry says so, and not before.
-func (x *Runner) Read(s *kv.State, op Op, now time.Duration, r *Reply) {
-	switch c := &x.command; {
-	case !x.begin(s, op, r):
-	case c.Verb == Scan:
-		r.Int = int64(s.Scan(c.Cursor, c.N, func(key []byte) { r.Add(key, true) }))
-	case c.Verb == Count:
-		r.Int = int64(s.Count())
-	case c.Verb == Freeze:
-		r.Frozen = s.Freeze()
+func (x *Runner) Read(s *kv.State, b *Batch, now time.Duration, wall int64, r *Reply) {
+	x.call.state, x.call.draft = s, nil
+	x.call.advance(max(now, s.Now()), wall)
+	switch {
+	case b.Writes():
+		r.refuse(Malformed)
+	case !x.begin(s.Tx(b.Slot), b, r):
 	default:
-		read(s, c, max(now, s.Now()), r)
+		x.run(r)
 	}
 }
 
-// Run runs a write against a draft, or a read of the keys that it names.
-func (x *Runner) Run(d *kv.Draft, op Op, clocks Clocks, r *Reply) {
-	x.followWall(d.Now(), clocks.Wall)
-	switch c := &x.command; {
-	case !x.begin(d, op, r): // not remembered, so that a token can run once the group is open
-	case !op.Writes():
-		read(d, c, d.Now(), r)
-	case c.Token == kv.Token{}:
-		x.write(d, c, r)
+// Run runs a batch against a leader's draft.
+func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
+	x.call.state, x.call.draft = nil, d
+	x.call.advance(d.Now(), clocks.Wall)
+	switch {
+	case !x.begin(d.Tx(b.Slot), b, r): // This is not remembered, so that a token can run once a restore has finished.
+	case b.HasToken():
+		x.runOnce(d, clocks.Agreed, r)
 	default:
-		x.writeOnce(d, op, clocks.Agreed, r)
+		x.run(r)
 	}
 }
 
-// Keys returns those that op names, which are valid until the next call of any method.
-func (x *Runner) Keys(op Op) [][]byte {
-	if !x.command.Decode(op) {
-		return nil
-	}
-	return x.command.Keys
+// RunStateless answers a batch that looks at no data. It needs no leader.
+func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
+	x.call = Call{Batch: b, clock: clock{wall: wall}}
+	x.run(r)
 }
 
-// Shed lets go of the buffers that commands reuse, and of the ops that those point into.
-func (x *Runner) Shed() { x.command, x.whole, x.buffer = Command{}, Reply{}, nil }
-
-// begin decodes op, and reports whether it may run.
-func (x *Runner) begin(v view, op Op, r *Reply) bool {
-	if r.Reset(); x.command.Decode(op) {
-		r.Err = admit(v.Restoration(), &x.command)
+// begin reports whether the batch may run.
+func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
+	x.call.Tx, x.call.Batch, x.call.original.large = tx, b, nil
+	r.Reset()
+	if b.WellFormed() {
+		r.Err = admit(tx.Restoration(), b)
 	} else {
 		r.Err = Malformed
 	}
 	return r.Err == OK
 }
 
-// followWall keeps wallToLog still for as long as the clocks agree with it, so that one Unix time is one log
-// time. The wall clock is cut to milliseconds, so steady clocks show a lead of log time over it that wavers within one.
-// The true lead is at most that, so rounding up never shortens a hold.
-func (x *Runner) followWall(now time.Duration, wall int64) {
-	x.wall = max(wall, 0)
-	least, most := now.Milliseconds()-x.wall, kv.MillisUp(now)+1-x.wall
-	if x.wallToLog < least || x.wallToLog > most {
-		x.wallToLog = kv.MillisUp(now) - x.wall
+// run runs the batch's commands in order. One that fails leaves the others standing, but a batch that passes a limit changes nothing.
+func (x *Runner) run(r *Reply) {
+	c := &x.call
+	start := c.Savepoint()
+	if c.Batch.Transaction {
+		r.Array(len(c.Batch.rows))
+	}
+	for row, args := range c.Batch.Commands(&x.args) {
+		c.Run(row, args, r)
+		switch {
+		case r.Err != OK:
+			r.refuse(r.Err)
+		case r.TooLarge():
+			r.Reset()
+			r.Fail(string(errReplyTooLarge))
+		case c.Written() > WrittenBytesMax:
+			r.Reset()
+			r.Fail(string(errWritesTooMuch))
+		default:
+			continue
+		}
+		c.Rollback(start)
+		return
 	}
 }
+
+// Prefetch names the keys of a batch that is about to run.
+func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
+	for row, args := range b.Commands(&x.args) {
+		x.keys = row.AppendKeys(x.keys[:0], args)
+		for _, key := range x.keys {
+			if p.Fetch(s.Tx(b.Slot), key); p.Full() {
+				return
+			}
+		}
+	}
+}
+
+// Shed lets go of the buffers that batches reuse, and of the batches that those point into.
+func (x *Runner) Shed() { *x = Runner{call: Call{clock: x.call.clock}} }

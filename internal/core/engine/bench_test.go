@@ -83,7 +83,7 @@ func newCell(groups int) *cell {
 
 func (m *cellMember) Save(s *Snapshot) {} // it never ends, so there is no other
 
-func (c *cell) turn(requests int, next func() *command.Command) {
+func (c *cell) turn(requests int, next func() [][]byte) {
 	c.now += cellTurn
 	for _, m := range c.members {
 		m.outbox, m.sent = m.sent, m.outbox
@@ -106,9 +106,11 @@ func (c *cell) turn(requests int, next func() *command.Command) {
 		if len(c.requests) == 0 {
 			c.requests = append(c.requests, &group.Request{Caller: c})
 		}
-		r, command := c.requests[len(c.requests)-1], next()
+		r, args := c.requests[len(c.requests)-1], next()
 		c.requests = c.requests[:len(c.requests)-1]
-		r.Slot, r.Session, r.Op = placement.Slot(command.Keys[0]), c.dice.Uint64(), command.Append(r.Op[:0])
+		r.Batch, r.Session = r.Emptied(), c.dice.Uint64()
+		r.Slot = placement.Slot(args[1])
+		r.Add(command.Lookup(args[0]), args)
 		r.Group = c.plan.GroupOf(r.Slot)
 		c.members[c.plan.Groups[r.Group].Leader-1].engine.Submit(r)
 	}
@@ -124,8 +126,8 @@ func BenchmarkCell(b *testing.B) {
 		b.Run(fmt.Sprint(readsOfTen, "0% reads"), func(b *testing.B) {
 			c := newCell(60)
 			key, value := make([]byte, 2), make([]byte, 64)
-			read, write := &command.Command{Verb: command.Get, Keys: [][]byte{key}}, &command.Command{Verb: command.Set, Keys: [][]byte{key}, Values: [][]byte{value}}
-			next := func() *command.Command {
+			read, write := [][]byte{[]byte("get"), key}, [][]byte{[]byte("set"), key, value}
+			next := func() [][]byte {
 				if binary.BigEndian.PutUint16(key, uint16(c.dice.IntN(1000))); c.dice.IntN(10) < readsOfTen {
 					return read
 				}

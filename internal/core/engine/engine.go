@@ -200,13 +200,13 @@ func (e *Engine) Submit(requests ...*group.Request) {
 func (e *Engine) submit(req *group.Request) {
 	h := e.touch(req.Group)
 	// Nodes themselves ask for the map, and SCAN and its like ask each replica and follow no redirection.
-	if h != nil && h.id != placement.Meta && !req.Op.WholeGroup() {
+	if h != nil && h.id != placement.Meta && !req.WholeGroup() {
 		e.policy.Requested(h.Replica().Leader())
 	}
 	switch {
 	case h == nil:
 		req.Answer(group.Moved, 0)
-	case e.backedUp() && h.Replica().Leads() && req.Op.Writes():
+	case e.backedUp() && h.Replica().Leads() && req.Writes():
 		req.Answer(e.refusal(), 0)
 	default:
 		h.Submit(req)

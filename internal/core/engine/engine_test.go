@@ -13,8 +13,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
-func (s *shelf) submit(id placement.GroupID, verb command.Verb) *group.Request {
-	req := &group.Request{Group: id, Op: (&command.Command{Verb: verb, Keys: [][]byte{{1}}}).Append(nil), Caller: make(group.Signal, 1)}
+func (s *shelf) submit(id placement.GroupID, name string) *group.Request {
+	req := &group.Request{Group: id, Batch: command.New(name, "k"), Caller: make(group.Signal, 1)}
 	s.engine.Submit(req)
 	return req
 }
@@ -53,7 +53,7 @@ func TestAnOlderMapAndAGroupBeyondTheMapAreIgnored(t *testing.T) {
 	s := newShelf(t)
 	e, old := s.engine, s.engine.Map
 	e.SetMap(old.Next())
-	if e.SetMap(old); e.Map == old || s.submit(2, command.Get).Outcome != group.Moved {
+	if e.SetMap(old); e.Map == old || s.submit(2, "get").Outcome != group.Moved {
 		t.Error("it went back, or has a third group")
 	}
 }
@@ -61,8 +61,8 @@ func TestAnOlderMapAndAGroupBeyondTheMapAreIgnored(t *testing.T) {
 func TestANodeWhoseDiskIsFarBehindRefusesOnlyTheWritesThatItWouldLog(t *testing.T) {
 	leader, follower := newShelf(t), newSwitchboard()
 	leader.engine.unsyncedBytes, follower.engine.unsyncedBytes = unsyncedBytesMax+1, unsyncedBytesMax+1
-	read, elsewhere := leader.submit(1, command.Get), follower.submit(0, command.Incr)
-	got := []group.Outcome{leader.submit(1, command.Incr).Outcome, read.Outcome, elsewhere.Outcome}
+	read, elsewhere := leader.submit(1, "get"), follower.submit(0, "incr")
+	got := []group.Outcome{leader.submit(1, "incr").Outcome, read.Outcome, elsewhere.Outcome}
 	if !slices.Equal(got, []group.Outcome{group.Busy, 0, 0}) {
 		t.Errorf("the outcomes are %v", got)
 	}
@@ -76,7 +76,7 @@ func TestANodeWhoseDiskHangsFarBehindIsNotBusy(t *testing.T) {
 	s := newShelf(t)
 	s.engine.unsyncedBytes = unsyncedBytesMax + 1
 	s.engine.Begin(Time{Monotonic: s.engine.NextTick() + hungAfter})
-	if got := s.submit(1, command.Incr).Outcome; got != group.Unavailable {
+	if got := s.submit(1, "incr").Outcome; got != group.Unavailable {
 		t.Errorf("the outcome is %v", got)
 	}
 }
@@ -89,7 +89,7 @@ func TestAReplicaRetiresOnlyInATurnWithNoInputAndAnswersAllThatItHolds(t *testin
 	e.SetMap(next)
 	without := membership.Config{Term: 1, Index: 9, Voters: []membership.ID{2, 3}, Target: membership.Target{Epoch: 2, Nodes: next.Groups[0].Members}}
 	e.Begin(Time{Monotonic: e.NextTick()})
-	waiting := s.submit(0, command.Get)
+	waiting := s.submit(0, "get")
 	_ = e.Receive(2, frameOf(consensus.Message{Kind: consensus.Report, From: 2, To: 1, Config: &without}))
 	if len(e.touched) != 1 {
 		t.Errorf("it is to be flushed %d times", len(e.touched))

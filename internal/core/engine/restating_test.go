@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 )
 
@@ -24,10 +24,10 @@ func TestWhatIsWrittenDuringASnapshotIsNotRestatedInOneBatch(t *testing.T) {
 	s := &scales{shelf: newShelf(t)}
 	e := s.engine
 	e.World = s
-	set := (&command.Command{Verb: command.Set, Keys: [][]byte{{1}}, Values: [][]byte{make([]byte, 1<<20)}}).Append(nil)
+	set := commandtest.Batch("set", "k", make([]byte, 1<<20))
 	turn := func() {
 		e.Begin(Time{Monotonic: e.NextTick()})
-		e.Submit(&group.Request{Group: 1, Op: set, Caller: make(group.Signal, 1)})
+		e.Submit(&group.Request{Group: 1, Batch: set, Caller: make(group.Signal, 1)})
 		e.Flush()
 		s.sync(s.appended)
 	}

@@ -87,8 +87,8 @@ func TestNothingIsDeletedUntilWhatReplacesItIsSynced(t *testing.T) {
 func TestASyncAnswersWhatWaitedForItAndNoMore(t *testing.T) {
 	s := newShelf(t)
 	write := func() (*group.Request, uint64) {
-		incr := command.Command{Verb: command.Incr, Keys: [][]byte{{1}}}
-		req := &group.Request{Group: 1, Op: incr.Append(nil), Caller: make(group.Signal, 1)}
+		incr := commandtest.Batch("incrby", "k", 0)
+		req := &group.Request{Group: 1, Batch: incr, Caller: make(group.Signal, 1)}
 		s.engine.Submit(req)
 		s.engine.Flush()
 		return req, s.appended
@@ -163,8 +163,8 @@ func TestPaddingCountsAsLog(t *testing.T) {
 	s := newShelf(t)
 	s.engine.BlockBytes = 4096
 	before := s.engine.logDebt
-	incr := command.Command{Verb: command.Incr, Keys: [][]byte{{1}}}
-	s.engine.Submit(&group.Request{Group: 1, Op: incr.Append(nil), Caller: make(group.Signal, 1)})
+	incr := commandtest.Batch("incrby", "k", 0)
+	s.engine.Submit(&group.Request{Group: 1, Batch: incr, Caller: make(group.Signal, 1)})
 	s.engine.Flush()
 	s.engine.Synced(s.appended, time.Millisecond)
 	if grown := s.engine.logDebt - before; grown != 4096 {
@@ -200,8 +200,8 @@ func TestAtThePeakTheLogIsShorterThanTheState(t *testing.T) {
 			e.Saved(m.saved, true)
 			m.saved = nil
 		}
-		set := command.Command{Verb: command.Set, Keys: [][]byte{{byte(tick / groups % keysEach)}}, Values: [][]byte{make([]byte, valueBytes)}}
-		e.Submit(&group.Request{Group: placement.GroupID(tick % groups), Op: set.Append(nil), Caller: make(group.Signal, 1)})
+		set := commandtest.Batch("set", []byte{byte(tick / groups % keysEach)}, make([]byte, valueBytes))
+		e.Submit(&group.Request{Group: placement.GroupID(tick % groups), Batch: set, Caller: make(group.Signal, 1)})
 		e.Flush()
 		m.sync(m.appended)
 	}
@@ -212,8 +212,8 @@ func TestAtThePeakTheLogIsShorterThanTheState(t *testing.T) {
 }
 
 func (s *shelf) set(id placement.GroupID, bytes int) {
-	set := command.Command{Verb: command.Set, Keys: [][]byte{{1}}, Values: [][]byte{make([]byte, bytes)}}
-	req := &group.Request{Group: id, Op: set.Append(nil), Caller: make(group.Signal, 1)}
+	set := commandtest.Batch("set", "k", make([]byte, bytes))
+	req := &group.Request{Group: id, Batch: set, Caller: make(group.Signal, 1)}
 	s.engine.Submit(req)
 	s.engine.Flush()
 	s.sync(s.appended)
@@ -238,7 +238,7 @@ func TestANodeIsFullAtItsLimitOrWhenItsProcessIsShort(t *testing.T) {
 func TestWhatAFollowerHasAppliedCountsSoon(t *testing.T) {
 	s := newShelf(t)
 	e := s.engine
-	commandtest.Run(e.Group(1).State(), (&command.Command{Verb: command.Incr, Keys: [][]byte{{1}}}).Append(nil), 0, new(command.Reply))
+	commandtest.Run(e.Group(1).State(), commandtest.Batch("incrby", "k", 0), 0, new(command.Reply))
 	for range measureTicks {
 		e.ticks++
 		e.tickStorage()

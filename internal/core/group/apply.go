@@ -3,6 +3,7 @@ package group
 import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A store is a group's state. Four fifths of what a node applies is as a
@@ -44,7 +45,7 @@ func (g *Group) State() *kv.State {
 
 // Logged returns the last value that the log gives a key which is never deleted, whether or not that is committed.
 func (g *Group) Logged(key string) []byte {
-	applied, _, _ := g.State().Get([]byte(key))
+	applied, _, _ := g.State().Tx(placement.Slot([]byte(key))).Get([]byte(key))
 	value := applied.Bytes()
 	for _, entry := range g.replica.Unapplied().All() {
 		for e := range kv.Effects(entry) {

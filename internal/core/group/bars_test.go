@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // refuse has the engine turn a request away before the group sees it.
@@ -18,7 +20,7 @@ func (r *rig) refuse(slot uint16) *Request {
 func TestABarStandsUntilItsErrorWasSeen(t *testing.T) {
 	r := newRig(t, false)
 	p := &r.pipelines[0]
-	refused := r.refuse(0)
+	refused := r.refuse(slotOfK)
 	p.Lift()
 	r.ended(Busy, r.get())
 	p.Replied(refused)
@@ -34,7 +36,7 @@ func TestABarIsForOneSlotOfOneConnection(t *testing.T) {
 	r := newRig(t, false)
 	r.refuse(1)
 	r.session = 1
-	r.refuse(0)
+	r.refuse(slotOfK)
 	r.session = 0
 	r.ended(0, r.get())
 }
@@ -42,7 +44,7 @@ func TestABarIsForOneSlotOfOneConnection(t *testing.T) {
 func TestALiftedBarHoldsForWhatWasSentBefore(t *testing.T) {
 	r := newRig(t, false)
 	r.elect()
-	refused, before := r.refuse(0), r.add(1)
+	refused, before := r.refuse(slotOfK), r.add(1)
 	r.seen(refused)
 	after := r.add(10)
 	r.acknowledge()
@@ -53,9 +55,9 @@ func TestALiftedBarHoldsForWhatWasSentBefore(t *testing.T) {
 
 func TestEachErrorOfASlotMustBeSeen(t *testing.T) {
 	r := newRig(t, false)
-	first := r.refuse(0)
+	first := r.refuse(slotOfK)
 	r.pipelines[0].Replied(first)
-	second := r.refuse(0)
+	second := r.refuse(slotOfK)
 	r.pipelines[0].Lift()
 	r.ended(Busy, r.get())
 	r.seen(second)
@@ -69,11 +71,11 @@ func (noBudget) Spend(int) bool { return false }
 func TestNothingRunsBehindAReplyThatSaysToTryAgain(t *testing.T) {
 	for _, ahead := range []bool{false, true} {
 		r := newRig(t, false)
-		r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2*command.FreeReplyBytes)}})
+		r.submit(commandtest.Batch("set", "k", make([]byte, 2*reply.FreeBytes)))
 		if !ahead {
 			r.commit()
 		}
-		read := &Request{Op: (&command.Command{Verb: command.Get, Keys: [][]byte{[]byte("k")}}).Append(nil), Caller: make(Signal, 1)}
+		read := &Request{Batch: commandtest.Batch("get", "k"), Caller: make(Signal, 1)}
 		read.Reply.Budget = noBudget{}
 		r.pipelines[0].Add(read)
 		r.Submit(read)
@@ -81,7 +83,7 @@ func TestNothingRunsBehindAReplyThatSaysToTryAgain(t *testing.T) {
 	}
 
 	r := newRig(t, false)
-	r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.submit(commandtest.Restoring(1, commandtest.Batch(command.Close)))
 	r.commit()
 	r.get()
 	r.ended(Busy, r.add(1))

@@ -15,15 +15,15 @@ type wallClocks struct {
 	readAt time.Duration
 }
 
-// clocksFor returns an agreed time that suits op's token, if any clock that may be right does.
-func (g *Group) clocksFor(op command.Op) command.Clocks {
+// clocksFor returns an agreed time that suits the request's token, if any clock that may be right does.
+func (g *Group) clocksFor(req *Request) command.Clocks {
 	c, now := &g.reign.clocks, g.host.Now()
 	if c.readAt != now || c.Wall == 0 {
 		*c = wallClocks{command.Clocks{Wall: g.host.Health(g.host.Self()).Wall}, now}
 	}
-	if op.HasToken() && (c.Agreed == 0 || !op.Timely(c.Agreed)) {
+	if req.HasToken() && (c.Agreed == 0 || !req.Timely(c.Agreed)) {
 		clocks := g.credibleClocks()
-		c.Agreed = clocks[max(0, slices.IndexFunc(clocks, op.Timely))]
+		c.Agreed = clocks[max(0, slices.IndexFunc(clocks, req.Timely))]
 	}
 	return c.Clocks
 }
@@ -86,7 +86,7 @@ func (m machine) Remember(ages consensus.Memo) {
 
 // noteToken is for a request that is about to be answered.
 func (g *Group) noteToken(req *Request, outcome Outcome) {
-	if g.reign == nil || outcome != Done || !req.Op.HasToken() {
+	if g.reign == nil || outcome != Done || !req.HasToken() {
 		return
 	}
 	run, now := &g.refusals, g.host.Now()

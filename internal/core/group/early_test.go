@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
@@ -34,7 +35,7 @@ func TestRequestsShareTheWaitForASlowLeadersFirstEntry(t *testing.T) {
 	r.ended(0, read, write)
 	r.acknowledge()
 	r.found(read, "1")
-	r.expect(write.Reply.Int == 11, "the write has outcome %d, and was told %d", write.Outcome, write.Reply.Int)
+	r.expect(write.Reply.First().Int == 11, "the write has outcome %d, and was told %d", write.Outcome, write.Reply.First().Int)
 }
 
 func TestOnlyAnEntryAfterItAnswersAnEarlyRead(t *testing.T) {
@@ -57,7 +58,7 @@ func TestAnEarlyWriteThatIsOverwrittenIsSentOn(t *testing.T) {
 
 func TestSomeRequestsWaitForTheFirstCommit(t *testing.T) {
 	r, _ := slowRig(t, true)
-	count := r.submit(command.Command{Verb: command.Count})
+	count := r.submit(commandtest.Batch(command.Count))
 	r.Flush()
 	r.expect(r.waiting.head == count, "a command about the whole group has run on the overlay")
 
@@ -84,7 +85,7 @@ func (r *rig) waits(req *Request, why string) {
 
 func TestALeaderWaitsIfItCannotInheritAllOfItsLog(t *testing.T) {
 	r := newRig(t, false)
-	r.succeed(r.submit(command.Command{Verb: command.Close, Backup: 1}))
+	r.succeed(r.submit(commandtest.Restoring(1, commandtest.Batch(command.Close))))
 	write := r.add(1)
 	r.waits(write, "the log closes the group")
 	r.resend()
@@ -94,13 +95,13 @@ func TestALeaderWaitsIfItCannotInheritAllOfItsLog(t *testing.T) {
 
 	// The record refers to the old value, and the new one comes after it in the entry.
 	r = newRig(t, false)
-	r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2000)}})
+	r.submit(commandtest.Batch("set", "k", make([]byte, 2000)))
 	r.commit()
-	r.succeed(r.submit(command.Command{Verb: command.Set, Values: [][]byte{[]byte("1")}, Previous: true, Token: kv.Token{15: 1}}))
+	r.succeed(r.submit(commandtest.Once(kv.Token{15: 1}, commandtest.Batch("set", "k", "1", "get"))))
 	r.waits(r.get(), "a record in the log has a large value")
 
 	r = newRig(t, false)
-	r.succeed(r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, overlayBytesMax)}}))
+	r.succeed(r.submit(commandtest.Batch("set", "k", make([]byte, overlayBytesMax))))
 	r.waits(r.get(), "the log is too long for an overlay")
 	allocations := testing.AllocsPerRun(100, func() { r.reignsEarly() })
 	r.expect(allocations == 0, "it reads its log again in each turn")
@@ -109,7 +110,7 @@ func TestALeaderWaitsIfItCannotInheritAllOfItsLog(t *testing.T) {
 func TestOnlyASlowLeaderThatMayCommitRunsRequestsEarly(t *testing.T) {
 	r := newRig(t, false)
 	r.succeed()
-	r.waits(r.submit(command.Command{Verb: command.Count}), "no overlay shows the whole group")
+	r.waits(r.submit(commandtest.Batch(command.Count)), "no overlay shows the whole group")
 
 	r = newRig(t, false)
 	r.elect()
@@ -131,7 +132,7 @@ func TestOnlyASlowLeaderThatMayCommitRunsRequestsEarly(t *testing.T) {
 
 // No leader of the three commits anything until the last does.
 func TestATokenRunsOnceThroughTwoEarlyReigns(t *testing.T) {
-	r, once := newRig(t, false), command.Command{Verb: command.Incr, N: 10, Token: kv.Token{15: 1}}
+	r, once := newRig(t, false), commandtest.Once(kv.Token{15: 1}, commandtest.Batch("incrby", "k", 10))
 	r.succeed(r.submit(once))
 	repeat, write := r.submit(once), r.add(1)
 	r.succeed(repeat, write)
@@ -142,13 +143,13 @@ func TestATokenRunsOnceThroughTwoEarlyReigns(t *testing.T) {
 	r.resend()
 	r.acknowledge()
 	r.found(read, "11")
-	r.expect(repeat.Outcome == Done && repeat.Reply.Int == 10, "the repeat has outcome %d, and was told %d", repeat.Outcome, repeat.Reply.Int)
+	r.expect(repeat.Outcome == Done && repeat.Reply.First().Int == 10, "the repeat has outcome %d, and was told %d", repeat.Outcome, repeat.Reply.First().Int)
 }
 
 func TestAnEarlyReignGoesOnFromTheTimeThatItInherits(t *testing.T) {
 	r := newRig(t, false)
 	r.now += time.Minute
-	r.succeed(r.submit(command.Command{Verb: command.Set, Values: [][]byte{[]byte("ann")}, Expiry: command.After, N: 100}))
+	r.succeed(r.submit(commandtest.Batch("set", "k", "ann", "px", 100)))
 	first := r.get()
 	r.Flush()
 	r.now += 99 * time.Millisecond

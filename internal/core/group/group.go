@@ -100,23 +100,21 @@ func (g *Group) Submit(req *Request) {
 // Prefetch names the keys of a request that is about to be submitted.
 func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
 	if g.reign != nil {
-		for _, key := range g.reign.runner.Keys(req.Op) {
-			p.Add(g.state, key)
-		}
+		g.reign.runner.Prefetch(g.state, &req.Batch, p)
 	}
 }
 
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
-	return req.Op.Writes() || g.reign.latest[streamOf(req)] != nil || !g.replica.Current()
+	return req.Writes() || g.reign.latest[streamOf(req)] != nil || !g.replica.Current()
 }
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
 	if !g.replica.Current() {
-		return !req.Op.WholeGroup()
+		return !req.WholeGroup()
 	}
-	return g.reign.overlay.Empty() || !g.reign.alone && !(req.Op.WholeGroup() && g.ahead(req))
+	return g.reign.overlay.Empty() || !g.reign.alone && !(req.WholeGroup() && g.ahead(req))
 }
 
 func (g *Group) serve(req *Request) {
@@ -125,7 +123,7 @@ func (g *Group) serve(req *Request) {
 		return
 	}
 	g.reign.alone = false
-	if req.Op.Writes() || g.ahead(req) && !req.Op.WholeGroup() {
+	if req.Writes() || g.ahead(req) && !req.WholeGroup() {
 		g.decide(req)
 	} else {
 		g.read(req)

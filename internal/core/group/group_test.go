@@ -62,7 +62,7 @@ func TestAWriteThatTimedOutLendsItsReplyToNobody(t *testing.T) {
 	r.Flush()
 	r.acknowledge()
 	r.found(later, "1")
-	r.expect(next.Reply.Int == 11, "the next write was told %d", next.Reply.Int)
+	r.expect(next.Reply.First().Int == 11, "the next write was told %d", next.Reply.First().Int)
 }
 
 func TestAReadWaitsForTheLatestWriteOfItsStream(t *testing.T) {
@@ -95,7 +95,7 @@ func TestARequestDoesNotOvertakeOneThatWaitedForTheLeader(t *testing.T) {
 	r.add(10)
 	r.Flush()
 	r.acknowledge()
-	r.expect(first.Reply.Int == 1, "the first was told %d", first.Reply.Int)
+	r.expect(first.Reply.First().Int == 1, "the first was told %d", first.Reply.First().Int)
 }
 
 func TestAWaitingRequestIsServedInTheTurnOfTheFirstCommit(t *testing.T) {
@@ -177,7 +177,7 @@ func TestTheUnansweredAreBounded(t *testing.T) {
 
 func TestAnIdleLeaderMakesOneEntryWhenAHoldIsDue(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(command.Command{Verb: command.Set, Values: [][]byte{{1}}, Expiry: command.After, N: 1000})
+	r.submit(commandtest.Batch("set", "k", "k", "px", 1000))
 	r.Flush()
 	r.acknowledge()
 	r.tick()
@@ -207,7 +207,7 @@ func TestClocksBefore1970AndEmptyEntriesLeaveTheTimeAlone(t *testing.T) {
 func TestAClockThatWasNeverHeardOutvotesNobody(t *testing.T) {
 	r := newRig(t, false)
 	r.walls = [5]int64{0, 1000, 1 << 24, 0}
-	write := r.submit(command.Command{Verb: command.Incr, Token: kv.Token{2: 1}})
+	write := r.submit(commandtest.Once(kv.Token{2: 1}, commandtest.Batch("incrby", "k", 0)))
 	r.Flush()
 	r.acknowledge()
 	r.expect(write.Outcome == Done && write.Reply.Err == command.OK, "it got %v", write.Reply.Err)
@@ -218,23 +218,26 @@ func TestEachTokenOfOneTurnGoesByItsOwnClock(t *testing.T) {
 	r.walls = [5]int64{0, 1 << 24, 2 << 24, 0}
 	var writes []*Request
 	for i, time := range []byte{1, 2, 3, 1} {
-		writes = append(writes, r.submit(command.Command{Verb: command.Incr, N: 1, Token: kv.Token{2: time, 15: byte(i)}}))
+		writes = append(writes, r.submit(commandtest.Once(kv.Token{2: time, 15: byte(i)}, commandtest.Batch("incr", "k"))))
 	}
 	r.Flush()
 	r.acknowledge()
-	for i, want := range []command.Reply{{Int: 1}, {Int: 2}, {Err: command.TokenTooNew}, {Int: 3}} {
+	for i, want := range []struct {
+		Int int64
+		Err command.Error
+	}{{Int: 1}, {Int: 2}, {Err: command.TokenTooNew}, {Int: 3}} {
 		got := writes[i].Reply
-		r.expect(got.Int == want.Int && got.Err == want.Err, "write %d got %d, %v", i, got.Int, got.Err)
+		r.expect(got.First().Int == want.Int && got.Err == want.Err, "write %d got %d, %v", i, got.First().Int, got.Err)
 	}
 	r.expect(r.Status().TokensRefused == 1, "it counted %d refusals", r.Status().TokensRefused)
 }
 
 func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 10<<10)}})
+	r.submit(commandtest.Batch("set", "k", make([]byte, 10<<10)))
 	r.Flush()
 	big := r.acknowledgement()
-	r.submit(command.Command{Verb: command.Expire})
+	r.submit(commandtest.Batch("pexpire", "k", 3600_000))
 	r.Flush()
 	r.acknowledge()
 	r.tick()
@@ -251,13 +254,13 @@ func TestTheLogIsKeptWhileItIsCheaperToSendThanTheState(t *testing.T) {
 func TestAStartAppliesNoEntryTwice(t *testing.T) {
 	r := newRig(t, false)
 	for range 2 {
-		r.submit(command.Command{Verb: command.Set, Values: [][]byte{{1}}, Expiry: command.After, N: 5000})
+		r.submit(commandtest.Batch("set", "k", "k", "px", 5000))
 		r.commit()
 	}
 	r.add(1) // its record has the commit index
 	r.Flush()
 	stored := Load(r.replay[7], kv.New())
-	commandtest.Run(stored.State, (&command.Command{Verb: command.Delete, Keys: [][]byte{[]byte("k")}}).Append(nil), 0, new(command.Reply))
+	commandtest.Run(stored.State, commandtest.Batch("del", "k"), 0, new(command.Reply))
 	r.Group = New(r, stored, plan)
 	r.expect(r.Status().Applied == 3 && r.Status().Keys == 0, "a start left it at %+v", r.Status())
 }

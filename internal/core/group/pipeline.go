@@ -137,7 +137,7 @@ func (req *Request) turnedAway() bool {
 	case Moved, Unavailable, CutOff, Busy, TooLarge:
 		return true
 	case Done:
-		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Op.Writes()
+		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Writes()
 	}
 	return false
 }

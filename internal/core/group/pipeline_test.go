@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
@@ -84,7 +84,7 @@ func TestNoRequestPassesOneThatWillBeSentAgain(t *testing.T) {
 		},
 		"a full overlay refuses a write, and serves the read behind it": func(r *rig) (first, second *Request) {
 			for r.session = 1; r.reign.overlay.Memory() <= overlayBytesMax; {
-				r.submit(command.Command{Verb: command.Set, Values: [][]byte{[]byte(strings.Repeat("x", 1<<20))}})
+				r.submit(commandtest.Batch("set", "k", strings.Repeat("x", 1<<20)))
 			}
 			r.session = 0
 			first, second = r.add(1), r.get()

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
@@ -26,7 +26,7 @@ func TestRecordsGiveTheirMemoryBackWithinAboutAMinute(t *testing.T) {
 	for n, end := uint64(0), r.now+burst; r.now < end; turn() {
 		for range perSecond * consensus.TickInterval / time.Second {
 			n++
-			c := command.Command{Verb: command.Incr, N: 1}
+			c := commandtest.Batch("incr", "k")
 			binary.BigEndian.PutUint64(c.Token[:], uint64(r.walls[1])<<16)
 			binary.BigEndian.PutUint64(c.Token[8:], n)
 			r.submit(c)

@@ -13,14 +13,13 @@ import (
 // within 2 s, which leaves time for the next tick, and for a long turn before it.
 const Deadline = 1800 * time.Millisecond
 
-// A Request is one client operation on its way through a group.
+// A Request is a batch of commands on its way through a group.
 type Request struct {
 	Group placement.GroupID
-	Slot  uint16
+	command.Batch
 	// Session names the connection. One session's requests on one slot take
 	// effect in the order in which they were submitted.
 	Session uint64
-	Op      command.Op
 	Caller  Caller
 
 	Outcome Outcome

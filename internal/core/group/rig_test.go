@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
@@ -17,6 +18,8 @@ import (
 )
 
 var plan = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: 1, Epoch: 1}
+
+var slotOfK = placement.Slot([]byte("k"))
 
 // A rig is the host of one group on node 1, with a disk that syncs at once. The test plays node 2, and node 3 is silent.
 type rig struct {
@@ -158,18 +161,16 @@ func (r *rig) confirmation() consensus.Message {
 func (r *rig) confirm() { r.hear(r.confirmation()) }
 
 // submit does not end the turn. All requests are of one stream, unless the test changes the session.
-func (r *rig) submit(c command.Command) *Request {
-	if !(command.Op{byte(c.Verb)}).WholeGroup() {
-		c.Keys = [][]byte{[]byte("k")}
-	}
-	req := &Request{Session: r.session, Op: c.Append(nil), Caller: make(Signal, 2)}
+func (r *rig) submit(c command.Batch) *Request {
+	c.Slot = slotOfK
+	req := &Request{Session: r.session, Batch: c, Caller: make(Signal, 2)}
 	r.pipelines[r.session].Add(req)
 	r.Submit(req)
 	return req
 }
 
-func (r *rig) add(n int64) *Request { return r.submit(command.Command{Verb: command.Incr, N: n}) }
-func (r *rig) get() *Request        { return r.submit(command.Command{Verb: command.Get}) }
+func (r *rig) add(n int64) *Request { return r.submit(commandtest.Batch("incrby", "k", n)) }
+func (r *rig) get() *Request        { return r.submit(commandtest.Batch("get", "k")) }
 
 // seen has the client read these replies before it sends more.
 func (r *rig) seen(requests ...*Request) {
@@ -190,7 +191,7 @@ func (r *rig) ended(outcome Outcome, requests ...*Request) {
 func (r *rig) found(read *Request, want string) {
 	r.t.Helper()
 	r.ended(Done, read)
-	got, _ := read.Reply.Value(0)
+	got := read.Reply.First().Bytes
 	r.expect(string(got) == want, "it read %q, not %q", got, want)
 }
 

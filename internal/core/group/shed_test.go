@@ -2,6 +2,7 @@ package group
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -17,7 +18,7 @@ func heapBytes() int {
 
 func TestAnIdleGroupKeepsNothingOfItsLastWrite(t *testing.T) {
 	const groups, groupBytesMax = 32, 32 << 10
-	for name, write := range map[string]command.Command{
+	for name, write := range map[string]command.Batch{
 		"large":  manyTimes(7, 1<<20),
 		"medium": manyTimes(3, 100<<10),
 		"wide":   manyTimes(1000, 1),
@@ -26,7 +27,7 @@ func TestAnIdleGroupKeepsNothingOfItsLastWrite(t *testing.T) {
 		rigs := make([]*rig, groups)
 		for i := range rigs {
 			r := newRig(t, false)
-			req := &Request{Op: write.Append(nil), Caller: make(Signal, 1)}
+			req := &Request{Batch: write, Caller: make(Signal, 1)}
 			r.Submit(req)
 			r.commit()
 			r.ended(Done, req)
@@ -41,11 +42,6 @@ func TestAnIdleGroupKeepsNothingOfItsLastWrite(t *testing.T) {
 }
 
 // manyTimes sets one key so often, and then leaves it empty.
-func manyTimes(times, bytes int) command.Command {
-	c, value := command.Command{Verb: command.Set}, make([]byte, bytes)
-	for range times {
-		c.Keys, c.Values = append(c.Keys, []byte("k")), append(c.Values, value)
-	}
-	c.Keys, c.Values = append(c.Keys, []byte("k")), append(c.Values, nil)
-	return c
+func manyTimes(times, bytes int) command.Batch {
+	return command.New("mset", append(slices.Repeat([][]byte{[]byte("k"), make([]byte, bytes)}, times), []byte("k"), nil)...)
 }

@@ -81,7 +81,7 @@ func (g *Group) answer(req *Request, outcome Outcome) {
 	g.unanswered--
 	if outcome == Done {
 		g.counts.Ops++
-		g.counts.Reads += wire.Bit(!req.Op.Writes())
+		g.counts.Reads += wire.Bit(!req.Writes())
 	}
 	req.Answer(outcome, g.replica.Leader())
 }

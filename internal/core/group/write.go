@@ -23,18 +23,18 @@ const (
 func (g *Group) decide(req *Request) {
 	reign := g.reign
 	// More could only pile up, in the memory of every replica that is well.
-	if g.replica.Stalled() || req.Op.Writes() && reign.overlay.Memory() > overlayBytesMax {
+	if g.replica.Stalled() || req.Writes() && reign.overlay.Memory() > overlayBytesMax {
 		g.answer(req, g.backedUp())
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())
-	reign.runner.Run(draft, req.Op, g.clocksFor(req.Op), &req.Reply)
+	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	if g.lacksRoomFor(draft) {
 		draft.Discard()
 		g.answer(req, Full)
 		return
 	}
-	if draft.Adds() && g.host.TooLarge(len(req.Op)) { // a repeat that is answered from its record adds nothing
+	if draft.Adds() && g.host.TooLarge(draft.Tx(req.Slot).Written()) { // a repeat that is answered from its record adds nothing
 		draft.Discard()
 		g.answer(req, TooLarge)
 		return
@@ -48,13 +48,13 @@ func (g *Group) decide(req *Request) {
 	switch {
 	case reign.overlay.Open() > 0:
 		req.round = noRound
-	case g.replica.Leased() && !req.Op.Writes(): // a minority answers no write, not even with a refusal
+	case g.replica.Leased() && !req.Writes(): // a minority answers no write, not even with a refusal
 		req.round = 0
 	default:
 		req.round = g.replica.NextRound()
 	}
 	g.decided.push(req)
-	reign.latest[streamOf(req)], reign.alone = req, req.Op.WholeGroup()
+	reign.latest[streamOf(req)], reign.alone = req, req.WholeGroup()
 	if reign.overlay.Open() >= entryBytesMax {
 		g.propose()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -16,7 +17,7 @@ func (r *rig) commit() {
 }
 
 func (r *rig) remove(token byte) *Request {
-	return r.submit(command.Command{Verb: command.Delete, Token: kv.Token{15: token}})
+	return r.submit(commandtest.Once(kv.Token{15: token}, commandtest.Batch("del", "k")))
 }
 
 func TestARefusalWithNoTokenCostsARoundAndNoEntry(t *testing.T) {
@@ -38,7 +39,7 @@ func TestALeaseStandsForTheRoundButNotForTheEntriesBefore(t *testing.T) {
 	r.commit()
 	r.add(1)
 	r.Flush()
-	read.Op, read.Outcome = (&command.Command{Verb: command.Get, Keys: [][]byte{[]byte("k")}}).Append(nil), 0
+	read.Batch, read.Outcome = commandtest.Batch("get", "k"), 0
 	r.Submit(read)
 	r.Flush()
 	r.ended(0, read)
@@ -51,7 +52,7 @@ func TestALeaseAnswersNoRefusal(t *testing.T) {
 	r.get()
 	r.Flush()
 	r.confirm()
-	refusal := r.submit(command.Command{Verb: command.Delete, Keys: [][]byte{[]byte("absent")}})
+	refusal := r.submit(commandtest.Batch("del", "absent"))
 	r.Flush()
 	r.ended(0, refusal)
 	r.confirm()
@@ -81,7 +82,7 @@ func TestARefusalIsAnsweredWithTheWriteThatFollowedIt(t *testing.T) {
 
 func TestARefusalThatTimesOutIsCertain(t *testing.T) {
 	r := newRig(t, false)
-	write, refused := r.add(1), r.submit(command.Command{Verb: command.Delete, If: command.IfEqual})
+	write, refused := r.add(1), r.submit(commandtest.Batch("delifeq", "k", ""))
 	r.now += Deadline
 	r.tick()
 	r.ended(Uncertain, write)
@@ -90,9 +91,9 @@ func TestARefusalThatTimesOutIsCertain(t *testing.T) {
 
 func TestACommandAboutTheWholeGroupRunsAlone(t *testing.T) {
 	r := newRig(t, false)
-	closing := command.Command{Verb: command.Close, Backup: 1}
+	closing := commandtest.Restoring(1, commandtest.Batch(command.Close))
 	r.add(1)
-	count, early := r.submit(command.Command{Verb: command.Count}), r.submit(closing)
+	count, early := r.submit(commandtest.Batch(command.Count)), r.submit(closing)
 	r.remove(0)
 	closed, late := r.submit(closing), r.add(1)
 	for range 3 {
@@ -100,13 +101,13 @@ func TestACommandAboutTheWholeGroupRunsAlone(t *testing.T) {
 	}
 	r.confirm()
 	r.ended(Done, count, early, closed, late)
-	r.expect(count.Reply.Int == 1 && early.Reply.Err == command.NotEmpty, "they missed an uncommitted key")
+	r.expect(count.Reply.First().Int == 1 && early.Reply.Err == command.NotEmpty, "they missed an uncommitted key")
 	r.expect(closed.Reply.Err == command.OK && late.Reply.Err == command.Restoring, "a write got past an uncommitted Close")
 }
 
 func TestAFullNodeDiscardsAWriteWhole(t *testing.T) {
 	r := newRig(t, false)
-	once := command.Command{Verb: command.Incr, N: 10, Token: kv.Token{15: 1}}
+	once := commandtest.Once(kv.Token{15: 1}, commandtest.Batch("incrby", "k", 10))
 	r.add(1)
 	r.expect(r.Bytes() > 0, "the overlay takes no memory")
 	r.full = true
@@ -115,13 +116,13 @@ func TestAFullNodeDiscardsAWriteWhole(t *testing.T) {
 	next, again := r.add(100), r.submit(once)
 	r.commit()
 	r.ended(Full, refused)
-	r.expect(next.Reply.Int == 101 && again.Reply.Int == 111, "they were told %d and %d", next.Reply.Int, again.Reply.Int)
+	r.expect(next.Reply.First().Int == 101 && again.Reply.First().Int == 111, "they were told %d and %d", next.Reply.First().Int, again.Reply.First().Int)
 }
 
 // Were they to count for more, a restore would need more memory than its data.
 func TestUncommittedEffectsCountForWhatTheyWillTake(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(command.Command{Verb: command.Incr, Token: kv.Token{15: 1}})
+	r.submit(commandtest.Once(kv.Token{15: 1}, commandtest.Batch("incrby", "k", 0)))
 	before := r.Bytes()
 	r.commit()
 	r.expect(before == r.Bytes(), "they counted for %d bytes, and take %d", before, r.Bytes())
@@ -143,10 +144,10 @@ func TestAFullNodeKeepsOnlySoManyRetryRecords(t *testing.T) {
 
 func TestALateWriteOfARestoreDoesNotPassAnUncommittedOpen(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.submit(commandtest.Restoring(1, commandtest.Batch(command.Close)))
 	r.commit()
-	r.submit(command.Command{Verb: command.Open, Backup: 1})
-	req := &Request{Op: (&command.Command{Verb: command.Set, Backup: 1, Keys: [][]byte{{1}}, Values: [][]byte{{1}}}).Append(nil), Caller: make(Signal, 1)}
+	r.submit(commandtest.Restoring(1, commandtest.Batch(command.Open)))
+	req := &Request{Batch: commandtest.Restoring(1, commandtest.Batch("set", "k", "k")), Caller: make(Signal, 1)}
 	r.Submit(req)
 	r.commit()
 	r.confirm()
@@ -155,16 +156,16 @@ func TestALateWriteOfARestoreDoesNotPassAnUncommittedOpen(t *testing.T) {
 
 func TestALateMarkDoesNotCloseAGroupAgain(t *testing.T) {
 	r := newRig(t, false)
-	r.submit(command.Command{Verb: command.Close, Backup: 1})
+	r.submit(commandtest.Restoring(1, commandtest.Batch(command.Close)))
 	r.commit()
 	for _, n := range []int64{5, 3} {
-		r.Submit(&Request{Op: (&command.Command{Verb: command.Mark, Backup: 1, N: n}).Append(nil), Caller: make(Signal, 1)})
+		r.Submit(&Request{Batch: commandtest.Restoring(1, commandtest.Batch(command.Mark, n)), Caller: make(Signal, 1)})
 	}
 	r.commit()
 	r.commit()
 	r.expect(r.State().Restoration().Progress == 5, "its progress went back")
-	for _, verb := range []command.Verb{command.Open, command.Mark} {
-		r.Submit(&Request{Op: (&command.Command{Verb: verb, Backup: 1}).Append(nil), Caller: make(Signal, 1)})
+	for _, step := range []command.Batch{commandtest.Batch(command.Open), commandtest.Batch(command.Mark, 0)} {
+		r.Submit(&Request{Batch: commandtest.Restoring(1, step), Caller: make(Signal, 1)})
 	}
 	r.now += time.Millisecond
 	r.commit()
@@ -175,7 +176,7 @@ func TestALateMarkDoesNotCloseAGroupAgain(t *testing.T) {
 // The overlay has nothing that a count could miss, and could not answer one.
 func TestACountBehindARefusalReadsWhatIsCommitted(t *testing.T) {
 	r := newRig(t, false)
-	refused, count := r.remove(0), r.submit(command.Command{Verb: command.Count})
+	refused, count := r.remove(0), r.submit(commandtest.Batch(command.Count))
 	r.Flush()
 	r.confirm()
 	r.ended(Done, refused, count)
@@ -189,7 +190,7 @@ func TestReadsDoNotWaitForTheWritesOfOtherStreamsOrOnesThatAreAnswered(t *testin
 	r.session = 2
 	r.add(1)
 	r.session = 0
-	read, count := r.get(), r.submit(command.Command{Verb: command.Count})
+	read, count := r.get(), r.submit(commandtest.Batch(command.Count))
 	r.Flush()
 	r.confirm()
 	r.found(read, "1")
@@ -199,7 +200,7 @@ func TestReadsDoNotWaitForTheWritesOfOtherStreamsOrOnesThatAreAnswered(t *testin
 
 func TestEntriesAndTheOverlayAreBounded(t *testing.T) {
 	r := newRig(t, false)
-	set := command.Command{Verb: command.Set, Values: [][]byte{make([]byte, entryBytesMax)}}
+	set := commandtest.Batch("set", "k", make([]byte, entryBytesMax))
 	for range overlayBytesMax / entryBytesMax {
 		r.ended(0, r.submit(set))
 		r.expect(r.reign.overlay.Open() == 0, "a full entry was left open")
@@ -239,7 +240,7 @@ func TestARepeatIsNotAnsweredFromARecordThatIsNeverCommitted(t *testing.T) {
 	next := r.add(10)
 	r.remove(1)
 	r.commit()
-	r.expect(next.Reply.Int == 10 && r.Status().Keys == 0, "the old overlay outlived its term: %d, %+v", next.Reply.Int, r.Status())
+	r.expect(next.Reply.First().Int == 10 && r.Status().Keys == 0, "the old overlay outlived its term: %d, %+v", next.Reply.First().Int, r.Status())
 }
 
 // To be sent to the node that it came from, a client would spin. To run it now could put it after a later one.
@@ -260,7 +261,7 @@ func TestAGroupDoesNotCloseOverAWriteOfAnotherStream(t *testing.T) {
 	r := newRig(t, false)
 	r.add(1)
 	r.session = 2
-	closing := r.submit(command.Command{Verb: command.Close, Backup: 1})
+	closing := r.submit(commandtest.Restoring(1, commandtest.Batch(command.Close)))
 	r.commit()
 	r.confirm()
 	r.expect(closing.Outcome == Done && closing.Reply.Err == command.NotEmpty, "it got %d, %v", closing.Outcome, closing.Reply.Err)
@@ -289,7 +290,7 @@ func TestALeaderIsBusyOnlyWhileItCommits(t *testing.T) {
 func TestAWriteThatIsTooLargeIsRefusedUnlessItIsARepeat(t *testing.T) {
 	r := newRig(t, false)
 	set := func(token byte) *Request {
-		return r.submit(command.Command{Verb: command.Set, Values: [][]byte{make([]byte, 2000)}, Token: kv.Token{15: token}})
+		return r.submit(commandtest.Once(kv.Token{15: token}, commandtest.Batch("set", "k", make([]byte, 2000))))
 	}
 	first := set(1)
 	r.thin = true

@@ -26,6 +26,23 @@ func (tx Tx) Scan(position uint32, count int, found func(key []byte, t Type)) (n
 	return tx.scan(position, &budget, found)
 }
 
+// ScanOnward is Scan, but goes on through the later slots. The slot that it returns is -1 after the last.
+func (tx Tx) ScanOnward(position uint32, count int, found func(key []byte, t Type)) (slot int, next uint32) {
+	budget := newScanBudget(count)
+	for each := range tx.Slots(tx.slot) {
+		if each.slot != tx.slot {
+			position = 0
+		}
+		if budget.spent() {
+			return int(each.slot), 0
+		}
+		if next = each.scan(position, &budget, found); next != 0 {
+			return int(each.slot), next
+		}
+	}
+	return -1, 0
+}
+
 // A scanBudget is what a Scan has left.
 type scanBudget struct{ keys, bytes, expired int }
 

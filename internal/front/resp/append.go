@@ -3,7 +3,6 @@ package resp
 import "strconv"
 
 // A Version is the protocol that a connection speaks: 2, until HELLO says 3.
-// Only nulls, maps and text for people differ between the two.
 type Version uint8
 
 const (
@@ -69,7 +68,7 @@ func appendNumber(b []byte, kind byte, n int64) []byte {
 
 // appendLine blanks line breaks, with which a client whose words are quoted in
 // an error could otherwise forge a second reply.
-func appendLine(b []byte, kind byte, s string) []byte {
+func appendLine[S string | []byte](b []byte, kind byte, s S) []byte {
 	b = append(b, kind)
 	for i := range len(s) {
 		c := s[i]

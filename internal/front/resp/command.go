@@ -6,6 +6,8 @@ package resp
 import (
 	"bytes"
 	"strconv"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // Limits on one command.
@@ -103,28 +105,8 @@ func parseHeader(in []byte) (n int64, length int, ok bool) {
 	return 0, 0, false
 }
 
-// ParseInt parses a 64-bit integer as strictly as Redis does: no plus sign,
-// spaces or leading zeros.
-func ParseInt(b []byte) (int64, bool) {
-	digits, negative := b, len(b) > 0 && b[0] == '-'
-	if negative {
-		digits = b[1:]
-	}
-	if len(digits) == 0 || len(digits) > 19 || digits[0] == '0' && len(b) > 1 {
-		return 0, false
-	}
-	var n uint64 // 19 digits cannot overflow it
-	for _, c := range digits {
-		if c < '0' || c > '9' {
-			return 0, false
-		}
-		n = n*10 + uint64(c-'0')
-	}
-	if negative {
-		return -int64(n), n <= 1<<63
-	}
-	return int64(n), n < 1<<63
-}
+// ParseInt parses an integer as strictly as Redis does.
+func ParseInt(b []byte) (int64, bool) { return wire.ParseInt(b) }
 
 // parseInline parses a command as a person types it: words on one line, which
 // may be quoted.

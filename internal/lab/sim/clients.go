@@ -3,7 +3,6 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/harrowgate/tappet/history"
@@ -30,8 +29,8 @@ func newClients() clients {
 type call struct {
 	history.Op
 	group    int
-	encoded  command.Op
-	first    command.Op // if not nil, what is sent while no attempt is in doubt
+	batch    command.Batch
+	marked   bool // Its attempts are marked as the first, while none is in doubt.
 	token    bool
 	made     time.Duration // by its token
 	patience time.Duration // for each attempt
@@ -79,43 +78,22 @@ type attempt struct {
 	answered, ended bool
 }
 
-var (
-	verbs      = [...]command.Verb{history.Get: command.Get, history.Set: command.Set, history.Del: command.Delete, history.Incr: command.Incr, history.Expire: command.Expire}
-	conditions = [...]command.Condition{
-		history.IfAbsent: command.IfAbsent, history.IfPresent: command.IfPresent, history.IfEquals: command.IfEqual, history.IfDiffers: command.IfDiffers,
-	}
-)
-
 // newCall makes a call that is tried once. The history's Client numbers it.
 func (s *simulation) newCall(group int, op history.Op, token bool) *call {
 	s.calls++
 	s.pending++
 	op.Client, op.Call = s.calls, int64(s.now)
-	cmd := command.Command{Verb: verbs[op.Kind], If: conditions[op.If], Expect: []byte(op.Expect), N: op.By}
-	for i, key := range op.Keys {
-		if cmd.Keys = append(cmd.Keys, []byte(key)); op.Kind == history.Set {
-			cmd.Values = append(cmd.Values, []byte(op.Values[i]))
-		}
-	}
-	if op.TTL > 0 {
-		cmd.Expiry, cmd.N = command.After, op.TTL.Milliseconds()
-	}
-	var made time.Duration
+	c := &call{Op: op, group: group, batch: batchOf(op), token: token, patience: 10 * sec}
 	if token {
-		made = s.tokenTime()
-		binary.BigEndian.PutUint64(cmd.Token[:], uint64(epoch+made.Milliseconds())<<16)
-		binary.BigEndian.PutUint64(cmd.Token[8:], uint64(s.calls))
+		c.made = s.tokenTime()
+		binary.BigEndian.PutUint64(c.batch.Token[:], uint64(epoch+c.made.Milliseconds())<<16)
+		binary.BigEndian.PutUint64(c.batch.Token[8:], uint64(s.calls))
 	}
-	return &call{Op: op, group: group, encoded: cmd.Append(nil), token: token, made: made, patience: 10 * sec}
+	return c
 }
 
 // markFirst marks the call's attempts until one is in doubt. The front would let no echo of them in.
-func (c *call) markFirst() {
-	var cmd command.Command
-	cmd.Decode(c.encoded)
-	cmd.First = true
-	c.first = cmd.Append(nil)
-}
+func (c *call) markFirst() { c.marked = true }
 
 // try sends calls down one new connection, in order.
 func (s *simulation) try(m *machine, calls ...*call) {
@@ -127,9 +105,9 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	conn := new(connection)
 	for _, c := range calls {
 		a := &attempt{call: c, to: m, conn: conn}
-		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Op: c.encoded, Caller: a}
-		if c.first != nil && !c.doubtful {
-			a.Request.Op = c.first
+		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Batch: c.batch, Caller: a}
+		if c.marked && !c.doubtful {
+			a.First = true
 		}
 		conn.Add(&a.Request)
 		conn.sent = append(conn.sent, a)
@@ -148,7 +126,7 @@ func (s *simulation) echo(c *call, m *machine) *attempt {
 		return nil // then no copy was left
 	}
 	a := &attempt{call: c, to: m, conn: new(connection), ended: true}
-	a.Request = group.Request{Group: placement.GroupID(c.group), Op: c.encoded, Caller: a}
+	a.Request = group.Request{Group: placement.GroupID(c.group), Batch: c.batch, Caller: a}
 	c.attempts, c.doubtful = c.attempts+1, true
 	a.arrive()
 	return a
@@ -178,7 +156,7 @@ func (a *attempt) Answered(*group.Request) {
 		s.violated("a request was answered twice: %v", a.call)
 	}
 	a.answered = true
-	s.witness([]byte{byte(outcome), byte(a.Reply.Int)})
+	s.witness([]byte{byte(outcome), byte(a.Reply.First().Kind), byte(a.Reply.First().Int)})
 	s.auditOrder(a.conn)
 	switch outcome {
 	case group.Done:
@@ -203,7 +181,7 @@ func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	c := a.call
 	a.ended, c.answer = true, answer
 	if answer == group.Done && a.Reply.Err == command.OK {
-		s.end(c, c.read(&a.Reply))
+		s.end(c, s.read(c, &a.Reply))
 		return
 	}
 	if answer == group.Done && a.Reply.Err != command.TokenTooOld && a.Reply.Err != command.TokenTooNew {
@@ -227,21 +205,6 @@ func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	default:
 		s.end(c, history.Failed)
 	}
-}
-
-func (c *call) read(r *command.Reply) history.Outcome {
-	switch {
-	case c.Kind == history.Get:
-		for i := range r.Len() {
-			value, present := r.Value(i)
-			c.Saw = append(c.Saw, history.Value{Text: string(value), Present: present})
-		}
-	case c.Kind == history.Incr:
-		c.Saw = []history.Value{history.Some(strconv.FormatInt(r.Int, 10))}
-	case c.If != history.Always && r.Int == 0:
-		return history.Refused
-	}
-	return history.OK
 }
 
 func (s *simulation) end(c *call, outcome history.Outcome) {

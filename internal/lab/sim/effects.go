@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -33,7 +33,7 @@ type stored struct {
 
 // expectWrite is called in the order in which a node is given its requests.
 func (s *simulation) expectWrite(req *group.Request, c *call) {
-	if l := &s.ledgers[req.Group]; req.Op.Writes() {
+	if l := &s.ledgers[req.Group]; req.Writes() {
 		l.sent = append(l.sent, sentWrite{req, c})
 	}
 }
@@ -41,7 +41,7 @@ func (s *simulation) expectWrite(req *group.Request, c *call) {
 func (e *effects) takeKeysFrom(state *kv.State) {
 	e.keys = map[string]stored{}
 	for item := range state.All() {
-		_, expiry, _ := state.Get(item.Key)
+		_, expiry, _ := state.Tx(item.Slot).Get(item.Key)
 		e.keys[string(item.Key)] = stored{string(item.Value), expiry}
 	}
 }
@@ -84,48 +84,42 @@ func matches(got, want kv.Effect) bool {
 	return got.Kind == want.Kind && got.N == want.N && string(got.Key) == string(want.Key) && string(got.Value) == string(want.Value)
 }
 
-// effectsOf runs a write on the ledger's keys. It knows only what the simulator's clients and controllers send.
+// effectsOf runs a write on the ledger's keys. It goes by what the client meant, and shares nothing with package command.
 func (s *simulation) effectsOf(l *ledger, w sentWrite, now time.Duration) (all []kv.Effect) {
-	var c command.Command
-	if c.Decode(w.Request.Op); l.keys == nil {
+	if l.keys == nil {
 		return nil
 	}
 	if w.token {
-		if l.tokens[c.Token] {
+		if l.tokens[w.Token] {
 			s.violated("a token ran twice: %v", w.call)
 		}
-		l.tokens[c.Token] = true
-		all = append(all, kv.Effect{Kind: kv.Remember, Key: c.Token[:], Value: binary.BigEndian.AppendUint16(nil, placement.Slot(c.Keys[0]))})
+		l.tokens[w.Token] = true
+		all = append(all, kv.Effect{Kind: kv.Remember, Key: w.Token[:], Value: binary.BigEndian.AppendUint16(nil, placement.Slot([]byte(w.Keys[0])))})
 	}
-	get := func(key []byte) (stored, bool) {
-		if old := l.keys[string(key)]; old.expiry > now.Milliseconds() {
-			return old, true
-		}
-		return stored{expiry: kv.Never}, false
-	}
-	for _, key := range c.Keys {
-		old, present := get(key)
-		equal := present && old.value == string(c.Expect)
-		if c.If == command.IfAbsent && present || c.If == command.IfPresent && !present || c.If == command.IfEqual && !equal || c.If == command.IfDiffers && equal {
+	for i, key := range w.Keys {
+		old, present := l.get(key, now)
+		step := w.Step(i)
+		equal := present && old.value == step.Expect
+		if step.If == history.IfAbsent && present || step.If == history.IfPresent && !present || step.If == history.IfEquals && !equal || step.If == history.IfDiffers && equal {
 			return all
 		}
 	}
 	expiry := int64(kv.Never)
-	if c.Expiry == command.After {
-		expiry = kv.MillisUp(now) + c.N
+	if w.TTL > 0 {
+		expiry = kv.MillisUp(now) + w.TTL.Milliseconds()
 	}
-	for i, key := range c.Keys {
-		next, present := get(key)
-		e := kv.Effect{Kind: kv.Put, Key: key}
-		switch {
-		case c.Verb == command.Set:
-			next = stored{string(c.Values[i]), expiry}
-		case c.Verb == command.Incr:
+	for i, key := range w.Keys {
+		next, present := l.get(key, now)
+		e := kv.Effect{Kind: kv.Put, Key: []byte(key)}
+		switch step := w.Step(i); {
+		case step.Kind == history.Set:
+			next = stored{step.Value, expiry}
+		case step.Kind == history.Incr:
 			n, _ := strconv.ParseInt(next.value, 10, 64)
-			next.value = strconv.FormatInt(n+c.N, 10)
-		case !present:
+			next.value = strconv.FormatInt(n+step.By, 10)
+		case step.Kind == history.Get || !present:
 			continue
-		case c.Verb == command.Expire:
+		case step.Kind == history.Expire:
 			e.Kind, next.expiry = kv.Renew, expiry
 		default:
 			e.Kind, next = kv.Remove, stored{}
@@ -136,7 +130,14 @@ func (s *simulation) effectsOf(l *ledger, w sentWrite, now time.Duration) (all [
 		if e.Kind != kv.Remove && next.expiry != kv.Never {
 			e.N = uint64(next.expiry - now.Milliseconds())
 		}
-		l.keys[string(key)], all = next, append(all, e)
+		l.keys[key], all = next, append(all, e)
 	}
 	return all
+}
+
+func (e *effects) get(key string, now time.Duration) (_ stored, present bool) {
+	if old := e.keys[key]; old.expiry > now.Milliseconds() {
+		return old, true
+	}
+	return stored{expiry: kv.Never}, false
 }

@@ -161,7 +161,7 @@ func TestAFirstAttemptComesAfterItsResendWasRefused(t *testing.T) {
 		c.try(c.n1, refused)
 		c.end(refused)
 		c.do(c.n1, releasing("ann", "a"))
-		refused.encoded = refused.first
+		refused.batch.First = true
 		c.resend(refused, c.n1)
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
@@ -246,9 +246,9 @@ func (c stage) storeMap(version uint64) {
 func (c stage) submitMap(version uint64) *group.Request {
 	made, _ := placement.Found("sim", []placement.Node{node(1)}, 1)
 	made.Version = version
-	set := command.Command{Verb: command.Set, Keys: [][]byte{[]byte(placement.MetaKey)}, Values: [][]byte{made.Encode()}}
-	req, p := &group.Request{Group: placement.Meta, Op: set.Append(nil), Caller: answered(func() {})}, c.n1.process
-	c.expectWrite(req, &call{attempts: 1})
+	set := commandtest.Batch("set", placement.MetaKey, made.Encode())
+	req, p := &group.Request{Group: placement.Meta, Batch: set, Caller: answered(func() {})}, c.n1.process
+	c.expectWrite(req, &call{Batch: mapWrite(&set), attempts: 1})
 	p.input(func() { p.engine.Submit(req) })
 	return req
 }

@@ -198,7 +198,9 @@ func (p *process) update(u *controller.Update, ended func()) {
 	}
 	req.Caller = answered(func() { p.input(func() { p.update(u, ended) }) })
 	p.input(func() {
-		p.sim.expectWrite(req, &call{attempts: 1})
+		if req.Writes() {
+			p.sim.expectWrite(req, &call{Op: mapWrite(&req.Batch), attempts: 1})
+		}
 		p.engine.Submit(req)
 	})
 }

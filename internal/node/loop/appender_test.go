@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
@@ -108,8 +108,8 @@ func (l *lone) Descriptor() int { return l.bell[0] }
 func (l *lone) Close()          { syscall.Close(l.bell[0]); syscall.Close(l.bell[1]) }
 
 func (l *lone) write() group.Outcome {
-	w, command := make(group.Signal, 1), command.Command{Verb: command.Incr, Keys: key(0)}
-	req := &group.Request{Group: 1, Op: command.Append(nil), Caller: w}
+	w, command := make(group.Signal, 1), commandtest.Batch("incrby", key(0), 0)
+	req := &group.Request{Group: 1, Batch: command, Caller: w}
 	l.loop.Submit(req)
 	select {
 	case <-w:

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
@@ -103,10 +104,10 @@ func (c *cluster) start(id placement.NodeID, found bool) {
 }
 
 // do tries node after node until one has done the command.
-func (c *cluster) do(g int, cmd command.Command) *command.Reply {
+func (c *cluster) do(g int, cmd command.Batch) *command.Reply {
 	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
 		w := make(group.Signal, 1)
-		req := &group.Request{Group: placement.GroupID(g), Op: cmd.Append(nil), Caller: w}
+		req := &group.Request{Group: placement.GroupID(g), Batch: cmd, Caller: w}
 		c.nodes[1+i%len(c.m.Nodes)].Submit(req)
 		if <-w; req.Outcome == group.Done {
 			return &req.Reply
@@ -117,18 +118,18 @@ func (c *cluster) do(g int, cmd command.Command) *command.Reply {
 	return nil
 }
 
-func key(i int) [][]byte { return [][]byte{fmt.Appendf(nil, "seat:%d", i)} }
+func key(i int) string   { return fmt.Sprint("seat:", i) }
 func value(i int) string { return strings.Repeat(fmt.Sprint(i), 200) }
 
 func (c *cluster) write(from, to int) {
 	for i := from; i < to; i++ {
-		c.do(1+i%groups, command.Command{Verb: command.Set, Keys: key(i), Values: [][]byte{[]byte(value(i))}})
+		c.do(1+i%groups, commandtest.Batch("set", key(i), value(i)))
 	}
 }
 
 func (c *cluster) verify(to int) {
 	for i := range to {
-		if got, _ := c.do(1+i%groups, command.Command{Verb: command.Get, Keys: key(i)}).Value(0); string(got) != value(i) {
+		if got := c.do(1+i%groups, commandtest.Batch("get", key(i))).First().Bytes; string(got) != value(i) {
 			c.Fatalf("key %d is %q", i, got)
 		}
 	}
@@ -220,7 +221,7 @@ func TestTheLogIsKeptWhileAFileIsMissing(t *testing.T) {
 		c.start(n.ID, false)
 	}
 	for range 10 {
-		c.do(2, command.Command{Verb: command.Set, Keys: key(-1), Values: [][]byte{make([]byte, 64<<10)}})
+		c.do(2, commandtest.Batch("set", key(-1), make([]byte, 64<<10)))
 		time.Sleep(100 * time.Millisecond)
 	}
 	if now := files(1, "*.log"); !slices.Contains(now, kept[len(kept)-1]) {

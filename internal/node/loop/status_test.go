@@ -3,7 +3,7 @@ package loop_test
 import (
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/node/loop"
 )
@@ -18,7 +18,7 @@ func TestAStuckLoopDoesNotSayThatItCommits(t *testing.T) {
 	c.await(1, "led its groups", func(s group.Status) bool { return s.Margin.Commits == (c.m.Groups[s.Group].Leader == 1) })
 	stuck := make(blocking)
 	defer close(stuck)
-	c.nodes[1].Submit(&group.Request{Group: 1, Op: (&command.Command{Verb: command.Get, Keys: key(1)}).Append(nil), Caller: stuck})
+	c.nodes[1].Submit(&group.Request{Group: 1, Batch: commandtest.Batch("get", key(1)), Caller: stuck})
 	c.await(1, "took its word back", func(s group.Status) bool { return !s.Margin.Commits })
 }
 

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
@@ -36,11 +37,11 @@ func TestAPauseBeforeAHoldIsReadDoesNotShortenIt(t *testing.T) {
 	clients := new(latecomer)
 	c := newClusterOf(t, 1, func(config *loop.Config) { config.Clients, config.Clock = clients, clients.clock })
 	c.await(1, "serves", func(s group.Status) bool { return s.Serving })
-	hold := command.Command{Verb: command.Set, Keys: key(1), Values: key(1), Expiry: command.After, N: 50_000}
+	hold := commandtest.Batch("set", key(1), key(1), "px", 50_000)
 	answered := make(group.Signal, 1)
-	clients.request.Store(&group.Request{Group: 1, Op: hold.Append(nil), Caller: answered})
+	clients.request.Store(&group.Request{Group: 1, Batch: hold, Caller: answered})
 	<-answered
-	if _, held := c.do(1, command.Command{Verb: command.Get, Keys: key(1)}).Value(0); !held {
+	if c.do(1, commandtest.Batch("get", key(1))).First().Kind != reply.Bulk {
 		t.Error("the hold has ended")
 	}
 }
@@ -69,11 +70,11 @@ func TestAPauseBeforeAHoldIsPostedDoesNotShortenIt(t *testing.T) {
 	clients := new(straggler)
 	c := newClusterOf(t, 1, func(config *loop.Config) { config.Clients, config.Clock = clients, clients.clock })
 	c.await(1, "serves", func(s group.Status) bool { return s.Serving })
-	hold := command.Command{Verb: command.Set, Keys: key(1), Values: key(1), Expiry: command.After, N: 50_000}
+	hold := commandtest.Batch("set", key(1), key(1), "px", 50_000)
 	answered := make(group.Signal, 1)
-	clients.wanted.Store(new(func() { c.nodes[1].Submit(&group.Request{Group: 1, Op: hold.Append(nil), Caller: answered}) }))
+	clients.wanted.Store(new(func() { c.nodes[1].Submit(&group.Request{Group: 1, Batch: hold, Caller: answered}) }))
 	<-answered
-	if _, held := c.do(1, command.Command{Verb: command.Get, Keys: key(1)}).Value(0); !held {
+	if c.do(1, commandtest.Batch("get", key(1))).First().Kind != reply.Bulk {
 		t.Error("the hold has ended")
 	}
 }

@@ -14,11 +14,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front"
 )
 
@@ -84,7 +87,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 
 func (a *Agent) begin(req chunkRequest) error {
 	a.drop(req.Abandons...)
-	requests, err := a.submit(req.Group, (&command.Command{Verb: command.Freeze}).Append(nil))
+	requests, err := a.submit(req.Group, command.New[string](command.Freeze))
 	if err != nil {
 		return err
 	}
@@ -101,7 +104,23 @@ func (a *Agent) begin(req chunkRequest) error {
 type batch struct {
 	Cluster string            `json:"cluster"` // as in a chunkRequest
 	Group   placement.GroupID `json:"group"`
-	Ops     []command.Op      `json:"ops"`
+	Backup  kv.BackupID       `json:"backup,omitempty"` // if the ops are part of its restore
+	Ops     []op              `json:"ops"`
+}
+
+// An op is one command of a restore.
+type op struct {
+	Name string   `json:"name"`
+	Slot uint16   `json:"slot,omitempty"`
+	Args [][]byte `json:"args,omitempty"`
+}
+
+func opOf(name string, numbers ...int64) op {
+	o := op{Name: name}
+	for _, n := range numbers {
+		o.Args = append(o.Args, strconv.AppendInt(nil, n, 10))
+	}
+	return o
 }
 
 type batchResult struct {
@@ -134,20 +153,22 @@ func (r refusal) Error() string {
 // Restore answers a batch with a batchResult.
 func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 	var b batch
-	if err := json.Unmarshal(arg, &b); err != nil {
-		return nil, err
+	if json.Unmarshal(arg, &b) != nil {
+		return batchResult{Refusal: command.Malformed}, nil
 	}
 	if view := a.View(); view == nil || view.Map.Cluster != b.Cluster {
 		return nil, fmt.Errorf("this node does not belong to cluster %q", b.Cluster)
 	}
 	// None of a later version's batch runs, if part of it cannot.
-	var c command.Command
-	for _, op := range b.Ops {
-		if !c.Decode(op) {
+	commands := make([]command.Batch, len(b.Ops))
+	for i, op := range b.Ops {
+		commands[i] = command.New(op.Name, op.Args...)
+		if commands[i].Flags()&command.Internal == 0 || op.Slot >= kv.Slots {
 			return batchResult{Refusal: command.Malformed}, nil
 		}
+		commands[i].Slot, commands[i].Backup = op.Slot, b.Backup
 	}
-	requests, err := a.submit(b.Group, b.Ops...)
+	requests, err := a.submit(b.Group, commands...)
 	var result batchResult
 	for _, req := range requests {
 		switch {
@@ -157,8 +178,10 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 			return nil, errNotServed(b.Group)
 		case req.Reply.Err != command.OK:
 			return batchResult{Refusal: req.Reply.Err}, nil
+		case req.Reply.First().Kind == reply.Error:
+			return batchResult{Refusal: command.Malformed}, nil
 		}
-		result.Int = req.Reply.Int
+		result.Int = req.Reply.First().Int
 	}
 	return result, err
 }
@@ -167,16 +190,16 @@ func errNotServed(group placement.GroupID) error {
 	return fmt.Errorf("this node cannot serve group %d now", group)
 }
 
-// submit returns once every op is answered, which a replica does by its deadline.
-func (a *Agent) submit(g placement.GroupID, ops ...command.Op) ([]*group.Request, error) {
+// submit returns once every command is answered, which a replica does by its deadline.
+func (a *Agent) submit(g placement.GroupID, commands ...command.Batch) ([]*group.Request, error) {
 	store := a.Store()
 	if store == nil || g == placement.Meta {
 		return nil, errNotServed(g)
 	}
-	answered := make(group.Signal, len(ops))
-	requests := make([]*group.Request, len(ops))
-	for i, op := range ops {
-		requests[i] = &group.Request{Group: g, Op: op, Caller: answered}
+	answered := make(group.Signal, len(commands))
+	requests := make([]*group.Request, len(commands))
+	for i, c := range commands {
+		requests[i] = &group.Request{Group: g, Batch: c, Caller: answered}
 	}
 	store.Submit(requests...)
 	for range requests {

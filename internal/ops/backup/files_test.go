@@ -18,19 +18,19 @@ import (
 )
 
 func smallBackup(t *testing.T, format int) (dir string) {
-	set := func(key string) command.Command {
-		return command.Command{Verb: command.Set, Keys: [][]byte{[]byte(key)}, Values: [][]byte{[]byte("ann")}}
+	set := func(key string) command.Batch {
+		return commandtest.Batch("set", key, "ann")
 	}
 	return backupOf(t, Manifest{Format: format, Groups: 2, Keys: 2}, set("a"), set("b"))
 }
 
 // backupOf makes a backup with a group for each command.
-func backupOf(t *testing.T, m Manifest, commands ...command.Command) (dir string) {
+func backupOf(t *testing.T, m Manifest, commands ...command.Batch) (dir string) {
 	dir = t.TempDir()
 	var sums []string
 	for i, c := range commands {
 		state := kv.New()
-		commandtest.Run(state, c.Append(nil), 0, new(command.Reply))
+		commandtest.Run(state, c, 0, new(command.Reply))
 		sum, err := writeFile(dir, fileOf(placement.GroupID(i+1)), func(w io.Writer) error {
 			if m.Format > 1 {
 				return writeGroup(w, m.Cluster, state.Freeze())
@@ -126,14 +126,14 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 }
 
 func TestAHalfRestoredGroupIsNoBackup(t *testing.T) {
-	dir := backupOf(t, Manifest{Format: format, Groups: 1}, command.Command{Verb: command.Close, Backup: 7})
+	dir := backupOf(t, Manifest{Format: format, Groups: 1}, commandtest.Restoring(7, commandtest.Batch(command.Close)))
 	if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), "had not finished") {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func TestABackupThatDoubtsItselfIsUnproven(t *testing.T) {
-	dir := backupOf(t, Manifest{Format: format, Groups: 1, Unproven: "a disk may be old"}, command.Command{Verb: command.Count})
+	dir := backupOf(t, Manifest{Format: format, Groups: 1, Unproven: "a disk may be old"}, commandtest.Batch(command.Count))
 	if _, err := Verify(t.Context(), dir, nil); !errors.Is(err, ErrUnproven) || !strings.Contains(err.Error(), "a disk may be old") {
 		t.Fatalf("got %v", err)
 	}

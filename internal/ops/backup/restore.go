@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -42,7 +43,7 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
 
-	filesIn, err := t.run(ctx, coordinator, command.Command{Verb: command.Close, Backup: t.id})
+	filesIn, err := t.run(ctx, coordinator, t.id, opOf(command.Close))
 	if errors.As(err, new(refusal)) {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
@@ -63,12 +64,12 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 
 // checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.
 func (t *target) checkEmpty(ctx context.Context) error {
-	_, err := t.run(ctx, coordinator, command.Command{Verb: command.Count, Backup: t.id})
+	_, err := t.run(ctx, coordinator, t.id, opOf(command.Count))
 	if !errors.Is(err, refusal(command.OtherBackup)) {
 		return err // this restore has begun, so the keys may be its own
 	}
 	check := func(ctx context.Context, group placement.GroupID) error {
-		keys, err := t.run(ctx, group, command.Command{Verb: command.Count})
+		keys, err := t.run(ctx, group, 0, opOf(command.Count))
 		if err == nil && keys > 0 {
 			return refusal(command.NotEmpty)
 		}
@@ -86,7 +87,7 @@ func (t *target) checkEmpty(ctx context.Context) error {
 
 func (t *target) closeOthers(ctx context.Context) error {
 	return t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
-		err := t.step(ctx, group, command.Command{Verb: command.Close})
+		err := t.step(ctx, group, opOf(command.Close))
 		if errors.Is(err, refusal(command.NotEmpty)) {
 			return fmt.Errorf("a client wrote to group %d just before it could be closed, so nothing has been restored; "+
 				"stop the clients, and delete what they wrote or found the cluster afresh", group)
@@ -115,7 +116,7 @@ func (t *target) fill(ctx context.Context, filesIn int) error {
 		for written[filesIn+1] {
 			filesIn++
 		}
-		mark := command.Command{Verb: command.Mark, N: int64(filesIn)}
+		mark := opOf(command.Mark, int64(filesIn))
 		mu.Unlock()
 		return t.step(ctx, coordinator, mark)
 	})
@@ -129,7 +130,7 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 		g := t.layout.GroupOf(placement.Slot(item.Key))
 		pending[g], bytes[g] = append(pending[g], item), bytes[g]+len(item.Key)+len(item.Value)
 		if len(pending[g]) >= batchKeysMax || bytes[g] >= batchBytesMax {
-			if err := t.step(ctx, g, setsOf(pending[g])...); err != nil {
+			if err := t.step(ctx, g, fillsOf(pending[g])...); err != nil {
 				return err
 			}
 			pending[g], bytes[g] = pending[g][:0], 0
@@ -137,7 +138,7 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 	}
 	for g, items := range pending {
 		if len(items) > 0 {
-			if err := t.step(ctx, placement.GroupID(g), setsOf(items)...); err != nil {
+			if err := t.step(ctx, placement.GroupID(g), fillsOf(items)...); err != nil {
 				return err
 			}
 		}
@@ -145,37 +146,31 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 	return nil
 }
 
-// setsOf returns one command for each expiry among the items.
-func setsOf(items []kv.Item) (commands []command.Command) {
-	byExpiry := map[int64]int{}
-	for _, item := range items {
-		i, found := byExpiry[item.MillisLeft]
-		if !found {
-			c := command.Command{Verb: command.Set}
-			if item.MillisLeft > 0 {
-				c.Expiry, c.N = command.AfterClose, item.MillisLeft
-			}
-			i, byExpiry[item.MillisLeft], commands = len(commands), len(commands), append(commands, c)
+// fillsOf returns one op for each slot among the items, which are in order of slot.
+func fillsOf(items []kv.Item) (ops []op) {
+	for i, item := range items {
+		if i == 0 || item.Slot != items[i-1].Slot {
+			ops = append(ops, op{Name: command.Fill, Slot: item.Slot})
 		}
-		c := &commands[i]
-		c.Keys, c.Values = append(c.Keys, item.Key), append(c.Values, item.Value)
+		last := &ops[len(ops)-1]
+		last.Args = append(last.Args, item.Key, item.Value, strconv.AppendInt(nil, item.MillisLeft, 10))
 	}
-	return commands
+	return ops
 }
 
 // open lets clients in. Retry records are not restored. Instead,
 // no token that may have run in the old cluster will run in this one.
 func (t *target) open(ctx context.Context, tokens kv.Spans) error {
 	open := func(ctx context.Context, group placement.GroupID) error {
-		var spend []command.Command
+		var spend []op
 		for _, span := range tokens {
-			spend = append(spend, command.Command{Verb: command.Spend, Cursor: uint64(span.From), N: span.To})
+			spend = append(spend, opOf(command.Spend, span.From, span.To))
 		}
 		// Apart, since part of a batch may run without the rest.
 		if err := t.step(ctx, group, spend...); err != nil {
 			return err
 		}
-		return t.step(ctx, group, command.Command{Verb: command.Open})
+		return t.step(ctx, group, opOf(command.Open))
 	}
 	if err := t.eachOtherGroup(ctx, open); err != nil {
 		return err

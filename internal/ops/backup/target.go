@@ -33,27 +33,21 @@ func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, 
 	return eachGroup(ctx, int(coordinator)+1, t.layout.DataGroups(), nil, "", work)
 }
 
-// step runs commands as part of the restore. A group that some run has opened is past every step.
-func (t *target) step(ctx context.Context, group placement.GroupID, commands ...command.Command) error {
-	if len(commands) == 0 {
+// step runs ops as part of the restore. A group that some run has opened is past every step.
+func (t *target) step(ctx context.Context, group placement.GroupID, ops ...op) error {
+	if len(ops) == 0 {
 		return nil
 	}
-	for i := range commands {
-		commands[i].Backup = t.id
-	}
-	_, err := t.run(ctx, group, commands...)
+	_, err := t.run(ctx, group, t.id, ops...)
 	if errors.Is(err, refusal(command.Restored)) {
 		return nil
 	}
 	return err
 }
 
-// run sends commands until the group has answered them all, and returns the last one's number.
-func (t *target) run(ctx context.Context, group placement.GroupID, commands ...command.Command) (int64, error) {
-	b := batch{Cluster: t.cluster, Group: group}
-	for _, c := range commands {
-		b.Ops = append(b.Ops, c.Append(nil))
-	}
+// run sends ops until the group has answered them all, and returns the last one's number.
+func (t *target) run(ctx context.Context, group placement.GroupID, backup kv.BackupID, ops ...op) (int64, error) {
+	b := batch{Cluster: t.cluster, Group: group, Backup: backup, Ops: ops}
 	var result batchResult
 	err := t.at(ctx, group, func(leader string) error { return t.admin.Call(ctx, leader, "restore", b, &result) })
 	switch {

@@ -56,8 +56,8 @@ func startNode(t *testing.T, groups int, through network) string {
 func startNodeWith(t *testing.T, groups int, through network, shortOfMemory func() bool) string {
 	state := kv.New()
 	for i := range seats {
-		set := command.Command{Verb: command.Set, Keys: [][]byte{fmt.Appendf(nil, "{t}:seat:%05d", i)}, Values: [][]byte{fmt.Appendf(nil, "sold:%041d", i)}}
-		commandtest.Run(state, set.Append(nil), 0, new(command.Reply))
+		set := commandtest.Batch("set", fmt.Appendf(nil, "{t}:seat:%05d", i), fmt.Appendf(nil, "sold:%041d", i))
+		commandtest.Run(state, set, 0, new(command.Reply))
 	}
 	store, view := frozenStore{frozen: state.Freeze()}, &placement.View{Map: &placement.Map{Cluster: "c"}}
 	agent := &Agent{Store: func() front.Store { return store }, View: func() *placement.View { return view }, ShortOfMemory: shortOfMemory}

@@ -28,14 +28,14 @@ type relayed struct {
 // A step is one request of a backup or a restore.
 type step struct {
 	Group placement.GroupID
-	Ops   []command.Op
-	verb  command.Verb
+	Ops   []struct{ Name string }
+	verb  string
 	args  []string
 }
 
 // A trap holds up the first step with its verb and group, until it is released.
 type trap struct {
-	verb                     command.Verb
+	verb                     string
 	group                    placement.GroupID
 	sprung, released, passed chan struct{}
 }
@@ -96,7 +96,7 @@ func (c *relayed) inspect(args []string) *trap {
 		return nil
 	}
 	if len(s.Ops) > 0 {
-		s.verb = command.Verb(s.Ops[0][0])
+		s.verb = s.Ops[0].Name
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -138,7 +138,7 @@ func (c *relayed) ask(ctx context.Context, n *lab.Node, args ...string) (resp.Va
 }
 
 // hold sets a trap for the next step with this verb for this group.
-func (c *relayed) hold(verb command.Verb, group placement.GroupID) *trap {
+func (c *relayed) hold(verb string, group placement.GroupID) *trap {
 	t := &trap{verb, group, make(chan struct{}), make(chan struct{}), make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -159,7 +159,7 @@ func (c *relayed) steps() []step {
 	return c.sent
 }
 
-func (c *relayed) count(verb command.Verb) (steps int) {
+func (c *relayed) count(verb string) (steps int) {
 	for _, s := range c.steps() {
 		if s.verb == verb {
 			steps++

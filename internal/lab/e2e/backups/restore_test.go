@@ -48,8 +48,8 @@ func backupOfHolds(t *testing.T, seats int, value string) (dir string, size int6
 		states[i] = kv.New()
 	}
 	for i := range seats {
-		hold := command.Command{Verb: command.Set, Keys: [][]byte{[]byte(seatName(i))}, Values: [][]byte{[]byte(value)}, Expiry: command.After, N: 3600_000 + int64(i)}
-		commandtest.Run(states[groupOf(seatName(i))-1], hold.Append(nil), 0, new(command.Reply))
+		hold := commandtest.Batch("set", seatName(i), value, "px", 3600_000+int64(i))
+		commandtest.Run(states[groupOf(seatName(i))-1], hold, 0, new(command.Reply))
 	}
 	dir = t.TempDir()
 	var sums []byte
@@ -165,11 +165,11 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 	restore := []string{"restore", c.Nodes[0].Addr, dir}
 
 	c.runUntil(c.hold(command.Close, 5), restore...).kill()
-	if c.count(command.Set) > 0 {
+	if c.count(command.Fill) > 0 {
 		t.Fatal("keys were sent before every group was closed")
 	}
 
-	filling := c.runUntil(c.hold(command.Set, 6), restore...)
+	filling := c.runUntil(c.hold(command.Fill, 6), restore...)
 	e2e.Eventually(t, func() error {
 		if n := c.count(command.Mark); n < restoredGroups-1 {
 			return fmt.Errorf("only %d groups are in", n)
@@ -187,7 +187,7 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 	c.requireClosed()
 
 	sentBefore := len(c.steps())
-	missing, opening := c.hold(command.Set, 6), c.hold(command.Open, 7)
+	missing, opening := c.hold(command.Fill, 6), c.hold(command.Open, 7)
 	resumed := c.runUntil(missing, restore...)
 	victims := []*lab.Node{c.leaderOf(6), c.leaderOf(1)}
 	for _, n := range victims {
@@ -195,7 +195,7 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 	}
 	missing.release()
 	resumed.await(t, opening)
-	if slices.ContainsFunc(c.steps()[sentBefore:], func(s step) bool { return s.verb == command.Set && s.Group == 1 }) {
+	if slices.ContainsFunc(c.steps()[sentBefore:], func(s step) bool { return s.verb == command.Fill && s.Group == 1 }) {
 		t.Error("the restore began again, instead of resuming")
 	}
 	for _, n := range victims {
@@ -222,7 +222,7 @@ func TestALateRestoreUndoesNothing(t *testing.T) {
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	c := startRelayed(t, lab.Config{Nodes: 3, Groups: restoredGroups})
 	restore := []string{"restore", c.Nodes[0].Addr, dir}
-	late := c.hold(command.Set, 1)
+	late := c.hold(command.Fill, 1)
 	stalled := c.runUntil(late, restore...)
 	_, err := c.Tappet(t.Context(), restore...)
 	e2e.NoError(t, err)

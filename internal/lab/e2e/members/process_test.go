@@ -37,7 +37,7 @@ func TestARestoreOfALaterVersionStopsNoNode(t *testing.T) {
 	intact, addr := e2e.PlantKeys(t, c), c.Nodes[0].Addr
 	o, err := admin.Admin{}.Overview(t.Context(), addr)
 	e2e.NoError(t, err)
-	batch := map[string]any{"cluster": o.Cluster, "group": 1, "ops": []command.Op{(&command.Command{Verb: 200}).Append(nil)}}
+	batch := map[string]any{"cluster": o.Cluster, "group": 1, "ops": []map[string]string{{"name": "restore-of-a-later-version"}}}
 	var result struct{ Refusal command.Error }
 	e2e.NoError(t, admin.Admin{}.Call(t.Context(), addr, "restore", batch, &result))
 	if result.Refusal != command.Malformed {

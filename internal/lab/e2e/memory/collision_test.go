@@ -15,11 +15,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // forge sets the last 8 bytes of b so that its xxhash is the given one. Every step of that hash can be undone.
@@ -44,6 +44,12 @@ func forge(b []byte, hash uint64) {
 	binaries.LittleEndian.PutUint64(last, bits.RotateLeft64(round*inverse(p1), -31)*inverse(p2))
 }
 
+// earlierSet is `SET k value [GET] ONCE token` as it was encoded when a retry record held its XXH64.
+func earlierSet(token kv.Token, value string, get bool) []byte {
+	op := append([]byte{8, 0, 0, 2 | byte(wire.Bit(get))}, token[:]...)
+	return wire.AppendBytes(append(op, 0, 0, 0, 1, 1, 'k'), []byte(value))
+}
+
 // The second command has the same token and the same xxhash. It has GET and the first had not, so the first one's reply
 // would lack the value that the node is to show.
 func TestATokenReusedWithTheSameFingerprintStopsNoNode(t *testing.T) {
@@ -52,9 +58,7 @@ func TestATokenReusedWithTheSameFingerprintStopsNoNode(t *testing.T) {
 	var token kv.Token
 	binaries.BigEndian.PutUint64(token[:], uint64(time.Now().UnixMilli())<<16|0x7000)
 	text := fmt.Sprintf("%x-%x-%x-%x-%x", token[:4], token[4:6], token[6:8], token[8:10], token[10:])
-	set := func(value string, get bool) command.Op {
-		return (&command.Command{Verb: command.Set, Keys: [][]byte{[]byte("k")}, Values: [][]byte{[]byte(value)}, Previous: get, Token: token}).Append(nil)
-	}
+	set := func(value string, get bool) []byte { return earlierSet(token, value, get) }
 	const valueBytes = 13 // which makes an op of 40
 	twin := set(strings.Repeat("x", valueBytes), true)
 	forge(twin, xxhash.Sum64(set("v", false)))
@@ -148,8 +152,7 @@ func collidingSet(t *testing.T, first string, previous bool) (token, value strin
 	_, err := hex.Decode(raw[:], []byte(strings.ReplaceAll(token, "-", "")))
 	e2e.NoError(t, err)
 	hash := func(value string, previous bool) uint64 {
-		c := command.Command{Verb: command.Set, Keys: [][]byte{[]byte("k")}, Values: [][]byte{[]byte(value)}, Token: raw, Previous: previous}
-		return xxhash.Sum64(c.Append(nil))
+		return xxhash.Sum64(earlierSet(raw, value, previous))
 	}
 	const stem = "other" // so that the op has 40 bytes, of which the last 8 are free
 	value = stem + lastWord(hash(stem+noWord, previous), hash(first, false))

@@ -1,0 +1,118 @@
+package command
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Batch is what one request asks for: commands for one slot, which take effect at one instant and have one outcome.
+// A lone command, a transaction and a forwarded pipeline are all batches.
+type Batch struct {
+	Slot uint16
+	// Transaction makes the reply an array with a value for each command. Without it there is exactly one command.
+	Transaction bool
+	// Token, if it is not zero, makes a repeat of a batch that writes get the first reply and do nothing.
+	Token kv.Token
+	// First says that no attempt with this token was sent before, and that this one cannot come twice.
+	// If it changes nothing, it then needs no retry record.
+	First bool
+	// Denied has the flags of the commands that the sender may not run. It is for commands that run others.
+	Denied Flags
+	// Backup, if it is not zero, makes the batch part of that backup's restore.
+	Backup kv.BackupID
+
+	flags Flags // Those of all the rows together.
+	rows  []*Row
+	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
+	// hash of these bytes, so the encoding does not change.
+	args []byte
+}
+
+// New returns a batch of one command that a node or a tool makes, in the slot of its first key. The command may be Internal.
+// If it is unknown or cannot take the arguments, the batch is not WellFormed.
+func New[S string | []byte](name string, args ...S) (b Batch) {
+	all := [][]byte{[]byte(name)}
+	for _, arg := range args {
+		all = append(all, []byte(arg))
+	}
+	row := table[name]
+	if row == nil || row.Run == nil {
+		return b
+	}
+	keys, err := row.checkKeys(nil, all)
+	if err != nil {
+		return b
+	}
+	if len(keys) > 0 {
+		b.Slot = placement.Slot(keys[0])
+	}
+	b.Add(row, all)
+	return b
+}
+
+// Add appends a copy of a command that has been Parsed, and whose row has a Run.
+func (b *Batch) Add(row *Row, args [][]byte) {
+	b.flags |= row.Flags
+	b.rows = append(b.rows, row)
+	b.args = binary.AppendUvarint(b.args, uint64(len(args)))
+	b.args = append(append(b.args, byte(len(row.Name))), row.Name...)
+	for _, arg := range args[1:] {
+		b.args = wire.AppendBytes(b.args, arg)
+	}
+}
+
+// Commands yields each command's row and arguments. It keeps those in scratch, where they are valid until the next.
+func (b *Batch) Commands(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
+	return func(yield func(*Row, [][]byte) bool) {
+		d := wire.NewDecoder(b.args)
+		for _, row := range b.rows {
+			*scratch = decodeArgs(&d, (*scratch)[:0])
+			if !yield(row, *scratch) {
+				return
+			}
+		}
+	}
+}
+
+func decodeArgs(d *wire.Decoder, args [][]byte) [][]byte {
+	for range d.Uint() {
+		args = append(args, d.Bytes())
+	}
+	return args
+}
+
+// WellFormed reports whether the batch can be run.
+func (b *Batch) WellFormed() bool { return b.Transaction || len(b.rows) == 1 }
+
+// Flags returns those of all its commands together.
+func (b *Batch) Flags() Flags { return b.flags }
+
+// Writes reports whether the batch may have effects.
+func (b *Batch) Writes() bool { return b.flags&Write != 0 }
+
+// Stateless reports whether the batch looks at no data.
+func (b *Batch) Stateless() bool { return b.flags&(Read|Write) == 0 }
+
+// WholeGroup reports whether the batch is a command with that flag.
+func (b *Batch) WholeGroup() bool { return b.flags&WholeGroup != 0 }
+
+// HasToken reports whether the batch is to run only once. One that only reads may as well run again.
+func (b *Batch) HasToken() bool { return b.Writes() && b.Token != kv.Token{} }
+
+// Len returns the number of its commands.
+func (b *Batch) Len() int { return len(b.rows) }
+
+// Bytes returns their size.
+func (b *Batch) Bytes() int { return len(b.args) + len(b.rows)*pointerBytes }
+
+// HeldBytes returns the size of its buffers.
+func (b *Batch) HeldBytes() int { return cap(b.args) + cap(b.rows)*pointerBytes }
+
+const pointerBytes = 8
+
+// Emptied returns an empty batch that reuses the buffers of this one.
+func (b *Batch) Emptied() Batch { return Batch{rows: b.rows[:0], args: b.args[:0]} }

@@ -1,0 +1,75 @@
+package command
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A Call is all that a running command may use. Its Tx shows the batch's slot, either as it is committed
+// or as a leader's draft has it. One batch never sees both.
+type Call struct {
+	kv.Tx
+	Batch *Batch
+	Reply *Reply
+
+	clock
+	original original
+	buffer   []byte // A command may build a value here.
+
+	// One of these lies behind the Tx. Only commands about the whole group use it.
+	state *kv.State
+	draft *kv.Draft
+}
+
+// An original is a large string that a batch found before it had changed anything. A retry record can refer to it by its key.
+type original struct {
+	key   []byte
+	large *kv.Large
+}
+
+// Run runs a command, and adds its reply to out. If it fails, its own changes are undone, and its reply is the error.
+// The arguments must have been Parsed, and their keys must be of the call's slot.
+func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
+	caller, savepoint, mark := c.Reply, c.Savepoint(), out.Mark()
+	c.Reply = out
+	if err := row.Run(c, args); err != nil {
+		c.Rollback(savepoint)
+		out.Cut(mark)
+		out.Fail(err.Error())
+	}
+	c.Reply = caller
+}
+
+// GetString is Get for a command that works only on strings.
+func (c *Call) GetString(key []byte) (v kv.Value, expiry int64, present bool, err error) {
+	v, expiry, present = c.Get(key)
+	if v.Type != kv.String {
+		return kv.Value{}, expiry, present, ErrWrongType
+	}
+	if v.Large != nil && c.original.large == nil && c.Batch.HasToken() && c.Written() == 0 {
+		c.original = original{append(c.original.key[:0], key...), v.Large}
+	}
+	return v, expiry, present, nil
+}
+
+// A clock is the time at which a batch runs. It stands still meanwhile.
+type clock struct {
+	logTime   time.Duration // The leader's, which may be later than that of a committed view.
+	wall      int64
+	wallToLog int64 // Log time less Unix time, in milliseconds.
+}
+
+// UnixMilli returns the time by the leader's wall clock.
+func (c *clock) UnixMilli() int64 { return c.wall }
+
+// advance keeps wallToLog still for as long as the clocks agree with it, so that one Unix time is one log time.
+// The wall clock is cut to milliseconds, so steady clocks show a lead of log time over it that wavers within one.
+// The true lead is at most that, so rounding up never shortens a hold.
+func (c *clock) advance(logTime time.Duration, wall int64) {
+	c.logTime, c.wall = logTime, max(wall, 0)
+	least, most := logTime.Milliseconds()-c.wall, kv.MillisUp(logTime)+1-c.wall
+	if c.wallToLog < least || c.wallToLog > most {
+		c.wallToLog = kv.MillisUp(logTime) - c.wall
+	}
+}

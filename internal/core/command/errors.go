@@ -1,0 +1,61 @@
+package command
+
+// A Failure is an error that is the reply to one command. It begins with its code.
+type Failure string
+
+func (f Failure) Error() string { return string(f) }
+
+// Where Redis has the same error, these are its words.
+const (
+	ErrSyntax     Failure = "ERR syntax error"
+	ErrNotInteger Failure = "ERR value is not an integer or out of range"
+	ErrWrongType  Failure = "WRONGTYPE Operation against a key holding the wrong kind of value"
+	ErrCrossSlot  Failure = "CROSSSLOT Keys in request don't hash to the same slot"
+
+	errKeyCount      Failure = "ERR invalid numkeys value: it must be above 0, and match the keys that follow"
+	errKeySize       Failure = "ERR a key may be at most 4 KiB"
+	errValueSize     Failure = "ERR a value may be at most 1 MiB"
+	errReplyTooLarge Failure = "ERR the reply would exceed 16 MiB; ask for fewer keys at a time"
+	errWritesTooMuch Failure = "ERR one request may write at most 9 MiB; nothing was done"
+)
+
+// ErrArity returns the error for a command that has too few or too many arguments.
+func ErrArity(name string) error {
+	return Failure("ERR wrong number of arguments for '" + name + "' command")
+}
+
+// An Error says why a whole batch had no effect and has no reply. Unlike a Failure, it is never recorded under a token.
+// Nodes send these numbers to the tools for backups, so they do not change.
+type Error uint8
+
+const (
+	OK        Error = 0
+	Malformed Error = 1
+
+	ReplyForgotten Error = 4 // An earlier attempt took effect.
+	TokenReused    Error = 5
+	TokenTooNew    Error = 6
+	TokenTooOld    Error = 7 // An earlier attempt may have taken effect.
+
+	Restoring Error = 9
+	// Only a restore's own commands get the rest.
+	NotEmpty    Error = 10
+	OtherBackup Error = 11
+	Restored    Error = 12
+)
+
+var errorTexts = map[Error]string{
+	OK:             "OK",
+	Malformed:      "ERR malformed operation",
+	ReplyForgotten: "UNCERTAIN this token has run, but its reply was too large to remember; read the keys to learn what it did",
+	TokenReused:    "ERR this token was used with other arguments; make a new token for each write",
+	TokenTooNew:    "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
+	TokenTooOld:    "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's and the nodes' clocks",
+	Restoring:      "LOADING the cluster is being restored from a backup, and serves once 'tappet restore' has finished; nothing was done",
+	NotEmpty:       "ERR the group has keys",
+	OtherBackup:    "ERR the group is not being restored from this backup",
+	Restored:       "ERR the group's restore has finished",
+}
+
+// String returns the line that a client gets.
+func (e Error) String() string { return errorTexts[e] }

@@ -1,0 +1,40 @@
+package command
+
+import "strconv"
+
+// These commands look at no data. They are here so that transactions and scripts can have them.
+func init() {
+	register(
+		Row{Name: "ping", Arity: -1, Run: ping},
+		Row{Name: "echo", Arity: 2, Run: ping},
+		Row{Name: "select", Arity: 2, Run: selectDatabase},
+		Row{Name: "time", Arity: 1, Run: tellTime},
+	)
+}
+
+func ping(c *Call, args [][]byte) error {
+	switch len(args) {
+	case 1:
+		c.Reply.Status("PONG")
+	case 2:
+		c.Reply.Bulk(args[1])
+	default:
+		return ErrArity("ping")
+	}
+	return nil
+}
+
+func selectDatabase(c *Call, args [][]byte) error {
+	if string(args[1]) != "0" {
+		return Failure("ERR SELECT is not allowed in cluster mode")
+	}
+	c.Reply.OK()
+	return nil
+}
+
+func tellTime(c *Call, _ [][]byte) error {
+	c.Reply.Array(2)
+	c.Reply.Bulk(strconv.AppendInt(nil, c.UnixMilli()/1000, 10))
+	c.Reply.Bulk(strconv.AppendInt(nil, c.UnixMilli()%1000*1000, 10))
+	return nil
+}

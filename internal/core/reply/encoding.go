@@ -1,0 +1,111 @@
+package reply
+
+import (
+	"encoding/binary"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// An item is stored as its kind, and then its number or its string if it has one.
+func (it Item) append(b []byte) []byte {
+	b = append(b, byte(it.Kind))
+	switch {
+	case it.Kind.hasBytes():
+		return wire.AppendBytes(b, it.Bytes)
+	case it.Kind.hasInt():
+		return binary.AppendVarint(b, it.Int)
+	}
+	return b
+}
+
+func appendShared(b []byte, index int) []byte {
+	return binary.AppendUvarint(append(b, byte(shared)), uint64(index))
+}
+
+// A Cursor reads a reply's items in order. They point into the reply, and are valid until that changes.
+type Cursor struct {
+	data   wire.Decoder
+	shared [][]byte
+}
+
+// Cursor returns one that is at the first item.
+func (v *Values) Cursor() Cursor { return Cursor{wire.NewDecoder(v.data), v.shared} }
+
+// First returns the first item, which for most replies is all.
+func (v *Values) First() Item {
+	c := v.Cursor()
+	return c.Next()
+}
+
+// More reports whether there is another item.
+func (c *Cursor) More() bool { return c.data.More() }
+
+// Next returns the next item. It has no Kind if there is none, or if it cannot be read.
+func (c *Cursor) Next() Item {
+	it := Item{Kind: Kind(c.data.Uint())}
+	switch {
+	case it.Kind.hasBytes():
+		it.Bytes = c.data.Bytes()
+	case it.Kind.hasInt():
+		it.Int = c.data.Int()
+	case it.Kind == shared:
+		index := c.data.Uint()
+		if index >= uint64(len(c.shared)) {
+			return Item{}
+		}
+		it = Item{Kind: Bulk, Bytes: c.shared[index]}
+	case it.Kind > shared:
+		return Item{}
+	}
+	if c.data.Err() != nil {
+		return Item{}
+	}
+	return it
+}
+
+// Store appends the reply to b in a form that outlasts the process, and reports whether all of it fits in bytesMax.
+// One shared string, apart, is left for the caller to keep; uses reports whether the reply has it.
+func (v *Values) Store(b, apart []byte, bytesMax int) (_ []byte, uses, fits bool) {
+	for c := v.Cursor(); c.More() && len(b) <= bytesMax; {
+		switch it := c.Next(); {
+		case len(apart) > 0 && len(it.Bytes) == len(apart) && &it.Bytes[0] == &apart[0]:
+			b, uses = appendShared(b, 0), true
+		case len(it.Bytes) > bytesMax:
+			return b, false, false
+		default:
+			b = it.append(b)
+		}
+	}
+	return b, uses, len(b) <= bytesMax
+}
+
+// Load appends what Store wrote, and reports whether that was exactly one whole value.
+func (v *Values) Load(stored, apart []byte) bool {
+	c := Cursor{data: wire.NewDecoder(stored)}
+	if apart != nil {
+		c.shared = [][]byte{apart}
+	}
+	return v.copyValue(c)
+}
+
+// Append appends another reply, as far as the Budget allows. The two then share what that one shares.
+func (v *Values) Append(other *Values) { v.copyValue(other.Cursor()) }
+
+func (v *Values) copyValue(c Cursor) (whole bool) {
+	due := int64(1)
+	for due > 0 && c.More() {
+		isShared := Kind(c.data.Rest()[0]) == shared
+		it := c.Next()
+		children := it.Children()
+		if it.Kind == 0 || uint64(children) > uint64(len(c.data.Rest())) || it.Kind == Map && it.Int < 0 {
+			return false
+		}
+		if isShared {
+			v.Share(it.Bytes)
+		} else {
+			v.Add(it)
+		}
+		due += children - 1
+	}
+	return due == 0 && !c.More()
+}

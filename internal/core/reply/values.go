@@ -1,0 +1,107 @@
+package reply
+
+import "slices"
+
+const (
+	// BytesMax bounds the strings of one reply, all together.
+	BytesMax = 16 << 20
+	// FreeBytes is the size up to which a reply does not ask its Budget.
+	FreeBytes = 1 << 10
+	// itemBytes is what an item costs besides its string. It is about what the protocol adds.
+	itemBytes = 16
+)
+
+// A Budget keeps a few bytes of requests from costing gigabytes of replies.
+type Budget interface{ Spend(bytes int) bool }
+
+// Values is a reply that is being built or read. The zero value is empty.
+type Values struct {
+	// Budget, if set, must agree before a large reply takes in an item. If it does not, that item and all later
+	// ones are Withheld. This changes nothing else, so a write takes effect just the same.
+	Budget   Budget
+	Withheld bool
+
+	data    []byte   // The encoded items.
+	shared  [][]byte // The strings that were not copied.
+	items   int
+	strings int // The bytes of all strings, even of those that were left out.
+}
+
+// Add appends an item, and copies its bytes.
+func (v *Values) Add(it Item) {
+	if v.admit(len(it.Bytes)) {
+		if len(it.Bytes) > cap(v.data)-len(v.data) {
+			v.data = slices.Grow(v.data, len(v.data)+len(it.Bytes)+itemBytes) // Appending would grow it by too little.
+		}
+		v.data = it.append(v.data)
+	}
+}
+
+// Share appends a string without copying it. Its bytes must never change.
+func (v *Values) Share(b []byte) {
+	if v.admit(len(b)) {
+		v.data = appendShared(v.data, len(v.shared))
+		v.shared = append(v.shared, b)
+	}
+}
+
+// admit counts an item with a string of so many bytes, and reports whether there is room for it.
+func (v *Values) admit(bytes int) bool {
+	v.strings += bytes
+	if v.Withheld || v.TooLarge() {
+		return false
+	}
+	free := v.Budget == nil || v.strings+(v.items+1)*itemBytes <= FreeBytes
+	if !free && !v.Budget.Spend(itemBytes+bytes) {
+		v.Withheld = true
+		return false
+	}
+	v.items++
+	return true
+}
+
+var ok = []byte("OK")
+
+// These append the commonest items. An Array must be followed by its n values.
+
+func (v *Values) OK()                { v.Add(Item{Kind: Status, Bytes: ok}) }
+func (v *Values) Status(text string) { v.Add(Item{Kind: Status, Bytes: []byte(text)}) }
+func (v *Values) Fail(text string)   { v.Add(Item{Kind: Error, Bytes: []byte(text)}) }
+func (v *Values) Int(n int64)        { v.Add(Item{Kind: Int, Int: n}) }
+func (v *Values) Bulk(b []byte)      { v.Add(Item{Kind: Bulk, Bytes: b}) }
+func (v *Values) Null()              { v.Add(Item{Kind: Null}) }
+func (v *Values) Array(n int)        { v.Add(Item{Kind: Array, Int: int64(n)}) }
+
+// TooLarge reports whether items were left out because the strings exceed BytesMax.
+func (v *Values) TooLarge() bool { return v.strings > BytesMax }
+
+// Len returns the number of items.
+func (v *Values) Len() int { return v.items }
+
+// HeldBytes returns the size of the reply's own buffers.
+func (v *Values) HeldBytes() int {
+	const sliceBytes = 24
+	return cap(v.data) + cap(v.shared)*sliceBytes
+}
+
+// A Mark is a point to which a reply can be cut back.
+type Mark struct {
+	data, shared, items, strings int
+	withheld                     bool
+}
+
+// Mark returns the present end of the reply.
+func (v *Values) Mark() Mark { return Mark{len(v.data), len(v.shared), v.items, v.strings, v.Withheld} }
+
+// Cut removes what was added after a mark. The Budget gets nothing back.
+func (v *Values) Cut(to Mark) {
+	clear(v.shared[to.shared:])
+	v.data, v.shared, v.items, v.strings, v.Withheld = v.data[:to.data], v.shared[:to.shared], to.items, to.strings, to.withheld
+}
+
+// Reset empties the reply. It keeps its Budget, and only as much memory as a reply may take without asking that.
+func (v *Values) Reset() {
+	if v.Cut(Mark{}); v.HeldBytes() > 2*FreeBytes {
+		v.data, v.shared = nil, nil
+	}
+}

@@ -1,0 +1,131 @@
+package front
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A transaction gathers the commands between MULTI and EXEC into one batch. Nothing reaches the store before EXEC, so only
+// EXEC can be redirected or turned away, and a client that then resends the whole transaction repeats nothing.
+//
+// Its memory counts among the connection's buffers and not in its windows. Otherwise it could fill those, and EXEC would never be read.
+type transaction struct {
+	command.Batch
+	keys, arguments int  // How many its commands have in all.
+	doomed          bool // A command was refused, so EXEC will run none.
+}
+
+// A transaction runs in one piece on the leader's loop and goes into one log entry, as a single command does.
+const (
+	transactionBytesMax     = resp.CommandBytesMax
+	transactionArgumentsMax = 1 << 16
+)
+
+const (
+	errTransactionSize  command.Failure = "ERR a transaction may have at most 8 MiB and 65536 arguments"
+	errTransactionToken command.Failure = "ERR a command in a transaction cannot have a token; end the transaction with ONCE key token EXEC"
+	errDoomed           command.Failure = "EXECABORT Transaction discarded because of previous errors."
+)
+
+func isExec(row *command.Row) bool { return row != nil && row.Name == "exec" }
+
+func multi(c *conn, _ [][]byte, b []byte) []byte {
+	c.multi = &transaction{Batch: command.Batch{Transaction: true}}
+	return append(b, ok...)
+}
+
+func discard(c *conn, _ [][]byte, b []byte) []byte {
+	if c.multi == nil {
+		return resp.AppendError(b, "ERR DISCARD without MULTI")
+	}
+	c.endTransaction()
+	return append(b, ok...)
+}
+
+func (c *conn) endTransaction() { c.multi = nil }
+
+// queue adds a command to the open transaction.
+func (c *conn) queue(p *command.Parsed) error {
+	t := c.multi
+	switch {
+	case p.Row.Run == nil:
+		return fmt.Errorf("ERR Command '%s' not allowed inside a transaction", p.Row.Name)
+	case p.Token != kv.Token{}:
+		return errTransactionToken
+	}
+	if err := t.addKeys(p); err != nil {
+		return err
+	}
+	if !t.doomed {
+		t.Add(p.Row, p.Args)
+		t.arguments += len(p.Args)
+	}
+	if t.Bytes() > transactionBytesMax || t.arguments > transactionArgumentsMax {
+		return errTransactionSize
+	}
+	c.say([]byte("+QUEUED\r\n"))
+	return nil
+}
+
+// addKeys holds the transaction to the slot of its first key.
+func (t *transaction) addKeys(p *command.Parsed) error {
+	slot, err := p.Slot()
+	switch {
+	case err != nil || len(p.Keys) == 0:
+		return err
+	case t.keys > 0 && slot != t.Slot:
+		return command.ErrCrossSlot
+	}
+	t.Slot = slot
+	t.keys += len(p.Keys)
+	return nil
+}
+
+// exec submits the open transaction, under the token of its EXEC if that has one.
+func (c *conn) exec(p *command.Parsed) error {
+	t := c.multi
+	if t == nil {
+		return command.Failure("ERR EXEC without MULTI")
+	}
+	defer c.endTransaction()
+	if t.doomed {
+		return errDoomed
+	}
+	if err := t.addKeys(p); err != nil {
+		return err
+	}
+	k := c.newCall()
+	k.Batch = t.Batch
+	k.Token, k.First = p.Token, p.First
+	c.submit(k, t.keys)
+	return nil
+}
+
+// flagsAt returns the flags of the commands that a row would set off, since a user's role may fall between queueing them and EXEC.
+func (t *transaction) flagsAt(row *command.Row) command.Flags {
+	if t == nil || !isExec(row) {
+		return 0
+	}
+	return t.Flags()
+}
+
+// reject answers a command that will not run. Its row is nil if it is unknown. In a transaction that dooms all the others,
+// and if the command is the EXEC, the transaction is over, as its client will assume.
+func (c *conn) reject(row *command.Row, err error) {
+	why := err.Error()
+	switch {
+	case c.multi == nil:
+	case !isExec(row):
+		*c.multi = transaction{doomed: true}
+	case err == errNotFirst: // The original of this copy may have run, so the error must stay uncertain.
+		c.endTransaction()
+	default:
+		c.endTransaction()
+		why = "EXECABORT Transaction discarded because of: " + strings.TrimPrefix(why, "ERR ")
+	}
+	c.refuse(why)
+}
