@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
-	{"core/placement", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
+	{"core/placement", "clusterid", "wire", "front/resp", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
@@ -51,7 +51,7 @@ var (
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "history", "pause", "core/placement", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "history", "pause", "clusterid", "core/placement", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +25,8 @@ type cluster struct {
 	flags, login               []string
 	tls                        *tls.Config
 	leases                     bool
-	password                   string
+	password                   string // the secret of the user app
+	id                         string // as a password names it; an older build has none
 	net                        network
 
 	mu      sync.Mutex
@@ -85,8 +87,29 @@ func (c *cluster) found(groups int) {
 	for _, n := range c.nodes() {
 		n.await("/healthz")
 	}
-	c.admin(append([]string{"init", "--groups", fmt.Sprint(groups)}, addrs(c.nodes())...)...)
+	if out, status := c.init(c.nodes(), "--groups", fmt.Sprint(groups)); status != 0 {
+		panic(out)
+	}
 	c.settle("founding")
+}
+
+// init runs that command. If it founds a cluster, all clients name that one from then on.
+func (c *cluster) init(nodes []*node, flags ...string) (string, int) {
+	out, status := c.try(slices.Concat([]string{"init"}, flags, addrs(nodes))...)
+	if url := regexp.MustCompile(`(?m)^rediss?://app:(\S+)@`).FindStringSubmatch(out); url != nil {
+		c.id = url[1]
+	}
+	return out, status
+}
+
+// naming returns the password that names the cluster, for a user with that secret or with none.
+func (c *cluster) naming(secret string) string { return strings.Trim(c.id+"."+secret, ".") }
+
+func (c *cluster) url(addr string) string {
+	if c.id == "" {
+		return addr
+	}
+	return "redis://app:" + c.id + "@" + addr
 }
 
 func addrs(nodes []*node) (all []string) {
@@ -100,7 +123,16 @@ func (c *cluster) secret(user, file string) string {
 	return strings.TrimSpace(string(must(os.ReadFile(filepath.Join(c.dir, "secrets/logins", user, file)))))
 }
 
-func (c *cluster) try(args ...string) (string, int) { return tappet(append(args, c.login...)...) }
+// try runs an operator's command. Those that must name the cluster get a URL in place of their address.
+func (c *cluster) try(args ...string) (string, int) {
+	args = slices.Concat(args, c.login)
+	for i, arg := range args {
+		if args[0] != "init" && args[0] != "status" && strings.HasPrefix(arg, c.host+":") {
+			args[i] = c.url(arg)
+		}
+	}
+	return tappet(args...)
+}
 
 func (c *cluster) admin(args ...string) {
 	if out, status := c.try(args...); status != 0 {

@@ -36,6 +36,7 @@ func copyCases() []trial {
 type relay struct {
 	addr, target string
 	see          atomic.Pointer[func(args []string)]
+	login        atomic.Pointer[[]string] // the last that has passed
 }
 
 func newRelay(target string) *relay {
@@ -72,6 +73,8 @@ func (r *relay) pass(caller net.Conn) {
 		}
 		if args[0] == "TAPPET" {
 			(*r.see.Load())(args)
+		} else if args[0] == "AUTH" {
+			r.login.Store(&args)
 		}
 		_ = newWire(conn).send(args) // the copying sees a broken connection too
 	}
@@ -82,7 +85,9 @@ func (r *relay) deliver(args []string) {
 	if conn, err := net.Dial("tcp", r.target); err == nil {
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(3 * time.Second))
-		newWire(conn).do(args...)
+		w := newWire(conn)
+		w.do(*r.login.Load()...)
+		w.do(args...)
 	}
 }
 
@@ -196,7 +201,7 @@ func twoBackups() {
 	dir, asked, goOn := filepath.Join(c.dir, "monday"), make(chan struct{}), make(chan struct{})
 	wait, far := sync.OnceFunc(func() { close(asked); <-goOn }), newRelay(r.target)
 	far.watch(func([]string) { wait() })
-	slow := exec.Command(*program, "backup", far.addr, dir)
+	slow := exec.Command(*program, "backup", c.url(far.addr), dir)
 	check(slow.Start())
 	<-asked
 	_, status := c.try("backup", r.addr, dir)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -98,7 +97,9 @@ func (a *attack) statusOfTheDead(n []*node) {
 		start(m)
 		m.await("/healthz")
 	}
-	a.admin(append([]string{"init", "--groups", "2"}, addrs(n[:3])...)...)
+	if out, status := a.init(n[:3], "--groups", "2"); status != 0 {
+		panic(out)
+	}
 	a.sellAll(n[:3])
 	start(n[3:]...)
 	signals.faults.Add(3)
@@ -117,11 +118,11 @@ func (a *attack) manyInits(n []*node) {
 		var inits sync.WaitGroup
 		for i := range n {
 			inits.Go(func() {
-				a.try(append(strings.Fields("init --groups 6 --timeout 8s"), addrs(slices.Concat(n[i:], n[:i]))...)...)
+				a.init(slices.Concat(n[i:], n[:i]), "--groups", "6", "--timeout", "8s")
 			})
 		}
 		inits.Wait()
-		a.try(append(strings.Fields("init --groups 6 --timeout 8s"), addrs(n)...)...) // in case all gave way
+		a.init(n, "--groups", "6", "--timeout", "8s") // in case all gave way
 		oneCluster.faults.Add(1)
 		if !a.settle(a.doing) {
 			return

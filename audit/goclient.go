@@ -31,7 +31,7 @@ func goClientCases() []trial {
 }
 
 func (c *cluster) goClient(dial func(context.Context, string) (net.Conn, error)) *goclient.Client {
-	options := goclient.Options{Addrs: addrs(c.nodes()), Dial: dial}
+	options := goclient.Options{Addrs: addrs(c.nodes()), Password: c.id, Dial: dial}
 	if c.tls != nil {
 		check(options.Login(filepath.Join(c.dir, "secrets/logins/app")))
 	}
@@ -222,7 +222,7 @@ func (a *attack) callsEverywhere(store *goclient.Client) {
 // chainedCalls keeps just as many calls in progress as PendingMax allows.
 func (a *attack) chainedCalls(n []*node) {
 	const callers, total = 4, 1000
-	store := must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(n), PendingMax: callers}))
+	store := must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(n), Password: a.id, PendingMax: callers}))
 	defer store.Close()
 	var done atomic.Int64
 	var all sync.WaitGroup
@@ -245,7 +245,7 @@ func (a *attack) chainedCalls(n []*node) {
 // longSession queues as many calls as the default allows, for a node that has fallen silent.
 func (a *attack) longSession(n []*node) {
 	const calls = 1_000_000
-	store := must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(n), Timeout: time.Hour}))
+	store := must(goclient.Dial(context.Background(), goclient.Options{Addrs: addrs(n), Password: a.id, Timeout: time.Hour}))
 	signal(syscall.SIGSTOP, n...)
 	var ended atomic.Int64
 	session, command, count := store.Session(), goclient.Command{Kind: goclient.Get, Keys: []string{"k"}}, func(*goclient.Call) { ended.Add(1) }

@@ -126,7 +126,7 @@ func (a *attack) nearlyRead(n *node) {
 	each(len(conns), func(i int) {
 		conns[i] = must(dialer.Dial("tcp", n.addr))
 		_ = conns[i].SetDeadline(time.Now().Add(10 * time.Second))
-		_ = newWire(conns[i]).send([]string{"ECHO", strings.Repeat("x", replyBytes)})
+		_ = newWire(conns[i]).send([]string{"AUTH", a.id}, []string{"ECHO", strings.Repeat("x", replyBytes)})
 		_, _ = io.CopyN(io.Discard, conns[i], replyBytes-leftBytes) // the node may close it
 		bounded.ops.Add(1)
 	})
@@ -219,7 +219,7 @@ func (a *attack) doors(n []*node) {
 
 	const secret = "annsSecret"
 	a.ask("SET", "{e}"+secret, secret)
-	login := func(user string) string { return "AUTH " + user + " " + a.secret(user, "password") }
+	login := func(user string) string { return "AUTH " + user + " " + a.naming(a.secret(user, "password")) }
 	for _, try := range [][]string{
 		{"GET k", "NOAUTH"}, {"SET k v", "NOAUTH"}, {"CLUSTER SLOTS", "NOAUTH"}, {"TAPPET status", "NOAUTH"}, {"AUTH app wrong", "WRONGPASS"},
 		{login("reader"), "SET k v", "NOPERM"}, {login("app"), "TAPPET status", "NOPERM"}, {login("reader"), "GET {e}" + secret, secret},

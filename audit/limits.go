@@ -142,7 +142,7 @@ func (a *attack) allConnections(n []*node) {
 	refused, _ := reply.(serverError)
 	bounded.faults.Add(1)
 	bounded.expect(strings.HasPrefix(string(refused), "ERR") && len(held) >= 480, "after %d connections: %v", len(held), reply)
-	other := newWire(must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", n[0].addr)))
+	other := must(a.logIn(must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", n[0].addr)), 3*time.Second))
 	defer other.Close()
 	_ = other.SetDeadline(time.Now().Add(3 * time.Second))
 	reply = other.do("SET", "k", "v")

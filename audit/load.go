@@ -300,8 +300,8 @@ func (l *load) pester(index int, rng *rand.Rand) {
 
 func (l *load) stockClient() *redis.ClusterClient {
 	options := &redis.ClusterOptions{TLSConfig: l.tls, ReadTimeout: 500 * time.Millisecond, DialTimeout: 500 * time.Millisecond, MaxRedirects: 8}
-	if l.tls != nil {
-		options.Username, options.Password = "app", l.password
+	if password := l.naming(l.password); password != "" {
+		options.Username, options.Password = "app", password
 	}
 	for _, n := range l.nodes() {
 		options.Addrs = append(options.Addrs, n.addr)

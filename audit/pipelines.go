@@ -47,7 +47,7 @@ func (a *attack) largeReads([]*node) {
 // pausedPipelines has each caller read its own counter and then add to it.
 func (a *attack) pausedPipelines(n []*node) {
 	// It never resends for a timeout, after which the order would be up to it alone.
-	ctx, stock := context.Background(), redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs(n), ReadTimeout: time.Minute})
+	ctx, stock := context.Background(), redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs(n), Password: a.id, ReadTimeout: time.Minute})
 	a.load.spawn(a.rng, 16, func(*rand.Rand) {
 		key := fmt.Sprint("counter", a.load.fresh())
 		a.load.every(time.Millisecond, func() {

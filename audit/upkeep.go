@@ -44,7 +44,7 @@ func (a *attack) deadNewcomers(n []*node) {
 	time.Sleep(hearsay)
 	for _, m := range newcomers {
 		removals.Go(func() {
-			out, status := outcome(exec.Command("timeout", "60", *program, "node", "remove", n[0].addr, m.name))
+			out, status := outcome(exec.Command("timeout", "60", *program, "node", "remove", a.url(n[0].addr), m.name))
 			membership.expect(status == 0, "%s: %s", a.doing, out[max(0, len(out)-400):])
 		})
 	}

@@ -111,7 +111,7 @@ func (a *attack) missingWhileMoving(n []*node) {
 	successor := a.add()
 	a.await("the successor to join", func(s status) bool { return len(s.Nodes) == 6 })
 	signal(syscall.SIGSTOP, successor) // so the moves do not end
-	removal := exec.Command(*program, "node", "remove", n[3].addr, n[2].name)
+	removal := exec.Command(*program, "node", "remove", a.url(n[3].addr), n[2].name)
 	check(removal.Start())
 	a.await("moves to begin", func(s status) bool { return s.Unsettled > 2 })
 	time.Sleep(time.Second)

@@ -33,13 +33,18 @@ func (c *cluster) dial(n *node, timeout time.Duration) (*wire, error) {
 	if c.tls != nil {
 		conn = tls.Client(conn, c.tls)
 	}
+	return c.logIn(conn, timeout)
+}
+
+func (c *cluster) logIn(conn net.Conn, timeout time.Duration) (*wire, error) {
 	w := newWire(conn)
-	if c.tls != nil {
+	if password := c.naming(c.password); password != "" {
 		_ = w.SetDeadline(time.Now().Add(timeout))
-		if reply := w.do("AUTH", "app", c.password); reply != "OK" {
+		if reply := w.do("AUTH", "app", password); reply != "OK" {
 			w.Close()
 			return nil, fmt.Errorf("logging in: %v", reply)
 		}
+		_ = w.SetDeadline(time.Time{})
 	}
 	return w, nil
 }

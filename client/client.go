@@ -35,11 +35,13 @@ import (
 
 // Options configure a Client. Only Addrs is needed.
 type Options struct {
-	// Addrs are the client addresses of some nodes. The rest are discovered.
+	// Addrs are some of the nodes, and the rest are discovered. Give the URL that `tappet init` printed, which names
+	// the cluster, and then more URLs or bare HOST:PORTs. Only dev clusters, and those from before 1.0, need no name.
 	Addrs []string
 
 	// A login and TLS keep strangers out, for about 2 µs of a node's CPU an operation. They are off as
 	// there is nothing to default to. Set them if the nodes have credentials. See journal/security.md.
+	// They take the place of a URL's user and secret, and the URL still names the cluster.
 	Username, Password string
 	TLS                *tls.Config
 
@@ -84,8 +86,8 @@ var (
 	ErrOverloaded = errors.New("too much load: slow down")
 )
 
-// A Client talks to one cluster for all its life: the one that most of Options.Addrs
-// belonged to when it was dialled. It is safe for any number of goroutines.
+// A Client talks to one cluster for all its life: the one that its URL names, or else the one
+// that Options.Addrs belonged to when it was dialled. It is safe for any number of goroutines.
 type Client struct {
 	options  Options
 	cluster  string // set before any link is made
@@ -116,6 +118,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Addrs) == 0 {
 		return nil, errors.New("client: Options.Addrs needs the address of at least one node")
 	}
+	if err := options.readURLs(); err != nil {
+		return nil, fmt.Errorf("client: Options.Addrs: %w", err)
+	}
 	options.setDefaults()
 	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -124,7 +129,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	err := c.chooseCluster(ctx)
+	err := c.findCluster(ctx)
 	if err == nil {
 		err = c.routes.discover(ctx)
 	}

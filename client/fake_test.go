@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -72,7 +73,7 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 			continue
 		}
 		if command == "CLUSTER MYID" {
-			fmt.Fprintf(conn, "$40\r\n%08x%032x\r\n", node+1, f.cluster.Load())
+			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", node+1, clusterid.Mark(f.id()))
 			continue
 		}
 		if command == "CLIENT TICKET" {
@@ -93,6 +94,8 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 		}
 	}
 }
+
+func (f *fakeCluster) id() string { return strings.Repeat(string('a'+f.cluster.Load()), 26) }
 
 func (f *fakeCluster) slots() string {
 	leaders := *cmp.Or(f.view.Load(), &[]int{int(f.leader.Load())})

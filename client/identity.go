@@ -4,112 +4,111 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
-	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
-// An address may pass to a node of another cluster, where the same seats are free. So a client
-// chooses its cluster once, and sends nothing on a connection until the node has said that it is of that one.
+// An address may pass to a node of another cluster, where the same seats are free. Such a node refuses a client
+// that names its cluster. But dev clusters, and those from before 1.0, need not be named. So the client also checks
+// for itself, and sends nothing on a connection until the node has said which cluster it belongs to.
 
 const (
 	// A node's id is its number and then its cluster's mark, in hex digits.
 	nodeDigits, idDigits = 8, 40
 
-	// This many seeds are asked first. If they all agree, and promptly, the rest are spared.
-	sampleSeeds    = 5
-	samplePatience = 250 * time.Millisecond
-	// pollPatience is how long the other seeds get once one has answered, unless most agree sooner.
-	pollPatience = time.Second
+	// seedPatience is how long a client that names no cluster waits for its other seeds, once one has answered.
+	seedPatience = time.Second
 )
 
-// connect opens a connection to a node of the client's cluster.
-func (c *Client) connect(addr string) (*connection, error) {
-	conn, err := c.open(c.ctx, addr)
-	if err == nil && conn.cluster != c.cluster {
+var (
+	// errDenied marks a failure to log in that trying again will not mend.
+	errDenied = errors.New("access denied")
+	// errNotNamed marks the refusal of a node whose cluster the client has not named.
+	errNotNamed  = errors.New("turned away")
+	errAmbiguous = errors.New("they belong to different clusters; give the URL of the one that is meant")
+)
+
+// connect opens a connection to a node of the cluster with the given mark, or of any if that is empty.
+func (c *Client) connect(ctx context.Context, addr, mark string) (*connection, error) {
+	conn, err := c.open(ctx, addr)
+	if err == nil && mark != "" && conn.cluster != mark {
 		conn.Close()
-		return nil, fmt.Errorf("%s belongs to another cluster than this client first reached; if that one is gone for good, dial anew", addr)
+		return nil, fmt.Errorf("%s belongs to another cluster than this client's", addr)
 	}
 	return conn, err
 }
 
-// chooseCluster polls the seeds until one cluster has more of them than any other. Those that deny
-// access name no cluster, but may all be of the one that is meant, so they count as one.
-func (c *Client) chooseCluster(ctx context.Context) error {
+// findCluster returns once a seed has let the client in, or it is clear that none will.
+func (c *Client) findCluster(ctx context.Context) error {
 	for {
-		votes, denials, err := c.pollSeeds(ctx)
-		ranked := slices.SortedFunc(maps.Keys(votes), func(a, b string) int { return votes[b] - votes[a] })
+		heard := c.greetSeeds(ctx)
 		switch {
-		case len(ranked) > 1 && votes[ranked[0]] == votes[ranked[1]]:
-			return errors.New("they belong to different clusters; give the addresses of one")
-		case len(ranked) > 0 && votes[ranked[0]] > denials:
-			c.cluster = ranked[0]
+		case heard.ambiguous:
+			return errAmbiguous
+		case heard.proven || heard.admitted > heard.denied: // those that deny access may be of the cluster that is meant
+			c.cluster = heard.mark
 			return nil
-		case denials > 0:
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w, after: %v", ctx.Err(), err)
-		case <-time.After(redialPause):
+		case heard.denied > 0 || heard.notNamed == len(c.options.Addrs):
+			return heard.failure
+		case !pause.For(ctx, redialPause):
+			return fmt.Errorf("%w, after: %v", ctx.Err(), heard.failure)
 		}
 	}
 }
 
-// pollSeeds counts the seeds by their clusters, and those that deny access. It says why one of the rest did not answer.
-func (c *Client) pollSeeds(ctx context.Context) (votes map[string]int, denials int, failure error) {
+// greetings are what the seeds have said.
+type greetings struct {
+	mark                       string // of the cluster that admitted the client
+	proven                     bool   // that is the cluster which the client names
+	ambiguous                  bool   // another cluster admitted it too
+	admitted, denied, notNamed int
+	failure                    error
+}
+
+// greetSeeds connects to all of them at once.
+func (c *Client) greetSeeds(ctx context.Context) (heard greetings) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type vote struct {
-		cluster string
-		err     error
+	var named string
+	if id, _ := clusterid.Split(c.options.Password); id != "" {
+		named = clusterid.Mark(id)
 	}
-	seeds := c.options.Addrs
-	unasked, cast := rand.Perm(len(seeds)), make(chan vote, len(seeds))
-	ask := func(more int) {
-		for _, i := range unasked[:more] {
-			go func() {
-				conn, err := c.open(ctx, seeds[i])
-				if err != nil {
-					cast <- vote{err: err}
-					return
-				}
-				cast <- vote{cluster: conn.cluster}
+	marks, failures := make(chan string, len(c.options.Addrs)), make(chan error, len(c.options.Addrs))
+	for _, seed := range c.options.Addrs {
+		go func() {
+			if conn, err := c.connect(ctx, seed, named); err != nil {
+				failures <- err
+			} else {
+				marks <- conn.cluster
 				conn.Close()
-			}()
-		}
-		unasked = unasked[more:]
+			}
+		}()
 	}
-	ask(min(len(seeds), sampleSeeds))
 
-	votes = map[string]int{}
-	var closing <-chan time.Time
-	for heard, slow := 0, time.After(samplePatience); heard < len(seeds); {
+	var impatient <-chan time.Time
+	for range c.options.Addrs {
 		select {
-		case <-closing:
-			return votes, denials, failure
-		case <-slow:
-			ask(len(unasked))
-		case v := <-cast:
-			if heard++; v.err == nil {
-				votes[v.cluster]++
-			} else if errors.Is(v.err, errDenied) {
-				denials, failure = denials+1, v.err
-			} else if failure == nil {
-				failure = v.err
+		case <-impatient:
+			return heard
+		case mark := <-marks:
+			if heard.admitted++; heard.admitted == 1 {
+				heard.mark, impatient = mark, time.After(seedPatience)
 			}
-			unanimous := votes[v.cluster] == heard
-			if 2*votes[v.cluster] > len(seeds) || unanimous && heard == sampleSeeds {
-				return votes, denials, failure
+			if heard.proven, heard.ambiguous = mark == named, mark != heard.mark; heard.proven || heard.ambiguous {
+				return heard
 			}
-			if !unanimous {
-				ask(len(unasked))
+		case err := <-failures:
+			if heard.denied == 0 {
+				heard.failure = err
 			}
-			if closing == nil && len(votes) > 0 {
-				closing = time.After(pollPatience)
+			if errors.Is(err, errDenied) {
+				heard.denied++
+			} else if errors.Is(err, errNotNamed) {
+				heard.notNamed++
 			}
 		}
 	}
-	return votes, denials, failure
+	return heard
 }

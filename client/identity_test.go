@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func startOtherFake(t *testing.T) *fakeCluster {
@@ -33,27 +33,57 @@ func TestAClusterThatIsFoundedAtTheSameAddressIsAnother(t *testing.T) {
 	}
 }
 
-func TestDialChoosesTheClusterOfMostSeeds(t *testing.T) {
-	ours, other := startFake(t, 2, inTurn(":2")), startOtherFake(t)
-	for range 20 {
-		c, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, ours.addrs)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		n, err := c.Incr(t.Context(), "sales")
-		if c.Close(); n != 2 {
-			t.Fatalf("got %d, %v", n, err)
-		}
+// startNamedFake returns nodes that answer 2, and the URL that names their cluster.
+func startNamedFake(t *testing.T, nodes int) (_ *fakeCluster, url string) {
+	f := startFake(t, nodes, inTurn(":2"))
+	return f, security.URL(f.id(), f.addrs[0], false)
+}
+
+func wantOurs(t *testing.T, addrs []string) {
+	t.Helper()
+	c, err := Dial(t.Context(), Options{Addrs: addrs})
+	if err != nil {
+		t.Fatal(err)
 	}
-	_, err := Dial(t.Context(), Options{Addrs: []string{other.addrs[0], ours.addrs[0]}})
-	if err == nil || !strings.Contains(err.Error(), "different clusters") {
-		t.Errorf("with one seed of each, Dial returned %v", err)
+	n, err := c.Incr(t.Context(), "sales")
+	if c.Close(); n != 2 {
+		t.Fatalf("got %d, %v", n, err)
 	}
 }
 
-// Two of its three seeds have passed to another cluster. It would be given the same, and hear the same, if that one were meant.
+// The other cluster takes any password, as one does that runs a release from before 1.0.
+func TestDialFindsTheClusterThatItNames(t *testing.T) {
+	for ourSeeds, otherSeeds := range map[int]int{2: 1, 1: 4} {
+		ours, url := startNamedFake(t, ourSeeds)
+		other := startFake(t, otherSeeds, inTurn(":1"))
+		other.cluster.Store(1)
+		for range 20 {
+			wantOurs(t, slices.Concat(other.addrs, []string{url}, ours.addrs[1:]))
+		}
+	}
+}
+
+func TestDialDoesNotGuessBetweenClusters(t *testing.T) {
+	ours, other := startFake(t, 2, inTurn(":2")), startOtherFake(t)
+	for _, seeds := range [][]string{ours.addrs[:1], ours.addrs} {
+		if _, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, seeds)}); !errors.Is(err, errAmbiguous) {
+			t.Errorf("with one seed of one cluster and %d of another, Dial returned %v", len(seeds), err)
+		}
+	}
+}
+
+func TestDialNeverShowsASecret(t *testing.T) {
+	f := startFake(t, 1, inTurn("-WRONGPASS"))
+	for _, rest := range []string{f.addrs[0], f.addrs[0] + "/3", "bad host", ""} {
+		_, err := Dial(t.Context(), Options{Addrs: []string{"redis://app:tappet-" + f.id() + ".hunter2@" + rest}})
+		if err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("at %q, Dial returned %v", rest, err)
+		}
+	}
+}
+
+// Two of its three seeds have passed to another cluster.
 func TestDialKeepsToItsClusterThoughMostSeedsHaveLeftIt(t *testing.T) {
-	known.Bug(t, 4, `the other cluster got .*sales`)
 	ours, other := startFake(t, 1, inTurn(":2")), startFake(t, 2, inTurn(":1"))
 	other.cluster.Store(1)
 	c, err := Dial(t.Context(), Options{Addrs: slices.Concat(ours.addrs, other.addrs)})
@@ -68,15 +98,16 @@ func TestDialKeepsToItsClusterThoughMostSeedsHaveLeftIt(t *testing.T) {
 
 // Of many seeds, most lead nowhere any more.
 func TestDialCountsEverySeed(t *testing.T) {
-	ours, other, retired := startFake(t, 2, inTurn(":2")), startOtherFake(t), make([]string, 17)
+	ours, url := startNamedFake(t, 2)
+	other, retired := startOtherFake(t), startFake(t, 17, nil)
+	for _, port := range retired.ports {
+		port.Close()
+	}
+	seeds := slices.Concat(other.addrs, ours.addrs, retired.addrs)
 	for range 40 {
-		c, err := Dial(t.Context(), Options{Addrs: slices.Concat(other.addrs, ours.addrs, retired)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		n, err := c.Incr(t.Context(), "sales")
-		if c.Close(); n != 2 {
-			t.Fatalf("got %d, %v", n, err)
+		wantOurs(t, append(seeds, url))
+		if _, err := Dial(t.Context(), Options{Addrs: seeds}); !errors.Is(err, errAmbiguous) {
+			t.Fatalf("with no URL, Dial returned %v", err)
 		}
 	}
 }

@@ -135,6 +135,8 @@ func (r *reply) refusal() error {
 	switch code, _, _ := strings.Cut(r.text, " "); code {
 	case "NOAUTH", "NOPERM", "WRONGPASS":
 		return fmt.Errorf("%w: %s", errDenied, r.text)
+	case "READONLY":
+		return fmt.Errorf("%w: %s", errNotNamed, r.text)
 	}
 	return errors.New(r.text)
 }

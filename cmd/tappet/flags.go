@@ -16,7 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
-// login is how any command gets into a cluster. It comes from files, because
+// login is how any command gets into a cluster. Its secret is best taken from files, because
 // every user of a machine can read a process's arguments.
 var login security.Client
 
@@ -25,16 +25,30 @@ func init() {
 	// A login lets a command into a cluster that has credentials, so give it there. It is off because a cluster without them needs none;
 	// there is no gain to measure. See journal/security.md.
 	loginDir := root.PersistentFlags().String("login", "", "directory of a user's login, to reach a cluster that has credentials")
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
 		err := readEnvironment(cmd.Flags())
 		if err == nil && *loginDir != "" {
 			login, err = security.OpenClient(*loginDir)
+		}
+		if err == nil {
+			err = readURLs(args)
 		}
 		if err != nil {
 			return exitError{2, err}
 		}
 		return nil
 	}
+}
+
+// readURLs replaces each URL among a command's arguments by its HOST:PORT, and moves the rest of it into the login.
+// So every command takes a URL wherever it takes an address, and none can print a secret by mistake.
+func readURLs(args []string) (err error) {
+	for i := 0; i < len(args) && err == nil; i++ {
+		if security.IsURL(args[i]) {
+			args[i], err = login.UseURL(args[i])
+		}
+	}
+	return err
 }
 
 // operator is how a command reaches a cluster.

@@ -2,43 +2,122 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 func init() {
-	var groups int
+	var founding admin.Founding
 	var timeout time.Duration
+	var file idFile
 	cmd := &cobra.Command{
 		Use:   "init ADDRESS...",
-		Short: "Found a cluster, once, on nodes that are running and empty",
+		Short: "Found a cluster on nodes that are running and empty, and print its URL",
 		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group can
-commit. It changes nothing unless every one of them is empty, and none has heard of a cluster
-that it may have belonged to. Run it by hand, never from a start script: wiped nodes that are
-cut off from their cluster look just like new ones, and would serve as a second, empty cluster
-until the first reaches them.
+commit. It changes nothing unless every one of them is empty.
+
+The last line of its output is the cluster's URL, which holds an id drawn at random. The cluster
+serves only clients that give that id. So if all nodes are wiped and init runs again, the programs
+of the first cluster get errors, and never an empty store.
+
+In a script that may run again, give --id-file on a disk that outlasts the nodes. Once that file
+exists, init founds nothing. It prints the same URL if the cluster serves, and fails otherwise.
 
 The number of groups cannot be changed later. Choose about 12 for each node that the cluster
 will ever have, and at least 2.`,
 		Args: needs(1, -1),
 		RunE: func(cmd *cobra.Command, addrs []string) error {
-			if groups < 1 || groups > placement.GroupsMax {
+			if founding.Groups < 1 || founding.Groups > placement.GroupsMax {
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			m, err := operator().Init(ctx, addrs, groups)
-			if err == nil {
-				fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), groups, len(m.Groups[1].Members))
+			if file != "" {
+				founding.Record = file.create
+				if id, err := file.read(); err == nil {
+					return confirm(ctx, addrs, id, "delete "+string(file))
+				} else if !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
 			}
-			return err
+			if id := login.Cluster(); id != "" {
+				return confirm(ctx, addrs, id, "give addresses that name no cluster")
+			}
+			return found(ctx, addrs, founding)
 		},
 	}
-	cmd.Flags().IntVar(&groups, "groups", 60, "number of Raft groups that share the keys")
-	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the groups")
+	flags := cmd.Flags()
+	flags.IntVar(&founding.Groups, "groups", 60, "number of Raft groups that share the keys")
+	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the groups")
+	flags.StringVar((*string)(&file), "id-file", "", "keep the cluster's id in this file; if it exists, found nothing")
+	// This lets 'redis-cli -c' in with no password; there is no gain to measure. It is off because such a cluster also serves
+	// programs that have strayed from an older one. 'tappet dev' and tests turn it on. See journal/naming-the-cluster.md.
+	flags.BoolVar(&founding.Dev, "for-dev", false, "")
+	_ = flags.MarkHidden("for-dev") // it exists
 	root.AddCommand(cmd)
+}
+
+func found(ctx context.Context, addrs []string, founding admin.Founding) error {
+	m, err := operator().Init(ctx, addrs, founding)
+	if m != nil { // the cluster exists, even if its groups were slow to commit
+		fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), founding.Groups, len(m.Groups[1].Members))
+		printURL(m.Cluster, m.Nodes[0].Client)
+	}
+	return err
+}
+
+func confirm(ctx context.Context, addrs []string, id, toFoundAnew string) error {
+	advertised, err := operator().Confirm(ctx, addrs, id)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was founded. Only if cluster %s is gone for good, %s to found a new, empty one", err, id, toFoundAnew)
+	}
+	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed.\n", id)
+	printURL(id, advertised)
+	return nil
+}
+
+func printURL(id, addr string) {
+	if login.TLS != nil {
+		fmt.Printf("Use this URL with a login, or put a user's secret into it: USER:%s.\n", clusterid.Password(id, "SECRET"))
+	}
+	fmt.Println(security.URL(id, addr, login.TLS != nil))
+}
+
+// An idFile is the path of a file that holds a cluster's id, as the password that names it. It is written once.
+type idFile string
+
+func (f idFile) read() (id string, _ error) {
+	text, err := os.ReadFile(string(f))
+	if err != nil {
+		return "", err
+	}
+	if id, _ = clusterid.Split(strings.TrimSpace(string(text))); id == "" {
+		return "", fmt.Errorf("%s exists, so nothing was founded, but it does not hold a line of the form tappet-ID", f)
+	}
+	return id, nil
+}
+
+func (f idFile) create(id string) error {
+	file, err := os.OpenFile(string(f), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, clusterid.Password(id, ""))
+	if err = errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(wal.OS{}, filepath.Dir(string(f)))); err != nil {
+		return errors.Join(err, os.Remove(string(f)))
+	}
+	return nil
 }

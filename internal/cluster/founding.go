@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"path/filepath"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -81,7 +84,7 @@ func (m *Member) reserve(_ context.Context, encoded []byte) (any, error) {
 	case held != nil && held.cluster != first.Cluster && time.Now().Before(held.until):
 		return nil, fmt.Errorf("another init is at work on %s; if that has ended, try again in %v", m.config.Name, ReservedFor)
 	}
-	if err := m.checkFormers(first); err != nil {
+	if err := cmp.Or(m.checkID(first.Cluster), m.checkFormers(first)); err != nil {
 		return nil, err
 	}
 	if err := writePlace(m.config.FS, m.reservationPath(), me.ID, first); err != nil {
@@ -89,6 +92,20 @@ func (m *Member) reserve(_ context.Context, encoded []byte) (any, error) {
 	}
 	m.reserved.Store(&reservation{first.Cluster, m.nonce, time.Now().Add(ReservedFor)})
 	return nil, nil
+}
+
+// checkID refuses to found a cluster that would serve the clients of other clusters, unless they are on this machine.
+func (m *Member) checkID(id string) error {
+	host, _, _ := net.SplitHostPort(m.config.Addrs.Client)
+	switch {
+	case clusterid.MustBeNamed(id):
+		return nil
+	case !clusterid.IsDev(id):
+		return errors.New("this init is of an earlier release, whose clusters serve clients that do not name them; run the nodes' own release")
+	case host != "localhost" && !net.ParseIP(host).IsLoopback():
+		return fmt.Errorf("a dev cluster stays on loopback, but %s advertises %s", m.config.Name, m.config.Addrs.Client)
+	}
+	return nil
 }
 
 // release is for an init that could not reserve every node, and so has founded on none.

@@ -1,12 +1,12 @@
 package front
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"net"
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -55,8 +55,7 @@ func mastersOf(view *placement.View) []master {
 
 // redisID is 40 hex digits, as in Redis.
 func redisID(m *placement.Map, id placement.NodeID) string {
-	cluster := sha256.Sum256([]byte(m.Cluster))
-	return fmt.Sprintf("%08x%x", id, cluster[:16])
+	return fmt.Sprintf("%08x%s", id, clusterid.Mark(m.Cluster))
 }
 
 func cluster(c *conn, args [][]byte, b []byte) []byte {

@@ -148,6 +148,7 @@ func (c *conn) run(args [][]byte, bytes int) bool {
 		c.refuse(fmt.Sprintf("NOPERM the '%s' command needs a user who is %s, and this one is %s", cmd.name, cmd.role, c.role))
 	case !cmd.accepts(args):
 		c.refuse(errArity(cmd.name).Error())
+	case c.refuseStray(cmd, args):
 	case cmd.weight > 0 && bytes > cmd.weight: // it would fill the window for as long as it asks group after group
 		c.refuse(fmt.Sprintf("ERR the '%s' command may be at most %d KiB", cmd.name, cmd.weight>>10))
 	case cmd.translate != nil:

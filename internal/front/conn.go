@@ -76,6 +76,9 @@ type conn struct {
 	login   security.Login
 	role    security.Role
 	inMulti bool
+
+	cluster        string // the id that its password names, if any
+	clusterChecked bool   // the node's cluster has been found to be one that may serve it
 }
 
 func (c *conn) start() {

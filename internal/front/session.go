@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -56,8 +57,6 @@ func auth(c *conn, args [][]byte, b []byte) []byte {
 	switch {
 	case len(args) == 1:
 		err = errArity("auth")
-	case len(args) == 2 && c.server.config.Users == nil:
-		err = errNoPassword
 	case len(args) == 2:
 		err = c.logIn(nil, args[1])
 	case len(args) == 3:
@@ -68,11 +67,18 @@ func auth(c *conn, args [][]byte, b []byte) []byte {
 
 func (c *conn) logIn(name, password []byte) error {
 	server := c.server
-	login, role := security.NewLogin(string(name), string(password)), security.Nobody
-	if server.config.Users != nil {
+	id, secret := clusterid.Split(string(password))
+	if id != "" && !c.nameCluster(id) {
+		return resp.ServerError(errOtherCluster) // on WRONGPASS, a client would give up instead of trying its other seeds
+	}
+	login, role := security.NewLogin(string(name), secret), security.Nobody
+	switch {
+	case server.config.Users != nil:
 		role = server.config.Users().RoleOf(login)
-	} else if string(name) == "default" {
-		role = security.Admin // Redis without users has this one, who takes any password
+	case id != "" || string(name) == "default": // Redis without users has this one, who takes any password
+		return nil
+	case name == nil:
+		return errNoPassword
 	}
 	if role == security.Nobody {
 		server.loginsFailed.Add(1)

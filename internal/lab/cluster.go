@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	// MemoryBytes, if set, gives each of so many nodes its limit. Otherwise each takes the machine for its own.
 	MemoryBytes func(nodes int) int64
 	Secure      bool // make credentials in Dir, and use TLS and passwords throughout
+	// MustBeNamed founds it as an operator would. Otherwise it is a dev cluster, which also serves clients that name none.
+	MustBeNamed bool
 
 	// lasting is for a cluster that a later process will resume: its witnesses stay where
 	// `tappet serve` puts them, instead of in a directory that Close removes.
@@ -77,9 +80,8 @@ type Cluster struct {
 	Dir   string
 	Nodes []*Node // Add appends to it
 
-	// If Config.Secure: the cluster's credentials, and its admin's login.
-	Credentials security.Set
-	Login       security.Client
+	Credentials security.Set    // if Config.Secure
+	Login       security.Client // an admin's, which names the cluster
 
 	config    Config
 	witnesses string
@@ -119,7 +121,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	fresh, err := c.isFresh(ctx)
 	if err == nil && fresh {
-		err = c.found(ctx)
+		err = c.Found(ctx)
 	}
 	if err == nil && !c.config.founded {
 		err = c.noteShape(false)
@@ -133,15 +135,37 @@ func (c *Cluster) start(ctx context.Context) error {
 	return c.WaitServing(ctx)
 }
 
-func (c *Cluster) found(ctx context.Context) error {
+// Found runs `tappet init` on all the nodes, which must be empty. From then on, Login and URL name the new cluster.
+func (c *Cluster) Found(ctx context.Context) error {
 	if err := c.waitListening(ctx, c.Nodes); err != nil {
 		return err
 	}
 	if err := c.noteShape(true); err != nil {
 		return err
 	}
-	_, err := c.Tappet(ctx, append([]string{"init", "--groups", strconv.Itoa(c.config.Groups)}, c.Addrs()...)...)
+	// The binary may be of an earlier release, which would refuse --for-dev as a flag, and prints no URL.
+	env := []string{"TAPPET_FOR_DEV=" + strconv.FormatBool(!c.config.MustBeNamed)}
+	out, err := c.run(ctx, env, append([]string{"init", "--groups", strconv.Itoa(c.config.Groups)}, c.Addrs()...))
+	if err != nil {
+		return err
+	}
+	var printed security.Client
+	if words := strings.Fields(string(out)); security.IsURL(string(out)) {
+		_, err = printed.UseURL(words[len(words)-1])
+	}
+	c.SetID(printed.Cluster())
 	return err
+}
+
+// SetID has Login and URL name the cluster with that id.
+func (c *Cluster) SetID(id string) {
+	_, secret := clusterid.Split(c.Login.Password)
+	c.Login.Password = clusterid.Password(id, secret)
+}
+
+// URL names the cluster, and leads to the address. It holds no secret.
+func (c *Cluster) URL(addr string) string {
+	return security.URL(c.Login.Cluster(), addr, c.config.Secure)
 }
 
 // settle finds the binary and makes the directories.
@@ -265,11 +289,16 @@ func (c *Cluster) AddAs(ctx context.Context, name string) (*Node, error) {
 
 // Tappet runs the cluster's binary with the arguments, and returns what it printed.
 func (c *Cluster) Tappet(ctx context.Context, args ...string) ([]byte, error) {
+	return c.run(ctx, nil, args)
+}
+
+func (c *Cluster) run(ctx context.Context, env, args []string) ([]byte, error) {
 	if c.config.Secure {
 		args = append(args, "--login", c.Credentials.LoginDir("admin"))
 	}
 	var complaint strings.Builder
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
+	cmd.Env = append(os.Environ(), env...)
 	cmd.Stderr, cmd.SysProcAttr = &complaint, childAttributes() // an init that outlived us would found the next run's nodes
 	out, err := cmd.Output()
 	if err != nil {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -42,7 +43,7 @@ func (d Dialer) Dial(ctx context.Context, addr string) (*Conn, error) {
 	}
 	c := &Conn{socket, NewReader(socket)}
 	if d.Password != "" {
-		if _, err := c.Do(ctx, "AUTH", d.Username, d.Password); err != nil {
+		if _, err := c.Do(ctx, "AUTH", cmp.Or(d.Username, "default"), d.Password); err != nil {
 			c.Close()
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}

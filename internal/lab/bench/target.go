@@ -71,7 +71,8 @@ func Driver(access resp.Dialer) Connect {
 }
 
 // Local is a cluster on this machine, metered from outside its processes.
-func Local(c *lab.Cluster, access resp.Dialer) *Target {
+func Local(c *lab.Cluster) *Target {
+	access := resp.Dialer(c.Login)
 	processes := make([]*lab.Process, len(c.Nodes))
 	for i, n := range c.Nodes {
 		processes[i] = &n.Process

@@ -32,6 +32,7 @@ func IncrementOnce(ctx context.Context, c *lab.Cluster, token string) (err error
 func DialStore(t *testing.T, c *lab.Cluster, options client.Options) *client.Client {
 	t.Helper()
 	options.Addrs = c.Addrs()
+	options.Addrs[0] = c.URL(options.Addrs[0])
 	store, err := client.Dial(t.Context(), options)
 	NoError(t, err)
 	t.Cleanup(store.Close)
@@ -50,7 +51,12 @@ func LeaderOf(t testing.TB, c *lab.Cluster, key string) *lab.Node {
 
 func AskNode(t *testing.T, addr string, args ...string) (resp.Value, error) {
 	t.Helper()
-	conn, err := resp.Dialer{}.Dial(t.Context(), addr)
+	return askAs(t, resp.Dialer{}, addr, args)
+}
+
+func askAs(t *testing.T, as resp.Dialer, addr string, args []string) (resp.Value, error) {
+	t.Helper()
+	conn, err := as.Dial(t.Context(), addr)
 	NoError(t, err)
 	defer conn.Close()
 	return conn.Do(t.Context(), args...)
@@ -62,7 +68,7 @@ func AskLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 	Eventually(t, func() (err error) {
 		for _, n := range c.Nodes {
 			if n.Running() {
-				if v, err = AskNode(t, n.Addr, args...); err == nil {
+				if v, err = askAs(t, resp.Dialer(c.Login), n.Addr, args); err == nil {
 					break
 				}
 			}

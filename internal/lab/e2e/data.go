@@ -32,7 +32,7 @@ func WantSeats(t *testing.T, store *client.Client, state booking.State, buyer st
 func PlantKeys(t *testing.T, c *lab.Cluster) (intact func()) {
 	each := func(do func(store *client.Client, key string) client.Result) {
 		t.Helper()
-		store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
+		store, err := client.Dial(t.Context(), c.ClientOptions())
 		NoError(t, err)
 		defer store.Close()
 		for i := range 100 {
@@ -56,7 +56,7 @@ func PlantKeys(t *testing.T, c *lab.Cluster) (intact func()) {
 // WhileSelling runs changes to the cluster under the booking load, and judges what the customers saw.
 func WhileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	t.Helper()
-	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
+	store, err := client.Dial(t.Context(), c.ClientOptions())
 	NoError(t, err)
 	defer store.Close()
 	plan := load.Peak()
@@ -96,7 +96,7 @@ func WhileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 // doEverywhere runs a command on enough keys to reach every group, and returns the results.
 func doEverywhere(t *testing.T, c *lab.Cluster, patience time.Duration, command client.Command) []client.Result {
 	t.Helper()
-	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
+	store, err := client.Dial(t.Context(), c.ClientOptions())
 	NoError(t, err)
 	defer store.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)

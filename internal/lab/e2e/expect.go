@@ -103,7 +103,7 @@ func SettledOn(nodes int) func(*admin.Status) bool {
 func Vouch(t *testing.T, c *lab.Cluster, n *lab.Node) {
 	t.Helper()
 	Eventually(t, func() error {
-		_, err := c.Tappet(t.Context(), "node", "vouch", n.Addr)
+		_, err := c.Tappet(t.Context(), "node", "vouch", c.URL(n.Addr))
 		return err
 	})
 }

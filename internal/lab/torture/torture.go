@@ -151,6 +151,7 @@ func (p *Plan) settle() error {
 // attack is the part of a run for which the cluster lives.
 func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err error) {
 	plan.Progress("Starting %d nodes with %d groups ...", plan.Cluster.Nodes, plan.Cluster.Groups)
+	plan.Cluster.MustBeNamed = true
 	if s.cluster, err = lab.Start(ctx, plan.Cluster); err != nil {
 		return err
 	}

@@ -4,13 +4,11 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,91 +34,6 @@ type Admin struct {
 	Dialer resp.Dialer
 	// Progress, if set, is told in a line how long work is going.
 	Progress func(string)
-}
-
-// Init founds a cluster on empty nodes, and returns once every group can commit.
-func (a Admin) Init(ctx context.Context, addrs []string, groups int) (*placement.Map, error) {
-	nodes, err := a.founders(ctx, addrs)
-	if err != nil {
-		return nil, fmt.Errorf("%w (nothing was changed)", err)
-	}
-	m, err := placement.Found(strings.ToLower(rand.Text()[:16]), nodes, groups)
-	if err != nil {
-		return nil, err
-	}
-	m.Founding.At = time.Now().UTC()
-	for _, n := range nodes {
-		m.Founding.Peers = append(m.Founding.Peers, n.Peer)
-	}
-
-	if err := a.found(ctx, addrs, m); err != nil {
-		return nil, err
-	}
-
-	return m, a.await(ctx, m.Cluster, addrs, func(o *cluster.Overview) (string, bool) {
-		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
-		led := count(o.Groups[1:], func(g cluster.GroupOverview) bool { return g.Commits })
-		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),
-			led == groups && o.Groups[placement.Meta].Commits
-	})
-}
-
-// found reserves every node, and only then founds. One node goes first at both steps, to decide between two
-// inits, and it is the same in whatever order each was given the addresses.
-func (a Admin) found(ctx context.Context, addrs []string, m *placement.Map) error {
-	decider := addrs[slices.MinFunc(m.Nodes, func(a, b placement.Node) int { return strings.Compare(a.Nonce, b.Nonce) }).ID-1]
-	others := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == decider })
-	encoded := m.Encode()
-
-	reserving, cancel := context.WithTimeout(ctx, cluster.ReservedFor-callTimeout)
-	defer cancel()
-	err := a.Call(reserving, decider, "reserve", encoded, nil)
-	if err == nil {
-		err = each(len(others), func(i int) error { return a.Call(reserving, others[i], "reserve", encoded, nil) })
-	}
-	if err != nil {
-		releasing, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseMax)
-		defer cancel()
-		_ = each(len(addrs), func(i int) error { return a.Call(releasing, addrs[i], "release", m.Cluster, nil) }) // or they lapse
-		return fmt.Errorf("%w (nothing was changed)", err)
-	}
-
-	if err := a.Call(ctx, decider, "found", encoded, nil); err != nil {
-		return err
-	}
-	// From now on the map spreads by itself, so the others are told only to save time.
-	_ = each(len(others), func(i int) error { return a.Call(ctx, others[i], "found", encoded, nil) })
-	return nil
-}
-
-// founders returns the nodes at the addresses, if they are empty, and no cluster that misses one of them may live on.
-func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.Node, _ error) {
-	ids := make([]cluster.Identity, len(addrs))
-	err := each(len(addrs), func(i int) error {
-		err := a.Call(ctx, addrs[i], "identify", nil, &ids[i])
-		for start := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < startupMax && pause.For(ctx, pollEvery); {
-			err = a.Call(ctx, addrs[i], "identify", nil, &ids[i])
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	for i, id := range ids {
-		if nodes = append(nodes, id.Node); id.ID != 0 {
-			return nil, fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
-		} else if id.Nonce == "" {
-			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
-		} else if id.Streams != ids[0].Streams {
-			return nil, fmt.Errorf("%s and %s speak different peer protocols; run one version of Tappet on all nodes", addrs[0], addrs[i])
-		}
-	}
-	for i, id := range ids {
-		if err := id.Formers.Outlive(nodes); err != nil {
-			return nil, fmt.Errorf("%s %w", addrs[i], err)
-		}
-	}
-	return nodes, nil
 }
 
 // BeginRemoval has the cluster start to remove the node that bears the name now, and returns the overview in which it found that.
@@ -258,7 +171,7 @@ func (a Admin) Call(ctx context.Context, addr, verb string, arg, result any) err
 	case errors.As(err, &refusal) && a.Dialer.TLS == nil && strings.Contains(string(refusal), "requires TLS"):
 		return fmt.Errorf("%s requires TLS and a password; give --login an admin's directory", addr)
 	case errors.As(err, &refusal):
-		return fmt.Errorf("%s: %s", addr, strings.TrimPrefix(string(refusal), "ERR "))
+		return fmt.Errorf("%s: %s", addr, strings.TrimPrefix(strings.TrimPrefix(string(refusal), "ERR "), "READONLY "))
 	case err != nil:
 		return fmt.Errorf("%s does not answer as a node's client port would: %w", addr, err)
 	case result == nil:

@@ -182,10 +182,7 @@ func TestABackupIsOfOneCluster(t *testing.T) {
 		return nil
 	})
 	e2e.NoError(t, errors.Join(n.Wipe(), n.Start()))
-	e2e.Eventually(t, func() error {
-		_, err := c.Tappet(t.Context(), "init", "--groups", strconv.Itoa(restoredGroups), n.Addr)
-		return err
-	})
+	e2e.NoError(t, c.Found(t.Context()))
 	run("backup", n.Addr, second)
 	last.release()
 	e2e.FailWith(t, <-backup.ended, "now belongs to cluster")

@@ -137,8 +137,7 @@ func TestInitIsRefusedUntilTheLastSurvivorIsWiped(t *testing.T) {
 	e2e.Refuses(t, c, "already belongs", append([]string{"init"}, c.Addrs()[:3]...)...)
 
 	wipe(c.Nodes[3:])
-	_, err := c.Tappet(t.Context(), append([]string{"init", "--groups", "6"}, c.Addrs()...)...)
-	e2e.NoError(t, err)
+	e2e.NoError(t, c.Found(t.Context()))
 	e2e.PlantKeys(t, c)()
 }
 

@@ -18,6 +18,14 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
+// anewAs founds a cluster of two groups, which c names from then on.
+func anewAs(c *lab.Cluster) admin.Founding {
+	return admin.Founding{Groups: 2, Record: func(id string) error {
+		c.SetID(id)
+		return nil
+	}}
+}
+
 // Each machine's start script runs init, with the same addresses in an order of its own.
 func TestTwoInitsFoundOneCluster(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
@@ -74,7 +82,7 @@ func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, _ = admin.Admin{Progress: func(string) { cancel() }}.Init(ctx, []string{relay, shared.Addr}, 2)
+	_, _ = admin.Admin{Progress: func(string) { cancel() }}.Init(ctx, []string{relay, shared.Addr}, admin.Founding{Groups: 2})
 
 	in := func(n *lab.Node) string {
 		var id cluster.Identity
@@ -124,7 +132,9 @@ func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	found := func() {
-		_, _ = c.Tappet(t.Context(), append([]string{"init", "--groups", "2", "--timeout", "4s"}, c.Addrs()...)...)
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		_, _ = admin.Admin{}.Init(ctx, c.Addrs(), anewAs(c))
 	}
 	for _, n := range c.Nodes {
 		e2e.NoError(t, n.Wipe())
@@ -177,7 +187,7 @@ func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
 				}
 			}))
 		}
-		_, _ = admin.Admin{}.Init(ctx, addrs, 2)
+		_, _ = admin.Admin{}.Init(ctx, addrs, anewAs(c))
 		once.Do(func() { t.Fatal("init founded on no node") })
 		giveUp()
 		for _, n := range c.Nodes {
@@ -211,7 +221,7 @@ func TestFoundersThatGoBackToTheirReservationsFoundNothingAgain(t *testing.T) {
 			}
 		}))
 	}
-	_, err := admin.Admin{}.Init(t.Context(), addrs, 2)
+	_, err := admin.Admin{}.Init(t.Context(), addrs, anewAs(c))
 	e2e.NoError(t, errors.Join(err, c.WaitServing(t.Context())))
 	once.Do(func() { t.Fatal("init founded on no node") })
 	c.Nodes[0].Kill() // so that the third has every write: nothing is promised of one that only two deceivers had

@@ -25,7 +25,7 @@ func BenchmarkFarAway(b *testing.B) {
 			faults := filepath.Join(b.TempDir(), "faults")
 			network, err := fault.Follow(b.Context(), faults)
 			e2e.NoError(b, err)
-			target := bench.Local(c, resp.Dialer{})
+			target := bench.Local(c)
 			target.Connect = func(ctx context.Context, job bench.Job, dial bench.Dial) (bench.Store, error) {
 				return bench.Driver(resp.Dialer{})(ctx, job, network.Network(dial))
 			}

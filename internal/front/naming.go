@@ -1,0 +1,60 @@
+package front
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+// The code is READONLY because stock clients then look for the leaders again. On CLUSTERDOWN, go-redis keeps
+// asking the same node. Neither error gives the node's own id: whoever pasted it in would use the wrong cluster for good.
+const (
+	errOtherCluster = "READONLY this node belongs to another cluster than the one that the password names"
+	errUnnamed      = "READONLY this cluster serves only clients that name it: use the URL that 'tappet init' printed"
+)
+
+// verbsOfAnyCluster are what `tappet init` and `tappet status` send. They neither read a founded cluster's keys nor change it.
+var verbsOfAnyCluster = []string{"identify", "reserve", "release", "found", "overview", "replicas"}
+
+// refuseStray refuses the command, and reports true, unless its client means this node's cluster. The check at
+// the login is not enough: the node may have joined a cluster since, and redis-cli carries on after a failed login.
+func (c *conn) refuseStray(cmd *row, args [][]byte) bool {
+	if c.clusterChecked || cmd.role == security.Nobody {
+		return false
+	}
+	var w word
+	needsName := cmd.name != "ping" && (cmd.name != "tappet" || !slices.Contains(verbsOfAnyCluster, string(w.of(args[1]))))
+	switch id := c.server.clusterID(); {
+	case id == "" && needsName && cmd.slow != nil:
+		c.refuse(errNoCluster) // it would run off the loop, and the node could have a cluster by then
+	case id == "":
+		return false
+	case c.cluster == id || c.cluster == "" && !clusterid.MustBeNamed(id):
+		c.clusterChecked = true // a process never changes its cluster
+		return false
+	case c.cluster != "":
+		c.fail(errOtherCluster) // rueidis looks elsewhere sooner if the connection ends
+	case needsName:
+		c.refuse(errUnnamed)
+	default:
+		return false
+	}
+	return true
+}
+
+// nameCluster notes the id in a password, and reports whether it may be that of this node's cluster.
+func (c *conn) nameCluster(id string) bool {
+	c.cluster, c.clusterChecked = strings.Clone(id), false // without the secret that follows it
+	own := c.server.clusterID()
+	return own == "" || own == id
+}
+
+// clusterID is empty until the node serves a cluster.
+func (s *Server) clusterID() string {
+	if member := s.member.Load(); member != nil {
+		return member.view().Map.Cluster
+	}
+	return ""
+}
