@@ -131,10 +131,10 @@ func (a *attack) allConnections(n []*node) {
 	var held []*wire
 	var reply any
 	for len(held) < 2048 {
-		w := must(a.dial(n[0], 3*time.Second))
+		w := newWire(must(net.Dial("tcp", n[0].addr)))
 		defer w.Close()
 		_ = w.SetDeadline(time.Now().Add(time.Minute))
-		if reply = w.do("PING"); reply != "PONG" {
+		if reply = w.do("AUTH", a.id); reply != "OK" {
 			break
 		}
 		held = append(held, w)

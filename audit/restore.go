@@ -34,7 +34,7 @@ func (a *attack) interruptRestore(n []*node) {
 		}
 	})
 	interrupted := 0
-	for life, crashed := 10*time.Millisecond, false; !restoreFor(life, addr, dir) && life < time.Minute; life += life / 3 {
+	for life, crashed := 10*time.Millisecond, false; !restoreFor(life, spare.url(addr), dir) && life < time.Minute; life += life / 3 {
 		time.Sleep(200 * time.Millisecond)
 		if !spare.loading() {
 			continue

@@ -18,7 +18,7 @@ import (
 func TestTokensAfterTheClientsClockLeaps(t *testing.T) {
 	f := startFake(t, 1, inTurn("+OK"))
 	c := f.dial(t, Options{})
-	conn, err := c.connect(f.addrs[0])
+	conn, err := c.connect(t.Context(), f.addrs[0], c.cluster)
 	if err != nil {
 		t.Fatal(err)
 	}

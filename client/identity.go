@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/clusterid"
@@ -18,6 +19,9 @@ const (
 	// A node's id is its number and then its cluster's mark, in hex digits.
 	nodeDigits, idDigits = 8, 40
 
+	// This many seeds are greeted first. If they all admit the client, and promptly, the rest are spared.
+	sampleSeeds    = 5
+	samplePatience = 250 * time.Millisecond
 	// seedPatience is how long a client that names no cluster waits for its other seeds, once one has answered.
 	seedPatience = time.Second
 )
@@ -67,18 +71,35 @@ type greetings struct {
 	failure                    error
 }
 
-// greetSeeds connects to all of them at once.
+func (g *greetings) addFailure(err error) {
+	if g.denied == 0 {
+		g.failure = err
+	}
+	if errors.Is(err, errDenied) {
+		g.denied++
+	} else if errors.Is(err, errNotNamed) {
+		g.notNamed++
+	}
+}
+
 func (c *Client) greetSeeds(ctx context.Context) (heard greetings) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	sampling, greetAll := context.WithTimeout(ctx, samplePatience)
+	defer func() { cancel(); greetAll() }() // in this order, so that those who were spared stay so
 	var named string
 	if id, _ := clusterid.Split(c.options.Password); id != "" {
 		named = clusterid.Mark(id)
 	}
-	marks, failures := make(chan string, len(c.options.Addrs)), make(chan error, len(c.options.Addrs))
-	for _, seed := range c.options.Addrs {
+	seeds := c.options.Addrs
+	marks, failures := make(chan string, len(seeds)), make(chan error, len(seeds))
+	for turn, i := range rand.Perm(len(seeds)) {
 		go func() {
-			if conn, err := c.connect(ctx, seed, named); err != nil {
+			if turn >= sampleSeeds {
+				<-sampling.Done()
+			}
+			if ctx.Err() != nil {
+				failures <- ctx.Err()
+			} else if conn, err := c.connect(ctx, seeds[i], named); err != nil {
 				failures <- err
 			} else {
 				marks <- conn.cluster
@@ -88,25 +109,20 @@ func (c *Client) greetSeeds(ctx context.Context) (heard greetings) {
 	}
 
 	var impatient <-chan time.Time
-	for range c.options.Addrs {
+	for range seeds {
 		select {
 		case <-impatient:
 			return heard
+		case err := <-failures:
+			heard.addFailure(err)
+			greetAll()
 		case mark := <-marks:
 			if heard.admitted++; heard.admitted == 1 {
 				heard.mark, impatient = mark, time.After(seedPatience)
 			}
-			if heard.proven, heard.ambiguous = mark == named, mark != heard.mark; heard.proven || heard.ambiguous {
+			heard.proven, heard.ambiguous = mark == named, mark != heard.mark
+			if heard.proven || heard.ambiguous || heard.admitted == sampleSeeds && sampling.Err() == nil {
 				return heard
-			}
-		case err := <-failures:
-			if heard.denied == 0 {
-				heard.failure = err
-			}
-			if errors.Is(err, errDenied) {
-				heard.denied++
-			} else if errors.Is(err, errNotNamed) {
-				heard.notNamed++
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -23,6 +24,7 @@ func reserved(t *testing.T) (*Member, *placement.Map) {
 	m := open(t, t.TempDir())
 	m.config.WitnessDir = t.TempDir()
 	first := foundWith(t, m.nonce)
+	first.Cluster = clusterid.New()
 	if _, err := m.reserve(t.Context(), first.Encode()); err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +67,7 @@ func TestALaterProcessFoundsOnlyByAReservationThatWasNeverSpent(t *testing.T) {
 func TestAReservationKeepsOtherInitsOffForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, first := reserved(t)
-		first.Cluster = "other"
+		first.Cluster = clusterid.New()
 		_, _ = m.release(t.Context(), first.Cluster)
 		if _, err := m.reserve(t.Context(), first.Encode()); err == nil {
 			t.Error("two inits have the node at once")
@@ -90,7 +92,7 @@ func TestAnInitThatHasLostItsReservationFoundsNothing(t *testing.T) {
 			}
 			if story == "another has it" {
 				other := foundWith(t, m.nonce)
-				other.Cluster = "other"
+				other.Cluster = clusterid.New()
 				if _, err := m.reserve(t.Context(), other.Encode()); err != nil {
 					t.Fatal(err)
 				}
@@ -99,5 +101,24 @@ func TestAnInitThatHasLostItsReservationFoundsNothing(t *testing.T) {
 				t.Errorf("%s; founded: %v; %v", story, closed(m.admitted), err)
 			}
 		})
+	}
+}
+
+func TestOnlyAClusterOnLoopbackIsFoundedToServeUnnamedClients(t *testing.T) {
+	for _, tc := range []struct {
+		id, advertised string
+		founds         bool
+	}{
+		{clusterid.New(), "db1:7001", true},
+		{clusterid.NewDev(), "127.0.0.1:7001", true},
+		{clusterid.NewDev(), "db1:7001", false},
+		{clusterid.New()[:16], "127.0.0.1:7001", false}, // as an earlier release's init draws it
+	} {
+		m := open(t, t.TempDir())
+		first := foundWith(t, m.nonce)
+		first.Cluster, m.config.Addrs.Client = tc.id, tc.advertised
+		if _, err := m.reserve(t.Context(), first.Encode()); (err == nil) != tc.founds {
+			t.Errorf("%+v: %v", tc, err)
+		}
 	}
 }

@@ -279,17 +279,17 @@ func TestScanCoversTheGroupsThatTheNodeLeads(t *testing.T) {
 
 func TestNodeWithNoCluster(t *testing.T) {
 	newLoneRig(t, Config{Admin: map[string]AdminFunc{
-		"echo": func(_ context.Context, argument []byte) (any, error) { return []string{string(argument)}, nil },
-		"fail": func(context.Context, []byte) (any, error) { return nil, errors.New("no") },
+		"identify": func(_ context.Context, argument []byte) (any, error) { return []string{string(argument)}, nil },
+		"found":    func(context.Context, []byte) (any, error) { return nil, errors.New("no") },
 	}}).dial().play(`
 		PING -> PONG
 		GET k -> CLUSTERDOWN…
 		DBSIZE -> CLUSTERDOWN…
 		CLUSTER SLOTS -> CLUSTERDOWN…
 		CLUSTER INFO -> "cluster_state:fail…
-		TAPPET ECHO hi -> "["hi"]"
-		TAPPET fail -> ERR no
-		TAPPET what -> ERR unknown subcommand 'what', or wrong number of arguments; Tappet has TAPPET echo, fail`)
+		TAPPET IDENTIFY hi -> "["hi"]"
+		TAPPET found -> ERR no
+		TAPPET what -> ERR unknown subcommand 'what', or wrong number of arguments; Tappet has TAPPET found, identify`)
 }
 
 // Whatever a client sends, only well-formed operations may reach a log.

@@ -24,8 +24,7 @@ func (c *conn) refuseStray(cmd *row, args [][]byte) bool {
 	if c.clusterChecked || cmd.role == security.Nobody {
 		return false
 	}
-	var w word
-	needsName := cmd.name != "ping" && (cmd.name != "tappet" || !slices.Contains(verbsOfAnyCluster, string(w.of(args[1]))))
+	needsName := c.server.needsName(cmd, args)
 	switch id := c.server.clusterID(); {
 	case id == "" && needsName && cmd.slow != nil:
 		c.refuse(errNoCluster) // it would run off the loop, and the node could have a cluster by then
@@ -42,6 +41,14 @@ func (c *conn) refuseStray(cmd *row, args [][]byte) bool {
 		return false
 	}
 	return true
+}
+
+func (s *Server) needsName(cmd *row, args [][]byte) bool {
+	if cmd.name != "tappet" {
+		return cmd.name != "ping"
+	}
+	verb := strings.ToLower(string(args[1]))
+	return s.config.Admin[verb] != nil && !slices.Contains(verbsOfAnyCluster, verb)
 }
 
 // nameCluster notes the id in a password, and reports whether it may be that of this node's cluster.

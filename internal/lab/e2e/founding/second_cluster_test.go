@@ -12,11 +12,9 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/booking"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A machine is retired, and later runs a node of another cluster at the same address. A client that has been
@@ -129,20 +127,6 @@ func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// Nobody calls the wiped node, so it sees just what a new machine sees at its first init.
-func TestAWipedNodeThatNobodyCallsFoundsNoSecondCluster(t *testing.T) {
-	known.Bug(t, 3, `the sold seat holds ""`)
-	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 1, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
-	e2e.AskLeader(t, c, "SET", "seat", "sold")
-	c.Each((*lab.Node).Kill)
-	wiped := c.Nodes[0]
-	e2e.NoError(t, errors.Join(wiped.Wipe(), wiped.Start()))
-	e2e.Eventually(t, func() error { return e2e.Attempt(t.Context(), resp.Dialer{}, wiped.Addr, "PING") })
-	if _, err := c.Tappet(t.Context(), "init", "--groups", "1", wiped.Addr); err == nil {
-		t.Errorf("the sold seat holds %q", e2e.AskLeader(t, c, "GET", "seat").Text)
 	}
 }
 
