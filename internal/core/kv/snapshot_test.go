@@ -38,7 +38,7 @@ func TestASnapshotIsWrittenInPiecesAndEndsAtItsFirstError(t *testing.T) {
 	}
 }
 
-// A snapshotText is a snapshot that is made by hand.
+// A snapshotText is a snapshot of version 5 that is made by hand.
 type snapshotText struct {
 	version, now  uint64
 	closed        Spans
@@ -57,7 +57,7 @@ func recordText(keyBytes, smallBytes int, large ...byte) []byte {
 
 // A checksum does not vouch for a backup that somebody has made up, nor for a peer's bug.
 func TestLoadRefusesWhatNoStateCouldHaveWritten(t *testing.T) {
-	const tokenBytes, v = len(Token{}), snapshotVersion
+	const tokenBytes, v = len(Token{}), 5
 	for _, good := range []snapshotText{
 		{v, 1, Spans{{From: 0, To: 0}, {From: 1, To: 1}}, recordText(KeyBytesMax, 0, 1, 1, 'x'), recordText(tokenBytes, slotBytes, 1)},
 		{version: v, retries: recordText(tokenBytes, slotBytes+RecordBytesMax, 0)},
@@ -96,7 +96,7 @@ func TestLoadRefusesWhatNoStateCouldHaveWritten(t *testing.T) {
 
 // So a passing error of the disk is not taken for damage.
 func TestLoadReportsItsFirstError(t *testing.T) {
-	whole := snapshotText{snapshotVersion, 1, Spans{{From: 1, To: 2}}, recordText(KeyBytesMax, 0, 0), recordText(len(Token{}), slotBytes, 0)}.bytes()
+	whole := snapshotText{5, 1, Spans{{From: 1, To: 2}}, recordText(KeyBytesMax, 0, 0), recordText(len(Token{}), slotBytes, 0)}.bytes()
 	for n := range whole {
 		if _, err := Load(bytes.NewReader(whole[:n])); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Fatalf("cut at %d: %v", n, err)
@@ -124,5 +124,32 @@ func TestNeitherADigestNorASweepChangesWhatIsFrozen(t *testing.T) {
 	s.Digest()
 	if commit(s, time.Second); !bytes.Equal(snapshot(frozen), want) || s.Keys() != 47 || s.Expiring() != 0 {
 		t.Errorf("the snapshot changed, or %d keys are left, with %d expiring", s.Keys(), s.Expiring())
+	}
+}
+
+func TestLoadRefusesASlotThatNoStateCouldHaveWritten(t *testing.T) {
+	const seed, text, hash = 9, uint64(String) + 1, uint64(Hash) + 1
+	load := func(slots ...uint64) error {
+		header := wire.AppendUints(nil, snapshotVersion, 0, 0, 0, 0, 0, 0, 0)
+		_, err := Load(bytes.NewReader(wire.AppendUints(wire.AppendUints(header, slots...), 0, 0)))
+		return err
+	}
+	good := []uint64{1, seed, 1, 1, 'o', 0, text, 0, 1, 'a', 1, 'v', 0, 0, Slots, seed, 0, hash, 0, 0, 2, 0, 0, 1, 'n', 0, 0}
+	if err := load(good...); err != nil {
+		t.Fatal(err)
+	}
+	for name, bad := range map[string][]uint64{
+		"a slot beyond the last":        {Slots + 1, seed, 0, 0},
+		"a slot that comes twice":       {1, seed, 0, 0, 1, seed, 0, 0},
+		"an unknown attribute":          {1, seed, uint64(attributesEnd) + 1, 0, 0, 0},
+		"an unknown type":               {1, seed, 0, uint64(typesEnd) + 1, 0, 0, 0, 0},
+		"an element that comes twice":   {1, seed, 0, hash, 0, 0, 2, 0, 0, 0, 0, 0},
+		"a key with two values":         {1, seed, 0, text, 0, 0, 1, 'v', 1, 1, 'l', 0},
+		"a large value that never came": {1, seed, 0, text, 0, 0, 0, 2, 0},
+		"a long key":                    append([]uint64{1, seed, 0, text, 0, KeyBytesMax + 1}, make([]uint64, KeyBytesMax+4)...),
+	} {
+		if err := load(bad...); !errors.Is(err, errDamaged) {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
