@@ -14,7 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/pause"
 )
@@ -40,6 +42,9 @@ type leaders struct {
 
 func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, error) {
 	o, err := a.Overview(ctx, addr)
+	if err == nil && clusterid.MustBeNamed(o.Cluster) && security.Client(a.Dialer).Cluster() == "" { // every leader would refuse
+		err = fmt.Errorf("the cluster at %s serves only clients that name it: give the URL that 'tappet init' printed", addr)
+	}
 	return &leaders{admin: a, Overview: o}, err
 }
 

@@ -180,10 +180,11 @@ func TestAStopCanBeUndone(t *testing.T) {
 		n.Pause()
 	}
 	e2e.NoError(t, errors.Join(reused.Wipe(), reused.Start()))
-	_, err := c.Tappet(t.Context(), "init", "--groups", "2", reused.Addr)
+	out, err := c.Tappet(t.Context(), "init", "--groups", "2", reused.Addr)
 	e2e.NoError(t, err)
+	c.SetID("")
 	options := c.ClientOptions()
-	options.Addrs = []string{reused.Addr}
+	options.Addrs = []string{lastLine(out)}
 	store, err := client.Dial(t.Context(), options)
 	e2e.NoError(t, err)
 	defer store.Close()
