@@ -42,7 +42,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
+	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
@@ -53,7 +53,7 @@ var (
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "history", "pause", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "history", "pause", "clusterid", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

@@ -111,9 +111,11 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		}
 	}
 	c.server.commands.Add(1)
-	if err := cmp.Or(c.permit(cmd, p, bytes), parseErr); err != nil {
-		c.reject(p.Row, err)
-	} else if err := c.run(cmd, p); err != nil {
+	err := cmp.Or(c.permit(cmd, p, bytes), parseErr)
+	if err == nil {
+		err = c.run(cmd, p)
+	}
+	if err != nil {
 		c.reject(p.Row, err)
 	}
 	if k := c.tail; !k.done {
@@ -140,6 +142,9 @@ func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
 
 // run gives the connection one more call, unless it returns an error.
 func (c *conn) run(cmd *row, p *command.Parsed) error {
+	if err := c.checkCluster(cmd, p.Args); err != nil {
+		return err
+	}
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)

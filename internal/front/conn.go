@@ -77,6 +77,9 @@ type conn struct {
 	login   security.Login
 	role    security.Role
 	multi   *transaction // It is nil outside MULTI.
+
+	cluster        string // the id that its password names, if any
+	clusterChecked bool   // the node's cluster has been found to be one that may serve it
 }
 
 func (c *conn) start() {
