@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -21,7 +22,7 @@ import (
 
 const shortTick = 20 * time.Millisecond
 
-var bigValue = strings.Repeat("v", valueBytesMax)
+var bigValue = strings.Repeat("v", command.ValueBytesMax)
 
 func TestOtherGroupsGoOnWhileOneHoldsAnElection(t *testing.T) {
 	r := newRig(t, Config{tick: shortTick})
@@ -207,7 +208,7 @@ func TestLargeRepliesBehindAStallAreBounded(t *testing.T) {
 	u.send("GET foo\r\n" + strings.Repeat("GET b\r\n", 40) + "GETDEL b\r\n")
 	u.expect("nil")
 	for i := range 40 {
-		if i < connReplyBytesMax/valueBytesMax-1 {
+		if i < connReplyBytesMax/command.ValueBytesMax-1 {
 			u.expect(`"vvv…`)
 		} else {
 			u.expect("TRYAGAIN…")

@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 )
 
 // A group with no leader holds each request for 2 s. Those of connections that were reset must still count.
@@ -11,7 +13,7 @@ func TestCallsOfResetConnectionsStillCount(t *testing.T) {
 	r := newRig(t, Config{})
 	seen, release := r.stall("k")
 	defer release()
-	value := string(make([]byte, valueBytesMax))
+	value := string(make([]byte, command.ValueBytesMax))
 	for taken := 0; taken < 300 && seen() == taken; taken++ {
 		u := r.dial()
 		u.SetWriteDeadline(time.Now().Add(time.Second))
@@ -23,7 +25,7 @@ func TestCallsOfResetConnectionsStillCount(t *testing.T) {
 		u.Close()
 		await(t, "it is closed", func() bool { return r.Stats().Connections == 0 })
 	}
-	if held := seen() * valueBytesMax; held > poolBytes[calls] {
+	if held := seen() * command.ValueBytesMax; held > poolBytes[calls] {
 		t.Errorf("one client, with one connection at a time, has %d MiB in flight; the pool is of %d", held>>20, poolBytes[calls]>>20)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
@@ -43,7 +45,7 @@ func TestRoles(t *testing.T) {
 		HELLO 3 AUTH r $R -> {…
 		GET k -> nil`))
 	for name, cmd := range commands {
-		if cmd.translate != nil && !strings.Contains("get mget exists type ttl pttl strlen", name) {
+		if cmd.Flags&(command.Read|command.Write) != 0 && !strings.Contains("get mget exists type ttl pttl strlen", name) {
 			u.play(name + " k -> NOPERM…")
 		}
 	}

@@ -148,7 +148,7 @@ func TestOneValueIsNotComparedThousandsOfTimes(t *testing.T) {
 	u := newRig(t, Config{}).dial()
 	keys := slices.Repeat([]string{"k"}, 4000)
 	u.send(encode(slices.Concat([]string{"MDELIFEQ", "4000"}, keys, []string{bigValue[:kv.KeyBytesMax]})...))
-	u.expect(string(errCompared))
+	u.expect("ERR the value to compare, counted once for each key, may be at most 8 MiB")
 }
 
 // Each record of TLS is a read of its own, and the kernel hands over thousands at once.

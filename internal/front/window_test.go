@@ -141,7 +141,7 @@ func newCrowdedLoop() *loop {
 func (c *conn) fill(group placement.GroupID, weight, most int) (taken int) {
 	large := c.loop.isLarge(weight)
 	for c.group = group; taken < most && c.mayAdd(smallWindow) && (!large || c.mayAddLarge(0)); taken++ {
-		k := c.newCall(asOK)
+		k := c.newCall()
 		k.Group, k.weight, k.large = group, weight, large
 		k.countWeight(+1)
 	}
@@ -290,7 +290,7 @@ func TestNoNumberOfClientsOverfillsAPool(t *testing.T) {
 		for c.mayAdd(calls) {
 			c.hold(calls, callBytesMin)
 		}
-		for k := c.newCall(asValue); k.Spend(2 << 10); {
+		for k := c.newCall(); k.Spend(2 << 10); {
 		}
 	}
 	if l.held[calls] > 64<<20+2000*callBytesMin || l.held[replies] > 128<<20 {

@@ -136,7 +136,7 @@ func TestTheWallClocksNextMillisecondMovesNoUnixTime(t *testing.T) {
 func TestATTLGoesByNoTimeBeforeTheLogs(t *testing.T) {
 	s, r := holdSeats(1), new(Reply)
 	s.Advance(stamp{Log: 400 * time.Millisecond})
-	if s.Read(cmd("pttl", seat(0)), 0, r); r.Int != 600 {
-		t.Errorf("it is %d", r.Int)
+	if s.Read(cmd("pttl", seat(0)), 0, r); r.First().Int != 600 {
+		t.Errorf("it is %d", r.First().Int)
 	}
 }

@@ -30,7 +30,7 @@ func TestHoldNeverEndsEarly(t *testing.T) {
 	expect(t, s, cmd("set", "{t}far", "", "px", math.MaxInt64-today), "OK")
 
 	var r Reply
-	s.Read(cmd("pttl", "a"), time.Hour, &r)
+	s.Read(cmd("pttl", "{t}a"), time.Hour, &r)
 	if r.First().Int != 0 {
 		t.Fatalf("an overdue hold that the log has not ended has TTL %d", r.First().Int)
 	}

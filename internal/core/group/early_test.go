@@ -101,7 +101,8 @@ func TestALeaderWaitsIfItCannotInheritAllOfItsLog(t *testing.T) {
 	r.waits(r.get(), "a record in the log has a large value")
 
 	r = newRig(t, false)
-	r.succeed(r.submit(commandtest.Batch("set", "k", make([]byte, overlayBytesMax))))
+	quarter := commandtest.Batch("set", "k", make([]byte, overlayBytesMax/4))
+	r.succeed(r.submit(quarter), r.submit(quarter), r.submit(quarter), r.submit(quarter))
 	r.waits(r.get(), "the log is too long for an overlay")
 	allocations := testing.AllocsPerRun(100, func() { r.reignsEarly() })
 	r.expect(allocations == 0, "it reads its log again in each turn")

@@ -25,6 +25,9 @@ func (d *Draft) Delete(key []byte) bool { return d.Tx(placement.Slot(key)).Delet
 // Expire is Tx.Expire.
 func (d *Draft) Expire(key []byte, expiry int64) { d.Tx(placement.Slot(key)).Expire(key, expiry) }
 
+// Add is Fetch.
+func (p *Prefetcher) Add(s *State, key []byte) { p.Fetch(s.Tx(placement.Slot(key)), key) }
+
 // CursorBits is the width of a cursor of State.Scan; the bits above are free to name the group.
 const CursorBits = 48
 

@@ -51,7 +51,7 @@ func (v *Values) admit(bytes int) bool {
 	if v.Withheld || v.TooLarge() {
 		return false
 	}
-	free := v.Budget == nil || v.strings+(v.items+1)*itemBytes <= FreeBytes
+	free := v.Budget == nil || v.cost()+itemBytes <= FreeBytes
 	if !free && !v.Budget.Spend(itemBytes+bytes) {
 		v.Withheld = true
 		return false
@@ -59,6 +59,8 @@ func (v *Values) admit(bytes int) bool {
 	v.items++
 	return true
 }
+
+func (v *Values) cost() int { return v.strings + v.items*itemBytes }
 
 var ok = []byte("OK")
 
@@ -101,7 +103,9 @@ func (v *Values) Cut(to Mark) {
 
 // Reset empties the reply. It keeps its Budget, and only as much memory as a reply may take without asking that.
 func (v *Values) Reset() {
-	if v.Cut(Mark{}); v.HeldBytes() > 2*FreeBytes {
+	swollen := v.cost() > FreeBytes || v.HeldBytes() > 2*FreeBytes
+	v.Cut(Mark{})
+	if swollen {
 		v.data, v.shared = nil, nil
 	}
 }

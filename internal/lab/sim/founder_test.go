@@ -248,7 +248,7 @@ func (c stage) submitMap(version uint64) *group.Request {
 	made.Version = version
 	set := commandtest.Batch("set", placement.MetaKey, made.Encode())
 	req, p := &group.Request{Group: placement.Meta, Batch: set, Caller: answered(func() {})}, c.n1.process
-	c.expectWrite(req, &call{Batch: mapWrite(&set), attempts: 1})
+	c.expectWrite(req, &call{Op: mapWrite(&set), attempts: 1})
 	p.input(func() { p.engine.Submit(req) })
 	return req
 }
