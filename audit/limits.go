@@ -187,7 +187,7 @@ func outgrow() {
 				defer out.Flush()
 				const line = `{"op":%q,"keys":["k%d"],%q:["%d"],"call":%d,"return":%d,"outcome":"ok"}` + "\n"
 				for i := range rounds {
-					fmt.Fprintf(out, `{"watermark":%d}`+"\n"+line, 4*i, "set", i%keys, "values", i, 4*i, 4*i+1)
+					fmt.Fprintf(out, `{"recorder":"r","watermark":%d}`+"\n"+line, 4*i, "set", i%keys, "values", i, 4*i, 4*i+1)
 					fmt.Fprintf(out, line, "get", i%keys, "saw", i-keys*(i/(rounds-1)), 4*i+2, 4*i+3)
 				}
 				fmt.Fprint(out, lastWatermark)
@@ -216,7 +216,7 @@ func lagging() {
 				o.Saw, o.Outcome = nil, "unknown"
 			}
 			from := time.Now()
-			_, err = io.WriteString(in, fmt.Sprintf(`{"watermark":%d}`+"\n%s\n", at-200, must(json.Marshal(o))))
+			_, err = io.WriteString(in, fmt.Sprintf(`{"recorder":"r","watermark":%d}`+"\n%s\n", at-200, must(json.Marshal(o))))
 			slowest = max(slowest, time.Since(from))
 			thrifty.ops.Add(1)
 		}

@@ -25,7 +25,7 @@ func checkerCases() []trial {
 	}
 }
 
-const lastWatermark = `{"watermark":9223372036854775807}` + "\n"
+const lastWatermark = `{"recorder":"r","watermark":9223372036854775807}` + "\n"
 
 func historyFile(text string) string {
 	file := must(os.CreateTemp(scratch, "history"))
@@ -82,7 +82,7 @@ func soundButOdd() {
 	for _, text := range []string{
 		`{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}
 		{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}
-		{"watermark":10}`,
+		{"recorder":"r","watermark":10}`,
 		`{"op":"set","keys":["a"],"values":["1"],"if":null,"saw":null,"call":1,"return":2,"outcome":"ok"}
 		{"op":"txn","steps":[{"op":"set","key":"a","value":"2","if":null,"saw":null}],"call":3,"return":4,"outcome":"ok"}`,
 	} {
@@ -159,7 +159,7 @@ func followsAlike() {
 		slices.SortStableFunc(ops, func(x, y *op) int { return int(x.Call - y.Call) })
 		var text string
 		for _, o := range ops {
-			text += fmt.Sprintf(`{"watermark":%d}`+"\n%s\n", o.Call, must(json.Marshal(o)))
+			text += fmt.Sprintf(`{"recorder":"r","watermark":%d}`+"\n%s\n", o.Call, must(json.Marshal(o)))
 		}
 		path := historyFile(text + lastWatermark)
 		_, whole := tappet("check", "--timeout", "10s", path)

@@ -79,7 +79,7 @@ func (b block) entries(yield func(history.Entry, error) bool) {
 			continue
 		}
 		entry, err := history.Parse(line, &op)
-		if op.Line = number; err != nil {
+		if op.Line, entry.Line = number, number; err != nil {
 			err = &lineError{b.file, number, err}
 		}
 		if !yield(entry, err) || err != nil {

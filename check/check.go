@@ -6,6 +6,7 @@
 // each other, and is said only once a separate search agrees. Everything else is Inconclusive.
 //
 //	input.go   files or operations, in chunks that are parsed in parallel; blocks.go cuts a file into those
+//	clocks.go  several files are put on one clock; recorders.go sees that each is of one recorder
 //	spool.go   keys that share an operation form a group; groups are kept on disk until needed
 //	check.go   every group is settled alone, the hard ones last
 //	settle.go  search for an order and replay it, or else find a window that has none
@@ -54,7 +55,7 @@ func Files(ctx context.Context, paths []string, options Options) (Result, error)
 	}
 	in := newFiles(paths, options)
 	defer in.close()
-	return run(ctx, &in.input, options)
+	return in.check(ctx, options)
 }
 
 // A checker is one check under way.
@@ -94,16 +95,25 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	if c.spool.ops == 0 {
 		return Result{}, &lineError{in.names[0], 1, errEmpty}
 	}
+	parts, err := c.spool.provenances(in.names)
+	if err != nil {
+		return Result{}, err
+	}
 
-	result := Result{Ops: c.spool.ops, Keys: len(c.spool.keys.names), Answered: c.spool.answered}
-	if mark := c.spool.watermark(); mark != history.End {
+	result := Result{Ops: c.spool.ops, Keys: len(c.spool.keys.names), Answered: c.spool.answered, untimed: in.untimed}
+	if why := c.unrelatedClocks(in, parts); why != "" {
+		result.Unfinished = []Unfinished{{Reason: why}}
+		return result, nil
+	}
+	if mark := completeUntil(parts); mark != history.End {
 		c.cut = new(earlier(mark, c.ClockError))
 	}
 	c.begin("checking", 0)
 	unsettled := c.settleAll(ctx, c.spool.groups())
 	if r := c.refutation; r != nil {
-		if err := c.spool.trustWatermarks(in.names); err != nil { // an order needs no trust, but blame does
-			return Result{}, err
+		if why := c.doubt(r, parts...); why != "" {
+			result.Unfinished = []Unfinished{{Reason: why}}
+			return result, nil
 		}
 		result.Verdict = Invalid
 		in.faults = append(in.faults, c.spool.faults...)
@@ -117,9 +127,15 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 }
 
 func (c *checker) read(ctx context.Context, in *input) error {
+	c.spool = new(spool)
+	if in.prepare != nil {
+		if err := in.prepare(ctx); err != nil {
+			return err
+		}
+	}
 	for {
-		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8, watermarks: map[int]int64{}}
-		err := forEachChunk(ctx, in, &c.done, c.spool.add)
+		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8}
+		err := forEachChunk(ctx, in, &c.done, func(ch chunk) error { return c.spool.add(in.names[ch.part], ch) })
 		if !errors.Is(err, errAppends) {
 			c.Initial = cmp.Or(c.Initial, in.initial)
 			return err

@@ -18,7 +18,6 @@ import (
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/check/internal/synth"
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // TestTranscripts checks each history in testdata as a file. Run it with -rewrite, and read the diff.
@@ -69,7 +68,7 @@ func TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark(t *testin
 		set       = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n"
 		stale     = `{"op":"get","keys":["k"],"saw":[null],"call":3,"return":4,"outcome":"ok"}` + "\n"
 		unwritten = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n"
-		died      = `{"watermark":10}` + "\n"
+		died      = `{"recorder":"r","watermark":10}` + "\n"
 	)
 	for _, c := range []struct {
 		files []string
@@ -77,7 +76,7 @@ func TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark(t *testin
 	}{
 		{[]string{set + unwritten}, "invalid"},
 		{[]string{set + unwritten + died}, "no word that it is complete"},
-		{[]string{set + unwritten + `{"watermark":13}`}, "invalid"},
+		{[]string{set + unwritten + `{"recorder":"r","watermark":13}`}, "invalid"},
 		{[]string{set + died + unwritten + endMark}, "invalid"},
 		{[]string{set + stale + unwritten + died}, "invalid: stale read"},
 		{[]string{set + died, unwritten + endMark}, "no word that it is complete"},
@@ -89,40 +88,6 @@ func TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark(t *testin
 		if result, err := check.Files(t.Context(), paths, unhurried); !strings.Contains(result.String(), c.want) {
 			t.Errorf("%q: want %q: %v\n%s", c.files, c.want, err, result)
 		}
-	}
-}
-
-func TestJoinedFilesOfTwoRecordersBlameNobody(t *testing.T) {
-	const (
-		set  = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n"
-		ends = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n" + endMark + "\n"
-		dies = `{"op":"get","keys":["k"],"saw":["a"],"call":3,"return":4,"outcome":"ok"}` + "\n" + `{"watermark":10}` + "\n"
-	)
-	far := strings.Repeat(`{"watermark":10}`+"\n", 200_000) // into another chunk
-	for i, text := range []string{set + ends + dies, dies + set + ends, dies + far + set + ends} {
-		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", text)}, unhurried)
-		if err == nil || !strings.Contains(err.Error(), "before a watermark") {
-			t.Errorf("case %d: %v\n%s", i, err, result)
-		}
-	}
-	if result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", dies+set)}, unhurried); result.Verdict != check.Valid {
-		t.Errorf("%v\n%s", err, result)
-	}
-}
-
-// The first recorder died with a write of b in flight. The second began after its last watermark, so one sound recorder could have written the file.
-func TestJoinedFilesOfRecordersThatRanInTurnBlameNobody(t *testing.T) {
-	known.Bug(t, 96, `joined, they blame the store`)
-	const (
-		dies = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n" + `{"watermark":10}` + "\n"
-		ends = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n" + endMark + "\n"
-	)
-	dir := t.TempDir()
-	if result, err := check.Files(t.Context(), []string{writeFile(t, dir, "dies", dies), writeFile(t, dir, "ends", ends)}, unhurried); err != nil || result.Verdict != check.Inconclusive {
-		t.Fatalf("as two files: %v\n%s", err, result)
-	}
-	if result, _ := check.Files(t.Context(), []string{writeFile(t, dir, "joined", dies+ends)}, unhurried); result.Verdict == check.Invalid {
-		t.Errorf("joined, they blame the store:\n%s", result)
 	}
 }
 

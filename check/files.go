@@ -27,19 +27,43 @@ type files struct {
 	copies      []*os.File // of those that can be read only once
 	format      Format
 	memoryBytes int64
-	timed       bool            // some option is about time
+	reading     jepsen.Options
 	jepsen      *jepsen.History // if that is what the file is
 }
 
 func newFiles(paths []string, o Options) *files {
 	in := &files{format: o.Format, memoryBytes: cmp.Or(o.MemoryBytesMax, DefaultMemoryBytesMax), copies: make([]*os.File, len(paths))}
-	in.names, in.read, in.timed = paths, in.readPart, o.ClockError != 0 || o.ClockRateError != 0 || o.UnknownWithin != 0
+	in.names, in.read = paths, in.readPart
+	in.reading = jepsen.Options{Timed: o.ClockError != 0 || o.ClockRateError != 0 || o.UnknownWithin != 0, StrictCAS: o.StrictCAS}
+	if len(paths) > 1 {
+		in.prepare = in.readEpochs
+	}
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {
 			in.size += info.Size()
 		}
 	}
 	return in
+}
+
+// check gives the files a verdict. Where a Jepsen history's order and its times disagree, either
+// may be the truth, so it has a verdict only if both give the same.
+func (in *files) check(ctx context.Context, options Options) (Result, error) {
+	ctx, cancel := options.limit(ctx)
+	defer cancel()
+	byPlace, err := run(ctx, &in.input, options)
+	h := in.jepsen
+	if err != nil || byPlace.Verdict == Inconclusive || !in.untimed || h.Disorder == nil {
+		return byPlace, err
+	}
+	in.jepsen, in.reading.Timed = nil, true
+	switch byTime, err := run(ctx, &in.input, options); {
+	case err == nil && byTime.Verdict == byPlace.Verdict:
+		return byPlace, nil
+	case err == nil && byTime.Verdict == Inconclusive:
+		return byTime, nil
+	}
+	return Result{}, &lineError{in.names[0], h.DisorderLine, h.Disorder}
 }
 
 func (in *files) close() {
@@ -137,7 +161,7 @@ func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, em
 				return errJepsenSize
 			}
 		} else {
-			emit(b.chunk(part))
+			emit(in.aligned(b.chunk(part)))
 		}
 		empty = false
 	}
@@ -149,11 +173,11 @@ func (in *files) readPart(ctx context.Context, part int, bytes *atomic.Int64, em
 	case len(in.names) > 1:
 		return fmt.Errorf("%s: a Jepsen history is one file; check one at a time", path)
 	}
-	h, line, err := jepsen.Parse(ctx, text.String(), in.timed)
+	h, line, err := jepsen.Parse(ctx, text.String(), in.reading)
 	if err != nil {
 		return &lineError{path, line, err}
 	}
-	in.jepsen, in.initial.Value, in.untimed, in.faults = &h, h.Initial, !in.timed, h.Faults
+	in.jepsen, in.initial.Value, in.untimed, in.faults = &h, h.Initial, !in.reading.Timed, h.Faults
 	return emitOps(ctx, path, h.Ops, emit)
 }
 

@@ -66,6 +66,9 @@ type follower struct {
 	stream *stream
 	result Result
 
+	provenance provenance // of the lines that have been absorbed
+	end        error      // what ended them, if anything has
+
 	live    []liveKey // by key
 	names   []string
 	pending []pendingOp
@@ -97,6 +100,9 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	defer c.reportProgress(f.progressNow)()
 
 	err := f.run(ctx)
+	if c.refutation != nil {
+		err = f.reconsider(ctx)
+	}
 	if t := f.stream.tail; t != nil && (err == nil || c.refutation != nil) {
 		if changed := t.verify(ctx); changed != nil {
 			c.refutation, err = nil, &lineError{name, 1, changed}
@@ -117,6 +123,23 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 		f.result.Verdict, f.result.ValidUpTo = Valid, nil
 	}
 	return f.result, nil
+}
+
+// reconsider withdraws the refutation, and says why, if another recorder's operations could explain it.
+// Where files were joined, those come after the lines that seemed to be at fault.
+func (f *follower) reconsider(ctx context.Context) error {
+	if f.end == nil {
+		f.end = f.stream.skim(ctx)
+	}
+	if errors.Is(f.end, errJoined) {
+		f.refutation = nil
+		return f.end
+	}
+	if why := f.doubt(f.refutation, f.provenance); why != "" {
+		f.refutation = nil
+		return errors.New(why)
+	}
+	return nil
 }
 
 const (
@@ -160,6 +183,7 @@ func (f *follower) run(ctx context.Context) error {
 
 func (f *follower) absorb(b batch) {
 	f.stream.room.Release(b.bytes)
+	f.provenance, f.end = b.provenance, b.err
 	f.result.Ops, f.result.Answered = f.result.Ops+b.ops, f.result.Answered+b.answered
 	if f.verbatim && !b.verbatim {
 		f.digest()

@@ -22,7 +22,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-const endMark = `{"watermark":9223372036854775807}` + "\n"
+const endMark = `{"recorder":"r","watermark":9223372036854775807}` + "\n"
 
 // streamOf writes ops in their order, with a watermark after every so many. It sets their lines.
 func streamOf(ops []history.Op, every int) string {
@@ -37,7 +37,7 @@ func streamOf(ops []history.Op, every int) string {
 		ops[i].Line = i + 1 + i/every
 		fmt.Fprintf(&stream, "%s\n", line)
 		if (i+1)%every == 0 || i == len(ops)-1 {
-			fmt.Fprintf(&stream, `{"watermark":%d}`+"\n", marks[i])
+			fmt.Fprintf(&stream, `{"recorder":"r","watermark":%d}`+"\n", marks[i])
 		}
 	}
 	return stream.String()
@@ -215,12 +215,12 @@ func TestAStreamThatCannotBeFollowedIsNotValid(t *testing.T) {
 		in      io.Reader
 		options check.Options
 	}{
-		"is before the watermark": {t.Context(), strings.NewReader(`{"watermark":2}` + "\n" + set), check.Options{}},
-		"cut off":                 {t.Context(), strings.NewReader(set + set[:20]), check.Options{}},
-		"empty":                   {t.Context(), strings.NewReader(`{"watermark":2}`), check.Options{}},
-		"memory limit":            {t.Context(), strings.NewReader(strings.Repeat(set, 20_000)), check.Options{MemoryBytesMax: 1 << 20}},
-		"begin the stream with":   {t.Context(), strings.NewReader(strings.Repeat(set, 100_001) + strings.Replace(set, "set", "append", 1)), check.Options{}},
-		"interrupted": {interrupted, io.MultiReader(strings.NewReader(set+`{"watermark":3}`+"\n"), open), check.Options{Progress: func(check.Progress) {
+		"before a watermark":    {t.Context(), strings.NewReader(`{"recorder":"r","watermark":2}` + "\n" + set), check.Options{}},
+		"cut off":               {t.Context(), strings.NewReader(set + set[:20]), check.Options{}},
+		"empty":                 {t.Context(), strings.NewReader(`{"recorder":"r","watermark":2}`), check.Options{}},
+		"memory limit":          {t.Context(), strings.NewReader(strings.Repeat(set, 20_000)), check.Options{MemoryBytesMax: 1 << 20}},
+		"begin the stream with": {t.Context(), strings.NewReader(strings.Repeat(set, 100_001) + strings.Replace(set, "set", "append", 1)), check.Options{}},
+		"interrupted": {interrupted, io.MultiReader(strings.NewReader(set+`{"recorder":"r","watermark":3}`+"\n"), open), check.Options{Progress: func(check.Progress) {
 			interrupt()
 		}}},
 	} {
@@ -235,7 +235,7 @@ func TestAStreamThatOutrunsTheCheckIsInconclusive(t *testing.T) {
 	// Every line is of the same instant, and the first window takes seconds.
 	hard := pigeonholes("hard")
 	const read = `{"op":"get","keys":["k"],"saw":[null],"call":1000,"return":1000,"outcome":"ok"}` + "\n"
-	in := strings.NewReader(strings.Replace(streamOf(hard, len(hard)), endMark, "", 1) + `{"watermark":1000}` + "\n" + strings.Repeat(read, 1_000_000))
+	in := strings.NewReader(strings.Replace(streamOf(hard, len(hard)), endMark, "", 1) + `{"recorder":"r","watermark":1000}` + "\n" + strings.Repeat(read, 1_000_000))
 	result, err := check.Follow(t.Context(), "stream", in, check.Options{LagMax: time.Nanosecond})
 	if result.Verdict != check.Inconclusive || !strings.Contains(result.String(), "behind the stream") {
 		t.Errorf("%v\n%s", err, result)
@@ -306,7 +306,7 @@ func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
 
 	const unwritten = `{"op":"get","keys":["k"],"saw":["b"],"call":11,"return":12,"outcome":"ok"}` + "\n"
 	for last, want := range map[string]check.Verdict{
-		"": check.Inconclusive, `{"watermark":12}`: check.Inconclusive, `{"watermark":13}`: check.Invalid, endMark: check.Invalid,
+		"": check.Inconclusive, `{"recorder":"r","watermark":12}`: check.Inconclusive, `{"recorder":"r","watermark":13}`: check.Invalid, endMark: check.Invalid,
 	} {
 		if result, err := check.Follow(t.Context(), "stream", strings.NewReader(unwritten+last), unhurried); result.Verdict != want || err != nil {
 			t.Errorf("ending in %q: %v\n%s", last, err, result)
@@ -316,7 +316,7 @@ func TestAStreamThatStopsIsNotBlamedForWhatWasInFlight(t *testing.T) {
 
 func TestAFileIsFollowedAsItGrows(t *testing.T) {
 	const (
-		set  = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n" + `{"watermark":3}` + "\n"
+		set  = `{"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}` + "\n" + `{"recorder":"r","watermark":3}` + "\n"
 		read = `{"op":"get","keys":["k"],"saw":["a"],"call":3,"return":4,"outcome":"ok"}` + "\n"
 	)
 	for _, c := range []struct {
@@ -324,7 +324,7 @@ func TestAFileIsFollowedAsItGrows(t *testing.T) {
 		more, want string
 	}{
 		{0, read + endMark, "all 2 operations"},
-		{0, strings.Replace(read, `"a"`, "null", 1) + `{"watermark":5}` + "\n", "invalid"},
+		{0, strings.Replace(read, `"a"`, "null", 1) + `{"recorder":"r","watermark":5}` + "\n", "invalid"},
 		{0, read, "stopped growing"},
 		{time.Hour, "", "all 1 operation"}, // it is of a recorder that writes no end
 	} {
@@ -407,9 +407,9 @@ func TestAFileThatChangesUnderItsFollowerGetsNoVerdict(t *testing.T) {
 // order, whether the del takes effect or not.
 func TestACoreOfAStreamIsMinimalAsItIsQuoted(t *testing.T) {
 	const stream = `{"op":"get","keys":["a","b"],"saw":[null,null],"call":10,"return":20,"outcome":"ok"}
-{"watermark":25}
+{"recorder":"r","watermark":25}
 {"op":"del","keys":["b"],"call":30,"return":40,"outcome":"ok"}
-{"watermark":45}
+{"recorder":"r","watermark":45}
 {"op":"set","keys":["a","b"],"values":["x","x"],"if":"absent","call":50,"return":60,"outcome":"refused"}
 ` + endMark
 	result, err := check.FollowEagerly(t.Context(), stream, check.Options{}, 0)
@@ -422,7 +422,7 @@ func TestACoreOfAStreamIsMinimalAsItIsQuoted(t *testing.T) {
 func TestAHardWindowIsGivenUpAloudAndHoldsUpNobody(t *testing.T) {
 	t.Parallel()
 	hard := pigeonholes("hard")
-	first := strings.Replace(streamOf(hard, len(hard)), endMark, `{"watermark":1000}`+"\n", 1)
+	first := strings.Replace(streamOf(hard, len(hard)), endMark, `{"recorder":"r","watermark":1000}`+"\n", 1)
 	const read = `{"op":"get","keys":["k"],"saw":[null],"call":1000,"return":1000,"outcome":"ok"}` + "\n"
 	for _, lagMax := range []time.Duration{0, time.Nanosecond} {
 		in, out := io.Pipe()
@@ -456,7 +456,7 @@ func TestTheLagIsKeptWithinAWindow(t *testing.T) {
 	s.ops, s.clients = 50_000, 200
 	in, out := io.Pipe()
 	defer out.Close()
-	go io.WriteString(out, strings.Replace(streamOf(s.history(), s.ops), endMark, `{"watermark":1000000000000}`+"\n", 1))
+	go io.WriteString(out, strings.Replace(streamOf(s.history(), s.ops), endMark, `{"recorder":"r","watermark":1000000000000}`+"\n", 1))
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	result, err := check.Follow(ctx, "stream", in, check.Options{LagMax: ms, Progress: func(p check.Progress) {

@@ -41,7 +41,10 @@ type input struct {
 	names []string // of the parts
 	size  int64
 	// read emits the chunks of a part in order, and counts its bytes.
-	read    func(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
+	read func(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
+	// prepare, if not nil, comes before any read.
+	prepare func(context.Context) error
+	epochs  map[int]int64   // of the parts that begin with one
 	initial Initial         // what its keys start with, unless the caller says
 	faults  []history.Fault // besides those among its entries
 	untimed bool            // its times are only places in an order
@@ -102,7 +105,7 @@ func emitOps(ctx context.Context, name string, ops []history.Op, emit func(chunk
 					yield(history.Entry{}, &lineError{name, op.Line, err})
 					return
 				}
-				if !yield(history.Entry{Op: &op}, nil) {
+				if !yield(history.Entry{Op: &op, Line: op.Line}, nil) {
 					return
 				}
 			}

@@ -41,6 +41,17 @@ type Options struct {
 	// How many more it catches was not measured. It is off because it would blame a store that has no such limit.
 	// Set it if yours has one. It has no journal entry of its own; journal/checker-shapes.md is the nearest.
 	UnknownWithin time.Duration
+	// OneRecorder says that no file or stream whose watermarks name no recorder was joined from several. It lets a fault after
+	// the first such watermark be called invalid. It is off because a joined file could then blame a correct store.
+	// Set it if your own program wrote the history in one run. See journal/bugs/96-joined-files.md.
+	OneRecorder bool
+	// OneClock says that files which have watermarks but no epoch all took their times from one clock, and so gets them a verdict.
+	// It is off because times that count from different starts can hide a lost write. See journal/bugs/96-joined-files.md.
+	OneClock bool
+	// StrictCAS takes a Jepsen :cas that fails with no :error to have found another value, and not just to have had no effect.
+	// That can show more faults, though it changed none of 102 verdicts on etcd's logs. It is off because Jepsen promises no such thing.
+	// Set it if your client gives every other failure an :error. See journal/checker-jepsen.md.
+	StrictCAS bool
 	// LagMax, if not zero, makes Follow give up when a line has waited this long to be checked.
 	LagMax time.Duration
 	// Format applies to Files.

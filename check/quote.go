@@ -18,7 +18,7 @@ func (c *checker) report(ctx context.Context, in *input, r *refutation, result *
 	result.NeedsInitial = slices.Contains(r.core, initialState)
 	core := r.operations()
 	d := explain.Diagnose(explain.Evidence{
-		History: r.records, Core: core, Keys: result.CoreKeys, Initial: c.start(), Missing: r.missing, Expiring: r.expiring, Untimed: in.untimed,
+		History: r.records, Core: core, Minimal: r.minimal, Keys: result.CoreKeys, Initial: c.start(), Missing: r.missing, Expiring: r.expiring, Untimed: in.untimed,
 		Span: c.span,
 		Ripe: func(op *history.Op) int64 {
 			return later(earlier(op.Call, c.ClockError), op.TTL-time.Duration(float64(op.TTL)*c.ClockRateError))

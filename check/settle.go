@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/check/internal/replay"
@@ -13,7 +15,7 @@ import (
 
 const (
 	whyMixed = "a key is both incremented and appended to; give each kind of write its own keys"
-	whyCut   = `the history stops with no word that it is complete, and what was in flight may explain its last answers; if it is whole, end it with {"watermark":9223372036854775807}`
+	whyCut   = `the history stops with no word that it is complete, and what was in flight may explain its last answers; if it is whole, end it with a "watermark" of 9223372036854775807`
 )
 
 // settle marks a group as valid, or returns the proof that it is not, or neither.
@@ -64,7 +66,12 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 }
 
 func (r *refutation) lines() string {
-	return "the operations on line " + explain.List(explain.Each(r.operations(), func(i int) string { return fmt.Sprint(r.records.Op(i).Line) }))
+	var lines []int
+	for _, i := range r.operations() {
+		lines = append(lines, r.records.Op(i).Line)
+	}
+	slices.Sort(lines)
+	return "the operations on line " + explain.List(explain.Each(lines, strconv.Itoa))
 }
 
 // start returns what keys start with as a record holds it, or nil for anything.

@@ -14,9 +14,11 @@ import (
 // A spelling is a file, and its verdict or a part of the error that it must get.
 type spelling struct{ name, text, want string }
 
-func checkSpellings(t *testing.T, spellings []spelling) {
+func checkSpellings(t *testing.T, spellings []spelling) { checkSpellingsWith(t, unhurried, spellings) }
+
+func checkSpellingsWith(t *testing.T, options check.Options, spellings []spelling) {
 	for _, s := range spellings {
-		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", s.text)}, unhurried)
+		result, err := check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", s.text)}, options)
 		isVerdict := new(check.Verdict).UnmarshalText([]byte(s.want)) == nil
 		if isVerdict && (err != nil || result.Verdict.String() != s.want) || !isVerdict && (err == nil || !strings.Contains(err.Error(), s.want)) {
 			t.Errorf("%s: want %s, got %v\n%s", s.name, s.want, err, result)
@@ -106,7 +108,6 @@ func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
 		{"the failure of something else", edn("0", "invoke", "write", "1") + edn("0", "fail", "read", "nil") + read("1"), "not what process 0 invoked"},
 
 		{"a cas that did not happen", write("1") + edn("0", "invoke", "cas", "[1 2]") + edn("0", "fail", "cas", "[1 2]"), "valid"},
-		{"a cas that found another value", log + "0 :invoke :cas [1 2]\n0 :fail :cas [1 2]\n", "invalid"},
 		{"the nemesis in a log", log + ":nemesis :info :start nil\n", "valid"},
 		{"perhaps cut from 12", log + "1 :invoke :read nil\n1 :ok :read 1", "cut off"},
 		{"a name in a log", log + "n1 :invoke :get nil\nn1 :ok :get 7\n", "looks like an operation"},
@@ -117,7 +118,6 @@ func TestABadJepsenHistoryDoesNotPassByItsSpelling(t *testing.T) {
 		{"a write in a comment of a log", log + "; 0 :invoke :write 7\n1 :invoke :read nil\n1 :ok :read 7\n", "struck out"},
 		{"words after a bracket", log + "1 :invoke :read nil\n1 :ok :read 1] 2\n", "expected a process"},
 		{"a lost newline", log + "1 :invoke :read nil\n:nemesis :info :start nil 1 :ok :read 2\n", "two operations"},
-		{"the failure of another cas", log + "0 :invoke :cas [1 2]\n0 :fail :cas [3 4]\n", "not what process 0 invoked"},
 		{"another value", log + "1 :invoke :write 2\n1 :ok :write 3\n", "not what process 1 invoked"},
 		{"another function", log + "1 :invoke :write 2\n1 :ok :read 2\n", "not what process 1 invoked"},
 		{"another key", "0 :invoke :read [:a nil]\n0 :ok :read [:b nil]\n", "not what process 0 invoked"},

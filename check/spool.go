@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -36,9 +35,8 @@ type spool struct {
 	fileBytes     int64
 	ops, answered int
 	faults        []history.Fault
-	watermarks    map[int]int64 // the latest of each part that has any
-	tallies       []tally       // by key, of the operations that name it first
-	leaders       forest        // of the keys that share operations
+	tallies       []tally // by key, of the operations that name it first
+	leaders       forest  // of the keys that share operations
 }
 
 // A page is the records of one chunk, each after its first key and its length.
@@ -47,28 +45,7 @@ type page struct {
 	data        []byte // nil if it is in the file
 	offset      int64
 	size        int
-	order       order
-}
-
-// An order is what some lines show of whether their watermarks are true.
-type order struct {
-	watermark int64 // the greatest
-	call      int64 // the earliest,
-	line      int   // and where it is
-	belied    int   // the first line that was called before a watermark above it, or 0
-}
-
-var noLines = order{watermark: math.MinInt64, call: math.MaxInt64}
-
-// add takes in the lines that come next.
-func (o *order) add(next order) {
-	if next.call < o.watermark {
-		next.belied = next.line
-	}
-	if next.call < o.call {
-		o.call, o.line = next.call, next.line
-	}
-	o.watermark, o.belied = max(o.watermark, next.watermark), cmp.Or(o.belied, next.belied)
+	provenance  provenance
 }
 
 type tally struct{ ops, cells, bytes int }
@@ -103,28 +80,27 @@ type pageWriter struct {
 
 var pageWriters = sync.Pool{New: func() any { return new(pageWriter) }}
 
-func (s *spool) add(c chunk) error {
+func (s *spool) add(file string, c chunk) error {
 	w := pageWriters.Get().(*pageWriter)
 	defer pageWriters.Put(w)
 	w.data, w.keys, w.tallies = w.data[:0], w.keys[:0], w.tallies[:0]
 	var ops, answered int
 	var lastName string
 	var faults []history.Fault
-	lines := noLines
+	var lines provenance
 	for entry, err := range c.entries {
-		op := entry.Op
+		if err == nil {
+			err = lines.add(file, provenanceOf(entry))
+		}
 		if err != nil {
 			return err
 		} else if entry.Fault != nil {
 			faults = append(faults, *entry.Fault)
-		} else if op == nil {
-			s.noteWatermark(c.part, entry.Watermark)
-			lines.watermark = max(lines.watermark, entry.Watermark)
 		}
+		op := entry.Op
 		if op == nil {
 			continue
 		}
-		lines.add(order{watermark: math.MinInt64, call: op.Call, line: op.Line})
 		if ops++; op.Answered() {
 			answered++
 		} else if !op.Writes() {
@@ -160,44 +136,22 @@ func (s *spool) add(c chunk) error {
 		s.leaders.join(keys[0], keys[1:t.cells]...)
 		keys = keys[t.cells:]
 	}
-	if err := s.keep(page{part: c.part, index: c.index, size: len(w.data), order: lines}, w.data); err != nil {
+	if err := s.keep(page{part: c.part, index: c.index, size: len(w.data), provenance: lines}, w.data); err != nil {
 		return fmt.Errorf("%w: %w", errSpool, err)
 	}
 	return nil
 }
 
-func (s *spool) noteWatermark(part int, mark int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if latest, has := s.watermarks[part]; !has || mark > latest {
-		s.watermarks[part] = mark
-	}
-}
-
-// watermark returns the time up to which every part is complete. One with no watermark is taken to be whole.
-func (s *spool) watermark() int64 {
-	var least int64 = history.End
-	for _, mark := range s.watermarks {
-		least = min(least, mark)
-	}
-	return least
-}
-
-var errBelied = errors.New("this was called before a watermark above it, so the file cannot say if it is complete; give each recorder's file by itself")
-
-// trustWatermarks fails for a part that belies its own, as the joined files of two recorders do.
-func (s *spool) trustWatermarks(names []string) error {
-	pages := slices.SortedFunc(slices.Values(s.pages), func(a, b page) int { return cmp.Or(a.part-b.part, a.index-b.index) })
-	var lines order
-	for i, p := range pages {
-		if i == 0 || p.part != pages[i-1].part {
-			lines = noLines
-		}
-		if lines.add(p.order); lines.belied != 0 {
-			return &lineError{names[p.part], lines.belied, errBelied}
+// provenances ends the adding, and returns what each part shows about its recorder.
+func (s *spool) provenances(names []string) ([]provenance, error) {
+	slices.SortFunc(s.pages, func(a, b page) int { return cmp.Or(a.part-b.part, a.index-b.index) })
+	parts := make([]provenance, len(names))
+	for _, p := range s.pages {
+		if err := parts[p.part].add(names[p.part], p.provenance); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return parts, nil
 }
 
 func (t *tally) add(more tally) {
@@ -223,9 +177,8 @@ func (s *spool) keep(p page, data []byte) (err error) {
 	return err
 }
 
-// groups ends the adding, and returns the groups, largest first.
+// groups returns the groups, largest first.
 func (s *spool) groups() []*group {
-	slices.SortFunc(s.pages, func(a, b page) int { return cmp.Or(a.part-b.part, a.index-b.index) })
 	for key, t := range s.tallies {
 		if s.leaders[key] = s.leaders.root(uint32(key)); s.leaders[key] != uint32(key) {
 			s.tallies[s.leaders[key]].add(t)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -68,7 +67,8 @@ type batch struct {
 	pending       []pendingOp
 	ops, answered int
 	watermark     int64
-	names         []string // of all keys so far
+	provenance    provenance // of all lines so far
+	names         []string   // of all keys so far
 	verbatim      bool
 	bytes         int64
 	ready         time.Time // when it could have been read, had the check never been busy
@@ -90,6 +90,7 @@ type stream struct {
 	tail    *tail // if it is a file
 
 	ended             atomic.Bool // the last watermark of all has been read
+	starved           atomic.Bool // the parser is waiting for lines
 	ops, pendingBytes atomic.Int64
 
 	mu           sync.Mutex
@@ -114,6 +115,31 @@ func startStream(ctx context.Context, name string, in io.Reader, options *Option
 	return s
 }
 
+// skim discards the lines that have already been written, and returns the error that ends them, if any. It takes
+// the parser to have caught up once that has mostly been waiting for a while, and gives up on a writer that is always ahead.
+func (s *stream) skim(ctx context.Context) error {
+	const sampleEvery, starvedSamples, skimTimeMax = 10 * time.Millisecond, 10, 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, skimTimeMax)
+	defer cancel()
+	for starved, sample := 0, time.Tick(sampleEvery); starved < starvedSamples; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case b := <-s.batches:
+			if s.room.Release(b.bytes); b.err != nil {
+				return b.err
+			}
+		case <-sample:
+			if s.starved.Load() {
+				starved++
+			} else {
+				starved = max(starved-1, 0)
+			}
+		}
+	}
+	return nil
+}
+
 type streamParser struct {
 	*stream
 	*Options
@@ -134,6 +160,8 @@ type streamParser struct {
 func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 	timed := readerFunc(func(b []byte) (int, error) {
 		defer func(start time.Time) { p.reading.Add(int64(time.Since(start))) }(time.Now())
+		p.starved.Store(true)
+		defer p.starved.Store(false)
 		return in.Read(b)
 	})
 	for b, err := range blocks(p.names[0], timed, 1) {
@@ -142,6 +170,9 @@ func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 		}
 		p.remember(b)
 		for entry, err := range b.entries {
+			if err == nil {
+				err = p.batch.provenance.add(p.names[0], provenanceOf(entry))
+			}
 			switch {
 			case err != nil:
 				return err
@@ -165,8 +196,8 @@ func (p *streamParser) parse(ctx context.Context, in io.Reader) error {
 var errLateAppend = errors.New("the first append came late, when only digests of values were being kept; check a file, or begin the stream with an append")
 
 func (p *streamParser) add(ctx context.Context, op *history.Op) error {
-	if op.Call < p.batch.watermark || p.ended.Load() {
-		return &lineError{p.names[0], op.Line, fmt.Errorf(`"call" %d is before the watermark %d above it`, op.Call, p.batch.watermark)}
+	if p.ended.Load() {
+		return &lineError{p.names[0], op.Line, errBelied}
 	}
 	p.appends = p.appends || appends(op)
 	if p.appends && !p.verbatim {
@@ -197,7 +228,7 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 
 func (p *streamParser) send(ctx context.Context) {
 	b := p.batch
-	p.batch, b.pending = batch{watermark: b.watermark, pending: b.pending[:0]}, slices.Clone(b.pending)
+	p.batch, b.pending = batch{watermark: b.watermark, provenance: b.provenance, pending: b.pending[:0]}, slices.Clone(b.pending)
 	p.pendingBytes.Add(b.bytes)
 	b.names, b.verbatim, b.bytes = p.keys.names, p.verbatim, min(b.bytes, queuedBytesMax)
 

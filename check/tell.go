@@ -47,7 +47,7 @@ func (r Result) summary() string {
 	var b strings.Builder
 	b.WriteString("no fault was proved, but the check did not finish.")
 	for _, u := range r.Unfinished {
-		b.WriteString("\n  " + u.String())
+		b.WriteString("\n  " + u.tell(r.untimed))
 	}
 	crowded := func(u Unfinished) bool { return u.Stuck != nil && u.Stuck.InFlight > crowd && u.Reason != whyCut }
 	if slices.ContainsFunc(r.Unfinished, crowded) {
@@ -59,13 +59,19 @@ func (r Result) summary() string {
 	return b.String()
 }
 
-func (u Unfinished) String() (text string) {
+func (u Unfinished) String() string { return u.tell(false) }
+
+// tell gives no time for a history whose times are only places in a file.
+func (u Unfinished) tell(untimed bool) (text string) {
 	if len(u.Keys) > 0 {
 		text = fmt.Sprintf("%s (%s): ", explain.Plural(len(u.Keys), "key"), explain.List(explain.Each(u.Keys, strconv.Quote)))
 	}
 	if text += u.Reason; u.Stuck != nil {
-		text += fmt.Sprintf(". It stuck with %s in flight and %s behind it, at %s", explain.Plural(u.Stuck.InFlight, "operation"),
-			explain.Plural(u.Stuck.Unanswered, "unanswered write"), explain.Elapsed(u.Stuck.At))
+		text += fmt.Sprintf(". It stuck with %s in flight and %s behind it", explain.Plural(u.Stuck.InFlight, "operation"),
+			explain.Plural(u.Stuck.Unanswered, "unanswered write"))
+		if !untimed {
+			text += ", at " + explain.Elapsed(u.Stuck.At)
+		}
 	}
 	if u.Stuck != nil && u.Stuck.Line > 0 {
 		text += fmt.Sprintf(" (line %d)", u.Stuck.Line)

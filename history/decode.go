@@ -32,11 +32,13 @@ const (
 	fieldValue
 	fieldWatermark
 	fieldFault
+	fieldRecorder
+	fieldEpoch
 )
 
 var fieldNames = []string{
 	"client", "op", "keys", "values", "if", "expect", "by", "ttl_ms", "keep_ttl", "call", "return", "outcome", "saw",
-	"steps", "key", "value", "watermark", "fault",
+	"steps", "key", "value", "watermark", "fault", "recorder", "epoch",
 }
 
 // first returns the name of a field in the set.
@@ -95,11 +97,17 @@ func (op *Op) UnmarshalJSON(line []byte) error {
 	return err
 }
 
+// NoClient is the Client of an operation whose client is not known by a number.
+const NoClient = -1
+
 // An Entry is one line of a history: an operation, a fault, or else a watermark.
 type Entry struct {
 	Op        *Op
 	Fault     *Fault
 	Watermark int64
+	Recorder  string // who wrote the watermark, if it says
+	Epoch     int64  // the Unix time in nanoseconds at which that recorder's clock showed 0, or 0 if it does not say
+	Line      int    // for the reader of a file to fill in
 }
 
 // Parse reads one line. It reuses op's slices and points its strings into line, so that it allocates nothing.
@@ -113,6 +121,10 @@ func Parse(line string, op *Op) (entry Entry, err error) {
 			return false
 		case field == fieldWatermark:
 			entry.Watermark = s.integer()
+		case field == fieldRecorder:
+			entry.Recorder = strings.Clone(s.string())
+		case field == fieldEpoch:
+			entry.Epoch = s.integer()
 		case field == fieldFault:
 			fault = s.string()
 		default:
@@ -125,7 +137,7 @@ func Parse(line string, op *Op) (entry Entry, err error) {
 	case s.err != nil:
 		return entry, s.err
 	case given&fieldWatermark != 0:
-		return entry, only(given, fieldWatermark, "a watermark")
+		return entry, only(given, fieldWatermark|fieldRecorder|fieldEpoch, "a watermark")
 	case given&fieldFault != 0 && given&fieldCall == 0:
 		return entry, errNoCall
 	case given&fieldFault != 0:
@@ -144,6 +156,7 @@ func (op *Op) read(s *scanner, field fields) {
 		if c := s.peek(); c == '-' || c >= '0' && c <= '9' {
 			op.Client = int(s.integer())
 		} else {
+			op.Client = NoClient
 			s.skip()
 		}
 	case fieldOp:

@@ -95,7 +95,7 @@ func TestBadLinesAreExplained(t *testing.T) {
 		`[]`:                     `expected '{' at column 1`,
 		`{"op":"put"}`:           `"op" is "put"`,
 		`{"op":"get","keys":["a`: `cut off`,
-		`{"call":1.5}`:           `expected '}'`,
+		`{"call":1.5}`:           `expected a 64-bit integer at column 9`,
 		`{"call":1}{}`:           `end of the line`,
 		`{"op":"get","keys":["a"],"outcome":"unknown"}`:                                   `"call" is missing`,
 		`{"op":"del","keys":["a"],"call":1,"outcome":"ok"}`:                               `"return" is missing`,

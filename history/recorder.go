@@ -11,18 +11,23 @@ import (
 // ErrNoAnswer, wrapped in the error of a recorded call, says that its outcome is unknown.
 var ErrNoAnswer = errors.New("no answer")
 
+// epoch is when the clock of every Recorder in this process showed 0, so their histories can be checked together.
+var epoch = time.Now()
+
+func now() int64 { return int64(time.Since(epoch)) }
+
 // A Recorder makes a history of calls from any number of goroutines. Its zero value keeps it in memory.
 type Recorder struct {
-	mu    sync.Mutex
-	epoch time.Time
-	open  map[*Op]bool
-	ops   []Op
-	out   *Writer // instead of ops
-	err   error
+	mu   sync.Mutex
+	open map[*Op]bool
+	ops  []Op
+	out  *Writer // instead of ops
+	err  error
 }
 
 // NewRecorder writes to out, with the watermarks that let a check follow it, until it is closed.
 func NewRecorder(out *Writer) *Recorder {
+	out.Start(epoch)
 	r := &Recorder{out: out}
 	go func() {
 		for r.watermark() {
@@ -38,7 +43,7 @@ func (r *Recorder) watermark() (more bool) {
 	if r.out == nil {
 		return false
 	}
-	oldest := r.now()
+	oldest := now()
 	for op := range r.open {
 		oldest = min(oldest, op.Call)
 	}
@@ -46,24 +51,20 @@ func (r *Recorder) watermark() (more bool) {
 	return true
 }
 
-func (r *Recorder) now() int64 {
-	if r.open == nil {
-		r.epoch, r.open = time.Now(), map[*Op]bool{}
-	}
-	return int64(time.Since(r.epoch))
-}
-
 // Begin records that op is about to be sent. Call end once, with op's Outcome and what it saw filled in.
 func (r *Recorder) Begin(op Op) (end func(Op)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	op = op.Clone()
-	op.Call, op.Outcome = r.now(), Unknown
+	op.Call, op.Outcome = now(), Unknown
+	if r.open == nil {
+		r.open = map[*Op]bool{}
+	}
 	r.open[&op] = true
 	return func(ended Op) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		ended.Call, ended.Return = op.Call, r.now()
+		ended.Call, ended.Return = op.Call, now()
 		if delete(r.open, &op); r.out != nil {
 			r.out.Write(&ended)
 		} else {

@@ -84,7 +84,7 @@ func (s *scanner) integer() int64 {
 		end++
 	}
 	n, err := strconv.ParseInt(s.text[s.at:end], 10, 64)
-	if err != nil {
+	if err != nil || end < len(s.text) && strings.IndexByte(".eE", s.text[end]) >= 0 {
 		s.want("a 64-bit integer")
 		return 0
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -26,6 +28,9 @@ type Writer struct {
 	mu    sync.Mutex
 	block []byte // nil once closed
 
+	recorder string // names this Writer on each of its watermarks
+	toFile   bool   // what it writes can outlast this process
+
 	full    chan block
 	spare   chan []byte
 	done    chan struct{}
@@ -35,8 +40,9 @@ type Writer struct {
 
 // A block is some lines on their way out.
 type block struct {
-	lines  []byte
-	urgent bool // a follower is waiting for them
+	lines   []byte
+	urgent  bool          // a follower is waiting for them
+	written chan struct{} // if not nil, is closed once they are out
 }
 
 // CheckNew returns an error if path is a file with anything in it. No run can be repeated, so a history never replaces another.
@@ -71,12 +77,16 @@ func Create(path string) (*Writer, error) {
 func NewWriter(out io.Writer) *Writer { return newWriter(out) }
 
 func newWriter(out io.Writer, closers ...io.Closer) *Writer {
+	_, isFile := out.(*os.File)
 	w := &Writer{
 		block:   []byte{},
 		full:    make(chan block, queuedBlocksMax),
 		spare:   make(chan []byte, queuedBlocksMax+2),
 		done:    make(chan struct{}),
 		closers: closers,
+
+		recorder: rand.Text(),
+		toFile:   isFile || len(closers) > 0,
 	}
 	go func() {
 		defer close(w.done)
@@ -88,10 +98,27 @@ func newWriter(out io.Writer, closers ...io.Closer) *Writer {
 			if w.err == nil && isBuffer && b.urgent {
 				w.err = buffer.Flush()
 			}
+			if b.written != nil {
+				close(b.written)
+			}
 			w.spare <- b.lines[:0]
 		}
 	}()
 	return w
+}
+
+// Start writes the first line of a history, which names its recorder and says when its clock showed 0. That lets
+// the history be checked together with others. Call it before any operation is sent: if this process then dies,
+// its file still shows that operations may be missing.
+func (w *Writer) Start(epoch time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.add(fmt.Appendf(nil, `{"recorder":%q,"epoch":%d,"watermark":%d}`, w.recorder, epoch.UnixNano(), int64(math.MinInt64)))
+	written := make(chan struct{})
+	// Only a file is waited for, since a reader in this process may not have begun yet.
+	if w.send(block{urgent: true, written: written}); w.toFile {
+		<-written
+	}
 }
 
 // Write records op, and keeps no reference to it. Errors are reported by Close.
@@ -109,9 +136,9 @@ const End = math.MaxInt64
 func (w *Writer) Watermark(t int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.add(fmt.Appendf(nil, `{"watermark":%d}`, t))
+	w.add(fmt.Appendf(nil, `{"recorder":%q,"watermark":%d}`, w.recorder, t))
 	// A follower stops at the last, so that must come with the end of a compressed file, which Close writes.
-	w.send(t != End)
+	w.send(block{urgent: t != End})
 }
 
 // Fault records what was done to the store. To record its end, write it again with the same Start.
@@ -131,13 +158,14 @@ func (w *Writer) add(line []byte) {
 		panic("history: Write after Close")
 	}
 	if len(w.block)+len(line) >= blockBytes {
-		w.send(false)
+		w.send(block{})
 	}
 	w.block = append(append(w.block, line...), '\n')
 }
 
-func (w *Writer) send(urgent bool) {
-	w.full <- block{w.block, urgent}
+func (w *Writer) send(b block) {
+	b.lines = w.block
+	w.full <- b
 	select {
 	case w.block = <-w.spare:
 	default:

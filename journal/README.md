@@ -63,6 +63,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-explanations.md](checker-explanations.md) | naming an anomaly only when the history shows it |
 | [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
 | [checker-shapes.md](checker-shapes.md) | repeated values, counts that go down, and deletes of several keys |
+| [checker-jepsen.md](checker-jepsen.md) | reading real Jepsen logs, and saying only what is true |
 | [checker-live.md](checker-live.md) | checking a stream in bounded memory |
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [model.md](model.md) | a model of what we add to Raft, and what it found |

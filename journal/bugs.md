@@ -150,7 +150,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B93](bugs/93-moved-on-ipv6.md) | On IPv6, `redis-cli -c` could follow no `MOVED` |
 | [B94](bugs/94-a-streams-memory.md) | `tappet check --follow` passed `--memory` on a stream of many keys |
 | [B95](bugs/95-through-two-voters.md) | Growing from one node, the loss of one newcomer could end a group |
-| [B96](bugs/96-joined-files.md) | The checker blamed a correct store for two recorders' joined files (partly open) |
+| [B96](bugs/96-joined-files.md) | The checker blamed a correct store for two recorders' joined files |
 | [B97](bugs/97-a-backlog-of-large-reads.md) | The Go client refuses a fixed backlog of large reads, and the small writes beside it (open) |
 | [B98](bugs/98-a-kept-number-in-another-zone.md) | A successor in another zone kept the old number, and could never restart |
 | [B99](bugs/99-let-in-without-end.md) | The successor of a node that was being removed was let in again without end |

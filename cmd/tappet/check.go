@@ -85,10 +85,13 @@ Exit status: 0 valid; 1 invalid; 2 unusable input; 3 inconclusive.`,
 	flags.DurationVar(&options.Timeout, "timeout", 0, "search for up to this long (default: 2 minutes for keys that prove hard)")
 	flags.Var((*size)(&options.MemoryBytesMax), "memory", "memory to plan for; the rest of a history waits in TMPDIR (with --follow, 900 MiB and no file)")
 	flags.Lookup("memory").DefValue = humanize.IBytes(check.DefaultMemoryBytesMax)
-	// These three are off by default: check.Options says what each gains, why it is off, and when to set it.
-	flags.DurationVar(&options.ClockError, "clock-error", 0, "how far a recorded time may be from the truth, if several machines recorded")
+	// These are off by default: check.Options says what each gains, why it is off, and when to set it.
+	flags.DurationVar(&options.ClockError, "clock-error", 0, "how far a recorded time may be from the truth, if several processes recorded")
 	flags.Float64Var(&options.ClockRateError, "clock-rate-error", 0, "the share, such as 0.001, by which the store's clock may run fast and end an expiry early")
 	flags.DurationVar(&options.UnknownWithin, "unknown-within", 0, "how long after its call a write of unknown outcome can still take effect (default: for ever)")
+	flags.BoolVar(&options.OneClock, "one-clock", false, "files that have watermarks but no epoch took their times from one clock")
+	flags.BoolVar(&options.OneRecorder, "one-recorder", false, "a file whose watermarks name no recorder was not joined from several")
+	flags.BoolVar(&options.StrictCAS, "strict-cas", false, "a Jepsen :cas that fails with no :error found another value")
 	root.AddCommand(cmd)
 }
 

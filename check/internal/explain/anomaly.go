@@ -40,7 +40,7 @@ func (d *Diagnosis) phantom(t *touch) string {
 func (d *Diagnosis) repeated(t *touch) string {
 	p, seen := t.origin(), map[*touch]int{}
 	for _, w := range p.list {
-		if seen[w]++; seen[w] > 1 && p.appends[w.left.Text] == 1 {
+		if seen[w]++; seen[w] > 1 && p.appends[w.left.Text] == 1 && !precedes(t, w) {
 			d.say("%s found %s in %q more than once.", t, w.left, t.key.name)
 			d.say("Only %s appended it, so that was applied twice.", w)
 			return AppliedTwice
@@ -82,7 +82,7 @@ func (d *Diagnosis) sayCounts(base, t *touch) {
 	if base != nil {
 		d.sayDisagreement(base, t)
 	} else {
-		d.say("%q starts as %s, and %s found it as %s.", t.key.name, *t.key.initial, t, t.found)
+		d.say("%q starts as %s, and %s found it as %s.", t.key.name, *t.key.initial, t, t.finding())
 	}
 }
 
@@ -127,7 +127,7 @@ func (d *Diagnosis) torn(t *touch) string {
 		if w == nil {
 			continue
 		}
-		proved := !slices.ContainsFunc(d.core, func(x *touch) bool { return x.op != t.op && x.op != w.op || x.key != t.key && x.key != other.key })
+		proved := d.Minimal && !slices.ContainsFunc(d.core, func(x *touch) bool { return x.op != t.op && x.op != w.op || x.key != t.key && x.key != other.key })
 		if t.lacks(w) || proved && len(d.Keys) == 2 && len(d.Core) <= 2 && t.predates(w) {
 			d.say("%s writes %q and %q at one instant.", w, other.key.name, t.key.name)
 			d.say("Yet %s found %q as %s, which only %s can have left, and %q as %s.", t, other.key.name, other.found, w, t.key.name, t.found)
@@ -180,7 +180,7 @@ func (d *Diagnosis) sayDisagreement(first, t *touch) {
 		verb = "%s left %q as %s"
 	}
 	d.say(verb+", and was answered %s %s was called.", first, first.key.name, first.left, d.before(first, t), t)
-	d.say("Yet %s found %s.", t, t.found)
+	d.say("Yet %s found %s.", t, t.finding())
 }
 
 // overwritten is for two writes that each replaced the same value.
@@ -191,7 +191,7 @@ func (d *Diagnosis) overwritten(t *touch) string {
 	if _, _, _, oneWay := d.counted(t); !replaced(t) || !replaced(rival) || !t.key.plain() && !oneWay {
 		return ""
 	}
-	d.say("%s and %s both found %q as %s, and both replaced that.", rival, t, t.key.name, t.found)
+	d.say("%s and %s both found %q as %s, and both replaced that.", rival, t, t.key.name, t.finding())
 	d.say("No other write can have put it back in between, so one of the two was lost.")
 	return LostWrite
 }
@@ -212,7 +212,7 @@ func (d *Diagnosis) disagreeing(t *touch) string {
 
 // unexplained gives what is certain when no account fits.
 func (d *Diagnosis) unexplained(t *touch) string {
-	if first := last(d.core, func(l *touch) bool { return l.key == t.key && precedes(l, t) }); first != nil && first.leaves && t.shows && first.left != t.found {
+	if first := last(d.core, func(l *touch) bool { return l.key == t.key && precedes(l, t) }); first != nil && first.leaves && t.shows && !t.mayHaveFound(first.left) {
 		d.sayDisagreement(first, t)
 	}
 	for _, c := range d.core {

@@ -15,8 +15,9 @@ type Evidence struct {
 		Len() int
 		Op(i int) *history.Op
 	}
-	Core []int
-	Keys []string // that the proof needs; none means all
+	Core    []int
+	Minimal bool     // each operation of the core is needed
+	Keys    []string // that the proof needs; none means all
 
 	Span     func(op *history.Op) (from, to int64) // when it can take effect
 	Ripe     func(op *history.Op) int64            // when what it wrote may expire
@@ -124,10 +125,10 @@ func (d *Diagnosis) beside(t *touch, k *key) *touch {
 	return last(d.byOp[t.op], func(other *touch) bool { return other.key == k })
 }
 
-// partner returns the other operation of a core of two on one key, or nil. The proof then shows
+// partner returns the other operation of a minimal core of two on one key, or nil. The proof then shows
 // that no other write can reconcile them.
 func (d *Diagnosis) partner(t *touch) *touch {
-	if len(d.Core) != 2 || len(d.core) != 2 || d.core[0].key != d.core[1].key {
+	if !d.Minimal || len(d.Core) != 2 || len(d.core) != 2 || d.core[0].key != d.core[1].key {
 		return nil
 	}
 	return last(d.core, func(other *touch) bool { return other != t })

@@ -17,7 +17,7 @@ func Found(op *history.Op, i int) (v history.Value, shown bool) {
 	switch {
 	case step.Shown && step.Kind == history.Incr && ok:
 		n, numeric := number(step.Saw)
-		return history.Some(strconv.FormatInt(n-step.By, 10)), numeric && small(step.By)
+		return history.Some(strconv.FormatInt(n-step.By, 10)), numeric && step.Saw.Present && small(step.By)
 	case step.Shown:
 		return step.Saw, true
 	case !holds:
@@ -86,6 +86,22 @@ func touchOf(op *history.Op, k *key) *touch {
 		}
 	}
 	return t
+}
+
+// foundZero reports whether t is an increment that began from 0. Its answer cannot tell "0" from an absent key.
+func (t *touch) foundZero() bool { return t.kind == history.Incr && t.found == history.Some("0") }
+
+// mayHaveFound reports whether t's answer, which shows what it found, fits v.
+func (t *touch) mayHaveFound(v history.Value) bool {
+	return t.found == v || t.foundZero() && !v.Present
+}
+
+// finding returns what a sentence may say that t found.
+func (t *touch) finding() any {
+	if t.foundZero() {
+		return `absent or "0"`
+	}
+	return t.found
 }
 
 func precedes(a, b *touch) bool { return a.to < b.from }

@@ -14,8 +14,12 @@ import (
 
 // describe tells what an operation did to the keys that matter; no keys means all.
 func describe(op *history.Op, matter []string) string {
+	client := fmt.Sprint("Client ", op.Client)
+	if op.Client == history.NoClient {
+		client = "A client"
+	}
 	if op.Kind != history.Txn {
-		return fmt.Sprintf("Client %d %s.", op.Client, clause(op, matter))
+		return fmt.Sprintf("%s %s.", client, clause(op, matter))
 	}
 	var clauses []string
 	for k, key := range op.Keys {
@@ -33,7 +37,7 @@ func describe(op *history.Op, matter []string) string {
 	if op.Outcome == history.Refused {
 		clauses = append(clauses, "was refused")
 	}
-	return fmt.Sprintf("Client %d, in one transaction, %s.", op.Client, List(clauses))
+	return fmt.Sprintf("%s, in one transaction, %s.", client, List(clauses))
 }
 
 func stepAsOp(txn *history.Op, k int) history.Op {

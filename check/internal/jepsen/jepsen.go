@@ -3,7 +3,7 @@
 // Jepsen leaves the meaning of an event to each test, so this package knows a few workloads by their
 // shape, and refuses whatever it could take in two ways.
 //
-//	syntax.go     EDN or log lines become events, as JSON does in json.go
+//	syntax.go     EDN becomes events, as JSON does in json.go, and log lines in log.go
 //	jepsen.go     an invocation and its completion become one operation
 //	workloads.go  what each :f and :value means; texts.go spells the values
 package jepsen
@@ -26,12 +26,22 @@ type History struct {
 	// Initial is what the workload's keys start with: 0 for a counter, "" for :get and :put.
 	Initial history.Value
 	Faults  []history.Fault // from each event of the nemesis to its next
+
+	// Disorder, if not nil, is about the first event that is against the order of :time, which is on DisorderLine.
+	// Jepsen writes such events when its threads race, but so does someone who shuffles or merges files.
+	Disorder     error
+	DisorderLine int
 }
 
-// Parse reads a whole file. An error comes with its line. If timed, times are each event's :time. Otherwise
-// they are only places in the file, which is Jepsen's own measure.
-func Parse(ctx context.Context, text string, timed bool) (_ History, line int, _ error) {
-	p := parser{ctx: ctx, timed: timed, pending: map[int64]invocation{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
+// Options say how to read a history.
+type Options struct {
+	Timed     bool // times are each event's :time, and not its place in the file, which is Jepsen's own measure
+	StrictCAS bool // a :cas that fails with no :error found another value
+}
+
+// Parse reads a whole file. An error comes with its line.
+func Parse(ctx context.Context, text string, options Options) (_ History, line int, _ error) {
+	p := parser{ctx: ctx, Options: options, pending: map[int64]invocation{}, index: math.MinInt64, latest: [2]int64{math.MinInt64, math.MinInt64}}
 	if err := p.parse(text); err != nil {
 		return History{}, p.line, err
 	}
@@ -46,11 +56,11 @@ func Parse(ctx context.Context, text string, timed bool) (_ History, line int, _
 
 type parser struct {
 	History
+	Options
 	workload
 	ctx     context.Context
 	pending map[int64]invocation // by process
 	line    int
-	timed   bool
 	time    int64
 
 	index  int64    // the latest :index
@@ -71,7 +81,7 @@ func (p *parser) add(e event) error {
 		return err
 	}
 	time, hasTime := e["time"].(int64)
-	if !p.timed {
+	if !p.Timed {
 		p.time++
 	} else if hasTime {
 		p.time = time
@@ -81,9 +91,15 @@ func (p *parser) add(e event) error {
 	case e["process"] == edn.Keyword("nemesis"):
 		p.noteFault(e)
 		return nil
+	case e["type"] == nil && (e["call"] != nil || e["watermark"] != nil):
+		return errors.New("these operations are in an array; give each a line of its own, with no brackets or commas between them")
+	case e["type"] == nil:
+		return errors.New(":type is missing")
+	case e["process"] == nil: // as in Elle's examples, where one operation follows another
+		process = history.NoClient
 	case !numbered:
 		return fmt.Errorf(":process is %v, but must be a number or :nemesis", e["process"])
-	case p.timed && !hasTime:
+	case p.Timed && !hasTime:
 		return errors.New("a flag about time needs a :time, in nanoseconds, on every event; leave the flag out")
 	}
 	if err := p.checkOrder(e); err != nil {
@@ -93,7 +109,9 @@ func (p *parser) add(e event) error {
 		return p.invoke(process, e)
 	}
 	asked, invoked := p.pending[process]
-	if !invoked {
+	if !invoked && e["process"] == nil {
+		return errors.New(":process is missing")
+	} else if !invoked {
 		return fmt.Errorf("process %d has invoked nothing", process)
 	}
 	delete(p.pending, process)
@@ -114,8 +132,8 @@ func (p *parser) noteFault(e event) {
 	p.Faults = append(p.Faults, history.Fault{What: what, Start: p.time, End: math.MaxInt64})
 }
 
-// checkOrder refuses a file that was shuffled or merged. Jepsen itself may write two invocations, or
-// two completions, against the order of their times, but that changes nothing.
+// checkOrder looks for signs that a file was shuffled or merged. Two invocations, or two completions,
+// may be against the order of their times, since that changes nothing.
 func (p *parser) checkOrder(e event) error {
 	for _, name := range []string{"index", "time"} {
 		if _, whole := e[name].(int64); !whole && e[name] != nil {
@@ -137,15 +155,17 @@ func (p *parser) checkOrder(e event) error {
 	if e["type"] != edn.Keyword("invoke") {
 		own, other = other, own
 	}
-	if time < *other && !indexed {
-		return fmt.Errorf(":time %d follows %d; sort the events, or give each an :index if this order is right", time, *other)
+	if time < *other && !indexed && p.Disorder == nil {
+		p.Disorder, p.DisorderLine = fmt.Errorf(":time %d follows %d; sort the events, or give each an :index if this order is right", time, *other), p.line
 	}
 	*own = max(*own, time)
 	return nil
 }
 
 func (p *parser) invoke(process int64, e event) error {
-	if asked, busy := p.pending[process]; busy {
+	if asked, busy := p.pending[process]; busy && e["process"] == nil {
+		return errors.New(":process is missing, and operations overlap")
+	} else if busy {
 		return fmt.Errorf("process %d has not completed what it invoked on line %d", process, p.Ops[asked.op].Line)
 	}
 	op, err := p.translate(e)
@@ -158,11 +178,13 @@ func (p *parser) invoke(process int64, e event) error {
 
 func (p *parser) complete(op *history.Op, e event) error {
 	op.Return = p.time
-	switch e["type"] {
-	case edn.Keyword("info"):
-	case edn.Keyword("fail"):
+	kind, _ := e["type"].(edn.Keyword)
+	refused := p.StrictCAS && kind == "fail" && e["f"] == edn.Keyword("cas") && e["error"] == nil && isList(e["value"])
+	switch {
+	case kind == "info":
+	case kind == "fail" && !refused:
 		op.Outcome = history.Failed
-	case mismatch, edn.Keyword("ok"):
+	case kind == "ok" || refused:
 		done, err := p.translate(e)
 		if err != nil {
 			return err
@@ -172,7 +194,7 @@ func (p *parser) complete(op *history.Op, e event) error {
 			return notInvoked(op)
 		}
 		*op = done
-		if op.Outcome = history.OK; e["type"] == mismatch {
+		if op.Outcome = history.OK; refused {
 			op.Outcome = history.Refused
 		}
 	default:

@@ -16,12 +16,9 @@ var (
 	jsonEvent = regexp.MustCompile(`^\s*(\[\s*\{\s*"|\{\s*"(process|type|f|value|key|index|time|node|error)")`)
 	anyEvent  = regexp.MustCompile(`:(invoke|nemesis|process)\b`)
 
-	logLine = regexp.MustCompile(`(?:^|\s)(\d+|:nemesis)\s+:(invoke|ok|fail|info)\b\s*(.*)`)
-	// A log's other lines are skipped, but to skip an operation could make a bad history pass.
-	strayEvent = regexp.MustCompile(`:(invoke|ok|fail|info)\s+:|^\s*\{\s*"|:type\s+:(invoke|ok)\b`)
-	struckOut  = regexp.MustCompile(`^\s*[;#]`)
-
 	ednSpace = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
+	// A log can begin with a bracket too, as in "[main] INFO".
+	ednStart = regexp.MustCompile(`^(?:[{#]|[\[(](?:[\s,]|;.*)*(?:[{#\])]|$))`)
 	ednTag   = regexp.MustCompile(`^(?:#[A-Za-z][\w./-]*\s*)?`)
 )
 
@@ -34,56 +31,13 @@ func (p *parser) parse(text string) error {
 	if jsonEvent.MatchString(text) {
 		return p.parseJSON(text)
 	}
-	if start := skipSpace(text); start != "" && strings.ContainsRune("[({#", rune(start[0])) {
+	if ednStart.MatchString(skipSpace(text)) {
 		return p.parseEDN(text)
 	}
 	return p.parseLog(text)
 }
 
 func skipSpace(text string) string { return text[len(ednSpace.FindString(text)):] }
-
-// mismatch is the type of a :cas in a log line that fails with no error: it found another value.
-// In EDN, :fail says only that nothing happened.
-var mismatch = new(int)
-
-func (p *parser) parseLog(text string) error {
-	for line := range strings.Lines(text) {
-		p.line++
-		match := logLine.FindStringSubmatch(line)
-		switch {
-		case p.ctx.Err() != nil:
-			return p.ctx.Err()
-		case !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
-			// A value cut short is still a value, so only the newline shows that the line is whole.
-			return errors.New("the line is cut off; if it is whole, end it with a newline")
-		case match == nil && strayEvent.MatchString(line):
-			return errors.New("this looks like an operation, but a log line has a process's number, a type, a function and a value")
-		case match != nil && logLine.MatchString(match[3]):
-			return errors.New("this looks like two operations; give each a line")
-		case match == nil || match[1] == ":nemesis":
-			continue
-		case struckOut.MatchString(line):
-			return errors.New("this operation is struck out, but may yet have happened; remove the mark or the line")
-		}
-		words, err := ednWords(match[1] + " " + match[3])
-		if err != nil || len(words) < 3 {
-			return errors.New("expected a process, a type, a function and a value")
-		}
-		if mayHaveError := match[2] == "fail" || match[2] == "info"; len(words) > 3 && !mayHaveError {
-			return errors.New("the meaning of what follows the value is not known; a key and a value are written [key value]")
-		}
-		e := event{"process": words[0], "type": edn.Keyword(match[2]), "f": words[1], "value": words[2]}
-		_, hasArguments := words[2].([]any)
-		plainCAS := words[1] == edn.Keyword("cas") && hasArguments && len(words) == 3
-		if plainCAS && match[2] == "fail" {
-			e["type"] = mismatch
-		}
-		if err := p.add(e); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 func (p *parser) parseEDN(text string) error {
 	p.line = 1

@@ -13,7 +13,7 @@ import (
 )
 
 // knownFields are those that an :invoke or an :ok may have. Any other could change its meaning.
-var knownFields = []string{"process", "type", "f", "value", "key", "index", "time", "node"}
+var knownFields = []string{"process", "type", "f", "value", "key", "index", "time", "node", "op-index", "debug"}
 
 // soleKey is the key of a history that names none.
 const soleKey = "register"
@@ -35,15 +35,20 @@ type workload struct {
 // translate returns what an :invoke or an :ok asks for, and what it saw.
 func (w *workload) translate(e event) (history.Op, error) {
 	for _, name := range slices.Sorted(maps.Keys(e)) {
-		if !slices.Contains(knownFields, name) && !strings.HasPrefix(name, "x_") {
+		if e[name] != nil && !slices.Contains(knownFields, name) && !strings.HasPrefix(name, "x_") {
 			return history.Op{}, fmt.Errorf("the meaning of :%s is not known; remove it, or begin its name with x_", name)
 		}
 	}
 	f, _ := e["f"].(edn.Keyword)
+	if (e["f"] == nil || f == "read" || f == "write") && isTransaction(e["value"]) {
+		f = "txn"
+	}
 	family, known := families[f]
 	switch {
 	case f == "read":
 		w.reads = true
+	case !known && e["f"] == nil:
+		return history.Op{}, errors.New(":f is missing")
 	case !known:
 		return history.Op{}, fmt.Errorf(":f is %v, but must be :read, :write, :cas, :add, :acquire, :release, :get, :put, :append or :txn", e["f"])
 	case w.family != "" && w.family != family:
@@ -60,7 +65,7 @@ func (w *workload) translate(e event) (history.Op, error) {
 	}
 	var t texts
 	if f == "txn" {
-		op := t.transaction(key, value)
+		op := t.transaction(key, value, e["type"] == edn.Keyword("invoke"))
 		return op, t.err
 	}
 	op := t.single(f, value)
@@ -106,12 +111,26 @@ func (t *texts) single(f edn.Keyword, value any) (op history.Op) {
 	return op
 }
 
+// isTransaction reports whether a value is a list of steps. Elle takes that for a transaction whatever its :f is.
+func isTransaction(value any) bool {
+	steps, _ := value.([]any)
+	return len(steps) > 0 && !slices.ContainsFunc(steps, func(step any) bool {
+		words, _ := step.([]any)
+		return len(words) < 2 || !slices.Contains([]string{"r", "w", "append"}, stepName(words[0]))
+	})
+}
+
+func stepName(f any) string { return strings.TrimPrefix(fmt.Sprint(f), ":") }
+
 // transaction takes a list of [f key value]. A list becomes a text, with a space before each element.
-func (t *texts) transaction(system, value any) history.Op {
+func (t *texts) transaction(system, value any, invoked bool) history.Op {
 	op := history.Op{Kind: history.Txn}
 	steps, _ := value.([]any)
 	for _, step := range steps {
 		words, _ := step.([]any)
+		if invoked && len(words) == 2 && stepName(words[0]) == "r" {
+			words = append(words, nil)
+		}
 		if !t.require(len(words) == 3 && words[1] != nil, "a step of a :txn must be [f key value]") {
 			break
 		}
@@ -126,7 +145,7 @@ func (t *texts) transaction(system, value any) history.Op {
 
 func (t *texts) step(f, value any) history.Step {
 	list, isList := value.([]any)
-	switch name := strings.TrimPrefix(fmt.Sprint(f), ":"); {
+	switch name := stepName(f); {
 	case name == "append":
 		return history.Step{Kind: history.Append, Value: t.element(value)}
 	case (name == "w" || name == "write") && value == nil:

@@ -19,6 +19,7 @@ const (
 // by seat. That claims less than is true, and lets the checker take each key alone.
 func (run *Run) Record(w *history.Writer) {
 	run.history, run.auditor = w, newAuditor(run)
+	w.Start(run.epoch)
 	run.recordAll(run.preloaded, func(r *request) { w.Write(run.describe(run.preloaded, r)) })
 }
 

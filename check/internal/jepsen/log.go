@@ -1,0 +1,89 @@
+package jepsen
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+
+	"olympos.io/encoding/edn"
+)
+
+// In jepsen.log and history.txt an event is a line that ends in a process, a type, a function and a value.
+// After a :fail or an :info, an error may follow in free text.
+var logLine = regexp.MustCompile(`(?:^|\s)(\d+|:nemesis)\s+:(invoke|ok|fail|info)(?:\s+|$)(.*)`)
+
+// The other lines are skipped, but to skip an event could make a bad history pass. So a line is refused if
+// it looks like an event in any spelling. Events that are only quoted, in the test or its results, do not count.
+var (
+	quotedTypes = regexp.MustCompile(`:type\s+:\w+|[\[{(](?::[\w-]+\s*)+[\]})]`)
+	strayLine   = regexp.MustCompile(`:(invoke|ok|fail|info)\s+:`)
+	strayMap    = regexp.MustCompile(`^[\[(]?(#[\w./-]+\s*)?\{[^{]*:type\s+:(invoke|ok)\b|^\s*\[?\s*\{.*"(op|process)"\s*:`)
+	testBegins  = regexp.MustCompile(`jepsen\.core\W+Running test\b`)
+)
+
+func (p *parser) parseLog(text string) error {
+	for line := range strings.Lines(text) {
+		p.line++
+		if err := errors.Join(p.ctx.Err(), p.parseLine(line)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *parser) parseLine(line string) error {
+	match := logLine.FindStringSubmatch(line)
+	switch {
+	case !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
+		// A value cut short is still a value, so only the newline shows that the line is whole.
+		return errors.New("the line is cut off; if it is whole, end it with a newline")
+	case match == nil && len(p.Ops) > 0 && testBegins.MatchString(line):
+		return errors.New("a second test begins here; check each test's log by itself")
+	case match == nil && (strayMap.MatchString(line) || strayLine.MatchString(quotedTypes.ReplaceAllString(line, ""))):
+		return errors.New("this looks like an operation, but a log line has a process's number, a type, a function and a value")
+	case match != nil && logLine.MatchString(match[3]):
+		return errors.New("this looks like two operations; give each a line")
+	case match == nil || match[1] == ":nemesis":
+		return nil
+	case strings.ContainsAny(strings.TrimSpace(line)[:1], ";#"):
+		return errors.New("this operation is struck out, but may yet have happened; remove the mark or the line")
+	}
+	kind, text, failure := match[2], match[1]+" "+match[3], ""
+	if kind == "fail" || kind == "info" {
+		text, failure = cutWords(text, 3)
+	}
+	words, err := ednWords(text)
+	if err != nil || len(words) < 3 {
+		return errors.New("expected a process, a type, a function and a value")
+	} else if len(words) > 3 {
+		return errors.New("the meaning of what follows the value is not known; a key and a value are written [key value]")
+	}
+	e := event{"process": words[0], "type": edn.Keyword(kind), "f": words[1], "value": words[2]}
+	if failure != "" {
+		e["error"] = failure
+	}
+	return p.add(e)
+}
+
+// ednToken matches a string, a bracket, or anything else up to a space.
+var ednToken = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|#\{|[\[({\])}]|[^\s,"\[({\])}]+`)
+
+// cutWords splits a text after so many EDN values. What follows them need not be EDN.
+func cutWords(text string, count int) (words, rest string) {
+	depth := 0
+	for _, at := range ednToken.FindAllStringIndex(text, -1) {
+		switch text[at[0]:at[1]] {
+		case "[", "(", "{", "#{":
+			depth++
+		case "]", ")", "}":
+			depth--
+		}
+		if depth > 0 {
+			continue
+		}
+		if count--; count == 0 {
+			return text[:at[1]], strings.TrimSpace(text[at[1]:])
+		}
+	}
+	return text, ""
+}

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harrowgate/tappet/history"
+)
+
+// A watermark speaks only for the recorder that wrote it, and each recorder may have a clock of its own.
+// So a file or a stream must be the work of one recorder. This file finds out whether it is.
+
+var (
+	errJoined = errors.New("a file or a stream must come from one recorder, so give each recorder's file by itself")
+	errBelied = fmt.Errorf("this was called before a watermark above it; %w", errJoined)
+)
+
+// A sighting is a time, and the line that has it. Its zero value is none.
+type sighting struct {
+	time int64
+	line int
+}
+
+// A provenance is what a run of lines shows about who recorded them. Its zero value is that of no lines.
+type provenance struct {
+	recorder      string   // whom the watermarks name, if anyone
+	first, latest sighting // the first watermark and the greatest
+	call          sighting // the earliest call
+}
+
+func provenanceOf(entry history.Entry) provenance {
+	switch {
+	case entry.Op != nil:
+		return provenance{call: sighting{entry.Op.Call, entry.Line}}
+	case entry.Fault != nil:
+		return provenance{}
+	}
+	mark := sighting{entry.Watermark, entry.Line}
+	return provenance{recorder: entry.Recorder, first: mark, latest: mark}
+}
+
+// add takes in the lines that come next. It fails if one recorder cannot have written both runs.
+func (p *provenance) add(file string, next provenance) error {
+	if next.call.line != 0 {
+		if p.marked() && next.call.time < p.latest.time {
+			return &lineError{file, next.call.line, errBelied}
+		}
+		if p.call.line == 0 || next.call.time < p.call.time {
+			p.call = next.call
+		}
+	}
+	switch {
+	case !next.marked():
+	case !p.marked():
+		p.recorder, p.first, p.latest = next.recorder, next.first, next.latest
+	case next.recorder != p.recorder:
+		return &lineError{file, next.first.line, fmt.Errorf("this watermark's recorder is %q, and an earlier one's is %q; %w", next.recorder, p.recorder, errJoined)}
+	case next.latest.time > p.latest.time:
+		p.latest = next.latest
+	}
+	return nil
+}
+
+func (p provenance) marked() bool { return p.first.line != 0 }
+
+// completeUntil returns the time up to which every part is complete. A part with no watermark is taken to be whole.
+func completeUntil(parts []provenance) int64 {
+	var least int64 = history.End
+	for _, p := range parts {
+		if p.marked() {
+			least = min(least, p.latest.time)
+		}
+	}
+	return least
+}
+
+// doubt returns why a refutation may not be the store's fault, or "" if it is.
+//
+// Where watermarks name no recorder, the one that wrote the first may have died with a write in flight,
+// and another may have written the rest. That write would be missing, and could explain anything later.
+func (c *checker) doubt(r *refutation, parts ...provenance) string {
+	_, to := r.window(r.core)
+	mayLackAWrite := func(p provenance) bool {
+		return p.recorder == "" && p.first.time < p.latest.time && to >= earlier(p.first.time, c.ClockError)
+	}
+	if c.OneRecorder || !slices.ContainsFunc(parts, mayLackAWrite) {
+		return ""
+	}
+	return "no order explains " + r.lines() + `, but the watermarks name no "recorder", so these may be the joined files of several, ` +
+		"one of which died with a write in flight; if they are not, give --one-recorder"
+}
