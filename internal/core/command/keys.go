@@ -9,7 +9,7 @@ func init() {
 		Row{Name: "unlink", Arity: -2, Flags: Write, Keys: allKeys, Run: del},
 		Row{Name: "delex", Arity: -2, Flags: Write, Keys: oneKey, Run: delex},
 		Row{Name: "delifeq", Arity: 3, Flags: Write, Keys: oneKey, Run: delifeq},
-		Row{Name: "mdelifeq", Arity: -4, Flags: Write, Keys: KeyRange{2, 2, 1}, FindKeys: countedKeys(1, 1), Run: mdelifeq},
+		Row{Name: "mdelifeq", Arity: -4, Flags: Write, Keys: KeyRange{2, 2, 1}, FindKeys: mdelifeqKeys, Run: mdelifeq},
 	)
 }
 
@@ -55,11 +55,22 @@ func delex(c *Call, args [][]byte) error {
 func delifeq(c *Call, args [][]byte) error { return c.deleteIf(condition{ifEqual, args[2]}, args[1:2]) }
 
 func mdelifeq(c *Call, args [][]byte) error {
-	keys, rest, err := cutCounted(args[1:], 1)
-	if err != nil || len(rest) != 1 {
+	keys := keysBeforeValue(args)
+	if keys == nil {
 		return errKeyCount
 	}
-	return c.deleteIf(condition{ifEqual, rest[0]}, keys)
+	return c.deleteIf(condition{ifEqual, args[len(args)-1]}, keys)
+}
+
+func mdelifeqKeys(keys, args [][]byte) [][]byte { return append(keys, keysBeforeValue(args)...) }
+
+// keysBeforeValue returns the keys of MDELIFEQ, or nil if their number is wrong.
+func keysBeforeValue(args [][]byte) [][]byte {
+	keys, rest, err := cutCounted(args[1:], 1)
+	if err != nil || len(rest) != 1 {
+		return nil
+	}
+	return keys
 }
 
 // deleteIf deletes the keys if the condition holds for every one, and replies whether any went.
