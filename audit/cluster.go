@@ -42,7 +42,6 @@ type node struct {
 	pid                    atomic.Int64
 	exited                 chan struct{}
 	cutAt                  atomic.Int64 // since when it has been on a minority side, or 0
-	shunned                atomic.Bool  // bare clients keep away: they cannot tell one cluster from another
 }
 
 var hosts atomic.Int32

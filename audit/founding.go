@@ -10,8 +10,8 @@ import (
 // foundingCases try to have two clusters taken for one.
 func foundingCases() []trial {
 	return []trial{
-		{"B3 init on a wiped founder under another name", loaded(1, 6, (*attack).refoundRenamed)},
-		{"B3 init on a wiped founder that is called late", loaded(1, 6, (*attack).refoundCutOff)},
+		{"B3 init on a wiped founder under another name", loaded(5, 6, (*attack).refoundRenamed)},
+		{"B3 init on a wiped founder that is called late", loaded(5, 6, (*attack).refoundCutOff)},
 		{"B4 another cluster takes a retired address", loaded(6, 12, (*attack).reusedAddress)},
 		{"B4 status of a dead cluster beside its successor", quiet("case", 5, 2, (*attack).statusOfTheDead)},
 		{"B44 every machine runs init", quiet("case", 5, 6, (*attack).manyInits)},
@@ -19,27 +19,21 @@ func foundingCases() []trial {
 	}
 }
 
-// refoundRenamed lets the survivors call at once, so init must be refused. Only a node that is given its name or a seed
+// refoundRenamed lets the survivors call at once. Only a node that is given its name or a seed
 // is promised a place, so the operator then gives it its name, and nothing else.
 func (a *attack) refoundRenamed(n []*node) {
 	founder := n[0]
-	founded := a.refound(func() { founder.drop("--name") })
-	oneCluster.expect(!founded, "%s: init was not refused", a.doing)
+	a.refound(n, func() { founder.drop("--name") })
 	kill(founder)
 	founder.args = append(founder.args, "--name", founder.name)
 }
 
 func (a *attack) refoundCutOff(n []*node) {
-	a.refound(func() {
-		n[0].shunned.Store(true)
-		a.net.split(n[:1], a.nodes())
-	})
+	a.refound(n, func() { a.net.split(n[:1], a.nodes()) })
 }
 
-// refound wipes the node that founded a cluster of five, and runs its start script again. Nothing may answer for a
-// second cluster once the survivors can be heard. The Go client, which knows the first, is judged all the time.
-func (a *attack) refound(prepare func()) (founded bool) {
-	n := a.grow()
+// refound wipes one node of five, whose start script then runs init. No client may ever be served by a second cluster.
+func (a *attack) refound(n []*node, prepare func()) {
 	a.allLead()
 	founder, sold := n[0], a.sellEverywhere()
 	kill(founder)
@@ -51,7 +45,6 @@ func (a *attack) refound(prepare func()) (founded bool) {
 	_, status := a.try("init", "--groups", "6", "--timeout", "10s", founder.addr)
 	a.net.heal()
 	time.Sleep(3 * time.Second)
-	founder.shunned.Store(false)
 	oneCluster.faults.Add(1)
 	a.struck += 2
 	a.stillSold(oneCluster, sold, 2*time.Second, n...)
@@ -60,7 +53,6 @@ func (a *attack) refound(prepare func()) (founded bool) {
 		kill(founder)
 		wipe(founder)
 	}
-	return status == 0
 }
 
 // reusedAddress retires a machine, which then runs another cluster. The Go client has had its address all along.
@@ -68,7 +60,6 @@ func (a *attack) reusedAddress(n []*node) {
 	retired := n[5]
 	a.admin("node", "remove", n[0].addr, retired.name)
 	a.forget(retired)
-	retired.shunned.Store(true)
 	staging := emptyCluster("staging")
 	defer staging.close()
 	staging.add("--listen", retired.addr, "--name", "staging").addr = retired.addr

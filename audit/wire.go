@@ -23,9 +23,6 @@ func newWire(conn net.Conn) *wire { return &wire{conn, bufio.NewReader(conn)} }
 type serverError string
 
 func (c *cluster) dial(n *node, timeout time.Duration) (*wire, error) {
-	if n.shunned.Load() {
-		return nil, fmt.Errorf("%s is shunned", n.name)
-	}
 	conn, err := net.DialTimeout("tcp", n.addr, timeout)
 	if err != nil {
 		return nil, err

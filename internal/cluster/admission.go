@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/net/peer"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -26,11 +27,6 @@ const (
 // Admission waits until the node belongs to a cluster: by its directory, by
 // founding, by joining through a seed, or by being called for by name.
 func (m *Member) Admission(ctx context.Context) (Admission, error) {
-	if m.stopped != "" {
-		m.config.Log.Error("serving nothing", "reason", m.stopped)
-		<-ctx.Done()
-		return Admission{}, ctx.Err()
-	}
 	if !closed(m.admitted) && m.config.HasData {
 		m.config.Log.Warn("waiting to be let back into a cluster", "reason", m.errNotAdmitted(), "name", m.config.Name, "join", m.config.Seeds)
 	} else if !closed(m.admitted) {
@@ -60,6 +56,33 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 	return m.admission, nil
 }
 
+// called takes in a member's call that came before this node was admitted. The node calls back only if
+// the call was for its own name, because its address may once have been that of a node of any cluster.
+func (m *Member) called(h *hello) {
+	if h.ToName == m.config.Name {
+		offer(m.caller, h.FromAddr)
+	} else if h.ToName != "" {
+		m.waitFor("cluster %s misses a node at this address; to take its place, this one needs its --name, and must reach the others", h.Cluster)
+	}
+}
+
+// waitFor notes what to tell an operator who asks why the node has no cluster.
+func (m *Member) waitFor(format string, args ...any) {
+	m.obstacle.Store(new(fmt.Errorf(format, args...)))
+}
+
+// offerFrom asks a node for its map.
+func (m *Member) offerFrom(ctx context.Context, addr string) (*placement.Map, error) {
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forChange})
+	if err != nil {
+		return nil, err
+	}
+	if conn.Close(); a.Streams != peer.Version {
+		return nil, errOtherBuild
+	}
+	return placement.Decode(a.Map)
+}
+
 // join asks for the map, and then for a place in it, unless the directory has had one.
 func (m *Member) join(ctx context.Context, addr string) error {
 	offered, err := m.offerFrom(ctx, addr)
@@ -82,6 +105,7 @@ func (m *Member) join(ctx context.Context, addr string) error {
 			m.config.Log.Warn("group 0 is down, so this node keeps the number of the one that it replaces", "id", c.Replaces)
 			return m.admitAs(offered.Node(c.Replaces), offered)
 		default:
+			m.waitFor("the node waits for group 0 of cluster %s to let it in; its log says more", offered.Cluster)
 			return fmt.Errorf("group 0 has not let this node in: %w", err)
 		}
 	}
@@ -125,14 +149,10 @@ func (m *Member) admitAs(me *placement.Node, offered *placement.Map) error {
 	if err := m.checkZone(me); err != nil {
 		return err
 	}
-	a := m.admissionAs(me, offered)
-	if err := m.checkFormers(offered); a.Found && err != nil {
-		return err
-	}
 	if err := writeFirstRecord(m.config.FS, m.config.Dir, me.ID, offered); err != nil {
 		return err
 	}
-	m.enter(a)
+	m.enter(m.admissionAs(me, offered))
 	return nil
 }
 

@@ -91,7 +91,7 @@ func TestTheSuccessorOfANodeThatIsLeavingLeavesOnce(t *testing.T) {
 // Earlier builds name no version.
 var otherVersions = []int{0, peer.Version - 1, peer.Version + 1}
 
-func TestANodeJoinsNoClusterOfAnotherBuildAndFoundsNoneBesideIt(t *testing.T) {
+func TestANodeJoinsNoClusterOfAnotherBuild(t *testing.T) {
 	for _, version := range otherVersions {
 		m, offered := open(t, t.TempDir()), foundWith(t, "")
 		m.config.Dial = answering(func(h hello) answer {
@@ -100,7 +100,7 @@ func TestANodeJoinsNoClusterOfAnotherBuildAndFoundsNoneBesideIt(t *testing.T) {
 			}
 			return answer{Streams: version, Map: offered.Encode()}
 		})
-		if err := m.join(t.Context(), "seed"); err != errOtherBuild || m.identity().Formers.Outlive(nil) == nil {
+		if err := m.join(t.Context(), "seed"); err != errOtherBuild || closed(m.admitted) {
 			t.Errorf("with version %d it answers %v, and has %+v", version, err, m.identity())
 		}
 	}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -126,38 +127,28 @@ func TestADirectoryWithDataNeverJoinsAsNew(t *testing.T) {
 	}
 }
 
-// The node may be unable to call back, or be busy with a seed that is silent.
-func TestANodeThatHasBeenCalledFoundsNoOtherCluster(t *testing.T) {
-	for caller, founds := range map[string]bool{"old": false, "c": true} { // the first founder calls the others too
-		m := open(t, t.TempDir())
-		first := foundWith(t, m.identity().Nonce)
-		_ = m.screen(&hello{Protocol: protocol, Cluster: caller, ToName: "n1"})
-		if id := m.identity(); id.Formers.Outlive(first.Nodes) == nil || id.Formers[0].Cluster != caller {
-			t.Errorf("called by %q, it says %+v", caller, id)
-		}
-		_ = m.screen(&hello{Protocol: protocol, Cluster: "c", ToName: "n1"})
-		if err := m.admit(first); (err == nil) != founds {
-			t.Errorf("called by %q after init had seen it, it answers %v", caller, err)
-		}
+func TestAnEmptyNodeCallsBackOnlyWhenCalledByItsName(t *testing.T) {
+	m := open(t, t.TempDir())
+	_ = m.screen(&hello{Protocol: protocol, Cluster: "old", ToName: "before"})
+	if err := m.Ready(); len(m.caller) > 0 || !strings.Contains(err.Error(), "cluster old misses a node") {
+		t.Errorf("it would join whichever cluster calls, or says only: %v", err)
+	}
+	if _ = m.screen(&hello{Protocol: protocol, Cluster: "old", ToName: "n1"}); len(m.caller) == 0 {
+		t.Error("it does not call back")
 	}
 }
 
-// The first founder calls a node that has refused init, and the node calls back.
-func TestCallingAFounderBackForgetsNoSurvivor(t *testing.T) {
-	m := open(t, t.TempDir())
-	first := foundWith(t, m.identity().Nonce)
-	_ = m.screen(&hello{Protocol: protocol, Cluster: "old", ToName: "n1"})
-	m.config.Dial = func(context.Context, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go func() {
-			if gossip.ReadFrame(far, new(hello), helloBytesMax) == nil {
-				_ = gossip.WriteFrame(far, answer{Streams: peer.Version, Map: first.Encode()})
-			}
-		}()
-		return near, nil
-	}
-	if err := m.join(t.Context(), "founder"); err == nil || !strings.Contains(err.Error(), "already belongs to cluster old") {
-		t.Errorf("it answers %v, and has %+v", err, m.identity())
+// The note is void if the first cluster's files have been copied back over those of the second.
+func TestAnUpgradeRevivesNoClusterThatWasStopped(t *testing.T) {
+	for stopped, starts := range map[string]bool{"c": false, "second": true} {
+		m := open(t, t.TempDir())
+		note := os.WriteFile(filepath.Join(m.config.Dir, "stopped"), []byte(stopped+"\nit is the second\n"), 0o600)
+		if err := errors.Join(note, m.admit(foundWith(t, m.nonce))); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(m.config); (err == nil) != starts {
+			t.Errorf("beside a note that stops cluster %q, it opens with %v", stopped, err)
+		}
 	}
 }
 

@@ -112,9 +112,6 @@ func (m *Member) request(ctx context.Context, c controller.Change, mayForward bo
 		}
 		return changed, err
 	}
-	if c.Join != nil {
-		c.Join.Joined = time.Now().UnixMilli()
-	}
 	m.updating.Lock()
 	defer m.updating.Unlock()
 	return m.update(ctx, m.controller.Request(c))

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +83,7 @@ func (m *Member) reserve(_ context.Context, encoded []byte) (any, error) {
 	case held != nil && held.cluster != first.Cluster && time.Now().Before(held.until):
 		return nil, fmt.Errorf("another init is at work on %s; if that has ended, try again in %v", m.config.Name, ReservedFor)
 	}
-	if err := cmp.Or(m.checkID(first.Cluster), m.checkFormers(first)); err != nil {
+	if err := m.checkID(first.Cluster); err != nil {
 		return nil, err
 	}
 	if err := writePlace(m.config.FS, m.reservationPath(), me.ID, first); err != nil {
@@ -134,14 +133,6 @@ func (m *Member) found(_ context.Context, encoded []byte) (any, error) {
 }
 
 var errRestarted = errors.New("the node has been restarted since init saw it empty")
-
-// checkFormers is needed at each step, as a cluster may have called since init looked.
-func (m *Member) checkFormers(first *placement.Map) error {
-	if err := m.missedBy.except(first.Cluster).Outlive(first.Nodes); err != nil {
-		return fmt.Errorf("%s %w", m.config.Name, err)
-	}
-	return nil
-}
 
 // SpendReservation must succeed before any replica gives a vote or an acknowledgement. No later process will found.
 func (m *Member) SpendReservation() error {

@@ -1,8 +1,7 @@
 // Package cluster makes a process a member of a cluster and keeps it informed.
 //
-// It gets the node its identity (founding.go, admission.go, twin.go, record.go), keeps wiped nodes from serving as another
-// cluster (former.go, second.go, stray.go), guards the peer port (port.go), and gives packages view (watch.go) and
-// controller (control.go) their clock, store and gossip. None of this is on the path of a request.
+// It gets the node its identity (founding.go, admission.go, twin.go, record.go), guards the peer port (port.go, tip.go), and gives
+// packages view (watch.go) and controller (control.go) their clock, store and gossip. None of this is on the path of a request.
 package cluster
 
 import (
@@ -89,17 +88,12 @@ type Member struct {
 	admitted  chan struct{} // closed once the next two are set
 	admission Admission
 	gossip    *gossip.Gossip
-	caller    chan string // the address of a member that has called here for whoever bears the name
-	stranger  chan string // the address of a node of another cluster that has called here for one of its own
-	twin      chan string // the address in a report of this node that another process has made
-	dismissed chan error  // a peer's word that this node runs elsewhere too, or that its cluster is a second one
-	missedBy  recollection
+	caller    chan string           // the address of a member that has called here for whoever bears the name
+	twin      chan string           // the address in a report of this node that another process has made
+	dismissed chan error            // a peer's word that this node runs elsewhere too
+	obstacle  atomic.Pointer[error] // the latest thing that has kept it out of a cluster
 
 	unheardSince time.Time // since when group 0 has not answered its request to join
-
-	// These are set if the directory is of a second cluster. It is then never admitted.
-	stopped        Second
-	stoppedCluster string
 
 	running    chan struct{} // closed once the next two are set
 	store      Store
@@ -122,7 +116,7 @@ func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
-		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1), stranger: make(chan string, 1),
+		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
 		twin: make(chan string, 1), dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
 	if err := m.readReservation(); err != nil {
@@ -147,11 +141,8 @@ func Open(config Config) (*Member, error) {
 	if err := m.checkZone(me); err != nil {
 		return nil, err
 	}
-	if m.stopped, err = readStop(config.FS, config.Dir, saved); err != nil {
+	if err := checkNotStopped(config.FS, config.Dir, saved.Cluster); err != nil {
 		return nil, err
-	} else if m.stopped != "" {
-		m.stoppedCluster, m.config.HasData = saved.Cluster, true
-		return m, nil
 	}
 	// The store says best which node this is: it may have been put back since the record was written.
 	m.enter(m.admissionAs(cmp.Or(m.place(saved), me), saved))
@@ -169,16 +160,12 @@ func (m *Member) errRemoved() error {
 }
 
 func (m *Member) errNotAdmitted() error {
-	switch formers := m.missedBy.all(); {
-	case m.stopped != "":
-		return m.stopped
+	switch obstacle := m.obstacle.Load(); {
 	case m.config.HasData:
 		return fmt.Errorf("the node has data, but %s is missing or damaged; another node will supply it, and a cluster's only node needs it put back, or a backup restored",
 			filepath.Join(m.config.Dir, recordFile))
-	case len(formers) > 0 && len(formers[0].Nodes) == 0:
-		return fmt.Errorf("cluster %s misses a node at this address; to take its place, this one needs its --name, and must reach the others", formers[0].Cluster)
-	case len(formers) > 0:
-		return fmt.Errorf("the node waits for group 0 of cluster %s to let it in; its log says more", formers[0].Cluster)
+	case obstacle != nil:
+		return *obstacle
 	}
 	return errNoCluster
 }
@@ -194,8 +181,7 @@ func (m *Member) enter(a Admission) {
 	close(m.admitted)
 }
 
-// Run keeps the store and the view in step with the cluster, until ctx ends,
-// the node is removed, or its cluster is found to be a Second.
+// Run keeps the store and the view in step with the cluster, until ctx ends or the node is removed.
 func (m *Member) Run(ctx context.Context, store Store) error {
 	m.store, m.controller = store, controller.New(host{m})
 	close(m.running)
@@ -206,8 +192,6 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.followMap(ctx) })
 	tasks.Go(func() error { m.askForNewerMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
-	tasks.Go(func() error { return m.heedStrangers(ctx) })
-	tasks.Go(func() error { return m.heedSeeds(ctx) })
 	return tasks.Wait()
 }
 

@@ -27,10 +27,9 @@ const (
 type purpose string
 
 const (
-	forRaft    purpose = "raft"
-	forGossip  purpose = "gossip"
-	forChange  purpose = "change"  // one request and its answer
-	forInquiry purpose = "inquiry" // the same, from a node of another cluster that this one has called
+	forRaft   purpose = "raft"
+	forGossip purpose = "gossip"
+	forChange purpose = "change" // one request and its answer
 )
 
 type hello struct {
@@ -57,11 +56,9 @@ type answer struct {
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
 	Streams int              `json:"streams,omitempty"` // as in a hello
 	Node    placement.NodeID `json:"node,omitempty"`
-	Addr    string           `json:"addr,omitempty"`   // the one that the node advertises
-	Map     []byte           `json:"map,omitempty"`    // after a change
-	Tip     tip              `json:"tip,omitzero"`     // for a caller with the same cluster id
-	Rival   *rival           `json:"rival,omitempty"`  // after an inquiry
-	Second  Second           `json:"second,omitempty"` // the error, if the caller's cluster has stopped
+	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
+	Map     []byte           `json:"map,omitempty"`  // after a change
+	Tip     tip              `json:"tip,omitzero"`   // for a caller with the same cluster id
 
 	Nonce    string `json:"nonce,omitempty"` // of the process, after a change
 	MayKeep  bool   `json:"may_keep,omitempty"`
@@ -100,7 +97,6 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		}
 		if err != nil {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
-			a.Second, _ = errors.AsType[Second](err)
 		}
 		a.Streams = peer.Version
 		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
@@ -130,39 +126,28 @@ func (m *Member) screen(h *hello) error {
 		})
 		return fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
 	}
-	switch {
-	case m.stopped != "" && h.Cluster == m.stoppedCluster && m.stopped.concerns(h.Tip):
-		return m.stopped
-	case m.stopped != "":
-		return errors.New(m.stopped.Error()) // which must not stop the caller
-	case !closed(m.admitted):
+	if !closed(m.admitted) {
 		m.called(h)
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
 	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == "" && h.Challenger == twin{}
-	if h.Cluster != ours && !newcomer && h.Purpose != forInquiry {
-		if h.ToName != "" {
-			offer(m.stranger, h.FromAddr)
-		}
+	if h.Cluster != ours && !newcomer {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
 		})
 		return fmt.Errorf("the node belongs to another cluster, %s", ours)
 	}
-	if h.Cluster == ours && h.Purpose != forInquiry {
+	if h.Cluster == ours {
 		return m.screenBranch(h)
 	}
 	return nil
 }
 
-// screenBranch also has a caller with a longer map called back: that may be of another branch, or only newer.
+// screenBranch turns away a node of another branch of the cluster; see tip.go.
 func (m *Member) screenBranch(h *hello) error {
 	ours := m.View().Map
 	other := h.Tip.contradicts(ours) || tip{h.From, h.FromNonce}.contradicts(ours) // or it would pass for a twin
-	if other || int(h.Tip.Node) > len(ours.Nodes) {
-		offer(m.stranger, h.FromAddr)
-	}
 	if other {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", errOtherBranch)
@@ -174,20 +159,13 @@ func (m *Member) screenBranch(h *hello) error {
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	switch self := m.admission.Self; {
-	case h.Purpose == forInquiry:
-		l := m.lookout()
-		r := l.asRival()
-		if h.Cluster == r.Cluster {
-			r.Nodes = l.Map.Nodes
-		}
-		return answer{Rival: r}, nil
 	case h.To != 0 && h.To != self || h.From == self && h.Purpose != forChange: // a seed may be its own address, spelt otherwise
 		if bearer := m.View().Map.Named(m.config.Name); bearer != nil && bearer.ID == h.To && h.From != self {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Streams != peer.Version && (h.Change.Join != nil || h.Keep != 0):
-		return answer{}, errOtherBuild // it may have the map all the same, or it might found a second cluster
+		return answer{}, errOtherBuild
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
@@ -230,7 +208,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if h.Cluster != "" && h.Purpose != forInquiry && a.Tip.contradicts(m.View().Map) { // then its refusal is void too
+	if h.Cluster != "" && a.Tip.contradicts(m.View().Map) { // then its refusal is void too
 		a, err = answer{}, errOtherBranch
 	} else if a.Refused {
 		err = controller.Refuse(a.Error)
@@ -270,8 +248,6 @@ func (m *Member) dialGossip(ctx context.Context, addr string, want placement.Nod
 	conn, a, err := m.dial(ctx, addr, hello{Purpose: forGossip, To: want})
 	if a.Refused {
 		offer(m.dismissed, err)
-	} else if a.Second != "" {
-		offer(m.dismissed, error(a.Second))
 	}
 	return conn, a.Node, err
 }

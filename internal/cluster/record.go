@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -79,4 +80,22 @@ func writePlace(disk wal.FS, path string, self placement.NodeID, m *placement.Ma
 		_, err := w.Write(b)
 		return err
 	})
+}
+
+// checkNotStopped keeps an upgrade from reviving a second cluster. A release before 1.0 stopped one by a
+// file that begins with its id, and such a cluster would serve the unnamed clients of the first.
+func checkNotStopped(disk wal.FS, dir, cluster string) error {
+	path := filepath.Join(dir, "stopped")
+	err := wal.ReadFile(disk, path, func(r *io.SectionReader) error {
+		note, err := io.ReadAll(r)
+		if bytes.HasPrefix(note, []byte(cluster+"\n")) {
+			return Removed{fmt.Errorf("an earlier release stopped this node as part of a second cluster; to use this machine again, delete %s, "+
+				"or only %s if that cluster is meant to serve", dir, path)}
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

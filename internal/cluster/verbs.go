@@ -8,7 +8,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/peer"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // This file is what a member answers to `TAPPET <verb> [json]` on its client
@@ -16,10 +15,9 @@ import (
 
 // Identity is the answer to "identify".
 type Identity struct {
-	placement.Node         // with a Nonce only if its directory is empty
-	Cluster        string  `json:"cluster,omitempty"` // that it belongs to
-	Formers        Formers `json:"formers,omitempty"`
-	Streams        int     `json:"streams,omitempty"` // as in a hello
+	placement.Node        // with a Nonce only if its directory is empty
+	Cluster        string `json:"cluster,omitempty"` // that it belongs to
+	Streams        int    `json:"streams,omitempty"` // as in a hello
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
@@ -68,7 +66,7 @@ func (m *Member) Verbs() map[string]verb {
 		}
 	}
 	return map[string]verb{
-		"identify": m.identify,
+		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
 		"reserve":  withArg(m.reserve),
 		"release":  withArg(m.release),
 		"found":    withArg(m.found),
@@ -161,23 +159,12 @@ func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) ver
 	}
 }
 
-// identify first looks for a cluster that misses this node, and gives any such the time to call.
-func (m *Member) identify(ctx context.Context, _ []byte) (any, error) {
-	if !closed(m.admitted) {
-		m.askSeeds(ctx)
-	}
-	if !pause.Until(ctx, m.opened.Add(calledWithin)) {
-		return nil, ctx.Err()
-	}
-	return m.identity(), nil
-}
-
 func (m *Member) identity() Identity {
 	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}, Streams: peer.Version}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if !m.config.HasData {
-		id.Nonce, id.Formers = m.nonce, m.missedBy.all()
+		id.Nonce = m.nonce
 	}
 	return id
 }

@@ -24,13 +24,12 @@ type Contents struct {
 	Bytes    int64 `json:"bytes"`
 	// Restoring means that the group is closed to clients until a restore has finished.
 	Restoring bool `json:"restoring,omitempty"`
-	Restored  bool `json:"restored,omitempty"` // from the start of a restore on
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Restoration().Backup != 0}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.

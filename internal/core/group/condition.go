@@ -17,8 +17,6 @@ type Condition struct {
 	OutOfMemory   bool `json:"out_of_memory,omitempty"`
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 	Unreached     bool `json:"unreached,omitempty"`
-
-	Restored bool `json:"restored,omitempty"` // a restore has begun, at some time
 }
 
 // Condition is the zero value unless the replica is Serving.
@@ -26,7 +24,7 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Unreached, s.Restored}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Unreached}
 }
 
 // lateAfter is just over the most that a voter is allowed, and leaves time to say so before the Deadline.
@@ -55,5 +53,5 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
 	refusals := c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
-	return margins && refusals && c.Unreached == d.Unreached && c.Restored == d.Restored
+	return margins && refusals && c.Unreached == d.Unreached
 }

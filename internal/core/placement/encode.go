@@ -46,9 +46,6 @@ func (m *Map) decode(b []byte) error {
 	if m.Cluster == "" || m.DataGroups() < 1 || m.DataGroups() > GroupsMax || len(m.cells()) == 0 {
 		return errors.New("it lacks a cluster id, groups or nodes")
 	}
-	if len(m.Founding.Peers) > len(m.Nodes) {
-		return errors.New("it has more founders than nodes")
-	}
 	for i, n := range m.Nodes {
 		if int(n.ID) != i+1 {
 			return fmt.Errorf("node %d is out of order", n.ID)

@@ -10,7 +10,6 @@ package placement
 import (
 	"fmt"
 	"slices"
-	"time"
 )
 
 // NodeID numbers a node within its cluster, from 1. It never passes to another directory. 0 is none.
@@ -40,14 +39,6 @@ type Map struct {
 	Version uint64  `json:"version"` // 1 at founding
 	Nodes   []Node  `json:"nodes"`   // in order of ID, without gaps; see Map.Node
 	Groups  []Group `json:"groups"`  // indexed by GroupID
-
-	Founding Founding `json:"founding,omitzero"` // none, if an earlier version founded it
-}
-
-// A Founding is when and where a cluster began.
-type Founding struct {
-	At    time.Time `json:"at"`    // by the clock of 'tappet init'
-	Peers []string  `json:"peers"` // the founders' peer addresses
 }
 
 // A Node is one directory, and the process that runs on it. Its name is only a label, which a later node may bear too.
@@ -64,9 +55,6 @@ type Node struct {
 	// Nonce names the process that made the directory a node. No other can take this place.
 	// It outlasts a removal, since it also tells two histories of a cluster apart.
 	Nonce string `json:"nonce,omitempty"`
-	// Joined is when it was let in, in Unix milliseconds. It says which of two such histories is the older.
-	// It goes by the clock of the node that let it in, as that is one node in both.
-	Joined int64 `json:"joined,omitempty"`
 }
 
 // Addrs are the host:port pairs that a node advertises.
@@ -172,7 +160,7 @@ func (m *Map) SlotsOf(g GroupID) (first, last uint16) {
 // Next returns a copy with the next version, for the caller to change. Lists
 // of members are shared with m: replace them, never write to them.
 func (m *Map) Next() *Map {
-	return &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups), m.Founding}
+	return &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups)}
 }
 
 // active returns the nodes that should hold replicas.

@@ -27,7 +27,7 @@ func (m *Map) FinishMoves(seen []Sighting) {
 	}
 	for i, n := range m.Nodes {
 		if n.State == Leaving && !slices.ContainsFunc(m.Groups, func(g Group) bool { return slices.Contains(g.Holders(), n.ID) }) {
-			m.Nodes[i] = Node{ID: n.ID, Name: n.Name, Zone: n.Zone, State: Removed, Retired: n.Retired, Nonce: n.Nonce, Joined: n.Joined}
+			m.Nodes[i] = Node{ID: n.ID, Name: n.Name, Zone: n.Zone, State: Removed, Retired: n.Retired, Nonce: n.Nonce}
 		}
 	}
 }

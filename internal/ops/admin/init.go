@@ -40,11 +40,6 @@ func (a Admin) Init(ctx context.Context, addrs []string, f Founding) (*placement
 	if err != nil {
 		return nil, err
 	}
-	m.Founding.At = time.Now().UTC()
-	for _, n := range nodes {
-		m.Founding.Peers = append(m.Founding.Peers, n.Peer)
-	}
-
 	if err := a.found(ctx, addrs, m, f.Record); err != nil {
 		return nil, err
 	}
@@ -103,7 +98,7 @@ func (a Admin) found(ctx context.Context, addrs []string, m *placement.Map, reco
 	return nil
 }
 
-// founders returns the nodes at the addresses, if they are empty, and no cluster that misses one of them may live on.
+// founders returns the nodes at the addresses, if they are all empty.
 func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.Node, _ error) {
 	ids, err := a.identify(ctx, addrs)
 	if err != nil {
@@ -116,11 +111,6 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
 		} else if id.Streams != ids[0].Streams {
 			return nil, fmt.Errorf("%s and %s speak different peer protocols; run one version of Tappet on all nodes", addrs[0], addrs[i])
-		}
-	}
-	for i, id := range ids {
-		if err := id.Formers.Outlive(nodes); err != nil {
-			return nil, fmt.Errorf("%s %w", addrs[i], err)
 		}
 	}
 	return nodes, nil

@@ -49,41 +49,6 @@ func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 	e2e.ReadEverywhere(t, c, time.Minute, "sold")
 }
 
-// Likewise, but it admits a node before the others are back. Its map is then of another history than theirs, and names none of them.
-func TestAnOldFounderWithNodesOfItsOwnStops(t *testing.T) {
-	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
-	founder, backup := c.Nodes[0], t.TempDir()
-	growTo := func(nodes int) {
-		_, err := c.Add(t.Context())
-		e2e.NoError(t, err)
-		e2e.AwaitStatus(t, founder, e2e.SettledOn(nodes))
-	}
-	e2e.AskLeader(t, c, "SET", "seat", "free")
-	founder.Kill()
-	e2e.NoError(t, errors.Join(os.CopyFS(backup, os.DirFS(founder.Dir)), founder.Start(), c.WaitServing(t.Context())))
-	growTo(2)
-	growTo(3)
-	e2e.AskLeader(t, c, "SET", "seat", "sold")
-	c.Each((*lab.Node).Kill)
-
-	e2e.NoError(t, errors.Join(founder.Wipe(), os.CopyFS(founder.Dir, os.DirFS(backup)), founder.Reboot(), founder.Start()))
-	e2e.Vouch(t, c, founder)
-	e2e.NoError(t, c.WaitServing(t.Context()))
-	growTo(2)
-	e2e.NoError(t, errors.Join(c.Nodes[1].Start(), c.Nodes[2].Start()))
-	time.Sleep(5 * time.Second) // they call twice a second
-	for range 20 {
-		if v, err := e2e.AskNode(t, founder.Addr, "GET", "seat"); err == nil && v.Text == "free" {
-			t.Fatal("the old founder still serves its past")
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	e2e.AwaitLog(t, &c.Nodes[3].Process, "it grew from an old directory")
-	if v := e2e.AskLeader(t, c, "GET", "seat"); v.Text != "sold" {
-		t.Errorf("the first cluster says %q", v.Text)
-	}
-}
-
 // The founder moves to another machine, admits a node, and goes back before any group has grown. Only the map shows that the disk is old.
 func TestAnOldFounderMeetsANewcomerThatHasNothing(t *testing.T) {
 	for _, story := range []string{"it saves the map", "it cannot save the map"} {

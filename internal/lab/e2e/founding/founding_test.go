@@ -72,21 +72,22 @@ func testFoundedOnce(t *testing.T, lost string) {
 	}
 }
 
-// outgrowFounders returns a cluster that has grown from three nodes to five, and the command that founded it.
-func outgrowFounders(t *testing.T) (c *lab.Cluster, founders []*lab.Node, init []string) {
+// outgrowFounders returns a cluster that has grown from three nodes to five.
+func outgrowFounders(t *testing.T) (c *lab.Cluster, founders []*lab.Node) {
 	c = e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6})
-	founders, init = c.Nodes[:3], append([]string{"init"}, c.Addrs()...)
+	founders = c.Nodes[:3]
 	for range 2 {
 		_, err := c.Add(t.Context())
 		e2e.NoError(t, err)
 	}
 	e2e.AwaitStatus(t, founders[0], e2e.SettledOn(5))
-	return c, founders, init
+	e2e.PlantKeys(t, c)
+	return c, founders
 }
 
 // The cluster has outgrown its founders. They are wiped, and whatever deploys them runs its init again.
-func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
-	c, founders, init := outgrowFounders(t)
+func TestWipedFoundersServeNoEmptyStore(t *testing.T) {
+	c, founders := outgrowFounders(t)
 	for _, n := range founders {
 		e2e.NoError(t, n.Wipe())
 	}
@@ -97,14 +98,12 @@ func TestWipedFoundersDoNotFoundAgain(t *testing.T) {
 	for _, n := range founders {
 		e2e.NoError(t, n.Start())
 	}
-	e2e.Refuses(t, c, "already belongs", init...)
-	time.Sleep(3 * time.Second) // and they do not forget
-	e2e.Refuses(t, c, "already belongs", init...)
+	foundAgain(t, c, founders)
 }
 
 // The survivors' calls arrive, but the wiped founders are waiting for a seed that is frozen.
-func TestWipedFoundersWithASilentSeedDoNotFoundAgain(t *testing.T) {
-	c, founders, init := outgrowFounders(t)
+func TestWipedFoundersWithASilentSeedServeNoEmptyStore(t *testing.T) {
+	c, founders := outgrowFounders(t)
 	c.Nodes[4].Pause()
 	for _, n := range founders {
 		e2e.NoError(t, n.Wipe())
@@ -113,12 +112,13 @@ func TestWipedFoundersWithASilentSeedDoNotFoundAgain(t *testing.T) {
 		e2e.SetFlag(n, "--join", c.Nodes[4].Peer)
 		e2e.NoError(t, n.Start())
 	}
-	e2e.Refuses(t, c, "already belongs", init...)
+	foundAgain(t, c, founders)
 }
 
 // The nodes are wiped in two batches, so the second has reached the first.
-func TestInitIsRefusedUntilTheLastSurvivorIsWiped(t *testing.T) {
+func TestNodesThatAreWipedInBatchesServeNoEmptyStore(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
+	e2e.PlantKeys(t, c)
 	wipe := func(nodes []*lab.Node) {
 		for _, n := range nodes {
 			e2e.NoError(t, n.Wipe())
@@ -133,10 +133,9 @@ func TestInitIsRefusedUntilTheLastSurvivorIsWiped(t *testing.T) {
 	}
 	c.Nodes[3].Kill()
 	c.Nodes[4].Kill()
-	time.Sleep(3 * time.Second) // a survivor is one however long it is silent
-	e2e.Refuses(t, c, "already belongs", append([]string{"init"}, c.Addrs()[:3]...)...)
+	foundAgain(t, c, c.Nodes[:3])
 
-	wipe(c.Nodes[3:])
+	wipe(c.Nodes)
 	e2e.NoError(t, c.Found(t.Context()))
 	e2e.PlantKeys(t, c)()
 }

@@ -3,15 +3,13 @@ package founding
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/booking"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
@@ -65,37 +63,44 @@ func sellTo(ctx context.Context, desk booking.Desk, buyer, seat string) error {
 	return err
 }
 
-func bookFor(ctx context.Context, store *client.Client, buyer, seat string) error {
-	desk := booking.NewDesk(store)
-	hold, err := desk.Hold(ctx, buyer, time.Minute, seat)
-	if err == nil {
-		_, err = desk.Confirm(ctx, hold)
+// foundAgain runs init on wiped nodes of c, which need not be refused. No client of c may then be served by any
+// of them as if the cluster were empty, whether it names c or no cluster at all. c must have PlantKeys' keys.
+func foundAgain(t *testing.T, c *lab.Cluster, wiped []*lab.Node) (url string) {
+	t.Helper()
+	init := []string{"init", "--groups", "2", "--timeout", "10s"}
+	for _, n := range wiped {
+		init = append(init, n.Addr)
 	}
-	return err
+	out, _ := c.Tappet(t.Context(), init...)
+	for _, n := range wiped {
+		for _, as := range []resp.Dialer{resp.Dialer(c.Login), {}} {
+			if conn, err := as.Dial(t.Context(), n.Addr); err == nil {
+				defer conn.Close()
+				if v, err := conn.Do(t.Context(), "GET", "planted:1"); err == nil && v.Text != "planted:1" {
+					t.Fatalf("after %q, %s says that an acknowledged key holds %q", out, n.Name, v.Text)
+				}
+			}
+		}
+	}
+	return lastLine(out)
 }
 
-// One node founded the cluster, and four joined. Its start script runs init each time.
-// It loses its disk. The other four are a healthy majority throughout.
+// A node's start script runs init each time. It loses its disk. The other four are a healthy majority throughout.
 func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T, *lab.Cluster){
 		"the survivors' calls come 2 s late": func(t *testing.T, c *lab.Cluster) { e2e.Cut(t, c.Nodes[1:], c.Nodes[:1]) },
 		"they come at once, to another name": func(_ *testing.T, c *lab.Cluster) { e2e.SetFlag(c.Nodes[0], "--name", "") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 6, Prepare: e2e.WithFaults})
+			c := e2e.StartSteadyCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 			founder := c.Nodes[0]
-			for range 4 {
-				_, err := c.Add(t.Context())
-				e2e.NoError(t, err)
-			}
-			e2e.AwaitStatus(t, founder, e2e.SettledOn(5))
-			e2e.AwaitPreferredLeaders(t, c)
 			store, seats := e2e.DialStore(t, c, client.Options{}), e2e.KeysOfGroups(6)
 			for _, seat := range seats {
-				e2e.NoError(t, bookFor(t.Context(), store, "ann", seat))
+				e2e.NoError(t, sellTo(t.Context(), booking.NewDesk(store), "ann", seat))
 			}
 
 			e2e.NoError(t, founder.Wipe())
+			e2e.SetFlag(founder, "--join", "")
 			prepare(t, c)
 			time.Sleep(200 * time.Millisecond)
 			e2e.NoError(t, founder.Start())
@@ -103,122 +108,55 @@ func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
 			for _, n := range c.Nodes[1:] {
 				e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 2}))
 			}
-			if err != nil {
-				return // refused
+			e2e.NoError(t, err)
+			stores := map[string]*client.Client{"the client that sold them": store}
+			for _, seed := range []string{founder.Addr, c.URL(founder.Addr)} {
+				if late, err := client.Dial(t.Context(), client.Options{Addrs: []string{seed}, Timeout: 3 * time.Second}); err == nil {
+					defer late.Close()
+					stores["a new client of "+seed] = late
+				}
 			}
-			time.Sleep(3 * time.Second) // the survivors have called again and again
-			for _, n := range c.Nodes[:2] {
-				_, err := c.Tappet(t.Context(), "status", n.Addr)
-				t.Logf("%s: status: %v; readyz: %v", n.Name, err, n.Ready(t.Context()))
-			}
-			late, err := client.Dial(t.Context(), client.Options{Addrs: []string{founder.Addr}, Timeout: 3 * time.Second})
-			if err == nil {
-				defer late.Close()
-			}
-			for name, store := range map[string]*client.Client{"the client that sold them": store, "a new client": late} {
-				var twice []string
+			for name, store := range stores {
 				for _, seat := range seats {
-					if store != nil && bookFor(t.Context(), store, "bob", seat) == nil {
-						twice = append(twice, seat)
+					if sellTo(t.Context(), booking.NewDesk(store), "bob", seat) == nil {
+						t.Errorf("after %q, %s sold bob ann's seat %s", strings.TrimSpace(string(out)), name, seat)
 					}
 				}
-				if len(twice) > 0 {
-					t.Errorf("after %q, %s sold bob %d of ann's %d seats", strings.TrimSpace(string(out)), name, len(twice), len(seats))
-				}
+			}
+			for _, seat := range seats {
+				e2e.WantSeats(t, store, booking.Sold, "ann", seat)
 			}
 		})
 	}
 }
 
-// A second cluster has been founded on a wiped node that was cut off, and has grown, so most of its nodes are never called by the first.
-func TestAllOfASecondClusterStopsForGood(t *testing.T) {
-	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
-	intact, wiped, survivors := e2e.PlantKeys(t, c), c.Nodes[0], c.Nodes[1:3]
+// A second cluster has been founded on wiped nodes that were cut off, and on a new one. The first is back, and keeps calling them.
+func TestTwoClustersThatShareAddressesEachServeTheirOwnClients(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Groups: 2, Secure: true, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
+	intact, survivors := e2e.PlantKeys(t, c), c.Nodes[:3]
 	for _, n := range survivors {
 		n.Pause()
 	}
-	e2e.NoError(t, wiped.Wipe())
-	e2e.SetFlag(wiped, "--name", "other")
-	e2e.NoError(t, wiped.Start())
-	_, err := c.Tappet(t.Context(), "init", "--groups", "2", wiped.Addr)
-	e2e.NoError(t, err)
-	second := []*lab.Process{&wiped.Process}
-	for _, name := range []string{"m2", "m3"} {
-		addr, err := lab.FreeAddr(0)
-		e2e.NoError(t, err)
-		second = append(second, e2e.StartLoneNode(t, nil, "--name", name, "--listen", addr, "--join", wiped.Peer))
+	for _, n := range c.Nodes[3:] {
+		e2e.NoError(t, n.Wipe())
 	}
-	grown := e2e.AwaitStatus(t, wiped, e2e.SettledOn(3))
-
+	_, err := c.Add(t.Context())
+	e2e.NoError(t, errors.Join(err, c.Nodes[3].Start(), c.Nodes[4].Start()))
+	options := client.Options{Addrs: append(c.Addrs(), foundAgain(t, c, c.Nodes[3:]))}
 	for _, n := range survivors {
 		n.Resume()
 	}
-	const why = "founded on wiped nodes"
-	for _, p := range second {
-		e2e.AwaitLog(t, p, why)
+	e2e.AwaitLog(t, &c.Nodes[3].Process, "turned away a node of another cluster")
+
+	e2e.NoError(t, options.Login(c.Credentials.LoginDir("app")))
+	second, err := client.Dial(t.Context(), options)
+	e2e.NoError(t, err)
+	defer second.Close()
+	if _, found, err := second.Get(t.Context(), "planted:1"); found || err != nil {
+		t.Errorf("a client of the second cluster found a key of the first, or got %v", err)
 	}
-	for _, n := range grown.Nodes {
-		e2e.RunRefused(t, why, "status", n.Client)
-	}
+	e2e.NoError(t, second.Set(t.Context(), "planted:1", "of the second", 0))
 	intact()
-
-	c.Each((*lab.Node).Kill)
-	e2e.NoError(t, wiped.Start())
-	e2e.Eventually(t, func() error {
-		if err := wiped.Ready(t.Context()); err == nil || !strings.Contains(err.Error(), why) {
-			return fmt.Errorf("after a restart its readiness is %v", err)
-		}
-		return nil
-	})
-}
-
-// No node can know that the second cluster was meant, so the operator does as the manual says. All goes through TLS.
-func TestAStopCanBeUndone(t *testing.T) {
-	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Secure: true, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
-	reused, older := c.Nodes[0], c.Nodes[1:]
-	for _, n := range older {
-		n.Pause()
-	}
-	e2e.NoError(t, errors.Join(reused.Wipe(), reused.Start()))
-	out, err := c.Tappet(t.Context(), "init", "--groups", "2", reused.Addr)
-	e2e.NoError(t, err)
-	c.SetID("")
-	options := c.ClientOptions()
-	options.Addrs = []string{lastLine(out)}
-	store, err := client.Dial(t.Context(), options)
-	e2e.NoError(t, err)
-	defer store.Close()
-	e2e.NoError(t, bookFor(t.Context(), store, "ann", "seat"))
-
-	for _, n := range older {
-		n.Resume()
-	}
-	e2e.Eventually(t, func() error {
-		if _, err := c.Tappet(t.Context(), "status", reused.Addr); err == nil || !strings.Contains(err.Error(), "founded on wiped nodes") {
-			return fmt.Errorf("its status is %v", err)
-		}
-		return nil
-	})
-
-	c.Each((*lab.Node).Kill)
-	e2e.NoError(t, errors.Join(os.Remove(filepath.Join(reused.Dir, "stopped")), reused.Start(), reused.Await(t.Context(), reused.Ready)))
-	e2e.WantSeats(t, store, booking.Sold, "ann", "seat")
-}
-
-// The wiped node has a new peer address, as a container would, so no survivor ever calls it. Its seed is silent during init.
-func TestASecondClusterLearnsOfTheFirstFromItsSeed(t *testing.T) {
-	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
-	wiped, seed := c.Nodes[0], c.Nodes[1]
-	seed.Pause()
-	peer, err := lab.FreeAddr(0)
-	e2e.NoError(t, errors.Join(err, wiped.Wipe()))
-	e2e.SetFlag(wiped, "--peer", peer)
-	e2e.SetFlag(wiped, "--join", seed.Peer)
-	e2e.NoError(t, wiped.Start())
-	_, err = c.Tappet(t.Context(), "init", "--groups", "2", wiped.Addr)
-	e2e.NoError(t, err)
-	seed.Resume()
-	e2e.AwaitLog(t, &wiped.Process, "founded on wiped nodes")
 }
 
 // Three disks were lost, and a new cluster is founded on those machines, as the manual says. The old one has stopped for good.

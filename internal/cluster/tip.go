@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"errors"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Before 1.0, an old copy of a single node could serve unreached, and admit nodes of its own. So can a majority that was
+// cloned block by block. The cluster then has two branches under one id, whose maps give one number to different nodes.
+// No connection may join the two.
+
+var errOtherBranch = errors.New("the two nodes have one cluster id, but an old directory has admitted one of them")
+
+// A tip is the last node of a map, which stands for all before it.
+type tip struct {
+	Node  placement.NodeID `json:"node"`
+	Nonce string           `json:"nonce"`
+}
+
+func tipOf(m *placement.Map) tip {
+	last := m.Nodes[len(m.Nodes)-1]
+	return tip{last.ID, last.Nonce}
+}
+
+// contradicts can tell only if the map is as long, so both ends of a connection ask. An earlier version erased nonces.
+func (t tip) contradicts(m *placement.Map) bool {
+	n := m.Node(t.Node)
+	return n != nil && n.Nonce != t.Nonce && n.Nonce != "" && t.Nonce != ""
+}

@@ -1,0 +1,40 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// branch returns the map after it has admitted some nodes, whose names begin with the given number.
+func branch(t *testing.T, from *placement.Map, nodes int, prefix int) *placement.Map {
+	next := from.Next()
+	for i := range nodes {
+		name := fmt.Sprint(prefix, "-", i)
+		if err := next.Add(placement.Node{Name: name, Nonce: name}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return next
+}
+
+func TestABranchAdmitsNoNodeOfTheOther(t *testing.T) {
+	m := open(t, t.TempDir())
+	first := foundWith(t, m.nonce)
+	ours, theirs := branch(t, first, 1, 200), branch(t, first, 1, 100)
+	callFrom := func(from *placement.Map) error {
+		return m.screen(&hello{Protocol: protocol, Cluster: first.Cluster, Tip: tipOf(from), ToName: "n1"})
+	}
+	if err := errors.Join(m.admit(ours), callFrom(ours), callFrom(first)); err != nil {
+		t.Fatal(err)
+	}
+	if err := callFrom(theirs); err != errOtherBranch {
+		t.Errorf("it tells the other branch %v", err)
+	}
+	longer := branch(t, theirs, 1, 150)
+	if err := m.screen(&hello{Protocol: protocol, Cluster: first.Cluster, Tip: tipOf(longer), From: tipOf(theirs).Node, FromNonce: tipOf(theirs).Nonce}); err != errOtherBranch {
+		t.Errorf("it tells a node that has the number of one of its own, and a longer map: %v", err)
+	}
+}
