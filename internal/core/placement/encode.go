@@ -8,10 +8,15 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // plainBytesMax bounds a map once inflated. One of 1,000 nodes takes about 250 KB.
 const plainBytesMax = 64 << 20
+
+// ErrLevel is the error for a map that is sound, but whose cluster this build cannot take part in.
+var ErrLevel = errors.New("the cluster needs another version of Tappet")
 
 // Encode returns the map as it is stored and sent: JSON, compressed with gzip.
 func (m *Map) Encode() []byte {
@@ -49,6 +54,15 @@ func (m *Map) decode(b []byte) error {
 	if len(m.Founding.Peers) > len(m.Nodes) {
 		return errors.New("it has more founders than nodes")
 	}
+	if m.Level == 0 { // stored by a build from before format levels, which also had no table of slots
+		m.Level, m.Slots = format.First, EvenSlots(m.DataGroups())
+	}
+	if !format.Spoken.Has(m.Level) {
+		return fmt.Errorf("%w: it is at level %d, and this build speaks %v", ErrLevel, m.Level, format.Spoken)
+	}
+	if m.Slots == nil || slices.ContainsFunc(m.Slots.ranges, func(r SlotRange) bool { return int(r.Group) > m.DataGroups() }) {
+		return errors.New("some slots belong to none of its groups")
+	}
 	for i, n := range m.Nodes {
 		if int(n.ID) != i+1 {
 			return fmt.Errorf("node %d is out of order", n.ID)
@@ -65,6 +79,9 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
+	if m.Level != other.Level || !slices.Equal(m.Slots.ranges, other.Slots.ranges) {
+		return false
+	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
 		return a.Leader == b.Leader && a.Epoch == b.Epoch && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // NodeID numbers a node within its cluster, from 1. It never passes to another directory. 0 is none.
@@ -40,6 +42,11 @@ type Map struct {
 	Version uint64  `json:"version"` // 1 at founding
 	Nodes   []Node  `json:"nodes"`   // in order of ID, without gaps; see Map.Node
 	Groups  []Group `json:"groups"`  // indexed by GroupID
+
+	Slots *SlotTable `json:"slots,omitempty"`
+	// Level is the format that every node writes. A node saves a map before it acts on it,
+	// so a build that does not speak the level finds that out before it reads anything else.
+	Level format.Level `json:"level,omitempty"`
 
 	Founding Founding `json:"founding,omitzero"` // none, if an earlier version founded it
 }
@@ -158,21 +165,14 @@ func (m *Map) GroupsOn(node NodeID) (groups []GroupID) {
 func (m *Map) DataGroups() int { return len(m.Groups) - 1 }
 
 // GroupOf returns the group that owns the slot.
-func (m *Map) GroupOf(slot uint16) GroupID {
-	return GroupID(1 + int(slot)*m.DataGroups()/Slots)
-}
-
-// SlotsOf returns the range of slots that a data group owns, both ends included.
-func (m *Map) SlotsOf(g GroupID) (first, last uint16) {
-	n := m.DataGroups()
-	start := func(g int) int { return ((g-1)*Slots + n - 1) / n }
-	return uint16(start(int(g))), uint16(start(int(g)+1) - 1)
-}
+func (m *Map) GroupOf(slot uint16) GroupID { return m.Slots.GroupOf(slot) }
 
 // Next returns a copy with the next version, for the caller to change. Lists
 // of members are shared with m: replace them, never write to them.
 func (m *Map) Next() *Map {
-	return &Map{m.Cluster, m.Version + 1, slices.Clone(m.Nodes), slices.Clone(m.Groups), m.Founding}
+	next := *m
+	next.Version, next.Nodes, next.Groups = m.Version+1, slices.Clone(m.Nodes), slices.Clone(m.Groups)
+	return &next
 }
 
 // active returns the nodes that should hold replicas.

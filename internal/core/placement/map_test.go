@@ -15,23 +15,6 @@ func TestSlot(t *testing.T) {
 	}
 }
 
-func TestGroupsTileTheSlots(t *testing.T) {
-	for _, groups := range []int{1, 7, 60, 4095, GroupsMax} {
-		m := &Map{Groups: make([]Group, groups+1)}
-		next := 0
-		for g := GroupID(1); int(g) <= groups; g++ {
-			first, last := m.SlotsOf(g)
-			if int(first) != next || m.GroupOf(first) != g || m.GroupOf(last) != g {
-				t.Fatalf("of %d groups, group %d has slots %d-%d", groups, g, first, last)
-			}
-			next = int(last) + 1
-		}
-		if next != Slots {
-			t.Fatalf("%d groups cover %d slots", groups, next)
-		}
-	}
-}
-
 func TestDecodeRefusesDamage(t *testing.T) {
 	m := found(t, 7, 3, 12)
 	encoded := m.Encode()

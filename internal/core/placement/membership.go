@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // Found returns version 1 of the map of a cluster with the given number of
@@ -17,7 +19,7 @@ func Found(cluster string, nodes []Node, groups int) (*Map, error) {
 	if groups < 1 || groups > GroupsMax {
 		return nil, fmt.Errorf("the number of groups must be from 1 to %d, not %d", GroupsMax, groups)
 	}
-	m := &Map{Cluster: cluster, Version: 1, Groups: make([]Group, groups+1)}
+	m := &Map{Cluster: cluster, Version: 1, Groups: make([]Group, groups+1), Slots: EvenSlots(groups), Level: format.Spoken.Newest}
 	for _, n := range nodes {
 		if m.Named(n.Name) != nil {
 			return nil, fmt.Errorf("two nodes are named %q; give each its own --name", n.Name)

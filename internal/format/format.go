@@ -1,0 +1,42 @@
+// Package format numbers the versions of everything that nodes write to their disks and send to each other.
+//
+// A cluster has one level, which its map holds. A build speaks a range of levels, and writes only at the level of its cluster.
+// So neighbouring releases can serve side by side, and a node can go back to the earlier one until the level is raised.
+package format
+
+import "fmt"
+
+// A Level is one version of the directory, the log, the snapshots, the map and the messages between nodes, all taken together.
+type Level uint8
+
+// First is the first level. Builds before it numbered their directories up to 7 and their messages up to 9, separately,
+// so it cannot be mistaken for any of those.
+const First Level = 10
+
+// Spoken is the levels that this build can read and write.
+var Spoken = Range{First, First}
+
+// A Range is the levels from Oldest to Newest, both included.
+type Range struct {
+	Oldest Level `json:"oldest"`
+	Newest Level `json:"newest"`
+}
+
+// Has reports whether the level is in the range.
+func (r Range) Has(level Level) bool { return r.Oldest <= level && level <= r.Newest }
+
+// Shared returns the levels that are in both ranges, and whether there are any.
+func (r Range) Shared(other Range) (Range, bool) {
+	both := Range{max(r.Oldest, other.Oldest), min(r.Newest, other.Newest)}
+	return both, both.Oldest <= both.Newest
+}
+
+func (r Range) String() string {
+	switch {
+	case r.Newest < First:
+		return "a protocol from before format levels"
+	case r.Oldest == r.Newest:
+		return fmt.Sprint("format level ", r.Newest)
+	}
+	return fmt.Sprintf("format levels %d to %d", r.Oldest, r.Newest)
+}
