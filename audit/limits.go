@@ -131,10 +131,10 @@ func (a *attack) allConnections(n []*node) {
 	var held []*wire
 	var reply any
 	for len(held) < 2048 {
-		w := must(a.dial(n[0], 3*time.Second))
+		w := newWire(must(net.Dial("tcp", n[0].addr)))
 		defer w.Close()
 		_ = w.SetDeadline(time.Now().Add(time.Minute))
-		if reply = w.do("PING"); reply != "PONG" {
+		if reply = w.do("AUTH", a.id); reply != "OK" {
 			break
 		}
 		held = append(held, w)
@@ -142,7 +142,7 @@ func (a *attack) allConnections(n []*node) {
 	refused, _ := reply.(serverError)
 	bounded.faults.Add(1)
 	bounded.expect(strings.HasPrefix(string(refused), "ERR") && len(held) >= 480, "after %d connections: %v", len(held), reply)
-	other := newWire(must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", n[0].addr)))
+	other := must(a.logIn(must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", n[0].addr)), 3*time.Second))
 	defer other.Close()
 	_ = other.SetDeadline(time.Now().Add(3 * time.Second))
 	reply = other.do("SET", "k", "v")

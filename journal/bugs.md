@@ -62,7 +62,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B5](bugs/05-copies-of-an-attempt.md) | One call of the Go client applied twice, and a write that was "not done" was done |
 | [B6](bugs/06-token-fingerprint.md) | A reused token ended nodes, or was acknowledged and not applied |
 | [B7](bugs/07-files-of-a-moving-group.md) | A node deleted what a stopped group needed |
-| [B8](bugs/08-a-backup-that-is-not-saved.md) | A backup that said "Saved" was not (partly open) |
+| [B8](bugs/08-a-backup-that-is-not-saved.md) | A backup that said "Saved" was not |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend (partly open) |
 | [B10](bugs/10-frame-over-4-gib.md) | A log frame over 4 GiB was acknowledged, and then vanished |
 | [B11](bugs/11-late-vouch.md) | A late copy of a vouch counted after a later rollback |
