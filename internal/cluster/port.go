@@ -10,15 +10,14 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/net/lobby"
-	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 // Every connection to the peer port opens with a hello and its answer. So one
 // port, and one TLS configuration, serve all that nodes say to each other, and
 // nothing gets past it from another cluster or meant for another node.
 const (
-	protocol       = 4
 	helloTimeout   = 5 * time.Second
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
@@ -27,15 +26,13 @@ const (
 type purpose string
 
 const (
-	forRaft    purpose = "raft"
-	forGossip  purpose = "gossip"
-	forChange  purpose = "change"  // one request and its answer
-	forInquiry purpose = "inquiry" // the same, from a node of another cluster that this one has called
+	forRaft   purpose = "raft"
+	forGossip purpose = "gossip"
+	forChange purpose = "change" // one request and its answer
 )
 
 type hello struct {
-	Protocol  int               `json:"protocol"`
-	Streams   int               `json:"streams,omitempty"` // the version of what follows forRaft
+	Levels    format.Range      `json:"levels"` // that the caller's build speaks
 	Purpose   purpose           `json:"purpose"`
 	Cluster   string            `json:"cluster,omitempty"` // none from a node that asks to join
 	Tip       tip               `json:"tip,omitzero"`
@@ -55,13 +52,11 @@ type hello struct {
 type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
-	Streams int              `json:"streams,omitempty"` // as in a hello
+	Levels  format.Range     `json:"levels"`            // as in a hello
 	Node    placement.NodeID `json:"node,omitempty"`
-	Addr    string           `json:"addr,omitempty"`   // the one that the node advertises
-	Map     []byte           `json:"map,omitempty"`    // after a change
-	Tip     tip              `json:"tip,omitzero"`     // for a caller with the same cluster id
-	Rival   *rival           `json:"rival,omitempty"`  // after an inquiry
-	Second  Second           `json:"second,omitempty"` // the error, if the caller's cluster has stopped
+	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
+	Map     []byte           `json:"map,omitempty"`  // after a change
+	Tip     tip              `json:"tip,omitzero"`   // for a caller with the same cluster id
 
 	Nonce    string `json:"nonce,omitempty"` // of the process, after a change
 	MayKeep  bool   `json:"may_keep,omitempty"`
@@ -71,7 +66,7 @@ type answer struct {
 var (
 	errNoCluster  = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
 	errStarting   = errors.New("the node is still reading its disk")
-	errOtherBuild = errors.New("the cluster runs a build with another peer protocol; run one version of Tappet on all nodes")
+	errOtherBuild = errors.New("the two builds cannot serve in one cluster; run one version of Tappet on all nodes")
 )
 
 // Serve answers the peer port until ctx ends.
@@ -100,9 +95,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		}
 		if err != nil {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
-			a.Second, _ = errors.AsType[Second](err)
 		}
-		a.Streams = peer.Version
+		a.Levels = format.Spoken
 		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
 			a.Tip = tipOf(v.Map)
 		}
@@ -123,46 +117,47 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 
 // screen turns away whoever has no business with this cluster.
 func (m *Member) screen(h *hello) error {
-	if h.Protocol != protocol {
-		m.otherBuilds.Do(func() {
-			m.config.Log.Warn("turned away a node that speaks another peer protocol; run one version of Tappet on all nodes",
-				"from", h.FromAddr, "its", h.Protocol, "ours", protocol)
-		})
-		return fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
+	if err := m.screenBuild(h); err != nil {
+		return err
 	}
-	switch {
-	case m.stopped != "" && h.Cluster == m.stoppedCluster && m.stopped.concerns(h.Tip):
-		return m.stopped
-	case m.stopped != "":
-		return errors.New(m.stopped.Error()) // which must not stop the caller
-	case !closed(m.admitted):
+	if !closed(m.admitted) {
 		m.called(h)
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
 	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == "" && h.Challenger == twin{}
-	if h.Cluster != ours && !newcomer && h.Purpose != forInquiry {
-		if h.ToName != "" {
-			offer(m.stranger, h.FromAddr)
-		}
+	if h.Cluster != ours && !newcomer {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)
 		})
 		return fmt.Errorf("the node belongs to another cluster, %s", ours)
 	}
-	if h.Cluster == ours && h.Purpose != forInquiry {
+	if h.Cluster == ours {
 		return m.screenBranch(h)
 	}
 	return nil
 }
 
-// screenBranch also has a caller with a longer map called back: that may be of another branch, or only newer.
+// screenBuild turns away a node that does not speak the cluster's format level.
+func (m *Member) screenBuild(h *hello) error {
+	needed := format.Spoken
+	if v := m.View(); v != nil {
+		needed = format.Range{Oldest: v.Map.Level, Newest: v.Map.Level}
+	}
+	if _, ok := needed.Shared(h.Levels); ok {
+		return nil
+	}
+	m.otherBuilds.Do(func() {
+		m.config.Log.Warn("turned away a node that speaks another peer protocol; run one version of Tappet on all nodes",
+			"from", h.FromAddr, "its", h.Levels, "ours", needed)
+	})
+	return fmt.Errorf("%w: the node needs %v, and its caller speaks %v", errOtherBuild, needed, h.Levels)
+}
+
+// screenBranch turns away a node of another branch of the cluster; see tip.go.
 func (m *Member) screenBranch(h *hello) error {
 	ours := m.View().Map
 	other := h.Tip.contradicts(ours) || tip{h.From, h.FromNonce}.contradicts(ours) // or it would pass for a twin
-	if other || int(h.Tip.Node) > len(ours.Nodes) {
-		offer(m.stranger, h.FromAddr)
-	}
 	if other {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", errOtherBranch)
@@ -174,20 +169,11 @@ func (m *Member) screenBranch(h *hello) error {
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	switch self := m.admission.Self; {
-	case h.Purpose == forInquiry:
-		l := m.lookout()
-		r := l.asRival()
-		if h.Cluster == r.Cluster {
-			r.Nodes = l.Map.Nodes
-		}
-		return answer{Rival: r}, nil
 	case h.To != 0 && h.To != self || h.From == self && h.Purpose != forChange: // a seed may be its own address, spelt otherwise
 		if bearer := m.View().Map.Named(m.config.Name); bearer != nil && bearer.ID == h.To && h.From != self {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
-	case h.Streams != peer.Version && (h.Change.Join != nil || h.Keep != 0):
-		return answer{}, errOtherBuild // it may have the map all the same, or it might found a second cluster
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
@@ -205,7 +191,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 
 // dial connects to a peer port and says hello. The caller closes the connection.
 func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answer, error) {
-	h.Protocol, h.Streams, h.FromAddr = protocol, peer.Version, m.config.Addrs.Peer
+	h.Levels, h.FromAddr = format.Spoken, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
 		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
 		h.FromNonce = v.Map.Node(v.Self).Nonce
@@ -230,7 +216,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if h.Cluster != "" && h.Purpose != forInquiry && a.Tip.contradicts(m.View().Map) { // then its refusal is void too
+	if h.Cluster != "" && a.Tip.contradicts(m.View().Map) { // then its refusal is void too
 		a, err = answer{}, errOtherBranch
 	} else if a.Refused {
 		err = controller.Refuse(a.Error)
@@ -270,8 +256,6 @@ func (m *Member) dialGossip(ctx context.Context, addr string, want placement.Nod
 	conn, a, err := m.dial(ctx, addr, hello{Purpose: forGossip, To: want})
 	if a.Refused {
 		offer(m.dismissed, err)
-	} else if a.Second != "" {
-		offer(m.dismissed, error(a.Second))
 	}
 	return conn, a.Node, err
 }

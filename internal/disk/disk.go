@@ -29,13 +29,14 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // formatVersion covers the log's frames, records and effects, and the snapshots' framing.
 // A directory is read from oldestFormat on, and marked with this one before its log is added to: an
 // earlier version would take the new records for damage, and set them aside.
-const formatVersion, oldestFormat = 7, 5
+const formatVersion, oldestFormat = int(format.First), 5
 
 const putBackAdvice = "If a file is missing, stop the node and put it back"
 

@@ -56,7 +56,7 @@ func (n *node) hear(from placement.NodeID, claims ...news.Claim) {
 
 func (n *node) answer(req *group.Request) {
 	req.Outcome = group.Done
-	commandtest.Run(n.meta, req.Op, 0, &req.Reply)
+	commandtest.Run(n.meta, req.Batch, 0, &req.Reply)
 }
 
 func (n *node) run(u *Update) *Update {
@@ -85,7 +85,7 @@ func joining(name string) Change { return Change{Join: &placement.Node{Name: nam
 // Node 1 died leading group 1. The group has since moved to node 6, is on its way back, and has no leader just now.
 func TestADeadNodesReportDoesNotEndAMove(t *testing.T) {
 	home := []placement.NodeID{1, 2, 3, 4, 5}
-	m := &placement.Map{Version: 9, Groups: []placement.Group{
+	m := &placement.Map{Version: 9, Slots: placement.EvenSlots(1), Groups: []placement.Group{
 		{Members: home, Leader: 3, Epoch: 1},
 		{Members: home, Leader: 1, Epoch: 9, Former: []placement.NodeID{1, 2, 3, 4, 6}},
 	}}

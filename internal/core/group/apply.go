@@ -3,6 +3,7 @@ package group
 import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A store is a group's state. Four fifths of what a node applies is as a
@@ -24,13 +25,12 @@ type Contents struct {
 	Bytes    int64 `json:"bytes"`
 	// Restoring means that the group is closed to clients until a restore has finished.
 	Restoring bool `json:"restoring,omitempty"`
-	Restored  bool `json:"restored,omitempty"` // from the start of a restore on
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Restoration().Backup != 0}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.
@@ -44,7 +44,7 @@ func (g *Group) State() *kv.State {
 
 // Logged returns the last value that the log gives a key which is never deleted, whether or not that is committed.
 func (g *Group) Logged(key string) []byte {
-	applied, _, _ := g.State().Get([]byte(key))
+	applied, _, _ := g.State().Tx(placement.Slot([]byte(key))).Get([]byte(key))
 	value := applied.Bytes()
 	for _, entry := range g.replica.Unapplied().All() {
 		for e := range kv.Effects(entry) {

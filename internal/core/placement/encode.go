@@ -51,9 +51,6 @@ func (m *Map) decode(b []byte) error {
 	if m.Cluster == "" || m.DataGroups() < 1 || m.DataGroups() > GroupsMax || len(m.cells()) == 0 {
 		return errors.New("it lacks a cluster id, groups or nodes")
 	}
-	if len(m.Founding.Peers) > len(m.Nodes) {
-		return errors.New("it has more founders than nodes")
-	}
 	if m.Level == 0 { // stored by a build from before format levels, which also had no table of slots
 		m.Level, m.Slots = format.First, EvenSlots(m.DataGroups())
 	}

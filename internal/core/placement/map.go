@@ -10,7 +10,6 @@ package placement
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/format"
 )
@@ -47,14 +46,6 @@ type Map struct {
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`
-
-	Founding Founding `json:"founding,omitzero"` // none, if an earlier version founded it
-}
-
-// A Founding is when and where a cluster began.
-type Founding struct {
-	At    time.Time `json:"at"`    // by the clock of 'tappet init'
-	Peers []string  `json:"peers"` // the founders' peer addresses
 }
 
 // A Node is one directory, and the process that runs on it. Its name is only a label, which a later node may bear too.
@@ -71,9 +62,6 @@ type Node struct {
 	// Nonce names the process that made the directory a node. No other can take this place.
 	// It outlasts a removal, since it also tells two histories of a cluster apart.
 	Nonce string `json:"nonce,omitempty"`
-	// Joined is when it was let in, in Unix milliseconds. It says which of two such histories is the older.
-	// It goes by the clock of the node that let it in, as that is one node in both.
-	Joined int64 `json:"joined,omitempty"`
 }
 
 // Addrs are the host:port pairs that a node advertises.

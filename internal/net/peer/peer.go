@@ -19,15 +19,14 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A connection opens with the magic, the version, its purpose and the caller's
-// node. The version covers everything that follows, down to the messages.
+// A connection opens with the magic, the format level of all that follows, its purpose and the caller's node.
 const (
 	magic      = "tappet"
-	Version    = 9
 	helloBytes = len(magic) + 4
 
 	forFrames, forBulk = 1, 2
@@ -107,8 +106,8 @@ func (t *Transport) greet(conn net.Conn) error {
 	switch {
 	case string(hello[:len(magic)]) != magic:
 		return fmt.Errorf("%w: not a Tappet node", wire.ErrMalformed)
-	case rest[0] != Version:
-		return fmt.Errorf("%w: it speaks version %d of the peer protocol, and this node only %d", wire.ErrMalformed, rest[0], Version)
+	case !format.Spoken.Has(format.Level(rest[0])):
+		return fmt.Errorf("%w: it writes at level %d, and this node speaks %v", wire.ErrMalformed, rest[0], format.Spoken)
 	case rest[1] == forBulk:
 		return t.receiveBulk(from, patient{conn})
 	}
@@ -140,7 +139,7 @@ func (t *Transport) connect(to placement.NodeID, purpose byte) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), Version, purpose), uint16(t.Self))
+	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), byte(format.First), purpose), uint16(t.Self))
 	if _, err := (patient{conn}).Write(hello); err != nil {
 		conn.Close()
 		return nil, err

@@ -52,7 +52,7 @@ func TestAWriteSucceedsOnceEachKindOfLoadHasGone(t *testing.T) {
 }
 
 func aKeyOfEach(groups int) (keys []string) {
-	m, done := placement.Map{Groups: make([]placement.Group, groups+1)}, map[placement.GroupID]bool{}
+	m, done := placement.EvenSlots(groups), map[placement.GroupID]bool{}
 	for i := 0; len(keys) < groups; i++ {
 		key := strconv.Itoa(i)
 		if g := m.GroupOf(placement.Slot([]byte(key))); !done[g] {
