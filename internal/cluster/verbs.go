@@ -4,10 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/net/peer"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // This file is what a member answers to `TAPPET <verb> [json]` on its client
@@ -15,15 +16,17 @@ import (
 
 // Identity is the answer to "identify".
 type Identity struct {
-	placement.Node        // with a Nonce only if its directory is empty
-	Cluster        string `json:"cluster,omitempty"` // that it belongs to
-	Streams        int    `json:"streams,omitempty"` // as in a hello
+	placement.Node              // with a Nonce only if its directory is empty
+	Cluster        string       `json:"cluster,omitempty"` // that it belongs to
+	Levels         format.Range `json:"levels"`            // that its build speaks
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
 type Overview struct {
-	Cluster string `json:"cluster"`
-	Version uint64 `json:"version"` // of the map
+	Cluster string               `json:"cluster"`
+	Version uint64               `json:"version"` // of the map
+	Level   format.Level         `json:"level"`
+	Slots   *placement.SlotTable `json:"slots,omitempty"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
 	Load      int             `json:"load"` // of all data groups, in operations a second
@@ -160,7 +163,7 @@ func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) ver
 }
 
 func (m *Member) identity() Identity {
-	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}, Streams: peer.Version}
+	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}, Levels: format.Spoken}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if !m.config.HasData {
@@ -175,8 +178,12 @@ func (m *Member) Overview() *Overview {
 		return nil
 	}
 	v := m.lookout()
-	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Unsettled: v.Unsettled(), Load: m.Load()}
+	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Map.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
+	slots := make([][]string, len(v.Map.Groups))
+	for _, r := range v.Map.Slots.Ranges() {
+		slots[r.Group] = append(slots[r.Group], r.String())
+	}
 	for id, l := range v.leads {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
@@ -184,8 +191,7 @@ func (m *Member) Overview() *Overview {
 			Members: planned.Members, Moving: planned.Moving(), Load: l.Load, Condition: l.Condition,
 		}
 		if g.ID != placement.Meta {
-			first, last := v.Map.SlotsOf(g.ID)
-			g.Slots = fmt.Sprint(first, "-", last)
+			g.Slots = strings.Join(slots[g.ID], ",")
 			nodes[g.Leader].Leads++
 			nodes[g.Leader].Load += g.Load
 		}

@@ -25,16 +25,20 @@ type master struct {
 	ranges [][2]uint16 // ascending, both ends included
 }
 
+// masterOf returns a group's last known leader, or else the one that the map prefers.
+func masterOf(view *placement.View, g placement.GroupID) placement.NodeID {
+	if view.Map.Node(view.Leaders[g]) == nil {
+		return view.Map.Groups[g].Leader
+	}
+	return view.Leaders[g]
+}
+
 func mastersOf(view *placement.View) []master {
 	m := view.Map
 	ranges := make([][][2]uint16, len(m.Nodes)+1)
-	for g := 1; g <= m.DataGroups(); g++ {
-		first, last := m.SlotsOf(placement.GroupID(g))
-		leader := view.Leaders[g]
-		if m.Node(leader) == nil {
-			leader = m.Groups[g].Leader
-		}
-		ranges[leader] = append(ranges[leader], [2]uint16{first, last})
+	for _, r := range m.Slots.Ranges() {
+		node := masterOf(view, r.Group)
+		ranges[node] = append(ranges[node], [2]uint16{r.First, r.Last})
 	}
 	var up, down []master
 	for _, node := range m.Nodes {
@@ -88,7 +92,7 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 }
 
 func appendSlots(b []byte, view *placement.View) []byte {
-	b = resp.AppendArray(b, view.Map.DataGroups())
+	b = resp.AppendArray(b, len(view.Map.Slots.Ranges()))
 	for _, m := range mastersOf(view) {
 		for _, r := range m.ranges {
 			b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), int64(r[0])), int64(r[1]))
