@@ -22,8 +22,9 @@ type call struct {
 	version resp.Version  // as it was when the command came
 	arrived time.Duration // by the loop's clock
 	done    bool
-	large   bool   // which window it is in
-	alone   bool   // the connection runs nothing else meanwhile
+	large   bool // which window it is in
+	alone   bool // the connection runs nothing else meanwhile
+	watch   watchRole
 	text    []byte // the whole reply, if the call has no batch for the store
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
@@ -84,6 +85,9 @@ func (k *call) Answered(*group.Request) {
 		c.leaveIfDone()
 		return
 	}
+	if k.watch == getsTicket {
+		k.keepTicket()
+	}
 	// A small reply does not ask, but may wait long.
 	if bytes := min(k.Reply.HeldBytes(), 2*reply.FreeBytes); bytes > keptBytesMax {
 		k.bytes += bytes
@@ -120,7 +124,10 @@ func (k *call) appendReply(b []byte) []byte {
 	case k.Outcome == 0:
 		return append(b, k.text...)
 	case !k.unshown.More():
-		if why := k.conn.loop.server.failure(&k.Request); why != "" {
+		switch why := k.conn.loop.server.failure(&k.Request); {
+		case k.watch == spendsTickets && k.TurnedAway():
+			return k.appendAbort(b, why)
+		case why != "":
 			return k.appendError(b, why)
 		}
 		k.unshown = k.Reply.Cursor()

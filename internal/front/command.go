@@ -27,6 +27,9 @@ type row struct {
 	slow func(t task, args [][]byte) []byte
 }
 
+// runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
+func (r *row) runsAlone() bool { return r.slow != nil || r.Name == "watch" }
+
 var commands = map[string]*row{}
 
 func init() {
@@ -35,6 +38,7 @@ func init() {
 	}
 	commands["multi"].local = multi
 	commands["discard"].local = discard
+	commands["unwatch"].local = unwatch
 
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
@@ -90,7 +94,8 @@ const (
 func (c *conn) accept(args [][]byte, bytes int) bool {
 	var w command.Word
 	cmd := commands[string(w.Of(args[0]))]
-	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
+	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
+	if c.awaitsTail {
 		return false
 	}
 	if cmd == nil {
@@ -127,7 +132,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
-	needed := max(cmd.role, roleFor(p.Row.Flags|c.multi.flagsAt(p.Row)))
+	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -147,8 +152,12 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)
-	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
+	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
 		return c.queue(p)
+	case cmd.Name == "watch":
+		return c.watchKeys(p)
+	case cmd.Row == watchSince:
+		return c.watchKeysSince(p)
 	case cmd.local != nil:
 		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
 	case cmd.slow != nil:

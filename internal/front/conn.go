@@ -76,7 +76,7 @@ type conn struct {
 	name    string
 	login   security.Login
 	role    security.Role
-	multi   *transaction // It is nil outside MULTI.
+	txn     *transaction // It is nil until WATCH or MULTI.
 
 	cluster        string // the id that its password names, if any
 	clusterChecked bool   // the node's cluster has been found to be one that may serve it
@@ -319,8 +319,8 @@ func (c *conn) settle() {
 // countBuffers counts all that the connection keeps alive, in use or not.
 func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
-	if c.multi != nil {
-		bytes += c.multi.HeldBytes()
+	if c.txn != nil {
+		bytes += c.txn.HeldBytes()
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()

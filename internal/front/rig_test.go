@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -32,6 +33,7 @@ type rig struct {
 
 	mu        sync.Mutex
 	wall      int64
+	runner    command.Runner
 	states    map[placement.GroupID]*kv.State
 	intercept func(*group.Request) bool // true if it will answer the request itself
 	held      []*group.Request          // for the first turn after the intercept has gone
@@ -119,7 +121,7 @@ func (r *rig) submit(requests []*group.Request) {
 }
 
 func (r *rig) execute(req *group.Request) {
-	commandtest.Run(r.states[req.Group], req.Batch, r.wall, &req.Reply)
+	commandtest.RunWith(&r.runner, r.states[req.Group], &req.Batch, r.wall, &req.Reply)
 	req.Answer(group.Done, 0)
 }
 

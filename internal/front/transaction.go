@@ -9,14 +9,18 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// A transaction gathers the commands between MULTI and EXEC into one batch. Nothing reaches the store before EXEC, so only
+// A transaction gathers watches, and then the commands between MULTI and EXEC, into one batch. None reaches the store before EXEC, so only
 // EXEC can be redirected or turned away, and a client that then resends the whole transaction repeats nothing.
 //
 // Its memory counts among the connection's buffers and not in its windows. Otherwise it could fill those, and EXEC would never be read.
 type transaction struct {
 	command.Batch
 	keys, arguments int  // How many its commands have in all.
+	open            bool // MULTI has come.
 	doomed          bool // A command was refused, so EXEC will run none.
+
+	watching    bool    // WATCH was used, so the client cannot send the watches again.
+	failedWatch *uint16 // The slot of a WATCH that the store turned away, if any.
 }
 
 // A transaction runs in one piece on the leader's loop and goes into one log entry, as a single command does.
@@ -33,26 +37,36 @@ const (
 
 func isExec(row *command.Row) bool { return row != nil && row.Name == "exec" }
 
+// transaction returns the connection's, which begins with its first WATCH or its MULTI.
+func (c *conn) transaction() *transaction {
+	if c.txn == nil {
+		c.txn = &transaction{Batch: command.Batch{Transaction: true}}
+	}
+	return c.txn
+}
+
+func (c *conn) inMulti() bool { return c.txn != nil && c.txn.open }
+
+func (c *conn) endTransaction() { c.txn = nil }
+
 func multi(c *conn, _ [][]byte, b []byte) []byte {
-	c.multi = &transaction{Batch: command.Batch{Transaction: true}}
+	c.transaction().open = true
 	return append(b, ok...)
 }
 
 func discard(c *conn, _ [][]byte, b []byte) []byte {
-	if c.multi == nil {
+	if !c.inMulti() {
 		return resp.AppendError(b, "ERR DISCARD without MULTI")
 	}
 	c.endTransaction()
 	return append(b, ok...)
 }
 
-func (c *conn) endTransaction() { c.multi = nil }
-
 // queue adds a command to the open transaction.
 func (c *conn) queue(p *command.Parsed) error {
-	t := c.multi
+	t := c.txn
 	switch {
-	case p.Row.Run == nil:
+	case p.Row.Run == nil || p.Row.Flags&command.Watches != 0:
 		return fmt.Errorf("ERR Command '%s' not allowed inside a transaction", p.Row.Name)
 	case p.Token != kv.Token{}:
 		return errTransactionToken
@@ -71,24 +85,30 @@ func (c *conn) queue(p *command.Parsed) error {
 	return nil
 }
 
-// addKeys holds the transaction to the slot of its first key.
-func (t *transaction) addKeys(p *command.Parsed) error {
-	slot, err := p.Slot()
-	switch {
-	case err != nil || len(p.Keys) == 0:
-		return err
-	case t.keys > 0 && slot != t.Slot:
-		return command.ErrCrossSlot
+// slotFor holds the transaction to the slot of its first key.
+func (t *transaction) slotFor(p *command.Parsed) (uint16, error) {
+	if len(p.Keys) == 0 {
+		return t.Slot, nil
 	}
-	t.Slot = slot
-	t.keys += len(p.Keys)
-	return nil
+	slot, err := p.Slot()
+	if err == nil && t.keys > 0 && slot != t.Slot {
+		err = command.ErrCrossSlot
+	}
+	return slot, err
+}
+
+func (t *transaction) addKeys(p *command.Parsed) error {
+	slot, err := t.slotFor(p)
+	if err == nil {
+		t.Slot, t.keys = slot, t.keys+len(p.Keys)
+	}
+	return err
 }
 
 // exec submits the open transaction, under the token of its EXEC if that has one.
 func (c *conn) exec(p *command.Parsed) error {
-	t := c.multi
-	if t == nil {
+	t := c.txn
+	if !c.inMulti() {
 		return command.Failure("ERR EXEC without MULTI")
 	}
 	defer c.endTransaction()
@@ -101,6 +121,14 @@ func (c *conn) exec(p *command.Parsed) error {
 	k := c.newCall()
 	k.Batch = t.Batch
 	k.Token, k.First = p.Token, p.First
+	if t.watchFailed() {
+		c.say(k.appendAbort(c.loop.out[:0], errWatchFailed))
+		k.release()
+		return nil
+	}
+	if t.watching {
+		k.watch = spendsTickets
+	}
 	c.submit(k, t.keys)
 	return nil
 }
@@ -118,9 +146,9 @@ func (t *transaction) flagsAt(row *command.Row) command.Flags {
 func (c *conn) reject(row *command.Row, err error) {
 	why := err.Error()
 	switch {
-	case c.multi == nil:
+	case !c.inMulti():
 	case !isExec(row):
-		*c.multi = transaction{doomed: true}
+		*c.txn = transaction{open: true, doomed: true}
 	case err == errNotFirst: // The original of this copy may have run, so the error must stay uncertain.
 		c.endTransaction()
 	default:

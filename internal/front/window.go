@@ -141,9 +141,9 @@ func (l *loop) unblock() {
 // weigh returns what a command of so many bytes will count for in a window. A transaction counts at its EXEC.
 func (c *conn) weigh(cmd *row, p *command.Parsed, bytes int) int {
 	switch {
-	case c.multi != nil && isExec(p.Row):
-		return max(c.multi.Bytes(), max(c.multi.Len(), 1)*callWeightMin)
-	case c.multi != nil || cmd.Flags&(command.Read|command.Write) == 0 && cmd.weight == 0:
+	case c.inMulti() && isExec(p.Row):
+		return max(c.txn.Bytes(), max(c.txn.Len(), 1)*callWeightMin)
+	case c.inMulti() || cmd.Flags&(command.Read|command.Write) == 0 && cmd.weight == 0:
 		return 0
 	}
 	return max(bytes, cmd.weight, callWeightMin)
@@ -153,8 +153,8 @@ func (c *conn) weigh(cmd *row, p *command.Parsed, bytes int) int {
 func (c *conn) groupOf(p *command.Parsed) placement.GroupID {
 	switch member := c.server.member.Load(); {
 	case member == nil:
-	case c.multi != nil:
-		return member.view().Map.GroupOf(c.multi.Slot)
+	case c.inMulti():
+		return member.view().Map.GroupOf(c.txn.Slot)
 	case len(p.Keys) > 0:
 		return member.view().Map.GroupOf(placement.Slot(p.Keys[0]))
 	}

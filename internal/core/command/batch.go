@@ -30,6 +30,8 @@ type Batch struct {
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
 	args []byte
+	// A transaction may begin with so many WATCHSINCE commands, which take so many bytes of args. They add nothing to the reply.
+	watches, watchBytes int32
 }
 
 // New returns a batch of one command that a node or a tool makes, in the slot of its first key. The command may be Internal.
@@ -54,6 +56,17 @@ func New[S string | []byte](name string, args ...S) (b Batch) {
 	return b
 }
 
+// NewTransaction joins batches of one command each, in the slot of the first.
+func NewTransaction(commands ...Batch) Batch {
+	b := Batch{Transaction: true, Slot: commands[0].Slot}
+	for _, c := range commands {
+		for row, args := range c.Commands(new([][]byte)) {
+			b.Add(row, args)
+		}
+	}
+	return b
+}
+
 // Add appends a copy of a command that has been Parsed, and whose row has a Run.
 func (b *Batch) Add(row *Row, args [][]byte) {
 	b.flags |= row.Flags
@@ -63,13 +76,16 @@ func (b *Batch) Add(row *Row, args [][]byte) {
 	for _, arg := range args[1:] {
 		b.args = wire.AppendBytes(b.args, arg)
 	}
+	if b.Transaction && row.Name == WatchSince && int(b.watches) == len(b.rows)-1 {
+		b.watches, b.watchBytes = b.watches+1, int32(len(b.args))
+	}
 }
 
-// Commands yields each command's row and arguments. It keeps those in scratch, where they are valid until the next.
+// Commands yields the row and arguments of each command after the watches. It keeps those in scratch, where they are valid until the next.
 func (b *Batch) Commands(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return func(yield func(*Row, [][]byte) bool) {
-		d := wire.NewDecoder(b.args)
-		for _, row := range b.rows {
+		d := wire.NewDecoder(b.args[b.watchBytes:])
+		for _, row := range b.rows[b.watches:] {
 			*scratch = decodeArgs(&d, (*scratch)[:0])
 			if !yield(row, *scratch) {
 				return

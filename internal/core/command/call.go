@@ -14,6 +14,7 @@ type Call struct {
 	Reply *Reply
 
 	clock
+	watched  watchedKeys
 	original original
 	buffer   []byte // A command may build a value here.
 

@@ -75,16 +75,7 @@ func restoring(backup kv.BackupID, b Batch) Batch {
 	return b
 }
 
-// transaction joins commands, in the slot of the first.
-func transaction(commands ...Batch) Batch {
-	b := Batch{Transaction: true, Slot: commands[0].Slot}
-	for _, c := range commands {
-		for row, args := range c.Commands(new([][]byte)) {
-			b.Add(row, args)
-		}
-	}
-	return b
-}
+var transaction = NewTransaction
 
 // do runs a batch and shows its reply.
 func do(s *leader, b Batch) string {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // WrittenBytesMax bounds the effects of one batch, which must fit in one log entry. It leaves room for all that the largest command can bring.
@@ -18,6 +19,9 @@ type Runner struct {
 	whole      Reply
 	record     []byte
 }
+
+// Lead gives the runner a number that no other leadership of any group has, so that it takes no other's tickets for its own.
+func (x *Runner) Lead(leadership uint64) { x.call.watched = watchedKeys{leadership: leadership} }
 
 // Clocks are wall clocks as the leader knows them, in Unix milliseconds. They are never logged.
 type Clocks struct {
@@ -50,6 +54,7 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	default:
 		x.run(r)
 	}
+	x.call.watched.forgetWritten(d)
 }
 
 // RunStateless answers a batch that looks at no data. It needs no leader.
@@ -75,7 +80,11 @@ func (x *Runner) run(r *Reply) {
 	c := &x.call
 	start := c.Savepoint()
 	if c.Batch.Transaction {
-		r.Array(len(c.Batch.rows))
+		if !x.watchesHold() {
+			r.Add(reply.Item{Kind: reply.NullArray})
+			return
+		}
+		r.Array(len(c.Batch.rows[c.Batch.watches:]))
 	}
 	for row, args := range c.Batch.Commands(&x.args) {
 		c.Run(row, args, r)
@@ -109,4 +118,4 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 }
 
 // Shed lets go of the buffers that batches reuse, and of the batches that those point into.
-func (x *Runner) Shed() { *x = Runner{call: Call{clock: x.call.clock}} }
+func (x *Runner) Shed() { *x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched}} }

@@ -44,6 +44,8 @@ const (
 	WholeGroup
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal
+	// Watches marks a command about the watches of a transaction. It sees what the leader has decided, as a write does.
+	Watches
 )
 
 // A KeyRange says which arguments are keys. Last counts from the end if it is negative. The zero value means none.

@@ -7,7 +7,10 @@
 package group
 
 import (
+	"encoding/binary"
 	"time"
+
+	"github.com/dchest/siphash"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -106,7 +109,7 @@ func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
 
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
-	return req.Writes() || g.reign.latest[streamOf(req)] != nil || !g.replica.Current()
+	return req.Flags()&(command.Write|command.Watches) != 0 || g.reign.latest[streamOf(req)] != nil || !g.replica.Current()
 }
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
@@ -184,6 +187,7 @@ func (g *Group) Close() {
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, latest: map[stream]*Request{}}
+	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
 }
 
 // reignsEarly lets requests share the wait for a new leader's first entry: on slow disks, there is no time for both in turn.

@@ -61,7 +61,7 @@ func (p *Pipeline) Told() bool { return len(p.told) > 0 }
 
 // ShutsOut reports whether a request was turned away by a bar that waits only for Lift, or will get an earlier one's refusal for want of it.
 func (p *Pipeline) ShutsOut(req *Request) bool {
-	return req.Outcome == Busy && p.liftable(req.Slot) || req.turnedAway() && p.bars[req.Slot].refusalUntil == untilLifted
+	return req.Outcome == Busy && p.liftable(req.Slot) || req.TurnedAway() && p.bars[req.Slot].refusalUntil == untilLifted
 }
 
 func (p *Pipeline) liftable(slot uint16) bool {
@@ -115,7 +115,7 @@ func (req *Request) bar() {
 // Only errors that say "not applied, send it again" stand in for one another.
 func (req *Request) Refusal(own string) string {
 	p := req.pipeline
-	if p == nil || !req.turnedAway() {
+	if p == nil || !req.TurnedAway() {
 		return own
 	}
 	b, barred := p.bars[req.Slot]
@@ -132,7 +132,8 @@ func (req *Request) Refusal(own string) string {
 	return b.refusal
 }
 
-func (req *Request) turnedAway() bool {
+// TurnedAway reports whether the answer is of the kind that says "not applied, send it again".
+func (req *Request) TurnedAway() bool {
 	switch req.Outcome {
 	case Moved, Unavailable, CutOff, Busy, TooLarge:
 		return true

@@ -123,9 +123,9 @@ func (c stockClients) goRedis(t *testing.T) {
 				t.Errorf("a scan found %d seats", sold.Load())
 			}
 
-			_, err := store.TxPipelined(t.Context(), func(p redis.Pipeliner) error { return p.Set(t.Context(), "half", "done", 0).Err() })
-			e2e.FailWith(t, err, "transactions are not supported")
-			e2e.FailWith(t, store.Get(t.Context(), "half").Err(), redis.Nil.Error())
+			_, err := store.TxPipelined(t.Context(), func(p redis.Pipeliner) error { return p.Set(t.Context(), "whole", "done", 0).Err() })
+			e2e.NoError(t, err)
+			e2e.NoError(t, store.GetDel(t.Context(), "whole").Err())
 		})
 	}
 }
