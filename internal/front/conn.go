@@ -2,11 +2,8 @@ package front
 
 import (
 	"container/list"
-	"errors"
 	"io"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -56,9 +53,8 @@ type conn struct {
 	shutOut            int  // the weight of that command, if it waits for other large ones
 	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
-	in               []byte        // read and not yet taken
-	inAt, readableAt time.Duration // when that was seen to have arrived, and the socket's
-	head, tail       *call         // taken and not yet replied to, oldest first
+	input
+	head, tail *call // taken and not yet replied to, oldest first
 
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
@@ -166,7 +162,7 @@ func (c *conn) atRest() bool { return !c.midInput() && len(c.socket.Unsent()) ==
 // midInput reports whether something has arrived, or may have, that is yet to be taken.
 func (c *conn) midInput() bool {
 	secure, ok := c.stream.(security.Conn)
-	return len(c.in) > 0 || c.readable || ok && secure.MidRecord()
+	return len(c.in) > 0 || c.paused || c.parser.Partial() || c.readable || ok && secure.MidRecord()
 }
 
 // catchesUp has replies wait while a bar stands and there is more to take, or a backlog in which its
@@ -184,14 +180,6 @@ func (c *conn) checkBar(answered *group.Request) {
 	}
 }
 
-func (c *conn) read(until time.Duration) {
-	if c.paused {
-		c.take(nil, until)
-	} else if c.readable {
-		c.receive(until)
-	}
-}
-
 func (c *conn) drain() error {
 	if !c.writable {
 		return nil
@@ -202,70 +190,6 @@ func (c *conn) drain() error {
 		c.movedAt = c.loop.ticks
 	}
 	return err
-}
-
-func (c *conn) receive(until time.Duration) {
-	l := c.loop
-	c.inAt, c.readableAt = c.readableAt, l.now
-	c.socket.Allow(readBytesMax)
-	for {
-		n, err := c.stream.Read(l.in)
-		if n > 0 && c.phase == serving {
-			c.take(l.in[:n], until)
-		}
-		if err != nil {
-			c.ended = !errors.Is(err, unix.EAGAIN)
-			c.readable = !c.ended && !c.socket.Emptied()
-			return
-		}
-		// TLS yields one record at a time, and may hold thousands. They keep until the next go.
-		if c.paused || l.spent() >= until {
-			return
-		}
-	}
-}
-
-// take runs as many commands as there is time and room for, and keeps the rest of the input.
-func (c *conn) take(arrived []byte, until time.Duration) {
-	l := c.loop
-	in := arrived
-	if len(c.in) > 0 {
-		c.in = append(c.in, arrived...)
-		in = c.in
-	} else {
-		c.progress()
-	}
-	rest, owed := in, time.Duration(-1)
-	for c.paused, c.shutOut = false, 0; len(rest) > 0 && c.phase == serving; {
-		args, n, err := resp.ParseCommand(rest, l.args)
-		l.args = args
-		if owed == l.owed {
-			l.readClock() // a command that was charged by its size is spared that cost
-		}
-		owed = l.owed
-		outOfTime := len(rest) < len(in) && l.now+owed >= until
-		if err != nil {
-			c.fail("ERR " + err.Error())
-		} else if n == 0 {
-			break
-		} else if outOfTime || len(args) > 0 && !(c.hasRoom() && c.accept(args, n)) {
-			c.paused = true
-			break
-		}
-		if rest = rest[n:]; c.head != nil {
-			c.head.sent += n
-		}
-	}
-	clear(l.args) // each would keep all of its input alive
-	switch {
-	case len(rest) == 0 || c.phase != serving:
-		c.in = nil
-	case len(rest) < len(in):
-		c.progress()
-		fallthrough
-	case len(c.in) == 0:
-		c.in = append(c.in[:0], rest...)
-	}
 }
 
 // progress notes progress in sending commands, which counts for nothing while
@@ -290,6 +214,7 @@ func (c *conn) mustReply() bool {
 
 // settle ends the connection's go, and queues it for another if it has more to do.
 func (c *conn) settle() {
+	c.answerRefused()
 	if c.ended && !c.paused {
 		c.finish()
 	}
@@ -302,11 +227,11 @@ func (c *conn) settle() {
 	}
 
 	switch {
-	case c.canReply() && !c.catchesUp(), !c.paused && c.readable:
+	case c.canReply() && !c.catchesUp(), c.wantsInput():
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut > 0:
 		c.block()
-	case c.paused && c.hasRoom():
+	case c.paused && (c.refusing || c.hasRoom()):
 		c.loop.enqueue(c)
 	}
 	c.countBuffers()
@@ -318,7 +243,7 @@ func (c *conn) settle() {
 
 // countBuffers counts all that the connection keeps alive, in use or not.
 func (c *conn) countBuffers() {
-	bytes := cap(c.in) + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
+	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes()
 	}
@@ -397,12 +322,12 @@ func (c *conn) checkProgress() {
 		return
 	}
 	switch unread := len(c.socket.Unsent()) > 0; {
-	case c.phase == lingering, c.phase == finishing && unread:
+	case c.phase == lingering, (c.phase == finishing || c.refusing) && unread:
 		c.close()
 	case c.phase == finishing: // waits for the store
 	case unread:
-		c.fail(resp.Closing + " whose replies were not read; later commands were not run")
-	case len(c.in) > 0 && !c.paused:
+		c.refuseRest()
+	case (len(c.in) > 0 || c.parser.Partial()) && !c.paused:
 		c.fail(resp.Closing + " that was too slow to finish its command")
 	}
 }
@@ -416,7 +341,7 @@ func (c *conn) fail(why string) {
 
 func (c *conn) finish() {
 	if c.phase == serving {
-		c.phase, c.paused, c.shutOut, c.in, c.movedAt = finishing, false, 0, nil, c.loop.ticks
+		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{}, c.loop.ticks
 		c.loop.enqueue(c)
 	}
 }
@@ -435,7 +360,7 @@ func (c *conn) linger() {
 // the store has answered them. Otherwise each new connection of its client would start afresh.
 func (c *conn) close() {
 	l := c.loop
-	c.phase, c.in, c.stream, c.shutOut = closed, nil, nil, 0
+	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
 	c.endTransaction()
 	for c.head != nil {
 		if k := c.pop(); k.done {

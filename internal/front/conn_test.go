@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -84,8 +85,8 @@ func TestMalformedInputEndsTheConnectionAfterWhatItIsOwed(t *testing.T) {
 	r := newRig(t, Config{})
 	for bad, want := range map[string]string{
 		"*1\r\n+PING\r\n":       "ERR Protocol error: expected '$'",
-		"*100000\r\n":           "ERR Protocol error: a command may have at most…",
-		"*1\r\n$1000000000\r\n": "ERR Protocol error: a command may be at most…",
+		"*3000000000\r\n":       "ERR Protocol error: invalid multibulk length",
+		"*1\r\n$1000000000\r\n": "ERR Protocol error: invalid bulk length",
 		"POST / HTTP/1.1\r\n":   "ERR this port speaks the Redis protocol…",
 	} {
 		u := r.dial()
@@ -107,6 +108,7 @@ func TestClientThatDoesNotReadIsToldSo(t *testing.T) {
 			if !strings.HasPrefix(got, "ERR closing a connection whose replies were not read") || r.Stats().Commands != uint64(1+replies) {
 				t.Fatalf("after %d replies to %d commands: %s", replies, r.Stats().Commands-1, got)
 			}
+			u.expect(slices.Repeat([]string{got}, sent-replies-1)...)
 			break
 		}
 	}

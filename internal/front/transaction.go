@@ -26,7 +26,7 @@ type transaction struct {
 // A transaction runs in one piece on the leader's loop and goes into one log entry, as a single command does.
 const (
 	transactionBytesMax     = resp.CommandBytesMax
-	transactionArgumentsMax = 1 << 16
+	transactionArgumentsMax = resp.ArgumentsMax
 )
 
 const (

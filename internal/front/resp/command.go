@@ -4,8 +4,7 @@
 package resp
 
 import (
-	"bytes"
-	"strconv"
+	"math"
 
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -13,7 +12,10 @@ import (
 // Limits on one command.
 const (
 	CommandBytesMax = 8 << 20
-	ArgumentsMax    = 4096
+	ArgumentsMax    = 128 << 10
+
+	// A header beyond these is not RESP, as in Redis.
+	arrayLengthMax, bulkLengthMax = math.MaxInt32, 512 << 20
 
 	inlineBytesMax = 64 << 10
 	headerBytesMax = 24 // a type byte, a 64-bit number and CRLF
@@ -30,64 +32,140 @@ type ProtocolError string
 func (e ProtocolError) Error() string { return "Protocol error: " + string(e) }
 
 const (
-	errArrayLength   ProtocolError = "invalid multibulk length"
-	errBulkLength    ProtocolError = "invalid bulk length"
-	errNotBulk       ProtocolError = "expected '$'"
-	errBulkEnd       ProtocolError = "expected CRLF after a bulk string; is its length right?"
-	errArguments     ProtocolError = "a command may have at most 4096 arguments"
-	errCommandLength ProtocolError = "a command may be at most 8 MiB"
-	errInlineLength  ProtocolError = "an inline command may be at most 64 KiB"
-	errQuotes        ProtocolError = "unbalanced quotes in request"
+	errArrayLength  ProtocolError = "invalid multibulk length"
+	errBulkLength   ProtocolError = "invalid bulk length"
+	errNotBulk      ProtocolError = "expected '$'"
+	errBulkEnd      ProtocolError = "expected CRLF after a bulk string; is its length right?"
+	errInlineLength ProtocolError = "an inline command may be at most 64 KiB"
+	errQuotes       ProtocolError = "unbalanced quotes in request"
 )
 
-// ParseCommand parses the command at the start of in, and returns its
-// arguments and its length in bytes. The length is 0 if the command is not all
-// there yet; a blank line has a length and no arguments. The arguments reuse
-// the memory of args, which it clears first, and point into in.
-func ParseCommand(in []byte, args [][]byte) (_ [][]byte, length int, err error) {
+// A TooLarge is the error for a valid command that passes a limit. The stream can be read on after it.
+type TooLarge string
+
+func (e TooLarge) Error() string { return "ERR " + string(e) }
+
+const (
+	errArguments     TooLarge = "a command may have at most 131072 arguments"
+	errCommandLength TooLarge = "a command may be at most 8 MiB"
+)
+
+// A Parser parses the commands of one stream, however that is cut into pieces. The zero value is ready.
+type Parser struct {
+	// These say how far it has got in a command that is not all there, so that each new piece costs only its own length.
+	left    int64 // The arguments that have yet to come.
+	scanned int   // The length of those that have.
+
+	discarding bool  // The command is too large.
+	skip       int64 // It is then what remains of the present argument.
+}
+
+// Partial reports whether the parser is waiting for the rest of a command.
+func (p *Parser) Partial() bool { return p.left > 0 || p.skip > 0 }
+
+// Next parses the command at the start of in, and returns its arguments and the number of bytes that it has used up.
+// The caller passes the other bytes again, with any that follow. No arguments are returned for a blank line, for
+// a command that is not all there, or for one that is TooLarge. That error comes once, as soon as it is known.
+// The arguments reuse the memory of args, which it clears first, and point into in.
+func (p *Parser) Next(in []byte, args [][]byte) (_ [][]byte, used int, err error) {
 	clear(args)
 	args = args[:0]
-	if len(in) == 0 {
-		return args, 0, nil
-	}
-	if in[0] != '*' {
-		return parseInline(in, args)
-	}
-	count, at, ok := parseHeader(in)
 	switch {
-	case !ok:
-		return args, 0, errArrayLength
-	case count > ArgumentsMax:
-		return args, 0, errArguments
+	case len(in) == 0:
+		return args, 0, nil
+	case p.discarding:
+		used, err = p.discard(in)
+		return args, used, err
+	case p.Partial():
+		args, used, err = p.parseArguments(in, args)
+		if used > 0 && err == nil { // The arguments that came earlier pointed into other memory.
+			return p.Next(in, args)
+		}
+	case in[0] == '*':
+		args, used, err = p.parseArray(in, args)
+	default:
+		args, used, err = parseInline(in, args)
 	}
-	for ; count > 0; count-- {
-		if at == len(in) {
-			return args, 0, nil
-		}
-		if in[at] != '$' {
-			return args, 0, errNotBulk
-		}
-		size, header, ok := parseHeader(in[at:])
-		switch {
-		case !ok || size < 0:
-			return args, 0, errBulkLength
-		case header == 0:
-			return args, 0, nil
-		case size > int64(CommandBytesMax-at-header-2):
-			return args, 0, errCommandLength
-		}
-		start := at + header
+	if used == 0 || err != nil {
+		clear(args)
+		args = args[:0]
+	}
+	return args, used, err
+}
+
+// ParseCommand is Parser.Next for callers that give up at any error. The length is 0 if the command is not all there yet.
+func ParseCommand(in []byte, args [][]byte) (_ [][]byte, length int, err error) {
+	return new(Parser).Next(in, args)
+}
+
+func (p *Parser) parseArray(in []byte, args [][]byte) (_ [][]byte, length int, err error) {
+	count, header, ok := parseHeader(in)
+	if !ok || count > arrayLengthMax {
+		return args, 0, errArrayLength
+	}
+	p.left, p.scanned = count, header
+	if count > ArgumentsMax {
+		return args, p.startDiscarding(), errArguments
+	}
+	return p.parseArguments(in, args)
+}
+
+// parseArguments appends those that are left, and returns the length of the command if that is complete.
+func (p *Parser) parseArguments(in []byte, args [][]byte) (_ [][]byte, length int, err error) {
+	for ; p.left > 0; p.left-- {
+		size, header, err := parseBulkHeader(in[p.scanned:])
+		start := p.scanned + header
 		end := start + int(size)
-		if end+2 > len(in) {
+		switch {
+		case header == 0:
+			return args, 0, err
+		case end+2 > CommandBytesMax:
+			return args, p.startDiscarding(), errCommandLength
+		case end+2 > len(in):
 			return args, 0, nil
-		}
-		if in[end] != '\r' || in[end+1] != '\n' {
+		case in[end] != '\r' || in[end+1] != '\n':
 			return args, 0, errBulkEnd
 		}
-		args = append(args, in[start:end:end])
-		at = end + 2
+		args, p.scanned = append(args, in[start:end:end]), end+2
 	}
-	return args, at, nil
+	return args, p.scanned, nil
+}
+
+func (p *Parser) startDiscarding() (used int) {
+	p.discarding = true
+	return p.scanned
+}
+
+// discard uses up as much as it can of a command that is too large.
+func (p *Parser) discard(in []byte) (used int, err error) {
+	for p.Partial() {
+		if p.skip == 0 {
+			size, header, err := parseBulkHeader(in[used:])
+			if header == 0 {
+				return used, err
+			}
+			p.left, p.skip, used = p.left-1, size+2, used+header
+		}
+		n := min(p.skip, int64(len(in)-used))
+		p.skip, used = p.skip-n, used+int(n)
+		if p.skip > 0 {
+			return used, nil
+		}
+	}
+	p.discarding = false
+	return used, nil
+}
+
+// parseBulkHeader is parseHeader for an argument. The length is 0 after an error too.
+func parseBulkHeader(in []byte) (size int64, length int, err error) {
+	if len(in) > 0 && in[0] != '$' {
+		return 0, 0, errNotBulk
+	}
+	size, length, ok := parseHeader(in)
+	if !ok || size < 0 || size > bulkLengthMax {
+		return 0, 0, errBulkLength
+	}
+	return size, length, nil
 }
 
 // parseHeader parses a line such as "$12\r\n". Its length is 0 if more input
@@ -107,63 +185,3 @@ func parseHeader(in []byte) (n int64, length int, ok bool) {
 
 // ParseInt parses an integer as strictly as Redis does.
 func ParseInt(b []byte) (int64, bool) { return wire.ParseInt(b) }
-
-// parseInline parses a command as a person types it: words on one line, which
-// may be quoted.
-func parseInline(in []byte, args [][]byte) ([][]byte, int, error) {
-	end := bytes.IndexByte(in[:min(len(in), inlineBytesMax)], '\n')
-	if end < 0 {
-		if len(in) >= inlineBytesMax {
-			return args, 0, errInlineLength
-		}
-		return args, 0, nil
-	}
-	const spaces = " \t\r"
-	for line := in[:end]; ; {
-		if line = bytes.TrimLeft(line, spaces); len(line) == 0 {
-			return args, end + 1, nil
-		}
-		if len(args) == ArgumentsMax {
-			return args, 0, errArguments
-		}
-		var word []byte
-		if line[0] == '"' || line[0] == '\'' {
-			var closed bool
-			word, line, closed = unquote(line)
-			if !closed || len(line) > 0 && !bytes.ContainsAny(line[:1], spaces) {
-				return args, 0, errQuotes
-			}
-		} else if n := bytes.IndexAny(line, spaces); n >= 0 {
-			word, line = line[:n:n], line[n:]
-		} else {
-			word, line = line[:len(line):len(line)], nil
-		}
-		args = append(args, word)
-	}
-}
-
-// unquote returns a copy of the quoted word that starts line. Double quotes
-// allow escapes such as \n and \x00; single quotes allow only \'.
-func unquote(line []byte) (word, rest []byte, closed bool) {
-	quote := line[0]
-	word = []byte{}
-	for i := 1; i < len(line); i++ {
-		c := line[i]
-		if c == quote {
-			return word, line[i+1:], true
-		}
-		if c == '\\' && i+1 < len(line) && (quote == '"' || line[i+1] == quote) {
-			i++
-			c = line[i]
-			if n := bytes.IndexByte([]byte("nrtba"), c); n >= 0 {
-				c = "\n\r\t\b\a"[n]
-			} else if c == 'x' && i+2 < len(line) {
-				if n, err := strconv.ParseUint(string(line[i+1:i+3]), 16, 8); err == nil {
-					c, i = byte(n), i+2
-				}
-			}
-		}
-		word = append(word, c)
-	}
-	return nil, nil, false
-}

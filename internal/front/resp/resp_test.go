@@ -25,13 +25,13 @@ var commands = []struct {
 	{in: "get \"k\"x\r\n", err: errQuotes},
 	{in: "*x\r\n", err: errArrayLength},
 	{in: "*" + strings.Repeat("1", 30), err: errArrayLength},
-	{in: "*4097\r\n", err: errArguments},
-	{in: strings.Repeat("a ", ArgumentsMax+1) + "\n", err: errArguments},
+	{in: "*131073\r\n", err: errArguments},
+	{in: "*2147483648\r\n", err: errArrayLength},
 	{in: "*1\r\n:1\r\n", err: errNotBulk},
 	{in: "*1\r\n$-1\r\n", err: errBulkLength},
 	{in: "*1\r\n$1\r\nab\r\n", err: errBulkEnd},
 	{in: "*1\r\n$8388608\r\n", err: errCommandLength},
-	{in: "*1\r\n$9223372036854775807\r\n", err: errCommandLength},
+	{in: "*1\r\n$9223372036854775807\r\n", err: errBulkLength},
 	{in: strings.Repeat("a", inlineBytesMax), err: errInlineLength},
 }
 
@@ -79,6 +79,56 @@ func FuzzParseCommand(f *testing.F) {
 			}
 		}
 	})
+}
+
+// parseInPieces shows all that one parser makes of a stream that comes so many bytes at a time, and the most that it left unused.
+func parseInPieces(stream []byte, piece int) (shown []string, kept int) {
+	var p Parser
+	var in []byte
+	for arrived := range slices.Chunk(stream, piece) {
+		for in = append(in, arrived...); ; {
+			args, used, err := p.Next(in, nil)
+			if err != nil {
+				shown = append(shown, err.Error())
+			}
+			if _, fatal := err.(ProtocolError); fatal {
+				return shown, kept
+			}
+			if used == 0 {
+				break
+			}
+			shown, in = append(shown, texts(args)...), in[used:]
+		}
+		kept = max(kept, len(in))
+	}
+	return shown, kept
+}
+
+func FuzzParser(f *testing.F) {
+	for _, c := range commands {
+		f.Add([]byte(c.in[:min(len(c.in), 64)]+"*1\r\n$4\r\nPING\r\n"), uint8(0))
+	}
+	f.Fuzz(func(t *testing.T, stream []byte, piece uint8) {
+		whole, _ := parseInPieces(stream, len(stream)+1)
+		if cut, _ := parseInPieces(stream, int(piece)+1); !slices.Equal(cut, whole) {
+			t.Fatalf("in pieces it is %q, and whole %q", cut, whole)
+		}
+	})
+}
+
+// If each piece had the parser start again, the smallest would take hours.
+func TestAParserReadsOnAfterACommandThatIsTooLarge(t *testing.T) {
+	most := slices.Repeat([]string{"k"}, ArgumentsMax)
+	stream := AppendCommand(nil, most...)
+	stream = AppendCommand(stream, append(most, "DEL k\r\n")...)
+	stream = AppendCommand(stream, "SET", "k", strings.Repeat("DEL k\r\n", CommandBytesMax/4), "NX")
+	stream = AppendCommand(stream, "PING")
+	want := slices.Concat(most, []string{errArguments.Error(), errCommandLength.Error(), "PING"})
+	for _, piece := range []int{5, 64 << 10, len(stream)} {
+		if got, kept := parseInPieces(stream, piece); !slices.Equal(got, want) || kept > 1<<20 {
+			t.Errorf("in pieces of %d it kept %d bytes, and ended with %q", piece, kept, got[max(0, len(got)-4):])
+		}
+	}
 }
 
 func FuzzParseInt(f *testing.F) {

@@ -96,7 +96,7 @@ func sendBadInput(t *testing.T) {
 		"*2\r\n$3\r\nDEL\r\n$2\r\nbig\r\n": "Protocol error: expected CRLF",
 		"\x00\xff\x13 \"\r\n":              "Protocol error: unbalanced quotes",
 		big:                                "an inline command may be at most 64 KiB",
-		"*1000000\r\n":                     "at most 4096 arguments",
+		"*1000000\r\n":                     "at most 131072 arguments",
 		"*1\r\n$536870912\r\n" + big:       "a command may be at most 8 MiB",
 		encode("GET", big):                 "a key may be at most 4 KiB",
 		encode("SET", "big", big+"v"):      "a value may be at most 1 MiB",

@@ -1,0 +1,175 @@
+package front
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// input is what a connection has read and not yet taken.
+type input struct {
+	parser           resp.Parser
+	in               []byte
+	inAt, readableAt time.Duration // When that was seen to have arrived, and when what is in the socket was.
+
+	ahead      [][]byte // It follows in. See readsAhead.
+	aheadBytes int
+
+	refusing bool // The client has not read for too long, so its commands are only counted.
+	refused  int  // So many of those are still owed their error.
+}
+
+const (
+	// Many clients write a whole pipeline before they read any reply. If the node waited for them to read, each would wait for the other.
+	// So once a client has read nothing for aheadTicks, the node takes in this much of its input, to run later.
+	aheadBytesMax, aheadTicks = 32 << 20, 2
+
+	errUnread = resp.Closing + " whose replies were not read; later commands were not run. Read them after at most 32 MiB of commands"
+)
+
+func (c *conn) read(until time.Duration) {
+	switch {
+	case c.wantsInput():
+		c.receive(until)
+	case c.paused:
+		c.take(c.nextAhead(), until)
+		c.paused = c.paused || len(c.ahead) > 0
+	}
+}
+
+func (c *conn) wantsInput() bool { return c.readable && (!c.paused || c.readsAhead()) }
+
+func (c *conn) readsAhead() bool {
+	l := c.loop
+	stuck := l.ticks-c.movedAt >= aheadTicks && len(c.socket.Unsent()) > 0 && !c.hasRoom()
+	return stuck && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < poolBytes[buffers]*3/4
+}
+
+// nextAhead returns the next piece of what was read ahead, if there is need of one.
+func (c *conn) nextAhead() (piece []byte) {
+	if len(c.ahead) > 0 && (len(c.in) < readBytesMax || c.parser.Partial()) {
+		piece, c.ahead[0], c.ahead = c.ahead[0], nil, c.ahead[1:]
+		c.aheadBytes -= max(len(piece), callBytesMin)
+	}
+	return piece
+}
+
+func (c *conn) receive(until time.Duration) {
+	l := c.loop
+	c.inAt, c.readableAt = c.readableAt, l.now
+	c.socket.Allow(readBytesMax)
+	for {
+		n, err := c.stream.Read(l.in)
+		if n > 0 && c.phase == serving {
+			c.arrive(l.in[:n], until)
+		}
+		if err != nil {
+			c.ended = !errors.Is(err, unix.EAGAIN)
+			c.readable = !c.ended && !c.socket.Emptied()
+			return
+		}
+		// TLS yields one record at a time, and may hold thousands. They keep until the next go.
+		if c.paused || l.spent() >= until {
+			return
+		}
+	}
+}
+
+func (c *conn) arrive(piece []byte, until time.Duration) {
+	if !c.paused {
+		c.take(piece, until)
+		return
+	}
+	c.ahead = append(c.ahead, bytes.Clone(piece))
+	c.aheadBytes += max(len(piece), callBytesMin)
+}
+
+// take runs as many commands as there is time and room for, and keeps the rest of the input.
+func (c *conn) take(arrived []byte, until time.Duration) {
+	in := arrived
+	if len(c.in) > 0 {
+		c.in = append(c.in, arrived...)
+		in = c.in
+	} else {
+		c.progress()
+	}
+	switch rest := c.takeCommands(in, until); {
+	case len(rest) == 0 || c.phase != serving:
+		c.in = nil
+	case len(rest) < len(in):
+		c.progress()
+		fallthrough
+	case len(c.in) == 0:
+		c.in = append(c.in[:0], rest...)
+	}
+}
+
+func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
+	l := c.loop
+	rest, owed := in, time.Duration(-1)
+	for c.paused, c.shutOut = false, 0; len(rest) > 0 && c.phase == serving; {
+		if owed == l.owed {
+			l.readClock() // A command that was charged by its size is spared that cost.
+		}
+		owed = l.owed
+		if len(rest) < len(in) && l.now+owed >= until {
+			c.paused = true
+			break
+		}
+		used := c.takeCommand(rest)
+		if used == 0 {
+			break
+		}
+		rest = rest[used:]
+		if c.head != nil {
+			c.head.sent += used
+		}
+	}
+	clear(l.args) // Each would keep all of its input alive.
+	return rest
+}
+
+// takeCommand returns how many bytes it has used. That is none if the command is not all there, or must wait.
+func (c *conn) takeCommand(in []byte) int {
+	args, used, err := c.parser.Next(in, c.loop.args)
+	c.loop.args = args
+	switch _, malformed := err.(resp.ProtocolError); {
+	case malformed:
+		c.fail("ERR " + err.Error())
+	case err == nil && len(args) == 0:
+	case c.refusing:
+		c.refused++
+	case err != nil:
+		c.reject(nil, err)
+	case !c.hasRoom() || !c.accept(args, used):
+		c.paused = true
+		return 0
+	}
+	return used
+}
+
+// refuseRest gives up on a client that does not read. Each further command gets the error, which takes no memory until the client
+// reads. A client that got fewer replies than it expects would not show the error, but send its whole pipeline again.
+func (c *conn) refuseRest() {
+	c.loop.warn(c, errUnread)
+	c.refuse(errUnread)
+	c.refusing, c.refused, c.shutOut, c.movedAt = true, -1, 0, c.loop.ticks // The first has just had its error.
+	c.loop.enqueue(c)
+}
+
+// answerRefused queues some of those errors, and ends the connection after the last.
+func (c *conn) answerRefused() {
+	if !c.refusing || c.head != nil || len(c.socket.Unsent()) > 0 {
+		return
+	}
+	if c.refused <= 0 && !c.midInput() {
+		c.finish()
+	}
+	for ; c.refused > 0 && c.held[calls] < writeBytesMax; c.refused-- {
+		c.refuse(errUnread)
+	}
+}
