@@ -133,6 +133,8 @@ func (k *call) appendReply(b []byte) []byte {
 	}
 }
 
+const errRepliesWaiting = "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
+
 const errThinLinks = "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
 
 // The network cuts no batch that is shorter than this, even with TLS.
@@ -188,7 +190,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		if r.Writes() {
 			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
 		}
-		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
+		return errRepliesWaiting
 	case group.Unavailable, group.Moved, group.CutOff:
 		return "CLUSTERDOWN this key's group cannot commit, or has no leader that this node can reach; try another node"
 	case group.Busy:

@@ -88,7 +88,7 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	case "info":
 		return c.version.AppendText(b, clusterInfo(view))
 	}
-	return appendUnknownSubcommand(b, args, "INFO, KEYSLOT, MYID, NODES, SHARDS and SLOTS")
+	return appendUnknownSubcommand(b, args, "COUNTKEYS, COUNTKEYSINSLOT, FLUSHKEYS, GETKEYSINSLOT, INFO, KEYSLOT, MYID, NODES, SCAN, SHARDS and SLOTS")
 }
 
 func appendSlots(b []byte, view *placement.View) []byte {

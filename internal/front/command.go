@@ -23,8 +23,10 @@ type row struct {
 
 	// local appends its reply to b, at once.
 	local func(c *conn, args [][]byte, b []byte) []byte
-	// slow makes its reply on a goroutine, while the connection runs nothing else.
-	slow func(t task, args [][]byte) []byte
+	// slow makes its reply on a goroutine, while the connection runs nothing else. No reply at all stands for a null.
+	slow func(t task, args [][]byte) ([]byte, error)
+
+	subcommands map[string]*row // Only those that need rows of their own.
 }
 
 var commands = map[string]*row{}
@@ -39,8 +41,12 @@ func init() {
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
 	for _, c := range []row{
-		{Row: named("scan", -2), role: reader, slow: scan, weight: surveyWeight},
-		{Row: named("dbsize", 1), role: reader, slow: dbsize, weight: surveyWeight},
+		{Row: named("scan", -2), role: reader, slow: scanNode, weight: surveyWeight},
+		{Row: named("dbsize", 1), role: reader, slow: survey(dbsize).onNode, weight: surveyWeight},
+		{Row: named("keys", 2), role: reader, slow: survey(matchingKeys).onNode, weight: listBytesMax},
+		{Row: named("randomkey", 1), role: reader, slow: survey(randomKey).onNode, weight: surveyWeight},
+		{Row: named("flushall", -1), role: admin, slow: survey(flushAll).onNode, weight: surveyWeight},
+		{Row: named("flushdb", -1), role: admin, slow: survey(flushAll).onNode, weight: surveyWeight},
 		{Row: named("tappet", -2), role: admin, slow: administer},
 
 		{Row: named("hello", -1), role: anyone, local: hello},
@@ -55,6 +61,23 @@ func init() {
 	} {
 		commands[c.Name] = &c
 	}
+	commands["cluster"].subcommands = map[string]*row{
+		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
+		"countkeys":       {Row: named("cluster|countkeys", 3), role: reader, slow: tally(keyspace.count).bySlot, weight: surveyWeight},
+		"flushkeys":       {Row: named("cluster|flushkeys", 3), role: admin, slow: tally(keyspace.flush).bySlot, weight: surveyWeight},
+		"countkeysinslot": {Row: named("cluster|countkeysinslot", 3), role: reader, slow: countKeysInSlot, weight: surveyWeight},
+		"getkeysinslot":   {Row: named("cluster|getkeysinslot", 4), role: reader, slow: getKeysInSlot, weight: listBytesMax},
+	}
+}
+
+// rowOf returns nil for a command that is unknown.
+func rowOf(args [][]byte) *row {
+	var w command.Word
+	cmd := commands[string(w.Of(args[0]))]
+	if cmd == nil || cmd.subcommands == nil || len(args) < 2 {
+		return cmd
+	}
+	return cmp.Or(cmd.subcommands[string(w.Of(args[1]))], cmd)
 }
 
 // deniedTo returns the flags of the commands that a role may not run.
@@ -88,8 +111,7 @@ const (
 
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
-	var w command.Word
-	cmd := commands[string(w.Of(args[0]))]
+	cmd := rowOf(args)
 	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
 		return false
 	}

@@ -117,7 +117,7 @@ func (l *loop) openInbox() {
 	l.mu.Unlock()
 
 	for _, k := range in.finished {
-		k.Answered(nil)
+		k.finishTask()
 	}
 	for _, c := range in.arrived {
 		c.start()

@@ -5,14 +5,18 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// These commands read a group as a whole. Nodes make DBSIZE, SCAN and backups out of them.
+// These commands deal with many slots of a group. Nodes make SCAN and its kin out of them, and backups.
+// A run of slots begins at the batch's slot, and the first argument is its last one.
 const (
-	// Count replies with the number of keys.
+	// Count replies with the number of keys in the group.
 	Count = "group-count"
-	// Scan takes a position and a count, and finds about so many keys, from that position in the batch's slot on through
-	// later slots. It replies with an array: the slot and the position to go on from, and then each key and its kv.Type.
-	// The slot is -1 at the end of the group.
-	Scan = "group-scan"
+	// CountSlots replies with the number of keys in a run of slots.
+	CountSlots = "slots-count"
+	// FlushSlots deletes the keys in a run of slots, and replies with their number.
+	FlushSlots = "slots-flush"
+	// Scan takes a run of slots, a position in the first of them and a count, and finds about so many keys.
+	// It replies with an array: the slot and the position to go on from, and then each key and its kv.Type.
+	Scan = "slots-scan"
 	// Freeze replies with the committed state, in Reply.Frozen.
 	Freeze = "group-freeze"
 )
@@ -21,7 +25,9 @@ func init() {
 	const surveys = Read | WholeGroup | Internal
 	register(
 		Row{Name: Count, Arity: 1, Flags: surveys, Run: countGroup},
-		Row{Name: Scan, Arity: 3, Flags: surveys, Run: scanGroup},
+		Row{Name: CountSlots, Arity: 2, Flags: surveys, Run: countSlots},
+		Row{Name: FlushSlots, Arity: 2, Flags: Write | WholeGroup | Internal, Run: flushSlots},
+		Row{Name: Scan, Arity: 4, Flags: surveys, Run: scanSlots},
 		Row{Name: Freeze, Arity: 1, Flags: surveys, Run: freeze},
 	)
 }
@@ -41,15 +47,34 @@ func (c *Call) countGroup() int {
 	return c.state.Count()
 }
 
-func scanGroup(c *Call, args [][]byte) error {
-	position, positionOK := wire.ParseInt(args[1])
-	count, countOK := wire.ParseInt(args[2])
-	if !positionOK || !countOK {
+func countSlots(c *Call, args [][]byte) error { return c.tallySlots(args[1], func(kv.Tx) {}) }
+func flushSlots(c *Call, args [][]byte) error { return c.tallySlots(args[1], kv.Tx.Flush) }
+
+// tallySlots counts the keys of each slot in a run, and then visits it.
+func (c *Call) tallySlots(lastSlot []byte, visit func(kv.Tx)) error {
+	last, ok := wire.ParseInt(lastSlot)
+	if !ok {
+		return ErrNotInteger
+	}
+	keys := 0
+	for slot := range c.Through(uint16(last)) {
+		keys += slot.Count()
+		visit(slot)
+	}
+	c.Reply.Int(int64(keys))
+	return nil
+}
+
+func scanSlots(c *Call, args [][]byte) error {
+	last, lastOK := wire.ParseInt(args[1])
+	position, positionOK := wire.ParseInt(args[2])
+	count, countOK := wire.ParseInt(args[3])
+	if !lastOK || !positionOK || !countOK {
 		return ErrNotInteger
 	}
 	var keys [][]byte
 	var types []kv.Type
-	slot, next := c.ScanOnward(uint32(position), int(count), func(key []byte, t kv.Type) {
+	slot, next := c.ScanOnward(uint16(last), uint32(position), int(count), func(key []byte, t kv.Type) {
 		keys, types = append(keys, key), append(types, t)
 	})
 	c.Reply.Array(2 + 2*len(keys))

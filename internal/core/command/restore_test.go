@@ -31,7 +31,7 @@ func TestClosedGroupRunsOnlyItsRestore(t *testing.T) {
 	s = reload(t, s)
 	before := s.Digest()
 	for _, c := range []Batch{
-		cmd("get", "b"), cmd(Scan, 0, 0), cmd(Count), cmd(Freeze), cmd(Open),
+		cmd("get", "b"), cmd(Scan, 0, 0, 0), cmd(CountSlots, 0), cmd(FlushSlots, 0), cmd(Count), cmd(Freeze), cmd(Open),
 		cmd("del", "a"), increment(tokenAt(today, 1)),
 	} {
 		expect(t, s, c, Restoring)

@@ -156,9 +156,9 @@ func covers(spans kv.Spans, made int64) bool {
 }
 
 func scanAll(s *leader, count int64, between func()) (keys []string) {
-	for slot, position := int64(0), int64(0); slot >= 0; between() {
+	for slot, position := int64(0), int64(0); slot < kv.Slots; between() {
 		var r Reply
-		scan := cmd(Scan, position, count)
+		scan := cmd(Scan, kv.Slots-1, position, count)
 		scan.Slot = uint16(slot)
 		s.Read(scan, 0, &r)
 		items := r.Cursor()

@@ -26,21 +26,21 @@ func (tx Tx) Scan(position uint32, count int, found func(key []byte, t Type)) (n
 	return tx.scan(position, &budget, found)
 }
 
-// ScanOnward is Scan, but goes on through the later slots. The slot that it returns is -1 after the last.
-func (tx Tx) ScanOnward(position uint32, count int, found func(key []byte, t Type)) (slot int, next uint32) {
+// ScanOnward is Scan, but goes on through later slots, up to and including last. At the end it returns the slot after that.
+func (tx Tx) ScanOnward(last uint16, position uint32, count int, found func(key []byte, t Type)) (slot uint16, next uint32) {
 	budget := newScanBudget(count)
-	for each := range tx.Slots(tx.slot) {
+	for each := range tx.Through(last) {
 		if each.slot != tx.slot {
 			position = 0
 		}
 		if budget.spent() {
-			return int(each.slot), 0
+			return each.slot, 0
 		}
 		if next = each.scan(position, &budget, found); next != 0 {
-			return int(each.slot), next
+			return each.slot, next
 		}
 	}
-	return -1, 0
+	return last + 1, 0
 }
 
 // A scanBudget is what a Scan has left.
@@ -149,6 +149,17 @@ func (tx Tx) Slots(from uint16) iter.Seq[Tx] {
 		}
 		for _, number := range fresh {
 			if !yield(tx.In(number)) {
+				return
+			}
+		}
+	}
+}
+
+// Through is Slots from this one up to and including last.
+func (tx Tx) Through(last uint16) iter.Seq[Tx] {
+	return func(yield func(Tx) bool) {
+		for each := range tx.Slots(tx.slot) {
+			if each.slot > last || !yield(each) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sort"
 )
 
 // A SlotRange is a run of slots that one group owns. Both ends are included.
@@ -58,6 +59,11 @@ func EvenSlots(groups int) *SlotTable {
 
 // GroupOf returns the group that owns the slot.
 func (t *SlotTable) GroupOf(slot uint16) GroupID { return t.owners[slot] }
+
+// RangeOf returns the range that the slot is in.
+func (t *SlotTable) RangeOf(slot uint16) SlotRange {
+	return t.ranges[sort.Search(len(t.ranges), func(i int) bool { return t.ranges[i].Last >= slot })]
+}
 
 // Ranges returns all ranges in ascending order. The caller must not change them.
 func (t *SlotTable) Ranges() []SlotRange { return t.ranges }

@@ -233,7 +233,8 @@ func TestScansOfKeysWithOneHashKeepToTheMemoryBound(t *testing.T) {
 	withinBound("24 SCANs with COUNT 1")
 }
 
-func TestAScanFindsEveryKeyButThoseThatCrowdOneHash(t *testing.T) {
+// Each slot hashes its keys with a secret seed, so keys that were forged to share a known hash do not crowd one cursor.
+func TestAScanFindsEvenKeysThatWereForgedToShareAHash(t *testing.T) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	conn, err := resp.Dialer{}.Dial(t.Context(), c.Nodes[0].Addr)
 	e2e.NoError(t, err)
@@ -248,18 +249,13 @@ func TestAScanFindsEveryKeyButThoseThatCrowdOneHash(t *testing.T) {
 	_, err = conn.Do(t.Context(), mset...)
 	e2e.NoError(t, err)
 
-	found, refusals := 0, 0
+	found := 0
 	for cursor, first := "0", true; first || cursor != "0"; first = false {
 		v, err := conn.Do(t.Context(), "SCAN", cursor, "COUNT", "1000")
-		if err != nil {
-			e2e.FailWith(t, err, "share one hash")
-			_, cursor, _ = strings.Cut(err.Error(), "scan from ")
-			refusals++
-		} else {
-			cursor, found = v.Items[0].Text, found+len(v.Items[1].Items)
-		}
+		e2e.NoError(t, err)
+		cursor, found = v.Items[0].Text, found+len(v.Items[1].Items)
 	}
-	if found != honest || refusals != 1 {
-		t.Errorf("it found %d keys of %d, with %d errors", found, honest, refusals)
+	if found != 2*honest {
+		t.Errorf("it found %d keys of %d", found, 2*honest)
 	}
 }

@@ -1,0 +1,140 @@
+package front
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
+)
+
+// A keyspace is the keys that SCAN, DBSIZE and their kin cover. Each method deals with one group's range of slots,
+// from the given place on, and says where to go on. That is past the last slot once it is done.
+type keyspace interface {
+	scan(from cursor, q *scanQuery) (scanPage, error)
+	count(from uint16) (keys int64, next uint16, err error)
+	flush(from uint16) (keys int64, next uint16, err error)
+}
+
+// localKeys is a keyspace that this node answers for by itself.
+type localKeys struct {
+	task
+	view *placement.View
+	// bySlot makes it cover every slot, and answer MOVED for those of other nodes. Otherwise those count as empty.
+	bySlot bool
+}
+
+func (t task) localKeys(bySlot bool) (localKeys, error) {
+	member := t.member.Load()
+	if member == nil {
+		return localKeys{}, resp.ServerError(errNoCluster)
+	}
+	return localKeys{t, member.view(), bySlot}, nil
+}
+
+const (
+	errSlotsChanged resp.ServerError = "ERR this node's slots have changed, so keys could be missed; begin again on every node, or use a plain address"
+	errCrowded      resp.ServerError = "ERR over 256 KiB of keys lie at this one cursor, and only 'tappet backup' can list them"
+)
+
+// fingerprint sums up the slots of which clients are told that this node is the master.
+func (l localKeys) fingerprint() uint32 {
+	var ends []byte
+	for _, r := range l.view.Map.Slots.Ranges() {
+		if l.isMaster(r.Group) {
+			ends = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(ends, r.First), r.Last)
+		}
+	}
+	return crc32.ChecksumIEEE(ends)
+}
+
+func (l localKeys) isMaster(g placement.GroupID) bool { return masterOf(l.view, g) == l.view.Self }
+
+func (l localKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
+	last := min(l.view.Map.Slots.RangeOf(from.slot()).Last, q.last)
+	page := scanPage{next: cursorAt(last+1, 0)}
+	reply, err := l.ask(from.slot(), command.New(command.Scan, fmt.Sprint(last), fmt.Sprint(from.position()), fmt.Sprint(q.count)))
+	if reply == nil {
+		return page, err
+	}
+	items := reply.Cursor()
+	items.Next() // This is the array.
+	next := cursorAt(uint16(items.Next().Int), uint32(items.Next().Int))
+	page.next, page.full = next, next != page.next
+
+	l.matching.Lock()
+	defer l.matching.Unlock()
+	for items.More() {
+		key, t := items.Next().Bytes, kv.Type(items.Next().Int)
+		page.seen++
+		page.seenBytes += len(key)
+		if (q.typeName == "" || q.typeName == t.String()) && glob.Match(q.pattern, key) {
+			page.keys = append(page.keys, string(key))
+		}
+	}
+	return page, nil
+}
+
+func (l localKeys) count(from uint16) (int64, uint16, error) {
+	return l.tally(command.CountSlots, from)
+}
+func (l localKeys) flush(from uint16) (int64, uint16, error) {
+	return l.tally(command.FlushSlots, from)
+}
+
+// tally runs a command that replies with a number of keys, from a slot to the end of its range.
+func (l localKeys) tally(name string, from uint16) (keys int64, next uint16, err error) {
+	last := l.view.Map.Slots.RangeOf(from).Last
+	reply, err := l.ask(from, command.New(name, fmt.Sprint(last)))
+	if reply != nil {
+		keys = reply.First().Int
+	}
+	return keys, last + 1, err
+}
+
+// An allowance is a budget of so many bytes.
+type allowance int
+
+func (a *allowance) Spend(bytes int) bool {
+	*a -= allowance(bytes)
+	return *a >= 0
+}
+
+// pageBytesMax is four times what a group means to find for one SCAN. It cannot stop among the keys of one position.
+const pageBytesMax = 256 << 10
+
+// ask runs a batch in a slot's group. It returns neither a reply nor an error if the slot is no part of the keyspace.
+// The view may be behind, so a group with a replica here is asked even if another node seems to lead it.
+func (l localKeys) ask(slot uint16, batch command.Batch) (*command.Reply, error) {
+	g := l.view.Map.GroupOf(slot)
+	needed := l.bySlot || l.isMaster(g)
+	if !needed && !l.view.Map.Groups[g].Has(l.view.Self) {
+		return nil, nil
+	}
+	answered := make(group.Signal, 1)
+	r := &group.Request{Group: g, Batch: batch, Session: l.session, Caller: answered}
+	r.Slot, r.Reply.Budget = slot, new(allowance(pageBytesMax))
+	l.member.Load().store.Submit(r)
+	<-answered
+
+	switch {
+	case r.Outcome == group.Done && r.Reply.Withheld:
+		return nil, errCrowded
+	case l.bySlot:
+	case r.Outcome == group.Moved && needed:
+		return nil, errSlotsChanged
+	case r.Outcome == group.Moved:
+		return nil, nil
+	case r.Outcome == group.CutOff:
+		r.Outcome = group.Unavailable // The question is about this node, so no other can answer it.
+	}
+	if why := l.failure(r); why != "" {
+		return nil, resp.ServerError(why)
+	}
+	return &r.Reply, nil
+}

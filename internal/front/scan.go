@@ -1,0 +1,169 @@
+package front
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
+)
+
+// A cursor is a slot, and a position among its keys. It names no group or node, so it holds wherever the slot is served.
+type cursor uint64
+
+func cursorAt(slot uint16, position uint32) cursor {
+	return cursor(slot)<<kv.PositionBits | cursor(position)
+}
+
+func (c cursor) slot() uint16     { return uint16(c >> kv.PositionBits) }
+func (c cursor) position() uint32 { return uint32(c % (1 << kv.PositionBits)) }
+
+const (
+	cursorsEnd = placement.Slots << kv.PositionBits
+	// A scan of one node puts that node's fingerprint above the cursor. Some clients keep the two in a double.
+	fingerprints = 1 << 53 / cursorsEnd
+
+	scanCountMax = 1000
+	scanBytesMax = 64 << 10 // After so many bytes of keys, a SCAN asks no further group.
+
+	errCursor resp.ServerError = "ERR invalid cursor"
+)
+
+// A scanQuery says which keys a scan is for.
+type scanQuery struct {
+	pattern     []byte
+	typeName    string // It is empty for any type.
+	count       int    // About so many keys are looked at for one page.
+	first, last uint16 // No key of another slot can match.
+}
+
+// A scanPage is what one step of a scan has found.
+type scanPage struct {
+	keys []string
+	next cursor
+	full bool // The step stopped because it had done enough, and not at the end of its range.
+	// These count the keys that were looked at, whether they matched or not.
+	seen, seenBytes int
+}
+
+// scanNode is SCAN. It lists this node's keys, and fails if the node's slots change before it is done.
+// A scan for all the keys of one tag goes by slot instead, as a command with a key does.
+func scanNode(t task, args [][]byte) ([]byte, error) {
+	given, q, err := parseScan(args[1:])
+	if err != nil {
+		return nil, err
+	}
+	oneSlot := q.first == q.last
+	space, err := t.localKeys(oneSlot && (given != 0 || wholeTag.Match(q.pattern)))
+	if err != nil {
+		return nil, err
+	}
+	if oneSlot {
+		return scanReply(space, given, 0, q)
+	}
+	return scanReply(space, given, 1+uint64(space.fingerprint())%(fingerprints-1), q)
+}
+
+// scanSlots is CLUSTER SCAN, which takes one step of a scan of the whole cluster.
+func scanSlots(t task, args [][]byte) ([]byte, error) {
+	given, q, err := parseScan(args[2:])
+	if err != nil {
+		return nil, err
+	}
+	space, err := t.localKeys(true)
+	if err != nil {
+		return nil, err
+	}
+	return scanReply(oneStep{space}, given, 0, q)
+}
+
+// oneStep ends each page with its range, since the next range may be another node's.
+type oneStep struct{ keyspace }
+
+func (s oneStep) scan(from cursor, q *scanQuery) (scanPage, error) {
+	page, err := s.keyspace.scan(from, q)
+	page.full = true
+	return page, err
+}
+
+// scanReply answers with the page at the cursor that a client has given. A scan by slot has the fingerprint 0.
+func scanReply(space keyspace, given, fingerprint uint64, q scanQuery) ([]byte, error) {
+	switch {
+	case fingerprint == 0 && given >= cursorsEnd:
+		return nil, errCursor
+	case given != 0 && given/cursorsEnd != fingerprint:
+		return nil, errSlotsChanged
+	}
+	var keys []string
+	at := max(cursor(given%cursorsEnd), cursorAt(q.first, 0))
+	for bytes, full := 0, false; !full && at.slot() <= q.last; {
+		page, err := space.scan(at, &q)
+		if err != nil {
+			return nil, err
+		}
+		keys, at = append(keys, page.keys...), page.next
+		q.count -= page.seen
+		bytes += page.seenBytes
+		full = page.full || q.count <= 0 || bytes >= scanBytesMax
+	}
+	next := fingerprint*cursorsEnd + uint64(at)
+	if at.slot() > q.last {
+		next = 0
+	}
+	return resp.AppendCommand(resp.AppendBulk(resp.AppendArray(nil, 2), fmt.Sprint(next)), keys...), nil
+}
+
+var (
+	// Every key that matches a pattern with this beginning has the same tag.
+	literalTag = regexp.MustCompile(`^[^{*?[\\]*\{[^}*?[\\]+\}`)
+	wholeTag   = regexp.MustCompile(`^\{[^}]+\}\*$`)
+)
+
+func newScanQuery(pattern []byte, count int) (scanQuery, error) {
+	q := scanQuery{pattern: pattern, count: count, last: placement.Slots - 1}
+	if len(pattern) > glob.PatternBytesMax {
+		return q, resp.ServerError(fmt.Sprintf("ERR a pattern may be at most %d bytes", glob.PatternBytesMax))
+	}
+	if prefix := literalTag.Find(pattern); prefix != nil {
+		q.first = placement.Slot(prefix)
+		q.last = q.first
+	}
+	return q, nil
+}
+
+// parseScan reads `cursor [MATCH pattern] [COUNT n] [TYPE type]`.
+func parseScan(args [][]byte) (given uint64, q scanQuery, err error) {
+	given, err = strconv.ParseUint(string(args[0]), 10, 64)
+	if err != nil {
+		return 0, q, errCursor
+	}
+	pattern, count, typeName := []byte("*"), int64(10), ""
+	for args = args[1:]; len(args) >= 2; args = args[2:] {
+		var w command.Word
+		switch string(w.Of(args[0])) {
+		case "match":
+			pattern = args[1]
+		case "type":
+			typeName = cmp.Or(string(w.Of(args[1])), "none")
+		case "count":
+			n, ok := resp.ParseInt(args[1])
+			if !ok {
+				return 0, q, command.ErrNotInteger
+			}
+			count = n
+		default:
+			return 0, q, command.ErrSyntax
+		}
+	}
+	if len(args) > 0 || count < 1 {
+		return 0, q, command.ErrSyntax
+	}
+	q, err = newScanQuery(pattern, int(min(count, scanCountMax)))
+	q.typeName = typeName
+	return given, q, err
+}

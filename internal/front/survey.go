@@ -1,0 +1,168 @@
+package front
+
+import (
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A survey is a command that goes through a whole keyspace. It is not one instant across groups.
+type survey func(space keyspace, args [][]byte) ([]byte, error)
+
+// onNode makes a survey cover the slots that this node leads.
+func (s survey) onNode(t task, args [][]byte) ([]byte, error) {
+	space, err := t.localKeys(false)
+	if err != nil {
+		return nil, err
+	}
+	return s(space, args)
+}
+
+// A tally is keyspace.count or keyspace.flush.
+type tally func(space keyspace, from uint16) (keys int64, next uint16, err error)
+
+func (step tally) sum(space keyspace) (total int64, err error) {
+	for slot := uint16(0); slot < placement.Slots; {
+		keys, next, err := step(space, slot)
+		if err != nil {
+			return 0, err
+		}
+		total, slot = total+keys, next
+	}
+	return total, nil
+}
+
+// bySlot is `CLUSTER subcommand slot`, which takes one step. It replies with the next slot, or 0, and the number of keys.
+func (step tally) bySlot(t task, args [][]byte) ([]byte, error) {
+	space, slot, err := t.keysFrom(args[2])
+	if err != nil {
+		return nil, err
+	}
+	keys, next, err := step(space, slot)
+	return resp.AppendInt(resp.AppendInt(resp.AppendArray(nil, 2), int64(next%placement.Slots)), keys), err
+}
+
+// keysFrom is for a command that names a slot.
+func (t task) keysFrom(arg []byte) (localKeys, uint16, error) {
+	slot, ok := resp.ParseInt(arg)
+	if !ok || slot < 0 || slot >= placement.Slots {
+		return localKeys{}, 0, resp.ServerError("ERR Invalid slot")
+	}
+	space, err := t.localKeys(true)
+	return space, uint16(slot), err
+}
+
+func dbsize(space keyspace, _ [][]byte) ([]byte, error) {
+	keys, err := tally(keyspace.count).sum(space)
+	return resp.AppendInt(nil, keys), err
+}
+
+// flushAll is also FLUSHDB. Memory is always given back in the background, so SYNC and ASYNC are the same.
+func flushAll(space keyspace, args [][]byte) ([]byte, error) {
+	for i, arg := range args[1:] {
+		var w command.Word
+		if mode := string(w.Of(arg)); i > 0 || mode != "sync" && mode != "async" {
+			return nil, command.ErrSyntax
+		}
+	}
+	if _, err := tally(keyspace.flush).sum(space); err != nil {
+		code, _, _ := strings.Cut(err.Error(), " ")
+		return nil, fmt.Errorf("UNCERTAIN one group answered %s or changed its leader, so some keys may be left; send it again", code)
+	}
+	return []byte(ok), nil
+}
+
+// pages yields the matching keys from a cursor on, until it meets an error.
+func pages(space keyspace, from cursor, q scanQuery) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		for at := max(from, cursorAt(q.first, 0)); at.slot() <= q.last; {
+			page, err := space.scan(at, &q)
+			if !yield(page.keys, err) || err != nil {
+				return
+			}
+			at = page.next
+		}
+	}
+}
+
+// listBytesMax bounds the reply of a command that lists keys with no cursor.
+const listBytesMax = 4 << 20
+
+// list replies with the first so many keys that match.
+func list(space keyspace, q scanQuery, most int64) ([]byte, error) {
+	var items []byte
+	var n int64
+	for keys, err := range pages(space, 0, q) {
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys[:min(int64(len(keys)), most-n)] {
+			items = resp.AppendBulk(items, key)
+			n++
+		}
+		if len(items) > listBytesMax {
+			return nil, resp.ServerError("ERR over 4 MiB of keys match; use SCAN")
+		}
+		if n == most {
+			break
+		}
+	}
+	return append(resp.AppendArray(nil, int(n)), items...), nil
+}
+
+// matchingKeys is KEYS.
+func matchingKeys(space keyspace, args [][]byte) ([]byte, error) {
+	q, err := newScanQuery(args[1], scanCountMax)
+	if err != nil {
+		return nil, err
+	}
+	return list(space, q, listBytesMax)
+}
+
+// randomKey picks among the first few keys after a random place. As in Redis, not all keys are equally likely.
+func randomKey(space keyspace, _ [][]byte) ([]byte, error) {
+	q := scanQuery{pattern: []byte("*"), count: 16, last: placement.Slots - 1}
+	for _, from := range []cursor{rand.N[cursor](cursorsEnd), 0} {
+		for keys, err := range pages(space, from, q) {
+			if err != nil {
+				return nil, err
+			}
+			if len(keys) > 0 {
+				return resp.AppendBulk(nil, keys[rand.N(len(keys))]), nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// countKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`.
+func countKeysInSlot(t task, args [][]byte) ([]byte, error) {
+	space, slot, err := t.keysFrom(args[2])
+	if err != nil {
+		return nil, err
+	}
+	reply, err := space.ask(slot, command.New(command.CountSlots, strconv.Itoa(int(slot))))
+	if err != nil {
+		return nil, err
+	}
+	return resp.AppendInt(nil, reply.First().Int), nil
+}
+
+// getKeysInSlot is `CLUSTER GETKEYSINSLOT slot count`.
+func getKeysInSlot(t task, args [][]byte) ([]byte, error) {
+	space, slot, err := t.keysFrom(args[2])
+	if err != nil {
+		return nil, err
+	}
+	most, ok := resp.ParseInt(args[3])
+	if !ok || most < 0 {
+		return nil, resp.ServerError("ERR Invalid number of keys")
+	}
+	return list(space, scanQuery{pattern: []byte("*"), count: int(min(most, scanCountMax)), first: slot, last: slot}, most)
+}
