@@ -94,8 +94,8 @@ func pages(space keyspace, from cursor, q scanQuery) iter.Seq2[[]string, error] 
 // listBytesMax bounds the reply of a command that lists keys with no cursor.
 const listBytesMax = 4 << 20
 
-// list replies with the first so many keys that match.
-func list(space keyspace, q scanQuery, most int64) ([]byte, error) {
+// listKeys replies with the first so many keys that match.
+func listKeys(space keyspace, q scanQuery, most int64) ([]byte, error) {
 	var items []byte
 	var n int64
 	for keys, err := range pages(space, 0, q) {
@@ -122,7 +122,7 @@ func matchingKeys(space keyspace, args [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return list(space, q, listBytesMax)
+	return listKeys(space, q, listBytesMax)
 }
 
 // randomKey picks among the first few keys after a random place. As in Redis, not all keys are equally likely.
@@ -164,5 +164,5 @@ func getKeysInSlot(t task, args [][]byte) ([]byte, error) {
 	if !ok || most < 0 {
 		return nil, resp.ServerError("ERR Invalid number of keys")
 	}
-	return list(space, scanQuery{pattern: []byte("*"), count: int(min(most, scanCountMax)), first: slot, last: slot}, most)
+	return listKeys(space, scanQuery{pattern: []byte("*"), count: int(min(most, scanCountMax)), first: slot, last: slot}, most)
 }
