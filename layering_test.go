@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"front/resp"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
-	{"format"},
+	{"format", "glob"},
 }
 
 // A package of one of these sets imports none of ours from outside it.

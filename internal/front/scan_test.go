@@ -17,7 +17,8 @@ func newScanRig(t *testing.T, tags ...string) (*rig, user) {
 	u := r.dial()
 	for _, prefix := range append(tags, "a", "b", "c") {
 		for i := range 100 {
-			u.play(fmt.Sprintf("SET %s:%d v -> OK", prefix, i))
+			u.send(encode("SET", fmt.Sprint(prefix, ":", i), "v"))
+			u.expect("OK")
 		}
 	}
 	r.setIntercept(func(req *group.Request) bool {
@@ -150,7 +151,8 @@ func TestSurveysAgreeWithAScan(t *testing.T) {
 func TestAListOfKeysIsBounded(t *testing.T) {
 	u := newRig(t, Config{}).dial()
 	for i := range 1100 {
-		u.play(fmt.Sprintf("SET %04000d v -> OK", i))
+		u.send(encode("SET", fmt.Sprintf("%04000d", i), "v"))
+		u.expect("OK")
 	}
 	u.play("KEYS * -> ERR over 4 MiB of keys match; use SCAN")
 	if v, err := u.Do(t.Context(), "KEYS", "*[0-4]"); err != nil || len(v.Items) != 550 {

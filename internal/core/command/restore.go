@@ -32,7 +32,7 @@ const (
 )
 
 func init() {
-	const restores = Write | Internal
+	const restores = Write | Internal | Restores
 	register(
 		Row{Name: Close, Arity: 1, Flags: restores | WholeGroup, Run: closeGroup},
 		Row{Name: Fill, Arity: -4, Flags: restores, Keys: KeyRange{1, -1, 3}, Run: fill},
@@ -47,7 +47,7 @@ func admit(r kv.Restoration, b *Batch) Error {
 	switch {
 	case b.Backup == 0 && r.Closed:
 		return Restoring
-	case b.Backup == 0 && b.Writes() && b.flags&Internal != 0, b.Backup != 0 && b.HasToken():
+	case b.Backup == 0 && b.flags&Restores != 0, b.Backup != 0 && b.HasToken():
 		return Malformed
 	case b.Backup == 0:
 		return OK

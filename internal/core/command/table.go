@@ -42,6 +42,8 @@ const (
 	// WholeGroup marks a command about the group and not about a slot. It sees only what is committed, so it waits until
 	// nothing uncommitted could matter to it, and it is always alone in its batch.
 	WholeGroup
+	// Restores marks a command that runs only as part of a restore.
+	Restores
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal
 )
