@@ -31,6 +31,7 @@ const (
 	twoMore = resize + "Ids=5 Learners=2 LearnersMax=2 Moves=1 "      // three voters become five
 	fromOne = resize + "Founders=1 Learners=2 LearnersMax=2 Moves=1 " // one becomes three
 	aFork   = "Copies=1 Returns=1 "
+	known   = "KnownCopies=true Copies=2 Returns=2 "
 	seals   = "Seals=true TermMax=1 IndexMax=4 LowDraws=true " // with room for every change that two faults call for
 )
 
@@ -82,6 +83,8 @@ func TestTheProtocolPasses(t *testing.T) {
 		{"a fork and a deceiver", recovery.forked(), five + aFork + "TermMax=1 IndexMax=1 Rivals=1 Deceits=1"},
 		{"two voters, a fork and a deceiver", reads.forked(), two + aFork + "IndexMax=3 Writes=2 Deceits=1 Rounds=true"},
 		{"up from one, a fork and a deceiver", members.forked(), resize + aFork + "Ids=2 Founders=1 Learners=1 Moves=1 IndexMax=4 Deceits=1"},
+		{"a majority of known copies", recovery.forked(), known + "Writes=1"},
+		{"a single node's known copy", recovery.forked(), known + "Ids=1 Founders=1 Writes=1"},
 		{"damage", recovery, "Damage=true Exposures=1 IndexMax=3 Writes=1 Deceits=1"},
 		{"damage and a fork", recovery.forked(), aFork + "Damage=true Exposures=1 Writes=1"},
 		{"lost draws", recovery, "LowDraws=true SlowDisks=1 Crashes=1 Reboots=1 Progress=true"},
@@ -142,6 +145,8 @@ var rules = []struct {
 	{size{"ServesAfterOwnEntry", reads, "Rounds=true"}, confirmed},
 	{size{"ConfirmComparesTerms", reads, "Rounds=true"}, confirmed},
 	{size{"RoundBeginsAfterRead", reads, "Rounds=true"}, confirmed},
+	{size{"CopyIsAmnesiac", recovery.forked(), known}, stays},
+	{size{"CopyTakesNoVouch", recovery.forked(), known}, stays},
 	{size{"JointConsensus", members, aMove + "IndexMax=3 Writes=1"}, stays},
 	{size{"LearnerCatchesUp", members, resize + "Ids=2 Founders=2 Moves=2 TermMax=1 IndexMax=7 Progress=true"}, keeps},
 	{size{"ListsFormer", members, aMove + "TermMax=1 IndexMax=4 Progress=true"}, elects},

@@ -28,6 +28,7 @@ func TestEachRuleOfTheWitnessIsNeeded(t *testing.T) {
 		{"SummaryHasTheDoubt", "", exposed},
 		{"BridgeNamesItsAnchor", "", exposed},
 		{"BridgeHasTheGroups", "", exposed},
+		{"VouchesOnlyFromMemory", "", remembers},
 		{"PeersExposeOtherRuns", "", remembers},
 	}
 	for _, s := range switches {

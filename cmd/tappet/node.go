@@ -42,7 +42,8 @@ rolled back. When they cannot, or there are none, this gives your word instead.
 
 Use it only if the disk was not restored from a backup or a snapshot, and loses nothing that
 was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.
-So they can if a copy of the directory that was left on another machine is ever started again.
+So they can if the volume is a clone, and its original is ever started again. A directory that
+knows that it is a copy takes no word at all; see 'tappet salvage'.
 
 Where the node knows that its disk is damaged, or is not the one that it last ran on, your word
 is not taken without --force. That is safe only if this is the node's newest directory, whole,

@@ -138,6 +138,9 @@ func (m *Member) vouch(ctx context.Context, word Vouch) (any, error) {
 	var v Vouched
 	for i, g := range after {
 		switch {
+		case g.Copied:
+			return nil, fmt.Errorf("the directory of %s is a copy, whose original could start again, so no word makes it count in group %d; "+
+				"start the other nodes on their own directories, or run 'tappet salvage' on the copies and restore that into a new cluster", m.config.Name, g.Group)
 		case g.Doubted && word.Force:
 			v.Saving++
 		case g.Doubted:

@@ -62,7 +62,7 @@ func TestASubmittedFrameCountsOnlyOnceItIsReapedWithNoError(t *testing.T) {
 		q.done, q.err = step.done, step.err
 		d.Submit(before.Batch+1, recordsOf(1))
 		done, err := d.Reap()
-		witnessed, _ := d.witness.read()
+		witnessed, _ := d.witness.read(d.witness.file)
 		if counts := step.done && step.err == nil; done != step.done || err != step.err || d.log.Last() != before != counts || witnessed != d.log.Last() {
 			t.Errorf("%+v: it is done: %v, %v; the log ends at %v, and the witness at %v", step, done, err, d.log.Last(), witnessed)
 		}

@@ -1,7 +1,7 @@
 // Package disk keeps a node's replicas in a directory, and decides at each
 // start how far that directory can be believed.
 //
-//	identity          format version, cluster, node, a random id, and the newest map heard of
+//	identity          format version, cluster, node, a random id, the newest log file, and where the directory has been
 //	starts            where the log ended at each start that no witness vouched for
 //	0000…01.log …     the write-ahead log of all groups
 //	7-1234.snapshot   group 7's state at index 1234
@@ -47,10 +47,13 @@ type Config struct {
 	FS         wal.FS
 	Dir        string
 	WitnessDir string
-	Boot       string // names this boot of the machine
-	Cluster    string
-	Node       placement.NodeID
-	Groups     []placement.GroupID // that the map gives the node
+	// WitnessMayRollBack means that the witness can show the directory to be old, but not to be current (W6).
+	WitnessMayRollBack bool
+	Boot               string // names this boot of the machine
+	Home               Home   // of the node's directory, which holds Dir
+	Cluster            string
+	Node               placement.NodeID
+	Groups             []placement.GroupID // that the map gives the node
 	// Sole means that no other node has a copy, so to lose a group is an error.
 	Sole         bool
 	SegmentBytes int64
@@ -85,6 +88,7 @@ type identity struct {
 	ID     string `json:"id"`
 	Logged bool   `json:"logged"` // the log has had a frame
 	Newest uint64 `json:"newest"` // of its segments
+	Stays  []stay `json:"stays,omitempty"`
 }
 
 const identityFile = "identity"
@@ -125,7 +129,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if d.witness, err = openWitness(&c, who.ID); err != nil {
 		return nil, nil, fmt.Errorf("the witness directory must be writable: %w", err)
 	}
-	witnessed, err := d.witness.read()
+	witnessed, err := d.witness.read(d.witness.file)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -146,11 +150,16 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.weighDamage(standing, read); err != nil {
 		return nil, nil, err
 	}
+	stays := d.stayHere()
+	copies := d.copies(stays, read.replicas)
+	if c.Sole && len(copies) > 0 {
+		return nil, nil, d.errSoleCopy()
+	}
 	if err := d.settle(standing, read.end); err != nil {
 		return nil, nil, err
 	}
-	if who.Format != formatVersion {
-		who.Format = formatVersion
+	if who.Format != formatVersion || !slices.Equal(who.Stays, stays) {
+		who.Format, who.Stays = formatVersion, stays
 		if err := d.writeJSON(identityFile, who); err != nil {
 			return nil, nil, err
 		}
@@ -164,6 +173,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 			return nil, nil, err
 		}
 	}
+	d.doubtCopies(copies)
 	replicas := read.replicas.Replicas()
 	groups, err := d.loadStates(replicas)
 	d.incomplete = read.damage != nil || len(groups) < len(replicas) || slices.ContainsFunc(replicas, (*consensus.Stored).Interrupted)

@@ -119,3 +119,9 @@ func makeWay(path string, links int) (s step, err error) {
 }
 
 func statOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
+
+func sameFileSystem(a, b string) bool {
+	first, errA := os.Stat(a)
+	second, errB := os.Stat(b)
+	return errA == nil && errB == nil && statOf(first).Dev == statOf(second).Dev
+}

@@ -58,6 +58,8 @@ type Stored struct {
 	Group placement.GroupID
 	kept
 	onlyDamaged bool    // it is interrupted, and would be sound if its log were mended
+	copied      bool    // see MarkCopied
+	lastBase    uint64  // its baseBatch, even if it has been interrupted since
 	unsaved     *Stored // its latest checkpoint, while the log is being read
 }
 
@@ -232,7 +234,7 @@ func decodeBase(group placement.GroupID, batch uint64, d *wire.Decoder) *Stored 
 	s := &Stored{Group: group}
 	s.id, s.standing, s.generation = membership.ID(d.Uint()), DecodeStanding(d), membership.Generation(d.Uint())
 	s.snapshot, s.config = Position{d.Uint(), d.Uint()}, membership.DecodeConfig(d)
-	s.log.base, s.baseBatch = s.snapshot, batch
+	s.log.base, s.baseBatch, s.lastBase = s.snapshot, batch, batch
 	return s
 }
 
@@ -259,6 +261,7 @@ func (rec Replay) saved(group placement.GroupID, index uint64) {
 	s, c := rec[group].growing(), rec[group].unsaved
 	if c != nil && c.snapshot.Index == index {
 		s.snapshot, s.config, s.baseBatch, s.unsaved = c.snapshot, c.config, c.baseBatch, nil
+		s.lastBase = c.lastBase
 		s.log.trim(index, 0)
 		rec[group] = s
 	}
@@ -303,6 +306,16 @@ func (rec Replay) Interrupt(group placement.GroupID) {
 
 // Interrupted reports whether a replica that was read from the log has lost records.
 func (s *Stored) Interrupted() bool { return s.baseBatch == 0 }
+
+// LastBase is the last batch that stated the replica in full.
+func (s *Stored) LastBase() uint64 { return s.lastBase }
+
+// MarkCopied is R9: the replica was written in another directory, which may start again. It counts for
+// nothing and takes no vouch. Like one that is interrupted, it writes nothing until its group has had it catch up.
+func (s *Stored) MarkCopied() {
+	s.Doubt(recovery.Amnesiac)
+	s.copied, s.baseBatch = true, 0
+}
 
 // GroupOf returns the group that a record belongs to.
 func GroupOf(record []byte) placement.GroupID {

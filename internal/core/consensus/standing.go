@@ -83,7 +83,7 @@ func (r *Replica) reviewStanding() {
 func (r *Replica) clearDoubt() {
 	if r.standing != recovery.Sound {
 		r.logger().Debug("trusts its disk again")
-		r.standing = recovery.Sound
+		r.standing, r.copied = recovery.Sound, false
 		r.roll.Hear(r.id, r.mark(), r.term)
 		r.writeStanding()
 		if r.lead != nil { // it has acknowledged its own entries in doubt, and nothing would ask it again
@@ -92,14 +92,14 @@ func (r *Replica) clearDoubt() {
 	}
 }
 
-// Vouch takes an operator's word that the disk has forgotten nothing, unless its standing is worse than they have allowed for.
+// Vouch takes an operator's word that the disk has forgotten nothing, unless it is a copy, or its standing is worse than they have allowed for.
 func (r *Replica) Vouch(worst recovery.Standing) {
 	r.sure = r.sure || r.standing <= worst
 	r.trust(worst)
 }
 
 func (r *Replica) trust(worst recovery.Standing) {
-	if r.standing == recovery.Sound || r.standing > worst {
+	if r.standing == recovery.Sound || r.standing > worst || r.copied {
 		return
 	}
 	if r.generation.IsLevel() { // which it shares with the whole disk, and which names no lineage

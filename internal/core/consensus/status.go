@@ -17,6 +17,7 @@ type Status struct {
 	Voting   bool               `json:"voting"`             // it counts towards a majority
 	Doubted  bool               `json:"doubted,omitempty"`  // its disk is, or may be, old
 	Amnesiac bool               `json:"amnesiac,omitempty"` // it is known to be, or to be damaged
+	Copied   bool               `json:"copied,omitempty"`   // it is a copy of another directory, so no vouch helps
 	Term     uint64             `json:"term"`
 	Commit   uint64             `json:"commit"`
 	Applied  uint64             `json:"applied"`
@@ -48,8 +49,8 @@ func (r *Replica) Status() Status {
 	c, sound := &r.config, r.standing == recovery.Sound
 	s := Status{
 		Group: r.group, Leader: r.Leader(), Serving: r.Serving(), Voting: sound && c.Votes(r.id), Doubted: !sound,
-		Amnesiac: r.standing == recovery.Amnesiac,
-		Term:     r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
+		Amnesiac: r.standing == recovery.Amnesiac, Copied: r.copied,
+		Term: r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
 		Voters: membership.Nodes(c.Voters), Learners: membership.Nodes(c.Learners), Changing: c.Changing(), Waiting: r.waitingFor(),
 		Margin: r.margin(),
 	}
@@ -82,6 +83,8 @@ func (r *Replica) waitingFor() string {
 		return "to catch up, as its disk may be old"
 	case led:
 		return "to catch up and be made a voter"
+	case r.copied:
+		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in the guide to operating"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
 	case r.standing == recovery.Suspect && r.needsVouch():

@@ -7,13 +7,9 @@ package loop
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -110,22 +106,7 @@ func Open(c Config) (*Loop, error) {
 	if c.LogBytesMin == 0 {
 		c.LogBytesMin = defaultLogBytes
 	}
-	witnessDir, err := disk.MakeWitnessDir(c.WitnessDir)
-	if err != nil {
-		return nil, err
-	}
-	store := filepath.Join(c.Dir, "store")
-	if c.Map.Sole() && !c.Found {
-		if contents, err := disk.Look(c.FS, store); err == nil && !contents.Used {
-			return nil, fmt.Errorf("%s is missing or empty, and no other node has this data, so nothing was changed: "+
-				"put it back, or else empty %s, run 'tappet init' and restore a backup", store, c.Dir)
-		}
-	}
-	d, stored, err := disk.Open(disk.Config{
-		FS: c.FS, Dir: store, WitnessDir: witnessDir, Boot: bootID(),
-		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(),
-		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
-	})
+	d, stored, err := openDisk(&c)
 	if err != nil {
 		return nil, err
 	}
@@ -144,12 +125,6 @@ func Open(c Config) (*Loop, error) {
 	return l, nil
 }
 
-// bootID is empty where the system has none; the witness must then be on a memory file system.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-}
-
 // Run serves until ctx ends, or until the disk fails in a way that leaves its contents unknown.
 func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.stop(nil) })()
@@ -163,6 +138,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	l.workers.Go(l.tidy)
 	l.workers.Go(l.showMap)
 	l.workers.Go(l.watchSpace)
+	l.workers.Go(l.keepWitness)
 	l.host(l.takeTurns)
 	refuse(append(l.posted.requests, l.inbox.close()...))
 	l.engine.Close()

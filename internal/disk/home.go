@@ -1,0 +1,99 @@
+package disk
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+)
+
+// R9. A copy of a directory may be complete, but its original can start again and sell what the copy has sold.
+// So the identity file lists where the log was written, and a replica counts only where its last base was.
+
+// A Home is what a node's directory has and a copy of its files lacks. The zero Home is unknown, and raises no alarm.
+type Home struct {
+	// Directory stays with the directory when it is renamed, or its volume is attached to another machine.
+	Directory string `json:"directory"`
+	// Place stays behind, for a directory that is put there instead. That is a rollback at worst, which the witness judges.
+	Place string `json:"place,omitempty"`
+}
+
+func (h Home) same(other Home) bool {
+	return h.Directory == other.Directory || h.Place != "" && h.Place == other.Place
+}
+
+// HomeOf returns the zero Home if the file system cannot tell the directory from a copy.
+func HomeOf(dir, witnessDir string) Home {
+	dir, err := filepath.EvalSymlinks(dir)
+	home := Home{Directory: directoryID(dir)}
+	if err != nil || home.Directory == "" {
+		return Home{}
+	}
+	parent := filepath.Dir(dir)
+	if sameFileSystem(dir, parent) { // a volume that is mounted here does not replace the last one, which still exists
+		// Machines that were made from one image agree in their paths and parents.
+		machine, _ := os.ReadFile("/etc/machine-id")
+		host, _ := os.Hostname()
+		place := sha256.Sum256(fmt.Appendln(nil, machine, host, directoryID(parent), dir, witnessDir))
+		home.Place = fmt.Sprintf("%x", place[:16])
+	}
+	return home
+}
+
+// A stay says that the log was written in a home, from the given batch until the next stay.
+type stay struct {
+	Home
+	From uint64 `json:"from"`
+}
+
+// staysMax is how many are remembered. A replica from before those is taken for a copy.
+const staysMax = 8
+
+// stayHere returns the directory's stays, of which the last is the present one.
+// A directory that has none, as an earlier release wrote it, is at home where it first starts.
+func (d *Disk) stayHere() []stay {
+	stays := slices.Clone(d.who.Stays)
+	switch last := len(stays) - 1; {
+	case d.Home == Home{}:
+	case last < 0:
+		stays = []stay{{Home: d.Home}}
+	case stays[last].same(d.Home):
+		stays[last].Home = d.Home
+	default:
+		stays = append(stays, stay{d.Home, d.LastBatch() + 1})
+	}
+	return stays[max(0, len(stays)-staysMax):]
+}
+
+// copies returns the replicas that were written in another home than the present one.
+func (d *Disk) copies(stays []stay, replicas consensus.Replay) []*consensus.Stored {
+	if d.Home == (Home{}) {
+		return nil
+	}
+	return slices.DeleteFunc(replicas.Replicas(), func(s *consensus.Stored) bool {
+		for _, stay := range slices.Backward(stays) {
+			if stay.From <= s.LastBase() {
+				return stay.same(d.Home)
+			}
+		}
+		return false
+	})
+}
+
+func (d *Disk) errSoleCopy() error {
+	return fmt.Errorf("%s is a copy of a single node's directory. Its original could start again and serve other data, so nothing was changed: "+
+		"start the node on the original, or run 'tappet salvage' on this copy and restore that into a new cluster", filepath.Dir(d.Dir))
+}
+
+// doubtCopies writes nothing, so that a copy which has waited in vain can still be salvaged, or moved back.
+func (d *Disk) doubtCopies(copies []*consensus.Stored) {
+	for _, s := range copies {
+		s.MarkCopied()
+	}
+	if len(copies) > 0 {
+		d.Log.Warn("this directory is a copy; the node will not count until it has caught up from nodes that run on their own directories", "groups", len(copies))
+	}
+}
