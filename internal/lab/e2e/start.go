@@ -47,10 +47,20 @@ func MostResident(c *lab.Cluster) (most int64) {
 	return most
 }
 
+// WitnessDir returns a temporary directory in memory, where a node trusts its witness.
+func WitnessDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "tappet-test-")
+	if err != nil {
+		Missing(t, err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
 // LoneArgs start a node on free ports, unless the flags say otherwise.
 func LoneArgs(t *testing.T, flags ...string) []string {
 	const free = "127.0.0.1:0"
-	return append([]string{"serve", "--dir", t.TempDir(), "--witness-dir", t.TempDir() + "/witness", "--listen", free, "--peer", free, "--http", free}, flags...)
+	return append([]string{"serve", "--dir", t.TempDir(), "--witness-dir", WitnessDir(t), "--listen", free, "--peer", free, "--http", free}, flags...)
 }
 
 func StartLoneNode(t *testing.T, env []string, flags ...string) *lab.Process {

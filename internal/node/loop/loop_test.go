@@ -27,7 +27,7 @@ const groups = 4
 // A cluster is five nodes in this process, on real sockets and files.
 type cluster struct {
 	*testing.T
-	dir    string
+	dirs   map[string]string // for "data" and "witness"
 	m      *placement.Map
 	adjust func(*loop.Config)
 	addrs  sync.Map
@@ -52,15 +52,24 @@ func newClusterOf(t *testing.T, size int, adjust func(*loop.Config)) *cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &cluster{T: t, dir: t.TempDir(), m: m, adjust: adjust}
+	c := &cluster{T: t, dirs: makeDirs(t), m: m, adjust: adjust}
 	for _, n := range m.Nodes {
 		c.start(n.ID, true)
 	}
 	return c
 }
 
+func makeDirs(t *testing.T) map[string]string {
+	memory, err := os.MkdirTemp("/dev/shm", "tappet-test-") // a witness is trusted nowhere else
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(memory) })
+	return map[string]string{"data": t.TempDir(), "witness": memory}
+}
+
 func (c *cluster) path(kind string, id placement.NodeID) string {
-	return filepath.Join(c.dir, fmt.Sprint(kind, id))
+	return filepath.Join(c.dirs[kind], fmt.Sprint(kind, id))
 }
 
 func (c *cluster) start(id placement.NodeID, found bool) {

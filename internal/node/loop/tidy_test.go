@@ -28,7 +28,7 @@ func TestTidyKeepsTheFilesOfAGroupThatWaitsForThem(t *testing.T) {
 				before.Groups[g].Members, before.Groups[g].Leader = []placement.NodeID{3, 4, 5}, 4
 			}
 			before.Groups[1].Members, before.Groups[1].Leader = []placement.NodeID{1, 2, 3}, 1
-			c := &cluster{T: t, dir: t.TempDir(), m: before, adjust: func(*loop.Config) {}}
+			c := &cluster{T: t, dirs: makeDirs(t), m: before, adjust: func(*loop.Config) {}}
 			for _, n := range before.Nodes {
 				c.start(n.ID, true)
 			}

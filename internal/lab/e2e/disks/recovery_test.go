@@ -91,7 +91,7 @@ func TestAnOldWitnessCondemnsNoDisk(t *testing.T) {
 		}
 		e2e.NoError(t, c.WaitServing(t.Context()))
 	}
-	restart(func(*lab.Node) string { return t.TempDir() })
+	restart(func(n *lab.Node) string { return n.WitnessDir + "-other" })
 	for range 20 { // until the log that the first witness knows has been released
 		e2e.SetEverywhere(t, c, time.Minute, strings.Repeat("x", 1000))
 		time.Sleep(100 * time.Millisecond)
@@ -163,7 +163,7 @@ func TestANodeThatGoesBackToItsOldMachineDoesNotCount(t *testing.T) {
 	home, copied := slices.Clone(n3.Argv), t.TempDir()
 	e2e.NoError(t, os.CopyFS(copied, os.DirFS(n3.Dir)))
 	e2e.SetFlag(n3, "--dir", copied)
-	e2e.SetFlag(n3, "--witness-dir", t.TempDir()+"/witness")
+	e2e.SetFlag(n3, "--witness-dir", n3.WitnessDir+"-elsewhere")
 	e2e.NoError(t, errors.Join(n3.Start(), c.WaitServing(t.Context())))
 
 	n4.Kill()

@@ -193,7 +193,7 @@ func TestACopyIsTurnedAwayWhileItsOriginalRuns(t *testing.T) {
 	t.Cleanup(clone.Kill)
 	e2e.NoError(t, errors.Join(os.CopyFS(clone.Dir, os.DirFS(n.Dir)), n.Start(), c.WaitServing(t.Context())))
 	for flag, value := range map[string]string{
-		"--dir": clone.Dir, "--witness-dir": t.TempDir() + "/witness", "--listen": "127.0.0.1:0", "--peer": "127.0.0.1:0", "--http": "127.0.0.1:0",
+		"--dir": clone.Dir, "--witness-dir": e2e.WitnessDir(t), "--listen": "127.0.0.1:0", "--peer": "127.0.0.1:0", "--http": "127.0.0.1:0",
 	} {
 		e2e.SetFlag(clone, flag, value)
 	}

@@ -79,7 +79,7 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 func TestDevLeavesVouchingToItsUser(t *testing.T) {
 	for _, nodes := range []string{"1", "2"} {
 		t.Run(nodes, func(t *testing.T) {
-			dir, old, witnesses, port := t.TempDir(), t.TempDir(), t.TempDir(), freePorts(t, 2)
+			dir, old, witnesses, port := t.TempDir(), t.TempDir(), e2e.WitnessDir(t), freePorts(t, 2)
 			run := func(dir, boot string) *lab.Process {
 				t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(witnesses, boot))
 				return startDev(t, dir, "--port", port, "--nodes", nodes, "--groups", "2")
@@ -152,7 +152,7 @@ func followAdvice(t *testing.T, dev *lab.Process) {
 func TestDevResumesAnInterruptedFounding(t *testing.T) {
 	for _, c := range []struct{ nodes, file string }{{"1", "dev.json"}, {"1", "n1/store"}, {"3", "n1/store"}} {
 		dir := t.TempDir()
-		t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(dir, "witness"))
+		t.Setenv("TAPPET_WITNESS_DIR", e2e.WitnessDir(t))
 		dev := startDev(t, dir, "--port", freePorts(t, 3), "--nodes", c.nodes, "--groups", "2")
 		e2e.NoError(t, dev.Await(t.Context(), func(context.Context) error {
 			_, err := os.Stat(filepath.Join(dir, c.file))
@@ -170,9 +170,9 @@ func TestDevResumesAnInterruptedFounding(t *testing.T) {
 
 // Two nodes have joined dev's only one, whose directory then goes back across a reboot. It must catch up from them (B101).
 func TestDevDoesNotVouchForAnOldFounderAmongItsCluster(t *testing.T) {
-	dir, backup, port := t.TempDir(), t.TempDir(), quietPort()
+	dir, witnesses, backup, port := t.TempDir(), e2e.WitnessDir(t), t.TempDir(), quietPort()
 	run := func(boot string) *lab.Process {
-		t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(dir, boot))
+		t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(witnesses, boot))
 		dev := startDev(t, dir, "--port", port, "--nodes", "1", "--groups", "1")
 		e2e.AwaitLog(t, dev, "Every group serves")
 		return dev
