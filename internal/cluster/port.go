@@ -10,15 +10,14 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/net/lobby"
-	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
 // Every connection to the peer port opens with a hello and its answer. So one
 // port, and one TLS configuration, serve all that nodes say to each other, and
 // nothing gets past it from another cluster or meant for another node.
 const (
-	protocol       = 4
 	helloTimeout   = 5 * time.Second
 	helloBytesMax  = 16 << 10
 	answerBytesMax = 16 << 20
@@ -33,8 +32,7 @@ const (
 )
 
 type hello struct {
-	Protocol  int               `json:"protocol"`
-	Streams   int               `json:"streams,omitempty"` // the version of what follows forRaft
+	Levels    format.Range      `json:"levels"` // that the caller's build speaks
 	Purpose   purpose           `json:"purpose"`
 	Cluster   string            `json:"cluster,omitempty"` // none from a node that asks to join
 	Tip       tip               `json:"tip,omitzero"`
@@ -54,7 +52,7 @@ type hello struct {
 type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
-	Streams int              `json:"streams,omitempty"` // as in a hello
+	Levels  format.Range     `json:"levels"`            // as in a hello
 	Node    placement.NodeID `json:"node,omitempty"`
 	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
 	Map     []byte           `json:"map,omitempty"`  // after a change
@@ -68,7 +66,7 @@ type answer struct {
 var (
 	errNoCluster  = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
 	errStarting   = errors.New("the node is still reading its disk")
-	errOtherBuild = errors.New("the cluster runs a build with another peer protocol; run one version of Tappet on all nodes")
+	errOtherBuild = errors.New("the two builds cannot serve in one cluster; run one version of Tappet on all nodes")
 )
 
 // Serve answers the peer port until ctx ends.
@@ -98,7 +96,7 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		if err != nil {
 			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
 		}
-		a.Streams = peer.Version
+		a.Levels = format.Spoken
 		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
 			a.Tip = tipOf(v.Map)
 		}
@@ -119,12 +117,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 
 // screen turns away whoever has no business with this cluster.
 func (m *Member) screen(h *hello) error {
-	if h.Protocol != protocol {
-		m.otherBuilds.Do(func() {
-			m.config.Log.Warn("turned away a node that speaks another peer protocol; run one version of Tappet on all nodes",
-				"from", h.FromAddr, "its", h.Protocol, "ours", protocol)
-		})
-		return fmt.Errorf("the node speaks peer protocol %d, not %d", protocol, h.Protocol)
+	if err := m.screenBuild(h); err != nil {
+		return err
 	}
 	if !closed(m.admitted) {
 		m.called(h)
@@ -142,6 +136,22 @@ func (m *Member) screen(h *hello) error {
 		return m.screenBranch(h)
 	}
 	return nil
+}
+
+// screenBuild turns away a node that does not speak the cluster's format level.
+func (m *Member) screenBuild(h *hello) error {
+	needed := format.Spoken
+	if v := m.View(); v != nil {
+		needed = format.Range{Oldest: v.Map.Level, Newest: v.Map.Level}
+	}
+	if _, ok := needed.Shared(h.Levels); ok {
+		return nil
+	}
+	m.otherBuilds.Do(func() {
+		m.config.Log.Warn("turned away a node that speaks another peer protocol; run one version of Tappet on all nodes",
+			"from", h.FromAddr, "its", h.Levels, "ours", needed)
+	})
+	return fmt.Errorf("%w: the node needs %v, and its caller speaks %v", errOtherBuild, needed, h.Levels)
 }
 
 // screenBranch turns away a node of another branch of the cluster; see tip.go.
@@ -164,8 +174,6 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
-	case h.Streams != peer.Version && (h.Change.Join != nil || h.Keep != 0):
-		return answer{}, errOtherBuild
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
@@ -183,7 +191,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 
 // dial connects to a peer port and says hello. The caller closes the connection.
 func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answer, error) {
-	h.Protocol, h.Streams, h.FromAddr = protocol, peer.Version, m.config.Addrs.Peer
+	h.Levels, h.FromAddr = format.Spoken, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
 		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
 		h.FromNonce = v.Map.Node(v.Self).Nonce

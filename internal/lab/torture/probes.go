@@ -26,7 +26,7 @@ const (
 
 // findGroups returns a tag for each group.
 func findGroups(count int) []*probedGroup {
-	layout := placement.Map{Groups: make([]placement.Group, count+1)}
+	layout := placement.EvenSlots(count)
 	groups := make([]*probedGroup, count)
 	for i := 0; count > 0; i++ {
 		tag := "probe" + strconv.Itoa(i)

@@ -28,9 +28,10 @@ const restoredGroups, restoredSeats = 8, 400
 func seatName(i int) string { return "seat:" + strconv.Itoa(i) }
 
 func groupOf(key string) placement.GroupID {
-	layout := placement.Map{Groups: make([]placement.Group, 1+restoredGroups)}
-	return layout.GroupOf(placement.Slot([]byte(key)))
+	return restoredSlots.GroupOf(placement.Slot([]byte(key)))
 }
+
+var restoredSlots = placement.EvenSlots(restoredGroups)
 
 func seatIn(group placement.GroupID) string {
 	for i := 0; ; i++ {
