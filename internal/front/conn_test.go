@@ -99,7 +99,7 @@ func TestMalformedInputEndsTheConnectionAfterWhatItIsOwed(t *testing.T) {
 func TestClientThatDoesNotReadIsToldSo(t *testing.T) {
 	r := newRig(t, Config{tick: 5 * shortTick})
 	u := r.dial()
-	const sent = 20_000
+	const sent = 20_000 + aheadBytesMax/4000
 	u.send(encode("SET", "k", bigValue[:4000]))
 	u.send(strings.Repeat(encode("SET", "k", bigValue[:4000], "GET"), sent)) // blocks until the server gives up
 	u.expect("OK")
