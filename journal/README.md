@@ -23,6 +23,9 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [booking.md](booking.md) | selling a seat once, though requests come late |
 | [expiry.md](expiry.md) | when a hold ends |
 | [founding.md](founding.md) | founding a cluster exactly once |
+| [scans.md](scans.md) | a SCAN that fails rather than miss keys, and scans that go by slot |
+| [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
+| [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
 | [identity.md](identity.md) | two machines under one name are two nodes |
 
 | Being fast | |
