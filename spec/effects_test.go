@@ -4,10 +4,13 @@ import "testing"
 
 var effects = model{"effects"}
 
-const pipelined = "Pipelined=true Tokens=0 "
+const (
+	pipelined = "Pipelined=true Tokens=0 "
+	forwarded = "Forwarded=true Marked=true Tokens=2 Expiry=false "
+)
 
 func TestEffects(t *testing.T) {
-	for _, size := range []string{"TermMax=2", "Marked=true TermMax=2", pipelined + "TermMax=3"} {
+	for _, size := range []string{"TermMax=2", "Marked=true TermMax=2", pipelined + "TermMax=3", forwarded + "TermMax=1"} {
 		t.Run(size, func(t *testing.T) { effects.passes(t, size) })
 	}
 }
@@ -23,6 +26,7 @@ func TestLargeEffects(t *testing.T) {
 		"Tokens=0 OpMax=3 Expiry=false",
 		"OpMax=3 TermMax=1 Expiry=false",
 		pipelined + "OpMax=3 TermMax=1",
+		forwarded + "TermMax=2",
 	} {
 		t.Run(size, func(t *testing.T) { effects.passes(t, size) })
 	}
@@ -52,6 +56,9 @@ func TestEffectsNeedEachRule(t *testing.T) {
 		{"ReadFollowsRefusal", pipelined + "OpMax=3 TermMax=1 Expiry=false", fresh},
 		{"BarsWhatFollows", pipelined + "Expiry=false", inOrder},
 		{"ReadStaysWithWrite", pipelined + "Expiry=false", inOrder},
+		{"OneAtATime", forwarded + "TermMax=1", "what it followed|in the order asked"},
+		{"DoubtSticks", forwarded + "TermMax=1", "what was refused never takes effect"},
+		{"GivesUpTogether", forwarded + "TermMax=1", "in the order asked"},
 	} {
 		t.Run(c.rule, func(t *testing.T) { effects.fails(t, c.size+" "+c.rule+"=false", c.property) })
 	}
