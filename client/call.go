@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // A Call is a command in progress. It belongs to the client from Go until
@@ -30,6 +31,9 @@ type Call struct {
 	Finished func(*Call)
 
 	Result
+
+	// Batch is for Tappet's own forwarder. If it is set, it is sent in place of the Command, and takes the reply.
+	Batch *resp.Batch
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
@@ -72,12 +76,12 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 }
 
 // admit encodes the call, and gives it one of the PendingMax places. A call that is refused never holds one.
-func (c *Client) admit(call *Call) (err error) {
-	if call.slot, err = call.check(); err != nil {
+func (c *Client) admit(call *Call) error {
+	if err := call.prepare(); err != nil {
 		return err
 	}
-	if call.encode(&call.request); !call.request.fits(0, 0) {
-		return errTooLarge
+	if !call.request.fits(0, 0) {
+		return ErrTooLarge
 	}
 	for n := c.admitted.Load(); n < int64(c.options.PendingMax); n = c.admitted.Load() {
 		if c.admitted.CompareAndSwap(n, n+1) {
@@ -85,6 +89,27 @@ func (c *Client) admit(call *Call) (err error) {
 		}
 	}
 	return ErrOverloaded
+}
+
+// prepare finds the call's slot, and encodes it.
+func (call *Call) prepare() (err error) {
+	if call.Batch != nil {
+		call.slot = call.Batch.Slot
+		encodeBatch(call.Batch, &call.request)
+		return nil
+	}
+	call.slot, err = call.check()
+	if err == nil {
+		call.encode(&call.request)
+	}
+	return err
+}
+
+func (call *Call) writes() bool {
+	if call.Batch != nil {
+		return call.Batch.Writes
+	}
+	return call.Command.writes()
 }
 
 func (call *Call) refuse(cause error) {
@@ -191,7 +216,7 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 			call.recorded = recorder.Begin(call.question())
 		}
 	}
-	if call.writes() && !call.maybe {
+	if call.writes() && !call.maybe && !call.hasOwnToken() {
 		call.request.setToken(ticket.nextToken(now))
 		if ticket.marks(&call.request) {
 			return call.request.appendFirstTo(batch, ticket.text)
@@ -209,7 +234,9 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		return
 	}
 	if r.kind != '-' {
-		if err := call.read(&call.Command, r); err != nil {
+		if call.Batch != nil {
+			r.appendTo(&call.Batch.Reply)
+		} else if err := call.read(&call.Command, r); err != nil {
 			call.maybe = true
 			c.fail(call, err)
 			return
@@ -219,7 +246,10 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.end(call)
 		return
 	}
-	cause := errors.New(r.text)
+	cause := resp.ServerError(r.text)
+	if c.tokenRefused(call, cause) {
+		return
+	}
 	switch code, detail, _ := strings.Cut(r.text, " "); code {
 	case "MOVED":
 		c.routes.moved(from, call.slot, detail)

@@ -61,6 +61,11 @@ type Options struct {
 	// not wait for it.
 	AttemptTimeout time.Duration
 
+	// ClusterTime dates tokens by the nodes' clocks, so that writes work however wrong this machine's is. It costs four
+	// questions a second on each busy connection. It is off because a client's own clock is what shows that all the
+	// nodes' are wrong together. Turn it on where this machine's time cannot be trusted. See journal/plain-address.md.
+	ClusterTime bool
+
 	// PendingMax bounds the calls in progress; more are not done. The default is 1,048,576.
 	PendingMax int
 

@@ -27,8 +27,8 @@ const (
 )
 
 var (
-	// errDenied marks a failure to log in that trying again will not mend.
-	errDenied = errors.New("access denied")
+	// ErrDenied marks a failure to log in that trying again will not mend.
+	ErrDenied = errors.New("access denied")
 	// errNotNamed marks the refusal of a node whose cluster the client has not named.
 	errNotNamed  = errors.New("turned away")
 	errAmbiguous = errors.New("they belong to different clusters; give the URL of the one that is meant")
@@ -75,7 +75,7 @@ func (g *greetings) addFailure(err error) {
 	if g.denied == 0 {
 		g.failure = err
 	}
-	if errors.Is(err, errDenied) {
+	if errors.Is(err, ErrDenied) {
 		g.denied++
 	} else if errors.Is(err, errNotNamed) {
 		g.notNamed++

@@ -132,7 +132,7 @@ func TestDialDoesNotTakeAStrangerForItsPassword(t *testing.T) {
 		if err == nil {
 			c.Close()
 		}
-		if !errors.Is(err, errDenied) {
+		if !errors.Is(err, ErrDenied) {
 			t.Errorf("with %d seeds that refuse and one that does not, Dial returned %v", seeds, err)
 		}
 	}

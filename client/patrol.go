@@ -180,7 +180,7 @@ func (l *link) waitingKey() (key string, ok bool) {
 	if l.unsent.len() > 0 {
 		call = l.unsent.all()[0]
 	}
-	if call == nil || call.raw != nil {
+	if call == nil || len(call.Keys) == 0 {
 		return "", false
 	}
 	return call.Keys[0], true

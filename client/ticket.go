@@ -2,15 +2,40 @@ package client
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // A ticket lets one connection mark attempts as their tokens' first. Each must have a later token than the last.
 type ticket struct {
 	text string
 	last int64 // the time of the last token, in ticks
+
+	// With Options.ClusterTime, tokens go by the node's last word and the monotonic time since.
+	told    atomic.Pointer[toldTime]
+	askedAt time.Time
+}
+
+type toldTime struct{ was, at time.Time }
+
+// askTimeEvery lets a write that was refused for its token's time succeed well before a forwarder's deadline.
+const askTimeEvery = 250 * time.Millisecond
+
+func (t *ticket) learnTime(g resp.Greeting, err error) {
+	if err == nil {
+		t.told.Store(&toldTime{time.UnixMilli(g.UnixMilli), time.Now()})
+	}
+}
+
+func (t *ticket) time(now time.Time) time.Time {
+	if told := t.told.Load(); told != nil {
+		return told.was.Add(now.Sub(told.at))
+	}
+	return now
 }
 
 // marks is false only for a request that is within some bytes or words of the most that a node reads.
@@ -29,11 +54,11 @@ func ticksOf(now time.Time) int64 {
 // nextToken returns a UUIDv7. Those of uuid.NewV7 rise for as long as the process lives, and so would never
 // follow a clock that is set back.
 func (t *ticket) nextToken(now time.Time) uuid.UUID {
-	t.last = max(t.last+1, ticksOf(now))
+	t.last = max(t.last+1, ticksOf(t.time(now)))
 	id := uuid.New()
 	binary.BigEndian.PutUint64(id[:], uint64(t.last/ticksPerMilli<<16|0x7000|t.last%ticksPerMilli))
 	return id
 }
 
 // isAhead reports whether the clock has been set back by over a second. Only a new connection's tokens can follow it.
-func (t *ticket) isAhead(now time.Time) bool { return t.last > ticksOf(now.Add(time.Second)) }
+func (t *ticket) isAhead(now time.Time) bool { return t.last > ticksOf(t.time(now).Add(time.Second)) }

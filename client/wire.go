@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A request is one command in RESP, built without allocating once it has grown.
@@ -27,6 +28,11 @@ func (r *request) word(words ...string) {
 		r.words++
 		r.body = resp.AppendBulk(r.body, w)
 	}
+}
+
+func (r *request) bytes(word []byte) {
+	r.words++
+	r.body = resp.AppendBulk(r.body, word)
 }
 
 func (r *request) number(n int64) {
@@ -48,7 +54,8 @@ func (r *request) setToken(id uuid.UUID) {
 	}
 }
 
-var errTooLarge = errors.New("a command may have at most 4096 words and 8 MiB: send fewer keys at a time")
+// ErrTooLarge is the cause of a call that no node would read.
+var ErrTooLarge = errors.New("a command may have at most 4096 words and 8 MiB: send fewer keys at a time")
 
 // fits reports whether a node would read the request with so many more words and bytes.
 func (r *request) fits(words, bytes int) bool {
@@ -64,9 +71,9 @@ func (r *request) appendFirstTo(b []byte, ticket string) []byte {
 
 func (r *request) appendTo(b []byte) []byte { return append(resp.AppendArray(b, r.words), r.body...) }
 
-// A reply is one RESP2 value.
+// A reply is one value of RESP2, or of the version in which batches are answered.
 type reply struct {
-	kind   byte // + - : $ *
+	kind   byte // its first on the wire
 	null   bool
 	number int64
 	text   string
@@ -87,13 +94,21 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 	if len(line) < 3 || depth > replyDepthMax {
 		return notRESP(line)
 	}
+	clear(r.items) // or their strings would stay alive
 	*r = reply{kind: line[0], items: r.items[:0]}
 	rest := line[1 : len(line)-2]
 	switch r.kind {
-	case '+':
+	case '+', '-', ',', '(':
+		r.text = "OK" // The commonest needs no memory.
+		if string(rest) != r.text {
+			r.text = string(rest)
+		}
 		return nil
-	case '-':
-		r.text = string(rest)
+	case '_':
+		r.null = true
+		return nil
+	case '#':
+		r.number = int64(wire.Bit(string(rest) == "t"))
 		return nil
 	}
 	if r.number, err = strconv.ParseInt(string(rest), 10, 64); err != nil {
@@ -101,14 +116,18 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 	}
 	switch {
 	case r.kind == ':':
-	case r.kind != '$' && r.kind != '*' || r.number > replyLengthMax:
+	case strings.IndexByte("$!=*~%", r.kind) < 0 || r.number > replyLengthMax:
 		return notRESP(line)
 	case r.number < 0:
 		r.null = true
-	case r.kind == '$':
+	case r.kind == '$' || r.kind == '!' || r.kind == '=':
 		r.text, err = readString(from, int(r.number))
 	default:
-		for i := 0; i < int(r.number) && err == nil; i++ {
+		count := int(r.number)
+		if r.kind == '%' {
+			count *= 2
+		}
+		for i := 0; i < count && err == nil; i++ {
 			r.items = append(r.items, reply{})
 			err = r.items[i].read(from, depth+1)
 		}
@@ -134,7 +153,7 @@ func (r *reply) tellsOfAnElection() bool {
 func (r *reply) refusal() error {
 	switch code, _, _ := strings.Cut(r.text, " "); code {
 	case "NOAUTH", "NOPERM", "WRONGPASS":
-		return fmt.Errorf("%w: %s", errDenied, r.text)
+		return fmt.Errorf("%w: %s", ErrDenied, r.text)
 	case "READONLY":
 		return fmt.Errorf("%w: %s", errNotNamed, r.text)
 	}

@@ -57,7 +57,7 @@ and command line. Kill any node and start it again by hand: dev says that it end
 				}
 			}, func(c *lab.Cluster) {
 				for _, n := range c.Nodes {
-					fmt.Printf("  %-4s %s   status page http://%s   pid %d\n", n.Name, n.Addr, n.HTTP, n.PID())
+					fmt.Printf("  %-4s %s   plain %s   status page http://%s   pid %d\n", n.Name, n.Addr, n.Plain, n.HTTP, n.PID())
 				}
 				_, port, _ := net.SplitHostPort(c.Nodes[0].Addr)
 				fmt.Printf("Every group serves. Hold a seat for ten minutes:\n\n"+

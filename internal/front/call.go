@@ -26,6 +26,8 @@ type call struct {
 	alone   bool   // the connection runs nothing else meanwhile
 	text    []byte // the whole reply, if the call has no batch for the store
 
+	credentials *Credentials // as they were when the command came
+
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 	sent     int  // bytes of commands that came while it was the oldest, itself included
@@ -49,7 +51,7 @@ var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (c *conn) newCall() *call {
 	k := callPool.Get().(*call)
-	k.conn, k.version, k.arrived = c, c.version, c.inAt
+	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
 	return k
 }
 
@@ -144,7 +146,9 @@ func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
 	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
 	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()
-	if resent && k.opens && (k.passable || mayBeCut) {
+	if alone := k.opens && k.next == nil && !mayBeCut; resent && !alone && k.conn.server.isPlain() {
+		why = "NOTDONE" + why[len(code):] // No bar holds back the rest of its pipeline, so no client may resend it by itself.
+	} else if resent && k.opens && (k.passable || mayBeCut) {
 		if why == errThinLinks { // the guarantees promise this text, so only the space moves
 			code += ":" + why[len(code):]
 		}
@@ -175,7 +179,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return r.Reply.Err.String()
 	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""
-	case r.Group == placement.Meta: // No client's request is for that group, so this one came before there was a map.
+	case r.Group == placement.Meta && r.Outcome != group.Done: // No client's request is for that group, so this one came before there was a map.
 		return errNoCluster
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()

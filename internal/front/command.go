@@ -99,6 +99,9 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		c.unsupported(args[0])
 		return true
 	}
+	if c.waitsForLogin(cmd, args) {
+		return false
+	}
 	p := &c.loop.parsed
 	defer p.Clear()
 	parseErr := p.Parse(cmd.Row, args)
@@ -150,6 +153,9 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 		return c.exec(p)
 	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
 		return c.queue(p)
+	case p.Row.Name == command.Forwarded:
+		return c.runBatch(p)
+	case c.server.isPlain() && c.runPlain(cmd):
 	case cmd.local != nil:
 		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
 	case cmd.slow != nil:
@@ -192,16 +198,19 @@ func (c *conn) submit(k *call, keys int) {
 		k.Slot = slotLedHere(member.view())
 	}
 	k.Session, k.Denied, k.Caller, k.Reply.Budget = c.session, deniedTo(c.role), k, k
-	c.pipeline.Add(&k.Request)
+	if !l.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.
+		c.pipeline.Add(&k.Request)
+	}
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
 	c.push(k)
-	if member == nil {
+	if member != nil {
+		k.Group = member.view().Map.GroupOf(k.Slot)
+	} else if !c.clusterChecked {
 		k.Answer(group.Unavailable, 0)
 		return
 	}
-	k.Group = member.view().Map.GroupOf(k.Slot)
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	l.batch = append(l.batch, &k.Request)
 }

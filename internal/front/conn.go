@@ -78,6 +78,10 @@ type conn struct {
 	role    security.Role
 	multi   *transaction // It is nil outside MULTI.
 
+	credentials     *Credentials // Only a plain address keeps them.
+	askedAboutLogin bool         // The cluster was asked about the login in the next command.
+	loginUnchecked  error        // It is why that had no answer.
+
 	cluster        string // the id that its password names, if any
 	clusterChecked bool   // the node's cluster has been found to be one that may serve it
 }

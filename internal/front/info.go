@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // info gives the fields of Redis's INFO that clients and meters look for.
@@ -18,8 +20,8 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 	var usage unix.Rusage
 	unix.Getrusage(unix.RUSAGE_SELF, &usage)
 	sections := []struct{ name, fields string }{
-		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:cluster process_id:%d uptime_in_seconds:%.0f",
-			redisVersion, os.Getpid(), time.Since(s.started).Seconds())},
+		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:%s process_id:%d uptime_in_seconds:%.0f",
+			redisVersion, s.mode(), os.Getpid(), time.Since(s.started).Seconds())},
 		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", stats.Connections, s.config.ConnectionsMax)},
 		{"Memory", fmt.Sprintf("used_memory_rss:%d", residentBytes())},
 		{"Persistence", "loading:0"},
@@ -27,7 +29,7 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 			s.sessions.Load(), stats.Commands, stats.Dropped, stats.LoginsFailed)},
 		{"Replication", "role:master connected_slaves:0"},
 		{"CPU", fmt.Sprintf("used_cpu_sys:%f used_cpu_user:%f", float64(usage.Stime.Nano())/1e9, float64(usage.Utime.Nano())/1e9)},
-		{"Cluster", "cluster_enabled:1"},
+		{"Cluster", fmt.Sprintf("cluster_enabled:%d", wire.Bit(!s.isPlain()))},
 		{"Keyspace", s.keyspace()},
 	}
 	asked := func(name string) bool {

@@ -35,12 +35,13 @@ type loop struct {
 	inbox inbox
 
 	share
-	clients map[origin]*share
-	conns   map[*conn]bool
-	blocked []*line // of those that are shut out of the large window; the longest unserved first
-	lines   map[lineKey]*line
-	lanes   map[placement.GroupID]lane
-	owed    time.Duration // all that has been charged for bytes
+	clients     map[origin]*share
+	clientsSeen int
+	conns       map[*conn]bool
+	blocked     []*line // of those that are shut out of the large window; the longest unserved first
+	lines       map[lineKey]*line
+	lanes       map[placement.GroupID]lane
+	owed        time.Duration // all that has been charged for bytes
 
 	batch           []*group.Request
 	written         int // connections, in this part of a turn
@@ -54,9 +55,10 @@ type loop struct {
 	reads, writes Waits         // of this turn
 
 	// Scratch space, which spares every connection its own.
-	in, out []byte
-	args    [][]byte
-	parsed  command.Parsed
+	in, out  []byte
+	args     [][]byte
+	parsed   command.Parsed
+	unpacked command.Parsed // for the commands inside a BATCH
 }
 
 // An inbox is what other goroutines leave for a loop.

@@ -61,6 +61,9 @@ func (c *conn) nameCluster(id string) bool {
 
 // clusterID is empty until the node serves a cluster.
 func (s *Server) clusterID() string {
+	if s.isPlain() {
+		return s.config.Plain.Cluster()
+	}
 	if member := s.member.Load(); member != nil {
 		return member.view().Map.Cluster
 	}

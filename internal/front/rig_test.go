@@ -65,7 +65,7 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	config.Poller, err = poll.New(0)
 	must(t, err)
 	r.Server = New(config)
-	endLoop := r.runWith(r.turn)
+	endLoop := r.RunWith(r.turn)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r.addr, r.port = listener.Addr().String(), listener.(*net.TCPListener)

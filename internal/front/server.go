@@ -41,7 +41,15 @@ type Config struct {
 	ConnectionsMax int
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
-	Log  *slog.Logger
+	// AgreedTime returns the time by most of the node's peers. The default is this machine's.
+	AgreedTime func() time.Time
+	// PlainAddr is where clients reach the node's plain address, if it has one.
+	PlainAddr string
+	// Plain is set if this server is itself a plain address.
+	Plain *Plain
+	// Beside is another server of the process, if there is one. ConnectionsMax then bounds the two together.
+	Beside *Server
+	Log    *slog.Logger
 
 	tick time.Duration // tests shorten it
 }
@@ -65,7 +73,7 @@ type Server struct {
 
 	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
-	connections census
+	connections *census
 	matching    sync.Mutex // a pattern can take long, so all of them together get one core
 
 	waitsMu       sync.Mutex
@@ -90,10 +98,16 @@ func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.tick = cmp.Or(config.tick, time.Second)
 	config.ConnectionsMax = connectionsMax(config.ConnectionsMax)
+	if config.AgreedTime == nil {
+		config.AgreedTime = time.Now
+	}
 	if config.Lobby == nil {
 		config.Lobby = lobby.New(config.Log)
 	}
-	s := &Server{config: config, started: time.Now(), connections: census{of: map[origin]int{}}}
+	s := &Server{config: config, started: time.Now(), connections: &census{of: map[origin]int{}}}
+	if config.Beside != nil {
+		s.connections = config.Beside.connections
+	}
 	s.loop = newLoop(s)
 	return s
 }
@@ -140,14 +154,15 @@ func (s *Server) Pending() bool { return len(s.loop.batch) > 0 || len(s.loop.rea
 
 // RunAlone is the loop of a process that has no store yet, or no longer. It lasts until end is called.
 func (s *Server) RunAlone() (end func()) {
-	return s.runWith(func(requests []*group.Request) {
+	return s.RunWith(func(requests []*group.Request) {
 		for _, req := range requests {
 			req.Answer(group.Busy, 0)
 		}
 	})
 }
 
-func (s *Server) runWith(store func([]*group.Request)) (end func()) {
+// RunWith runs a loop that gives store the requests of each turn, which it must answer there. It lasts until end is called.
+func (s *Server) RunWith(store func([]*group.Request)) (end func()) {
 	var ended atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {

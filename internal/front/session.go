@@ -50,7 +50,7 @@ func hello(c *conn, args [][]byte, b []byte) []byte {
 	}
 	c.version = version
 	return appendFields(b, version, "server", "redis", "version", redisVersion, "proto", int(version), "id", int(c.session),
-		"mode", "cluster", "role", "master", "modules", encoded(resp.AppendArray(nil, 0)))
+		"mode", c.server.mode(), "role", "master", "modules", encoded(resp.AppendArray(nil, 0)))
 }
 
 func auth(c *conn, args [][]byte, b []byte) []byte {
@@ -81,11 +81,17 @@ func (c *conn) logIn(name, password []byte) error {
 	case name == nil:
 		return errNoPassword
 	}
+	if role == security.Nobody && c.loginUnchecked != nil {
+		return resp.ServerError("CLUSTERDOWN no node could be asked about this login; try again")
+	}
 	if role == security.Nobody {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	c.login, c.role = login, role
+	if server.isPlain() {
+		c.credentials = &Credentials{string(name), secret}
+	}
 	return nil
 }
 
@@ -113,11 +119,13 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 	case sub == "ticket":
 		c.ticket = cmp.Or(c.ticket, rand.Text())
 		return resp.AppendBulk(b, c.ticket)
+	case sub == "greeting":
+		return c.appendGreeting(b)
 	case sub == "tracking":
 		return resp.AppendError(b, "ERR CLIENT TRACKING is not supported, because a cached read is a stale read; "+
 			"turn client-side caching off (in rueidis, DisableCache)")
 	}
-	return appendUnknownSubcommand(b, args, "GETNAME, ID, SETINFO, SETNAME and TICKET")
+	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, SETINFO, SETNAME and TICKET")
 }
 
 // admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.

@@ -30,6 +30,7 @@ type origin struct {
 type share struct {
 	parent *share
 	conn   *conn // if it is a connection's
+	number int   // if it is a client's
 	held   [pools]int
 	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
 	keyBytes int
@@ -46,7 +47,8 @@ type share struct {
 // open gives a new connection its account.
 func (l *loop) open(c *conn) {
 	if l.clients[c.origin] == nil {
-		l.clients[c.origin] = new(share)
+		l.clientsSeen++
+		l.clients[c.origin] = &share{number: l.clientsSeen}
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)

@@ -22,7 +22,7 @@ import (
 
 const (
 	// With a chosen client port, a node's other ports are these far above it, if they are free.
-	httpPortOffset, peerPortOffset = 1000, 2000
+	httpPortOffset, peerPortOffset, plainPortOffset = 1000, 2000, 3000
 	// seedsMax is the number of nodes whose addresses every node is started with.
 	seedsMax = 5
 )
@@ -40,6 +40,7 @@ type Config struct {
 	// MemoryBytes, if set, gives each of so many nodes its limit. Otherwise each takes the machine for its own.
 	MemoryBytes func(nodes int) int64
 	Secure      bool // make credentials in Dir, and use TLS and passwords throughout
+	Plain       bool // give each node a plain address
 	// MustBeNamed founds it as an operator would. Otherwise it is a dev cluster, which also serves clients that name none.
 	MustBeNamed bool
 
@@ -56,6 +57,7 @@ type Config struct {
 type Node struct {
 	Process
 	Addr, Peer, HTTP string // host:port for clients, for other nodes and for monitoring
+	Plain            string // its plain address
 	WitnessDir       string // empty under Dev
 }
 
@@ -225,14 +227,14 @@ func (c *Cluster) plan() (n *Node, err error) {
 			return nil, err
 		}
 	}
-	var httpPort, peerPort int
+	var httpPort, peerPort, plainPort int
 	if c.config.Port == 0 {
 		if n.Addr, err = FreeAddr(0); err != nil {
 			return nil, err
 		}
 	} else {
 		port := c.config.Port + len(c.Nodes)
-		n.Addr, httpPort, peerPort = loopback(port), port+httpPortOffset, port+peerPortOffset
+		n.Addr, httpPort, peerPort, plainPort = loopback(port), port+httpPortOffset, port+peerPortOffset, port+plainPortOffset
 		if err := free(n.Addr); err != nil {
 			return nil, fmt.Errorf("%s needs port %d; end what uses it, or choose another first port: %w", name, port, err)
 		}
@@ -242,6 +244,11 @@ func (c *Cluster) plan() (n *Node, err error) {
 	}
 	if n.Peer, err = FreeAddr(peerPort); err != nil {
 		return nil, err
+	}
+	if c.config.Plain {
+		if n.Plain, err = FreeAddr(plainPort); err != nil {
+			return nil, err
+		}
 	}
 	c.Nodes = append(c.Nodes, n)
 	return n, nil
@@ -254,6 +261,9 @@ func (c *Cluster) launch(n *Node, others []*Node) error {
 	}
 	n.Argv = []string{c.config.Binary, "serve", "--name", n.Name, "--dir", n.Dir,
 		"--listen", n.Addr, "--peer", n.Peer, "--http", n.HTTP, "--join", strings.Join(seeds, ",")}
+	if n.Plain != "" {
+		n.Argv = append(n.Argv, "--plain", n.Plain)
+	}
 	if n.WitnessDir != "" {
 		n.Argv = append(n.Argv, "--witness-dir", n.WitnessDir)
 	}

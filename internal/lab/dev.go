@@ -30,11 +30,12 @@ const (
 
 // A NodeRecord is all that a stranger needs to stop a node and start it again.
 type NodeRecord struct {
-	Addr string   `json:"addr"`
-	HTTP string   `json:"http"`
-	PID  int      `json:"pid"`
-	Dir  string   `json:"dir"`
-	Argv []string `json:"argv"`
+	Addr  string   `json:"addr"`
+	Plain string   `json:"plain"`
+	HTTP  string   `json:"http"`
+	PID   int      `json:"pid"`
+	Dir   string   `json:"dir"`
+	Argv  []string `json:"argv"`
 }
 
 type shape struct {
@@ -70,7 +71,7 @@ func Dev(ctx context.Context, config Config, waiting func(*Node, error), serving
 		return err
 	}
 
-	config.lasting, config.waiting = true, waiting
+	config.Plain, config.lasting, config.waiting = true, true, waiting
 	c, err := Start(ctx, config)
 	if err != nil {
 		return err
@@ -78,7 +79,7 @@ func Dev(ctx context.Context, config Config, waiting func(*Node, error), serving
 	defer c.Close()
 	records := make([]NodeRecord, len(c.Nodes))
 	for i, n := range c.Nodes {
-		records[i] = NodeRecord{Addr: n.Addr, HTTP: n.HTTP, PID: n.PID(), Dir: n.Dir, Argv: n.Argv}
+		records[i] = NodeRecord{Addr: n.Addr, Plain: n.Plain, HTTP: n.HTTP, PID: n.PID(), Dir: n.Dir, Argv: n.Argv}
 	}
 	if err := writeJSON(filepath.Join(c.Dir, NodesFile), records); err != nil {
 		return err

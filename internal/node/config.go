@@ -29,6 +29,8 @@ type Config struct {
 	// else, if that is all of them, this machine's name.
 	Advertise     placement.Addrs
 	AdvertiseHost string
+	// Plain, if set, is where the node also listens as one standalone Redis. AdvertisePlain is as Advertise.
+	Plain, AdvertisePlain string
 
 	// Credentials turn on TLS and AUTH. Without them a node listens only on
 	// loopback, unless it is told that it may be Insecure.
@@ -71,14 +73,21 @@ func (w *world) misbehave(ctx context.Context, c *Config) error {
 type ports struct {
 	client, peer, http net.Listener
 	advertised         placement.Addrs
+
+	plain           net.Listener // nil unless it was asked for
+	advertisedPlain string
 }
 
 func (c *Config) listen() (*ports, error) {
 	p := new(ports)
-	var errs [3]error
+	var errs [4]error
 	p.client, p.advertised.Client, errs[0] = c.open("--listen", c.Listen.Client, c.Advertise.Client)
 	p.peer, p.advertised.Peer, errs[1] = c.open("--peer", c.Listen.Peer, c.Advertise.Peer)
 	p.http, p.advertised.HTTP, errs[2] = c.open("--http", c.Listen.HTTP, c.Advertise.HTTP)
+	if c.Plain != "" {
+		clientHost, _, _ := net.SplitHostPort(p.advertised.Client)
+		p.plain, p.advertisedPlain, errs[3] = c.open("--plain", c.Plain, cmp.Or(c.AdvertisePlain, clientHost))
+	}
 	if err := errors.Join(errs[:]...); err != nil {
 		p.close()
 		return nil, err
@@ -112,7 +121,7 @@ func (c *Config) open(flag, addr, advertise string) (_ net.Listener, advertised 
 }
 
 func (p *ports) close() {
-	for _, l := range []net.Listener{p.client, p.peer, p.http} {
+	for _, l := range []net.Listener{p.client, p.peer, p.http, p.plain} {
 		if l != nil {
 			l.Close()
 		}

@@ -44,7 +44,7 @@ type Parsed struct {
 	First  bool
 	Ticket []byte // With First. It is for the connection to check.
 
-	spare [][]byte
+	spare, decoded [][]byte
 }
 
 // Parse fills in p from a command whose name is that of row. Even after an error, p.Row is the wrapped command if there
@@ -110,7 +110,9 @@ func (p *Parsed) unwrap() error {
 	return nil
 }
 
-func (r *Row) takesToken() bool { return r.Flags&Write != 0 && r.Run != nil || r.Name == "exec" }
+func (r *Row) takesToken() bool {
+	return r.Flags&Write != 0 && r.Run != nil || r.Name == "exec" || r.Name == Forwarded
+}
 
 func isOnce(arg []byte) bool { return len(arg) == len("once") && bytes.EqualFold(arg, []byte("once")) }
 
@@ -146,5 +148,7 @@ func (p *Parsed) Slot() (slot uint16, err error) {
 func (p *Parsed) Clear() {
 	clear(p.Keys)
 	clear(p.spare)
+	clear(p.decoded)
+	p.decoded = p.decoded[:0]
 	p.Args, p.Ticket, p.Keys, p.spare = nil, nil, p.Keys[:0], p.spare[:0]
 }

@@ -9,6 +9,7 @@
 package engine
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -390,6 +391,8 @@ type Status struct {
 	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
 	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
 	Disk     Space         `json:"disk"`
+	// AgreedWall is the Unix millisecond by most of the node's peers, or by itself if it knows none.
+	AgreedWall int64 `json:"-"`
 }
 
 // Status describes the engine. The result shares no memory with it.
@@ -402,7 +405,11 @@ func (e *Engine) Status() *Status {
 		g.NoRoomAt = e.noRoomAt(h.id)
 		g.Unreached = e.policy.Unreached() && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
+		if s.AgreedWall == 0 && h.id != placement.Meta {
+			s.AgreedWall = h.AgreedWall()
+		}
 	}
+	s.AgreedWall = cmp.Or(s.AgreedWall, e.now.Wall)
 	return s
 }
 

@@ -52,6 +52,15 @@ func (g *Group) credibleClocks() []int64 {
 	return clocks[out : len(clocks)-out]
 }
 
+// AgreedWall returns the middle one of the known clocks that may be right, or 0. A leader accepts a token of that time.
+func (g *Group) AgreedWall() int64 {
+	clocks := slices.DeleteFunc(g.credibleClocks(), func(clock int64) bool { return clock == 0 })
+	if len(clocks) == 0 {
+		return 0
+	}
+	return clocks[len(clocks)/2]
+}
+
 const (
 	refusingAfter = 2 * time.Second  // so one late retry is no alarm
 	refusingFor   = 10 * time.Second // after the last refusal, if no token comes to show otherwise

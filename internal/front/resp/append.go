@@ -39,7 +39,7 @@ func AppendError(b []byte, s string) []byte { return appendLine(b, '-', s) }
 
 // AppendNull appends an absent value.
 func (v Version) AppendNull(b []byte) []byte {
-	if v == V3 {
+	if v >= V3 {
 		return append(b, "_\r\n"...)
 	}
 	return append(b, "$-1\r\n"...)

@@ -4,7 +4,7 @@ import "github.com/harrowgate/tappet/internal/core/reply"
 
 // AppendItem appends one item of a typed reply.
 func (v Version) AppendItem(b []byte, it reply.Item) []byte {
-	if v != V3 {
+	if v < V3 {
 		it = it.InRESP2()
 	}
 	switch it.Kind {
@@ -15,6 +15,9 @@ func (v Version) AppendItem(b []byte, it reply.Item) []byte {
 	case reply.Status:
 		return appendLine(b, '+', it.Bytes)
 	case reply.Error:
+		if v == Exact {
+			return appendBlob(b, '!', it.Bytes)
+		}
 		return appendLine(b, '-', it.Bytes)
 	case reply.Array:
 		return appendNumber(b, '*', it.Int)
@@ -27,8 +30,7 @@ func (v Version) AppendItem(b []byte, it reply.Item) []byte {
 	case reply.BigNumber:
 		return appendLine(b, '(', it.Bytes)
 	case reply.Verbatim:
-		b = appendNumber(b, '=', int64(len(it.Bytes)))
-		return append(append(b, it.Bytes...), '\r', '\n')
+		return appendBlob(b, '=', it.Bytes)
 	case reply.Bool:
 		if it.Int == 0 {
 			return append(b, "#f\r\n"...)
@@ -40,4 +42,8 @@ func (v Version) AppendItem(b []byte, it reply.Item) []byte {
 		}
 	}
 	return v.AppendNull(b)
+}
+
+func appendBlob(b []byte, kind byte, data []byte) []byte {
+	return append(append(appendNumber(b, kind, int64(len(data))), data...), '\r', '\n')
 }

@@ -125,10 +125,7 @@ func load(files [][]byte) (*loaded, error) {
 		return nil, fmt.Errorf("%s: there are none", usersFile)
 	}
 
-	forClients := &tls.Config{
-		Certificates: []tls.Certificate{identity}, MinVersion: tls.VersionTLS12,
-		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, // a record is a system call
-	}
+	forClients := configForClients(identity)
 	toPeers := forClients.Clone()
 	toPeers.MinVersion, toPeers.RootCAs, toPeers.ServerName = tls.VersionTLS13, authority, peerName
 	toPeers.InsecureSkipVerify = true // TLS's own check goes by the wall clock; this one takes its place
@@ -194,7 +191,7 @@ func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
 // ClientPort is for clients, who go on to prove themselves with a password.
 func (n *Node) ClientPort() *Port {
-	return &Port{func() *tls.Config { return n.current.Load().forClients }, "-ERR this port requires TLS\r\n"}
+	return &Port{func() *tls.Config { return n.current.Load().forClients }, adviceForClients}
 }
 
 // HTTPPort is for browsers and monitors; see RequireUser.
@@ -210,6 +207,15 @@ func (n *Node) PeerPort() *Port {
 // ToPeer secures a connection to a peer port. The handshake comes with its first use.
 func (n *Node) ToPeer(conn net.Conn) net.Conn {
 	return Conn{Conn: tls.Client(conn, n.current.Load().toPeers)}
+}
+
+// ToClientPorts is for a node that connects to others as a client. It knows them as it knows its peers, whatever their host names.
+func (n *Node) ToClientPorts() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: peerName, DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify: true, // VerifyConnection takes the place of TLS's own check, and follows a change of authority.
+		VerifyConnection:   func(s tls.ConnectionState) error { return n.current.Load().toPeers.VerifyConnection(s) },
+	}
 }
 
 func parseAuthority(pem []byte) (*x509.CertPool, error) {

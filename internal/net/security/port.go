@@ -3,6 +3,7 @@ package security
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 )
@@ -11,6 +12,25 @@ import (
 type Port struct {
 	config func() *tls.Config
 	advice string // for a caller that does not speak TLS, in the protocol that it does
+}
+
+const adviceForClients = "-ERR this port requires TLS\r\n"
+
+// OpenPort returns a port for clients, from a PEM file with a certificate and its key.
+func OpenPort(file string) (*Port, error) {
+	identity, err := tls.LoadX509KeyPair(file, file)
+	if err != nil {
+		return nil, fmt.Errorf("certificate in %s: %w", file, err)
+	}
+	config := configForClients(identity)
+	return &Port{func() *tls.Config { return config }, adviceForClients}, nil
+}
+
+func configForClients(identity tls.Certificate) *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{identity}, MinVersion: tls.VersionTLS12,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, // a record is a system call
+	}
 }
 
 // Secure shakes hands. A nil Port has no TLS, and returns conn as it is.

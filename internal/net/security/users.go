@@ -112,3 +112,13 @@ func (u *Users) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+// With returns the users as they would be if the login had that role. It returns u itself if it has.
+func (u *Users) With(l Login, role Role) *Users {
+	if u.RoleOf(l) == role {
+		return u
+	}
+	next := &Users{maps.Clone(u.byName)}
+	next.set(l.name, user{role, l.digest})
+	return next
+}

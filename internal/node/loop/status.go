@@ -48,3 +48,9 @@ func (l *Loop) Status() *engine.Status {
 	}
 	return &stuck
 }
+
+// AgreedTime returns the time by most of the node's peers.
+func (l *Loop) AgreedTime() time.Time {
+	last := l.status.Load()
+	return time.UnixMilli(last.AgreedWall).Add(time.Since(last.at))
+}

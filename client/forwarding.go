@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// This file has what Tappet's own forwarder needs of the client. Other programs have no use for it.
+
+// slotKeys has a short key for each slot. A batch need not name any of its own.
+var slotKeys = sync.OnceValue(func() *[placement.Slots]string {
+	keys := new([placement.Slots]string)
+	for n, missing := 0, len(keys); missing > 0; n++ {
+		key := strconv.FormatInt(int64(n), 36)
+		if slot := placement.Slot([]byte(key)); keys[slot] == "" {
+			keys[slot] = key
+			missing--
+		}
+	}
+	return keys
+})
+
+func encodeBatch(b *resp.Batch, r *request) {
+	key := slotKeys()[b.Slot]
+	r.reset()
+	if b.Writes {
+		r.word("ONCE", key)
+		r.leaveRoomForToken()
+		r.setToken(b.Token)
+	}
+	r.word("BATCH", key)
+	r.number(int64(b.Mode))
+	r.bytes(b.Commands)
+}
+
+func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }
+
+// tokenRefused acts on an error about a batch's token, and reports whether it was one.
+func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
+	code, detail, _ := strings.Cut(string(cause), " ")
+	switch {
+	case call.Batch == nil || !strings.HasPrefix(detail, "this token "):
+		return false
+	case call.maybe || call.hasOwnToken(): // Every later attempt would get the same error.
+		call.maybe = call.maybe || code == "UNCERTAIN"
+		c.fail(call, cause)
+	default: // It was the token's only attempt, so its time was wrong. A later one will know the time better.
+		c.retry(call, cause)
+	}
+	return true
+}
+
+var typedKinds = [128]typed.Kind{
+	'_': typed.Null, ':': typed.Int, '#': typed.Bool, '*': typed.Array, '~': typed.Set, '%': typed.Map, '+': typed.Status,
+	'!': typed.Error, '$': typed.Bulk, ',': typed.Double, '(': typed.BigNumber, '=': typed.Verbatim,
+}
+
+// appendTo converts a reply that came in the version resp.Exact.
+func (r *reply) appendTo(values *typed.Values) {
+	kind := typedKinds[r.kind]
+	if r.null && kind == typed.Array {
+		kind = typed.NullArray
+	}
+	values.Add(typed.Item{Kind: kind, Int: r.number, Bytes: []byte(r.text)})
+	for i := range r.items {
+		r.items[i].appendTo(values)
+	}
+}
+
+func (r *reply) greeting() (resp.Greeting, error) {
+	if len(r.items) < 4 {
+		return resp.Greeting{}, r.refusal()
+	}
+	return resp.Greeting{Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text, UnixMilli: r.items[3].number}, nil
+}
+
+// askGreeting queues the question, and gives then the answer.
+func (l *link) askGreeting(now time.Time, then func(resp.Greeting, error)) {
+	l.ask(now, func(answer *reply, err error) {
+		if err != nil {
+			then(resp.Greeting{}, err)
+		} else {
+			then(answer.greeting())
+		}
+	}, "CLIENT", "GREETING")
+}
+
+// Greeting asks one node after another about this client's login, until one admits or denies it. It is for Tappet's own forwarder.
+func (c *Client) Greeting(ctx context.Context) (resp.Greeting, error) {
+	type answer struct {
+		greeting resp.Greeting
+		err      error
+	}
+	nodes := c.routes.known()
+	answers := make(chan answer, len(nodes))
+	pace := time.Tick(askPatience)
+	for ; ; nodes = nodes[min(1, len(nodes)):] {
+		if len(nodes) > 0 && !c.closed.Load() {
+			nodes[0].routesLink().askGreeting(time.Now(), func(g resp.Greeting, err error) {
+				if err == nil || errors.Is(err, ErrDenied) {
+					answers <- answer{g, err}
+				}
+			})
+		}
+		select {
+		case a := <-answers:
+			return a.greeting, a.err
+		case <-pace:
+		case <-ctx.Done():
+			return resp.Greeting{}, fmt.Errorf("no node answered: %w", ctx.Err())
+		}
+	}
+}
+
+// Addrs returns the addresses of the nodes that the client knows: its seeds, and the leaders that it has learned of.
+func (c *Client) Addrs() (addrs []string) {
+	for _, n := range c.routes.known() {
+		addrs = append(addrs, n.addr)
+	}
+	return addrs
+}
+
+// known returns each node that is worth asking, in a random order.
+func (r *routes) known() []*node {
+	r.mu.Lock()
+	nodes := slices.Clone(r.nodes)
+	r.mu.Unlock()
+	slices.SortFunc(nodes, func(a, b *node) int { return strings.Compare(a.addr, b.addr) })
+	nodes = slices.Compact(nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}

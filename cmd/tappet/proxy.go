@@ -1,0 +1,76 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/forward"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/net/tcp"
+	"github.com/harrowgate/tappet/internal/node"
+)
+
+func init() {
+	var port proxyPort
+	cmd := &cobra.Command{
+		Use:   "proxy URL...",
+		Short: "Show a cluster as one standalone Redis, on the application's machine",
+		Long: `Serves a plain address until it is interrupted. Any Redis client can use it with its default settings.
+The proxy gives each write a token and rides out a node's failure, so the client never has a reason to send a write twice.
+
+It keeps no data. Clients use the cluster's URL with the proxy's address in it: they name the
+cluster and log in as they would at a node, and each request is sent on under its own user.`,
+		Example: "  tappet proxy --listen 127.0.0.1:6379 redis://app:tappet-ID@a1:7001 a2:7001 a3:7001",
+		Args:    needs(1, -1),
+		RunE: func(cmd *cobra.Command, addrs []string) error {
+			listener, secure, err := port.open()
+			if err != nil {
+				return exitError{2, err}
+			}
+			log, flush := node.NewLog(os.Stderr, slog.LevelInfo)
+			defer flush()
+			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
+			return forward.Proxy{Cluster: cluster, TLS: secure, Log: log}.Serve(cmd.Context(), listener)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&port.addr, "listen", "127.0.0.1:6379", "address for clients")
+	// TLS is off because the proxy belongs on loopback, where it protects nothing. Give it if other machines connect. See journal/plain-address.md.
+	flags.StringVar(&port.certificate, "certificate", "", "PEM file with a certificate and its key; clients must then use TLS")
+	// This saves making a certificate. It is off because passwords and data would cross the network in the clear. Turn it on
+	// only on a closed network. See journal/plain-address.md.
+	flags.BoolVar(&port.insecure, "insecure", false, "listen beyond loopback without both TLS and a cluster that has users")
+	root.AddCommand(cmd)
+}
+
+// A proxyPort is what the flags say about the proxy's own address.
+type proxyPort struct {
+	addr, certificate string
+	insecure          bool
+}
+
+func (p proxyPort) open() (_ net.Listener, secure *security.Port, _ error) {
+	addr, err := net.ResolveTCPAddr("tcp", p.addr)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; give --listen a HOST:PORT of this machine", err)
+	}
+	if guarded := p.certificate != "" && login.TLS != nil; !addr.IP.IsLoopback() && !guarded && !p.insecure {
+		return nil, nil, fmt.Errorf("--listen %s can be reached from other machines; give --certificate and "+
+			"a --login to a cluster that has credentials, or --insecure to run without", addr)
+	}
+	if p.certificate != "" {
+		if secure, err = security.OpenPort(p.certificate); err != nil {
+			return nil, nil, err
+		}
+	}
+	listener, err := tcp.Listen(addr)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; give --listen a free HOST:PORT of this machine", err)
+	}
+	return listener, secure, nil
+}

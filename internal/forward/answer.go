@@ -1,0 +1,102 @@
+package forward
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+const (
+	errUncertain   = "UNCERTAIN the write may or may not take effect; read the key to learn which"
+	errUnavailable = "CLUSTERDOWN no leader of this key's group answered in time; nothing was done"
+	errOverloaded  = "TRYAGAIN the cluster is overloaded; nothing was done"
+	errBehind      = "TRYAGAIN an earlier command for this slot failed, so this one was not sent; nothing was done"
+)
+
+// settle answers the requests of a batch that has ended.
+func (st *stream) settle() {
+	result, values := &st.call.Result, &st.batch.Reply
+	why, final := "", false
+	if result.Outcome != client.Done {
+		why, final = explain(result)
+	}
+	switch {
+	case st.sent > 1 && (final || why == "" && values.First().Kind == reply.Error):
+		// The batch as a whole passed a limit, and changed nothing. Its commands did not ask to share a fate.
+		st.singly = st.sent
+	case why == "":
+		st.deliver(values.Cursor())
+	case final:
+		st.refuse(1, why)
+	default: // An attempt may still arrive, or the client may send it again. Nothing that follows may go before that.
+		st.refuse(len(st.queue), why)
+	}
+	values.Reset()
+	if st.roomBytes > 0 {
+		st.server.room.Release(st.roomBytes)
+	}
+}
+
+func (st *stream) deliver(items reply.Cursor) {
+	if st.sent > 1 {
+		items.Next() // This is the array of their replies.
+	}
+	for _, req := range st.queue[:st.sent] {
+		for due := int64(1); due > 0; due-- {
+			item := items.Next()
+			req.Reply.Add(item)
+			due += item.Children()
+		}
+		req.Answer(group.Done, 0)
+	}
+	st.drop(st.sent)
+}
+
+// refuse fails so many requests from the head of the queue, because the batch failed.
+func (st *stream) refuse(n int, why string) {
+	for i, req := range st.queue[:n] {
+		sender := senderOf(req.Request)
+		switch {
+		case i >= st.sent:
+			sender.Refuse(errBehind)
+		case req.First && req.Writes(): // Its sender would take any other error as proof that no copy of it can run.
+			sender.Refuse(errUncertain)
+		case st.call.Outcome == client.Unknown && !req.Writes():
+			sender.Refuse(errUnavailable)
+		default:
+			sender.Refuse(why)
+		}
+	}
+	st.drop(n)
+}
+
+func (st *stream) drop(n int) {
+	st.queue, st.singly = slices.Delete(st.queue, 0, n), max(0, st.singly-n)
+}
+
+// explain returns the error for a call that was not done, or may have been. A final one says that it
+// was not, and that to wait or to try again would not help.
+func explain(result *client.Result) (why string, final bool) {
+	said, _ := errors.AsType[resp.ServerError](result.Err)
+	code, _, _ := strings.Cut(string(said), " ")
+	switch {
+	case result.Outcome == client.Unknown && strings.HasPrefix(string(said), "UNCERTAIN this token"):
+		return string(said), false
+	case result.Outcome == client.Unknown:
+		return errUncertain, false
+	case code == "ERR" || code == "OOM" || code == "NOPERM" || code == "CROSSSLOT":
+		return string(said), true
+	case errors.Is(result.Err, client.ErrTooLarge):
+		return "ERR " + client.ErrTooLarge.Error(), true
+	case code == "LOADING" || strings.HasPrefix(code, "TRYAGAIN"):
+		return string(said), false
+	case errors.Is(result.Err, client.ErrOverloaded):
+		return errOverloaded, false
+	}
+	return errUnavailable, false
+}

@@ -1,0 +1,142 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	// A leader shares its time among connections. So up to this many clients of one user each get their own to it.
+	clientsApart = 32
+	// recheckEvery is how soon a change to the cluster's users is noticed.
+	recheckEvery = time.Second
+)
+
+// Logins holds a client of the cluster for each user, so that a request reaches its leader under its sender's own identity.
+// It keeps only those that the cluster admits, which bounds their number.
+type Logins struct {
+	options func() client.Options
+	clients sync.Map // It maps front.Credentials to *client.Client.
+	dialing singleflight.Group
+
+	ctx      context.Context
+	stop     context.CancelFunc
+	mu       sync.Mutex // It orders changes to users, and new watchers before Close.
+	watchers sync.WaitGroup
+	users    atomic.Pointer[security.Users] // These are the roles that the cluster last gave.
+}
+
+// NewLogins takes a function that says how to reach the cluster now. Of its password, only the cluster's name is used.
+func NewLogins(options func() client.Options) *Logins {
+	l := &Logins{options: options}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.users.Store(new(security.Users))
+	return l
+}
+
+// Close closes every client.
+func (l *Logins) Close() {
+	l.mu.Lock()
+	l.stop()
+	l.mu.Unlock()
+	l.watchers.Wait()
+}
+
+// start is client.Go for the given user. It never blocks.
+func (l *Logins) start(who front.Credentials, call *client.Call) {
+	if c, ok := l.clients.Load(who); ok {
+		c.(*client.Client).Go(call)
+		return
+	}
+	go l.startOnceAdmitted(who, call)
+}
+
+func (l *Logins) startOnceAdmitted(who front.Credentials, call *client.Call) {
+	c, err := l.await(who, call.Deadline)
+	if err != nil {
+		call.Result = client.Result{Outcome: client.NotDone, Err: err}
+		call.Finished(call)
+		return
+	}
+	c.Go(call)
+}
+
+// await returns a user's client, and makes it if there is none.
+func (l *Logins) await(who front.Credentials, deadline time.Time) (*client.Client, error) {
+	select {
+	case dialed := <-l.dialing.DoChan(fmt.Sprintf("%q", who), func() (any, error) { return l.dial(who) }):
+		return dialed.Val.(*client.Client), dialed.Err
+	case <-time.After(time.Until(deadline)):
+		return nil, context.DeadlineExceeded
+	}
+}
+
+func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
+	if c, ok := l.clients.Load(who); ok {
+		return c.(*client.Client), nil
+	}
+	options := l.options()
+	id, _ := clusterid.Split(options.Password)
+	options.Username, options.Password = who.Username, clusterid.Password(id, who.Secret)
+	options.ConnsPerNode, options.ClusterTime = clientsApart, true
+	c, err := client.Dial(l.ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	err = l.learnRole(who, c)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := errors.Join(err, l.ctx.Err()); err != nil {
+		c.Close()
+		return nil, err
+	}
+	l.clients.Store(who, c)
+	l.watchers.Go(func() { l.watch(who, c) })
+	return c, nil
+}
+
+// watch keeps a user's role up to date, and closes its client once the cluster denies it access.
+func (l *Logins) watch(who front.Credentials, c *client.Client) {
+	defer c.Close()
+	for pause.For(l.ctx, recheckEvery) {
+		if errors.Is(l.learnRole(who, c), client.ErrDenied) {
+			l.setRole(who, security.Nobody)
+			l.clients.Delete(who)
+			return
+		}
+	}
+}
+
+func (l *Logins) learnRole(who front.Credentials, c *client.Client) error {
+	if who == (front.Credentials{}) {
+		return nil // The cluster has no users.
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	defer cancel()
+	greeting, err := c.Greeting(ctx)
+	if err != nil {
+		return err
+	}
+	role, err := security.ParseRole(greeting.Role)
+	l.setRole(who, role)
+	return err
+}
+
+func (l *Logins) setRole(who front.Credentials, role security.Role) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.users.Store(l.users.Load().With(security.NewLogin(who.Username, who.Secret), role))
+}

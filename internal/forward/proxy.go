@@ -1,0 +1,76 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+// A Proxy is a plain address in a process of its own. It has no data, and no list of users: it asks the cluster about each new login.
+type Proxy struct {
+	// Cluster says how to reach the cluster. Its login serves only to find the nodes, and no client's request is sent under it.
+	Cluster client.Options
+	TLS     *security.Port // If set, it is required of every client.
+	Log     *slog.Logger
+}
+
+// Serve finds the cluster, and then serves a TCP listener until ctx ends.
+func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	hasUsers, err := p.meetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	id, _ := clusterid.Split(p.Cluster.Password)
+	logins := NewLogins(func() client.Options { return p.Cluster })
+	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }}
+	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log}
+	if hasUsers {
+		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
+	}
+	s, err := New(config, logins)
+	if err != nil {
+		return err
+	}
+	p.Log.Info("serving", "plain", listener.Addr(), "nodes", len(p.Cluster.Addrs))
+	return s.Serve(ctx, listener)
+}
+
+// meetCluster has p.Cluster name the cluster that it leads to now, so that no later client can end up at another.
+func (p *Proxy) meetCluster(ctx context.Context) (hasUsers bool, _ error) {
+	c, err := client.Dial(ctx, p.Cluster)
+	if err != nil {
+		return false, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	greeting, err := c.Greeting(ctx)
+	p.Cluster.Addrs, p.Cluster.Password = c.Addrs(), clusterid.Password(greeting.Cluster, "")
+	return greeting.Role != "", err
+}
+
+// loginLearner asks about one login at a time, so that strangers with wrong passwords cannot make the proxy flood the nodes.
+func loginLearner(logins *Logins) func(front.Credentials) error {
+	turn := make(chan struct{}, 1)
+	return func(who front.Credentials) error {
+		deadline := time.Now().Add(patience)
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-time.After(patience):
+			return context.DeadlineExceeded
+		}
+		if _, err := logins.await(who, deadline); !errors.Is(err, client.ErrDenied) {
+			return err
+		}
+		return nil
+	}
+}

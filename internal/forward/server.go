@@ -1,0 +1,107 @@
+// Package forward is the plain address, both in a node and as `tappet proxy`. It shows a whole cluster as one standalone Redis.
+//
+// Package front speaks to its clients, and package client speaks to the leaders, with its routes, tokens and retries.
+// Between the two, this package keeps each connection's order, and says truthfully what became of a request:
+//
+//	front -> stream -> client -> the leader's cluster address
+//	  ^                  |
+//	  +----- answer <----+
+//
+// The rules are in spec/effects.murphi.
+package forward
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/poll"
+)
+
+const (
+	// turnPace is how often a busy forwarder takes a turn. See package poll.
+	turnPace = 200 * time.Microsecond
+	// returnedBytesMax bounds the large replies that have come back and wait for a turn. Beyond it, no more are read.
+	returnedBytesMax = 32 << 20
+)
+
+// A Server serves one plain address. It has a loop of its own, which alone touches all but the fields below mu.
+type Server struct {
+	*front.Server
+	poller  *poll.Poller
+	logins  *Logins
+	trouble func() string
+
+	streams map[streamID]*stream // Each has a batch on its way.
+	spare   []*stream
+
+	room     *semaphore.Weighted // It counts returnedBytesMax.
+	mu       sync.Mutex
+	returned []*stream // Their batches have ended.
+}
+
+// New returns a server for a configuration that has Plain set. It fills in the Poller.
+func New(config front.Config, logins *Logins) (*Server, error) {
+	poller, err := poll.New(turnPace)
+	if err != nil {
+		return nil, err
+	}
+	config.Poller = poller
+	return &Server{
+		Server: front.New(config), poller: poller, logins: logins, trouble: config.Plain.Trouble,
+		streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax),
+	}, nil
+}
+
+// Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.poller.Close()
+	defer s.RunWith(s.turn)()
+	defer s.logins.Close()
+	return s.Server.Serve(ctx, listener)
+}
+
+// turn passes on the answers that have come back, and sends what may go now. It queues all the
+// new requests first, so that those of one pipeline leave as one batch.
+func (s *Server) turn(requests []*group.Request) {
+	s.mu.Lock()
+	ready := s.returned
+	s.returned = s.spare
+	s.mu.Unlock()
+	for _, st := range ready {
+		st.settle()
+	}
+
+	deadline, trouble := time.Now().Add(patience), s.trouble()
+	for _, req := range requests {
+		if trouble != "" {
+			senderOf(req).Refuse(trouble)
+			continue
+		}
+		st := s.streams[streamOf(req)]
+		if st == nil {
+			st = s.open(streamOf(req))
+			ready = append(ready, st)
+		}
+		st.queue = append(st.queue, queued{req, deadline})
+	}
+
+	for _, st := range ready {
+		st.sendNext()
+	}
+	clear(ready)
+	s.spare = ready[:0]
+}
+
+// giveBack hands the loop a stream whose batch has ended. It may be called from any goroutine.
+func (s *Server) giveBack(st *stream) {
+	s.mu.Lock()
+	s.returned = append(s.returned, st)
+	s.mu.Unlock()
+	s.poller.Wake()
+}

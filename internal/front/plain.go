@@ -1,0 +1,104 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+// Plain makes a Server a plain address, which looks like one standalone Redis. It is never Attached.
+// Its requests go to a forwarder, which keeps each connection's order by itself.
+type Plain struct {
+	// Cluster returns the cluster's id, or "" while there is none.
+	Cluster func() string
+	// Trouble returns the error that health checks are to get now, or "".
+	Trouble func() string
+	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
+	// It may block. An error means that the cluster did not say.
+	LearnLogin func(Credentials) error
+}
+
+// Credentials are what a client logged in with. They are empty if the cluster has no users.
+type Credentials struct{ Username, Secret string }
+
+// A Sender is the Caller of each request that a plain address takes.
+type Sender interface {
+	group.Caller
+	// Identity returns who sent the request. Connections of one client have the same number, and numbers start at 1.
+	Identity() (_ *Credentials, client int)
+	// Refuse answers the request with an error of the store.
+	Refuse(why string)
+}
+
+func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.parent.number }
+
+func (k *call) Refuse(why string) {
+	k.conn.server.failed.Add(1)
+	k.text = resp.AppendError(k.text, why)
+	k.Answered(nil)
+}
+
+func (s *Server) isPlain() bool { return s.config.Plain != nil }
+
+// mode is what HELLO and INFO call the server.
+func (s *Server) mode() string {
+	if s.isPlain() {
+		return "standalone"
+	}
+	return "cluster"
+}
+
+// runPlain runs a command that a plain address treats in its own way, and reports whether it was one.
+func (c *conn) runPlain(cmd *row) bool {
+	var why string
+	switch {
+	case cmd.Name == "ping":
+		why = c.server.config.Plain.Trouble()
+	case cmd.Name == "cluster":
+		why = "ERR This instance has cluster support disabled" // By these words of Redis's, rueidis knows to carry on.
+	case cmd.slow != nil:
+		why = fmt.Sprintf("ERR the '%s' command is about one node, so send it to that node's cluster address", cmd.Name)
+	}
+	if why != "" {
+		c.refuse(why)
+	}
+	return why != ""
+}
+
+// unknownLogin returns the credentials in an AUTH or a HELLO, if only the cluster can say whether they are right.
+func (s *Server) unknownLogin(cmd *row, args [][]byte) (_ Credentials, unknown bool) {
+	if cmd.role != security.Nobody || !s.isPlain() || s.config.Plain.LearnLogin == nil {
+		return Credentials{}, false
+	}
+	at := slices.IndexFunc(args, func(arg []byte) bool { return bytes.EqualFold(arg, []byte("auth")) })
+	if at < 0 || at == len(args)-1 {
+		return Credentials{}, false
+	}
+	var name []byte
+	password := args[at+1]
+	if at+2 < len(args) {
+		name, password = password, args[at+2]
+	}
+	_, secret := clusterid.Split(string(password))
+	return Credentials{string(name), secret}, s.config.Users().RoleOf(security.NewLogin(string(name), secret)) == security.Nobody
+}
+
+// waitsForLogin reports whether a command must wait until the cluster has been asked about its login.
+// The question is a call with no reply, after which the command is taken again.
+func (c *conn) waitsForLogin(cmd *row, args [][]byte) bool {
+	credentials, unknown := c.server.unknownLogin(cmd, args)
+	c.askedAboutLogin = unknown && !c.askedAboutLogin
+	if !c.askedAboutLogin {
+		return false
+	}
+	c.spawn(&row{slow: func(task, [][]byte) []byte {
+		c.loginUnchecked = c.server.config.Plain.LearnLogin(credentials)
+		return nil
+	}}, nil)
+	return true
+}

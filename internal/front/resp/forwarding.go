@@ -1,0 +1,45 @@
+package resp
+
+import "github.com/harrowgate/tappet/internal/core/reply"
+
+// A Batch is commands for one slot, as a forwarder sends them to their leader:
+//
+//	[[FIRST ticket] ONCE key token] BATCH key mode commands
+//
+// The key is any of the slot. The answer is in the Exact version of the protocol.
+type Batch struct {
+	Slot uint16
+	Mode     BatchMode
+	Commands []byte // They are in the encoding of package command.
+	Writes   bool
+	Token    [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
+
+	Reply reply.Values
+}
+
+// A BatchMode is a set of the bits below.
+type BatchMode uint8
+
+const (
+	AsTransaction BatchMode = 1 << iota // The reply is an array with a value for each command.
+	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
+
+	BatchModeMax = AsTransaction | ForRESP3
+)
+
+// Exact is the version in which a Batch is answered. It is RESP3, but keeps two things that the forwarder needs. A null array
+// stays one. A command's own error is a blob error, so that a simple error always comes from the store and is about the whole batch.
+const Exact Version = 4
+
+// A Greeting is a node's answer to CLIENT GREETING, which is an array of these fields in order.
+type Greeting struct {
+	Cluster   string // The cluster's id.
+	Role      string // The connection's. It is empty if the cluster has no users.
+	Plain     string // The node's plain address, if it has one.
+	UnixMilli int64  // The time by most of the node's peers, which is what tokens are judged by.
+}
+
+// Append appends the greeting as a reply.
+func (g Greeting) Append(b []byte) []byte {
+	return AppendInt(AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 4), g.Cluster), g.Role), g.Plain), g.UnixMilli)
+}

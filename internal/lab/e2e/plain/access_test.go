@@ -1,0 +1,49 @@
+package plain
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+func TestClientsNameTheClusterHereToo(t *testing.T) {
+	atBoth(t, lab.Config{MustBeNamed: true}, func(t *testing.T, c *lab.Cluster, addr string) {
+		connect(t, resp.Dialer{}, addr).expect("PING", "PONG", "INCR n", "-READONLY", "AUTH "+c.Login.Password, "OK", "INCR n", "1")
+		connect(t, resp.Dialer{}, addr).expect("AUTH "+clusterid.Password(clusterid.New(), ""), "-READONLY", "INCR n", "-READONLY")
+	})
+}
+
+// The proxy's own login is an admin's, and must lend nobody anything.
+func TestEachRequestRunsAsItsOwnUser(t *testing.T) {
+	atBoth(t, lab.Config{Secure: true}, func(t *testing.T, c *lab.Cluster, addr string) {
+		e2e.NoError(t, c.Credentials.AddUser("viewer", security.ReadOnly))
+		viewer, app := e2e.LoginOf(t, c.Credentials, "viewer"), e2e.LoginOf(t, c.Credentials, "app")
+		for _, n := range c.Nodes {
+			e2e.Eventually(t, func() error { return e2e.Attempt(t.Context(), viewer, n.Addr, "PING") })
+		}
+		e2e.FailWith(t, e2e.Attempt(t.Context(), resp.Dialer{}, addr, "GET", "n"), "requires TLS")
+		connect(t, resp.Dialer{TLS: app.TLS}, addr).expect("GET n", "-NOAUTH", "AUTH app wrong", "-WRONGPASS", "GET n", "-NOAUTH")
+		connect(t, viewer, addr).expect("GET n", "nil", "INCR n", "-NOPERM", "AUTH app wrong", "-WRONGPASS", "INCR n", "-NOPERM",
+			"AUTH app "+app.Password, "OK", "INCR n", "1", "AUTH viewer "+viewer.Password, "OK", "GET n", "1", "INCR n", "-NOPERM")
+
+		open := connect(t, viewer, addr)
+		e2e.NoError(t, c.Credentials.RemoveUser("viewer"))
+		e2e.Eventually(t, func() error {
+			if _, err := open.Do(t.Context(), "PING"); err == nil {
+				return errors.New("a removed user is still connected")
+			}
+			return nil
+		})
+		connect(t, app, addr).expect("INCR n", "2")
+	})
+}
+
+func TestAProxyDoesNotListenBeyondLoopbackUnguarded(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	e2e.Refuses(t, c, "--insecure", "proxy", "--listen", ":0", c.Nodes[0].Addr)
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"net"
+	"slices"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/forward"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/tcp"
+)
+
+// newPlain returns the server of the node's plain address, which admits the same clients as its cluster address.
+func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
+	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble}
+	config.Beside, config.Keys = n.server, nil
+	return forward.New(config, forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
+}
+
+// clusterID is empty until the node belongs to a cluster and has read its disk.
+func (n *node) clusterID() string {
+	if n.loop.Load() == nil {
+		return ""
+	}
+	return n.member.View().Map.Cluster
+}
+
+// plainTrouble sends load balancers elsewhere while this node knows of no group that could serve it.
+func (n *node) plainTrouble() string {
+	if n.loop.Load() == nil {
+		return "CLUSTERDOWN this node is starting, or belongs to no cluster yet; try another node"
+	}
+	view := n.member.View()
+	if !slices.ContainsFunc(view.Map.Groups, func(g placement.Group) bool { return view.MajorityUp(g.Members) }) {
+		return "CLUSTERDOWN this node is cut off from the majority; try another node"
+	}
+	return ""
+}
+
+// forwarding says how the forwarder reaches the leaders. It reaches this node where it listens,
+// since an advertised address need not work from inside a container.
+func (n *node) forwarding(ports *ports) client.Options {
+	options := client.Options{
+		Password: clusterid.Password(n.clusterID(), ""),
+		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == ports.advertised.Client {
+				addr = ports.client.Addr().String()
+			}
+			return tcp.Dial(ctx, addr)
+		},
+	}
+	for _, peer := range n.member.View().Peers {
+		if !peer.Down {
+			options.Addrs = append(options.Addrs, peer.Client)
+		}
+	}
+	if c := n.config.Credentials; c != nil {
+		options.TLS = c.ToClientPorts()
+	}
+	return options
+}
