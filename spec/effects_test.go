@@ -56,7 +56,7 @@ func TestEffectsNeedEachRule(t *testing.T) {
 		{"ReadFollowsRefusal", pipelined + "OpMax=3 TermMax=1 Expiry=false", fresh},
 		{"BarsWhatFollows", pipelined + "Expiry=false", inOrder},
 		{"ReadStaysWithWrite", pipelined + "Expiry=false", inOrder},
-		{"OneAtATime", forwarded + "TermMax=1", "what it followed|in the order asked"},
+		{"OneAtATime", forwarded + "TermMax=1", "in the order asked"},
 		{"DoubtSticks", forwarded + "TermMax=1", "what was refused never takes effect"},
 		{"GivesUpTogether", forwarded + "TermMax=1", "in the order asked"},
 	} {

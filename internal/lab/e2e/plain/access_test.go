@@ -32,10 +32,10 @@ func TestEachRequestRunsAsItsOwnUser(t *testing.T) {
 			"AUTH app "+app.Password, "OK", "INCR n", "1", "AUTH viewer "+viewer.Password, "OK", "GET n", "1", "INCR n", "-NOPERM")
 
 		open := connect(t, viewer, addr)
-		e2e.NoError(t, c.Credentials.RemoveUser("viewer"))
+		e2e.NoError(t, c.Credentials.AddUser("viewer", security.ReadOnly)) // This changes the password.
 		e2e.Eventually(t, func() error {
 			if _, err := open.Do(t.Context(), "PING"); err == nil {
-				return errors.New("a removed user is still connected")
+				return errors.New("an old password is still connected")
 			}
 			return nil
 		})
