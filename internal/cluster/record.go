@@ -49,6 +49,9 @@ func readPlace(disk wal.FS, path string) (placement.NodeID, *placement.Map, erro
 	}
 	self := placement.NodeID(binary.BigEndian.Uint16(b[5:]))
 	m, err := placement.Decode(b[recordHeaderBytes:])
+	if errors.Is(err, placement.ErrLevel) {
+		return 0, nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if err != nil || m.Node(self) == nil {
 		return 0, nil, fmt.Errorf("%s is %w: no map with node %d", path, wire.ErrDamaged, self)
 	}

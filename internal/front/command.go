@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -229,9 +228,12 @@ func (c *conn) answerStateless(k *call) {
 
 // slotLedHere finds a place for a batch that names no key. If this node leads nothing, the client is sent to one that does.
 func slotLedHere(view *placement.View) uint16 {
-	g := 1 + max(0, slices.Index(view.Leaders[1:], view.Self))
-	slot, _ := view.Map.SlotsOf(placement.GroupID(g))
-	return slot
+	for _, r := range view.Map.Slots.Ranges() {
+		if masterOf(view, r.Group) == view.Self {
+			return r.First
+		}
+	}
+	return 0
 }
 
 func appendUnknownSubcommand(b []byte, args [][]byte, known string) []byte {

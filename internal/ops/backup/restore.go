@@ -124,10 +124,10 @@ func (t *target) fill(ctx context.Context, filesIn int) error {
 
 // write deals out one old group's keys to the new groups.
 func (t *target) write(ctx context.Context, state *kv.State) error {
-	pending := make([][]kv.Item, len(t.layout.Groups))
+	pending := make([][]kv.Item, 1+t.groups)
 	bytes := make([]int, len(pending))
 	for item := range state.All() {
-		g := t.layout.GroupOf(placement.Slot(item.Key))
+		g := t.slots.GroupOf(placement.Slot(item.Key))
 		pending[g], bytes[g] = append(pending[g], item), bytes[g]+len(item.Key)+len(item.Value)
 		if len(pending[g]) >= batchKeysMax || bytes[g] >= batchBytesMax {
 			if err := t.step(ctx, g, fillsOf(pending[g])...); err != nil {
