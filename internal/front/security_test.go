@@ -45,7 +45,7 @@ func TestRoles(t *testing.T) {
 		HELLO 3 AUTH r $R -> {…
 		GET k -> nil`))
 	for name, cmd := range commands {
-		if cmd.Flags&(command.Read|command.Write) != 0 && !strings.Contains("get mget exists type ttl pttl strlen", name) {
+		if cmd.Flags&(command.Read|command.Write) != 0 && !strings.Contains("batch get mget exists type ttl pttl strlen", name) {
 			u.play(name + " k -> NOPERM…")
 		}
 	}

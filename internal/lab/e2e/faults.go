@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -58,8 +59,12 @@ func RelayTo(t *testing.T, addr string, see func(args []string)) string {
 
 func WithFaults(n *lab.Node) { SetFlag(n, "--unsafe-faults", n.Dir+".faults") }
 
+// cuts numbers them, since a node heeds only conditions with a new serial.
+var cuts atomic.Int64
+
+// Cut takes the place of any earlier cut from the same nodes.
 func Cut(t *testing.T, from, to []*lab.Node) {
-	conditions := fault.Conditions{Serial: 1}
+	conditions := fault.Conditions{Serial: int(cuts.Add(1))}
 	for _, n := range to {
 		conditions.Cut = append(conditions.Cut, n.Peer)
 	}

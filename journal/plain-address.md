@@ -1,0 +1,35 @@
+# The plain address and the proxy
+
+## The problem
+
+Stock clients resend after a timeout or a broken connection. At the cluster address, three plain kills doubled 3 of 28,765 go-redis writes,
+and `SET NX` told a buyer that her own seat was taken (B9). No node can tell such a resend from a new request. With their defaults they also
+waited for as long as a leader was frozen. Clients with no cluster mode did not work at all.
+
+The only cure is that the client never has a reason to resend. Something that does not fail with the node must hold its connection.
+
+## The choices
+
+None of the losers below was built. They were turned down by reasoning, so they have no numbers.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Who speaks to clients? | A second `front.Server`, on a loop of its own | A goroutine for each connection, which passes bytes on | Logins, roles, the lobby, fair shares, bounds on memory and `MULTI` would all have been written twice. The price is that each reply is decoded and encoded again |
+| Who speaks to leaders? | Package `client` | The links between peers | A proxy has no such links. The client already has routes, tokens and failover, and forwards cannot delay a heartbeat |
+| How does a pipeline travel? | One command, `BATCH`, with the commands as the leader stores them | `MULTI` … `ONCE key token EXEC` | That costs a `QUEUED` for each command, and the leader would bar a slot for all of a forwarder's clients after one client's setback |
+| Whose time is in a token? | The middle clock of the node's peers, asked for on each connection | The forwarder's own, or the leader's own | One wrong clock would spoil every write. `TestAWrongClockSpoilsNoToken` has both wrong |
+| How does the proxy check a login? | It logs in to the cluster as that user | A copy of the nodes' credentials, or one login for all | The first puts the peers' key on every application machine. The second lends the proxy's role to anybody |
+| Must a client name the cluster to the proxy? | Yes | Letting the proxy's URL speak for it | A port can pass to the proxy of another cluster, just as an address can pass to its node |
+| What does a pipeline's turned-away command get? | `NOTDONE` | The cluster address's bars | A bar holds replies back for up to 2 s and then closes the connection, and either makes a client resend |
+
+## What the model showed
+
+`spec/effects.murphi` fails without each of three rules. Two were expected: one batch at a time for a connection and slot, and doubt that sticks.
+The third was added with the port. If the forwarder gives up on a write and then sends the one that waited behind it, a late attempt of the first can take effect after the second.
+So it gives up on both. With all three, two terms have 851,132 states and no violation.
+
+## Joining commands
+
+Commands that gather behind a batch become the next one, so a hot slot is not held to one command a round trip. They then share the limits of one request.
+If a joined batch is refused as a whole, for the size of its replies or at the memory limit, its commands go again one by one.
+A retry record holds 4 KiB of replies, and a resent batch with more is `UNCERTAIN`. So a batch has 128 commands, or half of a longer queue.
