@@ -8,7 +8,7 @@ import "github.com/harrowgate/tappet/internal/core/reply"
 //
 // The key is any of the slot. The answer is in the Exact version of the protocol.
 type Batch struct {
-	Slot uint16
+	Slot     uint16
 	Mode     BatchMode
 	Commands []byte // They are in the encoding of package command.
 	Writes   bool
