@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -59,7 +60,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	switch {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
-	case cmd.Name == "cluster":
+	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = "ERR This instance has cluster support disabled" // By these words of Redis's, rueidis knows to carry on.
 	case cmd.slow != nil:
 		why = fmt.Sprintf("ERR the '%s' command is about one node, so send it to that node's cluster address", cmd.Name)
@@ -96,9 +97,9 @@ func (c *conn) waitsForLogin(cmd *row, args [][]byte) bool {
 	if !c.askedAboutLogin {
 		return false
 	}
-	c.spawn(&row{slow: func(task, [][]byte) []byte {
+	c.spawn(&row{slow: func(task, [][]byte) ([]byte, error) {
 		c.loginUnchecked = c.server.config.Plain.LearnLogin(credentials)
-		return nil
+		return []byte{}, nil
 	}}, nil)
 	return true
 }
