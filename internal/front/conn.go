@@ -74,6 +74,10 @@ type conn struct {
 	role    security.Role
 	txn     *transaction // It is nil until WATCH or MULTI.
 
+	credentials     *Credentials // Only a plain address keeps them.
+	askedAboutLogin bool         // The cluster was asked about the login in the next command.
+	loginUnchecked  error        // It is why that had no answer.
+
 	cluster        string // the id that its password names, if any
 	clusterChecked bool   // the node's cluster has been found to be one that may serve it
 }
