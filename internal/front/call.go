@@ -40,14 +40,6 @@ type call struct {
 	replyBytes int // counted in replies
 }
 
-// A reply's size is not known when its command is taken, so the store asks
-// before it makes a large one. This bounds those that have yet to be written.
-const connReplyBytesMax = 2 * reply.BytesMax
-
-// Each newcomer may take half of what is left of the pool, so a few slow readers leave nothing. Beyond it lies a reserve, of which
-// any client may have enough for a modest reply.
-const replyReserveBytes, replyFloorBytes = 16 << 20, 64 << 10
-
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (c *conn) newCall() *call {
@@ -64,17 +56,6 @@ func (c *conn) say(reply []byte) {
 }
 
 func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why)) }
-
-func (k *call) Spend(n int) bool {
-	c := k.conn
-	modest := c.parent.held[replies]+n <= replyFloorBytes && c.loop.held[replies]+n <= poolBytes[replies]+replyReserveBytes
-	if c.held[replies]+n > connReplyBytesMax || !modest && !c.fits(replies, c.held[replies], n) {
-		return false
-	}
-	k.replyBytes += n
-	c.hold(replies, n)
-	return true
-}
 
 func (k *call) Answered(*group.Request) {
 	c := k.conn
@@ -108,7 +89,8 @@ const keptBytesMax = 2 * callBytesMin
 func (k *call) release() {
 	if k.bytes+k.replyBytes > 0 {
 		k.conn.hold(calls, -k.bytes)
-		k.conn.hold(replies, -k.replyBytes)
+		k.conn.holdReplies(-k.replyBytes)
+		k.conn.pipeline.Replied(&k.Request)
 	}
 	if k.Reply.Reset(); k.Batch.HeldBytes()+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {
 		*k = call{}

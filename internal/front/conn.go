@@ -25,11 +25,6 @@ const (
 	connUnsentBytesMax = 16 << 20
 )
 
-const (
-	catchUpTicksMax = 2 // see catchesUp
-	barTicksMax     = 3 // see checkBar; it outlasts the 2 s for which an election may keep the rest of a pipeline unread
-)
-
 type phase uint8
 
 const (
@@ -154,36 +149,6 @@ func (c *conn) serve(until time.Duration) {
 	c.settle()
 }
 
-func (c *conn) liftAtRest() {
-	if c.pipeline.Told() && c.atRest() {
-		c.pipeline.Lift()
-	}
-}
-
-// atRest reports a pause in the client's sending. Without one, the rest of a pipeline may still be on its way.
-func (c *conn) atRest() bool { return !c.midInput() && len(c.socket.Unsent()) == 0 }
-
-// midInput reports whether something has arrived, or may have, that is yet to be taken.
-func (c *conn) midInput() bool {
-	secure, ok := c.stream.(security.Conn)
-	return len(c.in) > 0 || c.paused || c.parser.Partial() || c.readable || ok && secure.MidRecord()
-}
-
-// catchesUp has replies wait while a bar stands and there is more to take, or a backlog in which its
-// error may be. A busy client sends more for each reply, so otherwise it would never come to rest.
-func (c *conn) catchesUp() bool {
-	behind := c.pipeline.Barred() && (c.paused || c.readable) || c.pipeline.Told() && len(c.socket.Unsent()) > 0
-	return behind && c.phase == serving && !c.mustReply() && c.loop.ticks-c.repliedAt < catchUpTicksMax
-}
-
-// checkBar ends a connection that is shut out of a slot because it never rests. To let it in could split a pipeline.
-func (c *conn) checkBar(answered *group.Request) {
-	if c.phase == serving && c.loop.ticks-c.toldAt >= barTicksMax && c.pipeline.ShutsOut(answered) {
-		c.loop.warn(c, "it has not paused since a command was turned away, so its order cannot be kept")
-		c.finish()
-	}
-}
-
 func (c *conn) drain() error {
 	if !c.writable {
 		return nil
@@ -213,7 +178,7 @@ func (c *conn) hasRoom() bool {
 // mustReply reports whether only writing replies can make room for more commands.
 func (c *conn) mustReply() bool {
 	return c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil ||
-		!c.mayAdd(calls) || c.held[calls] >= connCallBytesMax || c.held[replies] >= connReplyBytesMax/2
+		!c.mayAdd(calls) || c.held[calls] >= connCallBytesMax || c.replies.bytes() >= connReplyBytesMax/2
 }
 
 // settle ends the connection's go, and queues it for another if it has more to do.
@@ -283,7 +248,6 @@ func (c *conn) reply() error {
 		out = k.appendReply(out)
 		if !k.unshown.More() {
 			l.observe(k)
-			c.pipeline.Replied(&k.Request)
 			c.pop().release()
 		}
 	}
@@ -383,6 +347,7 @@ func (c *conn) close() {
 
 func (c *conn) leaveIfDone() {
 	if c.held[calls] == 0 {
+		c.pipeline.Lift() // This closes its last streams.
 		c.hold(sockets, -1)
 		c.server.connections.add(c.origin, -1)
 		c.server.connections.closed.Add(-1)

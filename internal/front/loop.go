@@ -43,6 +43,7 @@ type loop struct {
 	lanes       map[placement.GroupID]lane
 	owed        time.Duration // all that has been charged for bytes
 
+	streams         group.Streams
 	batch           []*group.Request
 	written         int // connections, in this part of a turn
 	ticks           int

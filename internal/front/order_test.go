@@ -17,6 +17,14 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
+func answerIfBarred(req *group.Request) bool {
+	barred := req.EndIfBarred()
+	if barred {
+		req.Deliver()
+	}
+	return barred
+}
+
 // busyOnce turns the first request away, and from then on heeds bars as a group does.
 func (r *rig) busyOnce() { r.refuseOnce(group.Busy) }
 
@@ -24,7 +32,7 @@ func (r *rig) refuseOnce(outcome group.Outcome) {
 	busy := true
 	r.setIntercept(func(req *group.Request) bool {
 		if !busy {
-			return req.EndIfBarred()
+			return answerIfBarred(req)
 		}
 		busy = false
 		req.Answer(outcome, 0)
@@ -86,7 +94,7 @@ func TestABarKeepsItsFirstErrorUntilAPause(t *testing.T) {
 	r := newRig(t, Config{})
 	leader := placement.NodeID(2)
 	r.setIntercept(func(req *group.Request) bool {
-		if !req.EndIfBarred() {
+		if !answerIfBarred(req) {
 			req.Answer(group.Moved, leader)
 			leader = 3
 		}
@@ -188,7 +196,7 @@ func TestABusyClientIsLetInAgainOnItsConnection(t *testing.T) {
 	r.setIntercept(func(req *group.Request) bool {
 		if arrived.Add(1) > 1 {
 			time.Sleep(time.Microsecond)
-			return req.EndIfBarred()
+			return answerIfBarred(req)
 		}
 		req.Answer(group.Busy, 0)
 		return true
@@ -256,7 +264,7 @@ func TestHalfARecordIsNoPause(t *testing.T) {
 
 func TestAPipelineThatBeganBeforeTheClusterIsBarred(t *testing.T) {
 	r := newLoneRig(t, Config{})
-	r.setIntercept((*group.Request).EndIfBarred)
+	r.setIntercept(answerIfBarred)
 	u := r.dial()
 	u.send("SET k 1\r\nGET")
 	u.expect("CLUSTERDOWN")
@@ -278,7 +286,7 @@ func TestAClientWithABacklogOfRepliesIsLetInAgain(t *testing.T) {
 	var turnedAway bool
 	r.setIntercept(func(req *group.Request) bool {
 		if turnedAway || !req.Writes() {
-			return req.EndIfBarred()
+			return answerIfBarred(req)
 		}
 		turnedAway = true
 		req.Answer(group.Busy, 0)

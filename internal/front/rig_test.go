@@ -88,8 +88,8 @@ func newLoneRig(t testing.TB, config Config) *rig {
 		r.turn(nil)
 		l := r.loop
 		l.unblock()
-		if l.tick(); l.held != [pools]int{} || len(l.ready)+l.newcomers+len(l.blocked)+len(l.lanes)+len(l.clients)+len(r.connections.of) != 0 {
-			t.Errorf("the loop still has %+v, with %v blocked, lanes %v and clients %v, %v", l.share, l.blocked, l.lanes, l.clients, r.connections.of)
+		if l.tick(); l.held != [pools]int{} || l.replies.bytes()+l.streams.Len()+len(l.ready)+l.newcomers+len(l.blocked)+len(l.lanes)+len(l.clients)+len(r.connections.of) != 0 {
+			t.Errorf("the loop still has %+v, with %v blocked, lanes %v and clients %v, %v", &l.share, l.blocked, l.lanes, l.clients, r.connections.of)
 		}
 	})
 	return r

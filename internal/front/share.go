@@ -28,10 +28,11 @@ type origin struct {
 
 // A share is an account, in a tree of three levels: the loop's, its clients', and their connections'.
 type share struct {
-	parent *share
-	conn   *conn // if it is a connection's
-	number int   // if it is a client's
-	held   [pools]int
+	parent  *share
+	conn    *conn // if it is a connection's
+	number  int   // if it is a client's
+	held    [pools]int
+	replies replyAccount
 	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
 	keyBytes int
 
@@ -52,7 +53,7 @@ func (l *loop) open(c *conn) {
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)
-	c.conn = c
+	c.conn, c.pipeline.Streams = c, &l.streams
 	c.hold(sockets, 1)
 }
 

@@ -307,7 +307,7 @@ func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
 			}
 		}
 	}
-	if held := l.held[replies]; held > 96<<20 {
+	if held := l.replies.bytes(); held > 96<<20 {
 		t.Errorf("one client holds %d MiB", held>>20)
 	}
 	if !l.arrive(1).newCall().Spend(reply.BytesMax) {
@@ -342,8 +342,8 @@ func slowReaders(t *testing.T, clients int) {
 			l.shed()
 		}
 		k := other.newCall()
-		if !k.Spend(64<<10) || l.held[replies] > 128<<20 {
-			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.held[replies], k.replyBytes)
+		if !k.Spend(64<<10) || l.replies.bytes() > 128<<20 {
+			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.replies.bytes(), k.replyBytes)
 		}
 		k.release()
 		if dropped := l.server.dropped.Load(); dropped > 0 {

@@ -19,13 +19,12 @@ const (
 	smallWindow pool = iota
 	largeWindow
 	calls   // taken and not yet replied to, or for a closed connection not yet answered
-	replies // large ones that wait their turn
 	buffers // with the calls
 	sockets
 	pools
 )
 
-var poolBytes = [pools]int{smallWindow: 2 * windowBytes, largeWindow: 2 * windowBytes, calls: 64 << 20, replies: 128<<20 - replyReserveBytes, buffers: 128 << 20}
+var poolBytes = [pools]int{smallWindow: 2 * windowBytes, largeWindow: 2 * windowBytes, calls: 64 << 20, buffers: 128 << 20}
 
 const (
 	windowBytes   = resp.PipelineDepthMax * callWeightMin // what one connection can have of either
@@ -44,11 +43,12 @@ func (c *conn) hold(p pool, bytes int) {
 	c.loop.held[p] += bytes
 }
 
-// fits is the rule for sharing a pool, for one who has so many bytes of it and wants more. It must leave half as much as its
-// client holds for other clients. It must leave that much again for the client's other work, or if that is less, littleParts times its own.
+// fits is the rule for sharing a pool, for a client that would then hold so many bytes of it, some of them for this work of its own.
+// It must leave half as much free as it holds, for other clients. It must leave that much again for its other work, or if that is less, littleParts times its own.
+func fits(free, client, own int) bool { return free > client/2+min(client/2, littleParts*own) }
+
 func (c *conn) fits(p pool, own, more int) bool {
-	half := (c.parent.held[p] + more) / 2
-	return poolBytes[p]-c.loop.held[p]-more > half+min(half, littleParts*(own+more))
+	return fits(poolBytes[p]-c.loop.held[p]-more, c.parent.held[p]+more, own+more)
 }
 
 // mayAdd lets a connection have one call whatever others hold. So it waits only for calls of its own.

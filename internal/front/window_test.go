@@ -293,7 +293,7 @@ func TestNoNumberOfClientsOverfillsAPool(t *testing.T) {
 		for k := c.newCall(); k.Spend(2 << 10); {
 		}
 	}
-	if l.held[calls] > 64<<20+2000*callBytesMin || l.held[replies] > 128<<20 {
+	if l.held[calls] > 64<<20+2000*callBytesMin || l.replies.bytes() > 128<<20 {
 		t.Errorf("they hold %v", l.held)
 	}
 }

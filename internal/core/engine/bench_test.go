@@ -49,6 +49,7 @@ func (m *cellMember) Aside(jobs []func()) {
 	}
 }
 
+func (*cellMember) Answer(ended []*group.Request)     { group.DeliverAll(ended) }
 func (*cellMember) AwaitAside()                       {}
 func (*cellMember) Probe()                            {}
 func (*cellMember) Release(uint64)                    {}

@@ -37,6 +37,9 @@ type World interface {
 	// calls Offer. It leads to Transferred.
 	Transfer(install *consensus.Message, state *kv.Frozen)
 
+	// Answer has requests that have ended delivered to their callers, in order. The slice is valid only during the call.
+	Answer(ended []*group.Request)
+
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
 	Aside(jobs []func())
 	AwaitAside()
@@ -103,7 +106,8 @@ type Engine struct {
 	byGroup  []*hosted // indexed by group; nil where there is none
 	touched  []*hosted // this turn
 	message  consensus.Message
-	jobs     []func() // for World.Aside
+	ended    []*group.Request // for World.Answer
+	jobs     []func()         // for World.Aside
 
 	prefetcher kv.Prefetcher
 	newLeaders int
@@ -206,11 +210,26 @@ func (e *Engine) submit(req *group.Request) {
 	}
 	switch {
 	case h == nil:
-		req.Answer(group.Moved, 0)
+		e.turnAway(req, group.Moved)
 	case e.backedUp() && h.Replica().Leads() && req.Writes():
-		req.Answer(e.refusal(), 0)
+		e.turnAway(req, e.refusal())
 	default:
 		h.Submit(req)
+	}
+}
+
+func (e *Engine) turnAway(req *group.Request, why group.Outcome) {
+	req.End(why, 0)
+	host{e}.Ended(req)
+}
+
+func (h host) Ended(req *group.Request) { h.ended = append(h.ended, req) }
+
+func (e *Engine) flushAnswers() {
+	if len(e.ended) > 0 {
+		e.World.Answer(e.ended)
+		clear(e.ended)
+		e.ended = e.ended[:0]
 	}
 }
 
@@ -312,6 +331,7 @@ func (e *Engine) Flush() {
 	if exposed && !e.exposed {
 		e.shareExposure()
 	}
+	e.flushAnswers()
 	e.flushRecords()
 	link.Flush(e.links, e.now.Monotonic)
 	if len(e.jobs) >= jobsMin {
@@ -370,6 +390,7 @@ func (e *Engine) Close() {
 	for _, h := range e.replicas {
 		h.Close()
 	}
+	e.flushAnswers()
 }
 
 // Group returns the node's replica of a group for a look, or nil.

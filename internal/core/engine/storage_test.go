@@ -29,6 +29,7 @@ func (s *shelf) Release(batch uint64)                  { s.released = batch }
 func (*shelf) Hollow(uint64)                           {}
 func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.discarded, i) }
 func (s *shelf) Save(snapshot *Snapshot)               { s.saved = append(s.saved, snapshot) }
+func (s *shelf) Answer(ended []*group.Request)         { group.DeliverAll(ended) }
 func (s *shelf) AwaitAside()                           {}
 func (s *shelf) Probe()                                {}
 

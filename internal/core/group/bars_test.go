@@ -11,7 +11,7 @@ import (
 
 // refuse has the engine turn a request away before the group sees it.
 func (r *rig) refuse(slot uint16) *Request {
-	req := &Request{Batch: command.Batch{Slot: slot}, Caller: make(Signal, 1)}
+	req := &Request{Session: r.session, Batch: command.Batch{Slot: slot}, Caller: make(Signal, 1)}
 	r.pipelines[r.session].Add(req)
 	req.Answer(Busy, 0)
 	return req

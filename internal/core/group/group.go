@@ -26,6 +26,8 @@ type Host interface {
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
 	Aside(job func())
 	AwaitAside()
+	// Ended takes back a request that has its outcome, to be delivered later.
+	Ended(*Request)
 	// LogBytesMin is how much of its applied log a replica keeps at least.
 	LogBytesMin() int64
 	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
@@ -61,17 +63,10 @@ type reign struct {
 	overlay *kv.Overlay
 	runner  command.Runner
 	clocks  wallClocks
-	// latest has each stream's last request in Group.decided. A read that follows it must take the same view.
-	latest map[stream]*Request
-	alone  bool // the last request to be served wrote to the group as a whole
+	alone   bool // the last request to be served wrote to the group as a whole
 
 	unconfirmed queue // reads
 }
-
-// A stream is the requests whose order must be kept. To take two for one would only keep more.
-type stream uint64
-
-func streamOf(req *Request) stream { return stream(req.Session<<16 | uint64(req.Slot)) }
 
 // New starts a group from what the disk holds.
 func New(host Host, s *Stored, wanted placement.Group) *Group {
@@ -88,7 +83,8 @@ func (g *Group) Replica() *consensus.Replica { return g.replica }
 // Submit takes in a request, which is answered within Deadline.
 func (g *Group) Submit(req *Request) {
 	if g.unanswered == requestsMax {
-		req.Answer(Busy, 0)
+		req.End(Busy, 0)
+		g.host.Ended(req)
 		return
 	}
 	g.unanswered++
@@ -109,7 +105,7 @@ func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
 
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
-	return req.Flags()&(command.Write|command.Watches) != 0 || g.reign.latest[streamOf(req)] != nil || !g.replica.Current()
+	return req.Flags()&(command.Write|command.Watches) != 0 || req.followsDecided() || !g.replica.Current()
 }
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
@@ -123,6 +119,7 @@ func (g *Group) mayServe(req *Request) bool {
 func (g *Group) serve(req *Request) {
 	if req.EndIfBarred() {
 		g.unanswered--
+		g.host.Ended(req)
 		return
 	}
 	g.reign.alone = false
@@ -186,7 +183,7 @@ func (g *Group) Close() {
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
-	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, latest: map[stream]*Request{}}
+	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay}
 	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
 }
 
@@ -218,13 +215,13 @@ func (g *Group) endReign() {
 		return
 	}
 	g.reign = nil
-	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[stream]bool{}
+	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*stream]bool{}
 	for req := g.decided.head; req != nil && followed(req); req = req.next {
-		stays[streamOf(req)] = true
+		stays[req.stream] = true
 	}
 	all := merge(ended.unconfirmed, g.decided)
 	for g.decided = (queue{}); all.head != nil; {
-		if req := all.pop(); followed(req) && stays[streamOf(req)] {
+		if req := all.pop(); followed(req) && stays[req.stream] {
 			g.decided.push(req)
 		} else {
 			g.bounced.push(req)

@@ -1,12 +1,15 @@
 package group
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // As TestARefusalIsAnsweredWithTheWriteThatFollowedIt, for a read. Were it sent elsewhere while the write behind it
@@ -107,5 +110,67 @@ func TestNoRequestPassesOneThatWillBeSentAgain(t *testing.T) {
 			r.expect(first.Outcome != 0, "the first was never answered")
 			r.expect(first.Outcome == Done || second.Outcome != Done, "the first has outcome %d, so it will be sent again, but the second is done", first.Outcome)
 		})
+	}
+}
+
+func TestAStreamKeepsToOneGroupUntilItHasDrained(t *testing.T) {
+	p := Pipeline{Streams: new(Streams)}
+	send := func(slot uint16, byMap, want placement.GroupID) *Request {
+		t.Helper()
+		req := &Request{Group: byMap, Batch: command.Batch{Slot: slot}, Caller: make(Signal, 1)}
+		if p.Add(req); req.Group != want {
+			t.Errorf("it goes to group %d, not %d", req.Group, want)
+		}
+		return req
+	}
+	before, after := send(5, 1, 1), send(5, 2, 1)
+	send(6, 2, 2)
+	before.Answer(Done, 0)
+	send(5, 2, 1).Answer(Moved, 0)
+	after.Answer(Moved, 0)
+	send(5, 2, 2)
+}
+
+// The race detector shows that the two halves share nothing.
+func TestAConnectionAndItsGroupMayBeOnDifferentThreads(t *testing.T) {
+	const depth = 8
+	requests, answers := make(chan *Request, depth), make(chan *Request, depth)
+	defer close(requests)
+	go func() {
+		for req := range requests {
+			switch {
+			case req.EndIfBarred():
+			case req.place%13 == 0:
+				req.End(Moved, 2)
+			default:
+				req.noteDecided()
+				req.End(Done, 0)
+			}
+			answers <- req
+		}
+	}()
+	p := Pipeline{Streams: new(Streams)}
+	for range 1000 {
+		for range depth {
+			req := &Request{Caller: make(Signal, 1)}
+			p.Add(req)
+			requests <- req
+		}
+		var refusal string
+		for range depth {
+			req := <-answers
+			req.Deliver()
+			own := fmt.Sprint(req.place)
+			if refusal == "" && req.place%13 == 0 {
+				refusal = own
+			}
+			if ran := req.Outcome == Done; ran != (refusal == "") || !ran && req.Refusal(own) != refusal {
+				t.Fatalf("request %d has outcome %d, after the refusal of %q", req.place, req.Outcome, refusal)
+			}
+			p.Replied(req)
+		}
+		if p.Lift(); p.Streams.Len() > 0 {
+			t.Fatal("the stream is still open")
+		}
 	}
 }

@@ -35,7 +35,7 @@ func (g *Group) answerFollowed() {
 	}
 	all := g.reign.unconfirmed
 	for g.reign.unconfirmed = (queue{}); all.head != nil; {
-		if req := all.pop(); req.after < g.state.Now() && g.reign.latest[streamOf(req)] != nil {
+		if req := all.pop(); req.after < g.state.Now() && req.followsDecided() {
 			g.answer(req, Done)
 		} else {
 			g.reign.unconfirmed.push(req)

@@ -17,17 +17,14 @@ const Deadline = 1800 * time.Millisecond
 type Request struct {
 	Group placement.GroupID
 	command.Batch
-	// Session names the connection. One session's requests on one slot take
-	// effect in the order in which they were submitted.
-	Session uint64
+	Session uint64 // This names the connection.
 	Caller  Caller
 
 	Outcome Outcome
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
 	Reply   command.Reply    // for Done
 
-	pipeline *Pipeline // nil if its sender has one request at a time, or minds no order
-	place    uint64    // in that
+	order // Pipeline.Add fills this in.
 
 	deadline time.Duration
 	round    uint64 // of confirmation, that it waits for
@@ -52,8 +49,8 @@ func (req *Request) Logged() (term uint64, stamp time.Duration, ok bool) {
 
 // A Caller waits for requests.
 type Caller interface {
-	// Answered is called exactly once for each request, on the node's loop, so
-	// it must never block. From then on the request is the caller's again.
+	// Answered is called exactly once for each request, by Deliver. A node's loop
+	// does that, so it must never block. From then on the request is the caller's again.
 	Answered(*Request)
 }
 
@@ -77,17 +74,45 @@ const (
 	TooLarge            // for the links as they now are; worth sending again later
 )
 
-// Answer ends the request.
-func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
-	if outcome != Done && outcome != Full { // no client resends on those
+// End gives the request its outcome. Its Caller learns of that only from Deliver.
+func (req *Request) End(outcome Outcome, leader placement.NodeID) {
+	req.Outcome, req.Leader = outcome, leader
+	req.noteEnded()
+	if outcome != Done && outcome != Full { // No client resends on those.
 		req.bar()
 	}
-	req.end(outcome, leader)
 }
 
-func (req *Request) end(outcome Outcome, leader placement.NodeID) {
-	req.Outcome, req.Leader = outcome, leader
+// Deliver gives a request that has ended back to its Caller. It belongs on the thread of the request's Pipeline, so no group does it.
+func (req *Request) Deliver() {
+	if req.pipeline != nil {
+		req.pipeline.answered(req)
+	}
 	req.Caller.Answered(req)
+}
+
+// Answer is End and Deliver, for a request that goes to no group.
+func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
+	req.End(outcome, leader)
+	req.Deliver()
+}
+
+// DeliverAll delivers requests in order.
+func DeliverAll(ended []*Request) {
+	for _, req := range ended {
+		req.Deliver()
+	}
+}
+
+// turnedAway reports whether the answer is of the kind that says "not applied, send it again".
+func (req *Request) turnedAway() bool {
+	switch req.Outcome {
+	case Moved, Unavailable, CutOff, Busy, TooLarge:
+		return true
+	case Done:
+		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Writes()
+	}
+	return false
 }
 
 // A queue holds requests, first in first out. A request is in one at a time.

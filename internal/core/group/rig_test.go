@@ -48,6 +48,9 @@ type rig struct {
 // newRig returns a leader.
 func newRig(t *testing.T, leases bool) *rig {
 	r := &rig{t: t, leases: leases, now: time.Second, ticks: 1, replay: consensus.Replay{}, walls: [5]int64{0, 1000, 1000, 1000}}
+	for i := range r.pipelines {
+		r.pipelines[i].Streams = new(Streams)
+	}
 	r.Group = New(r, Load(consensus.Founding(7, 1, plan), kv.New()), plan)
 	r.elect()
 	r.acknowledge()
@@ -65,6 +68,7 @@ func (r *rig) ReserveLog(int64) bool                      { return true }
 func (r *rig) SendSnapshot(install *consensus.Message)    { r.Send(install) }
 func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
 func (r *rig) Aside(job func())                           { r.asides++; job() }
+func (r *rig) Ended(req *Request)                         { req.Deliver() }
 func (r *rig) AwaitAside()                                {}
 func (r *rig) TooLarge(bytes int) bool                    { return r.thin && bytes > 1000 }
 func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 }

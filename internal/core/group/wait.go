@@ -48,8 +48,7 @@ func (g *Group) turnAway() {
 	g.toName = slices.Delete(g.toName, i, i+1)
 	for _, q := range []*queue{&g.bounced, &g.waiting} {
 		for q.head != nil {
-			g.unanswered--
-			q.pop().Answer(CutOff, next)
+			g.end(q.pop(), CutOff, next)
 		}
 	}
 }
@@ -78,10 +77,15 @@ func (g *Group) answerAll(q *queue, outcome Outcome) {
 }
 
 func (g *Group) answer(req *Request, outcome Outcome) {
-	g.unanswered--
 	if outcome == Done {
 		g.counts.Ops++
 		g.counts.Reads += wire.Bit(!req.Writes())
 	}
-	req.Answer(outcome, g.replica.Leader())
+	g.end(req, outcome, g.replica.Leader())
+}
+
+func (g *Group) end(req *Request, outcome Outcome, leader placement.NodeID) {
+	g.unanswered--
+	req.End(outcome, leader)
+	g.host.Ended(req)
 }

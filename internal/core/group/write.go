@@ -54,7 +54,8 @@ func (g *Group) decide(req *Request) {
 		req.round = g.replica.NextRound()
 	}
 	g.decided.push(req)
-	reign.latest[streamOf(req)], reign.alone = req, req.WholeGroup()
+	req.noteDecided()
+	reign.alone = req.WholeGroup()
 	if reign.overlay.Open() >= entryBytesMax {
 		g.propose()
 	}
@@ -119,17 +120,17 @@ func (g *Group) giveUp(due time.Duration) {
 	if !queues[0].overdue(due) && !queues[1].overdue(due) {
 		return
 	}
-	open := map[stream]uint64{} // the last place of a request that may yet take effect, or be answered
+	open := map[*stream]place{} // the last place of a request that may yet take effect, or be answered
 	for _, q := range queues {
 		for req := q.head; req != nil; req = req.next {
 			if req.logged || req.deadline > due {
-				open[streamOf(req)] = req.place
+				open[req.stream] = req.place
 			}
 		}
 	}
 	for _, q := range queues {
 		for q.overdue(due) {
-			if req := q.pop(); req.logged || req.place < open[streamOf(req)] {
+			if req := q.pop(); req.logged || req.place < open[req.stream] {
 				g.endDecided(req, Uncertain)
 			} else {
 				g.endDecided(req, Unavailable)
@@ -139,9 +140,6 @@ func (g *Group) giveUp(due time.Duration) {
 }
 
 func (g *Group) endDecided(req *Request, outcome Outcome) {
-	if s := streamOf(req); g.reign != nil && g.reign.latest[s] == req {
-		delete(g.reign.latest, s)
-	}
 	if outcome == Moved {
 		g.bounced.push(req)
 	} else {

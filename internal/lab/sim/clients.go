@@ -102,7 +102,7 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	if s.lateRequests > 0 && s.chance(s.lateRequests) {
 		delay = s.upTo(2 * sec)
 	}
-	conn := new(connection)
+	conn := &connection{Pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	for _, c := range calls {
 		a := &attempt{call: c, to: m, conn: conn}
 		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Batch: c.batch, Caller: a}

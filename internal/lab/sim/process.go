@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	framing "github.com/harrowgate/tappet/internal/core/link"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -211,6 +212,8 @@ func (p *process) Send(to placement.NodeID, frame []byte) {
 
 // Aside puts jobs off for a long while, so that a use of the state that does not wait for them shows.
 func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
+
+func (p *process) Answer(ended []*group.Request) { group.DeliverAll(ended) }
 
 func (p *process) AwaitAside() {
 	for _, job := range p.jobs {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
@@ -75,6 +76,8 @@ func (w world) Aside(jobs []func()) {
 	w.aside.pending.Add(1)
 	w.aside.jobs <- jobs
 }
+
+func (w world) Answer(ended []*group.Request) { group.DeliverAll(ended) }
 
 func (w world) AwaitAside() { w.aside.pending.Wait() }
 

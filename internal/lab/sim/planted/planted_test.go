@@ -108,7 +108,7 @@ var plantedBugs = []plantedBug{
 		"core/command/set.go", "pairs, 2); !holds {", "pairs, 2); !holds {\nif first, _ := c.holdsFor(options.condition, pairs[0]); first && BUG { c.Put(pairs[0], pairs[1], options.expiry) }",
 		"PartyGetsAllItsSeatsOrNone", unsent},
 	{"a read that overtakes its pipeline",
-		"core/group/group.go", "g.reign.latest[streamOf(req)] != nil", "g.reign.latest[streamOf(req)] != nil && !BUG",
+		"core/group/group.go", "req.followsDecided()", "req.followsDecided() && !BUG",
 		"PipelineAcrossAChangeOfLeader", "out of order"},
 
 	// One for each rule of spec/effects.murphi, in its order.
@@ -149,10 +149,10 @@ var plantedBugs = []plantedBug{
 		"lab/sim/clients.go", "c.marked && !c.doubtful", "c.marked && (BUG || !c.doubtful)",
 		"AFirstAttemptComesAfterItsResendWasRefused", invalid},
 	{"a read that overtakes a refusal",
-		"core/group/write.go", "\tif reign.overlay.Open() >= entryBytesMax {", "if BUG && !req.logged { delete(reign.latest, streamOf(req)) }\nif reign.overlay.Open() >= entryBytesMax {",
+		"core/group/write.go", "\tif reign.overlay.Open() >= entryBytesMax {", "if BUG && !req.logged { req.noteEnded() }\nif reign.overlay.Open() >= entryBytesMax {",
 		"AReadFollowsARefusalOnItsConnection", "out of order"},
 	{"a request that runs behind one that was turned away",
-		"core/group/pipeline.go", "barred := req.pipeline != nil", "barred := !BUG && req.pipeline != nil",
+		"core/group/stream.go", "barred := req.stream != nil", "barred := !BUG && req.stream != nil",
 		"PipelineWithARefusedWriteInTheMiddle", "out of order"},
 	{"a read that is bounced while the write behind it stays",
 		"core/group/group.go", "followed(req) && stays[streamOf(req)]", "followed(req) && stays[streamOf(req)] && (!BUG || req.logged)",
