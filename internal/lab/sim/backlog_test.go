@@ -14,61 +14,58 @@ import (
 
 // These once passed only with the seed that was ever run.
 func TestScenariosHoldWithOtherSeeds(t *testing.T) {
+	t.Parallel()
 	t.Run("large probe", func(t *testing.T) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-				withSeed(t, seed+1)
-				largeProbes(t, func(c stage) { c.servesFor(8*sec, 1) })
+				largeProbes(t, seed+1, func(c stage) { c.servesFor(8*sec, 1) })
 			})
 		}
 	})
-	for name, test := range map[string]func(*testing.T){
-		"slow on every link": TestAWriteThatIsSlowOnEveryLinkGetsThrough,
-		"never free":         TestALeaderWhoseUplinkIsNeverFreeGivesWay,
-		"thin downlink":      TestALeaderWithAThinDownlinkGivesWay,
-		"resigning together": TestLeadersThatResignTogetherAreNotElectedAgain,
-		"three sound nodes":  TestThreeSoundNodesServeAfterLargeEntries,
-		"even overload":      TestAnEvenlyOverloadedClusterChangesNoLeaders,
-		"one large write":    TestOneLargeWriteThatIsRetriedStopsNoGroup,
+	for name, test := range map[string]func(*testing.T, uint64){
+		"slow on every link": slowOnEveryLink,
+		"never free":         uplinkNeverFree,
+		"thin downlink":      thinDownlink,
+		"resigning together": resignTogether,
+		"three sound nodes":  threeSoundNodes,
+		"even overload":      evenOverload,
+		"one large write":    oneLargeWrite,
 	} {
 		for seed := uint64(2); seed <= 4; seed++ {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
-				withSeed(t, seed)
-				test(t)
+				test(t, seed)
 			})
 		}
 	}
 	t.Run("thin spare 22", func(t *testing.T) {
-		withSeed(t, 22)
-		TestASpareBehindAThinUplinkKeepsUp(t)
+		thinSpare(t, 22)
 	})
 	t.Run("route grows 39", func(t *testing.T) {
-		withSeed(t, 39)
-		TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t)
+		routeGrowsInASplit(t, 39)
 	})
 	t.Run("even overload 17", func(t *testing.T) {
-		withSeed(t, 17)
-		TestAnEvenlyOverloadedClusterChangesNoLeaders(t)
+		evenOverload(t, 17)
 	})
 }
 
 // Each of these fails with a few seeds in a hundred. Any change to the core draws again.
 func TestScenariosHoldWithUnluckySeeds(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 39, `acknowledged no write for|\d elections`)
-	for seed, test := range map[uint64]func(*testing.T){
-		6:  TestAnEvenlyOverloadedClusterChangesNoLeaders,
-		24: TestABacklogEndsWithItsLoad,
-		46: TestASpareBehindAThinUplinkKeepsUp,
+	for seed, test := range map[uint64]func(*testing.T, uint64){
+		6:  evenOverload,
+		24: backlogEnds,
+		46: thinSpare,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			withSeed(t, seed)
-			test(t)
+			test(t, seed)
 		})
 	}
 }
 
 // The link to n5 has room for twice the writes. A leader that sent all that n5 lacks at once would have it come too late to be heeded.
 func TestAReturningFollowerCatchesUpIfItsLinkHasRoom(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 12, 64<<20 }), func(c stage) {
 		c.link(c.n1, c.n5).bytesPerSecond = 660_000
 		stop := c.writeEvery(40*ms, 1000)
@@ -86,9 +83,14 @@ func TestAReturningFollowerCatchesUpIfItsLinkHasRoom(t *testing.T) {
 // n3's uplink carries heartbeats and a trickle of writes, as the first case shows. After a rush of reads,
 // neither its old answers nor the questions of groups that have no leader may keep its votes waiting.
 func TestABacklogEndsWithItsLoad(t *testing.T) {
+	t.Parallel()
+	backlogEnds(t, *first)
+}
+
+func backlogEnds(t *testing.T, seed uint64) {
 	for _, rush := range []time.Duration{0, 10 * sec} {
 		t.Run(rush.String(), func(t *testing.T) {
-			scenario(t, with(roomy, func(s *settings) { s.groups = 60 }), func(c stage) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = 60 }).seeded(seed), func(c stage) {
 				c.spread()
 				c.narrow(16_000, c.n3)
 				c.wait(2 * sec)
@@ -111,7 +113,12 @@ func TestABacklogEndsWithItsLoad(t *testing.T) {
 
 // Every node is well. One client retries one write to group 0, which needs 1.8 s on any link.
 func TestOneLargeWriteThatIsRetriedStopsNoGroup(t *testing.T) {
-	scenario(t, roomy, func(c stage) {
+	t.Parallel()
+	oneLargeWrite(t, *first)
+}
+
+func oneLargeWrite(t *testing.T, seed uint64) {
+	scenario(t, roomy.seeded(seed), func(c stage) {
 		c.spread()
 		c.n5.kill()
 		c.wait(2 * sec)
@@ -128,6 +135,7 @@ func TestOneLargeWriteThatIsRetriedStopsNoGroup(t *testing.T) {
 
 // It needs 2.1 to 10 s. Once it has outlasted its deadline it is refused, and once the links are mended it is stored.
 func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{100_000, 140_000, 125_000, 40_000, 175_000, 195_000} {
 		scenario(t, roomy, func(c stage) {
 			c.spread()
@@ -150,8 +158,13 @@ func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
 
 // The 5 s count from when two nodes freeze. A leader that resigned would be elected again, and send its entry anew.
 func TestThreeSoundNodesServeAfterLargeEntries(t *testing.T) {
+	t.Parallel()
+	threeSoundNodes(t, *first)
+}
+
+func threeSoundNodes(t *testing.T, seed uint64) {
 	for _, at := range []time.Duration{900 * ms, 1500 * ms, 2 * sec} {
-		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed), func(c stage) {
 			c.spread()
 			c.narrow(200_000, c.machines...)
 			c.writeToEach(400_000, 0, 1, 2, 3, 4)
@@ -166,7 +179,12 @@ func TestThreeSoundNodesServeAfterLargeEntries(t *testing.T) {
 
 // All of n3's answers wait in one queue. What it is sent does not, so it has no reason to fall behind.
 func TestASpareBehindAThinUplinkKeepsUp(t *testing.T) {
-	scenario(t, with(roomy, func(s *settings) { s.groups = 60 }), func(c stage) {
+	t.Parallel()
+	thinSpare(t, *first)
+}
+
+func thinSpare(t *testing.T, seed uint64) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 60 }).seeded(seed), func(c stage) {
 		c.spread()
 		uplink := new(link)
 		c.uplinks(c.n3, func(l *link) { l.bytesPerSecond, l.shares = 50_000, uplink })
@@ -205,6 +223,7 @@ func (c stage) longestWait(period, length time.Duration) (longest time.Duration)
 
 // A round trip takes up to 300 ms. Clients would take much more for overload.
 func TestALoadThatBeginsOnFarLinksWaitsForNoWindow(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(roomy, func(s *settings) { s.groups = 60 }), func(c stage) {
 		c.spread()
 		c.delayAll(100 * ms)
@@ -216,7 +235,12 @@ func TestALoadThatBeginsOnFarLinksWaitsForNoWindow(t *testing.T) {
 
 // Every link is drained to time the new route, just as the elections fill it with letters.
 func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
-	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+	t.Parallel()
+	routeGrowsInASplit(t, *first)
+}
+
+func routeGrowsInASplit(t *testing.T, seed uint64) {
+	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 30 }).seeded(seed), func(c stage) {
 		c.spread()
 		stop := c.writeEvery(20*ms, 100)
 		c.wait(sec)
@@ -231,6 +255,7 @@ func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
 
 // The link to n5 is drained again and again. The others' round trips take up to 90 ms.
 func TestAThinSpareHoldsUpNoOtherLink(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{2000, 16_000} {
 		scenario(t, roomy, func(c stage) {
 			c.delayAll(30 * ms)
@@ -245,6 +270,7 @@ func TestAThinSpareHoldsUpNoOtherLink(t *testing.T) {
 
 // A window's worth of appends then trickles in for many seconds, each a sign of life.
 func TestFollowersLeaveALeaderWhoseLinksShrankUnderAWideWindow(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(stage){
 		"it freezes":   func(c stage) { c.n1.pause() },
 		"it goes deaf": func(c stage) { c.cut(c.allBut(c.n1), []*machine{c.n1}) },
@@ -266,6 +292,7 @@ func TestFollowersLeaveALeaderWhoseLinksShrankUnderAWideWindow(t *testing.T) {
 
 // The write needs a second or two. What was sent on trust, or to pad the other links, once buried every group's heartbeats.
 func TestALargeWriteOnFarAndThinLinksHoldsUpNoOtherGroup(t *testing.T) {
+	t.Parallel()
 	for _, l := range []link{{delay: 50 * ms, bytesPerSecond: 20_000}, {delay: 100 * ms, bytesPerSecond: 200_000}, {delay: 150 * ms, bytesPerSecond: 500_000}} {
 		for _, dead := range []int{0, 2} {
 			t.Run(fmt.Sprint(l.delay, " ", dead), func(t *testing.T) {
@@ -290,6 +317,7 @@ func TestALargeWriteOnFarAndThinLinksHoldsUpNoOtherGroup(t *testing.T) {
 
 // It outlasts its deadline, but only while the window opens.
 func TestALargeWriteOnFarLinksIsNeitherThrownAwayNorRefused(t *testing.T) {
+	t.Parallel()
 	scenarios(t, 3, roomy, func(c stage) {
 		c.spread()
 		c.delayAll(200 * ms)
@@ -304,8 +332,8 @@ func TestALargeWriteOnFarLinksIsNeitherThrownAwayNorRefused(t *testing.T) {
 }
 
 // routeGrows overloads every link. Then they are mended but grow long, just as the cluster splits.
-func routeGrows(t *testing.T, delay time.Duration) {
-	scenarios(t, 4, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
+func routeGrows(t *testing.T, seed uint64, delay time.Duration) {
+	scenarios(t, 4, with(roomy, func(s *settings) { s.groups = 30 }).seeded(seed), func(c stage) {
 		c.spread()
 		c.narrow(20_000, c.machines...)
 		stop := c.writeEvery(20*ms, 100)
@@ -322,22 +350,26 @@ func routeGrows(t *testing.T, delay time.Duration) {
 }
 
 // A link that is drained for another's sake must heed what that shows.
-func TestAMajorityServesThoughItsFullLinksGrowLong(t *testing.T) { routeGrows(t, 100*ms) }
+func TestAMajorityServesThoughItsFullLinksGrowLong(t *testing.T) {
+	t.Parallel()
+	routeGrows(t, *first, 100*ms)
+}
 
 func TestAMajorityServesThoughItsFullLinksGrowVeryLong(t *testing.T) {
-	withSeed(t, 5)
-	routeGrows(t, 150*ms)
+	t.Parallel()
+	routeGrows(t, 5, 150*ms)
 }
 
 // One seed in 300 does this: by chance a drain ends with a trip of half the longest, so the link is taken for full, and drained again.
 func TestFullLinksGrowVeryLongWithAnUnluckySeed(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 39, `acknowledged no write for 5\.`)
-	withSeed(t, 1167)
-	routeGrows(t, 150*ms)
+	routeGrows(t, 1167, 150*ms)
 }
 
 // Both entries may have been committed, so n1 must win both groups, and send 860 kB at 200 kB/s.
 func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 40, `acknowledged no write for 5\.`)
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
@@ -354,6 +386,7 @@ func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
 
 // It is thrown away after 3 s, which leaves too little for an election over such links.
 func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 40, `group 0 acknowledged no write for`)
 	scenario(t, roomy, func(c stage) {
 		c.spread()
@@ -369,6 +402,7 @@ func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
 
 // It needs 3 to 4 s. An election would take longer than the rest of it.
 func TestAWriteThatIsNearlyAcrossFarLinksIsNotThrownAway(t *testing.T) {
+	t.Parallel()
 	scenarios(t, 4, roomy, func(c stage) {
 		c.spread()
 		c.delayAll(150 * ms)
@@ -383,6 +417,7 @@ func TestAWriteThatIsNearlyAcrossFarLinksIsNotThrownAway(t *testing.T) {
 
 // It has the longest log, so it wins if it stands before the others have voted. It would then send its entry anew.
 func TestALeaderThatResignsOnFarLinksIsNotElectedAgain(t *testing.T) {
+	t.Parallel()
 	scenarios(t, 12, roomy, func(c stage) {
 		c.spread()
 		c.delayAll(150 * ms)
@@ -399,6 +434,7 @@ func TestALeaderThatResignsOnFarLinksIsNotElectedAgain(t *testing.T) {
 
 // Small entries wait behind padding. If their leaders reported that as load, they would all go on padding for each other.
 func TestPaddingEndsWithTheWriteThatCausedIt(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{20 * ms, 150 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			scenarios(t, 2, roomy, func(c stage) {
@@ -419,11 +455,11 @@ func TestPaddingEndsWithTheWriteThatCausedIt(t *testing.T) {
 
 // The links have room, but the new leader's windows are shut, and need as many round trips to open as its election took.
 func TestThreeServeThoughTwoLackALargeEntryOnFarLinks(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 40, `group 0 acknowledged no write for [56]\.`)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-			withSeed(t, seed+1)
-			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed+1), func(c stage) {
 				c.spread()
 				c.delayAll(150 * ms)
 				c.link(c.n1, c.n4).bytesPerSecond, c.link(c.n1, c.n5).bytesPerSecond = 20_000, 20_000
@@ -441,12 +477,13 @@ func TestThreeServeThoughTwoLackALargeEntryOnFarLinks(t *testing.T) {
 
 // With this seed it took 5.2 s.
 func TestARouteThatGrowsInASplitWithAnUnluckySeed(t *testing.T) {
-	withSeed(t, 142)
-	TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t)
+	t.Parallel()
+	routeGrowsInASplit(t, 142)
 }
 
 // Its baselines creep up to their cap, as it takes its own queue for distance. With 24 kB/s the three serve within 3 s.
 func TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 39, `acknowledged no write for`)
 	scenario(t, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
 		c.spread()
@@ -463,6 +500,7 @@ func TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats(t *testing.T) {
 
 // It is excused for as long as its windows are opening, which takes several round trips.
 func TestALeaderWithAThinUplinkGivesWayOnVeryFarLinks(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 40, `group 0 acknowledged no write for`)
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()

@@ -15,6 +15,7 @@ func (c stage) growCell() {
 }
 
 func TestASlowLeaderGivesWayThoughItsCellNeedsIt(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
 		c.growCell()
 		each((*machine).kill, c.n1, c.n3)
@@ -25,10 +26,10 @@ func TestASlowLeaderGivesWayThoughItsCellNeedsIt(t *testing.T) {
 
 // n4 wins the election, and its uplink then fills. Leases and slow clocks make each failover long.
 func TestAThinUplinkDoesNotStopAGroupThoughItsCellNeedsIt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-			withSeed(t, seed+1)
-			scenario(t, with(leased, func(s *settings) { s.groups, s.sync, s.drift = 2, 30*ms, 0.25 }), func(c stage) {
+			scenario(t, with(leased, func(s *settings) { s.groups, s.sync, s.drift = 2, 30*ms, 0.25 }).seeded(seed+1), func(c stage) {
 				c.growCell()
 				each(func(m *machine) { m.clock.setRate(c.now, 0.75) }, c.machines...)
 				c.preferLeader(c.n4)
@@ -45,6 +46,7 @@ func TestAThinUplinkDoesNotStopAGroupThoughItsCellNeedsIt(t *testing.T) {
 
 // n1 has slow links, and is preferred in one group, which can do without it. Its cell cannot.
 func TestASlowNodeThatItsCellNeedsTakesAGroupBackOnceAMinute(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 9 }), func(c stage) {
 		c.growCell()
 		next := c.plan.Next()

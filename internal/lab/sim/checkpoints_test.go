@@ -41,6 +41,7 @@ func (c stage) restartWhole(m *machine) {
 
 // The node has the only copy. It logs several segments during each snapshot, and with many groups it saves two at once.
 func TestCrashAtEveryStepOfSlowCheckpoints(t *testing.T) {
+	t.Parallel()
 	for _, groups := range []int{1, savedInPairs} {
 		for step := 1; step <= 100; step++ {
 			scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = groups, 512 }), func(c stage) {
@@ -64,6 +65,7 @@ func TestCrashAtEveryStepOfSlowCheckpoints(t *testing.T) {
 const savedInPairs = 16 // groups
 
 func TestCheckpointsFailOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	for writes := 40; writes < 70; writes++ {
 		scenario(t, with(one, func(s *settings) { s.logBytes = 512 }), func(c stage) {
 			c.n1.saveTime = 30 * ms
@@ -81,6 +83,7 @@ func TestCheckpointsFailOnAFullDisk(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfASnapshotThatOvertakesACheckpoint(t *testing.T) {
+	t.Parallel()
 	for step := 1; step <= 80; step++ {
 		scenario(t, cramped, func(c stage) {
 			c.n3.saveTime = 700 * ms
@@ -101,6 +104,7 @@ func TestCrashAtEveryStepOfASnapshotThatOvertakesACheckpoint(t *testing.T) {
 
 // A checkpoint needs the frames from its beginning on, and none before.
 func TestAFrameIsLostDuringACheckpoint(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.logBytes = 2 << 10 }), func(c stage) {
 		c.n3.saveTime = 100 * ms
 		for c.marks["snapshot saved"] < 30 {
@@ -135,6 +139,7 @@ func TestAFrameIsLostDuringACheckpoint(t *testing.T) {
 
 // A burst leaves a long log. Then nothing more is asked of the node, which may die at any step, or never.
 func TestAnIdleLogShrinks(t *testing.T) {
+	t.Parallel()
 	const keys, valueBytes = 40, 1000
 	for step := 0; step <= 60; step++ {
 		scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = 4, 1<<10 }), func(c stage) {
@@ -158,6 +163,7 @@ func TestAnIdleLogShrinks(t *testing.T) {
 
 // One group is busy, and all the others are written to now and then.
 func TestTheLogIsShortWithManyGroups(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = 200, 64<<10 }), func(c stage) {
 		for i := range 1500 {
 			c.pour(c.n1, 0, 0, 2000)
@@ -170,6 +176,7 @@ func TestTheLogIsShortWithManyGroups(t *testing.T) {
 
 // The log may have the only copy of the lost group. But what is logged after the start has nothing of it.
 func TestALostGroupDoesNotFillTheDisks(t *testing.T) {
+	t.Parallel()
 	scenario(t, manyGroups, func(c stage) {
 		c.fillLog()
 		each((*machine).kill, c.machines...)
@@ -194,6 +201,7 @@ func TestALostGroupDoesNotFillTheDisks(t *testing.T) {
 
 // Every group writes in the founding frame, and in the one after a reboot. Two nodes can lose either, and nobody need notice.
 func TestTwoNodesLoseAFrameOfEveryGroup(t *testing.T) {
+	t.Parallel()
 	for _, reboots := range []bool{false, true} {
 		scenario(t, with(five, func(s *settings) { s.groups = 6 }), func(c stage) {
 			victims, name := []*machine{c.n4, c.n5}, fmt.Sprintf("%s/%016x.log", storeDir, 1)

@@ -22,6 +22,7 @@ func (c stage) takesTokens(m *machine) *call {
 
 // The last nodes are down, and the first have wrong clocks, so they may be most of those that are left.
 func TestAMinorityOfWrongClocksStopsNoToken(t *testing.T) {
+	t.Parallel()
 	for _, offsets := range [][]time.Duration{
 		{-time.Minute}, {time.Minute}, {-year, 0}, {0, year}, {-time.Minute, -time.Minute}, {year, year}, {-year, time.Minute},
 	} {
@@ -47,6 +48,7 @@ func TestAMinorityOfWrongClocksStopsNoToken(t *testing.T) {
 
 // If its tokens ran, they would close a time that has yet to come.
 func TestAnOutvotedClockLetsNoTokenIn(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.setAllWalls(0, time.Hour)
 		c.n1.setWall(time.Hour)
@@ -58,6 +60,7 @@ func TestAnOutvotedClockLetsNoTokenIn(t *testing.T) {
 }
 
 func TestTokensRunAgainAsSoonAsALeapIsOver(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		before := c.takesTokens(c.n1)
 		c.setAllWalls(2*time.Hour, 2*time.Hour)
@@ -76,6 +79,7 @@ func TestTokensRunAgainAsSoonAsALeapIsOver(t *testing.T) {
 }
 
 func TestALeaderSaysWhenItRefusesTokens(t *testing.T) {
+	t.Parallel()
 	says := func(c stage, refuses bool, when string) {
 		status := c.status(c.n1)
 		c.expect(status.Condition().Serves() != refuses, "%s, the leader says %+v", when, status.Condition())
@@ -114,6 +118,7 @@ func TestALeaderSaysWhenItRefusesTokens(t *testing.T) {
 }
 
 func TestANewLeaderStillSaysThatTokensAreRefused(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		refuses := func(m *machine) bool {
 			_, ran := c.once(m)
@@ -131,6 +136,7 @@ func TestANewLeaderStillSaysThatTokensAreRefused(t *testing.T) {
 }
 
 func TestARunOfRefusalsOutlastsItsLeaders(t *testing.T) {
+	t.Parallel()
 	begin := func(c stage, lasting time.Duration) {
 		c.setAllWalls(40*sec, 0)
 		c.wait(sec)
@@ -179,6 +185,7 @@ func (c stage) afterKilling(leader *machine) *machine {
 }
 
 func TestTheFirstRefusalAfterAPowerCutRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.takesTokens(c.n1)
 		c.wait(sec)

@@ -31,10 +31,15 @@ func (c stage) narrow(rate int, machines ...*machine) {
 
 // Its leader may hand over afterwards. One that follows at once may then be refused, and on its second try thrown away.
 func TestAWriteThatIsSlowOnEveryLinkGetsThrough(t *testing.T) {
+	t.Parallel()
+	slowOnEveryLink(t, *first)
+}
+
+func slowOnEveryLink(t *testing.T, seed uint64) {
 	const bytes = 100_000
 	for _, needs := range []time.Duration{500 * ms, sec, 1400 * ms} {
 		t.Run(needs.String(), func(t *testing.T) {
-			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed), func(c stage) {
 				c.spread()
 				c.narrow(int(bytes*sec/needs), c.machines...)
 				_, stop := c.tallyWrites(1)
@@ -58,6 +63,7 @@ func TestAWriteThatIsSlowOnEveryLinkGetsThrough(t *testing.T) {
 
 // To n1 and its followers this looks like the last test, so their patience must end.
 func TestLargeWritesDoNotExcuseAThinUplink(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{40_000, 100_000, 1 << 20} {
 		for name, then := range map[string]func(*machine){"it runs": func(*machine) {}, "it freezes": (*machine).pause} {
 			t.Run(fmt.Sprint(bytes, " ", name), func(t *testing.T) {
@@ -79,6 +85,7 @@ func TestLargeWritesDoNotExcuseAThinUplink(t *testing.T) {
 
 // That n1's links were thin a moment ago says nothing of them now.
 func TestAMajorityServesThoughItsLinksWereLatelyThin(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(roomy, func(s *settings) { s.groups = 1 }), func(c stage) {
 		c.n5.kill()
 		c.narrow(50_000, c.n1)
@@ -93,6 +100,11 @@ func TestAMajorityServesThoughItsLinksWereLatelyThin(t *testing.T) {
 }
 
 func TestAnEvenlyOverloadedClusterChangesNoLeaders(t *testing.T) {
+	t.Parallel()
+	evenOverload(t, *first)
+}
+
+func evenOverload(t *testing.T, seed uint64) {
 	for name, tc := range map[string]struct {
 		link
 		groups, bytes int
@@ -104,7 +116,7 @@ func TestAnEvenlyOverloadedClusterChangesNoLeaders(t *testing.T) {
 		"one that outruns its window":      {link{delay: 100 * ms}, 1, 100_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, with(roomy, func(s *settings) { s.groups = tc.groups }), func(c stage) {
+			scenario(t, with(roomy, func(s *settings) { s.groups = tc.groups }).seeded(seed), func(c stage) {
 				c.spread()
 				each(func(m *machine) { c.setLinks(m, tc.link) }, c.machines...)
 				c.wait(2 * sec)
@@ -121,7 +133,12 @@ func TestAnEvenlyOverloadedClusterChangesNoLeaders(t *testing.T) {
 
 // The next write takes the link as soon as the last is answered, so no hand-over gets through.
 func TestALeaderWhoseUplinkIsNeverFreeGivesWay(t *testing.T) {
-	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+	t.Parallel()
+	uplinkNeverFree(t, *first)
+}
+
+func uplinkNeverFree(t *testing.T, seed uint64) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed), func(c stage) {
 		c.narrow(100_000, c.n1)
 		_, stop := c.tallyWrites(1)
 		c.after(2*sec, func() { c.expect(c.led(c.n1) == 0, "n1 still leads %d groups after 2 s", c.led(c.n1)) })
@@ -135,8 +152,13 @@ func TestALeaderWhoseUplinkIsNeverFreeGivesWay(t *testing.T) {
 
 // Its peers' reports are as late as if all links were overloaded, but they show whose are.
 func TestALeaderWithAThinDownlinkGivesWay(t *testing.T) {
+	t.Parallel()
+	thinDownlink(t, *first)
+}
+
+func thinDownlink(t *testing.T, seed uint64) {
 	for _, rate := range []int{5000, 9000, 13_000} {
-		scenarios(t, 6, dozen, func(c stage) {
+		scenarios(t, 6, dozen.seeded(seed), func(c stage) {
 			_, stop := c.tallyWrites(100)
 			c.wait(sec)
 			each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = rate }, c.allBut(c.n1)...)
@@ -158,6 +180,7 @@ func (c stage) writeToEach(bytes int, groups ...int) {
 
 // Its heartbeats keep its followers loyal, but their answers and reports wait behind the entries of their own groups.
 func TestALeaderThatHearsOnlyPartsOfFramesGivesWay(t *testing.T) {
+	t.Parallel()
 	for _, leases := range []float64{0, 1} {
 		scenario(t, with(roomy, func(s *settings) { s.leases = leases }), func(c stage) {
 			c.spread()
@@ -171,6 +194,7 @@ func TestALeaderThatHearsOnlyPartsOfFramesGivesWay(t *testing.T) {
 
 // The last whole frames were slow too, which made n1 doubt the reports that they brought.
 func TestALeaderDoesNotDoubtItsPeersLastReportsForEver(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(roomy, func(s *settings) { s.groups, s.hop = 5, 200*µs }), func(c stage) {
 		c.spread()
 		each(func(m *machine) { c.link(m, c.n1).bytesPerSecond = 20_000 }, c.allBut(c.n1)...)
@@ -183,7 +207,12 @@ func TestALeaderDoesNotDoubtItsPeersLastReportsForEver(t *testing.T) {
 
 // To each leader this looks like the last two tests, so all resign. Any that came back would send its entry again.
 func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
-	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+	t.Parallel()
+	resignTogether(t, *first)
+}
+
+func resignTogether(t *testing.T, seed uint64) {
+	scenarios(t, 2, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed), func(c stage) {
 		c.spread()
 		c.narrow(50_000, c.machines...)
 		c.writeToEach(400_000, 0, 1, 2, 3, 4)
@@ -193,6 +222,7 @@ func TestLeadersThatResignTogetherAreNotElectedAgain(t *testing.T) {
 
 // All five resign at once, and each hears of the others' rests a moment late.
 func TestNodesThatRestTogetherDoNotKeepChangingTheirMinds(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		c.narrow(50_000, c.machines...)
@@ -210,6 +240,7 @@ func TestNodesThatRestTogetherDoNotKeepChangingTheirMinds(t *testing.T) {
 
 // Unlike those of the next test, these nodes are silent only to the leader.
 func TestALeaderThatHearsOnlyPartsGivesWayInAPartialSplit(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			scenario(t, with(roomy, func(s *settings) { s.nodes, s.groups = nodes, nodes }), func(c stage) {
@@ -225,6 +256,7 @@ func TestALeaderThatHearsOnlyPartsGivesWayInAPartialSplit(t *testing.T) {
 
 // Their peers' last reports show a majority without them, but it counts on the two that have just gone.
 func TestLeadersDoNotResignForAMajorityThatHasFallenSilent(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*machine){"killed": (*machine).kill, "paused": (*machine).pause} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
@@ -241,8 +273,8 @@ func TestLeadersDoNotResignForAMajorityThatHasFallenSilent(t *testing.T) {
 }
 
 // Two go just after all have resigned. Only those with the large entries can then win, and each probes with its own.
-func largeProbes(t *testing.T, watch func(c stage)) {
-	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+func largeProbes(t *testing.T, seed uint64, watch func(c stage)) {
+	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed), func(c stage) {
 		c.spread()
 		c.narrow(200_000, c.machines...)
 		c.after(1700*ms, func() { each((*machine).kill, c.n4, c.n5) })
@@ -253,9 +285,9 @@ func largeProbes(t *testing.T, watch func(c stage)) {
 
 // The 5 s count from the failure here. TestScenariosHoldWithOtherSeeds counts them from the large writes.
 func TestALargeProbeIsNotRepeatedForEveryHeartbeat(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
-		withSeed(t, seed+1)
-		largeProbes(t, func(c stage) {
+		largeProbes(t, seed+1, func(c stage) {
 			sent := map[[4]uint64]bool{}
 			c.hold(func(m *consensus.Message) bool { // it only watches
 				if probe := [...]uint64{uint64(m.Group), m.Term, uint64(m.To), m.Index}; len(m.Entries) == 1 && len(m.Entries[0].Data) > 320_000 {
@@ -274,6 +306,7 @@ func TestALargeProbeIsNotRepeatedForEveryHeartbeat(t *testing.T) {
 
 // A follower refuses nothing, so it can still make the majority.
 func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		each((*machine).kill, c.n4, c.n5)
 		c.set(c.n1, strings.Repeat("x", 2000))
@@ -288,6 +321,7 @@ func TestALeaderThatIsOutOfMemoryGivesWayThoughItIsNeeded(t *testing.T) {
 
 // A full link's queue is short, so its round trip is not much longer than its rivals'. They must show what they carry.
 func TestALeaderWithAThinUplinkGivesWayOnASlowNetwork(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
 		c.spread()
 		c.delayAll(20 * ms)

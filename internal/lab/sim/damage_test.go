@@ -71,6 +71,7 @@ func (c stage) harm(dir *inode, pasts []*inode) string {
 // A directory is damaged up to three times, with or without a start in between. A replica that is not
 // then amnesiac must remember all that it did, unless the log's last frame went across a reboot.
 func TestFuzzDamage(t *testing.T) {
+	t.Parallel()
 	logBytes := []int64{1 << 10, 4 << 10, 64 << 10}[*first%3]
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 6, logBytes }), func(c stage) {
 		var pasts []*inode

@@ -37,6 +37,7 @@ func (c stage) replace() *machine {
 }
 
 func TestARefusalSeesAHoldThatIsThenLost(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{0, group.Deadline - 400*ms} { // the second outlasts the hold's request
 		scenario(t, three, func(c stage) {
 			c.link(c.n2, c.n3).cut = true // or n1 would give way to them
@@ -57,6 +58,7 @@ func TestARefusalSeesAHoldThatIsThenLost(t *testing.T) {
 }
 
 func TestLateAcknowledgementsCommitAHoldThatIsGone(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.AppendReply))
 		c.soon(c.n1, holding("ann", time.Minute, "a"))
@@ -81,6 +83,7 @@ func (c stage) expiring(seats ...string) {
 }
 
 func TestARefusalMeetsAnExpiryThatIsNotCommitted(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.expiring("a")
 		acknowledge := c.take()
@@ -93,6 +96,7 @@ func TestARefusalMeetsAnExpiryThatIsNotCommitted(t *testing.T) {
 }
 
 func TestAReadMeetsAPartyThatHasExpiredOnlyForTheLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.expiring("a", "b")
 		c.soon(c.n1, holding("bob", time.Minute, "a"))
@@ -101,6 +105,7 @@ func TestAReadMeetsAPartyThatHasExpiredOnlyForTheLeader(t *testing.T) {
 }
 
 func TestALeaderIsDeposedAndElectedAgain(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(appends)
 		c.soon(c.n1, holding("ann", time.Minute, "a"))
@@ -112,6 +117,7 @@ func TestALeaderIsDeposedAndElectedAgain(t *testing.T) {
 }
 
 func TestAWriteIsCommittedWhileAnotherToItsKeyIsNot(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(appends)
 		c.soon(c.n1, counting)
@@ -124,6 +130,7 @@ func TestAWriteIsCommittedWhileAnotherToItsKeyIsNot(t *testing.T) {
 }
 
 func TestAResendMeetsItsUncommittedRecord(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []bool{false, true} {
 		scenario(t, three, func(c stage) {
 			c.hold(appends)
@@ -142,6 +149,7 @@ func TestAResendMeetsItsUncommittedRecord(t *testing.T) {
 }
 
 func TestACopyOfARefusedWriteFindsTheSeatFree(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.do(c.n1, holding("ann", time.Minute, "a"))
 		refused := c.newCall(0, holding("bob", time.Minute, "a"), true)
@@ -153,6 +161,7 @@ func TestACopyOfARefusedWriteFindsTheSeatFree(t *testing.T) {
 }
 
 func TestAFirstAttemptComesAfterItsResendWasRefused(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.do(c.n1, holding("ann", time.Minute, "a"))
 		refused := c.newCall(0, holding("bob", time.Minute, "a"), true)
@@ -167,6 +176,7 @@ func TestAFirstAttemptComesAfterItsResendWasRefused(t *testing.T) {
 }
 
 func TestAReadFollowsARefusalOnItsConnection(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(appends)
 		c.soon(c.n1, holding("ann", time.Minute, "a"))

@@ -13,18 +13,12 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-func withSeed(t *testing.T, seed uint64) {
-	was := *first
-	*first = seed
-	t.Cleanup(func() { *first = was })
-}
-
 // An election needs about four syncs. Candidates that did not allow for those would keep interrupting each other.
 func TestAMajorityWithSlowDisksServesWithin5s(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
-			withSeed(t, seed+1)
-			scenario(t, five, func(c stage) {
+			scenario(t, five.seeded(seed+1), func(c stage) {
 				each(func(m *machine) { m.syncTime = 500 * ms }, c.machines...)
 				c.wait(6 * sec)
 				leader := c.elected(c.machines...)
@@ -98,6 +92,7 @@ func (c stage) lagOf(m *machine) (entries uint64) {
 // n1 and n2 are heard, but hear nothing. The others' first pre-votes are lost. From then
 // on the two ask again before the three have done standing aside for them.
 func TestDeafNodesKeepAMajorityFromStanding(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(3) {
 		scenario(t, five, func(c stage) {
 			c.delayAll(150 * ms)
@@ -118,6 +113,7 @@ func TestDeafNodesKeepAMajorityFromStanding(t *testing.T) {
 
 // n5 can take entries several times as fast as they are written, but needs seconds for those that follow its snapshot.
 func TestAFollowerTakesSnapshotsForEver(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes, s.hop = 64<<20, 10*ms }), func(c stage) {
 		c.n5.kill()
 		stop := c.writeEvery(10*ms, 12_000)
@@ -133,6 +129,7 @@ func TestAFollowerTakesSnapshotsForEver(t *testing.T) {
 
 // Writes are served in under a second, but each vote waits for two syncs.
 func TestAMajorityWithEvenlySlowDisksServesWithin5s(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(5) {
 		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 			c.spread()
@@ -148,6 +145,7 @@ func TestAMajorityWithEvenlySlowDisksServesWithin5s(t *testing.T) {
 
 // Were the leader to take writes again while its successor stands, that one's log would be too short, and its term would only depose the leader.
 func TestAMajorityServesWithin5sAtRoundTripsOf400ms(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(10) {
 		scenario(t, with(roomy, func(s *settings) { s.groups, s.leases = 20, 1 }), func(c stage) {
 			c.spread()
@@ -163,6 +161,7 @@ func TestAMajorityServesWithin5sAtRoundTripsOf400ms(t *testing.T) {
 
 // n1 and n3 are a majority, once n3 has its snapshot. The suspect n2 could complete no quorum, in this term or the next.
 func TestASuspectThatWouldNotHelpDeposesALeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, cramped, func(c stage) {
 		c.n3.kill()
 		c.busy(c.n1, 50)
@@ -183,6 +182,7 @@ func TestASuspectThatWouldNotHelpDeposesALeader(t *testing.T) {
 
 // n5 makes no quorum in any term. Nor is it a rival, though it has just started and has timed no slow link.
 func TestALeaderKeepsReadingBesideHungDisksAndALateSuspect(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "a")
 		c.n2.diskHangs, c.n3.diskHangs, c.n4.diskHangs = true, true, true
@@ -198,6 +198,7 @@ func TestALeaderKeepsReadingBesideHungDisksAndALateSuspect(t *testing.T) {
 
 // n2, n3 and n5 are a sound majority, and n2 could send n5 its snapshot at once. n1 has lost n3, and its own snapshot crawls.
 func TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.n5.kill()
 		c.busy(c.n1, 50)
@@ -216,6 +217,7 @@ func TestASickLeaderStaysOnForASnapshotThatARivalWouldSendAtOnce(t *testing.T) {
 
 // These found the three cases above. Any change to the core makes them other runs.
 func TestSeedsThatOnceMissedThe5s(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{140097888, 900057696, 900082334, 900140164} {
 		if _, err := Run(seed, audience()); err != nil {
 			t.Errorf("seed %d: %.100v", seed, err)
@@ -225,6 +227,7 @@ func TestSeedsThatOnceMissedThe5s(t *testing.T) {
 
 // Round trips jump by 280 ms just as a bare majority is left, and a late drain once cost it its first leader.
 func TestASeedWhoseRouteGrowsUnderABareMajority(t *testing.T) {
+	t.Parallel()
 	if _, err := Run(6100107548, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}
@@ -232,6 +235,7 @@ func TestASeedWhoseRouteGrowsUnderABareMajority(t *testing.T) {
 
 // Only n3 has the log, so it must lead every group, and send each of the others a snapshot of it.
 func TestGroupsThatWaitForSnapshotsDoNotTakeTurns(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 30, 4<<10 }), func(c stage) {
 		each((*machine).kill, c.n4, c.n5)
 		stop := c.writeEvery(100*ms, 100)
@@ -249,6 +253,7 @@ func TestGroupsThatWaitForSnapshotsDoNotTakeTurns(t *testing.T) {
 
 // The others are a majority without n5, though each write takes long, or has to wait for a new leader's first entry.
 func TestSnapshotsThatNoMajorityNeedsTakeTurns(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(c stage){
 		"slow disks": func(c stage) { each(func(m *machine) { m.syncTime = 300 * ms }, c.allBut(c.n5)...) },
 		"a failover": func(c stage) { c.n1.kill() },
@@ -279,11 +284,11 @@ func TestSnapshotsThatNoMajorityNeedsTakeTurns(t *testing.T) {
 
 // The nodes have timed no disk and no link when they first stand.
 func TestASlowClusterServesWithin5sOfAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []struct{ sync, delay time.Duration }{{350 * ms, 0}, {ms, 200 * ms}, {200 * ms, 100 * ms}} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint(slow, seed+1), func(t *testing.T) {
-				withSeed(t, seed+1)
-				powerCut(t, with(roomy, func(s *settings) { s.groups = 5 }), slow.sync, slow.delay)
+				powerCut(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed+1), slow.sync, slow.delay)
 			})
 		}
 	}
@@ -291,6 +296,7 @@ func TestASlowClusterServesWithin5sOfAPowerCut(t *testing.T) {
 
 // Each sync and each round trip takes all that the guarantees allow. A start makes three syncs.
 func TestTheSlowestClustersServeWithin5s(t *testing.T) {
+	t.Parallel()
 	for _, tc := range []struct {
 		sync, delay time.Duration
 		powerCut    bool
@@ -322,6 +328,7 @@ func TestTheSlowestClustersServeWithin5s(t *testing.T) {
 
 // With syncMax and roundTripMax together, each of them half as long again at times, there is no time for a single attempt.
 func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]struct {
 		delay  time.Duration
 		leases float64
@@ -331,8 +338,7 @@ func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
 				known.Bug(t, 37, `acknowledged no write for`)
 			}
 			for seed := range uint64(8) {
-				withSeed(t, seed+1)
-				powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, slow.leases }), syncMax, slow.delay)
+				powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, slow.leases }).seeded(seed+1), syncMax, slow.delay)
 			}
 		})
 	}
@@ -340,6 +346,7 @@ func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
 
 // All stand before any has timed a round trip. One that withdrew and soon tried again would count the answers to its first attempt.
 func TestTheFirstVoteAfterAPowerCutIsNotSplit(t *testing.T) {
+	t.Parallel()
 	scenarios(t, 4, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		each(func(m *machine) { m.syncTime = syncMax }, c.machines...)
@@ -360,9 +367,9 @@ func TestTheFirstVoteAfterAPowerCutIsNotSplit(t *testing.T) {
 
 // A failover on slow disks has no time for a frame that a new map delays.
 func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
-		withSeed(t, seed+1)
-		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
+		scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed+1), func(c stage) {
 			c.spread()
 			each(func(m *machine) { m.syncTime = 350 * ms }, c.machines...)
 			c.wait(5 * sec)
@@ -396,6 +403,7 @@ func powerCut(t *testing.T, set settings, sync, delay time.Duration) {
 
 // Only n3 has the log, and the map prefers n4. Its clients have had one pause, and a hand-over would be another.
 func TestAGroupThatWaitedForSnapshotsServesBeforeItIsHandedOver(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		each((*machine).kill, c.n4, c.n5)
 		c.busy(c.n1, 50)
@@ -417,6 +425,7 @@ func TestAGroupThatWaitedForSnapshotsServesBeforeItIsHandedOver(t *testing.T) {
 
 // Each new leader has writes in its log that it has not applied, and decides others before it has.
 func TestRequestsMeetWhatASlowLeaderHasInherited(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(roomy, func(s *settings) { s.groups, s.sync = 3, 200*ms }), func(c stage) {
 		c.raging = true
 		c.startLoad()

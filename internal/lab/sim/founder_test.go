@@ -36,6 +36,7 @@ func (c stage) keepOnly(m *machine) {
 
 // The founder goes back to when it was alone, and is reached. If it has since been vouched for, its old log is of another lineage.
 func TestAnOldFounderHearsOfItsCluster(t *testing.T) {
+	t.Parallel()
 	for _, reboots := range []int{0, 1} {
 		t.Run(fmt.Sprint(reboots), func(t *testing.T) {
 			scenario(t, one, func(c stage) {
@@ -80,6 +81,7 @@ func (c stage) goBackAfter(meanwhile func()) (newer *inode) {
 }
 
 func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.leaveAndGoBack()
 		c.keepReading(c.n1, 4*sec)
@@ -91,6 +93,7 @@ func TestAFounderGoesBackToTheMachineWhereItWasAlone(t *testing.T) {
 
 // Likewise, but it reaches nobody, and so sees just what a restarted process sees: see journal/bugs/02-old-founder.md.
 func TestAFounderGoesBackToItsMachineAndReachesNobody(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 2, `a stale read`)
 	scenario(t, one, func(c stage) {
 		c.leaveAndGoBack()
@@ -102,6 +105,7 @@ func TestAFounderGoesBackToItsMachineAndReachesNobody(t *testing.T) {
 
 // The judge gives it no operator, though it once needed one.
 func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.n1.reboot()
 		c.startAndVouch(c.n1)
@@ -114,6 +118,7 @@ func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
 
 // It sees just what it would see had it only rebooted, and never grown, so it waits in both cases: see journal/bugs/02-old-founder.md.
 func TestAnOldFounderThatNobodyReaches(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.set(c.n1, "old")
 		c.n1.backUp()
@@ -126,6 +131,7 @@ func TestAnOldFounderThatNobodyReaches(t *testing.T) {
 
 // With a newcomer in its map it is no longer the only node, though no group has begun to move.
 func TestAFounderThatKnowsOfAnotherNodeDoesNotTakeItsOwnWord(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.spare().kill()
 		c.n1.tell(c.plan)
@@ -138,6 +144,7 @@ func TestAFounderThatKnowsOfAnotherNodeDoesNotTakeItsOwnWord(t *testing.T) {
 
 // It hears the others at once, but a slow disk keeps it from saving their map, and so from knowing whom to ask.
 func TestAFounderThatHearsOfANewerMapGoesOnListening(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.leaveAndGoBack()
 		c.keepReading(c.n1, 8*sec)
@@ -149,6 +156,7 @@ func TestAFounderThatHearsOfANewerMapGoesOnListening(t *testing.T) {
 
 // Likewise, but it was left with a newcomer in its map, whom no group had yet; or it is cut off before the map has come.
 func TestAFounderThatHasHeardOfANewerMapWaitsForIt(t *testing.T) {
+	t.Parallel()
 	for story, newcomer := range map[string]bool{"a newcomer": true, "cut off": false} {
 		t.Run(story, func(t *testing.T) {
 			scenario(t, one, func(c stage) {
@@ -173,6 +181,7 @@ func TestAFounderThatHasHeardOfANewerMapWaitsForIt(t *testing.T) {
 
 // Likewise, but it is cut off just as the map has come, so none of those that it asks can answer.
 func TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.leaveAndGoBack()
 		c.keepReading(c.n1, 6*sec)
@@ -187,6 +196,7 @@ func TestAFounderWhoseMapShowsThatItsGroupsGrewDoesNotStand(t *testing.T) {
 
 // Likewise, and a restart with that map changes nothing.
 func TestAFounderRemembersThatItsMapIsAheadOfItsLog(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.leaveAndGoBack()
 		c.split(c.n1)
@@ -204,6 +214,7 @@ func TestAFounderRemembersThatItsMapIsAheadOfItsLog(t *testing.T) {
 
 // Only group 0 has grown. What the other has sold since is in the directory that is gone, and nobody has a replica to say so.
 func TestAnOldFounderServesNoGroupThatHasYetToGrow(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(one, func(s *settings) { s.groups = 2 }), func(c stage) {
 		newer := c.leaveAndGoBack()
 		c.wait(sec)
@@ -216,9 +227,9 @@ func TestAnOldFounderServesNoGroupThatHasYetToGrow(t *testing.T) {
 
 // Likewise, but it is killed as soon as group 0 has noted that the disk is old. That group then catches up, and shows nothing again.
 func TestAnOldFounderForgetsNoSignInACrash(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
-		withSeed(t, seed+1)
-		scenario(t, with(one, func(s *settings) { s.groups = 2 }), func(c stage) {
+		scenario(t, with(one, func(s *settings) { s.groups = 2 }).seeded(seed+1), func(c stage) {
 			newer := c.leaveAndGoBack()
 			c.wait(sec + c.upTo(20*ms))
 			c.n1.tell(c.plan)
@@ -255,6 +266,7 @@ func (c stage) submitMap(version uint64) *group.Request {
 
 // No other node has a replica that could show the disk to be old. But they have a map that it never made.
 func TestAFounderThatIsGivenAMapThatItNeverMadeIsOld(t *testing.T) {
+	t.Parallel()
 	for story, meanwhile := range map[string]func(c stage){
 		"a newcomer":   func(c stage) { c.spare() },
 		"a move begun": func(c stage) { n2 := c.spare(); c.n1.kill(); c.move(c.n1, n2) },
@@ -287,6 +299,7 @@ func TestAFounderThatIsGivenAMapThatItNeverMadeIsOld(t *testing.T) {
 
 // It was left before its controller had stored any map.
 func TestAFounderFromBeforeItsSecondMapIsOld(t *testing.T) {
+	t.Parallel()
 	scenario(t, storing, func(c stage) {
 		newer := c.goBackAfter(func() {
 			c.set(c.n1, "acknowledged")
@@ -303,6 +316,7 @@ func TestAFounderFromBeforeItsSecondMapIsOld(t *testing.T) {
 
 // It leads when it hears of the map, and its controller makes the next from that one before the node has saved either.
 func TestAnOldFounderCannotWriteOverTheSign(t *testing.T) {
+	t.Parallel()
 	scenario(t, storing, func(c stage) {
 		c.n1.process.MapHeard(c.plan.Version + 1)
 		c.n1.lost = true
@@ -316,6 +330,7 @@ func TestAnOldFounderCannotWriteOverTheSign(t *testing.T) {
 
 // It crashes once it has told of a map, and before the commit of that is on its disk.
 func TestAFounderKnowsItsOwnMapInEntriesThatItHasYetToApply(t *testing.T) {
+	t.Parallel()
 	scenario(t, storing, func(c stage) {
 		for range 2 {
 			c.spare()
@@ -330,6 +345,7 @@ func TestAFounderKnowsItsOwnMapInEntriesThatItHasYetToApply(t *testing.T) {
 
 // The move changed course while n2 was down, so that never made a replica. It must say so.
 func TestASoleVoterDoesNotWaitForANodeThatHasNoReplica(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		n2, n3 := c.spare(), c.spare()
 		each((*machine).kill, c.n1, n2)
@@ -343,6 +359,7 @@ func TestASoleVoterDoesNotWaitForANodeThatHasNoReplica(t *testing.T) {
 
 // The directory was left behind just as it had itself begun a move, so it has all that a crash would leave. No other map is ever made.
 func TestAFounderThatMadeItsMapMayStillBeOld(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		n2, n3 := c.spare(), c.spare()
 		c.n1.kill()
@@ -366,6 +383,7 @@ func TestAFounderThatMadeItsMapMayStillBeOld(t *testing.T) {
 
 // It has its own disk, but cannot know that.
 func TestASoleVoterSaysWhyItWaitsAndTakesAVouch(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		n2 := c.spare()
 		c.n1.tell(c.plan)
@@ -385,6 +403,7 @@ func TestASoleVoterSaysWhyItWaitsAndTakesAVouch(t *testing.T) {
 
 // In each story the newcomer is down, and n1 has no reason to wait for it.
 func TestTheJudgeExcusesNoNeedlessWaitOfASoleVoter(t *testing.T) {
+	t.Parallel()
 	for story, start := range map[string]func(c stage, n2 *machine){
 		"it has heard of no newer map": func(c stage, n2 *machine) {
 			n2.kill()
@@ -424,6 +443,7 @@ func TestTheJudgeExcusesNoNeedlessWaitOfASoleVoter(t *testing.T) {
 
 // The guide lets an operator vouch for the old one of two, beside a current one that runs.
 func TestTheOldOneOfTwoMayBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{"it led", "it followed"} {
 		t.Run(story, func(t *testing.T) {
 			scenario(t, with(three, func(s *settings) { s.nodes = 2 }), func(c stage) {
@@ -444,6 +464,7 @@ func TestTheOldOneOfTwoMayBeVouchedFor(t *testing.T) {
 
 // n1 has its own disk and is its group's only voter, so it is a quorum. Only n2 has the newest map, and its frames say so.
 func TestASoleVoterThatHearsOfANewerMapServesWithin5s(t *testing.T) {
+	t.Parallel()
 	for story, then := range map[string]func(c stage, n2 *machine){
 		"the map never comes": func(c stage, n2 *machine) { n2.kill() },
 		"the map comes late":  func(c stage, n2 *machine) { c.after(3*sec, func() { c.n1.tell(c.plan) }) },

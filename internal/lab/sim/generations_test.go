@@ -13,6 +13,7 @@ import (
 // n3's directory is copied to another machine, and the node runs there. That machine dies, and the node is
 // started where it was before. The first machine's witness names the last frame of the old copy.
 func TestANodeGoesBackToTheMachineThatItLeft(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.wait(100 * ms)
@@ -40,6 +41,7 @@ func TestANodeGoesBackToTheMachineThatItLeft(t *testing.T) {
 
 // All five move to new machines at once, and one of them later goes back.
 func TestOneOfAClusterThatHasMovedGoesBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		each((*machine).kill, c.machines...)
@@ -58,6 +60,7 @@ func TestOneOfAClusterThatHasMovedGoesBack(t *testing.T) {
 
 // n1 sleeps through a term that n3 took part in elsewhere. The old n3 must not confirm its reads.
 func TestADirectoryThatWasLeftBehindConfirmsNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.n3.kill()
@@ -84,6 +87,7 @@ func TestADirectoryThatWasLeftBehindConfirmsNothing(t *testing.T) {
 // A leader applies entries without its own disk. If that made n2 sound, n1's disk might go back too.
 // When n2 then restarted there would be two deceivers: with those that missed the move, a quorum of the old voters.
 func TestALeaderIsNotSoundBeforeItsDiskIs(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]settings{"three": three, "five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
@@ -148,6 +152,7 @@ func TestALeaderIsNotSoundBeforeItsDiskIs(t *testing.T) {
 // Of four voters, three would clear a copy with only two other holders of its record. Its old directory may then come
 // back beside a deceiver, and if that is one of the two, no holder is in the quorum.
 func TestAnOldDirectoryBesideOneDeceiver(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{4, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.nodes = nodes }), func(c stage) {
@@ -182,6 +187,7 @@ func TestAnOldDirectoryBesideOneDeceiver(t *testing.T) {
 
 // The leader takes one write while it is a suspect, and the last node dies before it has that. The rest are cleared.
 func TestALeaderThatIsClearedAcknowledgesItsEntriesAgain(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]settings{"three": three, "five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
@@ -206,6 +212,7 @@ func TestALeaderThatIsClearedAcknowledgesItsEntriesAgain(t *testing.T) {
 }
 
 func TestVouchingForALeaderThatIsHandingOver(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n5.reboot()
 		c.hold(rivalsOf(c.n5), kind(consensus.TimeoutNow))
@@ -223,6 +230,7 @@ func TestVouchingForALeaderThatIsHandingOver(t *testing.T) {
 // n4 is an amnesiac whose record has been committed, though it has not heard so. The others reboot and
 // elect a leader, and n5 dies. n4 then becomes sound in the generation in which it was first heard.
 func TestFourOfFiveServeThoughOneWasAnAmnesiacAMomentAgo(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n4.backUp()
 		c.set(c.n1, "new")
@@ -255,6 +263,7 @@ func TestFourOfFiveServeThoughOneWasAnAmnesiacAMomentAgo(t *testing.T) {
 
 // The same, by the documented remedy.
 func TestFourOfFiveServeOnceAnAmnesiacIsVouchedFor(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n4.backUp()
 		c.set(c.n1, "new")
@@ -278,6 +287,7 @@ func TestFourOfFiveServeOnceAnAmnesiacIsVouchedFor(t *testing.T) {
 
 // Only replicas that have no leader tell the operator what they need.
 func TestAnIdleLeaderOfThreeAmnesiacsGivesWay(t *testing.T) {
+	t.Parallel()
 	for _, reads := range []bool{false, true} {
 		t.Run(map[bool]string{false: "idle", true: "reads"}[reads], func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -300,6 +310,7 @@ func TestAnIdleLeaderOfThreeAmnesiacsGivesWay(t *testing.T) {
 }
 
 func TestAComplaintAboutACopyUsesUpItsExcuse(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n3.kill()
 		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
@@ -319,6 +330,7 @@ func TestAComplaintAboutACopyUsesUpItsExcuse(t *testing.T) {
 // n3 leaves the group with two sound directories, and so do 256 other replicas after it. It is let in again with the older
 // directory, which must be made to outdate the newer: for that one lacks all that the older now acknowledges.
 func TestAReplicaIsRememberedHoweverManyLeaveAfterIt(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		leaveMachine := func() (goBack func()) {
 			c.wait(100 * ms)

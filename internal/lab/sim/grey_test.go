@@ -38,6 +38,7 @@ func (c stage) slowThenCured() {
 }
 
 func TestCuredDiskIsSentSnapshots(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 3, 1<<20 }), func(c stage) {
 		c.slowThenCured()
 		c.servesFor(30*sec, 100)
@@ -46,6 +47,7 @@ func TestCuredDiskIsSentSnapshots(t *testing.T) {
 }
 
 func TestCuredDiskMakesAMajority(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 3, 1<<20 }), func(c stage) {
 		c.slowThenCured()
 		c.servesFor(20*sec, 100)
@@ -55,6 +57,7 @@ func TestCuredDiskMakesAMajority(t *testing.T) {
 }
 
 func TestSignalsRecoverAfterASlowSpell(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
 		each(func(m *machine) { m.syncTime = 1100 * ms }, c.n3, c.n4, c.n5)
 		_, stop := c.anyWrite(1)
@@ -70,6 +73,7 @@ func TestSignalsRecoverAfterASlowSpell(t *testing.T) {
 
 // n2, n3 and n4 are well, and so are the links between them.
 func TestHalfCongestedLeader(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(c stage){
 		"two slow links, and a hung disk": func(c stage) {
 			c.n5.diskHangs = true
@@ -100,6 +104,7 @@ func TestHalfCongestedLeader(t *testing.T) {
 
 // n1, the preferred leader, reaches only n4 and n5, whose disk hangs.
 func TestNoHandOverToANodeThatCannotWin(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 8 }), func(c stage) {
 		c.wait(2 * sec)
 		c.n5.diskHangs = true
@@ -114,6 +119,7 @@ func TestNoHandOverToANodeThatCannotWin(t *testing.T) {
 
 // n1 is short of CPU, and hears nobody. The other four are well, and still hear it.
 func TestStarvedLeaderThatHearsNobody(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{200 * ms, 400 * ms} {
 		t.Run(wait.String(), func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -128,6 +134,7 @@ func TestStarvedLeaderThatHearsNobody(t *testing.T) {
 
 // Its frames are so far apart that its peers keep saying that they do not hear it.
 func TestVeryStarvedLeaderGivesWay(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{100 * ms, 300 * ms, 400 * ms, 500 * ms} {
 		t.Run(wait.String(), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
@@ -146,6 +153,7 @@ func TestVeryStarvedLeaderGivesWay(t *testing.T) {
 }
 
 func TestGroupsComeBackBitByBit(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 20 }), func(c stage) {
 		led := func() (n int) {
 			for g := range c.groups {
@@ -166,6 +174,7 @@ func TestGroupsComeBackBitByBit(t *testing.T) {
 }
 
 func TestAJammedLeaderHangsUpOnce(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
 		c.wait(2 * sec)
 		_, stop := c.keepWriting(150)
@@ -179,6 +188,7 @@ func TestAJammedLeaderHangsUpOnce(t *testing.T) {
 }
 
 func TestHungDiskIsSentNoSnapshot(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(cramped, func(s *settings) { s.groups = 2 }), func(c stage) {
 		c.n3.diskHangs = true
 		c.try(c.n1, c.newCall(1, history.Op{Kind: history.Set, Keys: []string{key(1, "a")}, Values: []string{"x"}}, false))
@@ -196,6 +206,7 @@ func TestHungDiskIsSentNoSnapshot(t *testing.T) {
 
 // n1 goes deaf, and steps down for that before it has seen its links jam. Its queues are still full of heartbeats.
 func TestLeaderThatStepsDownLeavesNoQueueBehind(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{1000, 2000, 3000} {
 		scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
 			c.wait(2 * sec)
@@ -217,6 +228,7 @@ func TestLeaderThatStepsDownLeavesNoQueueBehind(t *testing.T) {
 
 // n1 freezes before it has seen its links jam, so nobody throws its queues away.
 func TestFollowersLeaveAFrozenLeadersQueue(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{300, 500, 1000} {
 		scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
 			c.wait(2 * sec)
@@ -238,6 +250,7 @@ func TestFollowersLeaveAFrozenLeadersQueue(t *testing.T) {
 
 // n1's disk is slow, but only it has the whole log. It resigns while its snapshots are on their way.
 func TestAStrainedLeaderFinishesItsSnapshots(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.n5.backUp()
 		each((*machine).kill, c.n2, c.n3)
@@ -262,6 +275,7 @@ func TestAStrainedLeaderFinishesItsSnapshots(t *testing.T) {
 
 // The links to n3 need over a second for one value. Ten seconds later two other nodes die.
 func TestAFollowerBehindAThinLinkTakesALargeEntry(t *testing.T) {
+	t.Parallel()
 	for _, k := range [][2]int{{300_000, 200_000}, {900_000, 800_000}, {100_000, 80_000}} {
 		t.Run(fmt.Sprint(k), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
@@ -280,6 +294,7 @@ func TestAFollowerBehindAThinLinkTakesALargeEntry(t *testing.T) {
 
 // The same with small values: many groups' appends share one frame.
 func TestAFollowerBehindAThinLinkCatchesUpInManyGroups(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{100, 500} {
 		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 12, 64<<20 }), func(c stage) {
@@ -300,6 +315,7 @@ func TestAFollowerBehindAThinLinkCatchesUpInManyGroups(t *testing.T) {
 
 // As TestFollowersLeaveAFrozenLeadersQueue, but an append leaves the queue every 10 or 20 ms: sooner than a pre-vote can wait out a sync.
 func TestAFrozenLeadersAppendsEndNoCampaign(t *testing.T) {
+	t.Parallel()
 	for _, k := range []struct {
 		hop, sync time.Duration
 		rate      int
@@ -330,6 +346,7 @@ func TestAFrozenLeadersAppendsEndNoCampaign(t *testing.T) {
 // n1, n2 and n3 are sound, well and in touch, but n2 and n3 need a snapshot that takes a few seconds.
 // n5 has rebooted, and its process dies again and again. Each time the leader makes way for a term in which n5 would count.
 func TestASnapshotOutlastsASuspectInACrashLoop(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*machine){"dead": func(*machine) {}, "sound": (*machine).start, "suspect": (*machine).start} {
 		t.Run(name, func(t *testing.T) {
 			scenarios(t, 4, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
@@ -360,6 +377,7 @@ func TestASnapshotOutlastsASuspectInACrashLoop(t *testing.T) {
 
 // Every frame of n1's waits behind its snapshots, so it resigns before they arrive. Only it can win the next term.
 func TestASnapshotOutlastsTheJamThatItMakes(t *testing.T) {
+	t.Parallel()
 	for _, buffer := range []time.Duration{300 * ms, 600 * ms, sec} {
 		t.Run(buffer.String(), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.logBytes, s.buffer = 4<<10, buffer }), func(c stage) {

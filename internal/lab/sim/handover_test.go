@@ -8,9 +8,13 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-func TestHandOversDoNotLengthenAHold(t *testing.T) { handOverAHold(t, ms) }
+func TestHandOversDoNotLengthenAHold(t *testing.T) {
+	t.Parallel()
+	handOverAHold(t, ms)
+}
 
 func TestHandOversOnFarLinksDoNotLengthenAHold(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 124, `the hold is over 1 s late`)
 	handOverAHold(t, 25*ms)
 }

@@ -49,6 +49,7 @@ func (c stage) watchWrites(bytes int, prompt time.Duration, name func() string) 
 
 // n1 leads four groups, and sends each peer about 90 kB a second for them.
 func TestLeaderWithACongestedUplinkGivesWay(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{4_000, 16_000, 40_000, 64_000, 80_000} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
@@ -73,6 +74,7 @@ func TestLeaderWithACongestedUplinkGivesWay(t *testing.T) {
 }
 
 func TestNobodyGivesWayWhenAllLinksAreSlow(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.hop = 100 * ms }), func(c stage) {
 		c.wait(5 * sec)
 		elections := c.marks["leader elected"]
@@ -84,6 +86,7 @@ func TestNobodyGivesWayWhenAllLinksAreSlow(t *testing.T) {
 
 // n5's disk hangs, and n4 is away for a while. Then n4 returns, needing snapshots, as n3 dies.
 func TestHungDiskDoesNotKeepSnapshotsFromAHealthyNode(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups, s.logBytes = 30, 4<<10 }), func(c stage) {
 		c.n5.diskHangs = true
 		each((*machine).kill, c.n4, c.n5)
@@ -105,6 +108,7 @@ func TestHungDiskDoesNotKeepSnapshotsFromAHealthyNode(t *testing.T) {
 
 // A checkpoint writes a group's uncommitted entries again, which once counted as reason for the next.
 func TestNodeWithNoInputStopsWriting(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.n3.diskHangs, c.n4.diskHangs, c.n5.diskHangs = true, true, true
 		c.refuses(c.n1, setting(strings.Repeat("x", 4*int(c.logBytes))))
@@ -117,6 +121,7 @@ func TestNodeWithNoInputStopsWriting(t *testing.T) {
 
 // n1 reaches only n4, whose disk hangs, and n5, which stays loyal. Without n5 the other two cannot elect.
 func TestLeaderThatLeansOnAHungDiskMakesWay(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n4.diskHangs = true
 		c.cut([]*machine{c.n1}, []*machine{c.n2, c.n3})
@@ -130,6 +135,7 @@ func TestLeaderThatLeansOnAHungDiskMakesWay(t *testing.T) {
 
 // No other leader could commit more, and this one can still serve reads, or slow writes.
 func TestLeaderStaysWhenNoOtherCouldDoBetter(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(c stage){
 		"three hung disks":           func(c stage) { c.n3.diskHangs, c.n4.diskHangs, c.n5.diskHangs = true, true, true },
 		"two down, and a slow third": func(c stage) { each((*machine).kill, c.n4, c.n5); c.n3.syncTime = 600 * ms },
@@ -148,6 +154,7 @@ func TestLeaderStaysWhenNoOtherCouldDoBetter(t *testing.T) {
 }
 
 func TestLeaderThatCommitsNothingTakesNoMoreWrites(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n3.diskHangs, c.n4.diskHangs, c.n5.diskHangs = true, true, true
 		c.refuses(c.n1, counting)
@@ -157,6 +164,7 @@ func TestLeaderThatCommitsNothingTakesNoMoreWrites(t *testing.T) {
 
 // With waits of a fixed length, candidates gave up on elections that they were about to win.
 func TestElectionWithRoundTripsOf300ms(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(30) {
 		scenario(t, five, func(c stage) {
 			c.hop = 150 * ms

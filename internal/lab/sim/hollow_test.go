@@ -79,6 +79,7 @@ func (c stage) stored(m *machine, harm func(store *inode)) []*group.Stored {
 
 // The steps span the first hollow, or the return to a whole log.
 func TestCrashAtEveryStepOfHollowing(t *testing.T) {
+	t.Parallel()
 	const never = 1 << 20
 	for _, mended := range []bool{false, true} {
 		// play goes on until n1 dies or, if it never does, until the change.
@@ -122,6 +123,7 @@ func TestCrashAtEveryStepOfHollowing(t *testing.T) {
 
 // The second group's only copies are in what the first start would have deleted.
 func TestALaterStartLosesAnotherGroup(t *testing.T) {
+	t.Parallel()
 	scenario(t, shortSegments, func(c stage) {
 		c.offerRounds(10)
 		first := c.loseGroup(3)
@@ -140,6 +142,7 @@ func TestALaterStartLosesAnotherGroup(t *testing.T) {
 
 // A gap that looks like a hollow may be none. No replica is believed that has forgotten something.
 func TestABridgeSparesOnlyThoseThatLostNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, shortSegments, func(c stage) {
 		c.offerRounds(10)
 		putBack := c.loseGroup(3)
@@ -179,6 +182,7 @@ func TestABridgeSparesOnlyThoseThatLostNothing(t *testing.T) {
 
 // The kept log has the group's replica, and the hollow had its end. A forced vouch would make a voter of it again.
 func TestAReplicaThatWasDroppedInAHollowStaysDropped(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(shortSegments, func(s *settings) { s.groups = 5 }), func(c stage) {
 		const moved = 4
 		snapshots := map[string]*inode{} // as if none could be deleted

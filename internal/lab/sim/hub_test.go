@@ -4,6 +4,7 @@ import "testing"
 
 // Only n1 reaches anyone, so the group could not lose n1.
 func TestAHubSaysThatItsGroupCannotSpareIt(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.cut(c.allBut(c.n1), c.allBut(c.n1))
 		c.wait(6 * sec)

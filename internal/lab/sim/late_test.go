@@ -7,16 +7,19 @@ import (
 )
 
 // Frames of an earlier fault arrive seconds late, and their trips must not pass for a queue (B107).
-func TestAMajorityServesThoughLateFramesFollowARouteThatGrows(t *testing.T) { lateFramesFollow(t, 4) }
-
-func TestLateFramesWithAnUnluckySeed(t *testing.T) {
-	known.Sometimes(t, 107, `acknowledged no write for`)
-	withSeed(t, 10)
-	lateFramesFollow(t, 1)
+func TestAMajorityServesThoughLateFramesFollowARouteThatGrows(t *testing.T) {
+	t.Parallel()
+	lateFramesFollow(t, *first, 4)
 }
 
-func lateFramesFollow(t *testing.T, seeds uint64) {
-	scenarios(t, seeds, with(five, func(s *settings) { s.groups, s.hop = 3, 15*ms }), func(c stage) {
+func TestLateFramesWithAnUnluckySeed(t *testing.T) {
+	t.Parallel()
+	known.Sometimes(t, 107, `acknowledged no write for`)
+	lateFramesFollow(t, 10, 1)
+}
+
+func lateFramesFollow(t *testing.T, seed, seeds uint64) {
+	scenarios(t, seeds, with(five, func(s *settings) { s.groups, s.hop = 3, 15*ms }).seeded(seed), func(c stage) {
 		repeat := func(share float64) {
 			each(func(m *machine) { c.uplinks(m, func(l *link) { l.duplicate = share }) }, c.machines...)
 		}
@@ -37,6 +40,7 @@ func lateFramesFollow(t *testing.T, seeds uint64) {
 
 // The runs that showed B110. Any change to the core makes a seed another run.
 func TestASeedInWhichALeaderIsLateToSayThatAWriteWaits(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{7400002004, 8100030309, 8100124520} {
 		if _, err := Run(seed, audience()); err != nil {
 			t.Error(err)

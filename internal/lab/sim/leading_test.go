@@ -66,6 +66,7 @@ func (c stage) tallyWrites(bytes int) (t *tally, stop func()) {
 }
 
 func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
+	t.Parallel()
 	stutter := func(stopped, running time.Duration) func(stage) {
 		return func(c stage) {
 			for at := time.Duration(0); at < 2*time.Minute; at += stopped + running {
@@ -120,6 +121,7 @@ func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
 
 // These are the mildest disk and the links that torture draws, and it allows 5 s.
 func TestASlowDiskIsNoticedHoweverFarApartTheNodesAre(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 10 * ms, 50 * ms} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			scenario(t, with(dozen, func(s *settings) { s.groups = 60 }), func(c stage) {
@@ -139,6 +141,7 @@ func TestASlowDiskIsNoticedHoweverFarApartTheNodesAre(t *testing.T) {
 
 // An election over these links takes seconds, and would save each write 20 ms.
 func TestASlightlySlowDiskIsNoReasonToResign(t *testing.T) {
+	t.Parallel()
 	scenario(t, roomy, func(c stage) {
 		c.spread()
 		each(func(m *machine) { c.uplinks(m, func(l *link) { l.delay = 275 * ms }) }, c.machines...)
@@ -152,6 +155,7 @@ func TestASlightlySlowDiskIsNoReasonToResign(t *testing.T) {
 }
 
 func TestAnEvenClusterChangesNoLeaders(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(c stage, m *machine){
 		"short of CPU": func(c stage, m *machine) { m.cpuWait = 20 * ms },
 		"slow disks":   func(c stage, m *machine) { m.syncTime = 200 * ms },
@@ -190,6 +194,7 @@ func TestAnEvenClusterChangesNoLeaders(t *testing.T) {
 }
 
 func TestAWriteThatNeedsSecondsOnANeededLinkGetsThrough(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{800_000, 200_000} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
@@ -209,6 +214,7 @@ func TestAWriteThatNeedsSecondsOnANeededLinkGetsThrough(t *testing.T) {
 
 // n3 could do without n1, so it would ignore frames that had waited as long as this one takes.
 func TestASpareBehindAThinLinkTakesALargeEntry(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{300_000, 1 << 20} {
 		scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
 			c.link(c.n1, c.n3).bytesPerSecond = 200_000
@@ -220,6 +226,7 @@ func TestASpareBehindAThinLinkTakesALargeEntry(t *testing.T) {
 
 // These were found by seeds, where it took the right moment. So each is tried at many.
 func TestAMajorityServesBesideASickLeader(t *testing.T) {
+	t.Parallel()
 	throttle := func(c stage, m *machine) {
 		rate := oneOf(c.dice, 500, 2000, 8000)
 		c.uplinks(m, func(l *link) { l.bytesPerSecond = rate })
@@ -271,6 +278,7 @@ func TestAMajorityServesBesideASickLeader(t *testing.T) {
 
 // If all of them avoided leading, they would stand in no order, and split the vote.
 func TestAGroupsMajorityIsWillingThoughItsCellHasNone(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
 		n6 := c.spare()
 		c.move(c.n1, c.n2, c.n3, c.n4, n6)
@@ -285,6 +293,7 @@ func TestAGroupsMajorityIsWillingThoughItsCellHasNone(t *testing.T) {
 
 // Were they counted as spares, /ok-to-stop would let a third node go, and every group would stop.
 func TestIdleNodesNoticeThatTheirDisksHang(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.keepReading(c.n1, 10*sec)
 		c.says(2)
@@ -298,6 +307,7 @@ func TestIdleNodesNoticeThatTheirDisksHang(t *testing.T) {
 
 // Clients have yet to find the new leader, so this leaves them time.
 func TestGroupsAreSoonLedAgain(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		fail  func(*machine)
 		limit time.Duration
@@ -332,6 +342,7 @@ func (c stage) loseCellMajority() {
 }
 
 func TestFollowersLeaveAFrozenLeadersQueueThoughTheirCellHasNoMajority(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{1000, 1500, 2000} {
 		scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
 			c.loseCellMajority()
@@ -345,6 +356,7 @@ func TestFollowersLeaveAFrozenLeadersQueueThoughTheirCellHasNoMajority(t *testin
 
 // Nothing large is on its way, so the leader has nothing to wait for. One loyal follower keeps the rest from electing another.
 func TestALeaderThatIsNotHeardSoonStepsDown(t *testing.T) {
+	t.Parallel()
 	t.Run("with only reads", func(t *testing.T) {
 		scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
 			c.loseCellMajority()
@@ -367,6 +379,7 @@ func TestALeaderThatIsNotHeardSoonStepsDown(t *testing.T) {
 
 // n1 now reaches only n4, and n5, which needs a long snapshot. n2, n3 and n4 need none.
 func TestALeaderDoesNotWaitForASnapshotThatARivalWouldNotNeed(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.n5.kill()
 		c.busy(c.n1, 50)
@@ -383,6 +396,7 @@ func TestALeaderDoesNotWaitForASnapshotThatARivalWouldNotNeed(t *testing.T) {
 
 // The value crossed long ago, so it is not why n3 hears nothing.
 func TestALeaderDoesNotWaitForAFrameThatHasCrossed(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
 		each((*machine).kill, c.n4, c.n5)
 		c.wait(2 * sec)
@@ -395,6 +409,7 @@ func TestALeaderDoesNotWaitForAFrameThatHasCrossed(t *testing.T) {
 
 // A leader that gave up would throw the frame away, and so would each one after it.
 func TestALeaderWaitsForAFrameForAsLongAsItMoves(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct{ rate, first, second int }{
 		"on a very thin link":    {25_000, 1, 150_000},
 		"behind another as well": {200_000, 100_000, 1 << 20},

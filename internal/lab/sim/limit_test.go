@@ -12,6 +12,7 @@ import (
 
 // The links are wide, and no write is refused. But a follower gets only so much of a group's log in a round trip, however far behind it is.
 func TestAFollowerCatchesUpInAGroupAtItsLimit(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 128, `n5 still lacks \d\d+ entries`)
 	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
 		c.delayAll(100 * ms)

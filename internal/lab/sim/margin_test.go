@@ -29,6 +29,7 @@ func (c stage) says(spare int) {
 }
 
 func TestMarginCountsOnlyVotersThatWouldHelp(t *testing.T) {
+	t.Parallel()
 	fill := func(m *machine) {
 		p := m.process
 		p.input(func() { p.engine.SetSpace(engine.Space{SizeBytes: 1 << 30}) })
@@ -65,6 +66,7 @@ func TestMarginCountsOnlyVotersThatWouldHelp(t *testing.T) {
 }
 
 func TestAnIdleGroupHearsOfAHungDiskThatAnotherFound(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
 		c.n5.diskHangs = true
 		c.try(c.n1, c.newCall(1, history.Op{Kind: history.Set, Keys: []string{key(1, "a")}, Values: []string{"x"}}, false))
@@ -74,6 +76,7 @@ func TestAnIdleGroupHearsOfAHungDiskThatAnotherFound(t *testing.T) {
 
 // Heartbeats get through, so n1 goes on leading, and everyone is up.
 func TestALeaderThatIsNotAnsweredDoesNotSayThatItCommits(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]consensus.Kind{"acknowledgements": consensus.AppendReply, "confirmations": consensus.ConfirmReply} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -89,6 +92,7 @@ func TestALeaderThatIsNotAnsweredDoesNotSayThatItCommits(t *testing.T) {
 }
 
 func TestASuspectIsNotCountedOn(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n5.reboot()
 		c.wait(sec)
@@ -104,6 +108,7 @@ func TestASuspectIsNotCountedOn(t *testing.T) {
 
 // n4 and n5 are dead, and a new node is to take n5's place. Only the new voters have one to spare.
 func TestMarginIsThatOfTheWeakerSetOfVoters(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		n6 := c.spare()
 		each((*machine).kill, c.n4, c.n5)
@@ -123,6 +128,7 @@ func TestMarginIsThatOfTheWeakerSetOfVoters(t *testing.T) {
 
 // Each change of a leader's word is gossip for every node.
 func TestMarginIsSteadyUnderLoad(t *testing.T) {
+	t.Parallel()
 	for _, hop := range []time.Duration{ms, 50 * ms} {
 		scenario(t, with(five, func(s *settings) { s.hop, s.sync = hop, 30*ms }), func(c stage) {
 			c.startLoad()
@@ -142,6 +148,7 @@ func TestMarginIsSteadyUnderLoad(t *testing.T) {
 
 // A write may wait for two syncs. Were that late, no node would be ready, and a rolling restart would never end.
 func TestVotersThatAreEvenlySlowAreCountedOn(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct{ sync, hop time.Duration }{
 		"syncs of 300 ms":                   {300 * ms, 0},
 		"syncs of 500 ms":                   {500 * ms, 0},
@@ -171,6 +178,7 @@ func TestVotersThatAreEvenlySlowAreCountedOn(t *testing.T) {
 
 // Its probation grows with the time that it is allowed, but must end within the 2 s for which a leader may be wrong.
 func TestAVoterThatCatchesUpOnSlowDisksIsSoonCountedOn(t *testing.T) {
+	t.Parallel()
 	scenarios(t, 8, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
 		c.steady = true
 		for _, m := range c.machines {
@@ -189,6 +197,7 @@ func TestAVoterThatCatchesUpOnSlowDisksIsSoonCountedOn(t *testing.T) {
 
 // A read's round is confirmed just in time. A write that changes nothing has waited nearly as long for the next (B110).
 func TestAWriteIsLateThoughARoundWasJustConfirmed(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.steady = true
 		each(func(m *machine) { m.syncTime = 500 * ms }, c.machines...)

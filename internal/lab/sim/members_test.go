@@ -62,6 +62,7 @@ func (c stage) putBackAndVouch(m *machine, newest *inode) {
 
 // An entry is committed by a bare majority, together with the removal of one of them. Those that remain could miss it.
 func TestRollbackJustAfterAVoterWasRemoved(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]settings{"three": three, "five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
@@ -98,6 +99,7 @@ func TestRollbackJustAfterAVoterWasRemoved(t *testing.T) {
 // One disk is rolled back; no other is harmed. The group left n3 and is coming back to it. That n3
 // has a new ID must not excuse its old one from a configuration that n4 has gone back to.
 func TestRollbackWhileAGroupMovesBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		n6 := c.spare()
 		c.n4.backUp()
@@ -119,6 +121,7 @@ func TestRollbackWhileAGroupMovesBack(t *testing.T) {
 
 // The same, with one move and one wiped disk in place of the move back.
 func TestRollbackAfterAMoveAndAWipe(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		n6 := c.spare()
 		c.n4.backUp()
@@ -140,6 +143,7 @@ func TestRollbackAfterAMoveAndAWipe(t *testing.T) {
 }
 
 func TestRejoinedReplicaLeadsWhileItsOldIDIsAVoter(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.wipe()
 		c.n2.start()
@@ -152,6 +156,7 @@ func TestRejoinedReplicaLeadsWhileItsOldIDIsAVoter(t *testing.T) {
 
 // If the end of a change of members were forgotten, the old ID of n3 would count again.
 func TestRestartOfAnIdleGroupKeepsItsNewMembers(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.nodes = 4 }), func(c stage) {
 		c.n3.wipe()
 		c.heal()
@@ -164,6 +169,7 @@ func TestRestartOfAnIdleGroupKeepsItsNewMembers(t *testing.T) {
 
 // The same, when the entry that follows the change was only on the leader's disk, and that is the one lost.
 func TestRestartJustAfterAChangeKeepsItsNewMembers(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.nodes = 4 }), func(c stage) {
 		end := endOfJoint()
 		c.hold(func(m *consensus.Message) bool { return end.announced(m) && len(m.Entries) > 0 })
@@ -184,6 +190,7 @@ func TestRestartJustAfterAChangeKeepsItsNewMembers(t *testing.T) {
 
 // The map has no more use for n2, but its successor never comes. It is a voter all the same, and must keep its data.
 func TestNodeKeepsAGroupWhileItIsAVoter(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		n4 := c.spare()
 		n4.kill()
@@ -202,6 +209,7 @@ func TestNodeKeepsAGroupWhileItIsAVoter(t *testing.T) {
 
 // Until they hear that the change has ended, n3 and n4 need two of the old three.
 func TestNodeKeepsAGroupUntilTheFollowersKnowThatItHasLeft(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		n4 := c.spare()
 		end := endOfJoint()
@@ -224,6 +232,7 @@ func TestNodeKeepsAGroupUntilTheFollowersKnowThatItHasLeft(t *testing.T) {
 // The leader's last frame reaches only the node that is leaving. That node has the longest log and knows
 // that it is out, so it does not stand. The rest still need its vote, and it refuses their shorter logs.
 func TestDepartingNodeHasTheLongestLog(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]settings{"three": three, "five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
@@ -255,6 +264,7 @@ func TestDepartingNodeHasTheLongestLog(t *testing.T) {
 // everywhere. The others need its vote, it refuses their shorter logs, and it does not stand.
 // Of five, they need it only while another is down.
 func TestLongestLogIsOnAVoterThatThinksItIsALearner(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]settings{"three": three, "five": five, "four of five": five} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, set, func(c stage) {
@@ -293,6 +303,7 @@ func TestLongestLogIsOnAVoterThatThinksItIsALearner(t *testing.T) {
 
 // A node whose disk hangs answers heartbeats, but never catches up.
 func TestSickNodeDoesNotKeepOthersOut(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*machine){"rebooted": (*machine).reboot, "wiped": (*machine).wipe} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -310,6 +321,7 @@ func TestSickNodeDoesNotKeepOthersOut(t *testing.T) {
 
 // n1 starts with a long tail that is then overwritten.
 func TestLeaderWhoseLogWasCutStillChangesMembers(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(c stage){
 		"a wiped node rejoins": func(c stage) { c.n3.wipe(); c.n3.start() },
 		"a move ends":          func(c stage) { c.move(c.n1, c.n2, c.spare()) },
@@ -335,6 +347,7 @@ func TestLeaderWhoseLogWasCutStillChangesMembers(t *testing.T) {
 
 // The group shrinks from two to one, and grows again. n1 goes back to when it had two members.
 func TestRollbackAcrossAGroupOfOne(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.nodes = 2 }), func(c stage) {
 		n3, n4, end := c.spare(), c.spare(), endOfJoint()
 		c.n1.backUp()
@@ -357,6 +370,7 @@ func TestRollbackAcrossAGroupOfOne(t *testing.T) {
 
 // n1 goes back to when it held the end of the change uncommitted. n2 then tells it that it is the only voter.
 func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.nodes = 2 }), func(c stage) {
 		end := endOfJoint()
 		c.hold(end.acknowledged)
@@ -392,6 +406,7 @@ func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
 
 // Nobody but an operator can clear it.
 func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.move(c.n1)
 		c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
@@ -405,6 +420,7 @@ func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
 
 // Each of the two could be an old disk, of a group that has long had more voters.
 func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		n2, end := c.spare(), endOfJoint()
 		c.hold(end.acknowledged)
@@ -423,6 +439,7 @@ func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
 
 // n5's new ID is a learner, and its acknowledgement must not stand for the old one's.
 func TestLearnerDoesNotAnswerForItsNodesVoter(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n3.backUp()
 		c.n5.kill()
@@ -458,6 +475,7 @@ func TestLearnerDoesNotAnswerForItsNodesVoter(t *testing.T) {
 
 // The operator picks a machine to replace, and only then sees that it has been removed (B127).
 func TestAMachineThatHasGoneLosesNoDisk(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		var last *machine
 		for c.nodesWanted < machinesMax-2 { // so that the operator asks for no other first

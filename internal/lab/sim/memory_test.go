@@ -57,6 +57,7 @@ func (c stage) fillsN1To(limit int) {
 }
 
 func TestALeaderRefusesForAFollowerThatIsFull(t *testing.T) {
+	t.Parallel()
 	for name, down := range map[string]bool{"up": false, "down": true} {
 		t.Run(name, func(t *testing.T) {
 			shareOnlyN1(t, joining, func(c stage) {
@@ -78,6 +79,7 @@ func TestALeaderRefusesForAFollowerThatIsFull(t *testing.T) {
 
 // n3 misses the deletes, and goes on telling n4 how large the group was.
 func TestAFollowerThatIsBehindCausesNoOOM(t *testing.T) {
+	t.Parallel()
 	shareOnlyN1(t, joining, func(c stage) {
 		c.fillsN1To(memoryLimit)
 		c.cut([]*machine{c.n1, c.n2}, []*machine{c.n3})
@@ -90,6 +92,7 @@ func TestAFollowerThatIsBehindCausesNoOOM(t *testing.T) {
 }
 
 func TestLeadersThatNeverMeetRefuseForANodeThatIsDown(t *testing.T) {
+	t.Parallel()
 	shareOnlyN1(t, []placement.NodeID{1, 2, 3}, func(c stage) {
 		next := c.plan.Next()
 		for g := range next.Groups {
@@ -103,6 +106,7 @@ func TestLeadersThatNeverMeetRefuseForANodeThatIsDown(t *testing.T) {
 }
 
 func TestALowerLimitStopsWritesOnlyWhileItsNodeCanTakeNoMore(t *testing.T) {
+	t.Parallel()
 	shareOnlyN1(t, joining, func(c stage) {
 		c.n1.process.engine.MemoryBytesMax = memoryLimit / 10
 		for i := range 20 {
@@ -120,6 +124,7 @@ func TestALowerLimitStopsWritesOnlyWhileItsNodeCanTakeNoMore(t *testing.T) {
 }
 
 func TestANodeThatCanTakeNoMoreIsGivenNoGroup(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(c stage){
 		"it has room again": func(c stage) { c.n2.process.engine.ShortOfMemory = false },
 		"keys are deleted": func(c stage) {
@@ -171,6 +176,7 @@ func (c stage) startN1Short() *engine.Engine {
 }
 
 func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
+	t.Parallel()
 	shareOnlyN1(t, joining, func(c stage) {
 		c.leaveN1Behind()
 		n1 := c.startN1Short()
@@ -184,6 +190,7 @@ func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
 
 // A removal leaves n1 more than it can take, and the operator answers with another node.
 func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
 	const groups = 24
 	s := newSimulation(newDice(*first), with(cramped, func(s *settings) { s.nodes, s.groups, s.scripted = 6, 1+groups, false }), audience())
 	err := s.play(func() {
@@ -213,6 +220,7 @@ func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
 
 // The simulator has no fixed allowance, so here the bound is three times the limit.
 func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 30, `n1 holds \d+ bytes`)
 	for name, needed := range map[string]bool{"it is large": false, "the group needs it": true} {
 		t.Run(name, func(t *testing.T) {
@@ -234,6 +242,7 @@ func TestNoSnapshotTakesANodePastItsBound(t *testing.T) {
 
 // The leader keeps a quarter of a group's size in its log, and entries ask for no room.
 func TestNoBacklogOfEntriesTakesANodePastItsBound(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 30, `n1 holds \d+ bytes`)
 	shareOnlyN1(t, joining, func(c stage) {
 		for i := range 60 {
@@ -250,6 +259,7 @@ func TestNoBacklogOfEntriesTakesANodePastItsBound(t *testing.T) {
 
 // n1 is a suspect until it has caught up, and only a leader can send it what it lacks. So that cannot wait until it is needed.
 func TestARebootedNodeThatIsKeptBehindHelpsToElect(t *testing.T) {
+	t.Parallel()
 	shareOnlyN1(t, joining, func(c stage) {
 		c.leaveN1Behind()
 		c.n1.reboot()

@@ -10,6 +10,7 @@ import (
 
 // The runs that showed B109. Any change to the core makes a seed another run.
 func TestASeedInWhichADiskIsDisownedJustAfterAnotherMoves(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{7300025328, 8100078616} {
 		if _, err := Run(seed, audience()); err != nil {
 			t.Error(err)
@@ -19,6 +20,7 @@ func TestASeedInWhichADiskIsDisownedJustAfterAnotherMoves(t *testing.T) {
 
 // n3 goes back to a directory with a write that is then committed. The next entry records its copy, and cannot be (B109).
 func TestADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.nodes = 4 }), func(c stage) {
 		c.hold(kind(consensus.AppendReply))
 		write := c.begin(c.n1, setting("before the move"))
@@ -48,6 +50,7 @@ func TestADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy(t *testing.T) {
 
 // n3 moves while only three of five can store, and goes back. The record of its copy disowns it, so the group waits for a fourth, but n3 is not told (B126).
 func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 126, `a quorum did not serve within 5 s: group 0 had \[n1 n2 n3\]`)
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "before the move")
@@ -76,6 +79,7 @@ func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
 
 // Any change to the core makes a seed another run.
 func TestASeedInWhichAnOldDiskDeletesItsReplica(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 132, `a replica was deleted too soon`)
 	if _, err := Run(8700041121, audience()); err != nil {
 		t.Error(err)

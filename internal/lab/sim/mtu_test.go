@@ -4,6 +4,7 @@ import "testing"
 
 // The node's followers leave it before it can give way.
 func TestANodeWithAWrongMTURestsBeforeItLeadsAgain(t *testing.T) {
+	t.Parallel()
 	scenarios(t, 8, dozen, func(c stage) {
 		c.spread()
 		_, stop := c.tallyWrites(1500)
@@ -21,6 +22,7 @@ func TestANodeWithAWrongMTURestsBeforeItLeadsAgain(t *testing.T) {
 
 // These faults would show in a follower too, so a node that seems well after one is.
 func TestANodeDoesNotRestAfterAPauseOrASplit(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(stage){
 		"a pause":       func(c stage) { c.n1.pause(); c.wait(3 * sec); c.n1.resume() },
 		"a split":       func(c stage) { c.split(c.n1); c.wait(3 * sec); c.reconnect() },

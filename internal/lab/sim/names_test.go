@@ -23,6 +23,7 @@ func (c stage) succeed(old *machine) *machine {
 
 // With two others down the group needs the successor, which is restarted just as the old machine wakes.
 func TestTheOldMachineWakesFirst(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "free")
 		successor := c.succeed(c.n3)
@@ -37,6 +38,7 @@ func TestTheOldMachineWakesFirst(t *testing.T) {
 
 // The empty directory has voted, and is then hidden by the old one, whose replica still thinks that it votes.
 func TestAReplacedDirectoryTakesItsPlaceBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "free")
 		successor := c.succeed(c.n3)
@@ -53,6 +55,7 @@ func TestAReplacedDirectoryTakesItsPlaceBack(t *testing.T) {
 
 // The successors never came, and the map wants none of the three that are left.
 func TestReplacedMachinesServeForAsLongAsTheyAreNeeded(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "sold")
 		replaced := []*machine{c.n3, c.n4, c.n5}

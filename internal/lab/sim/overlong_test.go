@@ -30,6 +30,7 @@ func (m *machine) sound() bool { return m.replica(0).Replica().Standing() == rec
 
 // The node has the only copy. Group 1 has its base at once, and goes on writing while group 0 waits.
 func TestCrashAtEveryStepOfAVouchThatWaits(t *testing.T) {
+	t.Parallel()
 	outcomes := map[bool]bool{}
 	for step := 1; step <= 150; step++ {
 		scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = 2, 1<<10 }), func(c stage) {
@@ -59,6 +60,7 @@ func TestCrashAtEveryStepOfAVouchThatWaits(t *testing.T) {
 
 // The group is written to throughout, and the disk is full for a while.
 func TestCrashAtEveryStepOfShorteningALog(t *testing.T) {
+	t.Parallel()
 	outcomes := map[bool]bool{}
 	for step := 1; step <= 40; step++ {
 		scenario(t, with(three, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
@@ -90,6 +92,7 @@ func TestCrashAtEveryStepOfShorteningALog(t *testing.T) {
 
 // It writes nothing, so no disk holds it back, and all that it took would stay in its memory.
 func TestAReplicaThatCannotSaveItsSnapshotTakesNoMoreEntries(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		old := c.n3.fs.find(dataRoot).copy()
 		c.lengthenLog(c.n3)
@@ -110,6 +113,7 @@ func TestAReplicaThatCannotSaveItsSnapshotTakesNoMoreEntries(t *testing.T) {
 
 // The operator is wrong. Group 0 shows that, only once, while group 1 waits for its snapshot.
 func TestASignInOneGroupEndsAVouchThatWaitsInAnother(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
 		c.n1.saveTime = time.Hour
 		for i := range 60 {

@@ -21,6 +21,7 @@ import (
 
 // The witness may name the last frame but one. Here the last frame does not follow that one.
 func TestTheWitnessDoesNotVouchAcrossAGap(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks() // n1, n2, n3
 		each((*machine).kill, c.n1, c.n2, c.n3)
@@ -52,6 +53,7 @@ func TestTheWitnessDoesNotVouchAcrossAGap(t *testing.T) {
 
 // n3 is started, for a moment, while an old copy is still being copied in. Then the rest arrives.
 func TestADoubtReachesAReplicaThatWasOutOfSight(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		first, second := fmt.Sprintf("%016x.log", 1), fmt.Sprintf("%016x.log", 2)
 		for c.n3.fs.find(storeDir+"/"+second) == nil {
@@ -132,6 +134,7 @@ func (c stage) allServe() {
 }
 
 func TestASoleNodeWaitsForAMissingFile(t *testing.T) {
+	t.Parallel()
 	for part := range parts {
 		t.Run(part, func(t *testing.T) {
 			scenario(t, with(manyGroups, func(s *settings) { s.nodes = 1 }), func(c stage) {
@@ -149,6 +152,7 @@ func TestASoleNodeWaitsForAMissingFile(t *testing.T) {
 
 // Most of the nodes, or all, start from the same incomplete copy. The groups that are whole go on for a good while.
 func TestAFileThatIsPutBackHelps(t *testing.T) {
+	t.Parallel()
 	for part := range parts {
 		for _, nodes := range []int{3, 5} {
 			t.Run(fmt.Sprint(part, ", ", nodes), func(t *testing.T) {
@@ -180,6 +184,7 @@ func TestAFileThatIsPutBackHelps(t *testing.T) {
 
 // Once it has copied its groups, it has no reason to keep the log.
 func TestANodeThatHasCaughtUpLetsGoOfItsDamagedLog(t *testing.T) {
+	t.Parallel()
 	scenario(t, manyGroups, func(c stage) {
 		c.fillLog()
 		c.n3.hide("oldest segment", (*machine).kill)
@@ -200,6 +205,7 @@ func (m *machine) segments() []string {
 
 // A start that its witness exposes begins a new file. Two nodes catch up and vote again. Later they reboot without that file.
 func TestAMissingNewestFileAfterAFork(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		for _, m := range []*machine{c.n2, c.n3} {
 			m.backUp()
@@ -226,6 +232,7 @@ func TestAMissingNewestFileAfterAFork(t *testing.T) {
 
 // Power fails soon after the file was begun.
 func TestAMissingNewestFileAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		c.cut([]*machine{c.n1}, []*machine{c.n4, c.n5})
 		for len(c.n2.segments()) < 2 || len(c.n3.segments()) < 2 {
@@ -245,6 +252,7 @@ func TestAMissingNewestFileAfterAPowerCut(t *testing.T) {
 
 // The write is on n1, n2 and n3. Two of them start with a bad sector, and hear n1 once before it dies for good.
 func TestAHeartbeatWritesOverNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
 		c.set(c.n1, "old")
 		c.wait(50 * ms)
@@ -287,6 +295,7 @@ func TestAHeartbeatWritesOverNothing(t *testing.T) {
 // n1 starts without its log, n2 and n3 without some snapshots. Those groups stop, and the rest go on.
 // n1's log is put back, as the guide says.
 func TestALogThatIsPutBackIsNotDeleted(t *testing.T) {
+	t.Parallel()
 	scenario(t, manyGroups, func(c stage) {
 		c.fillLog()
 		c.fillLog()
@@ -325,6 +334,7 @@ func TestALogThatIsPutBackIsNotDeleted(t *testing.T) {
 
 // As TestAHeartbeatWritesOverNothing, but the heartbeat is a paused and deposed leader's.
 func TestADeposedLeadersHeartbeatWritesOverNothing(t *testing.T) {
+	t.Parallel()
 	for _, wakes := range []string{"after the put-back (control)", "before the put-back", "before, and the guide is followed"} {
 		t.Run(wakes, func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
@@ -386,6 +396,7 @@ func TestADeposedLeadersHeartbeatWritesOverNothing(t *testing.T) {
 
 // A leader that outlives the damage hears from replicas that have written nothing. It must not hold that against their disks.
 func TestABitThatIsPutBackHelpsThoughTheLeaderStayedUp(t *testing.T) {
+	t.Parallel()
 	for _, lagged := range []bool{false, true} {
 		t.Run(fmt.Sprint("lagged=", lagged), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {

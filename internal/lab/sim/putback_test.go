@@ -16,6 +16,7 @@ import (
 // The empty stand-in that it makes has a new id, which no configuration needs. But the real replica is still a voter,
 // and a drop record would delete it.
 func TestAStandInKeepsTheReplicaThatIsOutOfSight(t *testing.T) {
+	t.Parallel()
 	for _, part := range []string{"snapshots", "oldest segment"} {
 		for _, story := range []string{"no move (control)", "a move"} {
 			t.Run(part+", "+story, func(t *testing.T) {
@@ -62,6 +63,7 @@ func TestAStandInKeepsTheReplicaThatIsOutOfSight(t *testing.T) {
 // The group moves off n3, and back again while n2 is down. n3 then starts without its snapshot, and with the first map. So n2's
 // word that the group has left is the newest that it has, and its stand-in retires. The real replica must not go with that.
 func TestAStandInThatIsMisledDropsNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		first, n4 := c.plan, c.spare()
 		c.set(c.n1, "sold")
@@ -94,6 +96,7 @@ func TestAStandInThatIsMisledDropsNothing(t *testing.T) {
 // Likewise, but it is the end of the log that n3 lacks, with the group's return in it. What it can see is the group's first
 // life there, which has ended. A drop record for that would end the second too.
 func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
 		first, n4 := c.plan, c.spare()
 		c.set(c.n1, "sold")
@@ -128,10 +131,16 @@ func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
 
 // As with a misled stand-in, but n3's old map shows the move as over, and another group goes on among nodes that know no better.
 // Only group 0 could tell n3 that the map is old. It must not release the log that the missing snapshot needs.
-func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) { startAmongOldMaps(t, false) }
+func TestAnOldMapAmongOldMapsKeepsTheLog(t *testing.T) {
+	t.Parallel()
+	startAmongOldMaps(t, false)
+}
 
 // The same, but its identity has gone back with the map.
-func TestAnOldIdentityAmongOldMapsKeepsTheLog(t *testing.T) { startAmongOldMaps(t, true) }
+func TestAnOldIdentityAmongOldMapsKeepsTheLog(t *testing.T) {
+	t.Parallel()
+	startAmongOldMaps(t, true)
+}
 
 func startAmongOldMaps(t *testing.T, identityGoesBack bool) {
 	scenario(t, with(three, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
@@ -176,6 +185,7 @@ func startAmongOldMaps(t *testing.T, identityGoesBack bool) {
 // A sole node is started while the end of its newest log file is missing, as from a copy that had not finished.
 // Its witness shows that, so it begins a new file, which does not follow the whole one when that is put back.
 func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{"not started meanwhile (control)", "started meanwhile"} {
 		t.Run(story, func(t *testing.T) {
 			scenario(t, one, func(c stage) {
@@ -207,6 +217,7 @@ func TestASoleNodeStartsOnceTheEndOfItsLogIsPutBack(t *testing.T) {
 // A round is confirmed without a disk, so it does not show that the leader can do without n2. If n3's disk takes
 // no writes it cannot, and must not disown n2's damaged disk, which is then mended (B42).
 func TestALeaderThatCannotCommitDisownsNoDamagedDisk(t *testing.T) {
+	t.Parallel()
 	for _, n3 := range []string{"is down (control)", "takes no writes"} {
 		t.Run("n3 "+n3, func(t *testing.T) {
 			scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
@@ -247,6 +258,7 @@ func TestALeaderThatCannotCommitDisownsNoDamagedDisk(t *testing.T) {
 // The leader commits an entry without n2, and loses its quorum before it can commit n2's record. That is in its
 // log all the same, and must not disown n2's disk, which is then mended (B42).
 func TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 20 }), func(c stage) {
 		log := func() []byte { return c.n2.fs.find(storeDir).entries[c.n2.segments()[0]].cached }
 		c.set(c.n1, "old")
@@ -277,6 +289,7 @@ func TestALeaderThatLosesItsQuorumBeforeTheRecordDisownsNoDisk(t *testing.T) {
 // n3 goes back to its first machine, and catches up. n1's old log records the copy, in an entry that was never
 // committed. If its report disowned n3, the group would never have a leader again, as n2 is a suspect by then (B42).
 func TestAnEntryThatWasNeverCommittedDisownsNobody(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.set(c.n1, "old")
 		c.n3.kill()
@@ -308,6 +321,7 @@ func TestAnEntryThatWasNeverCommittedDisownsNobody(t *testing.T) {
 
 // The run that first showed it. A seed is another run once any message has another size.
 func TestTheSeedOfAnEntryThatWasNeverCommitted(t *testing.T) {
+	t.Parallel()
 	if _, err := Run(900184317, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}

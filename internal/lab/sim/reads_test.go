@@ -15,6 +15,7 @@ func inBothReadModes(t *testing.T, script func(c stage)) {
 
 // The Raft library's own lease fails this: it counts ticks, and a paused process gets none.
 func TestDeposedLeaderPausedThreeSeconds(t *testing.T) {
+	t.Parallel()
 	inBothReadModes(t, func(c stage) {
 		c.set(c.n1, "old")
 		c.n1.pause()
@@ -32,6 +33,7 @@ func TestDeposedLeaderPausedThreeSeconds(t *testing.T) {
 const promisedDrift = 500 * ms
 
 func TestLeadersClockLoses500ms(t *testing.T) {
+	t.Parallel()
 	inBothReadModes(t, func(c stage) {
 		c.set(c.n1, "old")
 		c.split(c.n1)
@@ -42,11 +44,13 @@ func TestLeadersClockLoses500ms(t *testing.T) {
 }
 
 func TestFollowersClocksGain500ms(t *testing.T) {
+	t.Parallel()
 	inBothReadModes(t, func(c stage) { c.gainJustAfter(kind(consensus.Heartbeat)) })
 }
 
 // The lease is as young as it can be, and no promise from the followers' starts is left.
 func TestFollowersClocksGain500msAsTheLeaseIsRenewed(t *testing.T) {
+	t.Parallel()
 	scenario(t, leased, func(c stage) {
 		c.wait(sec)
 		c.gainJustAfter(kind(consensus.ConfirmReply))
@@ -74,6 +78,7 @@ func (c stage) overtake(old *machine) {
 
 // The library forgets whom it follows at a restart, and then votes at once (TiKV issue 15035).
 func TestRestartedFollowersKeepTheirPromise(t *testing.T) {
+	t.Parallel()
 	scenario(t, leased, func(c stage) {
 		c.set(c.n1, "old")
 		c.split(c.n1)
@@ -86,6 +91,7 @@ func TestRestartedFollowersKeepTheirPromise(t *testing.T) {
 
 // The leader gives up on a hand-over, but the order to take over still arrives (etcd-io/raft issue 99).
 func TestHandOverArrivesLate(t *testing.T) {
+	t.Parallel()
 	inBothReadModes(t, func(c stage) {
 		c.set(c.n1, "old")
 		c.hold(kind(consensus.TimeoutNow))
@@ -100,6 +106,7 @@ func TestHandOverArrivesLate(t *testing.T) {
 
 // Replies to an earlier round must not confirm a later read (etcd issue 20418).
 func TestConfirmationsArriveLate(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.hold(kind(consensus.ConfirmReply))
@@ -119,6 +126,7 @@ func TestConfirmationsArriveLate(t *testing.T) {
 
 // A new leader has the write, but not yet the news that it is committed (etcd issue 7331, Redis-Raft 19).
 func TestReadBeforeTheTermsFirstCommit(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.hold(func(m *consensus.Message) bool { return m.Kind == consensus.Append && len(m.Entries) == 0 }, kind(consensus.Heartbeat))
 		c.set(c.n1, "acknowledged")
@@ -134,6 +142,7 @@ func TestReadBeforeTheTermsFirstCommit(t *testing.T) {
 
 // A group of one has nobody to ask, and its commit index is not synced (Redis-Raft 18).
 func TestReadAsSoonAsRestarted(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.set(c.n1, "acknowledged")
 		c.n1.reboot()
@@ -146,6 +155,7 @@ func TestReadAsSoonAsRestarted(t *testing.T) {
 
 // Redis-Raft 30.
 func TestNewMembersNeverAnswerFromAnEmptyState(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.set(c.n1, "acknowledged")
 		a, b, d := c.spare(), c.spare(), c.spare()
@@ -158,6 +168,7 @@ func TestNewMembersNeverAnswerFromAnEmptyState(t *testing.T) {
 
 // A candidate's own pre-vote waits for its disk, and it makes a promise meanwhile.
 func TestOwnPreVoteDoesNotBreakAPromise(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.leases = 1 }), func(c stage) {
 		c.wait(sec)
 		c.n2.diskHangs = true
@@ -185,6 +196,7 @@ func TestOwnPreVoteDoesNotBreakAPromise(t *testing.T) {
 
 // The followers are only one term ahead, and know no leader in it.
 func TestConfirmedByThoseWhoLostTheNextLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.n1.pause()
@@ -203,6 +215,7 @@ func TestConfirmedByThoseWhoLostTheNextLeader(t *testing.T) {
 
 // n3 has voted in the next term, but holds no entry of it yet.
 func TestVoterOfTheNextTermPromisesNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.leases = 1 }), func(c stage) {
 		c.wait(sec)
 		c.set(c.n1, "old")
@@ -226,6 +239,7 @@ func TestVoterOfTheNextTermPromisesNothing(t *testing.T) {
 
 // Rounds are numbered afresh in each term.
 func TestConfirmationsOfAnEarlierReign(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.hold(kind(consensus.ConfirmReply))
@@ -252,6 +266,7 @@ func TestConfirmationsOfAnEarlierReign(t *testing.T) {
 
 // n3 has forgotten the term in which the new value was written.
 func TestRolledBackNodeConfirmsTheOldLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.n3.backUp()
@@ -270,6 +285,7 @@ func TestRolledBackNodeConfirmsTheOldLeader(t *testing.T) {
 
 // n3 gave its pre-vote before the promise, and is asked for its vote after it.
 func TestVoteArrivesAfterAPromise(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.leases = 1 }), func(c stage) {
 		c.wait(sec)
 		c.set(c.n1, "old")
@@ -291,6 +307,7 @@ func TestVoteArrivesAfterAPromise(t *testing.T) {
 
 // Followers without leases confirm, but promise nothing.
 func TestLeaderAloneHasLeasesOn(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n1.kill()
 		c.n1.leases = true

@@ -20,6 +20,7 @@ func rivalsOf(m *machine) pattern { return preVotes.unless(preVotes.from(m)) }
 
 // The library panics on a follower that lacks what it acknowledged, or rejects its appends for ever.
 func TestFollowerReturnsWithABadDisk(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*machine){
 		"wiped":               (*machine).wipe,
 		"rolled back":         (*machine).rollBack,
@@ -42,6 +43,7 @@ func TestFollowerReturnsWithABadDisk(t *testing.T) {
 
 // Nothing takes the place of this replica, as the group has moved on.
 func TestReplicaWithADamagedSnapshotIsGivenUpOnceItIsReplaced(t *testing.T) {
+	t.Parallel()
 	scenario(t, cramped, func(c stage) {
 		c.busy(c.n1, 10)
 		c.move(c.n1, c.n2)
@@ -70,6 +72,7 @@ func (c stage) onThreeDisks() {
 
 // The library lets even a learner vote, so silence has to be our own rule.
 func TestWipedNodeDoesNotVote(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		each((*machine).kill, c.n1, c.n2)
@@ -81,6 +84,7 @@ func TestWipedNodeDoesNotVote(t *testing.T) {
 
 // These three see just what they would if the write had never been.
 func TestThreeOfFiveCannotRuleOutARollback(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		each((*machine).kill, c.n1, c.n2)
@@ -93,6 +97,7 @@ func TestThreeOfFiveCannotRuleOutARollback(t *testing.T) {
 }
 
 func TestWitnessExposesARollback(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		each((*machine).kill, c.n1, c.n2)
@@ -103,6 +108,7 @@ func TestWitnessExposesARollback(t *testing.T) {
 }
 
 func TestOperatorVouchesForThreeOfFive(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "acknowledged")
 		each((*machine).reboot, c.machines...)
@@ -115,6 +121,7 @@ func TestOperatorVouchesForThreeOfFive(t *testing.T) {
 
 // The leader is elected as a suspect, and acknowledges its first entry as one.
 func TestVouchingHelpsALeaderThatHasYetToCommit(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		each((*machine).reboot, c.machines...)
 		each((*machine).start, c.machines...)
@@ -131,6 +138,7 @@ func TestVouchingHelpsALeaderThatHasYetToCommit(t *testing.T) {
 
 // The leader is sound, but can commit nothing in this term or any other.
 func TestSuspectBesideAnAmnesiacAsksToBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.n2.backUp()
 		c.set(c.n1, "acknowledged")
@@ -143,6 +151,7 @@ func TestSuspectBesideAnAmnesiacAsksToBeVouchedFor(t *testing.T) {
 }
 
 func TestRestartedProcessGoesOnWithTwoOthersDown(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		each((*machine).kill, c.n1, c.n2, c.n3)
@@ -153,6 +162,7 @@ func TestRestartedProcessGoesOnWithTwoOthersDown(t *testing.T) {
 
 // The nodes run for a while with another witness directory, and then with the first again.
 func TestAnOldWitnessCondemnsNothing(t *testing.T) {
+	t.Parallel()
 	for name, writes := range map[string]int{"its frame is in the log": 1, "its frame has been released": 40} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, cramped, func(c stage) {
@@ -179,6 +189,7 @@ func TestAnOldWitnessCondemnsNothing(t *testing.T) {
 
 // Four are up, which would do if only one had forgotten. The witnesses show that two have.
 func TestTwoExposedRollbacksCountForNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.backUp()
 		c.onThreeDisks()
@@ -191,6 +202,7 @@ func TestTwoExposedRollbacksCountForNothing(t *testing.T) {
 
 // The one other replica that has the write goes away just after it has spoken.
 func TestSuspectStaysOneThroughARestart(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		c.hold(votes)
@@ -210,6 +222,7 @@ func TestSuspectStaysOneThroughARestart(t *testing.T) {
 // n3 acknowledges an entry, forgets it, and meets three who lack it. Then one of
 // those gets it, which would complete the old leader's majority.
 func TestForgottenAcknowledgement(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(c stage){
 		"still a suspect": func(c stage) { c.hold(preVotes); c.wait(sec) },
 		"sound again":     func(c stage) { c.release(); c.awaitVoting(c.n3) },
@@ -243,6 +256,7 @@ func TestForgottenAcknowledgement(t *testing.T) {
 
 // n3 votes for n2, forgets that, and follows the old leader again. Then n2 gets the one vote that it lacked.
 func TestForgottenVote(t *testing.T) {
+	t.Parallel()
 	for name, reached := range map[string]bool{"still a suspect": false, "sound again": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -280,6 +294,7 @@ func TestForgottenVote(t *testing.T) {
 
 // n2 wins a term, and is rolled back to before it. Its voters would vote for that ID again, and their first votes may be repeated.
 func TestRolledBackLeaderDoesNotWinItsTermAgain(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.backUp()
 		c.n1.kill()
@@ -323,6 +338,7 @@ func (c stage) deceiveInTurn(asker *machine, question func()) {
 }
 
 func TestTwoDeceiversInTurnVoteForOneCandidate(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		each((*machine).backUp, c.n3, c.n4)
 		c.n1.kill()
@@ -340,6 +356,7 @@ func TestTwoDeceiversInTurnVoteForOneCandidate(t *testing.T) {
 }
 
 func TestTwoDeceiversInTurnAcknowledgeOneEntry(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		each((*machine).backUp, c.n3, c.n4)
 		c.hold(kind(consensus.Append).to(c.n3, c.n4, c.n5))
@@ -356,6 +373,7 @@ func TestTwoDeceiversInTurnAcknowledgeOneEntry(t *testing.T) {
 
 // n3 goes back to a log of the right length, whose last entry was never committed.
 func TestHeartbeatDoesNotCommitWhatARollbackBroughtBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n1, c.n3)
 		c.begin(c.n1, setting("never committed"))
@@ -372,6 +390,7 @@ func TestHeartbeatDoesNotCommitWhatARollbackBroughtBack(t *testing.T) {
 
 // A majority answers the leader, but two of it are suspects that count only in a later term.
 func TestLeaderMakesWayForAnElectionInWhichSuspectsCount(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		each((*machine).reboot, c.n3, c.n4, c.n5)
 		each((*machine).start, c.n3, c.n4)
@@ -382,6 +401,7 @@ func TestLeaderMakesWayForAnElectionInWhichSuspectsCount(t *testing.T) {
 
 // More than the model allows: the group must stop rather than guess.
 func TestThreeLostDisksStopTheGroup(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		lost := []*machine{c.n1, c.n2, c.n3}
@@ -397,6 +417,7 @@ func TestThreeLostDisksStopTheGroup(t *testing.T) {
 
 // n2 is still a suspect when n3 reboots. Nothing is lost, so nobody should have to vouch.
 func TestRebootWhileAnotherNodeIsRejoining(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.n2.reboot()
 		c.n2.start()
@@ -416,6 +437,7 @@ func TestRebootWhileAnotherNodeIsRejoining(t *testing.T) {
 // n2 once ran on an empty directory, and then gets its former one back, with no reboot.
 // That directory is sound, but it says nothing about what n2 acknowledged meanwhile.
 func TestFormerDirectoryReturns(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.kill()
 		c.n2.backUp()
@@ -437,6 +459,7 @@ func TestFormerDirectoryReturns(t *testing.T) {
 
 // A rebooted node has begun to catch up when two others die.
 func TestVouchingHelpsANodeThatWasCatchingUp(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "acknowledged")
 		c.n3.reboot()
@@ -453,6 +476,7 @@ func TestVouchingHelpsANodeThatWasCatchingUp(t *testing.T) {
 
 // Four of five are up with all their data, which needs no operator.
 func TestTwoRebootedNodesWereCatchingUp(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "acknowledged")
 		each((*machine).reboot, c.n4, c.n5)
@@ -472,6 +496,7 @@ func TestTwoRebootedNodesWereCatchingUp(t *testing.T) {
 
 // The doubt must be on the disk before the witness speaks for it again.
 func TestKilledAtEveryStepOfDoubting(t *testing.T) {
+	t.Parallel()
 	for try := range 16 * 8 {
 		scenario(t, five, func(c stage) {
 			step := 1 + try/8

@@ -4,12 +4,14 @@ import "testing"
 
 // The run that first showed it. Any change to the core makes the seed another run.
 func TestANodeMayNoticeLateWhatItsCopyAcknowledged(t *testing.T) {
+	t.Parallel()
 	if _, err := Run(5200092689, audience()); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAHeartbeatIsExcusedOnlyWhileTheLogLacksWhatTheCopyAcknowledged(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n3.kill()
 		directory, witness := c.n3.fs.find(dataRoot).copy(), c.n3.fs.find(witnessRoot)
@@ -26,6 +28,7 @@ func TestAHeartbeatIsExcusedOnlyWhileTheLogLacksWhatTheCopyAcknowledged(t *testi
 }
 
 func TestAnExcuseIsGivenBackOnlyIfItsNoteWasNeverSynced(t *testing.T) {
+	t.Parallel()
 	for _, synced := range []bool{false, true} {
 		scenario(t, three, func(c stage) {
 			c.n2.noteReturn()

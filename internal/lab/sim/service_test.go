@@ -18,6 +18,7 @@ import (
 
 // Redis-Raft 21 had no leader now and then, with nothing wrong.
 func TestHealthyClusterFailsNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.startLoad()
 		c.wait(40 * sec)
@@ -30,6 +31,7 @@ func TestHealthyClusterFailsNothing(t *testing.T) {
 
 // Maps spread by gossip, so a successor may still hold one that prefers its predecessor.
 func TestALeadershipIsNotHandedBackOnAnOldMap(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.wait(5 * sec)
 		next := c.plan.Next()
@@ -46,6 +48,7 @@ func TestALeadershipIsNotHandedBackOnAnOldMap(t *testing.T) {
 
 // It no longer hears the leader, and used to hold requests for a second before it asked why.
 func TestANodeThatAGroupHasLeftRedirectsPromptly(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.move(c.n1, c.n2)
 		for range 30 {
@@ -58,6 +61,7 @@ func TestANodeThatAGroupHasLeftRedirectsPromptly(t *testing.T) {
 }
 
 func TestSplit(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n1, c.n2)
 		refused := []*call{c.begin(c.n1, reading), c.begin(c.n1, setting("minority")), c.begin(c.n2, reading), c.begin(c.n2, setting("too"))}
@@ -70,6 +74,7 @@ func TestSplit(t *testing.T) {
 }
 
 func TestSmallSideSendsClientsAcross(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n1, c.n2)
 		c.wait(2 * sec)
@@ -90,6 +95,7 @@ func TestSmallSideSendsClientsAcross(t *testing.T) {
 
 // Named in turn by the clock, the same silent node came up each time that a client's timeout brought it back.
 func TestSmallSideDoesNotKeepNamingASilentNode(t *testing.T) {
+	t.Parallel()
 	for _, patience := range []time.Duration{700 * ms, 1500 * ms} {
 		for phase := range time.Duration(4) {
 			scenario(t, five, func(c stage) {
@@ -129,6 +135,7 @@ func (c stage) findsServiceThrough(m *machine, patience, limit time.Duration) {
 
 // A stock client resends to each named node separately, so a pipeline given several names was applied out of order.
 func TestSmallSideSendsAWholePipelineToOneNode(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n1)
 		c.wait(2 * sec)
@@ -149,6 +156,7 @@ func TestSmallSideSendsAWholePipelineToOneNode(t *testing.T) {
 }
 
 func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.hold(kind(consensus.PreVote))
 		each((*machine).kill, c.n1, c.n2)
@@ -159,6 +167,7 @@ func TestBareMajorityHoldsRequestsThroughItsElection(t *testing.T) {
 }
 
 func TestOneWayAndPartialSplits(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]func(c stage){
 		"deaf leader": func(c stage) { c.cut(c.machines, c.machines[:1]) },
 		"mute leader": func(c stage) { c.cut(c.machines[:1], c.machines) },
@@ -181,6 +190,7 @@ func TestOneWayAndPartialSplits(t *testing.T) {
 
 // Each heartbeat that straggled in kept a follower loyal for another timeout, and with leases each question did.
 func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
+	t.Parallel()
 	inBothReadModes(t, func(c stage) {
 		each((*machine).kill, c.n4, c.n5)
 		c.hold(kind(consensus.Heartbeat, consensus.Confirm).to(c.n2))
@@ -203,6 +213,7 @@ func TestStragglersFromADeadLeaderDoNotHoldUpTheElection(t *testing.T) {
 
 // A rebooting node once raised the term, which ended the election that the others were holding.
 func TestRebootedNodeLeavesASoundMajorityToItsElection(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		term := c.status(c.n1).Term
 		c.hold(kind(consensus.VoteReply))
@@ -217,6 +228,7 @@ func TestRebootedNodeLeavesASoundMajorityToItsElection(t *testing.T) {
 
 // With a bare majority, any two that stood within a round trip of each other split the vote.
 func TestRivalsOnASlowNetworkDoNotSplitTheVote(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.sync = 10 * ms }), func(c stage) {
 		term := c.status(c.n1).Term
 		c.hold(kind(consensus.PreVote, consensus.PreVoteReply))
@@ -231,6 +243,7 @@ func TestRivalsOnASlowNetworkDoNotSplitTheVote(t *testing.T) {
 
 // Only n2 can win, but the rest go on asking. On a slow network they did so during most of its attempts.
 func TestNobodyWithdrawsForARivalThatCannotWin(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.cut(c.allBut(c.n2), c.allBut(c.n2))
 		c.hold(kind(consensus.PreVoteReply).to(c.n2))
@@ -246,6 +259,7 @@ func TestNobodyWithdrawsForARivalThatCannotWin(t *testing.T) {
 
 // A leader that had stepped down was ignored by its own followers, until they missed its heartbeats.
 func TestFollowersGiveUpALeaderThatStandsAgain(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.HeartbeatReply, consensus.AppendReply))
 		c.await("n1 to step down", func() bool { return !c.n1.replica(0).Replica().Leads() })
@@ -258,6 +272,7 @@ func TestFollowersGiveUpALeaderThatStandsAgain(t *testing.T) {
 
 // After a power cut, nearly all of the wait was for the log to be replayed.
 func TestAQuietDiskKeepsTheLogShort(t *testing.T) {
+	t.Parallel()
 	const keys = 100
 	scenario(t, with(one, func(s *settings) { s.logBytes = 4 << 10 }), func(c stage) {
 		for i := range 5 * keys {
@@ -271,6 +286,7 @@ func TestAQuietDiskKeepsTheLogShort(t *testing.T) {
 
 // The disk loads its groups on every core. The engine would replay them on one.
 func TestTheLogIsReplayedAsTheDiskIsRead(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.set(c.n1, "in no snapshot")
 		c.do(c.n1, counting) // which puts the first one's commit on disk
@@ -281,6 +297,7 @@ func TestTheLogIsReplayedAsTheDiskIsRead(t *testing.T) {
 }
 
 func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n5)
 		c.wait(10 * sec)
@@ -293,6 +310,7 @@ func TestReturningNodeDoesNotDisturbTheLeader(t *testing.T) {
 
 // The library lets a leader whose disk is stuck lead for ever.
 func TestLeaderWithABadDiskGivesWay(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*machine){
 		"hung": func(m *machine) { m.diskHangs = true },
 		"full": func(m *machine) { m.fs.full = true },
@@ -310,6 +328,7 @@ func TestLeaderWithABadDiskGivesWay(t *testing.T) {
 }
 
 func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.wait(2 * sec)
 		c.n1.pause()
@@ -332,6 +351,7 @@ func TestLeaderShortOfCPUGivesWayUntilItHasRecovered(t *testing.T) {
 
 // Catching up takes all the CPU that there is, and says nothing of how the node would lead.
 func TestNodeThatWasBusyWhileItLedNothingNeedsNoRest(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.cpuWait = 10 * ms
 		c.wait(2 * sec)
@@ -346,6 +366,7 @@ func TestNodeThatWasBusyWhileItLedNothingNeedsNoRest(t *testing.T) {
 
 // All at once, they swamped peers that were near their own limit, which then passed them on.
 func TestLeaderShortOfCPUGivesGroupsAwayOneAtATime(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 6 }), func(c stage) {
 		moved := func() int { return c.marks["leader elected"] - c.groups }
 		c.n1.cpuWait = 6 * ms
@@ -358,6 +379,7 @@ func TestLeaderShortOfCPUGivesGroupsAwayOneAtATime(t *testing.T) {
 }
 
 func TestLeaderShortOfCPUReturnsWhenTheRestAreToo(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n1.cpuWait = 10 * ms
 		c.elected(c.allBut(c.n1)...)
@@ -370,6 +392,7 @@ func TestLeaderShortOfCPUReturnsWhenTheRestAreToo(t *testing.T) {
 
 // Were each to step aside in its turn, the last would be left with all the work.
 func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		avoiding := func() int {
 			return len(slices.DeleteFunc(c.allBut(), func(m *machine) bool { return m.process == nil || m.process.engine.Status().Unfit == "" }))
@@ -396,6 +419,7 @@ func TestOnlyAMinorityAvoidsLeadingForWantOfCPU(t *testing.T) {
 
 // The node with the bad disk cannot share the work, and has only the others to give its groups to.
 func TestABadDiskCountsAgainstThoseThatMayAvoidLeading(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.cpuWait, c.n3.cpuWait = 20*ms, 20*ms
 		c.wait(2 * sec)
@@ -410,6 +434,7 @@ func TestABadDiskCountsAgainstThoseThatMayAvoidLeading(t *testing.T) {
 
 // The same, for nodes that gave a group away and are now only resting.
 func TestABadDiskEndsARest(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.wait(2 * sec)
 		for _, m := range []*machine{c.n2, c.n3} {
@@ -435,6 +460,7 @@ func TestABadDiskEndsARest(t *testing.T) {
 
 // A node whose links come and go is fit whenever it is heard, and gone when its turn comes.
 func TestLeaderWithABadDiskDoesNotKeepChoosingAFlappingNode(t *testing.T) {
+	t.Parallel()
 	for i := 1; i < 5; i++ {
 		scenario(t, five, func(c stage) {
 			flapping := c.machines[i]
@@ -455,6 +481,7 @@ func TestLeaderWithABadDiskDoesNotKeepChoosingAFlappingNode(t *testing.T) {
 
 // Redis-Raft 17: a leader that was cut off removed the others, and went on alone.
 func TestCutOffLeaderCannotRemoveTheOthers(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n1)
 		c.move(c.n1)
@@ -466,6 +493,7 @@ func TestCutOffLeaderCannotRemoveTheOthers(t *testing.T) {
 
 // The nodes that a group has left stop speaking to it, while the map still names them.
 func TestMoveEndsThoughMostFormerMembersHaveGone(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.move(c.n1, c.n2)
 		c.awaitSettled()
@@ -478,6 +506,7 @@ func TestMoveEndsThoughMostFormerMembersHaveGone(t *testing.T) {
 
 // n2 has not heard that n3 was replaced. To bring n3 back would undo a removal that has been reported as done.
 func TestLeaderWithAnOldMapDoesNotMoveTheGroupBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		n4 := c.spare()
 		each((*machine).kill, c.n2, c.n3) // so that the map does not reach them
@@ -496,6 +525,7 @@ func TestLeaderWithAnOldMapDoesNotMoveTheGroupBack(t *testing.T) {
 
 // No change of members can be proposed during a hand-over, and an idle group has nothing else to prompt one.
 func TestIdleGroupFinishesAChangeAfterAFailedHandOver(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		removal := swapOfVoters()
 		c.wait(2 * sec)
@@ -518,6 +548,7 @@ func TestIdleGroupFinishesAChangeAfterAFailedHandOver(t *testing.T) {
 
 // Once a move is reported over, the old members may be switched off, and the leader may die.
 func TestMoveIsOverOnlyOnceFollowersKnowIt(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		n4 := c.spare()
 		c.move(c.n1, c.n2, n4)

@@ -39,6 +39,7 @@ type settings struct {
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
 	storesMaps    bool          // and puts them into group 0
 	drift         float64       // how far a monotonic clock's rate may be from 1
+	seed          uint64        // for a scenario; 0 leaves it to the flag -first
 }
 
 type simulation struct {

@@ -106,6 +106,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	seen := map[uint64]bool{}
 	for seed := range uint64(30) {
 		once, _ := Run(seed, nil)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -36,9 +37,16 @@ func with(s settings, change func(*settings)) settings {
 	return s
 }
 
+// seeded returns the same settings with a seed of their own.
+func (s settings) seeded(seed uint64) settings {
+	s.seed = seed
+	return s
+}
+
 func scenario(t *testing.T, set settings, script func(c stage)) {
 	t.Helper()
-	s := newSimulation(newDice(*first), set, audience())
+	seed := cmp.Or(set.seed, *first)
+	s := newSimulation(newDice(seed), set, audience())
 	err := s.play(func() {
 		plan := &placement.Map{Cluster: "sim", Version: 1, Groups: []placement.Group{{Leader: 1, Epoch: 1}}}
 		for id := 1; id <= set.nodes; id++ {
@@ -56,19 +64,16 @@ func scenario(t *testing.T, set settings, script func(c stage)) {
 		s.auditHistory()
 	})
 	if err != nil {
-		t.Fatal(err)
+		t.Fatalf("with seed %d, %v", seed, err)
 	}
 }
 
-// scenarios plays a script with the usual seed, and those that follow it.
+// scenarios plays a script with its seed, and those that follow it.
 func scenarios(t *testing.T, seeds uint64, set settings, script func(c stage)) {
 	t.Helper()
-	usual := *first
 	for i := range seeds {
-		withSeed(t, usual+i)
-		scenario(t, set, script)
+		scenario(t, set.seeded(cmp.Or(set.seed, *first)+i), script)
 	}
-	withSeed(t, usual)
 }
 
 func (c stage) expect(holds bool, format string, args ...any) {

@@ -12,6 +12,7 @@ import (
 // Four of five are healthy, with all their data. The fifth still answers heartbeats, so the
 // leader seems to have a sound majority.
 func TestSickDiskDoesNotKeepSuspectsFromCounting(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*machine){
 		"hung": func(m *machine) { m.diskHangs = true },
 		"full": func(m *machine) { m.fs.full = true },
@@ -33,6 +34,7 @@ func TestSickDiskDoesNotKeepSuspectsFromCounting(t *testing.T) {
 // n3 votes for n2 two terms ahead, and forgets that. The term between is won with n3's help, but its
 // entries reach only n1, n3 and n4. Then n5 gives n2 its third vote.
 func TestForgottenVoteInALaterTerm(t *testing.T) {
+	t.Parallel()
 	for _, leads := range []int{1, 3} {
 		t.Run(fmt.Sprint("n", leads, " leads"), func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -74,6 +76,7 @@ func TestForgottenVoteInALaterTerm(t *testing.T) {
 
 // All that cleared n3 after a reboot is repeated after a rollback.
 func TestAnOldClearanceIsRepeated(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n3.reboot()
 		c.n3.backUp()
@@ -94,6 +97,7 @@ func TestAnOldClearanceIsRepeated(t *testing.T) {
 
 // A suspect catches up a little, takes a snapshot, and restarts.
 func TestSuspectStaysOneThroughASnapshot(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 256 }), func(c stage) {
 		c.hold(kind(consensus.AppendReply, consensus.HeartbeatReply).from(c.n3)) // so nobody records its generation
 		c.n3.reboot()
@@ -112,6 +116,7 @@ func TestSuspectStaysOneThroughASnapshot(t *testing.T) {
 
 // n4 once won without n3's vote. Now a late hand-over has it stand with only n5 and a rolled-back n3.
 func TestVotesOfAnEarlierTermMakeNoQuorum(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		prefer := func(leader *machine) {
 			c.preferLeader(leader)
@@ -141,6 +146,7 @@ func TestVotesOfAnEarlierTermMakeNoQuorum(t *testing.T) {
 
 // As TestTwoDeceiversInTurnVoteForOneCandidate, but the candidate last heard both as suspects, after honest reboots.
 func TestTwoDeceiversThatWereSuspectsBefore(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		for _, m := range []*machine{c.n3, c.n4} {
 			c.cut([]*machine{c.n1}, []*machine{m})
@@ -169,6 +175,7 @@ func TestTwoDeceiversThatWereSuspectsBefore(t *testing.T) {
 
 // The library would count the same grants again in each later term.
 func TestRepeatedPreVotesDoNotLetACandidateRunAhead(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		term := c.status(c.n2).Term
 		c.n1.kill()

@@ -8,6 +8,7 @@ import (
 // As TestAnOldDirectoryBesideOneDeceiver, but the old disks are from when the group had two voters. It has five by now.
 // Neither holds the record that disowns the directory, so two of two must be no quorum with a suspect in it (B12).
 func TestAnOldDirectoryBesideOneDeceiverOfTwoVoters(t *testing.T) {
+	t.Parallel()
 	for _, founders := range []int{3, 2} { // 3 is the control
 		t.Run(fmt.Sprint(founders), func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.nodes = founders }), func(c stage) {

@@ -32,6 +32,7 @@ func (c stage) readOnlyFrom(machines []*machine, length time.Duration) (longest 
 func (c stage) dataTerm() uint64 { return c.n1.replica(1).Status().Term }
 
 func TestANodeThatClientsDoNotReachGivesWayToOneThatTheyDo(t *testing.T) {
+	t.Parallel()
 	for _, unreached := range []int{1, 2, 4} {
 		scenario(t, withData, func(c stage) {
 			c.wait(2 * sec)
@@ -47,6 +48,7 @@ func TestANodeThatClientsDoNotReachGivesWayToOneThatTheyDo(t *testing.T) {
 }
 
 func TestALeaderKeepsItsGroupsUnlessItIsUnreached(t *testing.T) {
+	t.Parallel()
 	for name, play := range map[string]func(c stage){
 		"all is idle": func(c stage) { c.wait(10 * sec) },
 		"a client or two do not follow": func(c stage) {
@@ -81,6 +83,7 @@ func TestALeaderKeepsItsGroupsUnlessItIsUnreached(t *testing.T) {
 
 // The only node that clients reach could not store their writes.
 func TestAnUnreachedLeaderThatMustStaySaysSo(t *testing.T) {
+	t.Parallel()
 	scenario(t, withData, func(c stage) {
 		serves := func() bool { return c.n1.process.engine.Status().Groups[1].Condition().Serves() }
 		c.n2.diskHangs = true
@@ -94,6 +97,7 @@ func TestAnUnreachedLeaderThatMustStaySaysSo(t *testing.T) {
 
 // Clients reach only a node that has no replica of their group.
 func TestACellThatNoClientReachesSaysSo(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 58, `it says that it serves`)
 	scenario(t, withData, func(c stage) {
 		c.readOnlyFrom([]*machine{c.spare()}, 6*sec)

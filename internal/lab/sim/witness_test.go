@@ -21,6 +21,7 @@ func (m *machine) swapDirectory(other *inode) (was *inode) {
 
 // Two of three are started on old copies by mistake. The operator then does as the guide says.
 func TestTheNewerDirectoryIsPutBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		old2, old3 := c.n2.fs.find(dataRoot).copy(), c.n3.fs.find(dataRoot).copy()
 		c.busy(c.n1, 5)
@@ -38,6 +39,7 @@ func TestTheNewerDirectoryIsPutBack(t *testing.T) {
 // n2 never reboots. It is restored to an early backup, recovers, takes a write, and is restored
 // to a later backup. That log's batches are all numbered above the witness's.
 func TestWitnessExposesARestoreOfALaterBackup(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.logBytes = 256 }), func(c stage) {
 		early := c.n2.fs.find(dataRoot).copy()
 		c.busy(c.n1, 100)
@@ -56,6 +58,7 @@ func TestWitnessExposesARestoreOfALaterBackup(t *testing.T) {
 
 // Two histories of one directory end in the same batch.
 func TestAnotherHistoryOfTheSameLength(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		early := c.n2.fs.find(dataRoot).copy()
 		c.busy(c.n1, 20)
@@ -71,6 +74,7 @@ func TestAnotherHistoryOfTheSameLength(t *testing.T) {
 
 // A reboot must not make mere suspects of two disks that are known to be old.
 func TestExposedRollbacksThenReboot(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.n2.backUp()
 		c.onThreeDisks()
@@ -84,6 +88,7 @@ func TestExposedRollbacksThenReboot(t *testing.T) {
 
 // As TestRolledBackNodeConfirmsTheOldLeader, with the witness.
 func TestAmnesiacConfirmsTheOldLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.n3.backUp()
@@ -103,6 +108,7 @@ func TestAmnesiacConfirmsTheOldLeader(t *testing.T) {
 
 // Of four, one sound replica, one suspect and one amnesiac are up.
 func TestThreeOfFourWithAnAmnesiac(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.nodes = 4 }), func(c stage) {
 		each((*machine).backUp, c.n2, c.n3)
 		c.cut([]*machine{c.n1}, []*machine{c.n4})
@@ -147,6 +153,7 @@ func (c stage) writeEachGroup() {
 
 // Three of five have a damaged log, each in another place.
 func TestADamagedFrameCostsOnlyItsOwnGroups(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]int{"header": 2, "data": 30} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, with(five, func(s *settings) { s.groups = 6 }), func(c stage) {
@@ -169,6 +176,7 @@ func TestADamagedFrameCostsOnlyItsOwnGroups(t *testing.T) {
 
 // The second of two damaged frames held the only word of what was in the first.
 func TestTwoDamagedFramesInARowCostEveryGroup(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 4 }), func(c stage) {
 		c.writeEachGroup()
 		c.n3.damageFrame("value 1.", 30)
@@ -180,6 +188,7 @@ func TestTwoDamagedFramesInARowCostEveryGroup(t *testing.T) {
 
 // What n3 lost is the one write that n4 and n5 lack, and its later records must not paper over that.
 func TestAReplicaThatLostARecordDoesNotCount(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.onThreeDisks()
 		c.do(c.n1, counting)
@@ -195,6 +204,7 @@ func TestAReplicaThatLostARecordDoesNotCount(t *testing.T) {
 
 // Nobody rolled n3 back, so the operator is right about what the node asks.
 func TestVouchingLeavesKnownDamageAlone(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
 		c.onThreeDisks()
 		c.do(c.n1, counting)
@@ -213,6 +223,7 @@ func TestVouchingLeavesKnownDamageAlone(t *testing.T) {
 
 // The second is the frame after the first, and is damaged once a start has skipped that.
 func TestTwoFramesDamagedInTurn(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 2 }), func(c stage) {
 		c.n2.backUp()
 		c.onThreeDisks()
@@ -239,6 +250,7 @@ func TestTwoFramesDamagedInTurn(t *testing.T) {
 }
 
 func TestSoleVoterHeedsItsWitness(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		old := c.n1.fs.find(dataRoot).copy()
 		c.set(c.n1, "acknowledged")
@@ -250,6 +262,7 @@ func TestSoleVoterHeedsItsWitness(t *testing.T) {
 }
 
 func TestAFailedAppendIsNotSummarised(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.groups = 3 }), func(c stage) {
 		c.writeEachGroup()
 		c.n3.fs.full = true
@@ -266,6 +279,7 @@ func TestAFailedAppendIsNotSummarised(t *testing.T) {
 // A start's frame of doubts was the same each time that one backup was started. So the witness of this
 // boot named a frame of the history that was given up, and vouched for whatever frame followed it there.
 func TestTheWitnessDoesNotVouchForAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"vouched", "late frames"} {
 		t.Run(how, func(t *testing.T) {
 			scenario(t, five, func(c stage) {
@@ -316,6 +330,7 @@ func TestTheWitnessDoesNotVouchForAnAbandonedHistory(t *testing.T) {
 
 // The same cause, by way of the starts file: a rollback with no reboot since passed for one that the witness cannot see.
 func TestARepeatedStartExcusesNoRollback(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		first := c.n2.fs.find(dataRoot).copy()
@@ -341,6 +356,7 @@ func TestARepeatedStartExcusesNoRollback(t *testing.T) {
 }
 
 func TestADirectoryWithNoReplicasForksUniquelyToo(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.split(c.n3)

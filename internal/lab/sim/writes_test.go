@@ -15,6 +15,7 @@ import (
 
 // Redis-Raft 14: followers had never applied anything.
 func TestMinorityCrash(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "acknowledged")
 		each((*machine).reboot, c.n1, c.n2)
@@ -23,6 +24,7 @@ func TestMinorityCrash(t *testing.T) {
 }
 
 func TestPowerFailsEverywhereJustAfterAnAcknowledgement(t *testing.T) {
+	t.Parallel()
 	scenario(t, with(five, func(s *settings) { s.sync = 50 * ms }), func(c stage) {
 		for range 5 {
 			c.do(c.elected(c.machines...), counting)
@@ -35,6 +37,7 @@ func TestPowerFailsEverywhereJustAfterAnAcknowledgement(t *testing.T) {
 // A candidate asks for votes before its term is on disk. If it crashes, the
 // library would let it win the same term again, with another log.
 func TestCandidateCrashesBeforeItsTermIsSynced(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		rivals := preVotes.unless(preVotes.from(c.n2))
 		c.hold(rivals, kind(consensus.Append).to(c.n3, c.n4))
@@ -54,6 +57,7 @@ func TestCandidateCrashesBeforeItsTermIsSynced(t *testing.T) {
 
 // Redis-Raft 43, and more: the process dies in each change to the disk in turn.
 func TestCrashAtEveryStepOfSavingAndInstallingSnapshots(t *testing.T) {
+	t.Parallel()
 	for step := 1; step <= 60; step++ {
 		for _, die := range []func(*machine){(*machine).kill, (*machine).reboot} {
 			scenario(t, cramped, func(c stage) {
@@ -79,6 +83,7 @@ func (c stage) busy(m *machine, writes int) {
 
 // What the first process left unsynced, the second takes for granted.
 func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
+	t.Parallel()
 	for step := 1; step <= 12; step++ {
 		scenario(t, three, func(c stage) {
 			c.n3.wipe()
@@ -93,6 +98,7 @@ func TestKilledAtEveryStepOfMakingItsDirectory(t *testing.T) {
 
 // n3 may be unable to write anything. The others do without it.
 func TestAGroupMovesOffAFullDisk(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.set(c.n1, "sold")
 		c.n3.fs.full = true
@@ -107,6 +113,7 @@ func TestAGroupMovesOffAFullDisk(t *testing.T) {
 }
 
 func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.n1.fs.full, c.n2.fs.full = true, true
 		c.refuses(c.n1, setting(strings.Repeat("no room", int(c.logBytes)/16))) // more than the zeros that the log writes ahead
@@ -128,6 +135,7 @@ func (c stage) readAtOnce() {
 }
 
 func TestFailedFsyncEndsTheProcess(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.n1.fs.failsSync = true
 		write := c.end(c.begin(c.n1, setting("perhaps")))
@@ -141,6 +149,7 @@ func TestFailedFsyncEndsTheProcess(t *testing.T) {
 
 // Each time, the failed sync stores some of the frame's sectors.
 func TestAFrameThatOnlyThePageCacheHasIsNotReplayed(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		for i := range 8 {
 			c.n1.fs.failsSync = true
@@ -156,6 +165,7 @@ func TestAFrameThatOnlyThePageCacheHasIsNotReplayed(t *testing.T) {
 
 // Redis-Raft 23: a write that the next leader commits must not be refused by the last.
 func TestDeposedLeadersWriteIsCommittedByTheNext(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.cut(c.machines, []*machine{c.n1})
 		write := c.begin(c.n1, setting("orphan"))
@@ -166,6 +176,7 @@ func TestDeposedLeadersWriteIsCommittedByTheNext(t *testing.T) {
 }
 
 func TestWriteIsCommittedAfterItsDeadline(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.AppendReply))
 		c.refuses(c.n1, setting("late"))
@@ -174,6 +185,7 @@ func TestWriteIsCommittedAfterItsDeadline(t *testing.T) {
 
 // Redis-Raft 13 applied a forwarded write for ever. Tappet forwards nothing.
 func TestFollowerRedirectsAndAppliesNothing(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.expect(c.end(c.begin(c.n2, counting)).answer == group.Moved, "a follower did not redirect")
 	})
@@ -185,6 +197,7 @@ func (c stage) resend(call *call, m *machine) {
 }
 
 func TestRetryReachesALeaderThatHasOnlyASnapshot(t *testing.T) {
+	t.Parallel()
 	scenario(t, cramped, func(c stage) {
 		c.split(c.n3)
 		once := c.newCall(0, counting, true)
@@ -197,6 +210,7 @@ func TestRetryReachesALeaderThatHasOnlyASnapshot(t *testing.T) {
 }
 
 func TestRetryOutlivesItsRecordAndTheClocksGoBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		once := c.newCall(0, counting, true)
 		c.try(c.n1, once)
@@ -209,6 +223,7 @@ func TestRetryOutlivesItsRecordAndTheClocksGoBack(t *testing.T) {
 }
 
 func TestTwoHundredClientsOnOneKeyWithFivePercentTimeouts(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.lostReplies = 0.05
 		end := c.now + 2*sec
@@ -240,6 +255,7 @@ func holding(value string, ttl time.Duration, seats ...string) history.Op {
 }
 
 func TestPartyGetsAllItsSeatsOrNone(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.do(c.n1, holding("bob", time.Minute, "b"))
 		c.do(c.n1, holding("ann", time.Minute, "a", "b", "c"))
@@ -247,6 +263,7 @@ func TestPartyGetsAllItsSeatsOrNone(t *testing.T) {
 }
 
 func TestHoldOutlastsWallClocksAndLeadersAndThenEnds(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.do(c.n1, holding("ann", 5*sec, "a"))
 		each(func(m *machine) { m.clock.wallOffset = time.Hour }, c.machines...)
@@ -260,6 +277,7 @@ func TestHoldOutlastsWallClocksAndLeadersAndThenEnds(t *testing.T) {
 }
 
 func TestHoldEndsOnTimeInAnIdleGroup(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		hold := c.do(c.n1, holding("ann", sec, "a"))
 		c.learn(hold)
@@ -270,6 +288,7 @@ func TestHoldEndsOnTimeInAnIdleGroup(t *testing.T) {
 
 // Redis-Raft 26 crossed replies. Here a pipeline is cut short by a change of leader.
 func TestPipelineAcrossAChangeOfLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.move(c.n2, c.n1, c.n3, c.n4, c.n5)
 		for c.status(c.n1).Leader != c.n2.id {
@@ -282,6 +301,7 @@ func TestPipelineAcrossAChangeOfLeader(t *testing.T) {
 
 // The leader hears of neither before it is deposed, and its successor commits the write.
 func TestAReadStaysWithTheWriteBehindIt(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.AppendReply, consensus.ConfirmReply))
 		calls := c.pipelined(0, history.Get, history.Incr)
@@ -296,6 +316,7 @@ func TestAReadStaysWithTheWriteBehindIt(t *testing.T) {
 
 // A write refused for lack of room must not let a read overtake the write before it.
 func TestPipelineWithARefusedWriteInTheMiddle(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.Append))
 		calls := c.pipelined(0, history.Incr, history.Get)
@@ -313,6 +334,7 @@ var bulk = strings.Repeat("x", 7<<20)
 
 // A read that waited behind a write, or a refusal, joins a queue of requests with later deadlines.
 func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
+	t.Parallel()
 	for _, depose := range []func(c stage){
 		func(c stage) { c.split(c.n1) },
 		// A node that still reaches the others holds requests for as long as it may.
@@ -339,6 +361,7 @@ func TestReadBehindAWriteIsAnsweredByItsDeadline(t *testing.T) {
 
 // No round is confirmed. A later entry stands in for that, for the read behind the write, and for no other.
 func TestReadBehindACommittedWriteIsAnsweredByItsDeadline(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		c.hold(kind(consensus.AppendReply, consensus.ConfirmReply))
 		calls := c.pipelined(0, history.Incr, history.Get)
@@ -358,6 +381,7 @@ func TestReadBehindACommittedWriteIsAnsweredByItsDeadline(t *testing.T) {
 
 // n2's log ends at the index that the new leader's append follows, but with another entry.
 func TestDivergentTailOfTheSameLength(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.split(c.n1, c.n2)
 		c.begin(c.n1, setting("never committed"))

@@ -12,6 +12,7 @@ import (
 // Three nodes in three zones become five. One newcomer is slow to catch up, and the zone
 // of the other is lost, with the leader: while the group waits, or as each change goes out.
 func TestAGroupThatGrowsOutlivesAZone(t *testing.T) {
+	t.Parallel()
 	for changes := range 4 {
 		t.Run(fmt.Sprint(changes), func(t *testing.T) {
 			scenario(t, three, func(c stage) {
@@ -39,6 +40,7 @@ func TestAGroupThatGrowsOutlivesAZone(t *testing.T) {
 
 // The random runs have no zones, and so add voters one at a time. These add two at once, under the same faults.
 func TestFaultsWhileThreeVotersBecomeFive(t *testing.T) {
+	t.Parallel()
 	runs, doubles := *seeds/20, uint64(0)
 	for seed := *first; seed < *first+runs; seed++ {
 		d := newDice(seed)
