@@ -29,15 +29,26 @@ var claims sync.Map
 func FreeAddr(preferred int) (string, error) {
 	port := preferred
 	for range 1000 {
-		if addr := loopback(port); port > 0 && free(addr) == nil {
-			if claim, err := net.ListenPacket("udp", addr); err == nil {
-				claims.Store(addr, claim)
-				return addr, nil
-			}
+		if port > 0 && ClaimPort(port) {
+			return loopback(port), nil
 		}
 		port = portMin + rand.IntN(portMax-portMin)
 	}
 	return "", errors.New("found no free port on loopback")
+}
+
+// ClaimPort reports whether a port is free on loopback. If it is, nobody else can claim it while this process lives.
+func ClaimPort(port int) bool {
+	claim, err := net.ListenPacket("udp", loopback(port))
+	if err != nil {
+		return false
+	}
+	if free(loopback(port)) != nil {
+		claim.Close()
+		return false
+	}
+	claims.Store(port, claim)
+	return true
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }

@@ -1,5 +1,8 @@
 // Package e2e is what the tests on real processes share. They test the tappet binary from outside, on loopback,
-// and are in the packages below this one. The tests of one package run one after another, and packages side by side.
+// and are in the packages below this one.
+//
+// A test begins with t.Parallel, since a cluster mostly waits. Those that flood a node do not: they are
+// in the packages memory and strangers, where they run one at a time.
 package e2e
 
 import (
@@ -8,16 +11,27 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 )
 
-// Binary is the tappet command, built once for all of a package's tests.
+// A test uses about a third of a core, and a dozen packages run at once. So if each package runs
+// one test for every eight cores, half of the machine is free for the moments when they need more.
+const coresPerTest = 8
+
+// Binary is the tappet command under test.
 var Binary string
 
 // Main is every package's TestMain.
 func Main(m *testing.M) {
-	flag.StringVar(&Binary, "against", "", "another build of tappet to test or measure")
-	if flag.Parse(); Binary == "" {
+	flag.StringVar(&Binary, "against", os.Getenv("E2E_BINARY"), "a build of tappet to test or measure, in place of a new one")
+	// This is only the default: the command line is parsed afterwards.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		log.Panic(err)
+	}
+	flag.Parse()
+	if Binary == "" {
 		dir, err := os.MkdirTemp("", "tappet-e2e-")
 		if err != nil {
 			log.Panic(err)

@@ -26,6 +26,7 @@ import (
 
 // A backup is taken under load, just as a node dies, and restored into a cluster of another shape.
 func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
 	ctx, dir := t.Context(), filepath.Join(t.TempDir(), "backup")
 	must := func(err error) {
 		t.Helper()
@@ -165,6 +166,7 @@ func TestBackupAndRestore(t *testing.T) {
 
 // While a backup is held up, another cluster is founded at the same address.
 func TestABackupIsOfOneCluster(t *testing.T) {
+	t.Parallel()
 	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
 	n, first, second, torn := c.Nodes[0], t.TempDir(), t.TempDir(), t.TempDir()
 	run := func(args ...string) {

@@ -159,6 +159,7 @@ func (c *relayed) intrude() (stop func()) {
 
 // The command is killed in each of its three steps; so are leaders, and once the whole cluster.
 func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
+	t.Parallel()
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	other, _ := backupOfHolds(t, restoredSeats, "bob")
 	c := startRelayed(t, lab.Config{Groups: restoredGroups})
@@ -219,6 +220,7 @@ func TestARestoreThatStopsServesNothingAndResumes(t *testing.T) {
 
 // One run stalls, and another finishes. Then the first goes on, and every step of both is delivered once more.
 func TestALateRestoreUndoesNothing(t *testing.T) {
+	t.Parallel()
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	c := startRelayed(t, lab.Config{Nodes: 3, Groups: restoredGroups})
 	restore := []string{"restore", c.Nodes[0].Addr, dir}
@@ -253,6 +255,7 @@ func TestALateRestoreUndoesNothing(t *testing.T) {
 
 // Both find the cluster empty.
 func TestOfTwoBackupsAtOnceOneIsRestored(t *testing.T) {
+	t.Parallel()
 	anns, _ := backupOfHolds(t, restoredSeats, "ann")
 	bobs, _ := backupOfHolds(t, restoredSeats, "bob")
 	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
@@ -269,6 +272,7 @@ func TestOfTwoBackupsAtOnceOneIsRestored(t *testing.T) {
 }
 
 func TestAWriteJustBeforeTheClosingIsNotOverwritten(t *testing.T) {
+	t.Parallel()
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
 	restore, seat := []string{"restore", c.Nodes[0].Addr, dir}, seatIn(4)
@@ -294,6 +298,7 @@ func TestAWriteJustBeforeTheClosingIsNotOverwritten(t *testing.T) {
 
 // The backup has some groups from before the restore, and the rest from after it.
 func TestABackupThatARestoreOvertakesFails(t *testing.T) {
+	t.Parallel()
 	dir, _ := backupOfHolds(t, restoredSeats, "ann")
 	c := startRelayed(t, lab.Config{Nodes: 1, Groups: restoredGroups})
 	last, torn := c.hold(command.Freeze, restoredGroups), t.TempDir()
@@ -312,6 +317,7 @@ func TestABackupThatARestoreOvertakesFails(t *testing.T) {
 }
 
 func TestARestoreNeedsNoMoreMemoryThanItsData(t *testing.T) {
+	t.Parallel()
 	const seats = 1_000_000
 	value := strings.Repeat("x", 64)
 	dir, size := backupOfHolds(t, seats, value)

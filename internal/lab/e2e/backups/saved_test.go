@@ -19,6 +19,7 @@ import (
 
 // Two nodes of five go silent during a backup. The other three serve every group again within 5 s.
 func TestABackupOutlastsASilentMinority(t *testing.T) {
+	t.Parallel()
 	c := startRelayed(t, lab.Config{Groups: 5})
 	e2e.AwaitPreferredLeaders(t, c.Cluster)
 	o, err := admin.Admin{}.Overview(t.Context(), c.Nodes[0].Addr)
@@ -49,6 +50,7 @@ func TestABackupOutlastsASilentMinority(t *testing.T) {
 // Two backups are given one new directory, as by the same job on two machines. The first is slow to reach its node, so the
 // second is saved. The first then goes on, and is interrupted.
 func TestASlowBackupSpoilsNoneThatWasSaved(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	var onCopy func()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 8, Prepare: func(n *lab.Node) {
@@ -85,6 +87,7 @@ func TestASlowBackupSpoilsNoneThatWasSaved(t *testing.T) {
 
 // A request for a chunk is delivered twice. The records are of one size, so a file that lacked a chunk would still parse.
 func TestARepeatedRequestTakesNoKeysOutOfABackup(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{"no copy (control)", "a copy"} {
 		t.Run(story, func(t *testing.T) {
 			var once sync.Once

@@ -11,6 +11,7 @@ import (
 
 // The backups in testdata were taken by the releases that wrote formats 1 and 2, after "SET seat:N sold:N" for N from 0 to 99.
 func TestAnEarlierReleasesBackupIsUnprovenAndRestores(t *testing.T) {
+	t.Parallel()
 	for _, dir := range []string{"testdata/unproven-1", "testdata/unproven-2"} {
 		t.Run(dir, func(t *testing.T) {
 			c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 4})

@@ -20,6 +20,7 @@ import (
 // Each scene is played for one seat and for a party. In most, a request is held up on its way, and
 // delivered once its caller has given up and gone on.
 func TestBooking(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	store := e2e.DialStore(t, c, client.Options{})
 	for name, play := range map[string]func(*scene){

@@ -23,6 +23,7 @@ import (
 )
 
 func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
+	t.Parallel()
 	var recorder history.Recorder
 	store := e2e.DialStore(t, e2e.StartCluster(t, lab.Config{Groups: 6}), client.Options{Recorder: &recorder})
 	ctx := t.Context()
@@ -78,6 +79,7 @@ func TestTheGoClientDoesTheWholeJobAndRecordsIt(t *testing.T) {
 }
 
 func TestNoLengthOfTimeOverflows(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	store, ctx := e2e.DialStore(t, c, client.Options{}), t.Context()
 	lastsForCenturies := func(what string) {
@@ -110,6 +112,7 @@ func TestNoLengthOfTimeOverflows(t *testing.T) {
 
 // The node's clock is ahead, so a token is too old for it after 2 s and not 30.
 func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Prepare: func(n *lab.Node) {
 		e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults")
 		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, WallStep: 28 * time.Second}))
@@ -127,6 +130,7 @@ func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
 
 // The readers ask for ten times as much as a node keeps for one connection. Only their first round may be turned away.
 func TestADeepBacklogOfLargeReadsIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 97, `\d+ calls failed, and \d+ attempts were turned away`)
 	const readers, rounds = 3200, 4
 	options := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).ClientOptions()
@@ -164,6 +168,7 @@ func TestADeepBacklogOfLargeReadsIsWaitedFor(t *testing.T) {
 
 // Each caller waits for its answer, so the backlog never grows, and no call is anywhere near its deadline.
 func TestAFixedBacklogOfLargeReadsIsNoOverload(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 97, `\d+ reads and \d+ writes ended with ErrOverloaded`)
 	options := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).ClientOptions()
 	options.Timeout, options.AttemptTimeout = 2*time.Minute, time.Minute

@@ -93,6 +93,7 @@ func withoutAMajority(t *testing.T) (*lab.Cluster, *client.Client, *wiretap) {
 
 // The network repeats one attempt of a call that sat out an outage of over 5 s.
 func TestARenewedTokenAppliesNoWriteTwice(t *testing.T) {
+	t.Parallel()
 	c, store, tap := withoutAMajority(t)
 	time.AfterFunc(6*time.Second, func() { c.Each(func(n *lab.Node) { _ = n.Start() }) })
 	_, err := store.Incr(t.Context(), "sales")
@@ -106,6 +107,7 @@ func TestARenewedTokenAppliesNoWriteTwice(t *testing.T) {
 
 // The network repeats one attempt of a call that has ended as "certainly had no effect, and never will".
 func TestAWriteThatIsNotDoneStaysSo(t *testing.T) {
+	t.Parallel()
 	c, store, tap := withoutAMajority(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -189,6 +191,7 @@ func outage(t *testing.T, echo *echoing) (c *lab.Cluster, store *client.Client, 
 
 // "Messages are lost, repeated, reordered or delayed" may cost time, but "a write takes effect once or not at all".
 func TestOneCallOfTheGoClientAppliesOnce(t *testing.T) {
+	t.Parallel()
 	echo := new(echoing)
 	c, store, mend := outage(t, echo)
 	time.AfterFunc(7*time.Second, mend)
@@ -204,6 +207,7 @@ func TestOneCallOfTheGoClientAppliesOnce(t *testing.T) {
 
 // "Once a token's sender is told that its write changed nothing, it never will, whichever of its attempts or their copies come later."
 func TestAWriteThatTimedOutAsNotDoneStaysSo(t *testing.T) {
+	t.Parallel()
 	echo := new(echoing)
 	c, store, mend := outage(t, echo)
 	told := map[string]error{}

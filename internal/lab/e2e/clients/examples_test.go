@@ -32,6 +32,7 @@ var examples = []struct {
 // Each example books seats without a break while its leader is killed, and the next one paused.
 // It numbers them with a counter, so a write that was applied twice leaves a gap.
 func TestExamplesBookEachSeatOnceThroughFailovers(t *testing.T) {
+	t.Parallel()
 	for _, example := range examples {
 		t.Run(example.name, func(t *testing.T) {
 			argv := example.argv(t)
@@ -58,6 +59,7 @@ func TestExamplesBookEachSeatOnceThroughFailovers(t *testing.T) {
 
 // A reader types the README's commands, and then runs an example on the same cluster.
 func TestExamplesRunAfterTheReadmesCommands(t *testing.T) {
+	t.Parallel()
 	readme, err := os.ReadFile("../../../../README.md")
 	e2e.NoError(t, err)
 	typed := regexp.MustCompile(`(?m)^\$ redis-cli -c -p 7001 (.*)\n(.*)$`).FindAllStringSubmatch(string(readme), -1)

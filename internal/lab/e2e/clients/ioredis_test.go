@@ -19,6 +19,7 @@ const pipelined = 50
 
 // No node can keep ioredis from resending a pipeline piece by piece to random nodes, so the example must.
 func TestTheNodeExampleKeepsAPipelinesOrder(t *testing.T) {
+	t.Parallel()
 	const script = `
 import { Store, settings } from "./store.mjs";
 const [addr, length, auto] = process.argv.slice(1);
@@ -51,6 +52,7 @@ process.exit();`
 }
 
 func TestTheNodeExamplesTokensFollowAClockThatIsSetBack(t *testing.T) {
+	t.Parallel()
 	argv := nodeExample(t)
 	cmd := exec.CommandContext(t.Context(), argv[0], "--input-type=module", "-e", `
 import { newToken } from "./store.mjs";
@@ -65,6 +67,7 @@ console.log(newToken());`)
 
 // Its clock runs backwards, so by that its ten seconds would never end.
 func TestTheNodeExampleGivesUpWhateverItsClockDoes(t *testing.T) {
+	t.Parallel()
 	argv := nodeExample(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	e2e.NoError(t, err)

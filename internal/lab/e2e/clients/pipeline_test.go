@@ -18,6 +18,7 @@ import (
 
 // Each caller has a key of its own, and pipelines a GET and then an INCR. The GET must not see that INCR.
 func TestAPipelinedReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs()})
 	defer stock.Close()
@@ -55,6 +56,7 @@ func TestAPipelinedReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
 // Nothing is wrong with the cluster. The node drops some of the replies with TRYAGAIN, so it must not run the write
 // behind them: the client sends those reads again by itself, on the same connection, and reports no error.
 func TestAPipelinedReadOfALargeValueSeesNoLaterWrite(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	store, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: c.Addrs(), DisableCache: true})
 	e2e.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 
 // No node can keep redis-py from sending again what has run, so the example's settings must.
 func TestThePythonExampleRepeatsNoWriteThatHasRun(t *testing.T) {
+	t.Parallel()
 	const pipeline = `
 import runpy, sys
 sys.argv.pop(0)

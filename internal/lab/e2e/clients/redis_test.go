@@ -17,6 +17,7 @@ import (
 
 // Random pipelines of the commands that Redis 7 has, well formed or not, get the same replies from both.
 func TestSameRepliesAsRedis(t *testing.T) {
+	t.Parallel()
 	addr := e2e.StartRedis(t)
 	ours := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
 

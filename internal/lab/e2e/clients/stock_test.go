@@ -80,6 +80,7 @@ func printed(reply any, err error) string {
 }
 
 func TestStockClientsDoTheJob(t *testing.T) {
+	t.Parallel()
 	for name, secure := range map[string]bool{"plain": false, "secure": true} {
 		t.Run(name, func(t *testing.T) {
 			c := stockClients{e2e.StartSteadyCluster(t, lab.Config{Secure: secure})}

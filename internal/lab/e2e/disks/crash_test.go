@@ -24,6 +24,7 @@ import (
 func losingUnsyncedWrites(n *lab.Node) { e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults") }
 
 func TestServiceResumesWhicheverTwoNodesAreKilled(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Prepare: losingUnsyncedWrites})
 	store := e2e.DialStore(t, c, client.Options{})
 	keys := e2e.KeysOfGroups(60)
@@ -58,6 +59,7 @@ func TestServiceResumesWhicheverTwoNodesAreKilled(t *testing.T) {
 }
 
 func TestEveryAcknowledgedWriteOutlivesAllFiveNodes(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Prepare: losingUnsyncedWrites, Flags: []string{"--log-bytes", "1000000"}})
 	var mu sync.Mutex
 	outcomes := map[string]client.Outcome{}
@@ -112,6 +114,7 @@ func TestEveryAcknowledgedWriteOutlivesAllFiveNodes(t *testing.T) {
 }
 
 func TestAResentWriteAppliesOnce(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 1, Prepare: losingUnsyncedWrites, Flags: []string{"--log-bytes", "65536"}})
 	store := e2e.DialStore(t, c, client.Options{})
 	increment := []string{"ONCE", "n", uuid.Must(uuid.NewV7()).String(), "INCR", "n"}

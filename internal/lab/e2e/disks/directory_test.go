@@ -19,6 +19,7 @@ import (
 // Three of seven nodes were started without their volumes, so the groups that are on all three have stopped, and only those volumes
 // can bring them back. The volumes are then mounted, by the operator or by the system, a little before the nodes are restarted.
 func TestAVolumeThatIsMountedUnderARunningNodeIsKept(t *testing.T) {
+	t.Parallel()
 	for name, stopFirst := range map[string]bool{"control, stopped first": true, "still running": false} {
 		t.Run(name, func(t *testing.T) {
 			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 7, Groups: 12, Flags: []string{"--log-bytes", "1MiB"}})
@@ -71,6 +72,7 @@ func TestAVolumeThatIsMountedUnderARunningNodeIsKept(t *testing.T) {
 
 // Five machines boot, and their volumes are mounted just after their nodes have started. The start script then runs init.
 func TestInitSparesVolumesThatCameLate(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	e2e.SetEverywhere(t, c, 10*time.Second, "sold")
 	c.Each((*lab.Node).Kill)
@@ -119,6 +121,7 @@ func threeThatSpareGroup0(t *testing.T, s *admin.Status) (three []placement.Node
 }
 
 func TestANodeEndsOnceItsPathLeadsElsewhere(t *testing.T) {
+	t.Parallel()
 	n := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2}).Nodes[0]
 	e2e.NoError(t, errors.Join(os.Rename(n.Dir, n.Dir+".covered"), os.Mkdir(n.Dir, 0o700)))
 	e2e.AwaitLog(t, &n.Process, "is not the one that this process opened")
@@ -130,6 +133,7 @@ func TestANodeEndsOnceItsPathLeadsElsewhere(t *testing.T) {
 }
 
 func TestASoleNodeDoesNotStartWithoutItsStore(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	n, store := c.Nodes[0], filepath.Join(c.Nodes[0].Dir, "store")
 	e2e.PlantKeys(t, c)
@@ -148,6 +152,7 @@ func TestASoleNodeDoesNotStartWithoutItsStore(t *testing.T) {
 // The default witness directory, /dev/shm/tappet-UID, can be made first by any local user.
 // A link in it would have the node overwrite the start of any file that it can write.
 func TestAWitnessDirectoryOfAnotherUserIsRefused(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	n := c.Nodes[0]
 	n.Kill()
@@ -171,6 +176,7 @@ func TestAWitnessDirectoryOfAnotherUserIsRefused(t *testing.T) {
 // A replacement is started on a directory that has some other program's "store".
 // If the node took that for a damaged one of its own, it would set it aside, and delete it after its next start.
 func TestAStoreThatWasNeverTappetsIsRefused(t *testing.T) {
+	t.Parallel()
 	const text = "not Tappet's"
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	n := c.Nodes[2]

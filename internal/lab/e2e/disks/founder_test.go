@@ -14,6 +14,7 @@ import (
 // A founder's old disk starts while the cluster that it grew into is stopped. It waits for an operator.
 // If one is wrong to vouch, it serves its past, and must stop for good once they are back, without passing its log for theirs (B2).
 func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	founder, backup := c.Nodes[0], t.TempDir()
 	e2e.SetEverywhere(t, c, time.Minute, "free")
@@ -51,6 +52,7 @@ func TestAFoundersOldDiskThatReachesNobody(t *testing.T) {
 
 // The founder moves to another machine, admits a node, and goes back before any group has grown. Only the map shows that the disk is old.
 func TestAnOldFounderMeetsANewcomerThatHasNothing(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{"it saves the map", "it cannot save the map"} {
 		t.Run(story, func(t *testing.T) { meetNewcomer(t, story) })
 	}

@@ -15,6 +15,7 @@ import (
 
 // A node that starts without a file keeps its log until it has read the map from group 0 (B7). The simulator only stands in for that read.
 func TestALogThatWasKeptIsReleased(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 1, Flags: []string{"--log-bytes", "64KiB"}})
 	n := c.Nodes[2]
 	files := func(pattern string) []string {

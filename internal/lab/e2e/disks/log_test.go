@@ -16,6 +16,7 @@ import (
 
 // Its standard error may be a file on a disk that hangs, or a pipe to a collector that has stopped.
 func TestANodeThatCannotLogStillAnswers(t *testing.T) {
+	t.Parallel()
 	name := filepath.Join(t.TempDir(), "pipe")
 	e2e.NoError(t, syscall.Mkfifo(name, 0o600))
 	pipe, err := syscall.Open(name, os.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)

@@ -42,6 +42,7 @@ func requireAllSold(t *testing.T, c *lab.Cluster) {
 }
 
 func TestASoleNodeDoesNotStartWithoutALogFile(t *testing.T) {
+	t.Parallel()
 	for which, pick := range logFiles {
 		t.Run(which, func(t *testing.T) {
 			c := stoppedWithTwoLogFiles(t, 1)
@@ -56,6 +57,7 @@ func TestASoleNodeDoesNotStartWithoutALogFile(t *testing.T) {
 }
 
 func TestASoleNodeNamesItsMissingMemberFile(t *testing.T) {
+	t.Parallel()
 	c := stoppedWithTwoLogFiles(t, 1)
 	n := c.Nodes[0]
 	member := filepath.Join(n.Dir, "member")
@@ -70,6 +72,7 @@ func TestASoleNodeNamesItsMissingMemberFile(t *testing.T) {
 }
 
 func TestThreeOfFiveNodesRecoverOnceALogFileIsPutBack(t *testing.T) {
+	t.Parallel()
 	for which, pick := range logFiles {
 		t.Run(which, func(t *testing.T) {
 			c := stoppedWithTwoLogFiles(t, 5)

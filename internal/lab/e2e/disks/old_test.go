@@ -17,6 +17,7 @@ import (
 // One disk of five goes back to when its node was alone. The other four can be reached throughout, and --join names them.
 // It must not serve its past, nor keep entries of its own in place of the committed ones (B2).
 func TestAFoundersOldDiskAmongFourThatAreUp(t *testing.T) {
+	t.Parallel()
 	for _, reboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("reboot=", reboot), func(t *testing.T) { rollBackFounder(t, reboot) })
 	}
@@ -86,6 +87,7 @@ func rollBackFounder(t *testing.T, reboot bool) {
 
 // A copy of a vouch that was right arrives after a later rollback, for which nobody has vouched (B11).
 func TestALateCopyOfAVouchCountsForNothing(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{"no copy (control)", "a copy"} {
 		t.Run(story, func(t *testing.T) {
 			c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})

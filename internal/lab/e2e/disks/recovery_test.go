@@ -26,6 +26,7 @@ func catchingUp(n admin.NodeStatus) (groups int) {
 
 // One disk is wiped and one goes back to before some groups moved. The two nodes that have the sale are then away.
 func TestARollbackAfterAMoveAndAWipeLosesNothing(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 12, Prepare: e2e.WithFaults})
 	n1, n2, n3, n4, n5 := c.Nodes[0], c.Nodes[1], c.Nodes[2], c.Nodes[3], c.Nodes[4]
 	e2e.SetEverywhere(t, c, time.Minute, "free")
@@ -59,6 +60,7 @@ func TestARollbackAfterAMoveAndAWipeLosesNothing(t *testing.T) {
 
 // A rebooted node is still catching up when two others are lost. Three whole disks are left.
 func TestVouchingServesANodeThatWasCatchingUp(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Prepare: e2e.WithFaults})
 	n3, value := c.Nodes[2], strings.Repeat("x", 100_000)
 	e2e.NoError(t, n3.Reboot())
@@ -81,6 +83,7 @@ func TestVouchingServesANodeThatWasCatchingUp(t *testing.T) {
 
 // The nodes run for a while with another witness directory, and then with the first again.
 func TestAnOldWitnessCondemnsNoDisk(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 4, Flags: []string{"--log-bytes", "1MiB"}})
 	intact := e2e.PlantKeys(t, c)
 	restart := func(witnessDir func(*lab.Node) string) {
@@ -105,6 +108,7 @@ func TestAnOldWitnessCondemnsNoDisk(t *testing.T) {
 
 // n3 is frozen, an operator starts another machine under its name, and then the old one wakes.
 func TestAReplacedNodeThatWakesExits(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 20})
 	intact, old := e2e.PlantKeys(t, c), c.Nodes[2]
 	old.Pause()
@@ -135,6 +139,7 @@ func TestAReplacedNodeThatWakesExits(t *testing.T) {
 
 // The directory must be set aside, and there is no room for a new one.
 func TestADamagedFullDiskWaitsForRoomAndIsTidied(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 4, Prepare: e2e.WithFaults})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	n.Kill()
@@ -156,6 +161,7 @@ func TestADamagedFullDiskWaitsForRoomAndIsTidied(t *testing.T) {
 
 // No machine reboots. The first machine's witness has been idle, so it vouches for the directory that was left there.
 func TestANodeThatGoesBackToItsOldMachineDoesNotCount(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	n1, n2, n3, n4, n5 := c.Nodes[0], c.Nodes[1], c.Nodes[2], c.Nodes[3], c.Nodes[4]
 	e2e.SetEverywhere(t, c, time.Minute, "free")

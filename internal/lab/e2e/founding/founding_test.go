@@ -19,6 +19,7 @@ import (
 )
 
 func TestSmallClustersKeepTheirData(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		c := e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 4})
 		intact := e2e.PlantKeys(t, c)
@@ -36,6 +37,7 @@ func TestSmallClustersKeepTheirData(t *testing.T) {
 
 // A node that has lost all is not let in. One that has lost only its store is, with empty replicas.
 func TestClusterIsFoundedOnce(t *testing.T) {
+	t.Parallel()
 	t.Run("wiped", func(t *testing.T) { testFoundedOnce(t, ".") })
 	t.Run("without stores", func(t *testing.T) { testFoundedOnce(t, "store") })
 }
@@ -87,6 +89,7 @@ func outgrowFounders(t *testing.T) (c *lab.Cluster, founders []*lab.Node) {
 
 // The cluster has outgrown its founders. They are wiped, and whatever deploys them runs its init again.
 func TestWipedFoundersServeNoEmptyStore(t *testing.T) {
+	t.Parallel()
 	c, founders := outgrowFounders(t)
 	for _, n := range founders {
 		e2e.NoError(t, n.Wipe())
@@ -103,6 +106,7 @@ func TestWipedFoundersServeNoEmptyStore(t *testing.T) {
 
 // The survivors' calls arrive, but the wiped founders are waiting for a seed that is frozen.
 func TestWipedFoundersWithASilentSeedServeNoEmptyStore(t *testing.T) {
+	t.Parallel()
 	c, founders := outgrowFounders(t)
 	c.Nodes[4].Pause()
 	for _, n := range founders {
@@ -117,6 +121,7 @@ func TestWipedFoundersWithASilentSeedServeNoEmptyStore(t *testing.T) {
 
 // The nodes are wiped in two batches, so the second has reached the first.
 func TestNodesThatAreWipedInBatchesServeNoEmptyStore(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	e2e.PlantKeys(t, c)
 	wipe := func(nodes []*lab.Node) {
@@ -142,6 +147,7 @@ func TestNodesThatAreWipedInBatchesServeNoEmptyStore(t *testing.T) {
 
 // Nothing has changed the map since the founding, and the second cell has stopped.
 func TestAStoppedGroupKeepsNoWipedNodeOfAnotherCellWaiting(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	time.Sleep(2 * time.Second) // for a round of the controller
 	c.Each((*lab.Node).Kill)
@@ -155,6 +161,7 @@ func TestAStoppedGroupKeepsNoWipedNodeOfAnotherCellWaiting(t *testing.T) {
 
 // Only group 0 can make a new node. The wiped one's own groups serve without it meanwhile.
 func TestAWipedNodeSaysThatItWaitsForGroup0(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	intact, wiped := e2e.PlantKeys(t, c), c.Nodes[9]
 	for _, n := range c.Nodes[:3] {
@@ -173,6 +180,7 @@ func TestAWipedNodeSaysThatItWaitsForGroup0(t *testing.T) {
 }
 
 func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
 	intact := e2e.PlantKeys(t, c)
 	wiped, damaged := c.Nodes[0], c.Nodes[1]
@@ -189,6 +197,7 @@ func TestNodeThatForgotItselfIsTakenBack(t *testing.T) {
 }
 
 func TestNodeOfAnotherClusterIsTurnedAway(t *testing.T) {
+	t.Parallel()
 	ours, theirs := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2}), e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	intact := e2e.PlantKeys(t, ours)
 	// The stranger has the name, the number and now the address of one of ours.
@@ -211,6 +220,7 @@ func TestNodeOfAnotherClusterIsTurnedAway(t *testing.T) {
 }
 
 func TestServeRefusesWhatWouldHarmANode(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[0]
 	const free = "127.0.0.1:0"
@@ -240,6 +250,7 @@ func TestServeRefusesWhatWouldHarmANode(t *testing.T) {
 }
 
 func TestEveryAddressChangesAcrossARestart(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact := e2e.PlantKeys(t, c)
 	c.Each((*lab.Node).Kill)
@@ -289,6 +300,7 @@ func savedMap(t *testing.T, n *lab.Node) *placement.Map {
 }
 
 func TestThreeRebootedNodesWaitForAVouch(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact := e2e.PlantKeys(t, c)
 	c.Each(func(n *lab.Node) { _ = n.Reboot() })
@@ -311,6 +323,7 @@ func TestThreeRebootedNodesWaitForAVouch(t *testing.T) {
 }
 
 func TestNewMachineTakesOverAName(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact, gone := e2e.PlantKeys(t, c), c.Nodes[0]
 	e2e.NoError(t, gone.Wipe())

@@ -32,6 +32,7 @@ func lastLine(out []byte) string {
 
 // Nobody calls the wiped nodes, so they see just what new machines see at their first init (B3).
 func TestASecondClusterServesNoClientOfTheFirst(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []int{1, 3} {
 		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 1, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
 		e2e.AskLeader(t, c, "SET", "seat", "sold")
@@ -63,6 +64,7 @@ func TestASecondClusterServesNoClientOfTheFirst(t *testing.T) {
 }
 
 func TestTheURLFromInitLetsEveryClientIn(t *testing.T) {
+	t.Parallel()
 	for _, secure := range []bool{false, true} {
 		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Secure: secure})
 		wipeAll(t, c)
@@ -96,6 +98,7 @@ func TestTheURLFromInitLetsEveryClientIn(t *testing.T) {
 
 // A deployment's job runs init each time, and hands the last line to the programs.
 func TestInitWithAnIDFileNeverGivesOutASecondURL(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	file := filepath.Join(t.TempDir(), "id")
 	init := append([]string{"init", "--groups", "2", "--id-file", file}, c.Addrs()...)

@@ -18,6 +18,7 @@ import (
 // A machine is retired, and later runs a node of another cluster at the same address. A client that has been
 // running all along still has that address among its seeds. Then leaders change, as in a rolling restart.
 func TestAClientKeepsToItsCluster(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 6, Groups: 12})
 	store := e2e.DialStore(t, c, client.Options{})
 	desk, seats := booking.NewDesk(store), e2e.KeysOfGroups(12)
@@ -87,6 +88,7 @@ func foundAgain(t *testing.T, c *lab.Cluster, wiped []*lab.Node) (url string) {
 
 // A node's start script runs init each time. It loses its disk. The other four are a healthy majority throughout.
 func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*testing.T, *lab.Cluster){
 		"the survivors' calls come 2 s late": func(t *testing.T, c *lab.Cluster) { e2e.Cut(t, c.Nodes[1:], c.Nodes[:1]) },
 		"they come at once, to another name": func(_ *testing.T, c *lab.Cluster) { e2e.SetFlag(c.Nodes[0], "--name", "") },
@@ -132,6 +134,7 @@ func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
 
 // A second cluster has been founded on wiped nodes that were cut off, and on a new one. The first is back, and keeps calling them.
 func TestTwoClustersThatShareAddressesEachServeTheirOwnClients(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 2, Secure: true, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
 	intact, survivors := e2e.PlantKeys(t, c), c.Nodes[:3]
 	for _, n := range survivors {
@@ -161,6 +164,7 @@ func TestTwoClustersThatShareAddressesEachServeTheirOwnClients(t *testing.T) {
 
 // Three disks were lost, and a new cluster is founded on those machines, as the manual says. The old one has stopped for good.
 func TestStatusTakesNoOtherClustersWord(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 2})
 	for _, n := range c.Nodes {
 		n.Kill()

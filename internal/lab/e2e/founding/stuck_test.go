@@ -28,6 +28,7 @@ func anewAs(c *lab.Cluster) admin.Founding {
 
 // Each machine's start script runs init, with the same addresses in an order of its own.
 func TestTwoInitsFoundOneCluster(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	for range 5 { // it is a race
 		for _, n := range c.Nodes {
@@ -58,6 +59,7 @@ func TestTwoInitsFoundOneCluster(t *testing.T) {
 
 // One init is given two nodes. Just as it has found both empty, another is given the one that does not decide.
 func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 2, Groups: 2})
 	nonces := map[*lab.Node]string{}
 	for _, n := range c.Nodes {
@@ -96,6 +98,7 @@ func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
 
 // The witness directory must be tried before `init` is recorded: a founder that ended after that would never found its groups.
 func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	witness := filepath.Join(dir, "witness")
 	e2e.NoError(t, os.WriteFile(witness, nil, 0o600)) // as a directory of another user would, this makes it unusable
@@ -130,6 +133,7 @@ func TestAnUnusableWitnessDirectoryDoesNotSpoilTheFounding(t *testing.T) {
 
 // A witness directory that goes bad ends each founder between its record and its first frames, as a crash could.
 func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	found := func() {
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
@@ -160,6 +164,7 @@ func TestFoundersThatEndBeforeTheirFirstFramesFoundLater(t *testing.T) {
 
 // All nodes have been reserved, and all but the one that decides end before they hear of the founding. The only node of a cluster ends just after, and does need one.
 func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{1, 5} {
 		c := e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 2})
 		c.Each(func(n *lab.Node) { _ = n.Wipe() })
@@ -203,6 +208,7 @@ func TestFoundersThatEndDuringInitNeedNoOperator(t *testing.T) {
 
 // Two of three directories go back to when they were reserved, first under their witnesses and then after a reboot. Both times they are alone at first.
 func TestFoundersThatGoBackToTheirReservationsFoundNothingAgain(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	c.Each(func(n *lab.Node) { _ = n.Wipe() })
 	var addrs []string

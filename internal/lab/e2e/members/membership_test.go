@@ -23,6 +23,7 @@ func inThreeZones(n *lab.Node) {
 }
 
 func TestGrowingLosesNoRequest(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: inThreeZones})
 	// Enough keys that some are in groups that move.
 	var counts [][]string
@@ -63,6 +64,7 @@ func TestGrowingLosesNoRequest(t *testing.T) {
 }
 
 func TestRemovalSurvivesCrashes(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 7, Groups: 8})
 	intact := e2e.PlantKeys(t, c)
 	e2e.WhileSelling(t, c, func() {
@@ -107,6 +109,7 @@ func TestRemovalSurvivesCrashes(t *testing.T) {
 }
 
 func TestDataOutlivesAZone(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 12, Groups: 12, Prepare: inThreeZones})
 	intact := e2e.PlantKeys(t, c)
 	for i := 0; i < len(c.Nodes); i += 3 {
@@ -116,6 +119,7 @@ func TestDataOutlivesAZone(t *testing.T) {
 }
 
 func TestOtherCellsServeWithoutTheMap(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 15, Groups: 6})
 	s := e2e.AwaitStatus(t, c.Nodes[0], e2e.SettledOn(15))
 	meta := s.Groups[placement.Meta].Members

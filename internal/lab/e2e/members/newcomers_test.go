@@ -15,6 +15,7 @@ import (
 
 // A second cell joins, but a firewall lets nothing be copied to it, and its machines are given up. No group has lost a voter.
 func TestNewcomersThatDiedCanBeRemoved(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	for _, n := range c.Nodes {
 		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1}))

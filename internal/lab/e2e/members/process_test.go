@@ -16,6 +16,7 @@ import (
 )
 
 func TestANodeSaysOnceWhyItRefusesAnotherBuild(t *testing.T) {
+	t.Parallel()
 	n := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1}).Nodes[0]
 	for range 10 {
 		conn := e2e.Connect(t, n.Peer)
@@ -33,6 +34,7 @@ func TestANodeSaysOnceWhyItRefusesAnotherBuild(t *testing.T) {
 
 // A tool's write that a node does not know must be refused, and do no harm.
 func TestARestoreOfALaterVersionStopsNoNode(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	intact, addr := e2e.PlantKeys(t, c), c.Nodes[0].Addr
 	o, err := admin.Admin{}.Overview(t.Context(), addr)
@@ -48,6 +50,7 @@ func TestARestoreOfALaterVersionStopsNoNode(t *testing.T) {
 
 // Go reports a container's limit just as it does this variable.
 func TestANodeHeedsItsCPULimit(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Prepare: func(n *lab.Node) { n.Env = []string{"GOMAXPROCS=1"} }})
 	metrics, err := c.Nodes[0].Fetch(t.Context(), "/metrics")
 	e2e.NoError(t, err)
@@ -58,6 +61,7 @@ func TestANodeHeedsItsCPULimit(t *testing.T) {
 }
 
 func TestInfoCountsEachKeyOnce(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6})
 	e2e.PlantKeys(t, c)
 	e2e.Eventually(t, func() error {

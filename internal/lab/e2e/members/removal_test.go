@@ -18,6 +18,7 @@ import (
 // Group 1's leader dies, and its last report says that the group is on n1 to n5. The group moves to n6, and
 // is on its way back when it loses its majority. That old report is then the best that anyone has.
 func TestDeadLeadersReportRemovesNoNodeThatIsNeeded(t *testing.T) {
+	t.Parallel()
 	faults := func(n *lab.Node) string { return n.Dir + ".faults" }
 	c := e2e.StartCluster(t, lab.Config{Groups: 2, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--unsafe-faults", faults(n)) }})
 	serial := 0
@@ -96,6 +97,7 @@ func TestDeadLeadersReportRemovesNoNodeThatIsNeeded(t *testing.T) {
 
 // A node is removed, and its machine joins again under the same name. Then the network repeats the request.
 func TestALateCopyOfARemovalRemovesNobody(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	other := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	via, n, copied := c.Nodes[0], c.Nodes[2], make(chan []string, 1)

@@ -15,6 +15,7 @@ import (
 
 // Three zones, and a second cell joins. Copying is slow to all but zone a. That zone is then lost, and no other.
 func TestAMovingGroupOutlivesAZone(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 12, Prepare: func(n *lab.Node) { inThreeZones(n); e2e.WithFaults(n) }})
 	for range 5 {
 		_, err := c.Add(t.Context())
@@ -40,6 +41,7 @@ func TestAMovingGroupOutlivesAZone(t *testing.T) {
 
 // Zones of 4, 3 and 3 become 3, 4 and 3, as a machine is replaced under its name. Then the largest is lost.
 func TestAClusterOutlivesAZoneAfterAReplacement(t *testing.T) {
+	t.Parallel()
 	zones := map[string]string{"n1": "a", "n2": "a", "n3": "a", "n4": "a", "n5": "b", "n6": "b", "n7": "b", "n8": "c", "n9": "c", "n10": "c", "n11": "b"}
 	zoneOf := func(n *lab.Node) string { return zones[filepath.Base(n.Dir)] }
 	c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: 6, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--zone", zoneOf(n)) }})

@@ -44,6 +44,7 @@ func exitsSaying(t *testing.T, old *lab.Node, why string) {
 
 // Two others of the cell are down, so its groups need the successor. It is away just as the old machine comes back.
 func TestTheOldMachineWakesFirst(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		nodes      int
 		away, back func(*lab.Node)
@@ -73,6 +74,7 @@ func TestTheOldMachineWakesFirst(t *testing.T) {
 
 // The successor has the old machine's host name, so both advertise one address, which leads to the successor.
 func TestTheOldMachineExitsThoughItsAddressIsTaken(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	n.Kill()
@@ -100,6 +102,7 @@ func TestTheOldMachineExitsThoughItsAddressIsTaken(t *testing.T) {
 }
 
 func TestTheOldMachineExitsThoughItCannotReachItsSuccessor(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	intact, old := e2e.PlantKeys(t, c), c.Nodes[2]
 	old.Kill()
@@ -116,6 +119,7 @@ func TestTheOldMachineExitsThoughItCannotReachItsSuccessor(t *testing.T) {
 
 // The successor has joined, but has copied nothing when two others die. Only the old machine can make a majority.
 func TestAReplacedNodeVotesForAsLongAsItIsNeeded(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	intact, old := e2e.PlantKeys(t, c), c.Nodes[2]
 	old.Pause() // so that nobody is let in for some seconds
@@ -140,6 +144,7 @@ func TestAReplacedNodeVotesForAsLongAsItIsNeeded(t *testing.T) {
 
 // Some groups wait for a newcomer that has died, so the map cannot let the wiped node's former self go.
 func TestAWipedNodeBecomesReadyBesideAMoveThatWaits(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	intact, wiped := e2e.PlantKeys(t, c), c.Nodes[2]
 	newcomer, err := c.Add(t.Context())
@@ -156,6 +161,7 @@ func TestAWipedNodeBecomesReadyBesideAMoveThatWaits(t *testing.T) {
 
 // Nodes start without their volumes, and are taken for new ones. Then the volumes are mounted.
 func TestDirectoriesThatArePutBackGetTheirPlacesAgain(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct{ unmounted, nodesMeanwhile int }{"one is replaced": {1, 10}, "three cannot be": {3, 13}} {
 		t.Run(name, func(t *testing.T) {
 			c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: 6})
@@ -186,6 +192,7 @@ func TestDirectoriesThatArePutBackGetTheirPlacesAgain(t *testing.T) {
 
 // Nothing is promised of a directory that runs twice at once, but the usual slip is caught.
 func TestACopyIsTurnedAwayWhileItsOriginalRuns(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	n.Kill()
@@ -207,6 +214,7 @@ func TestACopyIsTurnedAwayWhileItsOriginalRuns(t *testing.T) {
 
 // The operator has started a successor, which has copied nothing yet, and now removes the dead machine's name.
 func TestRemovingANameThatTwoBearRemovesNeither(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	intact, old, via := e2e.PlantKeys(t, c), c.Nodes[2], c.Nodes[0]
 	old.Pause() // so that nobody is let in for some seconds
@@ -234,6 +242,7 @@ func moveAddresses(n *lab.Node) {
 
 // A node was started without its volume, which then turns up at another address while that node still runs.
 func TestAReplacedDirectorySaysWhereItsPlaceIs(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	home := slices.Clone(n.Argv)
@@ -261,6 +270,7 @@ func TestAReplacedDirectorySaysWhereItsPlaceIs(t *testing.T) {
 
 // The old machine goes silent and closes no connection, so its peers will not miss it for seconds.
 func TestANodeAtANewAddressIsNotTakenForACopy(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	moved := &lab.Node{Process: lab.Process{Name: n.Name, Dir: t.TempDir(), Log: n.Log + ".moved", Argv: slices.Clone(n.Argv)}}
@@ -283,6 +293,7 @@ func TestANodeAtANewAddressIsNotTakenForACopy(t *testing.T) {
 
 // Three nodes of the second cell no longer know who they are, and join as new ones. Only their stores' files turn up.
 func TestDirectoriesThatForgotWhoTheyAreLoseNothing(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	time.Sleep(2 * time.Second) // for a round of the controller, which ends the founding
 	intact, forgetful := e2e.PlantKeys(t, c), c.Nodes[5:8]

@@ -29,6 +29,7 @@ func within(limit time.Duration, try func() error) (err error) {
 
 // Group 0 has lost its majority. A node of the other cell is wiped, and the other four of that cell are sound.
 func TestAWipedNodeCatchesUpWithoutGroup0(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	time.Sleep(2 * time.Second) // for a round of the controller, which ends the founding
 	wiped := c.Nodes[9]
@@ -71,6 +72,7 @@ func isWholeAgain(t *testing.T, c *lab.Cluster, n *lab.Node) {
 
 // "Its addresses may change at any restart", as a container's do. The empty directory is gone for good.
 func TestADirectoryIsPutBackAtANewAddress(t *testing.T) {
+	t.Parallel()
 	c, n, _ := replacedForAWhile(t)
 	moveAddresses(n)
 	e2e.NoError(t, n.Start())
@@ -79,6 +81,7 @@ func TestADirectoryIsPutBackAtANewAddress(t *testing.T) {
 
 // It is then started where it was told to be, and its peers' calls take 4 s to arrive.
 func TestADirectoryThatIsPutBackIsCalledLate(t *testing.T) {
+	t.Parallel()
 	c, n, home := replacedForAWhile(t)
 	moveAddresses(n)
 	e2e.NoError(t, n.Start())
@@ -120,6 +123,7 @@ func keepsNumber(t *testing.T, c *lab.Cluster) (old *lab.Node) {
 // The successor came while group 0 was down, so it has the old machine's number. Two others of the cell are down, so its groups
 // need it. It is away just as the old machine wakes: at an address of its own, and then under a host name that has moved.
 func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6})
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[9]
 	old := keepsNumber(t, c)
@@ -142,6 +146,7 @@ func TestTheOldMachineWakesBesideASuccessorWithItsNumber(t *testing.T) {
 
 // The same, but one group is large and the links are slow. So the old machine is still that group's voter, and the successor that of others.
 func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 46, "a write was not served")
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 10, Groups: 6, Prepare: e2e.WithFaults})
 	s, err := admin.Admin{}.Status(t.Context(), c.Nodes[0].Addr)
@@ -197,6 +202,7 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 
 // A name is removed, and later given to a new machine, which is then down. Two old directories bore it, of which the first was replaced by the second.
 func TestARetiredNodeDoesNotOustALaterNamesake(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6})
 	via, replaced := c.Nodes[0], c.Nodes[4]
 	replaced.Kill()

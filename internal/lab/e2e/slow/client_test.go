@@ -19,6 +19,7 @@ import (
 // "So a slow network, an election and a deep pipeline are waited for." Here round trips take 150 to 300 ms, two nodes
 // are cut off, and the load is steady and a small part of what the cluster can do.
 func TestAnElectionOnASlowNetworkIsNotTakenForOverload(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Prepare: e2e.WithFaults})
 	impose := func(serial int, on, cut []*lab.Node) {
 		conditions := fault.Conditions{Serial: serial, Delay: 150 * time.Millisecond}
@@ -63,6 +64,7 @@ func TestAnElectionOnASlowNetworkIsNotTakenForOverload(t *testing.T) {
 // "The majority side serves again within 5 seconds", and "a client that reaches both sides finds the majority".
 // Every node is evenly slow, so that a write takes 200 to 400 ms, and two are cut off from the other three.
 func TestTheGoClientIsServedByASlowMajority(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]fault.Conditions{"disks": {SyncDelay: 200 * time.Millisecond}, "network": {Delay: 150 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) { splitWhileSlow(t, slow) })
 	}

@@ -18,6 +18,7 @@ import (
 
 // "The majority side serves again within 5 seconds." The cluster holds next to nothing, but every sync takes 200 ms.
 func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Prepare: e2e.WithFaults})
 	store := e2e.DialStore(t, c, client.Options{})
 	for _, n := range c.Nodes {
@@ -42,11 +43,13 @@ func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
 // "The majority side serves again within 5 seconds." Two nodes miss some writes, and return just as two others fail.
 // No disk is lost, nothing reboots, the data is a few MB, and round trips take 125 to 250 ms.
 func TestAMajorityWithTwoLaggardsServesInTime(t *testing.T) {
+	t.Parallel()
 	laggards{missedRounds: 100, valueBytes: 1000, delay: 125 * time.Millisecond}.serveInTime(t)
 }
 
 // With 16 MB of data each snapshot takes several round trips, of 250 ms on average. So a receiver must take in all 60 at once.
 func TestThreeThatRestartWithTwoLaggardsServeInTime(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 65, `every group had taken a write only after [56]\.`)
 	laggards{missedRounds: 3, valueBytes: 40_000, delay: 165 * time.Millisecond, thirdRestarts: true}.serveInTime(t)
 }

@@ -21,6 +21,7 @@ import (
 
 // One zone of three is split off. The clients reach both sides, but were given addresses only on the small one.
 func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
+	t.Parallel()
 	var zones [3][]*lab.Node
 	started := 0
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 15, Prepare: func(n *lab.Node) {

@@ -16,6 +16,7 @@ import (
 // A value may have 1 MiB, a slow network "may cost time", and "a cluster that is evenly slow changes no leaders".
 // All five nodes are up, and every link carries 4 Mbit/s, so this write needs about 2 s.
 func TestALargeWriteOnEvenlyThinLinks(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5, Prepare: e2e.WithFaults})
 	for _, n := range c.Nodes {
 		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, BytesPerSecond: 500_000}))

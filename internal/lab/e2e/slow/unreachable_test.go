@@ -30,6 +30,7 @@ func startWithOneUnreachable(t *testing.T) *lab.Cluster {
 }
 
 func TestANodeThatNoClientReachesKeepsNoGroup(t *testing.T) {
+	t.Parallel()
 	c := startWithOneUnreachable(t)
 	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()[1:], Timeout: 5 * time.Second})
 	e2e.NoError(t, err)
@@ -57,6 +58,7 @@ func dialAvoiding(t *testing.T, c *lab.Cluster, lost []*lab.Node) *client.Client
 }
 
 func TestAClientIsServedThoughOnlyOthersReachTwoNodes(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 58, `was not served in time`)
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5})
 	cutOff, other := dialAvoiding(t, c, c.Nodes[3:]), e2e.DialStore(t, c, client.Options{})
@@ -77,6 +79,7 @@ func TestAClientIsServedThoughOnlyOthersReachTwoNodes(t *testing.T) {
 
 // They ask other nodes only for the slots, so nobody is redirected.
 func TestANodeThatNoStockClientReachesKeepsNoGroup(t *testing.T) {
+	t.Parallel()
 	known.Sometimes(t, 58, `was not served in time`)
 	stock := everyKindOfClient(t, startWithOneUnreachable(t).Nodes[1:])
 	delete(stock, "ours")

@@ -44,6 +44,7 @@ func wantSound(t *testing.T, r *bench.Result, status int) {
 }
 
 func TestBenchOnEitherDriverAndInSeveralProcesses(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{})
 	for _, flags := range []string{"--processes 2 --connections 8", "--driver rueidis"} {
 		r, _, status := runBench(t, flags+" --party 4 --coach-reads 0.05 --hold 300ms --hot-rate 200 "+c.Addrs()[0])
@@ -55,6 +56,7 @@ func TestBenchOnEitherDriverAndInSeveralProcesses(t *testing.T) {
 }
 
 func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{})
 	start := time.Now().Add(6 * time.Second).Unix()
 	files := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
@@ -82,6 +84,7 @@ func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
 }
 
 func TestBenchEventsStrikeAndAreSurvived(t *testing.T) {
+	t.Parallel()
 	for _, event := range []bench.Event{bench.KillTwo, bench.Restart} {
 		t.Run(string(event), func(t *testing.T) {
 			r, _, status := runBench(t, "--duration 6s --timeout 10s --event "+string(event))
@@ -98,6 +101,7 @@ func TestBenchEventsStrikeAndAreSurvived(t *testing.T) {
 
 // A stranger's write is, to bench, a store that makes values up.
 func TestBenchFailsWhenASeatChangesBehindItsBack(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	store, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
 	e2e.NoError(t, err)
@@ -133,6 +137,7 @@ func TestBenchFailsWhenASeatChangesBehindItsBack(t *testing.T) {
 }
 
 func TestBenchJudgesRedisClusteredOrNot(t *testing.T) {
+	t.Parallel()
 	bus, err := lab.FreeAddr(0)
 	e2e.NoError(t, err)
 	alone := e2e.StartRedis(t)
@@ -146,6 +151,7 @@ func TestBenchJudgesRedisClusteredOrNot(t *testing.T) {
 }
 
 func TestBenchStopsAtTheFirstWrongAnswer(t *testing.T) {
+	t.Parallel()
 	addr, page := e2e.StartRedis(t), filepath.Join(t.TempDir(), "page.html")
 	done := make(chan struct{})
 	go func() {
@@ -166,6 +172,7 @@ func TestBenchStopsAtTheFirstWrongAnswer(t *testing.T) {
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{})
 	report := e2e.WhileSelling(t, c, func() {
 		for _, n := range c.Nodes {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestCheckSaysItsVerdictInItsExitStatus(t *testing.T) {
+	t.Parallel()
 	const (
 		write = `{"op":"set","keys":["k"],"values":["v"],"call":1,"return":2,"outcome":"ok"}` + "\n"
 		stale = `{"op":"get","keys":["k"],"call":3,"return":4,"outcome":"ok","saw":[null]}` + "\n"
@@ -53,6 +54,7 @@ func TestCheckSaysItsVerdictInItsExitStatus(t *testing.T) {
 }
 
 func TestAStreamOfManyKeysKeepsToItsMemory(t *testing.T) {
+	t.Parallel()
 	const limitMiB = 200
 	cmd := exec.CommandContext(t.Context(), e2e.Binary, "check", "--follow", fmt.Sprint("--memory=", limitMiB, "MiB"), "--max-lag=0", "-")
 	pipe, err := cmd.StdinPipe()

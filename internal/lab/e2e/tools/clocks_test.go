@@ -31,6 +31,7 @@ func sell(t *testing.T, c *lab.Cluster, ahead time.Duration) (token string) {
 }
 
 func TestTokensRunWithOneNodeDownAndOneClockSlow(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 3)
 	c.impose(fault.Conditions{Serial: 1, WallStep: -time.Minute}, c.Nodes[1:2])
 	c.Each((*lab.Node).Kill)
@@ -40,6 +41,7 @@ func TestTokensRunWithOneNodeDownAndOneClockSlow(t *testing.T) {
 
 // The simulator follows a leap past the expiry of its records, in TestTokensRunAgainAsSoonAsALeapIsOver.
 func TestALeapOfAllClocksIsShownAndNoRestoreSpreadsIt(t *testing.T) {
+	t.Parallel()
 	const leap = 2 * time.Hour
 	c, dir := startWatched(t, 3), t.TempDir()
 	before := sell(t, c.Cluster, 0)

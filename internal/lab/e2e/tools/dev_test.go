@@ -24,6 +24,7 @@ import (
 )
 
 func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	dev := &lab.Process{Name: "dev", Log: filepath.Join(dir, "dev.log"), Argv: []string{e2e.Binary, "dev", "--dir", dir, "--port", freePorts(t, 5)}}
 	t.Cleanup(dev.Kill)
@@ -244,12 +245,12 @@ func freePorts(t *testing.T, n int) string {
 	for {
 		addr, err := lab.FreeAddr(0)
 		e2e.NoError(t, err)
-		first, free := netip.MustParseAddrPort(addr), 1
-		for free < n && listenOn(netip.AddrPortFrom(first.Addr(), first.Port()+uint16(free)).String()) == nil {
-			free++
+		first, claimed := int(netip.MustParseAddrPort(addr).Port()), 1
+		for claimed < n && lab.ClaimPort(first+claimed) {
+			claimed++
 		}
-		if free == n {
-			return strconv.Itoa(int(first.Port()))
+		if claimed == n {
+			return strconv.Itoa(first)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 )
 
 func TestToolsLeaveAloneFilesThatTheyDidNotMake(t *testing.T) {
+	t.Parallel()
 	const history = `{"client":1,"op":"set","keys":["k"],"values":["v"],"call":1,"return":2,"outcome":"ok"}` + "\n"
 	dev := "dev --dir . --nodes 1 --groups 1 --port " + freePorts(t, 1)
 	const bench = "bench --nodes 1 --groups 1 --seats 10 --rate 10 --warmup 0s --duration 100ms "

@@ -19,6 +19,7 @@ import (
 
 // Go ends with status 2 after a panic or a fatal error, as it does on this signal.
 func TestTheServiceIsRestartedAfterACrash(t *testing.T) {
+	t.Parallel()
 	node := exec.Command(e2e.Binary, e2e.LoneArgs(t)...)
 	log, err := node.StderrPipe()
 	e2e.NoError(t, err)
@@ -45,6 +46,7 @@ func TestTheServiceIsRestartedAfterACrash(t *testing.T) {
 
 // A reboot empties /run, and Docker would make what is missing there as root.
 func TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot(t *testing.T) {
+	t.Parallel()
 	find := func(file, pattern string) []string {
 		text, err := os.ReadFile("../../../../" + file)
 		e2e.NoError(t, err)
@@ -61,6 +63,7 @@ func TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot(t *testing.T) {
 
 // Or else it would join again, unasked, a second after its directory was deleted.
 func TestTheServiceLeavesARemovedNodeDown(t *testing.T) {
+	t.Parallel()
 	c, err := lab.Start(t.Context(), lab.Config{Binary: e2e.Binary, Dir: t.TempDir(), Nodes: 2, Groups: 1})
 	e2e.NoError(t, err)
 	defer c.Close()
@@ -79,6 +82,7 @@ func TestTheServiceLeavesARemovedNodeDown(t *testing.T) {
 
 // The later steps give the nodes no new users, so the new directory must have the ones that they know.
 func TestTheDocumentedMoveToANewAuthorityKeepsItsUsers(t *testing.T) {
+	t.Parallel()
 	doc, err := os.ReadFile("../../../../docs/operating.md")
 	e2e.NoError(t, err)
 	step := regexp.MustCompile("(?s)To move to a new authority.*?`(.*?)`").FindSubmatch(doc)[1]

@@ -95,6 +95,7 @@ func (c watched) takesWrites() {
 
 // No client writes meanwhile, so the signals cannot wait for a write to fail.
 func TestSignalsShowFullDisksInAnIdleCluster(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 5)
 	full, rest := c.Nodes[:2], c.Nodes[2:]
 	c.fillDisks(full...)
@@ -121,6 +122,7 @@ func TestSignalsShowFullDisksInAnIdleCluster(t *testing.T) {
 }
 
 func TestSignalsShowThatAGroupOfTwoHasNoneToSpare(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 2)
 	c.measures(c.Nodes, 0, 7, 0)
 	c.shows(c.Nodes, "/", true, "One more failure would stop")
@@ -133,6 +135,7 @@ func TestSignalsShowThatAGroupOfTwoHasNoneToSpare(t *testing.T) {
 }
 
 func TestStatusFailsAtTheMemoryLimit(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 1, "--memory-bytes", "1MiB")
 	n, keys := c.Nodes[0], 0
 	e2e.Eventually(t, func() error {
@@ -191,6 +194,7 @@ func (c watched) roll(nodes []*lab.Node, hear func(line string)) (restarts int) 
 
 // Beyond loopback, a node with credentials speaks only TLS.
 func TestTheDocumentedRollingRestartWorksWithCredentials(t *testing.T) {
+	t.Parallel()
 	e2e.RequireTool(t, "curl")
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Secure: true})
 	n := c.Nodes[0]
@@ -214,6 +218,7 @@ func TestTheDocumentedRollingRestartWorksWithCredentials(t *testing.T) {
 }
 
 func TestTheDocumentedRollingRestartNeverStopsAGroup(t *testing.T) {
+	t.Parallel()
 	e2e.RequireTool(t, "curl")
 	for name, trouble := range map[string]struct{ dead, full int }{
 		"all is well": {0, 0}, "a dead node": {1, 0}, "two full disks": {0, 2}, "a dead node and a full disk": {1, 1},
@@ -247,6 +252,7 @@ func TestTheDocumentedRollingRestartNeverStopsAGroup(t *testing.T) {
 }
 
 func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 3)
 	via, full, sound := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.fillDisks(full)
@@ -262,6 +268,7 @@ func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
 
 // The slow disks make the move last until the reboot has struck.
 func TestALeavingNodeSaysThatItWaits(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 2)
 	stays, leaves := c.Nodes[0], c.Nodes[1]
 	c.impose(fault.Conditions{Serial: 1, SyncDelay: 300 * time.Millisecond}, c.Nodes)

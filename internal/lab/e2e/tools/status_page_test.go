@@ -17,6 +17,7 @@ import (
 
 // One page, never reloaded, follows a node's death and return, and then the death of its own node.
 func TestStatusPageInABrowser(t *testing.T) {
+	t.Parallel()
 	e2e.RequireTool(t, "chromium")
 	c := e2e.StartCluster(t, lab.Config{Groups: 12})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -60,6 +61,7 @@ func TestStatusPageInABrowser(t *testing.T) {
 }
 
 func TestMetricsCountRequests(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
 	store, err := client.Dial(t.Context(), c.ClientOptions())
 	if err != nil {

@@ -10,22 +10,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
 
 // planOf strikes with each of the faults once, under a load that two cores can carry.
 func planOf(t *testing.T, faults ...string) torture.Plan {
 	named, err := torture.Named(faults...)
-	noError(t, err)
+	e2e.NoError(t, err)
 	plan := torture.Plan{Seed: 1, Faults: named, Load: torture.DefaultLoad(), Progress: t.Logf}
-	plan.Cluster.Binary, plan.Load.Seats, plan.Load.Rate = binary, 10_000, 3000
+	plan.Cluster.Binary, plan.Load.Seats, plan.Load.Rate = e2e.Binary, 10_000, 3000
 	return plan
 }
 
 func survive(t *testing.T, plan torture.Plan) {
 	t.Helper()
 	report, err := torture.Run(t.Context(), plan)
-	noError(t, err)
+	e2e.NoError(t, err)
 	if !report.Passed {
 		t.Fatalf("\n%v", report)
 	}
@@ -38,30 +39,43 @@ func inBothReadModes(t *testing.T, plan torture.Plan) {
 	t.Run("leased", func(t *testing.T) { survive(t, plan) })
 }
 
-func TestADeposedLeaderPaused3Seconds(t *testing.T) { inBothReadModes(t, planOf(t, "deposed-leader")) }
+func TestADeposedLeaderPaused3Seconds(t *testing.T) {
+	t.Parallel()
+	inBothReadModes(t, planOf(t, "deposed-leader"))
+}
 
-func Test500MillisecondsOfDrift(t *testing.T) { inBothReadModes(t, planOf(t, "drifting-leader")) }
+func Test500MillisecondsOfDrift(t *testing.T) {
+	t.Parallel()
+	inBothReadModes(t, planOf(t, "drifting-leader"))
+}
 
-func Test5PercentTimeoutsWithRetries(t *testing.T) { survive(t, planOf(t, "timeouts")) }
+func Test5PercentTimeoutsWithRetries(t *testing.T) {
+	t.Parallel()
+	survive(t, planOf(t, "timeouts"))
+}
 
-func TestLateDeliveries(t *testing.T) { survive(t, planOf(t, "late-delivery")) }
+func TestLateDeliveries(t *testing.T) {
+	t.Parallel()
+	survive(t, planOf(t, "late-delivery"))
+}
 
 // The old Confirm kept the hold's value. Owners are patient here, so that only a request that
 // comes late can follow a sale. One strike nearly always shows it, and two leave little to chance.
 // A checker that followed would stop the run before either, and leave the audit nothing to find.
 func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
+	t.Parallel()
 	const sound, planted = `soldPrefix = "held:", "sold:"`, `soldPrefix = "sold:", "sold:"`
 	file, err := filepath.Abs("../../../../client/booking/claim.go")
-	noError(t, err)
+	e2e.NoError(t, err)
 	text, err := os.ReadFile(file)
-	noError(t, err)
+	e2e.NoError(t, err)
 	if !strings.Contains(string(text), sound) {
 		t.Fatalf("%s has changed: plant the bug anew", file)
 	}
 	dir := t.TempDir()
 	altered, overlay, tappet := filepath.Join(dir, "claim.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tappet")
-	noError(t, os.WriteFile(altered, []byte(strings.Replace(string(text), sound, planted, 1)), 0o600))
-	noError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, altered), 0o600))
+	e2e.NoError(t, os.WriteFile(altered, []byte(strings.Replace(string(text), sound, planted, 1)), 0o600))
+	e2e.NoError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, altered), 0o600))
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", tappet, "../../../../cmd/tappet").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -74,22 +88,36 @@ func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 }
 
 func Test200ClientsOnOneKey(t *testing.T) {
+	t.Parallel()
 	plan := planOf(t, "timeouts", "kill")
 	plan.Cluster.Groups, plan.Load.Seats, plan.Load.Clients, plan.Load.Rate = 10, 1, 200, 5000
 	plan.Load.Hold = 50 * time.Millisecond
 	survive(t, plan)
 }
 
-func TestAMinorityCrash(t *testing.T) { survive(t, planOf(t, "minority-crash")) }
+func TestAMinorityCrash(t *testing.T) {
+	t.Parallel()
+	survive(t, planOf(t, "minority-crash"))
+}
 
-func TestAWholeRestart(t *testing.T) { survive(t, planOf(t, "whole-restart", "power-cut")) }
+func TestAWholeRestart(t *testing.T) {
+	t.Parallel()
+	survive(t, planOf(t, "whole-restart", "power-cut"))
+}
 
-func TestAHungDiskBesideALaggingNode(t *testing.T) { survive(t, planOf(t, "hung-and-lagging")) }
+func TestAHungDiskBesideALaggingNode(t *testing.T) {
+	t.Parallel()
+	survive(t, planOf(t, "hung-and-lagging"))
+}
 
-func TestASplit(t *testing.T) { survive(t, planOf(t, "split")) }
+func TestASplit(t *testing.T) {
+	t.Parallel()
+	survive(t, planOf(t, "split"))
+}
 
 // Here it is a few episodes; CI goes through every fault.
 func TestAShareOfTorture(t *testing.T) {
+	t.Parallel()
 	plan := planOf(t)
 	plan.Faults, plan.Overlap, plan.Cluster.Flags = torture.Faults, true, []string{"--log-bytes", "4000000"}
 	if os.Getenv("CI") == "" {
@@ -99,7 +127,8 @@ func TestAShareOfTorture(t *testing.T) {
 }
 
 func TestTheDemoEndsWithAVerdictAndAPage(t *testing.T) {
-	demo := exec.CommandContext(t.Context(), binary, "demo")
+	t.Parallel()
+	demo := exec.CommandContext(t.Context(), e2e.Binary, "demo")
 	demo.Dir, demo.Env = t.TempDir(), append(os.Environ(), "GOMAXPROCS=2")
 	out, err := demo.CombinedOutput()
 	page, _ := os.ReadFile(filepath.Join(demo.Dir, "tappet-demo.html"))
