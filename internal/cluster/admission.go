@@ -9,7 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/net/peer"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -77,7 +77,8 @@ func (m *Member) offerFrom(ctx context.Context, addr string) (*placement.Map, er
 	if err != nil {
 		return nil, err
 	}
-	if conn.Close(); a.Streams != peer.Version {
+	conn.Close()
+	if _, ok := format.Spoken.Shared(a.Levels); !ok {
 		return nil, errOtherBuild
 	}
 	return placement.Decode(a.Map)
