@@ -16,8 +16,10 @@ import (
 func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 	t.Parallel()
 	t.Run("large probe", func(t *testing.T) {
+		t.Parallel()
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+				t.Parallel()
 				largeProbes(t, seed+1, func(c stage) { c.servesFor(8*sec, 1) })
 			})
 		}
@@ -33,17 +35,21 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 	} {
 		for seed := uint64(2); seed <= 4; seed++ {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
 				test(t, seed)
 			})
 		}
 	}
 	t.Run("thin spare 22", func(t *testing.T) {
+		t.Parallel()
 		thinSpare(t, 22)
 	})
 	t.Run("route grows 39", func(t *testing.T) {
+		t.Parallel()
 		routeGrowsInASplit(t, 39)
 	})
 	t.Run("even overload 17", func(t *testing.T) {
+		t.Parallel()
 		evenOverload(t, 17)
 	})
 }

@@ -92,6 +92,7 @@ func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			scenario(t, dozen, func(c stage) {
 				bytes := 100
 				if name == "a wrong MTU" {
@@ -262,6 +263,7 @@ func TestAMajorityServesBesideASickLeader(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			for phase := range 30 {
 				scenario(t, tc.settings, func(c stage) {
 					c.startLoad()

@@ -29,6 +29,7 @@ func TestANodeDoesNotRestAfterAPauseOrASplit(t *testing.T) {
 		"a short split": func(c stage) { c.split(c.n1); c.wait(400*ms + c.upTo(400*ms)); c.reconnect() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			scenarios(t, 8, dozen, func(c stage) {
 				_, stop := c.tallyWrites(100)
 				c.wait(2*sec + c.upTo(sec))
