@@ -42,7 +42,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
+	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
 	{"format"},
 }
 

@@ -7,6 +7,7 @@ var effects = model{"effects"}
 const pipelined = "Pipelined=true Tokens=0 "
 
 func TestEffects(t *testing.T) {
+	t.Parallel()
 	for _, size := range []string{"TermMax=2", "Marked=true TermMax=2", pipelined + "TermMax=3"} {
 		t.Run(size, func(t *testing.T) { effects.passes(t, size) })
 	}
@@ -29,6 +30,7 @@ func TestLargeEffects(t *testing.T) {
 }
 
 func TestEffectsNeedEachRule(t *testing.T) {
+	t.Parallel()
 	const (
 		rightEffect = "an effect is what its command would do"
 		fresh       = "a reply shows a committed state"

@@ -5,12 +5,14 @@ import "testing"
 var handoff = model{"handoff"}
 
 func TestTheHandoffPasses(t *testing.T) {
+	t.Parallel()
 	for _, size := range []string{"Groups=3 Moves=3 Copies=4", "Moves=3 Copies=4 Writes=2", "Tokens=true", "Holds=true", "Groups=3 Backups=true"} {
 		t.Run(size, func(t *testing.T) { handoff.passes(t, size) })
 	}
 }
 
 func TestEachRuleOfTheHandoffIsNeeded(t *testing.T) {
+	t.Parallel()
 	const (
 		hasWrites = "the owner has every acknowledged write"
 		oneOwner  = "a slot has at most one owner"

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/lab/apart"
+	"github.com/harrowgate/tappet/internal/lab/heavy"
 )
 
 var (
@@ -26,7 +26,10 @@ var (
 	hashes = flag.Int("hashes", 0, "keep only a hash of each state, with room for so many millions; see deep.h")
 )
 
-func TestMain(m *testing.M) { apart.Main(m) }
+func TestMain(m *testing.M) {
+	heavy.Yield()
+	m.Run()
+}
 
 // A model is its files in order: Murphi cannot include one in another.
 type model []string
@@ -51,7 +54,19 @@ func (m model) fails(t *testing.T, size, property string) {
 	}
 }
 
+// requireTime skips a model if a run of them all would outlast its timeout, as Go's default does on a small machine.
+func requireTime(t *testing.T) {
+	const cpuTimeMin = 2 * time.Hour // they need a third of it, and other packages' tests come first
+	timeout := flag.Lookup("test.timeout").Value.(flag.Getter).Get().(time.Duration)
+	needed := cpuTimeMin / time.Duration(runtime.GOMAXPROCS(0))
+	runsAll := flag.Lookup("test.run").Value.String() == ""
+	if runsAll && timeout != 0 && timeout < needed && os.Getenv("CI") == "" {
+		t.Skipf("on this machine the models need -timeout %v", needed)
+	}
+}
+
 func (m model) explore(t *testing.T, size string) (failure string) {
+	requireTime(t)
 	workers := 1
 	if strings.HasPrefix(t.Name(), "TestLarge") {
 		workers = *threads

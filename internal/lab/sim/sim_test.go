@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/lab/apart"
+	"github.com/harrowgate/tappet/internal/lab/heavy"
 )
 
 var (
@@ -26,7 +26,10 @@ var (
 	story = flag.Bool("story", false, "print all that happens; for one seed or one scenario")
 )
 
-func TestMain(m *testing.M) { apart.Main(m) }
+func TestMain(m *testing.M) {
+	heavy.Yield()
+	m.Run()
+}
 
 func audience() io.Writer {
 	if *story {

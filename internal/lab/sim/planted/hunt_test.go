@@ -63,15 +63,15 @@ var spreadBugs = []plantedBug{
 // An independent review found these three after 100,000 seeds had not. The rarest is now noticed by
 // about one seed in 300, so only a blunted nemesis can miss one in as many seeds as are allowed here.
 func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
-	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
-	t.Setenv("PLANTED_TOO", noGuards)
+	t.Parallel()
+	binary := simulator(t)
 	for bug, complaint := range map[string]string{
 		heirs:                                lost + "|" + stale + "|two leaders in a term",
 		oldSighting:                          "a move was ended too soon",
 		"a commit learned only from leaders": "a quorum did not serve within 5 s",
 	} {
 		t.Run(bug, func(t *testing.T) {
-			out, _ := runPlanted(binary, bug, "-test.run=^TestSeeds$", "-seeds=5000", "-failures=2")
+			out, _ := runPlanted(binary, bug, noGuards, "-test.run=^TestSeeds$", "-seeds=5000", "-failures=2")
 			if !regexp.MustCompile(complaint).MatchString(out) {
 				t.Errorf("no seed failed with %q:\n%s", complaint, out)
 			}
@@ -80,7 +80,8 @@ func TestRandomRunsFindTheBugsThatTheyOnceMissed(t *testing.T) {
 }
 
 func TestEachGuardCatchesAPlantedBug(t *testing.T) {
-	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
+	t.Parallel()
+	binary := simulator(t)
 	for _, tc := range []struct{ bug, test, complaint string }{
 		{"a quorum that needs its suspect", "ThreeOfFiveCannotRuleOutARollback", "a win without a quorum"},
 		{"a suspect's acknowledgement shown in full", "ForgottenVote", "a commit without a quorum"},
@@ -90,7 +91,7 @@ func TestEachGuardCatchesAPlantedBug(t *testing.T) {
 		{appliersTerm, "Seeds", "two configurations at an index"},
 	} {
 		t.Run(tc.bug, func(t *testing.T) {
-			out, _ := runPlanted(binary, tc.bug, "-test.run=^Test"+tc.test+"$", "-seeds=5000", "-failures=2")
+			out, _ := runPlanted(binary, tc.bug, "", "-test.run=^Test"+tc.test+"$", "-seeds=5000", "-failures=2")
 			if !strings.Contains(out, tc.complaint) {
 				t.Errorf("Test%s should have failed with %q:\n%s", tc.test, tc.complaint, out)
 			}
@@ -105,10 +106,10 @@ func TestHitRates(t *testing.T) {
 	if *hunt == 0 {
 		return
 	}
-	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
+	binary := simulator(t)
 	for _, bug := range slices.CompactFunc(slices.Concat(spreadBugs, plantedBugs), func(a, b plantedBug) bool { return a.name == b.name }) {
 		t.Run(bug.name, func(t *testing.T) {
-			out, _ := runPlanted(binary, bug.name, "-test.run=^TestSeeds$", "-test.v", "-failures=50", fmt.Sprint("-seeds=", *hunt))
+			out, _ := runPlanted(binary, bug.name, "", "-test.run=^TestSeeds$", "-test.v", "-failures=50", fmt.Sprint("-seeds=", *hunt))
 			complaints := map[string]int{}
 			for _, failure := range regexp.MustCompile(`seed \d+: at \S+ ([^:\n]*)`).FindAllStringSubmatch(out, -1) {
 				complaints[failure[1]]++

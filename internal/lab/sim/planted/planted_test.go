@@ -535,15 +535,17 @@ var covered = map[string]string{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	binary := buildWithPlantedBugs(t, simulator, "test", "-c", "-vet=off")
+	t.Parallel()
+	binary := simulator(t)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			t.Setenv("PLANTED_TOO", cmp.Or(covered[bug.name], noGuards))
+			t.Parallel()
+			others := cmp.Or(covered[bug.name], noGuards)
 			only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
-			if out, err := runPlanted(binary, "", only); err != nil {
+			if out, err := runPlanted(binary, "", others, only); err != nil {
 				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
 			}
-			if out, err := runPlanted(binary, bug.name, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
+			if out, err := runPlanted(binary, bug.name, others, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
 				t.Errorf("Test%s should have failed with %q:\n%s", bug.scenario, bug.complaint, out)
 			}
 		})

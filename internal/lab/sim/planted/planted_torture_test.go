@@ -20,7 +20,10 @@ var checkerAlone = flag.Bool("checker-alone", false, "follow every run, and only
 
 // The bugs left out need a moment that only the simulator can arrange.
 func TestTortureCatchesPlantedBugs(t *testing.T) {
-	binary := buildWithPlantedBugs(t, "../../../../cmd/tappet", "build")
+	binary, err := buildWithPlantedBugs("../../../../cmd/tappet", "build")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, tc := range []struct{ bug, faults, flags, promise string }{
 		{"reads with no confirmation", "deposed-leader", "", "old data"},
 		// A leader that was paused in mid-sync may wake thinking its disk hung, and give up its lease.

@@ -1,72 +1,167 @@
 // Package planted puts bugs into a copy of the source, and requires that the simulator's tests catch them.
-// It is apart from those tests so that each package ends within Go's ten minutes on two cores.
 package planted
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/lab/apart"
+	"github.com/harrowgate/tappet/internal/lab/heavy"
+	_ "github.com/harrowgate/tappet/internal/lab/sim" // so that Go runs these tests again when the store changes
 )
-
-const simulator = ".."
 
 var first = flag.Uint64("first", 1, "the first seed, and the seed of each scenario")
 
-func TestMain(m *testing.M) { apart.Main(m) }
+// scratch is a directory for the altered files, and for the programs that are built from them.
+var scratch string
 
-func runPlanted(binary, bug string, args ...string) (string, error) {
+func TestMain(m *testing.M) {
+	heavy.Yield()
+	var err error
+	scratch, err = os.MkdirTemp("", "tappet-planted-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(scratch)
+	m.Run()
+}
+
+// This takes a few seconds, so run it after any refactoring of the core.
+func TestEveryBugCanBePlanted(t *testing.T) {
+	tests, err := runPlanted(simulator(t), "", "", "-test.list=.")
+	if err != nil {
+		t.Fatalf("%v\n%s", err, tests)
+	}
+	for _, bug := range plantedBugs {
+		test, _, _ := strings.Cut("Test"+bug.scenario, "/")
+		if !slices.Contains(strings.Fields(tests), test) {
+			t.Errorf("%q is to be caught by %s, which the simulator does not have", bug.name, test)
+		}
+	}
+}
+
+var buildSimulator = sync.OnceValues(func() (string, error) {
+	// Go runs a test again when a directory that it has read changes, and the scenarios are in this one.
+	if _, err := os.ReadDir(".."); err != nil {
+		return "", err
+	}
+	return buildWithPlantedBugs("..", "test", "-c", "-vet=off")
+})
+
+// simulator returns the simulator's tests as a program that has every bug, switched off.
+func simulator(t *testing.T) (binary string) {
+	t.Helper()
+	binary, err := buildSimulator()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// runPlanted runs the simulator's tests with a bug switched on, as well as any others, whose names are joined by "|".
+func runPlanted(binary, bug, others string, args ...string) (string, error) {
 	cmd := exec.Command(binary, append(args, fmt.Sprint("-first=", *first))...)
-	cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug)
+	cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug, "PLANTED_TOO="+others)
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
 
 // buildWithPlantedBugs runs a go command that compiles a package over the altered copies.
-func buildWithPlantedBugs(t *testing.T, pkg string, command ...string) (binary string) {
-	internal, _ := filepath.Abs("../../..")
-	apart.Watch(t)
-	sources := map[string]string{}
-	for _, bug := range slices.Concat(plantedBugs, spreadBugs) {
-		name := filepath.Join(internal, bug.file)
-		if sources[name] == "" {
-			text, err := os.ReadFile(name)
-			if err != nil {
-				t.Fatal(err)
-			}
-			sources[name] = string(text)
-		}
-		if n := strings.Count(sources[name], bug.old); n != 1 {
-			t.Fatalf("%s has %q %d times, not once: plant %q anew in planted_test.go", bug.file, bug.old, n, bug.name)
-		}
-		sources[name] = strings.Replace(sources[name], bug.old, strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(planted == %[1]q || plantedToo(%[1]q))", bug.name)), 1)
-		sources[filepath.Join(filepath.Dir(name), "planted.go")] = fmt.Sprintf(
-			`package %s; import ("os"; "slices"; "strings"); var planted, plantedOthers = os.Getenv("PLANTED_BUG"), strings.Split(os.Getenv("PLANTED_TOO"), "|")
-			func plantedToo(name string) bool { return slices.Contains(plantedOthers, name) }`, filepath.Base(filepath.Dir(bug.file)))
+func buildWithPlantedBugs(pkg string, command ...string) (binary string, _ error) {
+	packages, err := plant(slices.Concat(plantedBugs, spreadBugs))
+	if err != nil {
+		return "", err
 	}
+	dir, err := os.MkdirTemp(scratch, "")
+	if err != nil {
+		return "", err
+	}
+	overlay, err := writeOverlay(dir, packages)
+	if err != nil {
+		return "", err
+	}
+	binary = filepath.Join(dir, "planted")
+	out, err := exec.Command("go", append(command, "-overlay", overlay, "-o", binary, pkg)...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("a planted bug does not compile: %w\n%s", err, out)
+	}
+	return binary, nil
+}
 
-	dir, copies := t.TempDir(), map[string]string{}
-	write := func(name string, text []byte) string {
-		name = filepath.Join(dir, name)
-		if err := os.WriteFile(name, text, 0o600); err != nil {
-			t.Fatal(err)
+// switches is a file that is added to each package that has a bug.
+const switches = `package %s
+import ("os"; "slices"; "strings")
+var planted, plantedOthers = os.Getenv("PLANTED_BUG"), strings.Split(os.Getenv("PLANTED_TOO"), "|")
+func plantedToo(name string) bool { return slices.Contains(plantedOthers, name) }`
+
+// plant returns a copy of each package that has one of the bugs, by its directory.
+func plant(bugs []plantedBug) (map[string]packageCopy, error) {
+	internal, err := filepath.Abs("../../..")
+	if err != nil {
+		return nil, err
+	}
+	packages := map[string]packageCopy{}
+	var misses []error
+	for _, bug := range bugs {
+		file := filepath.Join(internal, bug.file)
+		dir := filepath.Dir(file)
+		if packages[dir] == nil {
+			packages[dir], err = copyPackage(dir)
+			if err != nil {
+				return nil, err
+			}
 		}
-		return name
+		isOn := fmt.Sprintf("(planted == %[1]q || plantedToo(%[1]q))", bug.name)
+		if err := packages[dir].patch(file, bug.old, strings.ReplaceAll(bug.new, "BUG", isOn)); err != nil {
+			misses = append(misses, fmt.Errorf("plant %q anew in %s: %w: %s", bug.name, bug.file, err, bug.old))
+		}
 	}
-	for name, text := range sources {
-		copies[name] = write(fmt.Sprint(len(copies), ".go"), []byte(text))
+	return packages, errors.Join(misses...)
+}
+
+func copyPackage(dir string) (packageCopy, error) {
+	c := packageCopy{filepath.Join(dir, "planted.go"): fmt.Sprintf(switches, filepath.Base(dir))}
+	names, err := filepath.Glob(filepath.Join(dir, "*.go"))
+	if err != nil {
+		return nil, err
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": copies})
-	binary = filepath.Join(dir, "planted.test")
-	if out, err := exec.Command("go", append(command, "-overlay", write("overlay.json", overlay), "-o", binary, pkg)...).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	for _, name := range names {
+		if strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		text, err := os.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		c[name] = string(text)
 	}
-	return binary
+	return c, nil
+}
+
+// writeOverlay writes the copies into dir, with a file that tells the go command to use them.
+func writeOverlay(dir string, packages map[string]packageCopy) (overlay string, _ error) {
+	copies := map[string]string{}
+	for _, files := range packages {
+		for name, text := range files {
+			copies[name] = filepath.Join(dir, fmt.Sprint(len(copies), "-", filepath.Base(name)))
+			if err := os.WriteFile(copies[name], []byte(text), 0o600); err != nil {
+				return "", err
+			}
+		}
+	}
+	text, err := json.Marshal(map[string]any{"Replace": copies})
+	if err != nil {
+		return "", err
+	}
+	overlay = filepath.Join(dir, "overlay.json")
+	return overlay, os.WriteFile(overlay, text, 0o600)
 }

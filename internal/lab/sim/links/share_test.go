@@ -1,9 +1,0 @@
-package links
-
-import (
-	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/apart"
-)
-
-func TestShare(t *testing.T) { apart.Run(t) }
