@@ -34,6 +34,10 @@ var slotKeys = sync.OnceValue(func() *[placement.Slots]string {
 func encodeBatch(b *resp.Batch, r *request) {
 	key := slotKeys()[b.Slot]
 	r.reset()
+	if b.Read != nil {
+		r.word(b.Read...)
+		return
+	}
 	if b.Writes {
 		r.word("ONCE", key)
 		r.leaveRoomForToken()

@@ -12,7 +12,9 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/pause"
 )
@@ -20,6 +22,8 @@ import (
 const (
 	// A leader shares its time among connections. So up to this many clients of one user each get their own to it.
 	clientsApart = 32
+	// A step of a SCAN holds up its connection, so such steps have one more to themselves.
+	surveyor = clientsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
 	recheckEvery = time.Second
 )
@@ -63,6 +67,22 @@ func (l *Logins) start(who front.Credentials, call *client.Call) {
 	go l.startOnceAdmitted(who, call)
 }
 
+// forward sends a batch that belongs to no stream, and waits for its reply.
+func (l *Logins) forward(who front.Credentials, batch *resp.Batch) error {
+	done := make(chan struct{})
+	call := &client.Call{Batch: batch, Caller: surveyor, Deadline: time.Now().Add(patience), Finished: func(*client.Call) { close(done) }}
+	l.start(who, call)
+	<-done
+	if call.Outcome != client.Done {
+		why, _ := explain(&call.Result)
+		return resp.ServerError(why)
+	}
+	if first := batch.Reply.First(); first.Kind == reply.Error {
+		return resp.ServerError(first.Bytes)
+	}
+	return nil
+}
+
 func (l *Logins) startOnceAdmitted(who front.Credentials, call *client.Call) {
 	c, err := l.await(who, call.Deadline)
 	if err != nil {
@@ -90,7 +110,7 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 	options := l.options()
 	id, _ := clusterid.Split(options.Password)
 	options.Username, options.Password = who.Username, clusterid.Password(id, who.Secret)
-	options.ConnsPerNode, options.ClusterTime = clientsApart, true
+	options.ConnsPerNode, options.ClusterTime = surveyor, true
 	c, err := client.Dial(l.ctx, options)
 	if err != nil {
 		return nil, err

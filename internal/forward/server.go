@@ -45,13 +45,13 @@ type Server struct {
 	returned []*stream // Their batches have ended.
 }
 
-// New returns a server for a configuration that has Plain set. It fills in the Poller.
+// New returns a server for a configuration that has Plain set. It fills in the Poller, and Plain.Forward.
 func New(config front.Config, logins *Logins) (*Server, error) {
 	poller, err := poll.New(turnPace)
 	if err != nil {
 		return nil, err
 	}
-	config.Poller = poller
+	config.Poller, config.Plain.Forward = poller, logins.forward
 	return &Server{
 		Server: front.New(config), poller: poller, logins: logins, trouble: config.Plain.Trouble,
 		streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax),

@@ -82,7 +82,7 @@ func (st *stream) sendNext() {
 	st.pack()
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()
-	st.call.Caller, st.call.Deadline = caller, head.deadline
+	st.call.Caller, st.call.Deadline = 1+caller%clientsApart, head.deadline
 	st.server.logins.start(*credentials, &st.call)
 }
 

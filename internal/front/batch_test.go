@@ -34,6 +34,7 @@ func TestABatchIsCheckedAsItsCommandsWouldBe(t *testing.T) {
 		{"0", packed("get"), "ERR wrong number"},
 		{"0", packed("get k", "get k"), "ERR BATCH"},
 		{"0", packed("group-freeze"), "ERR BATCH"},
+		{"0", packed("slots-flush 16383"), "NOPERM this command needs a user who is admin"},
 		{"1", packed("multi"), "ERR BATCH"},
 		{"1", packed("batch k 0 x"), "ERR BATCH"},
 		{"0", packed(""), "ERR BATCH"},

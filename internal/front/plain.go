@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -19,6 +18,8 @@ type Plain struct {
 	Cluster func() string
 	// Trouble returns the error that health checks are to get now, or "".
 	Trouble func() string
+	// Forward sends one step of a SCAN or its like, and waits for the reply.
+	Forward func(Credentials, *resp.Batch) error
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
 	// It may block. An error means that the cluster did not say.
 	LearnLogin func(Credentials) error
@@ -62,8 +63,8 @@ func (c *conn) runPlain(cmd *row) bool {
 		why = c.server.config.Plain.Trouble()
 	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = "ERR This instance has cluster support disabled" // By these words of Redis's, rueidis knows to carry on.
-	case cmd.slow != nil:
-		why = fmt.Sprintf("ERR the '%s' command is about one node, so send it to that node's cluster address", cmd.Name)
+	case cmd.Name == "tappet":
+		why = "ERR this is a plain address; give a node's cluster address instead"
 	}
 	if why != "" {
 		c.refuse(why)

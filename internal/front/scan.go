@@ -52,11 +52,14 @@ type scanPage struct {
 }
 
 // scanNode is SCAN. It lists this node's keys, and fails if the node's slots change before it is done.
-// A scan for all the keys of one tag goes by slot instead, as a command with a key does.
+// A scan for all the keys of one tag goes by slot instead, as a command with a key does. So does any scan on a plain address.
 func scanNode(t task, args [][]byte) ([]byte, error) {
 	given, q, err := parseScan(args[1:])
 	if err != nil {
 		return nil, err
+	}
+	if t.isPlain() {
+		return scanReply(clusterKeys{t}, given, 0, q)
 	}
 	oneSlot := q.first == q.last
 	space, err := t.localKeys(oneSlot && (given != 0 || wholeTag.Match(q.pattern)))

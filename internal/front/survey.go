@@ -15,8 +15,11 @@ import (
 // A survey is a command that goes through a whole keyspace. It is not one instant across groups.
 type survey func(space keyspace, args [][]byte) ([]byte, error)
 
-// onNode makes a survey cover the slots that this node leads.
+// onNode makes a survey cover the slots that this node leads, or on a plain address all of them.
 func (s survey) onNode(t task, args [][]byte) ([]byte, error) {
+	if t.isPlain() {
+		return s(clusterKeys{t}, args)
+	}
 	space, err := t.localKeys(false)
 	if err != nil {
 		return nil, err

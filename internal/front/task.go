@@ -15,7 +15,8 @@ import (
 // A task is what a command that runs off the loop may use.
 type task struct {
 	*Server
-	session uint64
+	session     uint64
+	credentials *Credentials
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
@@ -28,7 +29,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 	}
 	c.push(k)
 	go func() {
-		text, err := cmd.slow(task{c.loop.server, c.session}, args)
+		text, err := cmd.slow(task{c.loop.server, c.session, k.credentials}, args)
 		switch {
 		case err != nil:
 			text = resp.AppendError(nil, err.Error())

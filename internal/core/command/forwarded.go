@@ -45,7 +45,10 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed) error {
 
 func (b *Batch) addChecked(args [][]byte, p *Parsed) error {
 	row := Lookup(args[0])
-	if row == nil || row.Run == nil || row.Flags&WholeGroup != 0 {
+	if string(args[0]) == FlushSlots && !b.Transaction { // No other internal command may be forwarded.
+		row = table[FlushSlots]
+	}
+	if row == nil || row.Run == nil {
 		return errNotABatch
 	}
 	if err := p.Parse(row, args); err != nil {

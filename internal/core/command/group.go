@@ -26,7 +26,7 @@ func init() {
 	register(
 		Row{Name: Count, Arity: 1, Flags: surveys, Run: countGroup},
 		Row{Name: CountSlots, Arity: 2, Flags: surveys, Run: countSlots},
-		Row{Name: FlushSlots, Arity: 2, Flags: Write | WholeGroup | Internal, Run: flushSlots},
+		Row{Name: FlushSlots, Arity: 2, Flags: Write | Admin | WholeGroup | Internal, Run: flushSlots},
 		Row{Name: Scan, Arity: 4, Flags: surveys, Run: scanSlots},
 		Row{Name: Freeze, Arity: 1, Flags: surveys, Run: freeze},
 	)

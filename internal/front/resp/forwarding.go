@@ -14,6 +14,9 @@ type Batch struct {
 	Writes   bool
 	Token    [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
 
+	// Read, if set, is a command about the slot that changes nothing. It is sent as it is, in place of the BATCH.
+	Read []string
+
 	Reply reply.Values
 }
 

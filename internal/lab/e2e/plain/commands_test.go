@@ -99,15 +99,5 @@ func TestRedisCLILoadsTwoMillionSeatsThroughOneAddress(t *testing.T) {
 	if out, err := cli.CombinedOutput(); err != nil || !strings.Contains(string(out), fmt.Sprint("errors: 0, replies: ", seats)) {
 		t.Fatalf("%v: %.1000s", err, out)
 	}
-	e2e.Eventually(t, func() error { // The sum is off while a leader moves.
-		var keys int64
-		for _, n := range c.Nodes {
-			v, _ := connect(t, resp.Dialer(c.Login), n.Addr).Do(t.Context(), "DBSIZE")
-			keys += v.Int
-		}
-		if keys != seats {
-			return fmt.Errorf("the cluster has %d keys", keys)
-		}
-		return nil
-	})
+	connect(t, resp.Dialer(c.Login), c.Nodes[1].Plain).expect("DBSIZE", fmt.Sprint(seats))
 }
