@@ -22,8 +22,9 @@ type call struct {
 	version resp.Version  // as it was when the command came
 	arrived time.Duration // by the loop's clock
 	done    bool
-	large   bool   // which window it is in
-	alone   bool   // the connection runs nothing else meanwhile
+	large   bool // which window it is in
+	alone   bool // the connection runs nothing else meanwhile
+	watch   watchRole
 	text    []byte // the whole reply, if the call has no batch for the store
 
 	credentials *Credentials // as they were when the command came
@@ -86,6 +87,9 @@ func (k *call) Answered(*group.Request) {
 		c.leaveIfDone()
 		return
 	}
+	if k.watch == getsTicket {
+		k.keepTicket()
+	}
 	// A small reply does not ask, but may wait long.
 	if bytes := min(k.Reply.HeldBytes(), 2*reply.FreeBytes); bytes > keptBytesMax {
 		k.bytes += bytes
@@ -147,6 +151,9 @@ const segmentBytesMin = 400
 func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
 	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
+	if k.watch == spendsTickets && (resent || code == "MOVED") {
+		return k.appendAbort(b, why)
+	}
 	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()
 	if alone := k.opens && k.next == nil && !mayBeCut; resent && !alone && k.conn.server.isPlain() {
 		why = "NOTDONE" + why[len(code):] // No bar holds back the rest of its pipeline, so no client may resend it by itself.

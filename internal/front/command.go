@@ -29,6 +29,9 @@ type row struct {
 	subcommands map[string]*row // Only those that need rows of their own.
 }
 
+// runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
+func (r *row) runsAlone() bool { return r.slow != nil || r.Name == "watch" }
+
 var commands = map[string]*row{}
 
 func init() {
@@ -37,6 +40,7 @@ func init() {
 	}
 	commands["multi"].local = multi
 	commands["discard"].local = discard
+	commands["unwatch"].local = unwatch
 
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
@@ -112,7 +116,8 @@ const (
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
 	cmd := rowOf(args)
-	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
+	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
+	if c.awaitsTail {
 		return false
 	}
 	if cmd == nil {
@@ -152,7 +157,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
-	needed := max(cmd.role, roleFor(p.Row.Flags|c.multi.flagsAt(p.Row)))
+	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -172,8 +177,12 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)
-	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
+	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
 		return c.queue(p)
+	case cmd.Name == "watch":
+		return c.watchKeys(p)
+	case cmd.Row == watchSince:
+		return c.watchKeysSince(p)
 	case p.Row.Name == command.Forwarded:
 		return c.runBatch(p)
 	case c.server.isPlain() && c.runPlain(cmd):
