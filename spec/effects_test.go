@@ -10,6 +10,7 @@ const (
 )
 
 func TestEffects(t *testing.T) {
+	t.Parallel()
 	for _, size := range []string{"TermMax=2", "Marked=true TermMax=2", pipelined + "TermMax=3", forwarded + "TermMax=1"} {
 		t.Run(size, func(t *testing.T) { effects.passes(t, size) })
 	}
@@ -33,6 +34,7 @@ func TestLargeEffects(t *testing.T) {
 }
 
 func TestEffectsNeedEachRule(t *testing.T) {
+	t.Parallel()
 	const (
 		rightEffect = "an effect is what its command would do"
 		fresh       = "a reply shows a committed state"
