@@ -155,7 +155,7 @@ var plantedBugs = []plantedBug{
 		"core/group/stream.go", "barred := req.stream != nil", "barred := !BUG && req.stream != nil",
 		"PipelineWithARefusedWriteInTheMiddle", "out of order"},
 	{"a read that is bounced while the write behind it stays",
-		"core/group/group.go", "followed(req) && stays[streamOf(req)]", "followed(req) && stays[streamOf(req)] && (!BUG || req.logged)",
+		"core/group/group.go", "followed(req) && stays[req.stream]", "followed(req) && stays[req.stream] && (!BUG || req.logged)",
 		"AReadStaysWithTheWriteBehindIt", "out of order"},
 
 	{"a vote from a wiped disk",
