@@ -42,13 +42,13 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
+	{"core/placement", "core/kv/tree", "clusterid", "glob", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire",
+		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "glob", "wire",
 		"cluster/controller", "cluster/view", "cluster/gossip/news",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}

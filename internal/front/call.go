@@ -50,6 +50,7 @@ var callPool = sync.Pool{New: func() any { return new(call) }}
 func (c *conn) newCall() *call {
 	k := callPool.Get().(*call)
 	k.conn, k.version, k.arrived = c, c.version, c.inAt
+	k.Reply.RESP3 = c.version == resp.V3
 	return k
 }
 

@@ -52,6 +52,9 @@ func init() {
 		{Row: named("client", -2), role: reader, local: client},
 		{Row: named("command", -1), role: reader, local: describe},
 		{Row: named("info", -1), role: reader, local: info},
+		{Row: named("config", -2), role: reader, local: config},
+		{Row: named("wait", 3), role: reader, local: wait},
+		{Row: named("waitaof", 4), role: reader, local: wait},
 		{Row: named("cluster", -2), role: reader, local: cluster},
 	} {
 		commands[c.Name] = &c
@@ -176,7 +179,7 @@ func (c *conn) unsupported(name []byte) {
 	case strings.HasPrefix(lower, "eval") || lower == "script":
 		c.reject(nil, errors.New("ERR scripts are not supported; SET with IFEQ, DELIFEQ and MSETEX compare and write at one instant"))
 	default:
-		c.reject(nil, fmt.Errorf("ERR unknown command '%.64s'; COMMAND LIST names those that Tappet has", name))
+		c.reject(nil, command.ErrUnknown(name))
 	}
 }
 
@@ -226,6 +229,5 @@ func slotLedHere(view *placement.View) uint16 {
 }
 
 func appendUnknownSubcommand(b []byte, args [][]byte, known string) []byte {
-	return resp.AppendError(b, fmt.Sprintf("ERR unknown subcommand '%.64s', or wrong number of arguments; Tappet has %s %s",
-		args[1], strings.ToUpper(string(args[0])), known))
+	return resp.AppendError(b, command.ErrSubcommand(args, known).Error())
 }

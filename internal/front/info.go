@@ -21,7 +21,7 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:cluster process_id:%d uptime_in_seconds:%.0f",
 			redisVersion, os.Getpid(), time.Since(s.started).Seconds())},
 		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", stats.Connections, s.config.ConnectionsMax)},
-		{"Memory", fmt.Sprintf("used_memory_rss:%d", residentBytes())},
+		{"Memory", fmt.Sprintf("used_memory_rss:%d maxmemory:%d maxmemory_policy:noeviction", residentBytes(), s.config.MemoryBytesMax)},
 		{"Persistence", "loading:0"},
 		{"Stats", fmt.Sprintf("total_connections_received:%d total_commands_processed:%d rejected_connections:%d acl_access_denied_auth:%d",
 			s.sessions.Load(), stats.Commands, stats.Dropped, stats.LoginsFailed)},

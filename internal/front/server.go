@@ -39,6 +39,8 @@ type Config struct {
 	Users func() *security.Users
 	// ConnectionsMax is 65,536 by default. The limit on open files may lower it.
 	ConnectionsMax int
+	// MemoryBytesMax is the node's limit on data, which clients may ask for.
+	MemoryBytesMax int64
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
 	Log  *slog.Logger

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
 )
 
 // A task is what a command that runs off the loop may use.
@@ -188,7 +189,7 @@ func scan(t task, args [][]byte) []byte {
 		}
 		t.matching.Lock()
 		for i, key := range page.keys {
-			if bytes += 1 + len(key); (wanted == "" || wanted == page.types[i].String()) && matches(pattern, key) {
+			if bytes += 1 + len(key); (wanted == "" || wanted == page.types[i].String()) && glob.Match(pattern, key) {
 				keys = append(keys, string(key))
 			}
 		}
@@ -220,7 +221,7 @@ func scanOptions(args [][]byte) (pattern []byte, count int64, wanted string, err
 		var w command.Word
 		switch string(w.Of(args[0])) {
 		case "match":
-			if pattern = args[1]; len(pattern) > patternBytesMax {
+			if pattern = args[1]; len(pattern) > glob.PatternBytesMax {
 				return nil, 0, "", resp.ServerError("ERR a pattern may be at most 256 bytes")
 			}
 		case "type":

@@ -15,7 +15,12 @@ type Call struct {
 
 	clock
 	original original
-	buffer   []byte // A command may build a value here.
+	buffer   []byte   // A command may build a value here.
+	name     [64]byte // The name of an element is built here, if it fits.
+	draws    uint64   // The number of random numbers so far.
+
+	failure error // Why the running command has failed, if it has.
+	work
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
@@ -31,14 +36,15 @@ type original struct {
 // Run runs a command, and adds its reply to out. If it fails, its own changes are undone, and its reply is the error.
 // The arguments must have been Parsed, and their keys must be of the call's slot.
 func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
-	caller, savepoint, mark := c.Reply, c.Savepoint(), out.Mark()
-	c.Reply = out
-	if err := row.Run(c, args); err != nil {
+	caller, callerFailure, savepoint, mark := c.Reply, c.failure, c.Savepoint(), out.Mark()
+	c.Reply, c.failure = out, c.passed
+	c.fail(row.Run(c, args))
+	if c.failed() {
 		c.Rollback(savepoint)
 		out.Cut(mark)
-		out.Fail(err.Error())
+		out.Fail(c.failure.Error())
 	}
-	c.Reply = caller
+	c.Reply, c.failure = caller, callerFailure
 }
 
 // GetString is Get for a command that works only on strings.

@@ -5,7 +5,7 @@ import "bytes"
 // A condition is what a write requires of each of its keys. The zero value always holds.
 type condition struct {
 	test     test
-	expected []byte // For ifEqual and ifDiffers.
+	expected []byte // For the tests that compare.
 }
 
 type test uint8
@@ -16,6 +16,8 @@ const (
 	ifPresent
 	ifEqual   // The key has the expected value.
 	ifDiffers // The key is absent, or has another value.
+	ifDigestEqual
+	ifDigestDiffers
 )
 
 // comparedBytesMax keeps a short command from costing the leader gigabytes of comparisons.
@@ -46,6 +48,12 @@ func (c *Call) holdsFor(cond condition, key []byte) (bool, error) {
 		return !present, nil
 	case ifPresent:
 		return present, nil
+	case ifDigestEqual, ifDigestDiffers:
+		digest := c.digestOf(v)
+		if present && err == nil && len(cond.expected) != len(digest) {
+			return false, Failure("ERR must be exactly 16 hexadecimal characters")
+		}
+		return (present && bytes.EqualFold(digest, cond.expected)) == (cond.test == ifDigestEqual), err
 	}
 	equal := present && bytes.Equal(v.Bytes(), cond.expected)
 	return equal == (cond.test == ifEqual), err

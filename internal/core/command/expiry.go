@@ -13,6 +13,8 @@ func init() {
 	register(
 		Row{Name: "ttl", Arity: 2, Flags: Read, Keys: oneKey, Run: ttl(seconds)},
 		Row{Name: "pttl", Arity: 2, Flags: Read, Keys: oneKey, Run: ttl(milliseconds)},
+		Row{Name: "expiretime", Arity: 2, Flags: Read, Keys: oneKey, Run: ttl(unixSeconds)},
+		Row{Name: "pexpiretime", Arity: 2, Flags: Read, Keys: oneKey, Run: ttl(unixMilliseconds)},
 		Row{Name: "expire", Arity: -3, Flags: Write, Keys: oneKey, Run: expire(seconds)},
 		Row{Name: "pexpire", Arity: -3, Flags: Write, Keys: oneKey, Run: expire(milliseconds)},
 		Row{Name: "expireat", Arity: -3, Flags: Write, Keys: oneKey, Run: expire(unixSeconds)},
@@ -21,7 +23,7 @@ func init() {
 	)
 }
 
-func ttl(u unit) func(*Call, [][]byte) error {
+func ttl(u unit) function {
 	return func(c *Call, args [][]byte) error {
 		switch _, expiry, present := c.Get(args[1]); {
 		case !present:
@@ -29,14 +31,23 @@ func ttl(u unit) func(*Call, [][]byte) error {
 		case expiry == kv.Never:
 			c.Reply.Int(-1)
 		default:
-			left := uint64(max(expiry-kv.MillisUp(c.logTime), 0)) // It is unsigned so that rounding cannot overflow.
-			c.Reply.Int(int64((left + uint64(u.millis())/2) / uint64(u.millis())))
+			c.Reply.Int(c.showExpiry(expiry, u))
 		}
 		return nil
 	}
 }
 
-func expire(u unit) func(*Call, [][]byte) error {
+// showExpiry returns an expiry in the given unit, rounded to the nearest.
+func (c *Call) showExpiry(expiry int64, u unit) int64 {
+	origin := c.wallToLog
+	if u.relative() {
+		origin = kv.MillisUp(c.logTime)
+	}
+	millis := min(uint64(max(expiry, origin)-origin), math.MaxInt64) // It is unsigned so that nothing overflows.
+	return int64((millis + uint64(u.millis())/2) / uint64(u.millis()))
+}
+
+func expire(u unit) function {
 	return func(c *Call, args [][]byte) error {
 		options, err := parseExpireOptions(args[3:])
 		if err != nil {
@@ -109,6 +120,8 @@ const (
 	unixMilliseconds
 )
 
+func (u unit) relative() bool { return u == seconds || u == milliseconds }
+
 func (u unit) millis() int64 {
 	if u == seconds || u == unixSeconds {
 		return 1000
@@ -123,11 +136,11 @@ func (c *Call) parseExpiry(name []byte, u unit, arg []byte) (int64, error) {
 	if !ok {
 		return 0, ErrNotInteger
 	}
-	millis, relative := n*u.millis(), u == seconds || u == milliseconds
-	if millis/u.millis() != n || relative && millis > math.MaxInt64-c.wall {
+	millis := n * u.millis()
+	if millis/u.millis() != n || u.relative() && millis > math.MaxInt64-c.wall {
 		return 0, errExpiry(name)
 	}
-	if relative {
+	if u.relative() {
 		return expiryAfter(kv.MillisUp(c.logTime), millis), nil
 	}
 	return expiryAfter(c.wall+c.wallToLog, max(millis, 0)-c.wall), nil

@@ -1,27 +1,32 @@
 package command
 
-// These commands find and delete keys of any type.
+import "github.com/harrowgate/tappet/internal/core/kv"
+
+// These commands find, rename, copy and delete keys of any type.
 func init() {
 	register(
 		Row{Name: "exists", Arity: -2, Flags: Read, Keys: allKeys, Run: exists},
+		Row{Name: "touch", Arity: -2, Flags: Read, Keys: allKeys, Run: exists},
 		Row{Name: "type", Arity: 2, Flags: Read, Keys: oneKey, Run: typeOf},
+		Row{Name: "rename", Arity: 3, Flags: Write, Keys: twoKeys, Run: rename},
+		Row{Name: "renamenx", Arity: 3, Flags: Write, Keys: twoKeys, Run: renamenx},
+		Row{Name: "copy", Arity: -3, Flags: Write, Keys: twoKeys, Run: copyKey},
 		Row{Name: "del", Arity: -2, Flags: Write, Keys: allKeys, Run: del},
 		Row{Name: "unlink", Arity: -2, Flags: Write, Keys: allKeys, Run: del},
 		Row{Name: "delex", Arity: -2, Flags: Write, Keys: oneKey, Run: delex},
 		Row{Name: "delifeq", Arity: 3, Flags: Write, Keys: oneKey, Run: delifeq},
-		Row{Name: "mdelifeq", Arity: -4, Flags: Write, Keys: KeyRange{2, 2, 1}, FindKeys: countedKeys(1, 1), Run: mdelifeq},
+		Row{Name: "mdelifeq", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: mdelifeq},
 	)
 }
 
 func exists(c *Call, args [][]byte) error {
-	var found int64
-	for _, key := range args[1:] {
-		if _, _, present := c.Get(key); present {
-			found++
-		}
-	}
-	c.Reply.Int(found)
+	c.Reply.Count(countIf(args[1:], c.has))
 	return nil
+}
+
+func (c *Call) has(key []byte) bool {
+	_, _, present := c.Get(key)
+	return present
 }
 
 func typeOf(c *Call, args [][]byte) error {
@@ -33,8 +38,49 @@ func typeOf(c *Call, args [][]byte) error {
 	return nil
 }
 
+func rename(c *Call, args [][]byte) error {
+	c.require(c.Rename(args[1], args[2]), errNoSuchKey)
+	c.Reply.OK()
+	return nil
+}
+
+func renamenx(c *Call, args [][]byte) error {
+	c.require(c.has(args[1]), errNoSuchKey)
+	c.Reply.Flag(!c.has(args[2]) && c.Rename(args[1], args[2]))
+	return nil
+}
+
+func copyKey(c *Call, args [][]byte) error {
+	from, to, replaces := args[1], args[2], false
+	for o := options(args[3:]); len(o) > 0; {
+		switch {
+		case o.take("replace", 0):
+			replaces = true
+		case o.take("db", 1):
+			c.require(c.integer(o.next()) == 0, "ERR DB index is out of range")
+		default:
+			return ErrSyntax
+		}
+	}
+	c.require(string(from) != string(to), "ERR source and destination objects are the same")
+	v, expiry, present := c.Get(from)
+	copies := present && (replaces || !c.has(to))
+	switch {
+	case copies && v.Type == kv.String:
+		c.Put(to, v.Bytes(), expiry)
+	case copies:
+		c.Create(to, v.Type, expiry)
+		source, target := c.collection(from, v.Type), c.collection(to, v.Type)
+		for name, value := range source.walk(span{0, source.elements()}, kv.Ascending) {
+			target.put(name, value)
+		}
+	}
+	c.Reply.Flag(copies)
+	return nil
+}
+
 func del(c *Call, args [][]byte) error {
-	c.Reply.Int(c.deleteAll(args[1:]))
+	c.Reply.Count(countIf(args[1:], c.Delete))
 	return nil
 }
 
@@ -46,8 +92,11 @@ func delex(c *Call, args [][]byte) error {
 		return ErrArity("delex")
 	}
 	option, _ := setOptionOf(args[2])
-	if option.test != ifEqual && option.test != ifDiffers {
+	if option.test == always || !option.hasOperand {
 		return ErrSyntax
+	}
+	if v, _, _ := c.Get(args[1]); v.Type != kv.String {
+		return Failure("ERR Key should be of string type if conditions are specified")
 	}
 	return c.deleteIf(condition{option.test, args[3]}, args[1:2])
 }
@@ -65,15 +114,6 @@ func mdelifeq(c *Call, args [][]byte) error {
 // deleteIf deletes the keys if the condition holds for every one, and replies whether any went.
 func (c *Call) deleteIf(cond condition, keys [][]byte) error {
 	holds, err := c.holds(cond, keys, 1)
-	c.Reply.Flag(holds && c.deleteAll(keys) > 0)
+	c.Reply.Flag(holds && countIf(keys, c.Delete) > 0)
 	return err
-}
-
-func (c *Call) deleteAll(keys [][]byte) (deleted int64) {
-	for _, key := range keys {
-		if c.Delete(key) {
-			deleted++
-		}
-	}
-	return deleted
 }

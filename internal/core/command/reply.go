@@ -11,9 +11,11 @@ type Reply struct {
 	reply.Values
 	Err    Error      // If this is not OK, the rest is empty. A command may set it to undo and fail its whole batch.
 	Frozen *kv.Frozen // This is the reply to Freeze.
+	// RESP3 is set by the caller. A few commands then nest pairs that they otherwise list one after another.
+	RESP3 bool
 }
 
-// Reset empties r, and keeps its Budget.
+// Reset empties r, and keeps its Budget and its RESP3.
 func (r *Reply) Reset() {
 	r.Values.Reset()
 	r.Err, r.Frozen = OK, nil
@@ -38,3 +40,14 @@ func (r *Reply) Value(v kv.Value, present bool) {
 
 // Flag appends the integer 1 or 0.
 func (r *Reply) Flag(set bool) { r.Int(int64(wire.Bit(set))) }
+
+// Count appends an integer.
+func (r *Reply) Count(n int) { r.Int(int64(n)) }
+
+// Bulks appends an array of strings.
+func (r *Reply) Bulks(all [][]byte) {
+	r.Array(len(all))
+	for _, b := range all {
+		r.Bulk(b)
+	}
+}

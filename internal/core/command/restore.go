@@ -22,6 +22,8 @@ const (
 	// Fill takes a key, a value and a life, any number of times. A life is 0 for no expiry, or else
 	// milliseconds from the Close, so that keys which are restored by separate commands still go together.
 	Fill = "restore-fill"
+	// FillCollection takes a key, its kv.Type and its life, and then the names and values of some of its elements.
+	FillCollection = "restore-collection"
 	// Mark takes a number, and records that the restore has got that far.
 	Mark = "restore-mark"
 	// Spend takes two Unix milliseconds. From now on, no token runs that was made between them.
@@ -36,6 +38,7 @@ func init() {
 	register(
 		Row{Name: Close, Arity: 1, Flags: restores | WholeGroup, Run: closeGroup},
 		Row{Name: Fill, Arity: -4, Flags: restores, Keys: KeyRange{1, -1, 3}, Run: fill},
+		Row{Name: FillCollection, Arity: -4, Flags: restores, Keys: oneKey, Run: fillCollection},
 		Row{Name: Mark, Arity: 2, Flags: restores | WholeGroup, Run: mark},
 		Row{Name: Spend, Arity: 3, Flags: restores, Run: spend},
 		Row{Name: Open, Arity: 1, Flags: restores | WholeGroup, Run: openGroup},
@@ -80,18 +83,37 @@ func fill(c *Call, args [][]byte) error {
 		return ErrArity(Fill)
 	}
 	for item := range slices.Chunk(args[1:], 3) {
-		life, ok := wire.ParseInt(item[2])
-		if !ok {
-			return ErrNotInteger
-		}
-		expiry := int64(kv.Never)
-		if life != 0 {
-			expiry = expiryAfter(c.Restoration().ClosedAt, life)
-		}
-		c.Put(item[0], item[1], expiry)
+		c.Put(item[0], item[1], c.restoredExpiry(item[2]))
 	}
 	c.Reply.OK()
 	return nil
+}
+
+// fillCollection only ever adds to a collection, so its parts may come in any order, and more than once.
+func fillCollection(c *Call, args [][]byte) error {
+	key, kind, expiry := args[1], kv.Type(c.integer(args[2])), c.restoredExpiry(args[3])
+	if len(args)%2 != 0 || !kind.IsCollection() {
+		return ErrSyntax
+	}
+	if !c.has(key) {
+		c.Create(key, kind, expiry)
+	}
+	if c.has(key) { // Otherwise its life has ended during the restore.
+		x := c.collection(key, kind)
+		for element := range slices.Chunk(args[4:], 2) {
+			x.put(element[0], element[1])
+		}
+	}
+	c.Reply.OK()
+	return nil
+}
+
+func (c *Call) restoredExpiry(life []byte) int64 {
+	millis := c.integer(life)
+	if millis == 0 {
+		return kv.Never
+	}
+	return expiryAfter(c.Restoration().ClosedAt, int64(millis))
 }
 
 func mark(c *Call, args [][]byte) error {

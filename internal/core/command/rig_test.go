@@ -118,11 +118,11 @@ func showValue(items *reply.Cursor) string {
 		return fmt.Sprint(it.Int)
 	case reply.Bulk:
 		return "'" + string(it.Bytes) + "'"
-	case reply.Status, reply.Error:
+	case reply.Status, reply.Error, reply.Double:
 		return string(it.Bytes)
-	case reply.Array:
+	case reply.Array, reply.Set, reply.Map:
 		var parts []string
-		for range it.Int {
+		for range it.Children() {
 			parts = append(parts, showValue(items))
 		}
 		return "[" + strings.Join(parts, " ") + "]"

@@ -60,7 +60,7 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
-	x.call.Tx, x.call.Batch, x.call.original.large = tx, b, nil
+	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{}
 	r.Reset()
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
@@ -85,9 +85,9 @@ func (x *Runner) run(r *Reply) {
 		case r.TooLarge():
 			r.Reset()
 			r.Fail(string(errReplyTooLarge))
-		case c.Written() > WrittenBytesMax:
+		case c.PassedLimit() != nil:
 			r.Reset()
-			r.Fail(string(errWritesTooMuch))
+			r.Fail(c.PassedLimit().Error())
 		default:
 			continue
 		}

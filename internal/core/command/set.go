@@ -15,7 +15,7 @@ func init() {
 		Row{Name: "psetex", Arity: 4, Flags: Write, Keys: oneKey, Run: setex(milliseconds)},
 		Row{Name: "mset", Arity: -3, Flags: Write, Keys: keyPairs, Run: mset},
 		Row{Name: "msetnx", Arity: -3, Flags: Write, Keys: keyPairs, Run: msetnx},
-		Row{Name: "msetex", Arity: -4, Flags: Write, Keys: KeyRange{2, 2, 1}, FindKeys: countedKeys(1, 2), Run: msetex, findToken: msetexToken},
+		Row{Name: "msetex", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 2), Run: msetex, findToken: msetexToken},
 	)
 }
 
@@ -40,7 +40,7 @@ func set(c *Call, args [][]byte) error {
 	return err
 }
 
-func setex(u unit) func(*Call, [][]byte) error {
+func setex(u unit) function {
 	return func(c *Call, args [][]byte) error {
 		expiry, err := c.parseLife(args[0], u, args[2])
 		if err != nil {
@@ -129,6 +129,10 @@ func setOptionOf(arg []byte) (option setOption, known bool) {
 		return setOption{test: ifEqual, hasOperand: true}, true
 	case "ifne":
 		return setOption{test: ifDiffers, hasOperand: true}, true
+	case "ifdeq":
+		return setOption{test: ifDigestEqual, hasOperand: true}, true
+	case "ifdne":
+		return setOption{test: ifDigestDiffers, hasOperand: true}, true
 	case "get":
 		return setOption{get: true}, true
 	case "ex":

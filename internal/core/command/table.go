@@ -31,6 +31,9 @@ type Row struct {
 	findToken func(args [][]byte) int
 }
 
+// A function is the Run of a row.
+type function = func(c *Call, args [][]byte) error
+
 // Flags say what a command needs. One with neither Read nor Write looks at no data, so any node can answer it.
 type Flags uint16
 
@@ -50,9 +53,11 @@ const (
 type KeyRange struct{ First, Last, Step int }
 
 var (
-	oneKey   = KeyRange{1, 1, 1}
-	allKeys  = KeyRange{1, -1, 1}
-	keyPairs = KeyRange{1, -1, 2}
+	oneKey    = KeyRange{1, 1, 1}
+	secondKey = KeyRange{2, 2, 1}
+	twoKeys   = KeyRange{1, 2, 1}
+	allKeys   = KeyRange{1, -1, 1}
+	keyPairs  = KeyRange{1, -1, 2}
 )
 
 // countedKeys is a FindKeys for keys that follow their number, which is the argument at the given index.

@@ -108,7 +108,7 @@ func (t *trial) write(tx Tx, m model) (changed []modelKey) {
 			set(k, modelValue{})
 		}
 	case action == 7:
-		t.expect("Copy", tx.Copy(key, []byte(other.key)), present)
+		t.expect("Copy", copyKey(tx, key, []byte(other.key)), present)
 		if present && k != other {
 			set(other, v)
 		}
@@ -349,4 +349,20 @@ func FuzzBothViewsAgreeWithAModel(f *testing.F) {
 			names: pick(random, 4, 10, 80, 500), latest: model{}, committed: model{},
 		}).run()
 	})
+}
+
+// copyKey writes to one key while it walks another, as the command COPY does.
+func copyKey(tx Tx, from, to []byte) bool {
+	v, expiry, present := tx.Get(from)
+	switch {
+	case !present || string(from) == string(to):
+	case v.Type == String:
+		tx.Put(to, v.Bytes(), expiry)
+	default:
+		tx.Create(to, v.Type, expiry)
+		for name, value := range tx.Elements(from).All() {
+			tx.Elements(to).Put(name, value)
+		}
+	}
+	return present
 }

@@ -75,6 +75,12 @@ func (tx Tx) Get(key []byte) (v Value, expiry int64, present bool) {
 	return h.value, h.expiry, present
 }
 
+// SizeOf returns about how many bytes a key takes, with its string or its committed elements.
+func (tx Tx) SizeOf(key []byte) (size int, present bool) {
+	v, _, present := tx.Get(key)
+	return entryBytes + recordSize(key, v.Bytes()) + tx.Elements(key).Size(), present
+}
+
 // Put stores a string, in place of whatever the key held. With an expiry that has passed, it deletes.
 func (tx Tx) Put(key, value []byte, expiry int64) {
 	tx.store(Effect{Kind: Put, Key: key, Value: value}, expiry)
@@ -82,7 +88,7 @@ func (tx Tx) Put(key, value []byte, expiry int64) {
 
 // Create stores an empty collection, as Put does a string. It stays until it is deleted, even with no elements.
 func (tx Tx) Create(key []byte, t Type, expiry int64) {
-	if t == String || t >= typesEnd {
+	if !t.IsCollection() {
 		panic("kv: Create needs a type of collection")
 	}
 	tx.store(Effect{Kind: Create, Key: key, Value: []byte{byte(t)}}, expiry)
@@ -134,23 +140,6 @@ func (tx Tx) Rename(from, to []byte) bool {
 	if present && !bytes.Equal(from, to) {
 		tx.draft.adds = tx.draft.adds || len(to) > len(from)
 		tx.write(Effect{Kind: Rename, Key: from, Value: to})
-	}
-	return present
-}
-
-// Copy is like Rename, but leaves the first key as it is. It writes the whole value to the log, so a
-// command that bounds its work should look at a collection's length first.
-func (tx Tx) Copy(from, to []byte) bool {
-	v, expiry, present := tx.Get(from)
-	switch {
-	case !present || bytes.Equal(from, to):
-	case v.Type == String:
-		tx.Put(to, v.Bytes(), expiry)
-	default:
-		tx.Create(to, v.Type, expiry)
-		for name, value := range tx.Elements(from).All() {
-			tx.Elements(to).Put(name, value)
-		}
 	}
 	return present
 }

@@ -56,7 +56,6 @@ func TestADraftKnowsWhetherItAddsData(t *testing.T) {
 		write func(Tx)
 	}{
 		{true, func(tx Tx) { tx.Create(seat(0), Hash, Never) }},
-		{true, func(tx Tx) { tx.Copy(ledger, seat(0)) }},
 		{true, func(tx Tx) { tx.Rename(ledger, make([]byte, KeyBytesMax)) }},
 		{true, func(tx Tx) { tx.Elements(ledger).Put(nil, nil) }},
 		{false, func(tx Tx) { tx.Elements(ledger).Remove([]byte("000000")) }},

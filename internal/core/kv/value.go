@@ -21,6 +21,9 @@ const (
 	typesEnd
 )
 
+// IsCollection reports whether t is a known type, other than String.
+func (t Type) IsCollection() bool { return String < t && t < typesEnd }
+
 // String returns the name that Redis gives the type.
 func (t Type) String() string {
 	return [typesEnd]string{"string", "hash", "set", "zset", "list", "stream"}[t]

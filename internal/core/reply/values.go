@@ -73,6 +73,9 @@ func (v *Values) Int(n int64)        { v.Add(Item{Kind: Int, Int: n}) }
 func (v *Values) Bulk(b []byte)      { v.Add(Item{Kind: Bulk, Bytes: b}) }
 func (v *Values) Null()              { v.Add(Item{Kind: Null}) }
 func (v *Values) Array(n int)        { v.Add(Item{Kind: Array, Int: int64(n)}) }
+func (v *Values) NullArray()         { v.Add(Item{Kind: NullArray}) }
+func (v *Values) Set(n int)          { v.Add(Item{Kind: Set, Int: int64(n)}) }
+func (v *Values) Map(pairs int)      { v.Add(Item{Kind: Map, Int: int64(pairs)}) }
 
 // TooLarge reports whether items were left out because the strings exceed BytesMax.
 func (v *Values) TooLarge() bool { return v.strings > BytesMax }

@@ -150,12 +150,17 @@ func Missing(t *testing.T, err error) {
 }
 
 func StartRedis(t *testing.T, flags ...string) (addr string) {
-	RequireTool(t, "redis-server")
+	return StartRedisAs(t, "redis-server", flags...)
+}
+
+// StartRedisAs starts a program that takes the flags of redis-server, such as Valkey.
+func StartRedisAs(t *testing.T, program string, flags ...string) (addr string) {
+	RequireTool(t, program)
 	addr, err := lab.FreeAddr(0)
 	NoError(t, err)
 	_, port, _ := net.SplitHostPort(addr)
 	redis := &lab.Process{Name: "redis", Log: filepath.Join(t.TempDir(), "log"),
-		Argv: append([]string{"redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()}, flags...)}
+		Argv: append([]string{program, "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()}, flags...)}
 	NoError(t, redis.Start())
 	t.Cleanup(redis.Kill)
 	NoError(t, redis.Await(t.Context(), func(ctx context.Context) error { return Attempt(ctx, resp.Dialer{}, addr, "PING") }))

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -118,7 +117,7 @@ type op struct {
 func opOf(name string, numbers ...int64) op {
 	o := op{Name: name}
 	for _, n := range numbers {
-		o.Args = append(o.Args, strconv.AppendInt(nil, n, 10))
+		o.Args = append(o.Args, decimal(n))
 	}
 	return o
 }

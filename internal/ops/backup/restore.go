@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -22,11 +21,6 @@ import (
 // The coordinator is closed first and opened last. So it chooses between two backups, and is
 // closed for as long as any group is. It also records how many of the backup's files are in.
 const coordinator placement.GroupID = 1
-
-const (
-	batchBytesMax = 256 << 10
-	batchKeysMax  = 4096
-)
 
 // Restore fills the cluster of the node at addr from dir, or goes on with doing so. It changes nothing unless the
 // backup is sound and the cluster is empty. Holds get the time that they had left, counted from the first run.
@@ -120,42 +114,6 @@ func (t *target) fill(ctx context.Context, filesIn int) error {
 		mu.Unlock()
 		return t.step(ctx, coordinator, mark)
 	})
-}
-
-// write deals out one old group's keys to the new groups.
-func (t *target) write(ctx context.Context, state *kv.State) error {
-	pending := make([][]kv.Item, len(t.layout.Groups))
-	bytes := make([]int, len(pending))
-	for item := range state.All() {
-		g := t.layout.GroupOf(placement.Slot(item.Key))
-		pending[g], bytes[g] = append(pending[g], item), bytes[g]+len(item.Key)+len(item.Value)
-		if len(pending[g]) >= batchKeysMax || bytes[g] >= batchBytesMax {
-			if err := t.step(ctx, g, fillsOf(pending[g])...); err != nil {
-				return err
-			}
-			pending[g], bytes[g] = pending[g][:0], 0
-		}
-	}
-	for g, items := range pending {
-		if len(items) > 0 {
-			if err := t.step(ctx, placement.GroupID(g), fillsOf(items)...); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// fillsOf returns one op for each slot among the items, which are in order of slot.
-func fillsOf(items []kv.Item) (ops []op) {
-	for i, item := range items {
-		if i == 0 || item.Slot != items[i-1].Slot {
-			ops = append(ops, op{Name: command.Fill, Slot: item.Slot})
-		}
-		last := &ops[len(ops)-1]
-		last.Args = append(last.Args, item.Key, item.Value, strconv.AppendInt(nil, item.MillisLeft, 10))
-	}
-	return ops
 }
 
 // open lets clients in. Retry records are not restored. Instead,

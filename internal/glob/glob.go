@@ -1,11 +1,12 @@
-package front
+// Package glob matches the patterns of KEYS, SCAN and their kin.
+package glob
 
-// patternBytesMax bounds a match, whose cost is at worst the pattern's length times the key's.
-const patternBytesMax = 256
+// PatternBytesMax bounds a match, whose cost is at worst the pattern's length times the key's.
+const PatternBytesMax = 256
 
-// matches reports whether key fits a Redis pattern, of *, ?, [a-c], [^x] and
+// Match reports whether key fits a Redis pattern, of *, ?, [a-c], [^x] and
 // backslash escapes. It works on bytes, and gives / no meaning, unlike path.Match.
-func matches(pattern, key []byte) bool {
+func Match(pattern, key []byte) bool {
 	var afterStar, retry []byte // where to go on, should the last star have to take another byte
 	starred := false
 	for len(key) > 0 {

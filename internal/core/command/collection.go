@@ -1,0 +1,138 @@
+package command
+
+import (
+	"iter"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A collection is the elements at a key, with the rules that all types share. An absent key is an empty collection, so
+// the first element makes the key and the last one takes it away. All work counts against the batch's limit.
+//
+// What an element's name and value mean is up to the type: see dictionary, sortedSet and list.
+// Those encodings are stored in logs, snapshots and backups, so they do not change.
+type collection struct {
+	c    *Call
+	key  []byte
+	kind kv.Type
+}
+
+// pairs yields elements, or what a type makes of them: fields and their values, or members and their scores.
+type pairs = iter.Seq2[[]byte, []byte]
+
+// collection fails the command if the key holds another type.
+func (c *Call) collection(key []byte, kind kv.Type) collection {
+	v, _, present := c.Get(key)
+	c.require(!present || v.Type == kind, ErrWrongType)
+	return collection{c, key, kind}
+}
+
+func (x collection) elements() int {
+	if x.c.failed() {
+		return 0
+	}
+	return x.c.Elements(x.key).Len()
+}
+
+func (x collection) empty() bool { return x.elements() == 0 }
+
+func (x collection) get(name []byte) (value []byte, present bool) {
+	if !x.c.spend(lookupSteps, len(x.key)+len(name)) {
+		return nil, false
+	}
+	return x.c.Elements(x.key).Get(name)
+}
+
+// rank returns the number of elements before a name, which need not be present.
+func (x collection) rank(name []byte) int {
+	if !x.c.spend(lookupSteps, len(x.key)+len(name)) {
+		return 0
+	}
+	return x.c.Elements(x.key).Rank(name)
+}
+
+// at returns the element of a rank, or a nil name if there is none.
+func (x collection) at(rank int) (name, value []byte) {
+	if x.c.spend(lookupSteps, len(x.key)) {
+		name, value, _ = x.c.Elements(x.key).At(rank)
+	}
+	return name, value
+}
+
+// walk yields a span of the elements as they were when it began, whatever the loop changes.
+func (x collection) walk(s span, direction kv.Direction) pairs {
+	return func(yield func(name, value []byte) bool) {
+		x.c.spend(lookupSteps, len(x.key))
+		for name, value := range x.c.Elements(x.key).Range(s.from, s.to, direction) {
+			if !x.c.spend(1, len(name)+len(value)) || !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+func (x collection) put(name, value []byte) (added bool) {
+	if !x.c.spend(changeSteps, len(x.key)+len(name)+len(value)) {
+		return false
+	}
+	if !x.c.has(x.key) {
+		x.c.Create(x.key, x.kind, kv.Never)
+	}
+	return x.c.Elements(x.key).Put(name, value)
+}
+
+// drop removes an element that is known to be present.
+func (x collection) drop(name []byte) {
+	switch {
+	case !x.c.spend(changeSteps, len(x.key)+len(name)):
+	case x.elements() == 1:
+		x.c.Delete(x.key)
+	default:
+		x.c.Elements(x.key).Remove(name)
+	}
+}
+
+// rebuildIsBetter reports whether so many elements are to go that it is worth copying the others to a new collection.
+// That lets a command remove any number, if it keeps few. It is not for small ones, since a full node refuses a copy.
+func rebuildIsBetter(removed, kept int) bool { return kept == 0 || removed > max(kept, 4096) }
+
+// rebuild empties the collection, and hands add the elements that were in the given spans. The key keeps its expiry.
+func (x collection) rebuild(add func(name, value []byte), kept ...span) {
+	var elements [][2][]byte
+	for _, s := range kept {
+		x.c.spend(s.len()*keepSteps, 0)
+		for name, value := range x.walk(s, kv.Ascending) {
+			elements = append(elements, [2][]byte{name, value})
+		}
+	}
+	_, expiry, _ := x.c.Get(x.key)
+	x.c.Delete(x.key)
+	for _, e := range elements {
+		add(e[0], e[1])
+	}
+	x.c.Expire(x.key, expiry)
+}
+
+// popFirstOf is LMPOP and ZMPOP, given their words for the two ends. It calls pop on the first key that is present.
+func (c *Call) popFirstOf(kind kv.Type, args [][]byte, low, high string, pop func(key []byte, count int, direction kv.Direction)) error {
+	n, rest := c.atLeast(1, args[1], errNoKeys), args[2:]
+	if n >= len(rest) {
+		return ErrSyntax
+	}
+	keys, o := rest[:n], options(rest[n:])
+	direction, count := descendingIf(c.either(o.next(), high, low)), 1
+	if o.take("count", 1) {
+		count = c.atLeast(1, o.next(), "ERR count should be greater than 0")
+	}
+	c.require(len(o) == 0, ErrSyntax)
+	for _, key := range keys {
+		if !c.collection(key, kind).empty() {
+			c.Reply.Array(2)
+			c.Reply.Bulk(key)
+			pop(key, count, direction)
+			return nil
+		}
+	}
+	c.Reply.NullArray()
+	return nil
+}

@@ -1,0 +1,203 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A dictionary maps members to values, and is what hashes, sets and sorted sets have in common.
+// A hash's members are its fields, a set's values are empty, and a sorted set's are its scores.
+//
+// Each member is an element whose name is four bytes of its hash, and then the member. Those bytes are the cursor of a
+// scan, which must be a number. Their first bit is always set, which leaves the lower names to a sorted set's order.
+type dictionary struct{ collection }
+
+const (
+	cursorBytes = 4
+	firstCursor = 1 << 31
+)
+
+func (c *Call) dictionary(key []byte, kind kv.Type) dictionary {
+	return dictionary{c.collection(key, kind)}
+}
+
+// nameOf returns the name of a member's element, which is valid until the next name is made.
+func (d dictionary) nameOf(member []byte) []byte {
+	cursor := uint32(xxhash.Sum64(member)) | firstCursor
+	return append(binary.BigEndian.AppendUint32(d.c.name[:0], cursor), member...)
+}
+
+// members returns the ranks of the members' elements.
+func (d dictionary) members() span {
+	n := d.elements()
+	if d.kind == kv.SortedSet {
+		return span{n / 2, n}
+	}
+	return span{0, n}
+}
+
+func (d dictionary) len() int { return d.members().len() }
+
+func (d dictionary) lookup(member []byte) (value []byte, present bool) {
+	return d.get(d.nameOf(member))
+}
+
+func (d dictionary) has(member []byte) bool {
+	_, present := d.lookup(member)
+	return present
+}
+
+// store writes nothing if the member has the value already.
+func (d dictionary) store(member, value []byte) (added bool) {
+	old, present := d.lookup(member)
+	d.replace(member, old, present, value)
+	return !present
+}
+
+// insert is store for a member that is known to be absent.
+func (d dictionary) insert(member, value []byte) { d.replace(member, nil, false, value) }
+
+// replace is store for a caller that has just looked the member up.
+func (d dictionary) replace(member, old []byte, present bool, value []byte) {
+	if present && string(old) == string(value) {
+		return
+	}
+	d.put(d.nameOf(member), value)
+	if d.kind == kv.SortedSet {
+		if present {
+			d.drop(d.c.placeOf(old, member))
+		}
+		d.put(d.c.placeOf(value, member), nil)
+	}
+}
+
+func (d dictionary) remove(member []byte) bool {
+	value, present := d.lookup(member)
+	if present {
+		d.discard(member, value)
+	}
+	return present
+}
+
+// discard is remove for a member that is known to have the given value.
+func (d dictionary) discard(member, value []byte) {
+	if d.kind == kv.SortedSet {
+		d.drop(d.c.placeOf(value, member))
+	}
+	d.drop(d.nameOf(member))
+}
+
+// all yields every member and its value, in the order of their hashes.
+func (d dictionary) all() pairs {
+	return func(yield func(member, value []byte) bool) {
+		for name, value := range d.walk(d.members(), kv.Ascending) {
+			if !yield(name[cursorBytes:], value) {
+				return
+			}
+		}
+	}
+}
+
+// showValue replies with a member's value, or a null if it is not present.
+func (d dictionary) showValue(value []byte, present bool) {
+	switch {
+	case !present:
+		d.c.Reply.Null()
+	case d.kind == kv.SortedSet:
+		d.c.Reply.Float(decodeScore(value))
+	default:
+		d.c.Reply.Bulk(value)
+	}
+}
+
+// A layout is a way to put members and their values in an array.
+type layout uint8
+
+const (
+	membersOnly layout = iota
+	alternating        // Each member is followed by its value.
+	nested             // Each member is in an array with its value.
+)
+
+// layoutFor returns the layout of the commands that have an option such as WITHSCORES.
+func (c *Call) layoutFor(withValues bool) layout {
+	switch {
+	case !withValues:
+		return membersOnly
+	case c.Reply.RESP3:
+		return nested
+	}
+	return alternating
+}
+
+// show replies with an array of n members.
+func (d dictionary) show(n int, members pairs, how layout) {
+	if how == alternating {
+		n *= 2
+	}
+	d.c.Reply.Array(n)
+	for member, value := range members {
+		if how == nested {
+			d.c.Reply.Array(2)
+		}
+		d.c.Reply.Bulk(member)
+		if how != membersOnly {
+			d.showValue(value, true)
+		}
+	}
+}
+
+// The rest are the commands that are the same for each of the three types. So are those of scan.go and random.go.
+
+func countMembers(kind kv.Type) function {
+	return func(c *Call, args [][]byte) error {
+		c.Reply.Count(c.dictionary(args[1], kind).len())
+		return nil
+	}
+}
+
+func hasMember(kind kv.Type) function {
+	return func(c *Call, args [][]byte) error {
+		c.Reply.Flag(c.dictionary(args[1], kind).has(args[2]))
+		return nil
+	}
+}
+
+func getValue(kind kv.Type) function {
+	return func(c *Call, args [][]byte) error {
+		d := c.dictionary(args[1], kind)
+		d.showValue(d.lookup(args[2]))
+		return nil
+	}
+}
+
+func getValues(kind kv.Type) function {
+	return func(c *Call, args [][]byte) error {
+		d := c.dictionary(args[1], kind)
+		c.Reply.Array(len(args[2:]))
+		for _, member := range args[2:] {
+			d.showValue(d.lookup(member))
+		}
+		return nil
+	}
+}
+
+func removeMembers(kind kv.Type) function {
+	return func(c *Call, args [][]byte) error {
+		c.Reply.Count(countIf(args[2:], c.dictionary(args[1], kind).remove))
+		return nil
+	}
+}
+
+// countIf calls f on every argument, and returns how often it reported true.
+func countIf(args [][]byte, f func([]byte) bool) (n int) {
+	for _, arg := range args {
+		if f(arg) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,39 @@
+package command
+
+import (
+	"fmt"
+	"strings"
+)
+
+// missing has the families of Redis's commands that Tappet lacks, with what to tell someone who sends one.
+var missing = []struct{ names, advice string }{
+	{"blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop", "no command blocks; poll with the one that has no B in front"},
+	{"hexpire hpexpire hexpireat hpexpireat hexpiretime hpexpiretime httl hpttl hpersist hgetex hsetex",
+		"single fields cannot expire; give each its own key, or keep the deadlines in a sorted set"},
+	{"function fcall fcall_ro", "Tappet has no functions; send the code with EVAL"},
+	{"module", "Tappet has no modules"},
+	{"pfadd pfcount pfmerge", "Tappet has no HyperLogLog; a set counts exactly"},
+	{"geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore",
+		"Tappet has no geo commands"},
+	{"dump restore migrate move", "copy data with 'tappet backup' and 'tappet restore'"},
+}
+
+// ErrUnknown returns the error for a name that no command has.
+func ErrUnknown(name []byte) error {
+	var w Word
+	advice := "COMMAND LIST names those that Tappet has"
+	if known, found := adviceFor[string(w.Of(name))]; found {
+		advice = known
+	}
+	return Failure(fmt.Sprintf("ERR unknown command '%.64s'; %s", name, advice))
+}
+
+var adviceFor = map[string]string{}
+
+func init() {
+	for _, family := range missing {
+		for name := range strings.FieldsSeq(family.names) {
+			adviceFor[name] = family.advice
+		}
+	}
+}

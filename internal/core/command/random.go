@@ -1,0 +1,81 @@
+package command
+
+import (
+	"math"
+
+	"github.com/dchest/siphash"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// random returns a number below n. It comes from the leader's time, so a simulation can be replayed. It is no secret.
+func (c *Call) random(n int) int {
+	c.draws++
+	return int(siphash.Hash(uint64(c.logTime), c.draws, nil) % uint64(n))
+}
+
+// randomMembers is HRANDFIELD, SRANDMEMBER and ZRANDMEMBER, given the option that asks for values if the type has any.
+func randomMembers(kind kv.Type, valuesOption string) function {
+	return func(c *Call, args [][]byte) error {
+		if len(args) == 2 {
+			c.dictionary(args[1], kind).showRandom()
+			return nil
+		}
+		c.require(valuesOption != "" || len(args) == 3, ErrSyntax)
+		count, repeats := c.signedCount(args[2])
+		o := options(args[3:])
+		withValues := o.take(valuesOption, 0)
+		c.require(len(o) == 0, ErrSyntax)
+		c.require(!withValues || count <= math.MaxInt/2, "ERR value is out of range")
+		d := c.dictionary(args[1], kind)
+		if repeats && !d.empty() {
+			d.show(count, d.draw(count), c.layoutFor(withValues))
+		} else {
+			d.show(min(count, d.len()), d.sample(count), c.layoutFor(withValues))
+		}
+		return nil
+	}
+}
+
+// showRandom replies with one member and returns it, or replies with a null.
+func (d dictionary) showRandom() (member []byte, found bool) {
+	for member := range d.draw(1) {
+		d.c.Reply.Bulk(member)
+		return member, true
+	}
+	d.c.Reply.Null()
+	return nil, false
+}
+
+// draw yields so many random members, which may repeat.
+func (d dictionary) draw(count int) pairs {
+	return d.pick(count, func(_, n int) int { return d.c.random(n) })
+}
+
+// sample yields so many different members, or all if there are no more than that.
+func (d dictionary) sample(count int) pairs {
+	if count >= d.len() {
+		return d.all()
+	}
+	// This is a Fisher-Yates shuffle of the indexes, which stores only how far each differs from its place.
+	shifts := map[int]int{}
+	return d.pick(count, func(i, n int) int {
+		j := i + d.c.random(n-i)
+		index := j + shifts[j]
+		shifts[j] = i + shifts[i] - j
+		return index
+	})
+}
+
+// pick yields so many members. For the i'th, choose returns an index below n, the number of members.
+func (d dictionary) pick(count int, choose func(i, n int) int) pairs {
+	return func(yield func(member, value []byte) bool) {
+		members := d.members()
+		for i := 0; i < count && members.len() > 0; i++ {
+			name, value := d.at(members.from + choose(i, members.len()))
+			if name == nil || !yield(name[cursorBytes:], value) {
+				return
+			}
+		}
+	}
+}

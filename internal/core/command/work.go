@@ -1,0 +1,62 @@
+package command
+
+// A batch runs in one piece on the leader's loop, so its work is bounded. The core has no clock, so work is counted in
+// steps, and a batch passes the limit on every machine or on none. A step is about the time to read the next element
+// of a collection. BenchmarkTheMostWork shows how long stepsMax takes, which must stay far below the election timeout.
+const (
+	stepsMax     = 1 << 21
+	keepSteps    = 8  // To hold an element in a result that is being built.
+	lookupSteps  = 16 // To find an element by its name or its rank.
+	changeSteps  = 64 // To add, replace or remove one, on the leader and then on every replica.
+	bytesPerStep = 64
+)
+
+const errTooMuchWork Failure = "ERR this request would read or change too many elements at once, so nothing was done; " +
+	"work on a part at a time, with ranges, counts or scans"
+
+// work is what a batch has done so far.
+type work struct {
+	steps  int
+	passed error // The limit that it has passed, if any.
+}
+
+// fail makes err the running command's reply, unless that has failed already. The command may then carry on as if
+// nothing were wrong: its collections look empty and ignore writes, and Run undoes the rest.
+func (c *Call) fail(err error) {
+	if c.failure == nil {
+		c.failure = err
+	}
+}
+
+// require fails the command unless ok is true.
+func (c *Call) require(ok bool, err Failure) {
+	if !ok {
+		c.fail(err)
+	}
+}
+
+func (c *Call) failed() bool { return c.failure != nil }
+
+// spend counts work that is about to be done, and reports whether the command may go on with it.
+func (c *Call) spend(steps, bytes int) bool {
+	if c.failed() {
+		return false
+	}
+	c.steps += steps + bytes/bytesPerStep
+	c.failure = c.PassedLimit()
+	return !c.failed()
+}
+
+// spendOnSorting counts one item's part in a sort, in which it may be compared some twenty times.
+func (c *Call) spendOnSorting(item []byte) { c.spend(lookupSteps, 4*len(item)) }
+
+// PassedLimit returns an error if the batch has done more than it may. None of its changes will then stand.
+func (c *Call) PassedLimit() error {
+	switch {
+	case c.steps > stepsMax:
+		c.passed = errTooMuchWork
+	case c.Written() > WrittenBytesMax:
+		c.passed = errWritesTooMuch
+	}
+	return c.passed
+}

@@ -1,0 +1,78 @@
+package front
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
+)
+
+// config is CONFIG GET. It describes the node in the words of the settings that libraries and tools ask Redis about.
+func config(c *conn, args [][]byte, b []byte) []byte {
+	var w command.Word
+	if len(args) < 3 || string(w.Of(args[1])) != "get" {
+		return appendUnknownSubcommand(b, args, "GET")
+	}
+	patterns := args[2:]
+	if len(bytes.Join(patterns, []byte(" "))) > glob.PatternBytesMax {
+		return resp.AppendError(b, "ERR the patterns may be at most 256 bytes")
+	}
+	var found []any
+	for _, s := range c.server.settings() {
+		asks := func(pattern []byte) bool { return glob.Match(bytes.ToLower(pattern), []byte(s.name)) }
+		if slices.ContainsFunc(patterns, asks) {
+			found = append(found, s.name, s.value)
+		}
+	}
+	return appendFields(b, c.version, found...)
+}
+
+type setting struct{ name, value string }
+
+func (s *Server) settings() []setting {
+	return []setting{
+		{"appendfsync", "always"},
+		{"appendonly", "yes"},
+		{"cluster-require-full-coverage", "no"},
+		{"databases", "1"},
+		{"maxclients", strconv.Itoa(s.config.ConnectionsMax)},
+		{"maxmemory", strconv.FormatInt(s.config.MemoryBytesMax, 10)},
+		{"maxmemory-policy", "noeviction"},
+		{"notify-keyspace-events", ""},
+		{"proto-max-bulk-len", strconv.Itoa(command.ValueBytesMax)},
+		{"save", ""},
+		{"timeout", "0"},
+	}
+}
+
+// wait is WAIT and WAITAOF. A write is answered only once a majority has synced it, and replies
+// come in order, so there is nothing left to wait for. Both say how many copies that makes certain.
+func wait(c *conn, args [][]byte, b []byte) []byte {
+	for _, arg := range args[1:] {
+		if n, ok := resp.ParseInt(arg); !ok || n < 0 {
+			return appendResult(b, command.ErrNotInteger)
+		}
+	}
+	member := c.server.member.Load()
+	if member == nil {
+		return resp.AppendError(b, errNoCluster)
+	}
+	if len(args) == 4 { // WAITAOF counts the leader's own copy first.
+		b = resp.AppendInt(resp.AppendArray(b, 2), 1)
+	}
+	return resp.AppendInt(b, int64(followersInAMajority(member.view().Map)))
+}
+
+// followersInAMajority returns the fewest followers with which any group commits.
+func followersInAMajority(m *placement.Map) int {
+	fewest := len(m.Groups[placement.Meta].Members)
+	for _, g := range m.Groups {
+		fewest = min(fewest, len(g.Members), cmp.Or(len(g.Former), fewest))
+	}
+	return fewest / 2
+}

@@ -1,0 +1,123 @@
+package commands
+
+// A form is a pattern for a command, or for several with " ; " between them. A word that is in the vocabulary
+// stands for one of its choices, each of which is a form too. After such a word, ? may leave it out and * may repeat it.
+// To compare a new family of commands, add its forms here.
+
+// valkeyFamilies has the forms that are compared with Valkey, with | between them.
+var valkeyFamilies = map[string]string{
+	"strings": `GET key | MGET key key* | STRLEN key | SET key value | SET key value option* | SET key value option option* |
+		SETNX key value | SETEX key s value | PSETEX key ms value | MSET pair pair* | MSETNX pair pair* | GETDEL key | GETSET key value |
+		GETEX key life* | SET key value IFEQ value option* | DELIFEQ key value | INCR key | DECR key | INCRBY key value | DECRBY key value | INCRBYFLOAT key amount |
+		APPEND key value | SETRANGE key index value | GETRANGE key index index | SUBSTR key index index |
+		SET key text | LCS key key lcs* | PING value? | ECHO value`,
+
+	"bits": `SET key text | SETBIT key offset bit | GETBIT key offset | GET key | BITCOUNT key index* | BITCOUNT key index offset unit |
+		BITPOS key bit index* | BITPOS key bit index offset unit | BITOP bitop key key key* | BITFIELD key step step* | BITFIELD_RO key step*`,
+
+	"keys": `fill | fill | EXISTS key key* | TOUCH key key* | TYPE key | DEL key key* | UNLINK key | RENAME key key | RENAMENX key key |
+		COPY key key copy* | TTL key | PTTL key | EXPIRETIME key | PEXPIRETIME key | PERSIST key | EXPIRE key s when* | PEXPIRE key ms when* |
+		EXPIREAT key at when* | PEXPIREAT key atms when* | DBSIZE | SCAN 0 COUNT 1000 match? type?`,
+
+	"sort": `RPUSH key small small* | SADD key small member* | ZADD key score small | LRANGE key 0 -1 | SORT key sort* | SORT_RO key sort* |
+		MSET {t}1 3 {t}2 2.5 {t}3 -1 {t}4 10 {t}5 7 ; SORT key BY {t}* picks* | SORT key BY {t}*->f | DEL {t}2 ; HSET {t}2 f small |
+		DEL {t}a ; RPUSH {t}a member* ; SORT {t}a BY nosort sort* | DEL {t}a ; ZADD {t}a scored scored* ; SORT {t}a BY nosort sort*`,
+
+	"hashes": `HSET key field field* | HSET key field field* | HMSET key field* | HSETNX key field | HGET key member | HMGET key member* |
+		HDEL key member* | HGETDEL key FIELDS small member member* | HEXISTS key member | HLEN key | HSTRLEN key member | HGETALL key |
+		HKEYS key | HVALS key | HINCRBY key member value | HINCRBYFLOAT key member amount | HSCAN key cursor scan* |
+		HRANDFIELD key every withvalues? | DEL {t}a ; HSET {t}a field ; HRANDFIELD {t}a few? withvalues?`,
+
+	"sets": `SADD key member* | SADD key member member member* | SREM key member* | SCARD key | SISMEMBER key member | SMISMEMBER key member* |
+		SMEMBERS key | SMOVE key key member | SUNION key* | SINTER key* | SDIFF key* | SUNIONSTORE key key* | SINTERSTORE key key* |
+		SDIFFSTORE key key* | SINTERCARD keys most* | SSCAN key cursor scan* | SPOP key every | SRANDMEMBER key every |
+		DEL {t}a ; SADD {t}a member? ; SRANDMEMBER {t}a few* ; SPOP {t}a few*`,
+
+	"sorted sets": `ZADD key scored scored* | ZADD key scored scored* | ZADD key zadd* scored* | ZINCRBY key scored | ZREM key member* | ZCARD key |
+		ZSCORE key member | ZMSCORE key member* | ZRANK key member withscore* | ZREVRANK key member withscore? | ZSCAN key cursor scan* |
+		ZRANGE key index index range* | ZRANGE key bound bound BYSCORE range* | ZREVRANGE key index index range? | ZRANGE key 0 -1 WITHSCORES |
+		ZRANGEBYSCORE key bound bound range* | ZREVRANGEBYSCORE key bound bound range* | ZCOUNT key bound bound |
+		ZRANGESTORE key key index index range* | ZRANGESTORE key key bound bound BYSCORE range* |
+		ZREMRANGEBYRANK key index index | ZREMRANGEBYSCORE key bound bound | ZPOPMIN key few* | ZPOPMAX key few? | ZMPOP keys extreme count* |
+		ZUNION keys scoring* | ZINTER keys scoring* | ZDIFF keys scoring? | ZINTERCARD keys most* |
+		ZUNIONSTORE key keys scoring* | ZINTERSTORE key keys scoring* | ZDIFFSTORE key keys scoring? |
+		ZRANDMEMBER key every | DEL {t}a ; ZADD {t}a scored ; ZRANDMEMBER {t}a few? range?`,
+
+	"members in order": `ZADD key 0 member 0 member 0 member | ZRANGEBYLEX key lex lex range* | ZREVRANGEBYLEX key lex lex range* |
+		ZRANGE key lex lex BYLEX range* | ZRANGESTORE key key lex lex BYLEX range* | ZLEXCOUNT key lex lex | ZREMRANGEBYLEX key lex lex`,
+
+	"lists": `LPUSH key member member* | RPUSH key member member* | RPUSH key member* | LPUSHX key member* | RPUSHX key member* | LPOP key few* | RPOP key few? |
+		LMPOP keys end count* | LLEN key | LINDEX key index | LRANGE key index index | LRANGE key 0 -1 | LPOS key member lpos* | LSET key near member |
+		LINSERT key side member member | LINSERT key side member member | LREM key index member | LTRIM key index index |
+		LMOVE key key end end | RPOPLPUSH key key`,
+}
+
+// redisFamilies has the forms that Redis 8 has, and Valkey lacks.
+var redisFamilies = map[string]string{
+	"conditions": `SET key member | DIGEST key | SET key member test | DELEX key test?`,
+	"bits":       `SET key text | BITOP newbitop key key* | GET key`,
+}
+
+// Every family is mixed with these, so that its commands meet other types, absent keys and expiries.
+const background = `fill | DEL key | DEL key key | EXPIRE key s | TTL key | TYPE key`
+
+var vocabulary = map[string]string{
+	"key":    `{t}a | {t}b | {t}/\x00`,
+	"keys":   `1 key | 2 key key | 2 key key | 3 key key key | 0 key | 99 key | x key`,
+	"fill":   `SET key value | HSET key field | SADD key member | ZADD key 0 member | RPUSH key member`,
+	"value":  `1 | -7 | 0 | ann | '' | a\r\nb | 07 | \x201 | +1 | -0 | 9223372036854775807 | -9223372036854775808`,
+	"text":   `ohmytext | mynewtext | seventeen\x20bytes\xff\xff | \xff\xff\xff\xff\xff\xff\xff\xff\xff | \x00\x00\x00\x00\x00\x00\x00\x00\x00\x01 | ''`,
+	"amount": `1 | 0.1 | 0.2 | -1.5 | 5e3 | .5 | 3. | 1e-20 | 1e400 | 1e5000 | 17179869184.25 | inf | nan | \x201 | 1_0 | ann | ''`,
+	"member": `a | b | c | ab | 1 | 2 | '' | \xff`,
+	"small":  `1 | 2 | 3 | 4 | 5`,
+	"few":    `small | small | 0 | -1 | -3 | x | -9223372036854775808`,
+	"index":  `few | 0 | 1 | -1 | -2 | -30 | 30 | 9223372036854775807`,
+	"near":   `small | 0 | -1 | -2 | -30 | x`,           // Valkey's LSET would cut a larger index to 32 bits.
+	"every":  `100 | 100 | 0 | x | 9223372036854775807`, // It leaves a command no room for chance.
+	"pair":   `key value`,
+	"field":  `member value`,
+	"count":  `COUNT few | COUNT small | WHAT`,
+	"most":   `LIMIT few | WHAT`,
+
+	"option": `NX | XX | GET | KEEPTTL | EX s | PX ms | EXAT at | PXAT atms | nX | GET | WHAT`,
+	"life":   `EX s | PX ms | EXAT at | PXAT atms | PERSIST | KEEPTTL | NX`,
+	"when":   `NX | XX | GT | LT | gT | WHAT`,
+	"test":   `IFEQ member | IFNE member | IFDEQ digest | IFDNE digest`,
+	"digest": `e6c632b61e964e1f | E6C632B61E964E1F | 2d06800538d394c2 | 12`,
+	"lcs":    `LEN | IDX | IDX WITHMATCHLEN | MINMATCHLEN few | WHAT`,
+	"copy":   `REPLACE | DB 0 | DB x | WHAT`,
+	"type":   `TYPE string | TYPE list`,
+	"match":  `MATCH glob`,
+	"glob":   `* | *a | {t}? | *[a-b] | *[^a] | *[b-a]* | *\\/* | **t*? | *[ | a`,
+	"cursor": `0 | 0 | 0 | x`,
+	"scan":   `match | COUNT few | NOVALUES | NOSCORES | TYPE set`,
+	"sort":   `ALPHA | picks | picks`,
+	"picks":  `ASC | DESC | LIMIT few few | GET # | GET {t}* | GET {t}*->f | STORE key | WHAT`,
+
+	"bit":      `0 | 1 | 0 | 1 | 2 | x`,
+	"offset":   `few | 7 | 8 | 63 | 70 | 130 | 4294967296`,
+	"unit":     `BIT | BYTE | BIT | WHAT`,
+	"bitop":    `AND | OR | XOR | NOT | WHAT`,
+	"newbitop": `DIFF | DIFF1 | ANDOR | ONE`,
+	"step":     `GET width place | SET width place operand | INCRBY width place operand | OVERFLOW overflow`,
+	"width":    `u1 | i1 | u4 | i5 | u8 | i8 | I16 | u63 | i64 | u8 | i8 | i64 | u64`,
+	"place":    `0 | 0 | 3 | #1 | #2 | offset`,
+	"operand":  `1 | -1 | 100 | -100 | 255 | 9223372036854775807 | -9000000000000000000 | x`, // Below that, Valkey saturates upwards.
+	"overflow": `WRAP | SAT | SAT | FAIL | FAIL | WHAT`,
+
+	"withvalues": `WITHVALUES | WITHVALUES | WHAT`,
+	"score":      `small | small | 0 | -1 | 1.5 | 0.1 | 1e20 | 1.25e-7 | 123456789012345678 | inf | -inf | +Infinity | odd`,
+	"odd":        `nan | x | 1e400 | 1e-400 | ''`,
+	"scored":     `score member`,
+	"bound":      `score | -inf | +inf | (1 | (3 | (0 | (inf | (-inf`,
+	"lex":        `- | + | - | + | [a | (a | [b | (c | [ | ( | a`,
+	"zadd":       `NX | XX | GT | LT | CH | INCR`,
+	"withscore":  `WITHSCORE | WITHSCORE | WHAT`,
+	"range":      `WITHSCORES | WITHSCORES | REV | LIMIT few few | LIMIT 0 few | WHAT`,
+	"extreme":    `MIN | MAX | mIN | WHAT`,
+	"scoring":    `WITHSCORES | WITHSCORES | WEIGHTS score score | AGGREGATE extreme | AGGREGATE SUM`,
+
+	"end":  `LEFT | RIGHT | lEFT | rIGHT | WHAT`,
+	"side": `BEFORE | AFTER | bEFORE | aFTER | WHAT`,
+	"lpos": `RANK few | COUNT few | MAXLEN few | COUNT 0 | WHAT`,
+}

@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A batch of a restore is sent once it has this much. Each key is an item, and so is each element of a collection.
+const (
+	batchBytesMax = 256 << 10
+	batchItemsMax = 4096
+)
+
+// write deals out one old group's keys to the new groups.
+func (t *target) write(ctx context.Context, state *kv.State) error {
+	fillers := make([]filler, len(t.layout.Groups))
+	for g := range fillers {
+		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
+	}
+	for item := range state.All() {
+		if err := fillers[t.layout.GroupOf(item.Slot)].add(state, item); err != nil {
+			return err
+		}
+	}
+	for g := range fillers {
+		if err := fillers[g].flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A filler gathers keys for one group, and sends them a batch at a time.
+type filler struct {
+	send         func([]op) error
+	ops          []op
+	items, bytes int
+}
+
+func (f *filler) add(state *kv.State, item kv.Item) error {
+	if item.Type != kv.String {
+		return f.addCollection(item, state.Tx(item.Slot).Elements(item.Key))
+	}
+	if last := len(f.ops) - 1; last < 0 || f.ops[last].Name != command.Fill || f.ops[last].Slot != item.Slot {
+		f.ops = append(f.ops, op{Name: command.Fill, Slot: item.Slot})
+	}
+	f.extend(item.Key, item.Value, decimal(item.MillisLeft))
+	return f.flushIfFull()
+}
+
+// addCollection spreads a large collection over many batches.
+func (f *filler) addCollection(item kv.Item, elements kv.Elements) error {
+	begin := func() {
+		f.ops = append(f.ops, op{Name: command.FillCollection, Slot: item.Slot})
+		f.extend(item.Key, decimal(int64(item.Type)), decimal(item.MillisLeft))
+	}
+	begin()
+	for name, value := range elements.All() {
+		if len(f.ops) == 0 {
+			begin()
+		}
+		f.extend(name, value)
+		f.bytes += len(item.Key) // The log repeats the key for each element.
+		if err := f.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return f.flushIfFull()
+}
+
+// extend adds an item to the last op.
+func (f *filler) extend(args ...[]byte) {
+	last := &f.ops[len(f.ops)-1]
+	last.Args = append(last.Args, args...)
+	f.items++
+	for _, arg := range args {
+		f.bytes += len(arg)
+	}
+}
+
+func (f *filler) flushIfFull() error {
+	if f.items < batchItemsMax && f.bytes < batchBytesMax {
+		return nil
+	}
+	return f.flush()
+}
+
+func (f *filler) flush() error {
+	if len(f.ops) == 0 {
+		return nil
+	}
+	ops := f.ops
+	*f = filler{send: f.send}
+	return f.send(ops)
+}
+
+func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
