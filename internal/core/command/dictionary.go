@@ -3,7 +3,7 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/dchest/siphash"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
@@ -26,7 +26,7 @@ func (c *Call) dictionary(key []byte, kind kv.Type) dictionary {
 
 // nameOf returns the name of a member's element, which is valid until the next name is made.
 func (d dictionary) nameOf(member []byte) []byte {
-	cursor := uint32(xxhash.Sum64(member)) | firstCursor
+	cursor := uint32(siphash.Hash(0, 0, member)) | firstCursor // To forge one member with a given cursor takes some 2³¹ tries.
 	return append(binary.BigEndian.AppendUint32(d.c.name[:0], cursor), member...)
 }
 
