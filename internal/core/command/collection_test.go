@@ -42,10 +42,10 @@ func words(s *leader, b Batch) []string {
 // Logs, snapshots and backups hold these bytes.
 func TestTheEncodingsOfCollections(t *testing.T) {
 	for command, want := range map[string]string{
-		"hset k a 1":    "a98c6e5b61=31",
-		"sadd k a":      "a98c6e5b61=",
-		"zadd k 1.5 a":  "00bff800000000000061= a98c6e5b61=bff8000000000000",
-		"zadd k -1.5 a": "004007ffffffffffff61= a98c6e5b61=4007ffffffffffff",
+		"hset k a 1":    "cd93a24961=31",
+		"sadd k a":      "cd93a24961=",
+		"zadd k 1.5 a":  "00bff800000000000061= cd93a24961=bff8000000000000",
+		"zadd k -1.5 a": "004007ffffffffffff61= cd93a24961=4007ffffffffffff",
 		"rpush k a b":   "80=61 8101=62",
 		"lpush k a b c": "7efe=63 7f=62 80=61",
 	} {

@@ -107,6 +107,7 @@ func (d dictionary) showValue(value []byte, present bool) {
 	case !present:
 		d.c.Reply.Null()
 	case d.kind == kv.SortedSet:
+		d.c.spend(scoreSteps, 0)
 		d.c.Reply.Float(decodeScore(value))
 	default:
 		d.c.Reply.Bulk(value)

@@ -50,7 +50,14 @@ func (l list) insert(index int, item []byte) {
 	l.put(appendBetween(l.c.name[:0], low, high), item)
 }
 
-func (l list) push(end kv.Direction, item []byte) { l.insert(l.whole().part(0, 0, end).from, item) }
+func (l list) push(end kv.Direction, items ...[]byte) {
+	outermost, _ := l.peek(end)
+	outwards := -int64(end)
+	ordinal := ordinalBeyond(outermost, outwards)
+	for i, item := range items {
+		l.put(appendOrdinal(l.c.name[:0], ordinal+int64(i)*outwards), item)
+	}
+}
 
 // peek returns the item at one end, or a nil position if there is none.
 func (l list) peek(end kv.Direction) (position, item []byte) {
@@ -198,9 +205,7 @@ func push(end kv.Direction, t test) function {
 	return func(c *Call, args [][]byte) error {
 		l := c.list(args[1])
 		if t == always || !l.empty() {
-			for _, item := range args[2:] {
-				l.push(end, item)
-			}
+			l.push(end, args[2:]...)
 		}
 		c.Reply.Count(l.elements())
 		return nil

@@ -13,17 +13,13 @@ import (
 
 // appendBetween appends a position that sorts between two others, either of which is empty at an end of the list.
 func appendBetween(b, low, high []byte) []byte {
-	if len(low) == 0 && len(high) == 0 {
-		return appendOrdinal(b, 0)
-	}
 	if len(low) == 0 {
-		above, _ := cutOrdinal(high)
-		return appendOrdinal(b, above-1)
+		return appendOrdinal(b, ordinalBeyond(high, -1))
+	}
+	if len(high) == 0 {
+		return appendOrdinal(b, ordinalBeyond(low, +1))
 	}
 	below, lowRest := cutOrdinal(low)
-	if len(high) == 0 {
-		return appendOrdinal(b, below+1)
-	}
 	switch above, highRest := cutOrdinal(high); above - below {
 	case 0:
 		return appendBetween(appendOrdinal(b, below), lowRest, highRest)
@@ -31,6 +27,15 @@ func appendBetween(b, low, high []byte) []byte {
 		return appendBetween(appendOrdinal(b, below), lowRest, nil)
 	}
 	return appendOrdinal(b, below+1)
+}
+
+// ordinalBeyond returns the number for a new end of a list, given the position of the old end if there is one.
+func ordinalBeyond(position []byte, step int64) int64 {
+	if len(position) == 0 {
+		return 0
+	}
+	n, _ := cutOrdinal(position)
+	return n + step
 }
 
 // appendOrdinal appends an integer in bytes that sort as the integers do. The first gives its sign

@@ -1,13 +1,15 @@
 package command
 
 // A batch runs in one piece on the leader's loop, so its work is bounded. The core has no clock, so work is counted in
-// steps, and a batch passes the limit on every machine or on none. A step is about the time to read the next element
+// steps. A step is about the time to read the next element
 // of a collection. BenchmarkTheMostWork shows how long stepsMax takes, which must stay far below the election timeout.
 const (
 	stepsMax     = 1 << 21
+	scoreSteps   = 2  // To write a score as text.
+	probeSteps   = 8  // For each of kv.Tx.Probes.
 	keepSteps    = 8  // To hold an element in a result that is being built.
 	lookupSteps  = 16 // To find an element by its name or its rank.
-	changeSteps  = 64 // To add, replace or remove one, on the leader and then on every replica.
+	changeSteps  = 96 // To add, replace or remove one, on the leader and then on every replica.
 	bytesPerStep = 64
 )
 
@@ -53,7 +55,7 @@ func (c *Call) spendOnSorting(item []byte) { c.spend(lookupSteps, 4*len(item)) }
 // PassedLimit returns an error if the batch has done more than it may. None of its changes will then stand.
 func (c *Call) PassedLimit() error {
 	switch {
-	case c.steps > stepsMax:
+	case c.steps+c.Probes()*probeSteps > stepsMax:
 		c.passed = errTooMuchWork
 	case c.Written() > WrittenBytesMax:
 		c.passed = errWritesTooMuch

@@ -1,9 +1,7 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
-	"sort"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
@@ -97,59 +95,4 @@ func (c *collection) get(name []byte) (value []byte, present bool) {
 		return latest.value.Small, latest.expiry != deleted
 	}
 	return c.base.Get(name)
-}
-
-// cut returns how many elements of each of the three trees come before a rank of the view.
-func (c *collection) cut(rank int) (base, hidden, added int) {
-	addedNames, hiddenNames := c.added.Cursor(), c.hidden.Cursor()
-	added = sort.Search(c.added.Len(), func(i int) bool {
-		name, _, _ := addedNames.At(i)
-		return c.rank(name) >= rank
-	})
-	visible := rank - added
-	hidden = sort.Search(c.hidden.Len(), func(i int) bool {
-		name, _, _ := hiddenNames.At(i)
-		return c.base.Rank(name)-i >= visible
-	})
-	return visible + hidden, hidden, added
-}
-
-// walk yields the elements between two ranks of the view, by merging the three trees.
-func (c *collection) walk(from, to int, direction Direction, yield func(name, value []byte) bool) {
-	if from >= to {
-		return
-	}
-	var b, h, a int
-	if direction == Ascending {
-		b, h, a = c.cut(from)
-	} else {
-		b, h, a = c.cut(to)
-		b, h, a = b-1, h-1, a-1
-	}
-	if c.delta != &unchanged {
-		c.walks++
-		defer func() { c.walks-- }()
-	}
-	hiddenNames, addedNames := c.hidden, c.added // A write during the walk forks the trees, and leaves these as they are.
-	base, hidden, added := c.base.Cursor(), hiddenNames.Cursor(), addedNames.Cursor()
-	step := int(direction)
-	for left := to - from; left > 0; {
-		name, value, inBase := base.At(b)
-		if other, _, ok := hidden.At(h); ok && bytes.Equal(name, other) {
-			b, h = b+step, h+step
-			continue
-		}
-		if other, number, ok := added.At(a); ok && (!inBase || bytes.Compare(name, other) == step) {
-			n, _ := binary.Uvarint(number)
-			latest := c.over.elements.at(int(n)) // Its bytes outlast later writes, as those in a tree would not.
-			name, value = latest.key, latest.value.Small
-			a += step
-		} else {
-			b += step
-		}
-		if !yield(name, value) {
-			return
-		}
-		left--
-	}
 }

@@ -19,6 +19,7 @@ type Draft struct {
 	record     []byte // The effects that make a retry record, which are logged first.
 	needsStamp bool   // The draft has met an expiry that is not committed.
 	adds       bool
+	probes     int
 }
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.

@@ -3,7 +3,7 @@ package tree
 // A Cursor reads a tree's elements by rank. It remembers the last leaf that it visited, so a step
 // in either direction takes constant time on average. It is valid until the tree changes.
 type Cursor struct {
-	tree *Tree
+	tree Tree
 
 	leaf         leaf
 	first, count int // The ranks that the leaf holds.
@@ -13,7 +13,10 @@ type Cursor struct {
 }
 
 // Cursor returns a cursor over t.
-func (t *Tree) Cursor() Cursor { return Cursor{tree: t} }
+func (t *Tree) Cursor() Cursor { return Cursor{tree: *t} }
+
+// Len returns the number of elements in the tree.
+func (c *Cursor) Len() int { return c.tree.Len() }
 
 // At returns the element that has so many before it, and false if there is none.
 func (c *Cursor) At(rank int) (name, value []byte, ok bool) {
