@@ -31,7 +31,7 @@ func TestConditions(t *testing.T) {
 		DELIFEQ k ann -> 0
 		DELEX k IFNE bob -> 0
 		DELEX k IFEQ -> ERR wrong number…
-		DELEX k IFDEQ 1 -> ERR syntax error
+		DELEX k IFGT 1 -> ERR syntax error
 		DELEX k IFEQ bob -> 1
 		DELEX k IFNE bob -> 0
 		SET k ann -> OK
@@ -139,7 +139,18 @@ func TestWhatClientsSend(t *testing.T) {
 		READONLY -> OK
 		INFO cluster -> "# Cluster…
 		COMMAND INFO MSET nosuch -> [["mset" -3 [write] 1 -1 2 [] [] [] []] nil]
-		COMMAND -> [["auth" -2…
+		COMMAND -> [["append" 3…
+		CONFIG GET maxmemory-P* nothing appendonly -> ["appendonly" "yes" "maxmemory-policy" "noeviction"]
+		CONFIG SET save 1 -> ERR unknown subcommand 'SET', or wrong number of arguments; Tappet has CONFIG GET
+		WAIT 9 0 -> 1
+		WAITAOF 1 9 0 -> [1 1]
+		WAIT x 0 -> ERR value is not an integer or out of range
+		HEXPIRE h 1 -> ERR unknown command 'HEXPIRE'; single fields cannot expire…
+		ZADD z 1 a -> 1
+		OBJECT ENCODING z -> "skiplist"
+		OBJECT REFCOUNT none -> nil
+		MEMORY USAGE z SAMPLES 0 -> 54
+		DEL z -> 1
 		EVAL x 0 -> ERR scripts are not supported…
 		"LPUSH\r\n+OK" a b -> ERR unknown command 'LPUSH  +OK'…
 		PING -> PONG

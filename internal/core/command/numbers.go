@@ -15,9 +15,9 @@ const floatBytesMax = 5<<10 - 1
 
 func overflows(n, amount int64) bool { return n+amount < n != (amount < 0) }
 
-// parseFloat reads a number as C does. One that is too large or too small is well formed, but not in range.
+// parseFloat reads a decimal number as C does. One that is too large or too small is well formed, but not in range.
 func parseFloat(text []byte) (x float64, wellFormed, inRange bool) {
-	if len(text) > floatBytesMax || bytes.IndexByte(text, '_') >= 0 {
+	if len(text) > floatBytesMax || bytes.ContainsAny(text, "_xX") {
 		return 0, false, false
 	}
 	x, err := strconv.ParseFloat(string(text), 64)

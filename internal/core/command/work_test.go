@@ -39,7 +39,9 @@ func TestTheLimitOnWork(t *testing.T) {
 	}
 
 	// The manual promises this much.
-	expect(t, s, line("sintercard 2 {t}s {t}s limit 50000"), "50000")
+	expect(t, s, line("sintercard 2 {t}s {t}s limit 40000"), "40000")
+	grow(s, "sadd {t}few", "%d", 40_000)
+	expect(t, s, line("sort {t}few desc limit 0 1"), "['39999']")
 	expect(t, s, line("zremrangebyrank {t}z 0 9999"), "10000")
 	expect(t, s, line("zrangestore {t}k {t}z 0 9999"), "10000")
 	expect(t, s, line("ltrim {t}l 20000 -1"), "OK")

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
@@ -212,8 +213,8 @@ func TestOneSendersBodiesDoNotKeepOutAnothers(t *testing.T) {
 
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
-	speaking := func(v byte) string { return magic + string([]byte{v, forFrames, 1, 0}) }
-	for _, hello := range []string{"GET / HTTP", speaking(Version - 1), speaking(Version + 1)} {
+	speaking := func(level format.Level) string { return magic + string([]byte{byte(level), forFrames, 1, 0}) }
+	for _, hello := range []string{"GET / HTTP", speaking(format.Spoken.Oldest - 1), speaking(format.Spoken.Newest + 1)} {
 		conn, _ := p.sender.Dial(t.Context(), 2)
 		conn.SetDeadline(time.Now().Add(10 * time.Second))
 		conn.Write(appendFrame([]byte(hello), []byte("forged")))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -46,8 +47,8 @@ func TestRemoveDoesNotTakeAnOldMapForTheEnd(t *testing.T) {
 
 func TestInitFoundsNothingOnMixedBuilds(t *testing.T) {
 	var addrs []string
-	for i, version := range []int{9, 9, 8} {
-		addrs = append(addrs, nodeThatSays(t, cluster.Identity{Node: placement.Node{Name: fmt.Sprint("n", i), Nonce: "empty"}, Streams: version}))
+	for i, levels := range []format.Range{format.Spoken, format.Spoken, {}} {
+		addrs = append(addrs, nodeThatSays(t, cluster.Identity{Node: placement.Node{Name: fmt.Sprint("n", i), Nonce: "empty"}, Levels: levels}))
 	}
 	if _, err := (Admin{}).founders(t.Context(), addrs); err == nil || !strings.Contains(err.Error(), "run one version") {
 		t.Error(err)

@@ -17,12 +17,12 @@ const (
 
 // write deals out one old group's keys to the new groups.
 func (t *target) write(ctx context.Context, state *kv.State) error {
-	fillers := make([]filler, len(t.layout.Groups))
+	fillers := make([]filler, 1+t.groups)
 	for g := range fillers {
 		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
 	}
 	for item := range state.All() {
-		if err := fillers[t.layout.GroupOf(item.Slot)].add(state, item); err != nil {
+		if err := fillers[t.slots.GroupOf(item.Slot)].add(state, item); err != nil {
 			return err
 		}
 	}

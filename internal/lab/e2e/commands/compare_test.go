@@ -166,3 +166,25 @@ func sortRuns(items []reply, paired bool) {
 	runs := slices.SortedFunc(slices.Chunk(items, size), func(a, b []reply) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 	copy(items, slices.Concat(runs...))
 }
+
+// Clients route a command by its first key, and a user's role goes by whether it writes.
+func TestCommandsAreDescribedAsInValkey(t *testing.T) {
+	t.Parallel()
+	valkey := e2e.StartRedisAs(t, valkeyServer)
+	describe := func(info resp.Value) string {
+		writes := slices.ContainsFunc(info.Items[2].Items, func(flag resp.Value) bool { return flag.Text == "write" })
+		return fmt.Sprintf("arity %d, writes %t", info.Items[1].Int, writes)
+	}
+	for _, ours := range e2e.AskLeader(t, e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1}), "COMMAND").Items {
+		name, firstKey := ours.Items[0].Text, ours.Items[3].Int
+		found, err := e2e.AskNode(t, valkey, "COMMAND", "INFO", name)
+		e2e.NoError(t, err)
+		theirs := found.Items[0]
+		if theirs.Kind == resp.Null || firstKey == 0 || strings.HasPrefix(name, "eval") { // Valkey decides that for each script.
+			continue
+		}
+		if describe(ours) != describe(theirs) || theirs.Items[3].Int != 0 && theirs.Items[3].Int != firstKey {
+			t.Errorf("%s is described as %v, and by Valkey as %v", name, ours.Items[1:4], theirs.Items[1:4])
+		}
+	}
+}
