@@ -290,8 +290,12 @@ func TestNodeWithNoCluster(t *testing.T) {
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/commands.md")
-	must(t, err)
+	var page []byte
+	for _, name := range []string{"commands.md", "types.md"} {
+		text, err := os.ReadFile("../../docs/" + name)
+		must(t, err)
+		page = append(page, text...)
+	}
 	for name := range commands {
 		if !regexp.MustCompile("`" + strings.ToUpper(name) + "[ `]").Match(page) {
 			t.Errorf("%s is not", name)
