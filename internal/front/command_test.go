@@ -140,7 +140,7 @@ func TestWhatClientsSend(t *testing.T) {
 		INFO cluster -> "# Cluster…
 		COMMAND INFO MSET nosuch -> [["mset" -3 [write] 1 -1 2 [] [] [] []] nil]
 		COMMAND -> [["append" 3…
-		CONFIG GET maxmemory-P* nothing appendonly -> ["appendonly" "yes" "maxmemory-policy" "noeviction"]
+		CONFIG GET maxmemory-P* nothing appendonly -> {"appendonly" "yes" "maxmemory-policy" "noeviction"}
 		CONFIG SET save 1 -> ERR unknown subcommand 'SET', or wrong number of arguments; Tappet has CONFIG GET
 		WAIT 9 0 -> 1
 		WAITAOF 1 9 0 -> [1 1]
