@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -32,6 +33,7 @@ type rig struct {
 
 	mu        sync.Mutex
 	wall      int64
+	runner    command.Runner
 	states    map[placement.GroupID]*kv.State
 	intercept func(*group.Request) bool // true if it will answer the request itself
 	held      []*group.Request          // for the first turn after the intercept has gone
@@ -65,7 +67,7 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	config.Poller, err = poll.New(0)
 	must(t, err)
 	r.Server = New(config)
-	endLoop := r.runWith(r.turn)
+	endLoop := r.RunWith(r.turn)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r.addr, r.port = listener.Addr().String(), listener.(*net.TCPListener)
@@ -119,7 +121,7 @@ func (r *rig) submit(requests []*group.Request) {
 }
 
 func (r *rig) execute(req *group.Request) {
-	commandtest.Run(r.states[req.Group], req.Batch, r.wall, &req.Reply)
+	commandtest.RunWith(&r.runner, r.states[req.Group], &req.Batch, r.wall, &req.Reply)
 	req.Answer(group.Done, 0)
 }
 

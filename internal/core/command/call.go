@@ -14,6 +14,7 @@ type Call struct {
 	Reply *Reply
 
 	clock
+	watched  watchedKeys
 	original original
 	buffer   []byte   // A command may build a value here.
 	name     [64]byte // The name of an element is built here, if it fits.

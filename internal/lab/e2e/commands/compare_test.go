@@ -24,18 +24,19 @@ const (
 	redis8Server = "/opt/redis8/bin/redis-server"
 )
 
-// Random commands and transactions, well formed or not, get the same replies from both servers in both protocols.
+// Random commands and transactions, well formed or not, get the same replies from both servers in both protocols, at both of a node's addresses.
 func TestSameRepliesAsValkey(t *testing.T) { compareFamilies(t, valkeyServer, valkeyFamilies) }
 func TestSameRepliesAsRedis(t *testing.T)  { compareFamilies(t, redis8Server, redisFamilies) }
 
 func compareFamilies(t *testing.T, server string, families map[string]string) {
 	t.Parallel()
 	theirs := e2e.StartRedisAs(t, server)
-	ours := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
+	leader := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1, Plain: true}), "{t}")
+	ours := []string{leader.Addr, leader.Addr, leader.Plain}
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *seeds {
-				compareScript(t, ours, theirs, seed, drawScript(seed, families[name]))
+				compareScript(t, ours[seed%3], theirs, seed, drawScript(seed, families[name]))
 			}
 		})
 	}
