@@ -62,8 +62,6 @@ func init() {
 		{Row: named("command", -1), role: reader, local: describe},
 		{Row: named("info", -1), role: reader, local: info},
 		{Row: named("config", -2), role: reader, local: config},
-		{Row: named("wait", 3), role: reader, local: wait},
-		{Row: named("waitaof", 4), role: reader, local: wait},
 		{Row: named("cluster", -2), role: reader, local: cluster},
 	} {
 		commands[c.Name] = &c

@@ -142,8 +142,6 @@ func TestWhatClientsSend(t *testing.T) {
 		COMMAND -> [["append" 3…
 		CONFIG GET maxmemory-P* nothing appendonly -> {"appendonly" "yes" "maxmemory-policy" "noeviction"}
 		CONFIG SET save 1 -> ERR unknown subcommand 'SET', or wrong number of arguments; Tappet has CONFIG GET
-		WAIT 9 0 -> 1
-		WAITAOF 1 9 0 -> [1 1]
 		WAIT x 0 -> ERR value is not an integer or out of range
 		HEXPIRE h 1 -> ERR unknown command 'HEXPIRE'; single fields cannot expire…
 		ZADD z 1 a -> 1

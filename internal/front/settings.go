@@ -2,12 +2,10 @@ package front
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strconv"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/glob"
 )
@@ -48,31 +46,4 @@ func (s *Server) settings() []setting {
 		{"save", ""},
 		{"timeout", "0"},
 	}
-}
-
-// wait is WAIT and WAITAOF. A write is answered only once a majority has synced it, and replies
-// come in order, so there is nothing left to wait for. Both say how many copies that makes certain.
-func wait(c *conn, args [][]byte, b []byte) []byte {
-	for _, arg := range args[1:] {
-		if n, ok := resp.ParseInt(arg); !ok || n < 0 {
-			return appendResult(b, command.ErrNotInteger)
-		}
-	}
-	member := c.server.member.Load()
-	if member == nil {
-		return resp.AppendError(b, errNoCluster)
-	}
-	if len(args) == 4 { // WAITAOF counts the leader's own copy first.
-		b = resp.AppendInt(resp.AppendArray(b, 2), 1)
-	}
-	return resp.AppendInt(b, int64(followersInAMajority(member.view().Map)))
-}
-
-// followersInAMajority returns the fewest followers with which any group commits.
-func followersInAMajority(m *placement.Map) int {
-	fewest := len(m.Groups[placement.Meta].Members)
-	for _, g := range m.Groups {
-		fewest = min(fewest, len(g.Members), cmp.Or(len(g.Former), fewest))
-	}
-	return fewest / 2
 }

@@ -15,6 +15,7 @@ type Call struct {
 
 	clock
 	watched  watchedKeys
+	voters   func() int
 	original original
 	buffer   []byte   // A command may build a value here.
 	name     [64]byte // The name of an element is built here, if it fits.

@@ -188,6 +188,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, latest: map[stream]*Request{}}
 	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
+	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 }
 
 // reignsEarly lets requests share the wait for a new leader's first entry: on slow disks, there is no time for both in turn.

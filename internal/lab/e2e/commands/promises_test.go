@@ -193,3 +193,14 @@ func TestCollectionsKeepToTheBoundOnMemory(t *testing.T) {
 		e2e.NoError(t, send(on(key, "DEL K")))
 	}
 }
+
+func TestWaitCountsTheFollowersInAMajority(t *testing.T) {
+	t.Parallel()
+	leader := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 5, Groups: 1, Plain: true}), "k")
+	for _, addr := range []string{leader.Addr, leader.Plain} {
+		got := converse(t, addr, 0, [][]string{{"WAIT", "4", "0"}, {"WAITAOF", "1", "4", "0"}})
+		if fmt.Sprint(got) != `[:"2" *[:"1" :"2"]]` {
+			t.Errorf("the replies are %v", got)
+		}
+	}
+}
