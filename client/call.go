@@ -41,13 +41,14 @@ type Call struct {
 	request  request
 	slot     uint16
 	deadline time.Time
-	queuedAt time.Time        // for its latest attempt
-	setbacks int              // attempts that ended without an answer to the command
-	restTill time.Time        // while resting
-	maybe    bool             // some attempt, or a copy of one, may have been applied or may yet be
-	cause    error            // of the last setback
-	turn     *turn            // only under Session.Go
-	recorded func(history.Op) // takes its end, if it is being recorded
+	queuedAt time.Time          // for its latest attempt
+	setbacks int                // attempts that ended without an answer to the command
+	restTill time.Time          // while resting
+	maybe    bool               // some attempt, or a copy of one, may have been applied or may yet be
+	cause    error              // of the last setback
+	turn     *turn              // only under Session.Go
+	recorded func(history.Op)   // takes its end, if it is being recorded
+	decode   func(*reply) error // if set, it takes a reply that is not an error
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -112,8 +113,12 @@ func (call *Call) writes() bool {
 	return call.Command.writes()
 }
 
+func notDone(cause error) Result {
+	return Result{Outcome: NotDone, Err: fmt.Errorf("%w: %w", ErrNotDone, cause)}
+}
+
 func (call *Call) refuse(cause error) {
-	call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
+	call.Result = notDone(cause)
 	if call.Finished != nil {
 		call.Finished(call)
 	}
@@ -212,9 +217,7 @@ func (c *Client) send(call *Call, now time.Time) {
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
-		if recorder != nil && call.raw == nil && call.Kind != TimeToLive { // the format has no place for that
-			call.recorded = recorder.Begin(call.question())
-		}
+		call.beginRecord(recorder)
 	}
 	if call.writes() && !call.maybe && !call.hasOwnToken() {
 		call.request.setToken(ticket.nextToken(now))
@@ -226,6 +229,18 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 	return call.request.appendTo(batch)
 }
 
+// take keeps what the call needs of a reply that is not an error.
+func (call *Call) take(r *reply) error {
+	switch {
+	case call.decode != nil:
+		return call.decode(r)
+	case call.Batch != nil:
+		r.appendTo(&call.Batch.Reply)
+		return nil
+	}
+	return call.read(&call.Command, r)
+}
+
 // answered acts on a node's reply.
 func (c *Client) answered(call *Call, from *node, r *reply) {
 	if call.raw != nil {
@@ -234,9 +249,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		return
 	}
 	if r.kind != '-' {
-		if call.Batch != nil {
-			r.appendTo(&call.Batch.Reply)
-		} else if err := call.read(&call.Command, r); err != nil {
+		if err := call.take(r); err != nil {
 			call.maybe = true
 			c.fail(call, err)
 			return
@@ -320,10 +333,7 @@ func (c *Client) fail(call *Call, cause error) {
 }
 
 func (c *Client) end(call *Call) {
-	if call.recorded != nil {
-		call.recorded(call.answer())
-		call.recorded = nil
-	}
+	call.endRecord()
 	var freed []*Call
 	if call.turn != nil {
 		freed = call.turn.end(call)

@@ -155,12 +155,18 @@ func (c *Client) Close() {
 
 // Do carries out a command. It returns within some milliseconds of ctx's end.
 func (c *Client) Do(ctx context.Context, command Command) Result {
+	call := &Call{Command: command}
+	c.await(ctx, call)
+	return call.Result
+}
+
+// await starts a call, and returns when it has ended.
+func (c *Client) await(ctx context.Context, call *Call) {
 	done := make(chan struct{})
-	call := &Call{Command: command, Finished: func(*Call) { close(done) }, ctx: ctx}
+	call.Finished, call.ctx = func(*Call) { close(done) }, ctx
 	call.Deadline, _ = ctx.Deadline()
 	c.Go(call)
 	<-done
-	return call.Result
 }
 
 // Go starts a call and returns at once. Calls that overlap may take effect in

@@ -17,6 +17,19 @@ var (
 	recordedOutcomes = [...]history.Outcome{Unknown: history.Unknown, Done: history.OK, NotDone: history.Failed}
 )
 
+func (call *Call) beginRecord(recorder *history.Recorder) {
+	if recorder != nil && call.raw == nil && call.Batch == nil && call.Kind != TimeToLive { // The format has no place for those.
+		call.recorded = recorder.Begin(call.question())
+	}
+}
+
+func (call *Call) endRecord() {
+	if call.recorded != nil {
+		call.recorded(call.answer())
+		call.recorded = nil
+	}
+}
+
 // question returns a call as a history has it before its answer.
 func (call *Call) question() history.Op {
 	op := history.Op{Client: call.Caller, Kind: recordedKinds[call.Kind], Keys: call.Keys, If: recordedConditions[call.If]}

@@ -55,7 +55,7 @@ func (r *request) setToken(id uuid.UUID) {
 }
 
 // ErrTooLarge is the cause of a call that no node would read.
-var ErrTooLarge = errors.New("a command may have at most 4096 words and 8 MiB: send fewer keys at a time")
+var ErrTooLarge = errors.New("a command may have at most 131072 words and 8 MiB: send fewer keys at a time")
 
 // fits reports whether a node would read the request with so many more words and bytes.
 func (r *request) fits(words, bytes int) bool {

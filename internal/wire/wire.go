@@ -22,6 +22,15 @@ func AppendBytes(b, data []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
 }
 
+// AppendList appends the number of items, and then each as AppendBytes does.
+func AppendList[S string | []byte](b []byte, items []S) []byte {
+	b = binary.AppendUvarint(b, uint64(len(items)))
+	for _, item := range items {
+		b = AppendBytes(b, []byte(item))
+	}
+	return b
+}
+
 // Bit is 1 for true and 0 for false.
 func Bit(b bool) uint64 {
 	if b {

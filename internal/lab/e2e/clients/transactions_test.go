@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
@@ -82,6 +84,7 @@ func sellWithGoRedis(ctx context.Context, store *redis.ClusterClient) (seats []s
 }
 
 func TestWatchedTransactionsSellNoSeatTwiceThoughLeadersAreKilled(t *testing.T) {
+	t.Parallel()
 	python, node := pythonExample(t), nodeExample(t)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	e2e.AskLeader(t, c, "SET", "{t}sold", "0")
@@ -148,6 +151,7 @@ func TestWatchedTransactionsSellNoSeatTwiceThoughLeadersAreKilled(t *testing.T) 
 
 // redis-py writes all of a pipeline before it reads any reply. The second is more than a node takes in.
 func TestAVeryLargePipelineIsAnsweredOrToldTheLimit(t *testing.T) {
+	t.Parallel()
 	const script = `
 import redis, sys
 host, port = sys.argv[2].split(":")
@@ -166,5 +170,43 @@ for key, size, count in ("k", 100, 500_000), ("k" * 4000, 4000, 30_000):
 	out, err := exec.CommandContext(ctx, python, "-c", script, c.Login.Password, c.Addrs()[0]).CombinedOutput()
 	if want := "4500\n500000 b'xxxxxxx False\n30000 closing a True\n"; err != nil || string(out) != want {
 		t.Errorf("%v: %.2000s", err, out)
+	}
+}
+
+func TestTheGoClientsTransactions(t *testing.T) {
+	t.Parallel()
+	ctx, store := t.Context(), e2e.DialStore(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2}), client.Options{})
+	seat := []string{"{t}seat"}
+	commands := []client.Command{
+		{Kind: client.Set, Keys: seat, Values: []string{"ann"}},
+		{Kind: client.Set, Keys: seat, Values: []string{"bob"}, If: client.IfAbsent},
+		{Kind: client.Incr, Keys: seat},
+		{Kind: client.Incr, Keys: []string{"{t}sold"}},
+		{Kind: client.Get, Keys: seat},
+	}
+	watch, err := store.Watch(ctx, seat...)
+	e2e.NoError(t, err)
+	r, err := store.Transact(ctx, commands, watch)
+	e2e.NoError(t, err)
+	if r[0].Refused || !r[1].Refused || !errors.Is(r[2].Err, client.ErrNotDone) || r[3].N != 1 || r[4].Saw[0].Data != "ann" {
+		t.Errorf("the results are %+v", r)
+	}
+
+	big := client.Command{Kind: client.Set, Keys: seat, Values: []string{strings.Repeat("x", 1<<20)}}
+	for why, c := range map[string]struct {
+		more    []client.Command
+		watches []client.Watch
+	}{
+		client.ErrAborted.Error():  {watches: []client.Watch{watch}},
+		"a Watch must come from":   {watches: []client.Watch{{}}},
+		"different slots":          {more: []client.Command{{Kind: client.Get, Keys: []string{"other"}}}},
+		client.ErrTooLarge.Error(): {more: slices.Repeat([]client.Command{big}, 8)},
+		"the reply would exceed":   {more: []client.Command{big, {Kind: client.Get, Keys: slices.Repeat(seat, 17)}}},
+	} {
+		_, err := store.Transact(ctx, slices.Concat(commands, c.more), c.watches...)
+		e2e.FailWith(t, err, why)
+		if sold, _, _ := store.Get(ctx, "{t}sold"); sold != "1" || !errors.Is(err, client.ErrNotDone) {
+			t.Errorf("after %v, %s are sold", err, sold)
+		}
 	}
 }
