@@ -30,7 +30,8 @@ type call struct {
 	history.Op
 	group    int
 	batch    command.Batch
-	marked   bool // Its attempts are marked as the first, while none is in doubt.
+	watch    *heldWatch // The one that a read makes, or that guards a transaction.
+	marked   bool       // Its attempts are marked as the first, while none is in doubt.
 	token    bool
 	made     time.Duration // by its token
 	patience time.Duration // for each attempt
@@ -181,7 +182,7 @@ func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	c := a.call
 	a.ended, c.answer = true, answer
 	if answer == group.Done && a.Reply.Err == command.OK {
-		s.end(c, s.read(c, &a.Reply))
+		s.end(c, s.read(a))
 		return
 	}
 	if answer == group.Done && a.Reply.Err != command.TokenTooOld && a.Reply.Err != command.TokenTooNew {

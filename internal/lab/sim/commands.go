@@ -10,6 +10,9 @@ import (
 
 // batchOf spells an operation as a client would.
 func batchOf(op history.Op) command.Batch {
+	if op.Kind == history.Txn {
+		return transactionOf(op)
+	}
 	words := wordsOf(op)
 	return command.New(words[0], words[1:]...)
 }
@@ -52,11 +55,15 @@ func mapWrite(b *command.Batch) (op history.Op) {
 }
 
 // read notes in a call what its reply shows.
-func (s *simulation) read(c *call, r *command.Reply) history.Outcome {
-	items := r.Cursor()
+func (s *simulation) read(a *attempt) history.Outcome {
+	c, items := a.call, a.Reply.Cursor()
 	switch first := items.Next(); {
 	case first.Kind == reply.Error:
 		s.violated("%v got %s", c, first.Bytes)
+	case c.Kind == history.Txn:
+		return s.readTransaction(a)
+	case c.watch != nil:
+		return s.readTicket(a)
 	case c.Kind == history.Get:
 		for items.More() {
 			c.Saw = append(c.Saw, valueOf(items.Next()))

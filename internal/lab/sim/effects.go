@@ -19,6 +19,8 @@ type effects struct {
 	keys   map[string]stored // nil from an entry that nobody saw, until they are taken from a replica
 	keysAt uint64            // the index at which they last were
 	tokens map[kv.Token]bool // that have had a record
+
+	writtenAt map[string]time.Duration // The stamp of each key's last write, since keysAt.
 }
 
 type sentWrite struct {
@@ -39,7 +41,7 @@ func (s *simulation) expectWrite(req *group.Request, c *call) {
 }
 
 func (e *effects) takeKeysFrom(state *kv.State) {
-	e.keys = map[string]stored{}
+	e.keys, e.writtenAt = map[string]stored{}, map[string]time.Duration{}
 	for item := range state.All() {
 		_, expiry, _ := state.Tx(item.Slot).Get(item.Key)
 		e.keys[string(item.Key)] = stored{string(item.Value), expiry}
@@ -96,6 +98,12 @@ func (s *simulation) effectsOf(l *ledger, w sentWrite, now time.Duration) (all [
 		l.tokens[w.Token] = true
 		all = append(all, kv.Effect{Kind: kv.Remember, Key: w.Token[:], Value: binary.BigEndian.AppendUint16(nil, placement.Slot([]byte(w.Keys[0])))})
 	}
+	if w.watch != nil {
+		if aborted(&w.Reply) { // A leader may always abort it.
+			return all
+		}
+		s.auditWatch(l, w.call)
+	}
 	for i, key := range w.Keys {
 		old, present := l.get(key, now)
 		step := w.Step(i)
@@ -130,7 +138,7 @@ func (s *simulation) effectsOf(l *ledger, w sentWrite, now time.Duration) (all [
 		if e.Kind != kv.Remove && next.expiry != kv.Never {
 			e.N = uint64(next.expiry - now.Milliseconds())
 		}
-		l.keys[key], all = next, append(all, e)
+		l.keys[key], l.writtenAt[key], all = next, now, append(all, e)
 	}
 	return all
 }

@@ -28,13 +28,18 @@ const (
 
 func key(group int, name string) string { return "{" + strconv.Itoa(group) + "}" + name }
 
-func (s *simulation) startLoad() {
+func (s *simulation) startLoad() { s.startCalling((*simulation).callOnce) }
+
+// A calling makes one call to a group, or one series of them. It goes by a caller's hint about the leader, and corrects that.
+type calling func(s *simulation, group int, hint **machine)
+
+func (s *simulation) startCalling(call calling) {
 	for group := range s.groups {
 		hints := slices.Repeat([]*machine{s.machine(s.plan.Groups[group].Leader)}, callers)
 		var next func()
 		next = func() {
 			if !s.lulled {
-				s.callOnce(group, &hints[s.rand.IntN(callers)])
+				call(s, group, &hints[s.rand.IntN(callers)])
 				s.readFromRivals(group)
 			}
 			s.after(s.upTo(oneOf(s.dice, ms, 3*callGap, 3*callGap)), next)
@@ -49,7 +54,11 @@ func (s *simulation) callOnce(g int, hint **machine) {
 		return
 	}
 	op := s.someOp(g)
-	c := s.newCall(g, op, op.Kind != history.Get && s.chance(0.8))
+	s.sendByHints(s.newCall(g, op, op.Kind != history.Get && s.chance(0.8)), hint)
+}
+
+// sendByHints tries a call until it ends, as the load does.
+func (s *simulation) sendByHints(c *call, hint **machine) {
 	c.patience = oneOf(s.dice, 200*ms, 500*ms, group.Deadline+200*ms)
 	c.retry, c.ended = s.followHints(c, hint, callLength), func() { s.learn(c) }
 	if c.token && s.chance(0.05) {

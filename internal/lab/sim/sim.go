@@ -70,7 +70,10 @@ type Result struct {
 
 // Run plays one seed, and tells its story to trace unless that is nil. The
 // error says which promise was broken.
-func Run(seed uint64, trace io.Writer) (Result, error) {
+func Run(seed uint64, trace io.Writer) (Result, error) { return runWith(seed, trace) }
+
+// runWith adds more kinds of call to the load.
+func runWith(seed uint64, trace io.Writer, more ...calling) (Result, error) {
 	d := newDice(seed)
 	s := newSimulation(d, settings{
 		nodes:    oneOf(d, 1, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 5, 6, 7, 10),
@@ -87,6 +90,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.found(s.spreadGroups())
 		s.lostReplies, s.lateRequests = oneOf(d, 0, 0.05), oneOf(d, 0, 0.02)
 		s.startLoad()
+		for _, call := range more {
+			s.startCalling(call)
+		}
 		s.watchSignals()
 		s.startOperator()
 		s.startJudge()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
 // Faults between clients and nodes are detours: clients of their own, whose connections work only
@@ -42,6 +43,7 @@ type router struct {
 	sound       *client.Client
 	lossy, late detour
 	inForce     atomic.Pointer[detour]
+	watching    float64      // see Plan.Watching
 	arrivedLate atomic.Int64 // writes that a node then answered without error
 }
 
@@ -87,10 +89,14 @@ func (r *router) close() {
 }
 
 func (r *router) Go(call *client.Call) {
+	start := (*client.Client).Go
+	if call.If != client.Always && rand.Float64() < r.watching {
+		start = load.GoWatching
+	}
 	if d := r.inForce.Load(); d != nil && d.takes(call) {
-		d.carry(call)
+		start(d.Client, d.divert(call))
 	} else {
-		r.sound.Go(call)
+		start(r.sound, call)
 	}
 }
 
@@ -102,9 +108,10 @@ func (d *detour) takes(call *client.Call) bool {
 	return rand.Float64() < d.writes
 }
 
-func (d *detour) carry(call *client.Call) {
+// divert returns the call to send by the detour in place of the given one.
+func (d *detour) divert(call *client.Call) *client.Call {
 	deadline := time.Now().Add(d.soonest + rand.N(d.latest-d.soonest))
-	d.Go(&client.Call{Command: call.Command, Caller: call.Caller, Deadline: deadline, Finished: func(diverted *client.Call) {
+	return &client.Call{Command: call.Command, Caller: call.Caller, Deadline: deadline, Finished: func(diverted *client.Call) {
 		if diverted.Attempts > 1 || diverted.Outcome != client.Done {
 			d.timedOut.Add(1)
 		}
@@ -113,7 +120,7 @@ func (d *detour) carry(call *client.Call) {
 		}
 		call.Result = diverted.Result
 		call.Finished(call)
-	}})
+	}}
 }
 
 // goingDeaf is a connection that, from some moment, loses its replies.

@@ -50,6 +50,9 @@ type Plan struct {
 	Overlap bool
 	// CheckAfterwards checks the history from a file, so that a wrong answer does not end the run.
 	CheckAfterwards bool
+	// Watching is the share of conditional writes that are made of WATCH, a read and a transaction, which puts those under every fault.
+	// It is 0 by default, as each takes three round trips and so changes the waits. Raise it if you rely on WATCH. See journal/watch.md.
+	Watching float64
 
 	// Cluster.Dir, if empty, is a temporary directory that is kept only if the run fails.
 	Cluster lab.Config
@@ -165,6 +168,7 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 		return err
 	}
 	defer prober.Close()
+	s.router.watching = plan.Watching
 	defer s.router.close()
 	if err := s.router.dial(ctx, options); err != nil {
 		return err

@@ -1,0 +1,55 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harrowgate/tappet/client"
+)
+
+// GoWatching is a Store's Go for a write that has a condition, but it sends no condition. It watches the keys, reads them,
+// tests them itself, and writes in a transaction. So the audit and the history's checker judge WATCH as they do a condition.
+func GoWatching(store *client.Client, call *client.Call) {
+	go func() {
+		ctx, cancel := context.WithDeadline(context.Background(), call.Deadline)
+		defer cancel()
+		call.Result = tryWatching(ctx, store, call.Command)
+		for errors.Is(call.Err, client.ErrAborted) {
+			call.Result = tryWatching(ctx, store, call.Command)
+		}
+		call.Finished(call)
+	}()
+}
+
+func tryWatching(ctx context.Context, store *client.Client, write client.Command) client.Result {
+	watch, err := store.Watch(ctx, write.Keys...)
+	if err != nil {
+		return failure(err)
+	}
+	saw, err := store.GetAll(ctx, write.Keys...)
+	if err != nil {
+		return failure(err)
+	}
+	if slices.ContainsFunc(saw, func(v client.Value) bool { return !meets(v, &write) }) {
+		return client.Result{Outcome: client.Done, Refused: true}
+	}
+	write.If = client.Always
+	results, err := store.Transact(ctx, []client.Command{write}, watch)
+	if err != nil {
+		return failure(err)
+	}
+	return results[0]
+}
+
+func meets(v client.Value, write *client.Command) bool {
+	equal := v.Found && v.Data == write.Expect
+	return [...]bool{client.Always: true, client.IfAbsent: !v.Found, client.IfPresent: v.Found, client.IfEquals: equal, client.IfDiffers: !equal}[write.If]
+}
+
+func failure(err error) client.Result {
+	if errors.Is(err, client.ErrNotDone) {
+		return client.Result{Outcome: client.NotDone, Err: err}
+	}
+	return client.Result{Outcome: client.Unknown, Err: err}
+}
