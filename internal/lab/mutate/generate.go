@@ -124,6 +124,9 @@ func (g *generator) force(condition ast.Expr, value bool) {
 
 var boundaries = map[token.Token]token.Token{token.LSS: token.LEQ, token.LEQ: token.LSS, token.GTR: token.GEQ, token.GEQ: token.GTR}
 
+// untyped lists the constants that keep their "+ 1" or "- 1", because passing them through a function would make them ints.
+var untyped = []string{"kv.Never", "slotsPerBlock", "1<<PositionBits"}
+
 func (g *generator) mutateOperator(e *ast.BinaryExpr) {
 	operatorEnd := e.OpPos + token.Pos(len(e.Op.String()))
 	switch e.Op {
@@ -137,7 +140,7 @@ func (g *generator) mutateOperator(e *ast.BinaryExpr) {
 		g.wrap(e, fmt.Sprintf("mutant.Compare(%d, ", g.add(e, boundaries[e.Op].String())), ")")
 		g.replace(e.OpPos, operatorEnd, fmt.Sprintf(", %q, ", e.Op))
 	case token.ADD, token.SUB:
-		if g.text(e.Y) == "1" && g.text(e.X) != "kv.Never" { // an untyped constant would become an int
+		if g.text(e.Y) == "1" && !slices.Contains(untyped, g.text(e.X)) {
 			g.wrap(e, fmt.Sprintf("mutant.Add(%d, ", g.add(e, g.text(e.X))), ")")
 			g.replace(e.OpPos, operatorEnd, ", "+e.Op.String())
 		}
