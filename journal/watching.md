@@ -72,3 +72,22 @@ page's own node, which the page must own up to.
 For 1,000 nodes and 4,096 groups (made up, not running), a sentence names six things and counts the rest, the table keeps
 ten nodes, and the others become a grid. That fits in 1,280 by 1,420 pixels, and takes 42 ms to draw
 (`go test ./internal/ops/monitor -run '^$' -bench Page`), so a drawing is reused for a second, however many are looking.
+
+## Figures that were not known
+
+Trials as an operator found that 0 stood for "not known" in many places. At 2,000 writes a second over 60 groups, the page and `tappet status`
+both said 0 operations a second. They showed the load that places leaders, which is reported only once it has moved by 100 a second. A stopped group
+showed `LIVE 0/5` and `KEYS 0` while two voters held its data, which invites wiping them. `CLUSTER INFO` counted its slots as ok whenever
+clients were routed to a node that was up. And a leader that status could not ask was said to be unable to commit.
+
+| Option for the rates | Verdict |
+|---|---|
+| Drop the thresholds of the load that places leaders | Every node would report every 5 s: 200 reports a second at 1,000 nodes, by arithmetic. A new leader also borrows that figure from the last one, which is a guess |
+| Have `tappet status` read the counters twice | Exact, but it adds a wait, and does nothing for the page |
+| Gossip a second, measured rate | Chosen (`view/rates.go`). One window serves all of a node's groups, and grows with the cluster, so that it adds at most 20 reports a second. An idle cluster adds none. At 1,000 nodes the figure is a mean over 50 s; the cost there was not measured |
+
+Every other figure now has a value for "not known". A stopped group shows the voters that answered, and status names those that hold its data.
+Its keys stay unknown: a survivor's count may be behind, and would look like a loss.
+
+`CLUSTER INFO` goes by the leaders' word, like the other signals. It still says `cluster_state:ok` while any group commits, as Redis does with
+`cluster-require-full-coverage no`. On `fail`, ioredis sends nothing at all, so one lost cell would keep new clients from every sound one.

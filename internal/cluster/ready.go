@@ -35,6 +35,16 @@ func (m *Member) lookout() lookout {
 	return l
 }
 
+// Conditions returns each group's condition, by GroupID. The node must belong to a cluster.
+func (m *Member) Conditions() []group.Condition {
+	leads := m.lookout().leads
+	conditions := make([]group.Condition, len(leads))
+	for id, lead := range leads {
+		conditions[id] = lead.Condition
+	}
+	return conditions
+}
+
 // Ready returns nil if each of the node's groups can commit, and can count
 // on this node to do so. Otherwise it says what is missing.
 func (m *Member) Ready() error {

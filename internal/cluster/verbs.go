@@ -28,7 +28,7 @@ type Overview struct {
 	Version uint64 `json:"version"` // of the map
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
-	Load      int             `json:"load"` // of all data groups, in operations a second
+	Load      Load            `json:"load"` // of all data groups, in operations a second
 	Nodes     []NodeOverview  `json:"nodes"`
 	Groups    []GroupOverview `json:"groups"` // by GroupID
 }
@@ -39,7 +39,7 @@ type NodeOverview struct {
 	Up       bool `json:"up"`
 	Replicas int  `json:"replicas"` // by the map, moves included
 	Leads    int  `json:"leads"`    // data groups
-	Load     int  `json:"load"`     // of those, in operations a second
+	Load     Load `json:"load"`     // of those, in operations a second
 }
 
 // A GroupOverview is a group.
@@ -51,7 +51,7 @@ type GroupOverview struct {
 	Term      uint64             `json:"term"`
 	Members   []placement.NodeID `json:"members"`
 	Moving    bool               `json:"moving,omitempty"`
-	Load      int                `json:"load"`
+	Load      Load               `json:"load"`
 	group.Condition
 }
 
@@ -190,17 +190,20 @@ func (m *Member) Overview() *Overview {
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Unsettled: v.Unsettled(), Load: m.Load()}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
+	for id := range nodes {
+		nodes[id].Load.Known = !v.Peer(placement.NodeID(id)).Down // one that seems down may serve others
+	}
 	for id, l := range v.leads {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
 			ID: placement.GroupID(id), Leader: l.Node, Preferred: planned.Leader, Term: l.Term,
-			Members: planned.Members, Moving: planned.Moving(), Load: l.Load, Condition: l.Condition,
+			Members: planned.Members, Moving: planned.Moving(), Load: Load(l.Rate), Condition: l.Condition,
 		}
 		if g.ID != placement.Meta {
 			first, last := v.Map.SlotsOf(g.ID)
 			g.Slots = fmt.Sprint(first, "-", last)
 			nodes[g.Leader].Leads++
-			nodes[g.Leader].Load += g.Load
+			nodes[g.Leader].Load = nodes[g.Leader].Load.plus(l.Rate)
 		}
 		for _, id := range planned.Holders() {
 			nodes[id].Replicas++

@@ -25,36 +25,32 @@ func (m *Member) watch(ctx context.Context) error {
 	defer alarm.Close()
 	defer m.setAlarm(nil)
 	watcher := view.NewWatcher(m.View())
+	var rates view.Rates
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
-		v, claims := watcher.Look(m.gossip.News(), m.store.Status().Groups, time.Since(m.opened))
+		replicas, now := m.store.Status().Groups, time.Since(m.opened)
+		v, claims := watcher.Look(m.gossip.News(), replicas, now)
 		if last := m.view.Swap(v); last.Map != v.Map {
 			m.store.MapHeard(v.Map.Version)
 			offer(m.newMap, struct{}{})
+		}
+		rates.Measure(replicas, len(v.Map.Nodes), now)
+		for i, claim := range claims {
+			claims[i].Rate = rates.Of(claim.Group)
 		}
 		m.gossip.Report(claims)
 	}
 	return nil
 }
 
-// liveLeads is the lead of each group, with no leader, load or condition where the claimant is down.
+// liveLeads is the lead of each group, with no leader, rate or condition where the claimant is down.
 func liveLeads(heard *news.News, v *placement.View) []news.Lead {
 	leads := heard.Leads()
 	for g, l := range leads {
 		if v.Peer(l.Node).Down {
-			leads[g].Node, leads[g].Load, leads[g].Condition = 0, 0, group.Condition{}
+			leads[g].Node, leads[g].Rate, leads[g].Condition = 0, news.Rate{}, group.Condition{}
 		}
 	}
 	return leads
-}
-
-// Load is the whole cluster's, in operations a second, as far as the node has heard.
-func (m *Member) Load() (load int) {
-	if v := m.View(); v != nil {
-		for _, l := range liveLeads(m.gossip.News(), v)[placement.Meta+1:] {
-			load += l.Load
-		}
-	}
-	return load
 }
 
 func (m *Member) setAlarm(alarm *poll.Poller) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -81,7 +82,7 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	case "nodes":
 		return c.version.AppendText(b, clusterNodes(view))
 	case "info":
-		return c.version.AppendText(b, clusterInfo(view))
+		return c.version.AppendText(b, clusterInfo(view, c.loop.server.config.Conditions()))
 	}
 	return appendUnknownSubcommand(b, args, "INFO, KEYSLOT, MYID, NODES, SHARDS and SLOTS")
 }
@@ -136,20 +137,22 @@ func clusterNodes(view *placement.View) string {
 	return text.String()
 }
 
-// clusterInfo always says ok: ioredis sends nothing at all to a cluster that
-// says otherwise, and one group's trouble is not the others'.
-func clusterInfo(view *placement.View) string {
+// clusterInfo counts a slot as ok only if its leader says that it commits. The rest have possibly
+// failed, which is Redis's term for what one node believes. The state is ok while any slot is, as on a Redis that does not require
+// full coverage: ioredis sends nothing at all to a cluster that says otherwise, and one group's trouble is not the others'.
+func clusterInfo(view *placement.View, conditions []group.Condition) string {
 	masters := mastersOf(view)
-	size, doubtful := 0, 0
+	size := 0
 	for _, m := range masters {
 		size += min(len(m.ranges), 1)
-		for _, r := range m.ranges {
-			if m.Down {
-				doubtful += int(r[1]-r[0]) + 1
-			}
+	}
+	state, ok := "fail", 0
+	for slot := range uint16(placement.Slots) {
+		if c := &conditions[view.Map.GroupOf(slot)]; c.Commits && !c.Restoring {
+			state, ok = "ok", ok+1
 		}
 	}
-	return fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:%d\r\n"+
+	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:%d\r\n"+
 		"cluster_slots_fail:0\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\ncluster_current_epoch:%d\r\n",
-		placement.Slots, placement.Slots-doubtful, doubtful, len(masters), size, view.Map.Version)
+		state, placement.Slots, ok, placement.Slots-ok, len(masters), size, view.Map.Version)
 }

@@ -21,7 +21,7 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:cluster process_id:%d uptime_in_seconds:%.0f",
 			redisVersion, os.Getpid(), time.Since(s.started).Seconds())},
 		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", stats.Connections, s.config.ConnectionsMax)},
-		{"Memory", fmt.Sprintf("used_memory_rss:%d", residentBytes())},
+		{"Memory", residentMemory()},
 		{"Persistence", "loading:0"},
 		{"Stats", fmt.Sprintf("total_connections_received:%d total_commands_processed:%d rejected_connections:%d acl_access_denied_auth:%d",
 			s.sessions.Load(), stats.Commands, stats.Dropped, stats.LoginsFailed)},
@@ -56,10 +56,12 @@ func (s *Server) keyspace() string {
 	return fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=0", all, expiring)
 }
 
-// residentBytes is 0 where there is no /proc.
-func residentBytes() int {
+// residentMemory gives no field where there is no /proc to tell.
+func residentMemory() string {
 	var size, resident int
 	statm, _ := os.ReadFile("/proc/self/statm")
-	fmt.Sscan(string(statm), &size, &resident)
-	return resident * os.Getpagesize()
+	if _, err := fmt.Sscan(string(statm), &size, &resident); err != nil {
+		return ""
+	}
+	return fmt.Sprint("used_memory_rss:", resident*os.Getpagesize())
 }

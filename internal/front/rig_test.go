@@ -41,7 +41,16 @@ type rig struct {
 const groups = 6
 
 func newRig(t testing.TB, config Config) *rig {
-	r := newLoneRig(t, config)
+	var r *rig
+	config.Conditions = func() (conditions []group.Condition) {
+		for _, leader := range r.view.Leaders {
+			var c group.Condition
+			c.Commits = !r.view.Peer(leader).Down
+			conditions = append(conditions, c)
+		}
+		return conditions
+	}
+	r = newLoneRig(t, config)
 	r.Attach(r, func() *placement.View { return r.view })
 	return r
 }

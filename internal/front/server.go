@@ -41,7 +41,9 @@ type Config struct {
 	ConnectionsMax int
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
-	Log  *slog.Logger
+	// Conditions returns at once what each group's leader says of it, by GroupID. It is called only after Attach.
+	Conditions func() []group.Condition
+	Log        *slog.Logger
 
 	tick time.Duration // tests shorten it
 }

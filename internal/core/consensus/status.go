@@ -67,6 +67,9 @@ func (r *Replica) Status() Status {
 
 const vouchAdvice = "if you are sure of this disk, run 'tappet node vouch' with this node's address"
 
+// leaderAdvice covers both cases, because a replica cannot tell a node that is down from one that is up and cannot vote.
+const leaderAdvice = "start any of the group's nodes that are down or, if none is, see 'A lost majority' in the guide to operating"
+
 func (r *Replica) waitingFor() string {
 	led, voters := r.Leader() != 0, len(r.config.Voters)
 	switch {
@@ -83,16 +86,16 @@ func (r *Replica) waitingFor() string {
 	case led:
 		return "to catch up and be made a voter"
 	case voters == 0:
-		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
+		return "for a leader to copy from, as it has no data: " + leaderAdvice
 	case r.standing == recovery.Suspect && r.needsVouch():
 		return "for an operator, as a group of one or two cannot show that this disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:
 		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
 			recovery.Quorum(voters), voters, vouchAdvice)
 	case r.standing == recovery.Amnesiac:
-		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
+		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: " + leaderAdvice
 	}
-	return "for a leader to make it a voter: start a majority of the group's nodes"
+	return "for a leader to make it a voter: " + leaderAdvice
 }
 
 // needsVouch reports whether some set of voters is too small for this replica to count in it as a suspect.

@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
-	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // detailTimeout keeps one node that hangs from holding up the whole picture.
 const detailTimeout = 2 * time.Second
 
-// Status is one node's overview, filled in with what each node says of itself.
+// Status is one node's overview, filled in with what each node says of itself. A figure that nobody could give is nil.
 type Status struct {
 	Cluster   string        `json:"cluster"`
 	Version   uint64        `json:"version"`
@@ -25,24 +24,32 @@ type Status struct {
 // NodeStatus is a node.
 type NodeStatus struct {
 	cluster.NodeOverview
-	Lag   uint64 `json:"lag"`   // the most committed entries that any of its replicas lacks
-	Bytes int64  `json:"bytes"` // of live data, in all its replicas
+	Lag   *uint64 `json:"lag"`   // the most committed entries that any of its replicas lacks
+	Bytes *int64  `json:"bytes"` // of live data, in all its replicas
 	// Waiting lists the groups in which it takes no part yet, by what they wait for.
 	Waiting map[string][]placement.GroupID `json:"waiting,omitempty"`
 	Error   string                         `json:"error,omitempty"` // why it could not be asked
 }
 
-// GroupStatus is a group. Its condition and the details are what its leader has just said, and zero without one.
+// GroupStatus is a group. Its condition is what its leader has just said, and zero if no leader has answered.
 type GroupStatus struct {
 	cluster.GroupOverview
+	// Unknown means that the group is said to commit, but that its leader could not be asked.
+	Unknown  bool               `json:"unknown,omitempty"`
 	Voters   []placement.NodeID `json:"voters"`
 	Learners []placement.NodeID `json:"learners,omitempty"`
-	Live     int                `json:"live"` // voters that the leader hears from, itself included
-	Commit   uint64             `json:"commit"`
-	Lag      uint64             `json:"lag"` // of the follower furthest behind, in entries
-	Keys     int                `json:"keys"`
-	Bytes    int64              `json:"bytes"`
+	Holders  []placement.NodeID `json:"holders"` // the nodes that answered, and have a voter's copy of its data
+
+	// Only a leader knows the rest.
+	Live   int     `json:"live,omitzero"` // voters that it hears from, itself included
+	Commit uint64  `json:"commit,omitzero"`
+	Lag    *uint64 `json:"lag"` // of the follower furthest behind, in entries
+	Keys   *int    `json:"keys"`
+	Bytes  *int64  `json:"bytes"`
 }
+
+// Led reports whether a leader of the group has answered.
+func (g *GroupStatus) Led() bool { return g.Live > 0 }
 
 // Serves reports whether every group, the map's included, would take a write.
 func (s *Status) Serves() bool {
@@ -74,56 +81,13 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Status{o.Cluster, o.Version, o.Unsettled, make([]NodeStatus, len(o.Nodes)), make([]GroupStatus, len(o.Groups))}
-	for i, g := range o.Groups {
-		g.Condition = group.Condition{} // hearsay
-		s.Groups[i].GroupOverview = g
-	}
-	held := make([][]group.Status, len(o.Nodes))
+	answers := make([]nodeAnswer, len(o.Nodes))
 	_ = each(len(o.Nodes), func(i int) error {
 		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 		defer cancel()
-		s.Nodes[i].NodeOverview = o.Nodes[i]
 		to := cluster.Addressee{Cluster: o.Cluster, Node: o.Nodes[i].ID}
-		if err := a.Call(ctx, o.Nodes[i].Client, "replicas", to, &held[i]); err != nil {
-			s.Nodes[i].Error = err.Error()
-		}
+		answers[i].err = a.Call(ctx, o.Nodes[i].Client, "replicas", to, &answers[i].replicas)
 		return nil
 	})
-
-	lag := map[placement.NodeID]uint64{}
-	for i, replicas := range held {
-		n := &s.Nodes[i]
-		for _, r := range replicas {
-			n.Bytes += r.Bytes
-			if int(r.Group) >= len(s.Groups) {
-				continue
-			}
-			// A node that is on its way out votes until the move is over.
-			if g := &s.Groups[r.Group]; r.Waiting != "" && (g.Moving || slices.Contains(g.Members, n.ID)) {
-				if n.Waiting == nil {
-					n.Waiting = map[string][]placement.GroupID{}
-				}
-				n.Waiting[r.Waiting] = append(n.Waiting[r.Waiting], r.Group)
-			}
-			if r.Serving && r.Term >= s.Groups[r.Group].Term {
-				s.Groups[r.Group].ledBy(n.ID, r, lag)
-			}
-		}
-	}
-	for i := range s.Nodes {
-		s.Nodes[i].Lag = lag[s.Nodes[i].ID]
-	}
-	return s, ctx.Err()
-}
-
-func (g *GroupStatus) ledBy(leader placement.NodeID, r group.Status, nodeLag map[placement.NodeID]uint64) {
-	g.Leader, g.Term, g.Voters, g.Learners = leader, r.Term, r.Voters, r.Learners
-	g.Condition, g.Commit, g.Keys, g.Bytes, g.Live, g.Lag = r.Condition(), r.Commit, r.Keys, r.Bytes, 1, 0
-	for _, f := range r.Followers {
-		g.Lag, nodeLag[f.Node] = max(g.Lag, f.Lag), max(nodeLag[f.Node], f.Lag)
-		if f.Live && !slices.Contains(r.Learners, f.Node) {
-			g.Live++
-		}
-	}
+	return collate(o, answers), ctx.Err()
 }

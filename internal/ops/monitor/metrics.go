@@ -92,7 +92,9 @@ func (out sink) replica(r *group.Status) {
 	out.gauge("replica_waiting", "1 while this replica takes no part; the log and the status page say why.", bit(r.Waiting != ""), group...)
 	out.gauge("replica_term", "The Raft term, which rises with each election.", float64(r.Term), group...)
 	out.gauge("replica_applied_index", "The last log entry applied.", float64(r.Applied), group...)
-	out.gauge("replica_lag_entries", "On a leader: committed entries that the furthest live follower lacks.", float64(liveLag(r)), group...)
+	if r.Serving {
+		out.gauge("replica_lag_entries", "On a leader: committed entries that the furthest live follower lacks.", float64(liveLag(r)), group...)
+	}
 	out.gauge("replica_keys", "Keys in this replica.", float64(r.Keys), group...)
 	out.counter("replica_operations_total", "Operations served as leader.", float64(r.Ops), group...)
 	out.counter("replica_reads_total", "Reads served as leader.", float64(r.Reads), group...)

@@ -100,7 +100,7 @@ func verdict(judge func() error, yes string) http.HandlerFunc {
 
 // Run keeps the recent past for the status page's charts, until ctx ends. It runs on
 // every node whether or not anyone looks, so it takes only what it needs, and no whole Sample.
-func (m *Monitor) Run(ctx context.Context, clients func() front.Stats, clusterLoad func() int) {
+func (m *Monitor) Run(ctx context.Context, clients func() front.Stats, clusterLoad func() cluster.Load) {
 	for {
 		stats, load := clients(), clusterLoad()
 		m.mu.Lock()

@@ -26,17 +26,17 @@ func sampleOf(nodes, groups int, down ...placement.NodeID) Sample {
 	for i := range nodes {
 		addrs := placement.Addrs{Client: fmt.Sprintf("10.0.%d.%d:7001", i/250, i%250), HTTP: fmt.Sprintf("10.0.%d.%d:8001", i/250, i%250)}
 		n := placement.Node{ID: placement.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Cell: i/5 + 1, Addrs: addrs}
-		s.Cluster.Nodes = append(s.Cluster.Nodes, cluster.NodeOverview{Node: n, Up: true})
+		s.Cluster.Nodes = append(s.Cluster.Nodes, cluster.NodeOverview{Node: n, Up: true, Load: cluster.Load{Known: true}})
 	}
 	for _, id := range down {
 		s.Cluster.Nodes[id-1].Up = false
 	}
 	for id := range groups + 1 {
-		g := cluster.GroupOverview{ID: placement.GroupID(id), Slots: fmt.Sprint(4*id, "-", 4*id+3), Load: id * 7919 % 1000}
+		g := cluster.GroupOverview{ID: placement.GroupID(id), Slots: fmt.Sprint(4*id, "-", 4*id+3), Load: cluster.Load{Known: true, PerSecond: float32(id * 7919 % 1000)}}
 		for i := range 5 {
 			n := &s.Cluster.Nodes[id%(nodes/5)*5+(id/(nodes/5)+i)%5]
 			if g.Members = append(g.Members, n.ID); n.Up && g.Leader == 0 {
-				g.Leader, n.Leads, n.Load = n.ID, n.Leads+1, n.Load+g.Load
+				g.Leader, n.Leads, n.Load.PerSecond = n.ID, n.Leads+1, n.Load.PerSecond+g.Load.PerSecond
 			}
 			if !n.Up {
 				g.Lacks = append(g.Lacks, n.ID)
@@ -45,7 +45,7 @@ func sampleOf(nodes, groups int, down ...placement.NodeID) Sample {
 		g.Commits, g.Spare = len(g.Lacks) <= 2, max(0, 2-len(g.Lacks))
 		s.Cluster.Groups = append(s.Cluster.Groups, g)
 	}
-	s.Node.Groups = []group.Status{{Status: consensus.Status{Group: 1}}}
+	s.Node.Groups = []group.Status{{Status: consensus.Status{Group: 1, Serving: true}}}
 	s.Node.Disk = engine.Space{FreeBytes: 50e9, SizeBytes: 100e9}
 	return s
 }
@@ -173,7 +173,7 @@ func TestTrendCoversOnlyWhatIsRecent(t *testing.T) {
 		s.Clients.Writes.Buckets[bucket] += 200
 		s.Clients.Writes.Count += 200
 		now = now.Add(pointEvery)
-		trend.add(now, s.Clients, 0)
+		trend.add(now, s.Clients, cluster.Load{})
 	}
 	p := trend.latest()
 	if p.writes != 100 || math.Abs(p.writeP99-0.995) > 1e-9 || !math.IsNaN(p.readP99) || len(trend.points) != 301 {

@@ -20,6 +20,7 @@ var pageText string
 
 var pageTemplate = template.Must(template.New("").Funcs(template.FuncMap{
 	"count": func(n int) string { return figure(float64(n)) },
+	"load":  describeLoad,
 	"size":  func(n int64) string { return humanize.Bytes(uint64(n)) },
 }).Parse(pageText))
 
@@ -90,9 +91,9 @@ func newPage(s Sample, t *trend) *page {
 var urgency = map[health]int{degraded: 1, stopped: 2}
 
 func (p *page) addNodes(c *census) {
-	most := slices.MaxFunc(p.Cluster.Nodes, func(a, b cluster.NodeOverview) int { return a.Load - b.Load }).Load
+	most := slices.MaxFunc(p.Cluster.Nodes, func(a, b cluster.NodeOverview) int { return a.Load.Rounded() - b.Load.Rounded() }).Load.Rounded()
 	for _, n := range p.Cluster.Nodes {
-		p.Nodes = append(p.Nodes, nodeRow{n, c.healthOf(n), 100 * n.Load / max(most, 1)})
+		p.Nodes = append(p.Nodes, nodeRow{n, c.healthOf(n), 100 * n.Load.Rounded() / max(most, 1)})
 	}
 	if len(p.Nodes) <= nodeRowsMax {
 		return
@@ -101,14 +102,16 @@ func (p *page) addNodes(c *census) {
 	for _, n := range p.Nodes {
 		p.Cells[n.Cell] = append(p.Cells[n.Cell], n)
 	}
-	slices.SortStableFunc(p.Nodes, func(a, b nodeRow) int { return cmp.Or(urgency[b.Health]-urgency[a.Health], b.Load-a.Load) })
+	slices.SortStableFunc(p.Nodes, func(a, b nodeRow) int {
+		return cmp.Or(urgency[b.Health]-urgency[a.Health], b.Load.Rounded()-a.Load.Rounded())
+	})
 	p.Nodes = p.Nodes[:nodeRowsMax]
 }
 
 func (p *page) addGroups(c *census) {
-	most := slices.MaxFunc(p.Cluster.Groups, func(a, b cluster.GroupOverview) int { return a.Load - b.Load }).Load
+	most := slices.MaxFunc(p.Cluster.Groups, func(a, b cluster.GroupOverview) int { return a.Load.Rounded() - b.Load.Rounded() }).Load.Rounded()
 	for _, g := range p.Cluster.Groups[1:] {
-		row := groupRow{g, healthOf(g.Condition), cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load / max(most, 1)}
+		row := groupRow{g, healthOf(g.Condition), cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load.Rounded() / max(most, 1)}
 		p.Groups = append(p.Groups, row)
 		if row.Health != stopped {
 			p.GroupsServing++
@@ -116,8 +119,18 @@ func (p *page) addGroups(c *census) {
 	}
 	p.Compact = len(p.Groups) > labelledGroupsMax
 	p.Busiest = slices.Clone(p.Groups)
-	slices.SortStableFunc(p.Busiest, func(a, b groupRow) int { return b.Load - a.Load })
+	slices.SortStableFunc(p.Busiest, func(a, b groupRow) int { return b.Load.Rounded() - a.Load.Rounded() })
 	p.Busiest = p.Busiest[:min(len(p.Busiest), max(len(p.Nodes), groupRowsMin), groupRowsMax)]
+}
+
+func describeLoad(l cluster.Load) string {
+	switch n := figure(float64(l.Rounded())); {
+	case l.Known:
+		return n
+	case l.PerSecond > 0:
+		return "≥ " + n
+	}
+	return "unknown"
 }
 
 // figure writes a number for people: 3.5, 12,345, or a dash for none.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/front"
 )
 
@@ -18,9 +19,24 @@ const (
 // A point describes the time since the one before.
 type point struct {
 	at                    time.Time
-	clusterLoad           float64
+	clusterLoad           cluster.Load
 	reads, writes, failed float64 // a second
 	readP99, writeP99     float64 // milliseconds; NaN with no requests
+}
+
+func (p point) wholeLoad() float64 {
+	if !p.clusterLoad.Known {
+		return math.NaN()
+	}
+	return float64(p.clusterLoad.PerSecond)
+}
+
+// incompleteLoad is what the other groups serve, while the rate of some is unknown.
+func (p point) incompleteLoad() float64 {
+	if p.clusterLoad.Known || p.clusterLoad.PerSecond == 0 {
+		return math.NaN()
+	}
+	return float64(p.clusterLoad.PerSecond)
 }
 
 // A trend is the recent past.
@@ -30,11 +46,11 @@ type trend struct {
 	lastAt time.Time
 }
 
-func (t *trend) add(now time.Time, clients front.Stats, clusterLoad int) {
+func (t *trend) add(now time.Time, clients front.Stats, clusterLoad cluster.Load) {
 	if is, was := &clients, &t.last; !t.lastAt.IsZero() {
 		rate := func(is, was uint64) float64 { return float64(is-was) / now.Sub(t.lastAt).Seconds() }
 		p := point{
-			at: now, clusterLoad: float64(clusterLoad),
+			at: now, clusterLoad: clusterLoad,
 			reads: rate(is.Reads.Count, was.Reads.Count), writes: rate(is.Writes.Count, was.Writes.Count),
 			failed: rate(is.Failed, was.Failed), readP99: p99(&is.Reads, &was.Reads), writeP99: p99(&is.Writes, &was.Writes),
 		}
@@ -47,7 +63,8 @@ func (t *trend) add(now time.Time, clients front.Stats, clusterLoad int) {
 
 func (t *trend) latest() point {
 	if len(t.points) == 0 {
-		return point{readP99: math.NaN(), writeP99: math.NaN()}
+		unknown := math.NaN()
+		return point{reads: unknown, writes: unknown, failed: unknown, readP99: unknown, writeP99: unknown}
 	}
 	return t.points[len(t.points)-1]
 }
@@ -83,7 +100,7 @@ type line struct {
 
 func (t *trend) charts() []chart {
 	return []chart{
-		t.chart("Whole cluster: operations a second", line{Name: "all", of: func(p point) float64 { return p.clusterLoad }}),
+		t.chart("Whole cluster: operations a second", line{Name: "all", of: point.wholeLoad}, line{Name: "incomplete", of: point.incompleteLoad}),
 		t.chart("This node: requests a second",
 			line{Name: "reads", of: func(p point) float64 { return p.reads }},
 			line{Name: "writes", of: func(p point) float64 { return p.writes }},

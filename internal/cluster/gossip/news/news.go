@@ -30,10 +30,17 @@ type Claim struct {
 	Term  uint64            `json:"term"`
 	placement.Sighting
 	group.Condition
+	Rate Rate `json:"rate,omitzero"`
+}
+
+// A Rate is a group's operations a second, as its leader last measured them.
+type Rate struct {
+	Known     bool    `json:"known"`
+	PerSecond float32 `json:"per_second,omitempty"`
 }
 
 func (c Claim) equal(d Claim) bool {
-	return c.Group == d.Group && c.Term == d.Term && c.Sighting == d.Sighting && c.Condition.Equal(d.Condition)
+	return c.Group == d.Group && c.Term == d.Term && c.Sighting == d.Sighting && c.Rate == d.Rate && c.Condition.Equal(d.Condition)
 }
 
 // News is all that a node has heard. It is immutable.

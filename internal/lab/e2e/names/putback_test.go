@@ -164,7 +164,7 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 	}
 	// A follower that lagged could not catch up over such links, and the group would stop before the story has begun.
 	e2e.AwaitStatus(t, c.Nodes[5], func(s *admin.Status) bool {
-		return !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Live < 5 || g.Lag > 0 })
+		return !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Live < 5 || *g.Lag > 0 })
 	})
 	limit(1, 50<<10)
 	old := keepsNumber(t, c)
