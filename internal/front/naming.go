@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -18,34 +19,34 @@ const (
 // verbsOfAnyCluster are what `tappet init` and `tappet status` send. They neither read a founded cluster's keys nor change it.
 var verbsOfAnyCluster = []string{"identify", "reserve", "release", "found", "overview", "replicas"}
 
-// refuseStray refuses the command, and reports true, unless its client means this node's cluster. The check at
+// checkCluster returns an error unless the command's client means this node's cluster. The check at
 // the login is not enough: the node may have joined a cluster since, and redis-cli carries on after a failed login.
-func (c *conn) refuseStray(cmd *row, args [][]byte) bool {
+func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 	if c.clusterChecked || cmd.role == security.Nobody {
-		return false
+		return nil
 	}
 	needsName := c.server.needsName(cmd, args)
 	switch id := c.server.clusterID(); {
 	case id == "" && needsName && cmd.slow != nil:
-		c.refuse(errNoCluster) // it would run off the loop, and the node could have a cluster by then
+		return errors.New(errNoCluster) // it would run off the loop, and the node could have a cluster by then
 	case id == "":
-		return false
+		return nil
 	case c.cluster == id || c.cluster == "" && !clusterid.MustBeNamed(id):
 		c.clusterChecked = true // a process never changes its cluster
-		return false
+		return nil
 	case c.cluster != "":
-		c.fail(errOtherCluster) // rueidis looks elsewhere sooner if the connection ends
+		c.loop.warn(c, errOtherCluster)
+		c.finish() // rueidis looks elsewhere sooner if the connection ends
+		return errors.New(errOtherCluster)
 	case needsName:
-		c.refuse(errUnnamed)
-	default:
-		return false
+		return errors.New(errUnnamed)
 	}
-	return true
+	return nil
 }
 
 func (s *Server) needsName(cmd *row, args [][]byte) bool {
-	if cmd.name != "tappet" {
-		return cmd.name != "ping"
+	if cmd.Name != "tappet" {
+		return cmd.Name != "ping"
 	}
 	verb := strings.ToLower(string(args[1]))
 	return s.config.Admin[verb] != nil && !slices.Contains(verbsOfAnyCluster, verb)
