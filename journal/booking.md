@@ -79,3 +79,24 @@ the giving up and the arrival, and owners who chose at random seldom made one.
 
 The test for a token that aged in the client's queue passed on the old code at first. It set a node's clock by a faults file with
 serial number 0, which a node takes for no news. Only putting the bug back showed that.
+
+## Examples that are safe to copy
+
+A trial backend copied the README's commands into stock clients. When a leader was killed, go-redis resent a `SET … IFEQ` that had worked, got null, and told
+the buyer that the hold had ended. The rule that covers this (read the seat after a refusal) was on another page. People copy commands, and not rules.
+
+| Option | Verdict |
+|---|---|
+| A token on every step | Chosen for the manual's table: a repeat gets the first reply. It cannot be pasted from a README, as a token lasts 30 s |
+| `GET` on the `SET` | Chosen for the README: the repeat finds its own value. `MSETEX` has no `GET` |
+
+The same trial found that ioredis puts `keyPrefix` only on the keys of commands in its built-in table, so `ONCE k … SET k` held another key than `SET k`.
+
+| Option | Verdict |
+|---|---|
+| Fix it in the server | Impossible: both keys are valid, and ioredis never asks `COMMAND` |
+| Prefix the keys in the example's `sendCommand` | By reading: a pipeline has chosen its node by then, and a resend passes through it again |
+| Wrap `Command._iterateKeys` (`keys.mjs`) | Chosen. It covers pipelines, plain connections and routing. The method is private, so the file checks at import that it has worked |
+
+A program that uses `keyPrefix` without that file is still exposed. The manual says so beside the table.
+`e2e/clients/resend_test.go` takes the commands from the README and the manual, and sends each twice.

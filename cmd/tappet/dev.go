@@ -61,7 +61,7 @@ and command line. Kill any node and start it again by hand: dev says that it end
 				}
 				_, port, _ := net.SplitHostPort(c.Nodes[0].Addr)
 				fmt.Printf("Every group serves. Hold a seat for ten minutes:\n\n"+
-					"  redis-cli -c -p %s SET '{train:12}:seat:4' held:k3:ann NX PX 600000\n\n"+
+					"  redis-cli -c -p %s SET '{train:12}:seat:4' held:k3:ann NX GET PX 600000\n\n"+
 					"Logs are beside %s. Ctrl-C stops the nodes.\n", port, filepath.Join(config.Dir, lab.NodesFile))
 			}, func(n *lab.Node) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\n%v\ndev leaves it down. To start it again:\n\n  %s\n", n.Crashed(), strings.Join(n.Argv, " "))

@@ -23,8 +23,7 @@ async function once(attempt) {
   }
 }
 
-// ioredis routes only the commands that it knows, so SET takes its token at the end.
-// Any other write goes in ONCE, which reaches the right node after one redirection.
+// SET can take its token at the end. Any other write goes inside ONCE.
 const set = (key, ...args) => once((token) => store.set(key, ...args, "ONCE", token));
 const incr = (key) => once((token) => store.call("ONCE", key, token, "INCR", key));
 

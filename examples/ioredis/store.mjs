@@ -2,6 +2,7 @@
 
 import { Cluster } from "ioredis";
 import { v7 as uuid7 } from "uuid";
+import "./keys.mjs";
 
 // Unless it is given the time, uuid7 never goes back. It would stay ahead of a clock that had once leapt, and be refused.
 export const newToken = () => uuid7({ msecs: Date.now() });
