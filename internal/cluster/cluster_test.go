@@ -20,7 +20,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/net/peer"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 func open(t *testing.T, dir string) *Member {
@@ -117,7 +117,7 @@ func TestADirectoryWithDataNeverJoinsAsNew(t *testing.T) {
 				if gossip.ReadFrame(far, &h, helloBytesMax) != nil || h.Change.Join != nil {
 					t.Errorf("%s asked to join", name)
 				}
-				_ = gossip.WriteFrame(far, answer{Streams: peer.Version, Map: foundWith(t, "").Encode()})
+				_ = gossip.WriteFrame(far, answer{Levels: format.Spoken, Map: foundWith(t, "").Encode()})
 			}()
 			return near, nil
 		}
@@ -129,11 +129,11 @@ func TestADirectoryWithDataNeverJoinsAsNew(t *testing.T) {
 
 func TestAnEmptyNodeCallsBackOnlyWhenCalledByItsName(t *testing.T) {
 	m := open(t, t.TempDir())
-	_ = m.screen(&hello{Protocol: protocol, Cluster: "old", ToName: "before"})
+	_ = m.screen(&hello{Levels: format.Spoken, Cluster: "old", ToName: "before"})
 	if err := m.Ready(); len(m.caller) > 0 || !strings.Contains(err.Error(), "cluster old misses a node") {
 		t.Errorf("it would join whichever cluster calls, or says only: %v", err)
 	}
-	if _ = m.screen(&hello{Protocol: protocol, Cluster: "old", ToName: "n1"}); len(m.caller) == 0 {
+	if _ = m.screen(&hello{Levels: format.Spoken, Cluster: "old", ToName: "n1"}); len(m.caller) == 0 {
 		t.Error("it does not call back")
 	}
 }
@@ -204,7 +204,7 @@ func TestOnlyAMemberAsksForARemoval(t *testing.T) {
 	if err := m.admit(foundWith(t, m.nonce)); err != nil {
 		t.Fatal(err)
 	}
-	h := hello{Protocol: protocol, Purpose: forChange}
+	h := hello{Levels: format.Spoken, Purpose: forChange}
 	if h.Change.Remove = "n2"; m.screen(&h) == nil {
 		t.Error("a node of no cluster was heard")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -109,8 +110,9 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 			return nil, fmt.Errorf("%s already belongs to cluster %s; to add a node to that, start it with --join", addrs[i], id.Cluster)
 		} else if id.Nonce == "" {
 			return nil, fmt.Errorf("%s has data in its directory; a cluster is founded on empty ones", addrs[i])
-		} else if id.Streams != ids[0].Streams {
-			return nil, fmt.Errorf("%s and %s speak different peer protocols; run one version of Tappet on all nodes", addrs[0], addrs[i])
+		} else if !id.Levels.Has(format.Spoken.Newest) {
+			return nil, fmt.Errorf("%s speaks %v, and a new cluster has level %d; run one version of Tappet on all nodes and here",
+				addrs[i], id.Levels, format.Spoken.Newest)
 		}
 	}
 	return nodes, nil

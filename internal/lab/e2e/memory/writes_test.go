@@ -51,7 +51,7 @@ func TestUnevenWritesTakeNoNodeFarPastItsLimit(t *testing.T) {
 
 	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs()})
 	defer stock.Close()
-	keys, most, m := int64(0), int64(0), placement.Map{Groups: make([]placement.Group, len(o.Groups))}
+	keys, most, m := int64(0), int64(0), o.Slots
 	for range 5 {
 		// One node's groups are filled in turn, those with the fewest roomy members first.
 		next := 0
