@@ -152,9 +152,9 @@ func clusterInfo(view *placement.View, conditions []group.Condition) string {
 		size += min(len(m.ranges), 1)
 	}
 	state, ok := "fail", 0
-	for slot := range uint16(placement.Slots) {
-		if c := &conditions[view.Map.GroupOf(slot)]; c.Commits && !c.Restoring {
-			state, ok = "ok", ok+1
+	for _, r := range view.Map.Slots.Ranges() {
+		if c := &conditions[r.Group]; c.Commits && !c.Restoring {
+			state, ok = "ok", ok+int(r.Last-r.First)+1
 		}
 	}
 	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:%d\r\n"+
