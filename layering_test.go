@@ -28,8 +28,9 @@ var layers = [][]string{
 	{"lab/bench", "lab/torture"},
 	{"lab/judge"},
 	{"lab", "lab/load", "lab/hostile"},
-	{"client/booking"},
-	{"node", "client"},
+	{"node"},
+	{"client/booking", "forward"},
+	{"client"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},
@@ -42,8 +43,8 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
-	{"format"},
+	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
+	{"format", "glob"},
 }
 
 // A package of one of these sets imports none of ours from outside it.

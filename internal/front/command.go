@@ -23,9 +23,14 @@ type row struct {
 
 	// local appends its reply to b, at once.
 	local func(c *conn, args [][]byte, b []byte) []byte
-	// slow makes its reply on a goroutine, while the connection runs nothing else.
-	slow func(t task, args [][]byte) []byte
+	// slow makes its reply on a goroutine, while the connection runs nothing else. No reply at all stands for a null.
+	slow func(t task, args [][]byte) ([]byte, error)
+
+	subcommands map[string]*row // Only those that need rows of their own.
 }
+
+// runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
+func (r *row) runsAlone() bool { return r.slow != nil || r.Name == "watch" }
 
 var commands = map[string]*row{}
 
@@ -35,12 +40,17 @@ func init() {
 	}
 	commands["multi"].local = multi
 	commands["discard"].local = discard
+	commands["unwatch"].local = unwatch
 
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
 	for _, c := range []row{
-		{Row: named("scan", -2), role: reader, slow: scan, weight: surveyWeight},
-		{Row: named("dbsize", 1), role: reader, slow: dbsize, weight: surveyWeight},
+		{Row: named("scan", -2), role: reader, slow: scanNode, weight: surveyWeight},
+		{Row: named("dbsize", 1), role: reader, slow: survey(dbsize).onNode, weight: surveyWeight},
+		{Row: named("keys", 2), role: reader, slow: survey(matchingKeys).onNode, weight: listBytesMax},
+		{Row: named("randomkey", 1), role: reader, slow: survey(randomKey).onNode, weight: surveyWeight},
+		{Row: named("flushall", -1), role: admin, slow: survey(flushAll).onNode, weight: surveyWeight},
+		{Row: named("flushdb", -1), role: admin, slow: survey(flushAll).onNode, weight: surveyWeight},
 		{Row: named("tappet", -2), role: admin, slow: administer},
 
 		{Row: named("hello", -1), role: anyone, local: hello},
@@ -55,6 +65,23 @@ func init() {
 	} {
 		commands[c.Name] = &c
 	}
+	commands["cluster"].subcommands = map[string]*row{
+		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
+		"countkeys":       {Row: named("cluster|countkeys", 3), role: reader, slow: tally(keyspace.count).bySlot, weight: surveyWeight},
+		"flushkeys":       {Row: named("cluster|flushkeys", 3), role: admin, slow: tally(keyspace.flush).bySlot, weight: surveyWeight},
+		"countkeysinslot": {Row: named("cluster|countkeysinslot", 3), role: reader, slow: countKeysInSlot, weight: surveyWeight},
+		"getkeysinslot":   {Row: named("cluster|getkeysinslot", 4), role: reader, slow: getKeysInSlot, weight: listBytesMax},
+	}
+}
+
+// rowOf returns nil for a command that is unknown.
+func rowOf(args [][]byte) *row {
+	var w command.Word
+	cmd := commands[string(w.Of(args[0]))]
+	if cmd == nil || cmd.subcommands == nil || len(args) < 2 {
+		return cmd
+	}
+	return cmp.Or(cmd.subcommands[string(w.Of(args[1]))], cmd)
 }
 
 // deniedTo returns the flags of the commands that a role may not run.
@@ -88,15 +115,18 @@ const (
 
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
-	var w command.Word
-	cmd := commands[string(w.Of(args[0]))]
-	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
+	cmd := rowOf(args)
+	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
+	if c.awaitsTail {
 		return false
 	}
 	if cmd == nil {
 		c.server.commands.Add(1)
 		c.unsupported(args[0])
 		return true
+	}
+	if c.waitsForLogin(cmd, args) {
+		return false
 	}
 	p := &c.loop.parsed
 	defer p.Clear()
@@ -127,7 +157,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
-	needed := max(cmd.role, roleFor(p.Row.Flags|c.multi.flagsAt(p.Row)))
+	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -147,8 +177,15 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)
-	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
+	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
 		return c.queue(p)
+	case cmd.Name == "watch":
+		return c.watchKeys(p)
+	case cmd.Row == watchSince:
+		return c.watchKeysSince(p)
+	case p.Row.Name == command.Forwarded:
+		return c.runBatch(p)
+	case c.server.isPlain() && c.runPlain(cmd):
 	case cmd.local != nil:
 		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
 	case cmd.slow != nil:
@@ -191,16 +228,19 @@ func (c *conn) submit(k *call, keys int) {
 		k.Slot = slotLedHere(member.view())
 	}
 	k.Session, k.Denied, k.Caller, k.Reply.Budget = c.session, deniedTo(c.role), k, k
-	c.pipeline.Add(&k.Request)
+	if !l.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.
+		c.pipeline.Add(&k.Request)
+	}
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
 	c.push(k)
-	if member == nil {
+	if member != nil {
+		k.Group = member.view().Map.GroupOf(k.Slot)
+	} else if !c.clusterChecked {
 		k.Answer(group.Unavailable, 0)
 		return
 	}
-	k.Group = member.view().Map.GroupOf(k.Slot)
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	l.batch = append(l.batch, &k.Request)
 }

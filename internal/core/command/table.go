@@ -42,8 +42,12 @@ const (
 	// WholeGroup marks a command about the group and not about a slot. It sees only what is committed, so it waits until
 	// nothing uncommitted could matter to it, and it is always alone in its batch.
 	WholeGroup
+	// Restores marks a command that runs only as part of a restore.
+	Restores
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal
+	// Watches marks a command about the watches of a transaction. It sees what the leader has decided, as a write does.
+	Watches
 )
 
 // A KeyRange says which arguments are keys. Last counts from the end if it is negative. The zero value means none.
