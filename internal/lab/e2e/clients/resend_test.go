@@ -25,6 +25,7 @@ import (
 // These tests show that whatever a reader may copy gives the right answer when its client sends it twice.
 
 func TestExamplesBookEachSeatOnceWhenRepliesAreLost(t *testing.T) {
+	t.Parallel()
 	const seats, writesPerSeat = 3, 3
 	for _, example := range examples {
 		t.Run(example.name, func(t *testing.T) {
@@ -124,6 +125,7 @@ func documented(t *testing.T, file, pattern string) [][]string {
 
 // The README says that a step has worked if it finds the value that it expected, or the one that it writes.
 func TestTheReadmesCommandsMayBeResent(t *testing.T) {
+	t.Parallel()
 	e2e.RequireTool(t, "redis-cli")
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	send := func(args ...string) string {
@@ -142,6 +144,7 @@ func TestTheReadmesCommandsMayBeResent(t *testing.T) {
 }
 
 func TestTheManualsTokenMayBePasted(t *testing.T) {
+	t.Parallel()
 	e2e.RequireTool(t, "redis-cli")
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	script := documented(t, "docs/commands.md", "(?s)```bash\n(ms=.*?)```")[0][1]
@@ -153,6 +156,7 @@ func TestTheManualsTokenMayBePasted(t *testing.T) {
 
 // Every step of the manual's table goes twice, alone and in a pipeline. A client with no prefix looks at the seats.
 func TestTheBookingStepsMayBeResentByIoredisWithAKeyPrefix(t *testing.T) {
+	t.Parallel()
 	const script = `
 import assert from "node:assert/strict";
 import { Redis } from "ioredis";

@@ -16,6 +16,7 @@ import (
 )
 
 func TestStatusShowsASmallLoad(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 3)
 	store := e2e.DialStore(t, c.Cluster, client.Options{})
 	ctx, stop := context.WithCancel(t.Context())
@@ -53,6 +54,7 @@ func TestStatusShowsASmallLoad(t *testing.T) {
 
 // One cell of two loses its majority. Its two survivors hold all of its data.
 func TestAStoppedCellIsShownAsItIs(t *testing.T) {
+	t.Parallel()
 	c := startWatched(t, 10)
 	s := e2e.AwaitStatus(t, c.Nodes[0], e2e.SettledOn(10))
 	cellOf := map[string]int{}
