@@ -62,7 +62,9 @@ func (s *simulation) swap(read *call, w *heldWatch, hint **machine) {
 		op.Steps = append(op.Steps, step)
 	}
 	c := s.newCall(read.group, op, s.chance(0.8))
-	c.batch, c.watch = transactionOf(op, command.New(command.WatchSince, append([]string{w.ticket}, w.keys...)...)), w
+	guarded := transactionOf(op, command.New(command.WatchSince, append([]string{w.ticket}, w.keys...)...))
+	guarded.Token = c.batch.Token
+	c.batch, c.watch = guarded, w
 	s.sendByHints(c, hint)
 }
 
