@@ -212,7 +212,7 @@ func (c *Client) send(call *Call, now time.Time) {
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
-		if recorder != nil && call.raw == nil && call.Kind != TimeToLive { // the format has no place for that
+		if recorder != nil && call.raw == nil && call.Kind < TimeToLive { // The format has no place for the other kinds.
 			call.recorded = recorder.Begin(call.question())
 		}
 	}
@@ -265,7 +265,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "ERR", "OOM", "CROSSSLOT", "NOPERM":
+	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
 		c.fail(call, cause)
 		return
 	default: // nothing is promised about a code we do not know

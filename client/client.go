@@ -15,6 +15,8 @@
 // A write is never sent again once its call has ended. [Client.Go] starts a call
 // without waiting for it, and a [Session] keeps such calls in order.
 //
+// [Client.Send] sends any command on a key, such as those on hashes, sets, sorted sets and lists.
+//
 // To hold and sell seats, use [github.com/harrowgate/tappet/client/booking].
 package client
 

@@ -14,12 +14,14 @@ type Kind uint8
 
 // The kinds of command.
 const (
-	Get        Kind = iota // read Keys into Result.Saw
-	Set                    // write Values to Keys
-	Del                    // remove Keys; Result.N counts them, or is 1 if a condition held
-	Incr                   // add By to one key; Result.N is the sum
-	Expire                 // give one key a new TTL, or with none make it permanent
-	TimeToLive             // Result.N is one key's milliseconds left: -1 if permanent, -2 if absent
+	Get         Kind = iota // read Keys into Result.Saw
+	Set                     // write Values to Keys
+	Del                     // remove Keys; Result.N counts them, or is 1 if a condition held
+	Incr                    // add By to one key; Result.N is the sum
+	Expire                  // give one key a new TTL, or with none make it permanent
+	TimeToLive              // Result.N is one key's milliseconds left: -1 if permanent, -2 if absent
+	Other                   // run the command in Args, whatever it is; see Result.Reply
+	Transaction             // run the commands in Queued at one instant; Result.Reply has an item for each
 )
 
 // Condition is what must hold of every key for a write to happen.
@@ -45,6 +47,11 @@ type Command struct {
 	TTL     time.Duration // for Set and Expire, rounded up to a millisecond; 0 is for ever
 	KeepTTL bool          // for Set: leave each key's expiry as it is
 	By      int64         // for Incr; 0 means 1
+
+	// These are for Other and Transaction. Keys must then have at least one key of the slot, and a Session orders by them.
+	// Options.Recorder leaves both kinds out, so they must not write the keys of a history that is to be checked.
+	Args   []string   // for Other: the command's name, and all of its arguments
+	Queued [][]string // for Transaction: the same for each command
 }
 
 func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
@@ -62,12 +69,14 @@ func (c *Command) increment() int64 {
 // check returns the command's slot, or what is wrong with the command.
 func (c *Command) check() (slot uint16, err error) {
 	switch {
-	case c.Kind > TimeToLive || c.If > IfDiffers:
+	case c.Kind > Transaction || c.If > IfDiffers:
 		return 0, errors.New("no such kind of command or condition")
 	case len(c.Keys) == 0:
 		return 0, errors.New("a command needs a key")
-	case len(c.Keys) > 1 && c.Kind >= Incr:
+	case len(c.Keys) > 1 && c.Kind >= Incr && !c.spelledOut():
 		return 0, errors.New("Incr, Expire and TimeToLive take one key")
+	case c.Kind == Other && len(c.Args) == 0:
+		return 0, errors.New("Args needs the name of a command")
 	case c.Kind == Set && len(c.Values) != len(c.Keys):
 		return 0, fmt.Errorf("%d keys need as many values, not %d", len(c.Keys), len(c.Values))
 	case c.If != Always && c.Kind != Set && (c.Kind != Del || c.If != IfEquals):
@@ -94,6 +103,8 @@ func (c *Command) encode(r *request) {
 		r.leaveRoomForToken()
 	}
 	switch {
+	case c.spelledOut():
+		c.encodeSpelledOut(r)
 	case c.Kind == Get && len(c.Keys) == 1:
 		r.word("GET", c.Keys[0])
 	case c.Kind == Get:
@@ -178,6 +189,7 @@ type Result struct {
 	Refused  bool      // Done, but the condition was false, or Expire found no key, so nothing changed
 	Saw      []Value   // for Get, one for each key
 	N        int64     // see Kind
+	Reply    Reply     // for Other and Transaction
 	Attempts int       // how often the command was sent
 	Sent     time.Time // when it first was
 }
@@ -185,6 +197,8 @@ type Result struct {
 // read fills in the result from a reply that is not an error.
 func (r *Result) read(c *Command, from *reply) error {
 	switch {
+	case c.spelledOut():
+		r.Reply = from.export()
 	case c.Kind == Get && from.kind == '$' && len(c.Keys) == 1:
 		r.Saw = append(r.Saw, Value{from.text, !from.null})
 	case c.Kind == Get && from.kind == '*' && len(from.items) == len(c.Keys):

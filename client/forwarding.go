@@ -43,9 +43,7 @@ func encodeBatch(b *resp.Batch, r *request) {
 		r.leaveRoomForToken()
 		r.setToken(b.Token)
 	}
-	r.word("BATCH", key)
-	r.number(int64(b.Mode))
-	r.bytes(b.Commands)
+	r.batch(key, b.Mode, b.Commands)
 }
 
 func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// Send runs any command whose first argument is a key. The other arguments may be strings, bytes or numbers.
+// Like every call, it takes effect once or not at all, however often it has to be sent.
+//
+//	c.Send(ctx, "ZADD", "{train:12}:free", 1.5, "seat:4")
+//
+// The error is the call's, or else a [CommandError]. For a command that begins otherwise, such as ZUNION, give [Client.Do] the kind [Other].
+func (c *Client) Send(ctx context.Context, name, key string, args ...any) (Reply, error) {
+	words := append(make([]string, 0, 2+len(args)), name, key)
+	for _, arg := range args {
+		switch arg := arg.(type) {
+		case string:
+			words = append(words, arg)
+		case []byte:
+			words = append(words, string(arg))
+		case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64, float32, float64:
+			words = append(words, fmt.Sprint(arg))
+		default:
+			return Reply{}, fmt.Errorf("%w: an argument must be a string, bytes or a number, and not a %T", ErrNotDone, arg)
+		}
+	}
+	r := c.Do(ctx, Command{Kind: Other, Keys: words[1:2], Args: words})
+	return r.Reply, cmp.Or(r.Err, r.Reply.Err)
+}
+
+// A Reply is what a command answered.
+type Reply struct {
+	Null  bool
+	Text  string  // A string, a status such as OK, or the digits of a number.
+	Int   int64   // An integer.
+	Items []Reply // The items of an array or a set. In a map, and with WITHSCORES, names and values alternate.
+	Err   error   // A CommandError, or nil.
+}
+
+// A CommandError is an error that a command gave as its reply, such as WRONGTYPE. It begins with its code.
+// The call was done, and the command changed nothing, unless it is a script that chose to return the error.
+type CommandError string
+
+func (e CommandError) Error() string { return string(e) }
+
+// Float returns the reply as a number, such as a score.
+func (r Reply) Float() (float64, error) { return strconv.ParseFloat(r.Text, 64) }
+
+// Strings returns the Text of each item.
+func (r Reply) Strings() []string {
+	texts := make([]string, len(r.Items))
+	for i, item := range r.Items {
+		texts[i] = item.Text
+	}
+	return texts
+}
+
+// Map pairs up the items, as for HGETALL.
+func (r Reply) Map() map[string]string {
+	pairs := make(map[string]string, len(r.Items)/2)
+	for i := 0; i+1 < len(r.Items); i += 2 {
+		pairs[r.Items[i].Text] = r.Items[i+1].Text
+	}
+	return pairs
+}
+
+// spelledOut reports whether the caller gives the words. The client then cannot tell whether they write, and assumes so.
+func (c *Command) spelledOut() bool { return c.Kind == Other || c.Kind == Transaction }
+
+// encodeSpelledOut writes a resp.Batch, whose answer keeps the errors of commands apart from those of the store.
+func (c *Command) encodeSpelledOut(r *request) {
+	commands, mode := c.Queued, resp.AsTransaction
+	if c.Kind == Other {
+		commands, mode = [][]string{c.Args}, 0
+	}
+	var encoded []byte
+	for _, args := range commands {
+		encoded = binary.AppendUvarint(encoded, uint64(len(args)))
+		for _, arg := range args {
+			encoded = wire.AppendBytes(encoded, []byte(arg))
+		}
+	}
+	r.batch(c.Keys[0], mode, encoded)
+}
+
+func (r *request) batch(key string, mode resp.BatchMode, commands []byte) {
+	r.word("BATCH", key)
+	r.number(int64(mode))
+	r.bytes(commands)
+}
+
+// export copies a reply that came in the version resp.Exact.
+func (r *reply) export() Reply {
+	switch {
+	case r.null:
+		return Reply{Null: true}
+	case r.kind == '!':
+		return Reply{Err: CommandError(r.text)}
+	case r.kind == ':' || r.kind == '#':
+		return Reply{Int: r.number, Text: strconv.FormatInt(r.number, 10)}
+	}
+	exported := Reply{Text: r.text}
+	for i := range r.items {
+		exported.Items = append(exported.Items, r.items[i].export())
+	}
+	return exported
+}
