@@ -48,10 +48,10 @@ func (b *Batch) addChecked(args [][]byte, p *Parsed) error {
 	if string(args[0]) == FlushSlots && !b.Transaction { // No other internal command may be forwarded.
 		row = table[FlushSlots]
 	}
-	if row == nil {
+	if row == nil && table[string(args[0])] == nil {
 		return ErrUnknown(args[0])
 	}
-	if row.Run == nil {
+	if row == nil || row.Run == nil {
 		return errNotABatch
 	}
 	if err := p.Parse(row, args); err != nil {
