@@ -23,8 +23,8 @@ func init() {
 		Long: `Starts a cluster on loopback, one process a node, and stays in the foreground.
 On a directory that it has used before, it resumes with the data that is there.
 
-After a reboot, one or two nodes wait for your word that DIR is the newest copy of their data. dev keeps
-them running, and prints the command that gives it. More nodes check each other and need no word, but
+After a reboot, a single node waits for your word that DIR is the newest copy of its data. dev keeps
+it running, and prints the command that gives it. More nodes check each other and need no word, but
 they cannot notice if all of DIR went back to an old copy across a reboot.
 
 Once every group serves, it writes DIR/nodes.json, with each node's addresses, process id
@@ -32,8 +32,8 @@ and command line. Kill any node and start it again by hand: dev says that it end
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch {
-			case config.Nodes < 1 || config.Nodes > 1000:
-				return exitError{2, errors.New("--nodes must be from 1 to 1000")}
+			case placement.CheckNodeCount(config.Nodes) != nil || config.Nodes > 1000:
+				return exitError{2, errors.New("--nodes must be 1, or from 3 to 1000")}
 			case config.Groups < 1 || config.Groups > placement.GroupsMax:
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
 			case config.Port < 1 || config.Port+config.Nodes-1 > 65535:

@@ -27,7 +27,8 @@ func init() {
 		Use:   "init ADDRESS...",
 		Short: "Found a cluster on nodes that are running and empty, and print its URL",
 		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group can
-commit. It changes nothing unless every one of them is empty.
+commit. It changes nothing unless every one of them is empty. Give at least three nodes, or a
+single one, which can never take in others.
 
 The last line of its output is the cluster's URL, which holds an id drawn at random. The cluster
 serves only clients that give that id. So if all nodes are wiped and init runs again, the programs

@@ -13,7 +13,8 @@ func init() {
 		Use:   "remove ADDRESS NAME",
 		Short: "Move every replica off a node, live or dead, and drop it from the cluster",
 		Long: `Asks the cluster, through the client address of any member, to remove the named node, and
-waits until it has. It refuses if that would leave a group without a majority of live nodes.
+waits until it has. It refuses if that would leave fewer than three nodes, or a group without a
+majority of live ones.
 
 The cluster carries on with the work if this command is interrupted, or if nodes fail. Run it
 again to go on watching. A node that is alive ends itself once it is removed.

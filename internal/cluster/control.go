@@ -21,10 +21,9 @@ const removeGrace = 3 * time.Second
 // host shows a member to its controller.
 type host struct{ *Member }
 
-func (h host) News() *news.News        { return h.gossip.News() }
-func (h host) Offer(m *placement.Map)  { h.gossip.Offer(m) }
-func (h host) MapHeard(version uint64) { h.store.MapHeard(version) }
-func (h host) Now() time.Duration      { return time.Since(h.opened) }
+func (h host) News() *news.News       { return h.gossip.News() }
+func (h host) Offer(m *placement.Map) { h.gossip.Offer(m) }
+func (h host) Now() time.Duration     { return time.Since(h.opened) }
 
 func (m *Member) control(ctx context.Context) {
 	for rest := m.controller.Rest(); pause.Until(ctx, pause.Beat(rest)); {

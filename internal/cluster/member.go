@@ -59,7 +59,6 @@ type Config struct {
 // A Store is the node's replicas.
 type Store interface {
 	Submit(...*group.Request)
-	MapHeard(version uint64)
 	SetMap(*placement.Map)
 	Status() *engine.Status
 	Vouch(ctx context.Context, force bool) (before, after []group.Status, err error)
@@ -144,6 +143,9 @@ func Open(config Config) (*Member, error) {
 	if err := checkNotStopped(config.FS, config.Dir, saved.Cluster); err != nil {
 		return nil, err
 	}
+	if saved.TooSmall() && me.State != placement.Removed {
+		return nil, fmt.Errorf("%s is of a cluster that has two nodes, or is on its way to or from fewer than three: %w", config.Dir, placement.ErrTooFewNodes)
+	}
 	// The store says best which node this is: it may have been put back since the record was written.
 	m.enter(m.admissionAs(cmp.Or(m.place(saved), me), saved))
 	return m, nil
@@ -190,7 +192,6 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })
-	tasks.Go(func() error { m.askForNewerMap(ctx); return nil })
 	tasks.Go(func() error { return m.stay(ctx) })
 	return tasks.Wait()
 }

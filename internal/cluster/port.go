@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,15 +157,11 @@ func (m *Member) screenBuild(h *hello) error {
 
 // screenBranch turns away a node of another branch of the cluster; see tip.go.
 func (m *Member) screenBranch(h *hello) error {
-	ours := m.View().Map
-	other := h.Tip.contradicts(ours) || tip{h.From, h.FromNonce}.contradicts(ours) // or it would pass for a twin
-	if other {
-		m.strangers.Do(func() {
-			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", errOtherBranch)
-		})
-		return errOtherBranch
+	err := cmp.Or(m.checkTip(h.Tip), m.checkTip(tip{h.From, h.FromNonce})) // the second, or it would pass for a twin
+	if err != nil {
+		m.strangers.Do(func() { m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", err) })
 	}
-	return nil
+	return err
 }
 
 func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
@@ -216,7 +213,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if h.Cluster != "" && a.Tip.contradicts(m.View().Map) { // then its refusal is void too
+	if h.Cluster != "" && m.checkTip(a.Tip) != nil { // then its refusal is void too
 		a, err = answer{}, errOtherBranch
 	} else if a.Refused {
 		err = controller.Refuse(a.Error)

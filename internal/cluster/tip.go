@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -27,4 +28,20 @@ func tipOf(m *placement.Map) tip {
 func (t tip) contradicts(m *placement.Map) bool {
 	n := m.Node(t.Node)
 	return n != nil && n.Nonce != t.Nonce && n.Nonce != "" && t.Nonce != ""
+}
+
+// checkTip is given the tip of a peer with this cluster's id.
+//
+// A single node never grows, so one that meets a longer map runs on a directory from before an earlier release grew its cluster.
+// It may have written since, at positions that the cluster's logs use for other entries. So it ends, and takes nothing from that peer.
+func (m *Member) checkTip(theirs tip) error {
+	switch ours := m.View().Map; {
+	case theirs.contradicts(ours):
+		return errOtherBranch
+	case ours.Sole() && theirs.Node > tipOf(ours).Node:
+		offer(m.dismissed, fmt.Errorf("%s is from when this node was alone, and its cluster has grown since; "+
+			"start the node on its newest directory, or on an empty one", m.config.Dir))
+		return errors.New("the node runs on a directory from before the cluster grew")
+	}
+	return nil
 }

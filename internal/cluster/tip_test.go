@@ -39,3 +39,25 @@ func TestABranchAdmitsNoNodeOfTheOther(t *testing.T) {
 		t.Errorf("it tells a node that has the number of one of its own, and a longer map: %v", err)
 	}
 }
+
+func TestASingleNodeEndsOnMeetingTheClusterThatItGrewInto(t *testing.T) {
+	m := open(t, t.TempDir())
+	single, _ := placement.Found("c", []placement.Node{{Name: "n1", Nonce: m.nonce}}, 1)
+	if err := errors.Join(m.admit(single), m.checkTip(tipOf(single))); err != nil || len(m.dismissed) > 0 {
+		t.Fatal("it minds its own tip:", err)
+	}
+	if m.checkTip(tipOf(branch(t, single, 2, 100))) == nil || len(m.dismissed) == 0 {
+		t.Error("it would serve its past, or mix its log with the cluster's")
+	}
+}
+
+func TestADirectoryOfTwoNodesIsRefused(t *testing.T) {
+	single, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
+	config := open(t, t.TempDir()).config
+	if err := writeRecord(config.FS, config.Dir, 1, branch(t, single, 1, 100)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(config); !errors.Is(err, placement.ErrTooFewNodes) {
+		t.Errorf("it starts with %v", err)
+	}
+}

@@ -148,7 +148,7 @@ func (m *Member) vouch(ctx context.Context, word Vouch) (any, error) {
 			v.Saving++
 		case g.Doubted:
 			v.Refused++
-		case before[i].Doubted || before[i].Waiting != g.Waiting: // a sole voter may wait with no doubt of its own
+		case before[i].Doubted:
 			v.Trusted++
 		}
 	}

@@ -27,12 +27,11 @@ func TestAVouchIsAnsweredWithWhatCameOfIt(t *testing.T) {
 		before, after consensus.Status
 		want          Vouched
 	}{
-		"no doubt":                 {false, sound, sound, Vouched{}},
-		"a reboot":                 {false, suspect, sound, Vouched{Trusted: 1}},
-		"damage":                   {false, amnesiac, amnesiac, Vouched{Refused: 1}},
-		"force":                    {true, amnesiac, sound, Vouched{Trusted: 1}},
-		"force, and a long log":    {true, amnesiac, amnesiac, Vouched{Saving: 1}},
-		"a sole voter's wait ends": {false, consensus.Status{Waiting: "for a map"}, sound, Vouched{Trusted: 1}},
+		"no doubt":              {false, sound, sound, Vouched{}},
+		"a reboot":              {false, suspect, sound, Vouched{Trusted: 1}},
+		"damage":                {false, amnesiac, amnesiac, Vouched{Refused: 1}},
+		"force":                 {true, amnesiac, sound, Vouched{Trusted: 1}},
+		"force, and a long log": {true, amnesiac, amnesiac, Vouched{Saving: 1}},
 	} {
 		m := open(t, t.TempDir())
 		m.store = &vouchedStore{before: tc.before, after: tc.after}

@@ -28,7 +28,6 @@ func (m *Member) watch(ctx context.Context) error {
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
 		v, claims := watcher.Look(m.gossip.News(), m.store.Status().Groups, time.Since(m.opened))
 		if last := m.view.Swap(v); last.Map != v.Map {
-			m.store.MapHeard(v.Map.Version)
 			offer(m.newMap, struct{}{})
 		}
 		m.gossip.Report(claims)

@@ -151,6 +151,9 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.weighDamage(standing, read); err != nil {
 		return nil, nil, err
 	}
+	if err := d.checkVoters(read); err != nil {
+		return nil, nil, err
+	}
 	stays := d.stayHere()
 	copies := d.copies(stays, read.replicas)
 	if c.Sole && len(copies) > 0 {
@@ -185,6 +188,17 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		d.openQueue()
 	}
 	return d, groups, err
+}
+
+// checkVoters is R8, for a directory of an earlier release whose map is ahead of its log. A replica that has lost records proves nothing.
+func (d *Disk) checkVoters(read *reading) error {
+	for _, s := range read.replicas.Replicas() {
+		voters, whole := s.LatestVoters(), read.damage == nil || !s.Interrupted()
+		if !d.Sole && whole && len(voters) < placement.VotersMin && slices.Contains(voters, s.ID()) {
+			return fmt.Errorf("group %d in %s has too few voters: %w", s.Group, d.Dir, placement.ErrTooFewNodes)
+		}
+	}
+	return nil
 }
 
 // settle makes durable all that the start has found, as the process that made it may have died before it could, and

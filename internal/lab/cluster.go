@@ -17,6 +17,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -92,6 +93,9 @@ type Cluster struct {
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	config.Nodes = cmp.Or(config.Nodes, 5)
 	config.Groups = cmp.Or(config.Groups, 60)
+	if err := placement.CheckNodeCount(config.Nodes); err != nil && !config.founded { // or the nodes say what to do
+		return nil, err
+	}
 	c := &Cluster{Dir: config.Dir, config: config}
 	if err := c.start(ctx); err != nil {
 		c.Close()

@@ -24,7 +24,7 @@ const (
 	NodesFile = "nodes.json"
 	// shapeFile says that the directory holds a cluster, and of what size.
 	shapeFile = "dev.json"
-	// quietFor is how long nodes get to serve, or to be called by others, before Dev says why they wait. A single one listens for 2 s.
+	// quietFor is how long nodes get to serve, or to be called by others, before Dev says why they wait.
 	quietFor = 3 * time.Second
 )
 

@@ -2,11 +2,15 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
+
+// R8 of spec/README.md.
+var errSingleForLife = errors.New("a single node takes in no others; to grow, found a cluster of at least three, and restore a backup of this one into it")
 
 // A Change is what a node or an operator asks of the controller.
 type Change struct {
@@ -37,6 +41,8 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 		})
 	}
 	switch bearer := cmp.Or(next.Named(c.Join.Name), &placement.Node{}); {
+	case next.Sole():
+		return errSingleForLife
 	case bearer.ID != c.Replaces:
 		return fmt.Errorf("the name %q has just changed hands", c.Join.Name)
 	case !v.Peer(bearer.ID).Down: // if gossip misses it nothing is lost: it votes until each group's log lets it go

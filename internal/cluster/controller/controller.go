@@ -31,16 +31,13 @@ type Host interface {
 	View() *placement.View
 	// Offer spreads a map that is committed. From then on News has none that is older.
 	Offer(*placement.Map)
-	// MapHeard tells the engine of a version, ahead of the next request.
-	MapHeard(version uint64)
 	Now() time.Duration // the monotonic clock
 }
 
 // A Controller and its updates are for one goroutine at a time.
 type Controller struct {
-	host          Host
-	stored        []byte // the map as last read or written, already offered
-	storedVersion uint64
+	host   Host
+	stored []byte // the map as last read or written, already offered
 	steering
 }
 
@@ -62,7 +59,7 @@ type knowledge struct {
 }
 
 // New returns a node's controller.
-func New(host Host) *Controller { return &Controller{host: host, storedVersion: 1} }
+func New(host Host) *Controller { return &Controller{host: host} }
 
 // Round returns the next step of steering, or nil if another node leads the meta group.
 func (c *Controller) Round() *Update {

@@ -20,7 +20,6 @@ type node struct {
 	*Controller
 	meta  *kv.State
 	heard *news.News
-	told  uint64 // of this map, its engine
 	down  placement.NodeID
 	now   time.Duration
 }
@@ -33,8 +32,6 @@ func newNode(m *placement.Map, meta *kv.State) *node {
 
 func (n *node) News() *news.News   { return n.heard }
 func (n *node) Now() time.Duration { return n.now }
-
-func (n *node) MapHeard(version uint64) { n.told = version }
 
 func (n *node) View() *placement.View {
 	v := placement.NewView(n.heard.Map, n.heard.Map.Groups[placement.Meta].Leader)
@@ -102,37 +99,6 @@ func TestADeadNodesReportDoesNotEndAMove(t *testing.T) {
 	n.hear(2, news.Claim{Group: 1, Term: 3, Sighting: placement.Sighting{Arrived: 9}})
 	if n.run(n.Round()).Map.Node(6).State != placement.Removed {
 		t.Error("node 6 stays though group 1 has left it")
-	}
-}
-
-func TestASingleNodeStoresTheMapThatGroup0HasLost(t *testing.T) {
-	first, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
-	n := newNode(first.Next(), kv.New())
-	n.run(n.Edit(func(next *placement.Map) error { next.Nodes[0].Client = "moved"; return nil }))
-	stores := func() bool { return n.run(n.Request(Change{Read: true})).Changed }
-	if n.Offer(n.heard.Map.Next()); !stores() || stores() {
-		t.Error("it does not store it just once")
-	}
-	grown := n.heard.Map.Next()
-	_ = grown.Add(placement.Node{Name: "n2"})
-	if n.Offer(grown); stores() {
-		t.Error("it has erased the sign that its disk is old")
-	}
-}
-
-func TestASingleNodeStoresItsMapIfGroup0HasNone(t *testing.T) {
-	first, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
-	if n := newNode(first.Next(), kv.New()); !n.run(n.Request(Change{Read: true})).Changed {
-		t.Error("it would need a forced vouch at each start")
-	}
-}
-
-// Afterwards an old disk's group 0 would seem to have made it.
-func TestTheEngineHearsOfAMapBeforeTheNextIsWritten(t *testing.T) {
-	n := newNode(fiveNodes(t), kv.New())
-	u := n.Request(joining("n6"))
-	if n.answer(u.Next()); u.Next() == nil || n.told != n.heard.Map.Version {
-		t.Errorf("it has heard of map %d", n.told)
 	}
 }
 
@@ -217,5 +183,14 @@ func TestAWipeUndoesNoRemoval(t *testing.T) {
 	n.run(n.Request(Change{Remove: "n3"}))
 	if u := n.run(n.Request(join)); u.Err != nil || u.Map.Node(6).State != placement.Leaving {
 		t.Errorf("the error is %v, and the map %+v", u.Err, u.Map)
+	}
+}
+
+func TestASingleNodeTakesInNoOther(t *testing.T) {
+	single, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
+	n := newNode(single.Next(), kv.New())
+	u := n.run(n.Request(joining("n2")))
+	if u.Err != (Refusal{errSingleForLife}) || !n.heard.Map.Sole() {
+		t.Errorf("it says %v, and has the nodes %v", u.Err, n.heard.Map.Nodes)
 	}
 }

@@ -85,13 +85,10 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 	if err := u.edit(next); err != nil {
 		return u.fail(Refusal{err})
 	}
-	// A single node would need a forced vouch at each start until group 0 has its map.
-	lost := c.storedVersion < latest.Map.Version && latest.Map.Sole()
-	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 && !lost { // version 2 records that the founding is over
+	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 { // version 2 records that the founding is over
 		u.Map = latest.Map
 		return nil
 	}
-	c.host.MapHeard(latest.Map.Version) // if group 0 lacks that one, the disk may be old, and this write would hide it (R8)
 	u.next, u.encoded = next, next.Encode()
 	if present {
 		return u.ask("set", mapKey, u.encoded, []byte("ifeq"), stored)
@@ -111,5 +108,5 @@ func (u *Update) fail(err error) *group.Request {
 
 func (c *Controller) spread(m *placement.Map, encoded []byte) {
 	c.host.Offer(m)
-	c.stored, c.storedVersion = encoded, m.Version
+	c.stored = encoded
 }

@@ -26,10 +26,6 @@ type inquiry struct {
 }
 
 func (r *Replica) tickInquiry() {
-	if r.lead != nil && r.config.Alone(r.id) && r.lead.ticks%askTicks == 0 { // no follower would ever depose it (R8)
-		learners := membership.Nodes(r.config.Learners) // who would take the question for a resignation
-		r.ask(slices.DeleteFunc(r.acquaintances(), func(node placement.NodeID) bool { return slices.Contains(learners, node) }))
-	}
 	if r.leader != 0 {
 		r.inquiry = inquiry{}
 		return
@@ -41,7 +37,9 @@ func (r *Replica) tickInquiry() {
 	patient := r.lostTicks == 0 && r.target.Has(r.host.Self())
 	due := r.lostTicks%askAgainTicks == 0 || r.lostTicks < askAgainTicks && r.lostTicks%askTicks == 0
 	if due && !patient {
-		r.ask(r.acquaintances())
+		for _, node := range r.acquaintances() {
+			r.send(Message{Kind: Ask, To: membership.ID(node)})
+		}
 	}
 	r.lostTicks++
 }
@@ -53,37 +51,21 @@ func (r *Replica) acquaintances() []placement.NodeID {
 	return slices.Compact(nodes)
 }
 
-func (r *Replica) ask(nodes []placement.NodeID) {
-	for _, node := range nodes {
-		r.send(Message{Kind: Ask, To: membership.ID(node)})
-	}
-}
-
 func (r *Replica) onAsk(m *Message) {
 	r.process()
 	if m.From == r.leader {
 		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
 	}
-	report := Message{Kind: Report, To: m.From, Term: r.term, LogTerm: r.log.last().Term, Config: new(r.config), Leader: r.leader, Ancestry: r.ancestry}
+	report := Message{Kind: Report, To: m.From, Term: r.term, LogTerm: r.log.last().Term, Config: new(r.config), Leader: r.leader}
 	report.Config.Generations = r.recorded // so that an outdated asker can tell its operator why nobody counts it
 	r.send(report)
-	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() && !r.foreign(m) {
+	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
 		r.proposeChange(change)
 	}
 }
 
-// EmptyReport answers for a node of the group's move that has no replica, as an empty one would. A sole voter may be waiting for it (R8).
-func EmptyReport(ask *Message) *Message {
-	return &Message{Kind: Report, Group: ask.Group, From: ask.To, To: ask.From, Lineage: anyLineage, Config: new(membership.Config)}
-}
-
 func (r *Replica) onReport(m *Message) {
 	r.process()
-	r.noteAnswer(m.From.Node())
-	made := Position{m.Config.Term, m.Config.Index}
-	if r.config.Alone(r.id) && !r.holds(made) { // no change could have been committed without this disk (R8)
-		r.fallBehind()
-	}
 	if r.leader != 0 {
 		return
 	}
@@ -98,6 +80,7 @@ func (r *Replica) onReport(m *Message) {
 	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.NeedsNode(r.host.Self()) {
 		r.dismissed = true
 	}
+	made := Position{m.Config.Term, m.Config.Index}
 	if made.Index > r.commit && r.holds(made) {
 		r.learnCommit(m.Term, made.Index)
 	}
@@ -120,10 +103,12 @@ func (r *Replica) aimAt(target membership.Target) {
 	}
 }
 
-// Retire reports whether the group has moved off this node, or has outgrown this replica. If so the
-// replica's data has been given up, and it must not be used again.
+// MovedOff reports whether the group has left this node, by the newest target that the replica knows.
+func (r *Replica) MovedOff() bool { return r.dismissed && !r.target.Has(r.host.Self()) }
+
+// Retire gives up the data of a replica that has MovedOff, and reports whether it did. If so it must not be used again.
 func (r *Replica) Retire() bool {
-	if movedOff := r.dismissed && !r.target.Has(r.host.Self()); !movedOff && !r.outgrown {
+	if !r.MovedOff() {
 		return false
 	}
 	if !r.provisional() { // or the record would also end a better replica that is out of sight

@@ -150,3 +150,23 @@ func convert[To, From ~uint64](from []From) (to []To) {
 	}
 	return to
 }
+
+// LatestVoters returns the voters as they will be if all of the log is committed.
+func (s *Stored) LatestVoters() []membership.ID {
+	voters := slices.Clone(s.config.Voters)
+	for _, e := range s.log.entries {
+		if e.kind == pb.EntryNormal {
+			continue
+		}
+		change, _, _ := decodeChange(&pb.Entry{Data: e.data})
+		for _, c := range change.Changes {
+			switch id := membership.ID(c.GetNodeId()); c.GetType() {
+			case pb.ConfChangeAddNode:
+				voters = append(voters, id)
+			case pb.ConfChangeRemoveNode:
+				voters = slices.DeleteFunc(voters, func(voter membership.ID) bool { return voter == id })
+			}
+		}
+	}
+	return voters
+}

@@ -54,8 +54,7 @@ type Message struct {
 	Kind     Kind
 	Group    placement.GroupID
 	From, To membership.ID
-	Mark     recovery.Mark         // the sender's
-	Lineage  membership.Generation // likewise
+	Mark     recovery.Mark // the sender's
 	// Addressee is the incarnation of To that a vote is for.
 	Addressee uint64
 
@@ -69,8 +68,7 @@ type Message struct {
 	Entries  []*pb.Entry
 	Config   *membership.Config
 	Leader   membership.ID
-	Ancestry Ancestry // the sender's, with Config
-	Memo     Memo     // with a Heartbeat
+	Memo     Memo // with a Heartbeat
 }
 
 // leads reports whether m is a leader's sign of life. Its Hint is then the leader's tick.
@@ -92,7 +90,7 @@ func (m *Message) String() string {
 
 // Append appends the encoding of m to b.
 func (m *Message) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), uint64(m.Mark.Generation), uint64(m.Lineage), m.Term, m.Index)
+	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), uint64(m.Mark.Generation), m.Term, m.Index)
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return b
 	}
@@ -104,7 +102,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Heartbeat:
 		b = wire.AppendUints(b, m.Memo[:]...)
 	case Install, Report:
-		b = m.Ancestry.append(wire.AppendUints(m.Config.Append(b), uint64(m.Leader)))
+		b = wire.AppendUints(m.Config.Append(b), uint64(m.Leader))
 	}
 	return b
 }
@@ -114,7 +112,7 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	spare := m.Entries[:0]
 	*m = Message{
 		Kind: Kind(d.Uint()), Group: placement.GroupID(d.Uint()), From: membership.ID(d.Uint()), To: membership.ID(d.Uint()),
-		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())}, Lineage: membership.Generation(d.Uint()),
+		Mark: recovery.Mark{Generation: membership.Generation(d.Uint())},
 		Term: d.Uint(), Index: d.Uint(), Entries: spare,
 	}
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
@@ -128,7 +126,7 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	case Heartbeat:
 		m.Memo = Memo{d.Uint(), d.Uint()}
 	case Install, Report:
-		m.Config, m.Leader, m.Ancestry = new(membership.DecodeConfig(d)), membership.ID(d.Uint()), decodeAncestry(d)
+		m.Config, m.Leader = new(membership.DecodeConfig(d)), membership.ID(d.Uint())
 	}
 	// The library would take a message without a term for one of its own.
 	ofRaft := m.Kind >= Append && m.Kind <= Install && m.Term != 0

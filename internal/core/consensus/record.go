@@ -18,10 +18,10 @@ import (
 // The kinds of record in the write-ahead log. Never renumber them.
 const (
 	recordBase       = iota + 1 // all that a replica keeps, so it needs no earlier record
-	recordEntries               // term, vote, commit, lineage and new entries
+	recordEntries               // term, vote, commit and new entries
 	recordStanding              // a new standing and generation
 	recordDrop                  // the replica is gone
-	recordAncestry              // follows a base, a checkpoint, or a new lineage
+	recordAncestry              // written before release 1.0, and ignored
 	recordCheckpoint            // a base whose snapshot is still being saved
 	recordSaved                 // now it is, and the replica needs no record before that checkpoint
 )
@@ -31,8 +31,6 @@ type kept struct {
 	id           membership.ID
 	standing     recovery.Standing
 	generation   membership.Generation
-	lineage      membership.Generation // see lineage.go
-	ancestry     Ancestry
 	term, commit uint64
 	vote         membership.ID
 	snapshot     Position // where the snapshot file ends and the log's records take over
@@ -120,7 +118,7 @@ func (r *Replica) write(record []byte) {
 // then proves, after a restart too, that the change was committed.
 func (r *Replica) appendProgress(b []byte, entries []*pb.Entry) []byte {
 	first := r.log.last().Index + 1 - uint64(len(entries))
-	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, uint64(r.lineage), first), entries)
+	return appendEntries(wire.AppendUints(b, r.term, uint64(r.vote), r.commit, 0, first), entries)
 }
 
 // provisional reports whether the replica lives only in memory. One that starts empty or interrupted may be all that can be
@@ -156,12 +154,6 @@ func (r *Replica) writeEntries(entries []*pb.Entry) {
 	}
 }
 
-func (r *Replica) writeAncestry() {
-	if !r.provisional() && len(r.ancestry) > 0 {
-		r.write(r.ancestry.append(r.record(recordAncestry)))
-	}
-}
-
 // restate writes all that the replica keeps beside a snapshot, but for its ancestry.
 func (r *Replica) restate(kind uint64, snapshot Position, config *membership.Config) {
 	b := config.Append(wire.AppendUints(r.record(kind), uint64(r.id), uint64(r.standing), uint64(r.generation), snapshot.Term, snapshot.Index))
@@ -175,7 +167,6 @@ func (r *Replica) writeBase(snapshot Position, config *membership.Config) {
 		r.settledBy = r.written
 	}
 	r.rebase(snapshot, r.written)
-	r.writeAncestry()
 }
 
 func (r *Replica) rebase(snapshot Position, batch uint64) {
@@ -212,7 +203,6 @@ func (rec Replay) Add(batch uint64, record []byte) error {
 	case kind == recordStanding:
 		s.standing, s.generation = DecodeStanding(&d), membership.Generation(d.Uint())
 	case kind == recordAncestry:
-		s.ancestry = decodeAncestry(&d)
 	default:
 		d.Fail()
 	}
@@ -346,10 +336,8 @@ func DecodeStanding(d *wire.Decoder) recovery.Standing {
 }
 
 func (s *Stored) replayProgress(d *wire.Decoder) error {
-	s.term, s.vote, s.commit, s.lineage = d.Uint(), membership.ID(d.Uint()), d.Uint(), membership.Generation(d.Uint())
-	if !s.lineage.After(0) { // older disks have a flag here
-		s.lineage = 0
-	}
+	s.term, s.vote, s.commit = d.Uint(), membership.ID(d.Uint()), d.Uint()
+	d.Uint() // unused since release 1.0
 	if err := s.log.append(decodeEntries(nil, d, d.Uint())); err != nil {
 		return err
 	}

@@ -8,11 +8,12 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // holding is all of a replica that a start must bring back, but for the commit index, which may lag.
 func (k *kept) holding() string {
-	return fmt.Sprint(k.id, k.standing, k.generation, k.lineage, k.ancestry, k.term, k.vote, k.snapshot, k.baseBatch, k.log.last())
+	return fmt.Sprint(k.id, k.standing, k.generation, k.term, k.vote, k.snapshot, k.baseBatch, k.log.last())
 }
 
 // replayBut reads the log from one record on, and finds another damaged.
@@ -80,29 +81,39 @@ func TestALogSaysTheSameWhereverItBegins(t *testing.T) {
 	})
 }
 
-// Once the log before a checkpoint has been released, nothing else says where the history came from.
+// The log before a checkpoint is released.
 func TestACheckpointRestatesAllThatABaseDoes(t *testing.T) {
 	r := newRig(t, 1)
-	r.rebootAlone()
+	r.restartAs(recovery.Suspect)
+	r.Vouch(recovery.Suspect)
+	r.tick(2 * retryTicks)
 	from := len(r.records)
 	c := r.Checkpoint()
 	r.propose()
 	r.Checkpointed(c, true)
 	for _, s := range []*Stored{r.replayBut(0, -1), r.replayBut(from, -1)} {
-		// In this rig the ancestry has a batch of its own, which the replica takes for its checkpoint's.
-		s.baseBatch++
-		r.expect(len(s.ancestry) > 0 && s.holding() == r.holding(), "the disk has %s, not %s", s.holding(), r.holding())
+		r.expect(s.holding() == r.holding(), "the disk has %s, not %s", s.holding(), r.holding())
 	}
 }
 
 // Its records would be added to the better replica, if that were put back.
-func TestAProvisionalReplicaWritesNoAncestry(t *testing.T) {
+func TestAnAmnesiacWritesNothingBeforeItsBase(t *testing.T) {
 	r := newRig(t, 1)
-	r.rebootAlone()
 	r.restartAs(recovery.Amnesiac)
 	before := len(r.records)
+	r.Vouch(recovery.Suspect)
+	r.expect(r.standing == recovery.Amnesiac, "a plain vouch left it with standing %d", r.standing)
 	r.Vouch(recovery.Amnesiac)
 	r.expect(r.records[before][0] == recordBase, "a record of kind %d comes before its base", r.records[before][0])
+}
+
+// Earlier releases wrote both whenever a single node was vouched for.
+func TestALineageAndItsAncestryArePassedOver(t *testing.T) {
+	const lineage = 1<<32 + 5
+	r := newRig(t, 1)
+	r.Write(wire.AppendUints(nil, recordAncestry, 7, 1, 0, 1))
+	r.Write(wire.AppendUints(nil, recordEntries, 7, 2, 1, 1, lineage, 2, 0))
+	r.expect(r.replay()[7].term == 2, "it read %+v", r.replay()[7])
 }
 
 // The file of an earlier one may not exist.

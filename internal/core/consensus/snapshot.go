@@ -36,7 +36,6 @@ func (r *Replica) Checkpoint() *Checkpoint {
 	}
 	if !r.provisional() { // or it has nothing on the disk to add to
 		r.restate(recordCheckpoint, r.applied, &r.config)
-		r.writeAncestry()
 	}
 	r.saving = &Checkpoint{r.applied, r.written, r.config}
 	return r.saving
@@ -132,7 +131,7 @@ func (r *Replica) sendSnapshot(to membership.ID, term uint64) {
 	maps.DeleteFunc(r.snapshots, func(id membership.ID, _ transfer) bool { return !r.config.Has(id) })
 	r.snapshots[to] = transfer{r.applied.Index, true}
 	r.host.SendSnapshot(new(r.signed(Message{
-		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: new(r.config), Ancestry: r.ancestry,
+		Kind: Install, To: to, Term: term, LogTerm: r.applied.Term, Index: r.applied.Index, Config: new(r.config),
 	})))
 }
 
@@ -162,7 +161,7 @@ func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 
 // Needs reports whether Install would have the replica rest on a snapshot. That is then past all that it has committed.
 func (r *Replica) Needs(m *Message) bool {
-	return m.To == r.id && !r.foreign(m) && !r.holds(m.position()) && m.Config.Has(r.id)
+	return m.To == r.id && !r.holds(m.position()) && m.Config.Has(r.id)
 }
 
 // Install takes in a leader's snapshot. If the replica Needs it, the host must
@@ -171,14 +170,13 @@ func (r *Replica) Needs(m *Message) bool {
 // A snapshot is committed state, so it is good however old its term is. The library
 // would drop it, and one that takes longer than a term lasts would never be had.
 func (r *Replica) Install(m *Message) {
-	if m.Kind != Install || m.To != r.id || r.foreign(m) {
+	if m.Kind != Install || m.To != r.id {
 		return
 	}
 	r.endRun()
 	leader := r.leader
 	if at := m.position(); r.Needs(m) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
-		r.lineage, r.ancestry = m.Lineage, m.Ancestry
 		r.setConfig(*m.Config)
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)

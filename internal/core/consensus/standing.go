@@ -41,7 +41,7 @@ func (r *Replica) thinksItselfSound() bool { return r.standing == recovery.Sound
 // expose is for a replica that thought itself sound, and has been shown that it has forgotten something.
 func (r *Replica) expose(evidence string) {
 	r.logger().Error(evidence + "; it will not count until it has caught up")
-	r.standing, r.exposed, r.vouched = recovery.Amnesiac, true, false
+	r.standing, r.vouched = recovery.Amnesiac, false
 	r.incarnate() // since an incarnation's standing only improves
 }
 
@@ -66,7 +66,7 @@ func (r *Replica) compareGeneration(recorded membership.Generation) {
 func (r *Replica) reviewStanding() {
 	if r.vouched && !r.overlong {
 		r.vouched = false
-		r.trust(recovery.Amnesiac)
+		r.Vouch(recovery.Amnesiac)
 	}
 	r.compareGeneration(r.recorded.Of(r.id))
 	switch {
@@ -94,23 +94,15 @@ func (r *Replica) clearDoubt() {
 
 // Vouch takes an operator's word that the disk has forgotten nothing, unless it is a copy, or its standing is worse than they have allowed for.
 func (r *Replica) Vouch(worst recovery.Standing) {
-	r.sure = r.sure || r.standing <= worst
-	r.trust(worst)
-}
-
-func (r *Replica) trust(worst recovery.Standing) {
 	if r.standing == recovery.Sound || r.standing > worst || r.copied {
 		return
 	}
-	if r.generation.IsLevel() { // which it shares with the whole disk, and which names no lineage
+	if r.generation.IsLevel() { // which it shares with the whole disk
 		r.drawGeneration()
 	}
 	if r.provisional() && !r.mayWriteBase() {
 		r.vouched = true
 		return
-	}
-	if r.isolated() {
-		r.beginLineage()
 	}
 	r.clearDoubt()
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -71,14 +70,10 @@ const vouchAdvice = "if you are sure of this disk, run 'tappet node vouch' with 
 func (r *Replica) waitingFor() string {
 	led, voters := r.Leader() != 0, len(r.config.Voters)
 	switch {
-	case r.standing == recovery.Sound && r.heldBack() && r.host.Ticks() >= r.listensUntil:
-		return "to learn whether the cluster has gone on without this disk, as its map has changed: start the other nodes or, " + vouchAdvice
 	case r.standing == recovery.Sound && r.config.Votes(r.id):
 		return ""
 	case r.overlong:
 		return "for a snapshot of its own to be saved, as its log is long"
-	case r.strayed:
-		return "for an operator, as this directory has served alone while the cluster went on without it: keep it for what was written meanwhile, and start the node on an empty one"
 	case led && r.standing != recovery.Sound:
 		return "to catch up, as its disk may be old"
 	case led:
@@ -87,8 +82,8 @@ func (r *Replica) waitingFor() string {
 		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in the guide to operating"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
-	case r.standing == recovery.Suspect && r.needsVouch():
-		return "for an operator, as a group of one or two cannot show that this disk was not rolled back: " + vouchAdvice
+	case r.standing == recovery.Suspect && voters == 1:
+		return "for an operator, as a single node cannot show that its disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:
 		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
 			recovery.Quorum(voters), voters, vouchAdvice)
@@ -96,12 +91,4 @@ func (r *Replica) waitingFor() string {
 		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
 	}
 	return "for a leader to make it a voter: start a majority of the group's nodes"
-}
-
-// needsVouch reports whether some set of voters is too small for this replica to count in it as a suspect.
-func (r *Replica) needsVouch() bool {
-	tooFew := func(voters []membership.ID) bool {
-		return slices.Contains(voters, r.id) && recovery.Quorum(len(voters)) > len(voters)
-	}
-	return tooFew(r.config.Voters) || tooFew(r.config.Outgoing)
 }

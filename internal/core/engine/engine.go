@@ -74,8 +74,6 @@ type Config struct {
 	// Found creates the cluster's first replicas. Only the one process that
 	// was asked to found it may say so, or a Late one if that promised nothing; any other joins empty.
 	Found, Late bool
-	// Scripted is for tests that hand out maps which group 0 has not made.
-	Scripted bool
 	// Leases lets leaders answer reads without asking, at the price of an
 	// assumption about clocks: see consensus.DriftMax.
 	Leases bool
@@ -113,10 +111,7 @@ type Engine struct {
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
-	exposed bool // its sole voters have been told that the disk is old
 	space   Space
-
-	heardMap, checkedMap uint64 // versions: see checkMap
 
 	overfull []placement.NodeID // see weighNeighbours
 }
@@ -244,46 +239,6 @@ func (e *Engine) vouch(worst recovery.Standing) {
 	}
 }
 
-// warnSoleVoters is R8: a sign that the disk is old, from any group, holds for all that have nobody to ask.
-func (e *Engine) warnSoleVoters() {
-	awaits := func(h *hosted) bool { return h.Replica().AwaitsAnswers() }
-	warned := e.heardOfMapAfter(e.Map.Version) || slices.ContainsFunc(e.replicas, awaits)
-	for _, h := range e.replicas {
-		h.Replica().Warn(warned)
-	}
-}
-
-// MapHeard gives the version of a map that the node has adopted. Saving it may take any time, and the next write to group 0 may hide that it was never made here.
-func (e *Engine) MapHeard(version uint64) {
-	if e.heardMap = max(e.heardMap, version); e.ticks > 0 {
-		e.checkMap()
-	}
-}
-
-// checkMap is R8. Maps are made in group 0, so its sole voter has made them all, unless the disk is old. It may be the only sign: the others may have no replicas.
-func (e *Engine) checkMap() {
-	meta, newest := e.Group(placement.Meta), max(e.heardMap, e.Map.Version)
-	if e.checkedMap == newest || meta == nil || !meta.Replica().Lone() || e.Scripted {
-		return
-	}
-	e.checkedMap = newest
-	made := uint64(1) // which is never stored
-	if m, err := placement.Decode(meta.Logged(placement.MetaKey)); err == nil {
-		made = m.Version
-	}
-	if made < newest {
-		e.touch(placement.Meta).Replica().ShareExposure()
-	}
-}
-
-// shareExposure must come before the turn's records are sealed. After a crash, nobody would show the sign again.
-func (e *Engine) shareExposure() {
-	e.exposed = true
-	for _, h := range e.replicas {
-		e.touch(h.id).Replica().ShareExposure()
-	}
-}
-
 // Drain has the node hand over every group that it leads, and avoid leading again.
 func (e *Engine) Drain() { e.leaving = true }
 
@@ -293,10 +248,9 @@ func (e *Engine) Flush() {
 		e.tick()
 		defer e.shed()
 	}
-	exposed := false
 	for _, h := range e.touched {
 		h.Flush()
-		h.touched, exposed = false, exposed || h.Replica().Exposed()
+		h.touched = false
 		if leader := h.Replica().Leader(); leader != h.leader {
 			if h.leader == e.Self {
 				for _, l := range e.links {
@@ -308,9 +262,6 @@ func (e *Engine) Flush() {
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
-	if exposed && !e.exposed {
-		e.shareExposure()
-	}
 	e.flushRecords()
 	link.Flush(e.links, e.now.Monotonic)
 	if len(e.jobs) >= jobsMin {
@@ -331,34 +282,34 @@ func (e *Engine) tick() {
 	e.tickPolicy()
 	// Missed ticks are not made up.
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
-	e.warnSoleVoters()
 	e.ticks++
-	before, outgrown := len(e.replicas), false
-	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
-		if !h.touched && h.Replica().Retire() {
-			h.Close()
-			if h.Replica().Outgrown() {
-				outgrown = true
-			} else {
-				e.Log.Info("the group has moved off this node", "group", h.id)
-			}
-			e.byGroup[h.id] = nil
-			return true
-		}
-		return false
-	})
-	if outgrown {
-		e.SetMap(e.Map) // which starts empty ones
-	} else if len(e.replicas) < before {
-		e.findNeighbours()
-	}
+	e.retireReplicas()
 	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
 	}
-	e.checkMap() // only now has a replica that has just started applied its changes of members
 	e.tickStorage()
 	e.flushJobs()
+}
+
+// retireReplicas deletes those whose groups have moved off the node. A disk that is in doubt may have forgotten
+// that a group has come back, so its replica is set aside, whole, until the node's map is known to be current (M3).
+func (e *Engine) retireReplicas() {
+	before := len(e.replicas)
+	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
+		r := h.Replica()
+		informed := r.Standing() == recovery.Sound || e.mapIsCurrent()
+		if h.touched || !informed || !r.Retire() {
+			return false
+		}
+		h.Close()
+		e.Log.Info("the group has moved off this node", "group", h.id)
+		e.byGroup[h.id] = nil
+		return true
+	})
+	if len(e.replicas) < before {
+		e.findNeighbours()
+	}
 }
 
 // NewLeaders counts the times that a group's leader has changed, as far as this node knows.
@@ -383,19 +334,20 @@ func (e *Engine) Group(id placement.GroupID) *group.Group {
 type Status struct {
 	Groups []group.Status `json:"groups"` // those with a replica here, in order
 	// Unfit says, in words, why the node avoids leading.
-	Unfit    string        `json:"unfit,omitempty"`
-	Bytes    int64         `json:"bytes"`     // of keys, values and retry records
-	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
-	SyncTime time.Duration `json:"sync_time"` // spent on them
-	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
-	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
-	Disk     Space         `json:"disk"`
+	Unfit     string        `json:"unfit,omitempty"`
+	Bytes     int64         `json:"bytes"`     // of keys, values and retry records
+	Syncs     uint64        `json:"syncs"`     // of the write-ahead log, so far
+	SyncTime  time.Duration `json:"sync_time"` // spent on them
+	Wait      time.Duration `json:"wait"`      // of a write, were it led here: see package leading
+	Local     time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
+	Disk      Space         `json:"disk"`
+	AwaitsMap bool          `json:"-"` // see Engine.AwaitsMap
 }
 
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
-	s.Local, s.Disk = e.policy.Health(e.Self).Local, e.space
+	s.Local, s.Disk, s.AwaitsMap = e.policy.Health(e.Self).Local, e.space, e.AwaitsMap()
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta

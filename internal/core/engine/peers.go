@@ -131,8 +131,6 @@ func (e *Engine) step(from *peer, d wire.Decoder) error {
 		}
 		if h := e.touch(m.Group); h != nil {
 			h.Replica().Step(m)
-		} else if m.Kind == consensus.Ask && int(m.Group) < len(e.Map.Groups) && slices.Contains(e.Map.Groups[m.Group].Former, e.Self) {
-			host{e}.Send(consensus.EmptyReport(m))
 		}
 	}
 	return nil
@@ -144,11 +142,6 @@ func (e *Engine) Lost(node placement.NodeID) {
 	for _, h := range e.replicas {
 		e.touch(h.id).Replica().Lost(node)
 	}
-}
-
-// heardOfMapAfter reports whether any node, linked or not, had a newer map when it was last heard.
-func (e *Engine) heardOfMapAfter(version uint64) bool {
-	return slices.ContainsFunc(e.known, func(p *peer) bool { return p != nil && p.mapVersion > version })
 }
 
 func (e *Engine) mapIsOld() bool {

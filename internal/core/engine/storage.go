@@ -8,7 +8,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -158,6 +157,15 @@ func (e *Engine) padding(frameBytes int) int {
 // No file can show that a map is new enough to say which groups the disk holds: it may have gone back with the map.
 func (e *Engine) MapShown(version uint64) { e.mapShown = version }
 
+// AwaitsMap reports whether the engine keeps some data only until MapShown is called.
+func (e *Engine) AwaitsMap() bool {
+	movedOff := func(h *hosted) bool { return h.Replica().MovedOff() }
+	return e.mapShown == 0 && (e.Incomplete || slices.ContainsFunc(e.replicas, movedOff))
+}
+
+// mapIsCurrent reports whether the node's map has every move that began before this process did.
+func (e *Engine) mapIsCurrent() bool { return e.mapShown != 0 && e.Map.Version >= e.mapShown }
+
 // needed holds once all that has been written is durable.
 func (e *Engine) needed() need {
 	var batch uint64
@@ -178,7 +186,7 @@ func (e *Engine) keepsLog() bool {
 	if !e.Incomplete {
 		return false
 	}
-	if e.mapShown == 0 || e.Map.Version < e.mapShown { // a group may have come back by a map that the node lacks
+	if !e.mapIsCurrent() { // a group may have come back by a map that the node lacks
 		return true
 	}
 	for id, g := range e.Map.Groups {
@@ -259,12 +267,11 @@ type file struct {
 // An offer is a leader's snapshot that is being saved. Equal ones hold the same state.
 type offer struct {
 	file
-	lineage membership.Generation
-	term    uint64
+	term uint64
 }
 
 func offerOf(install *consensus.Message) offer {
-	return offer{file{install.Group, install.Index}, install.Lineage, install.LogTerm}
+	return offer{file{install.Group, install.Index}, install.LogTerm}
 }
 
 var (

@@ -334,7 +334,6 @@ func TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName(t *testing.T
 	}
 	asItIs := func(*consensus.Message) {}
 	for name, change := range map[string]func(*consensus.Message){
-		"of another lineage":  func(m *consensus.Message) { m.Lineage = m.Lineage.Next(7) },
 		"for another replica": func(m *consensus.Message) { m.To++ },
 		"that it is past":     func(m *consensus.Message) { m.Index = r.Applied().Index },
 	} {
@@ -348,9 +347,9 @@ func TestOnlyASnapshotThatIsNeededIsSavedAndNothingElseUnderItsName(t *testing.T
 		t.Error("it is saved beside that of a replica which has left")
 	}
 	e.saving = nil
-	e.receiving = append(e.receiving, offerOf(&consensus.Message{Group: 1, Lineage: consensus.Message{}.Lineage.Next(7), LogTerm: 9, Index: 9}))
+	e.receiving = append(e.receiving, offerOf(&consensus.Message{Group: 1, LogTerm: 8, Index: 9}))
 	if _, save, err := offer(asItIs); save || err == nil {
-		t.Error("it is saved beside another lineage's, which was for a replica that has left")
+		t.Error("it is saved beside another history's, which was for a replica that has left")
 	}
 	e.receiving = nil
 	first, save, _ := offer(asItIs)

@@ -3,7 +3,6 @@ package group
 import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A store is a group's state. Four fifths of what a node applies is as a
@@ -40,20 +39,6 @@ func (g *Group) State() *kv.State {
 		g.aside = false
 	}
 	return g.state
-}
-
-// Logged returns the last value that the log gives a key which is never deleted, whether or not that is committed.
-func (g *Group) Logged(key string) []byte {
-	applied, _, _ := g.State().Tx(placement.Slot([]byte(key))).Get([]byte(key))
-	value := applied.Bytes()
-	for _, entry := range g.replica.Unapplied().All() {
-		for e := range kv.Effects(entry) {
-			if e.Kind == kv.Put && string(e.Key) == key {
-				value = e.Value
-			}
-		}
-	}
-	return value
 }
 
 // Bytes is about the size of the state, with the effects that are on their way to it.

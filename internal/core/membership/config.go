@@ -81,9 +81,6 @@ func (c *Config) Votes(id ID) bool {
 	return slices.Contains(c.Voters, id) || slices.Contains(c.Outgoing, id)
 }
 
-// Alone reports whether the ID is the only voter.
-func (c *Config) Alone(id ID) bool { return !c.Joint() && slices.Equal(c.Voters, []ID{id}) }
-
 // Has reports whether the ID is a voter or a learner.
 func (c *Config) Has(id ID) bool { return c.Votes(id) || slices.Contains(c.Learners, id) }
 

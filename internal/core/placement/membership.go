@@ -13,8 +13,8 @@ import (
 // Found returns version 1 of the map of a cluster with the given number of
 // data groups. Nodes get their IDs in the order given, from 1.
 func Found(cluster string, nodes []Node, groups int) (*Map, error) {
-	if len(nodes) == 0 {
-		return nil, errors.New("a cluster needs at least one node")
+	if err := CheckNodeCount(len(nodes)); err != nil {
+		return nil, err
 	}
 	if groups < 1 || groups > GroupsMax {
 		return nil, fmt.Errorf("the number of groups must be from 1 to %d, not %d", GroupsMax, groups)
@@ -76,8 +76,11 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 		n.Retired = true
 		return nil
 	}
-	if len(m.active()) == 1 {
+	if m.Sole() {
 		return fmt.Errorf("%s is the last node", name)
+	}
+	if len(m.active()) <= VotersMin {
+		return fmt.Errorf("a cluster keeps at least %d nodes; start another with --join before you remove %s", VotersMin, name)
 	}
 	after := m.Next()
 	after.Node(id).State = Leaving

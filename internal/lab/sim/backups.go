@@ -177,31 +177,40 @@ func (s *simulation) mislay(m *machine) {
 	})
 }
 
-// emigrate runs a copy of the directory on another machine. The node may later go back to the first,
+// emigrate runs a copy or a clone of the directory on another machine. The node may later go back to the first,
 // whose witness vouches for what was left there.
 func (s *simulation) emigrate(m *machine) {
 	if m.suspect || m.lost || m.process == nil || !m.startsAtOnce() || !m.mayLoseDisk() || m.deceivedByOthers() != 0 {
 		return
 	}
 	m.kill()
-	home := backup{m.fs.find(dataRoot).copy(), m.plan, everyGroup}
-	witnesses, boots, rollbacks := m.fs.find(witnessRoot), m.boots, m.rollbacks
+	left := backup{m.fs.find(dataRoot).copy(), m.plan, everyGroup}
+	witnesses, boots, home, rollbacks := m.fs.find(witnessRoot), m.boots, m.home, m.rollbacks
 	m.mark("moved to another machine")
 	m.forked = true
+	if s.chance(0.5) {
+		m.becomeCopy()
+	}
 	m.restartWith(newDirectory())
 	s.later(func() {
 		if m.rollbacks != rollbacks || !m.startsAtOnce() || !m.mayLoseDisk() {
 			return
 		}
-		m.restore(home)
+		m.restore(left)
 		m.mark("went back to its first machine")
 		m.fs.root.put(witnessRoot[1:], witnesses)
-		m.boots = boots
+		m.boots, m.home = boots, home
 		m.noteReturn()
 		if m.start(); m.process != nil {
 			m.homeBatch = m.process.disk.LastBatch()
 		}
 	})
+}
+
+// becomeCopy has the next start find itself in a new directory, where it counts for nothing until it has caught up (R9).
+func (m *machine) becomeCopy() {
+	m.mark("was copied")
+	m.home, m.lost = m.sim.marks["was copied"], true
 }
 
 // noteReturn is for a directory that seems sound, though the node has drawn a later generation since.

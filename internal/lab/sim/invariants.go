@@ -173,6 +173,7 @@ func (s *simulation) auditTurn(p *process) {
 		p.applied[g], l.top = at, max(l.top, at.Index)
 		if config := r.Replica().Config(); config.Index > l.config.Index {
 			l.config = *config
+			s.auditSize(g)
 		}
 		if s.auditCommitted(p, g, at); l.keys == nil && at.Index == l.top {
 			l.takeKeysFrom(r.State())

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const (
@@ -33,6 +31,7 @@ type machine struct {
 	fs        fileSystem
 	leases    bool
 	boots     int
+	home      int            // which directory it runs in: a copy has another number, and a clone has the same
 	rollbacks int            // and other harm that may make a disk forget
 	plan      *placement.Map // the newest that it has saved; nil if its directory is empty
 	knocking  bool           // it runs, but waits to hear who it is
@@ -113,11 +112,6 @@ func (m *machine) launch(found bool) {
 		m.mark("died while recovering")
 		return
 	}
-	if errors.Is(err, wire.ErrDamaged) && m.plan.Sole() && !s.plan.Sole() { // its operator knows that this is not the only copy
-		m.wipe()
-		m.start()
-		return
-	}
 	if err != nil {
 		if !diskFault(err) {
 			s.violated("%v cannot start: %v", m, err)
@@ -135,16 +129,13 @@ func (m *machine) launch(found bool) {
 	}
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), Found: found,
-		Scripted: s.scripted && !s.storesMaps,
-		Leases:   m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
+		Leases: m.leases, LogBytesMin: s.logBytes, Random: s.rand.Uint64, Log: d.Log,
 		Watch: func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))
 	p.reviewMemory()
 	s.guardStart(p)
 	p.wake()
-	if d.Incomplete() {
-		p.showMap()
-	}
+	p.showMap()
 	if !s.scripted {
 		p.enterCluster()
 	}
@@ -152,7 +143,7 @@ func (m *machine) launch(found bool) {
 
 func (m *machine) diskConfig(plan *placement.Map) disk.Config {
 	return disk.Config{
-		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
+		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots), Home: disk.Home{Directory: strconv.Itoa(m.home)},
 		Cluster: plan.Cluster, Node: m.id, Groups: plan.GroupsOn(m.id), Sole: plan.Sole(),
 		SegmentBytes: 4 * m.sim.logBytes, BlockBytes: sectorBytes, Loaders: 1, Serial: true, Random: m.sim.rand.Uint64, Log: slog.New(logbook{machine: m}),
 	}

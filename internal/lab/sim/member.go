@@ -69,8 +69,6 @@ func (p *process) Offer(m *placement.Map) {
 	p.hear(&news.News{Map: m})
 }
 
-func (p *process) MapHeard(version uint64) { p.input(func() { p.engine.MapHeard(version) }) }
-
 // hear takes the reports in any order, as each is about its own node.
 func (p *process) hear(heard *news.News) {
 	if p.board.Adopt(heard.Map) {
@@ -87,10 +85,7 @@ func (p *process) hear(heard *news.News) {
 func (p *process) look() {
 	p.findLinks()
 	var claims []news.Claim
-	last := p.view
-	if p.view, claims = p.watcher.Look(p.News(), p.engine.Status().Groups, p.Now()); p.view.Map != last.Map {
-		p.MapHeard(p.view.Map.Version)
-	}
+	p.view, claims = p.watcher.Look(p.News(), p.engine.Status().Groups, p.Now())
 	if !p.board.Said(p.linked, claims) {
 		p.board.Say(p.linked, claims)
 		p.news = nil
@@ -162,7 +157,7 @@ func (p *process) followMap() {
 // showMap stands in for a read of the map from group 0, which a script does not keep there.
 func (p *process) showMap() {
 	p.unpaused(500*ms, func() {
-		if leader, _ := p.sim.leader(0); leader != nil && !p.sim.link(leader, p.machine).cut {
+		if leader, _ := p.sim.leader(0); p.engine.AwaitsMap() && leader != nil && !p.sim.link(leader, p.machine).cut {
 			p.input(func() { p.engine.MapShown(p.sim.plan.Version) })
 		} else {
 			p.showMap()

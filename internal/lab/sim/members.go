@@ -58,6 +58,14 @@ func (l *ledger) countsOn() []membership.ID {
 	return slices.Concat(l.config.Voters, l.config.Outgoing, l.config.Former)
 }
 
+// auditSize is R8. Only a script may break it, to show how the rules of quorums work in the smallest groups.
+func (s *simulation) auditSize(g int) {
+	voters := len(s.ledgers[g].config.Voters)
+	if !s.scripted && (s.nodes == 1 && voters != 1 || s.nodes > 1 && voters < 3) {
+		s.violated("a group has a size that it may not: group %d has %d voters\n%s", g, voters, s.describe())
+	}
+}
+
 // auditKept notices a replica that a running process has given up.
 func (s *simulation) auditKept(p *process, g int) {
 	var has *consensus.Replica
@@ -66,9 +74,7 @@ func (s *simulation) auditKept(p *process, g int) {
 	}
 	if had := p.kept[g]; had != has && had != nil {
 		p.mark("deleted a replica")
-		if had.Outgrown() && had.ID() == membership.Founder(1) && s.nodes == 1 && p.lost {
-			p.mark("gave up an earlier lineage")
-		} else if slices.Contains(s.ledgers[g].countsOn(), had.ID()) {
+		if slices.Contains(s.ledgers[g].countsOn(), had.ID()) {
 			s.violated("a replica was deleted too soon: group %d needs %v\n%s", g, had.ID(), s.describe())
 		}
 	}

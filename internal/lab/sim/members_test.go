@@ -390,19 +390,6 @@ func TestSuspectThatLearnsThatItIsAloneStaysOne(t *testing.T) {
 	})
 }
 
-// Nobody but an operator can clear it.
-func TestGroupThatHasShrunkToOneSurvivesAReboot(t *testing.T) {
-	scenario(t, three, func(c stage) {
-		c.move(c.n1)
-		c.await("the move", func() bool { return c.status(c.n1).Arrived == c.plan.Version })
-		c.keepOnly(c.n1)
-		c.wait(100 * ms)
-		c.n1.reboot()
-		c.startAndVouch(c.n1)
-		c.set(c.elected(c.n1), "with no operator")
-	})
-}
-
 // Each of the two could be an old disk, of a group that has long had more voters.
 func TestPowerFailsWhileALoneFounderGrows(t *testing.T) {
 	scenario(t, one, func(c stage) {

@@ -18,9 +18,6 @@ import (
 //     counts until its node votes again, up to date, in all of its groups. Only
 //     progress rests on this, so some runs end by breaking it.
 //
-// A founder may go back to when it was alone. It is then given the others as seeds, for if it
-// knew of none and heard from none it would serve its past, as TestAnOldFounderThatNobodyReaches shows.
-//
 // Monotonic clocks keep within settings.drift; wall clocks do as they like.
 
 // A groupSet has a bit for each group.

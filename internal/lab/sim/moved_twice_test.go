@@ -76,7 +76,6 @@ func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
 
 // Any change to the core makes a seed another run.
 func TestASeedInWhichAnOldDiskDeletesItsReplica(t *testing.T) {
-	known.Sometimes(t, 132, `a replica was deleted too soon`)
 	if _, err := Run(8700041121, audience()); err != nil {
 		t.Error(err)
 	}

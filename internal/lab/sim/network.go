@@ -45,20 +45,15 @@ func (s *simulation) link(from, to *machine) *link { return &s.links[from.id][to
 
 func (s *simulation) send(from *process, to *machine, frame []byte) {
 	s.witness(frame)
-	hold, mapVersion, reported := false, from.plan.Version, groupSet(0)
+	hold := false
 	for d := engine.Messages(frame, &from.pieces[to.id]); d.More(); {
 		if err := s.message.Decode(&d); err != nil {
 			s.violated("%v sent a bad frame: %v", from, err)
 		}
 		hold = hold || slices.ContainsFunc(s.withheld, func(p pattern) bool { return p(&s.message) })
-		if s.message.Kind == consensus.Report {
-			reported |= 1 << s.message.Group
-		}
 	}
 	arrive := func(p *process) {
 		p.input(func() {
-			p.mapHeardOf = max(p.mapHeardOf, mapVersion)
-			p.reported[from.id] |= reported
 			if err := p.engine.Receive(from.id, frame); err != nil {
 				s.violated("%v refused a frame from %v: %v", to, from, err)
 			}

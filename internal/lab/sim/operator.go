@@ -104,7 +104,9 @@ func (m *machine) leave() {
 }
 
 func (s *simulation) addNode() {
-	if s.nodesWanted < machinesMax-2 { // a late request may let in a name once more
+	if s.nodes == 1 {
+		s.request(controller.Change{Join: new(node(2))}, func() { s.marks["single node refused a newcomer"]++ })
+	} else if s.nodesWanted < machinesMax-2 { // a late request may let in a name once more
 		s.nodesWanted++
 		s.pursue()
 	}
@@ -179,12 +181,8 @@ func (s *simulation) moveBack(g int) {
 	}
 }
 
-// moveTo may change the course of a move that is under way. It makes no group of
-// one: a reboot on the way there needs an operator, as docs/guarantees.md says.
+// moveTo may change the course of a move that is under way.
 func (s *simulation) moveTo(g int, members []placement.NodeID) {
-	if len(members) == 1 {
-		return
-	}
 	slices.Sort(members)
 	s.edit(func(next *placement.Map) {
 		inactive := func(id placement.NodeID) bool { return next.Node(id) == nil || next.Node(id).State != placement.Active }
@@ -242,7 +240,7 @@ func (s *simulation) vouchFor(m *machine) {
 // vouch gives the process an operator's word, which alone may make a replica sound with no disk behind it.
 func (p *process) vouch(word func()) {
 	p.input(func() {
-		p.vouched, p.everVouched = true, true
+		p.vouched = true
 		word()
 	})
 }

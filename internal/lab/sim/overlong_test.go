@@ -107,26 +107,3 @@ func TestAReplicaThatCannotSaveItsSnapshotTakesNoMoreEntries(t *testing.T) {
 		c.awaitVoting(c.n3)
 	})
 }
-
-// The operator is wrong. Group 0 shows that, only once, while group 1 waits for its snapshot.
-func TestASignInOneGroupEndsAVouchThatWaitsInAnother(t *testing.T) {
-	scenario(t, with(one, func(s *settings) { s.groups, s.logBytes = 2, 4<<10 }), func(c stage) {
-		c.n1.saveTime = time.Hour
-		for i := range 60 {
-			c.pour(c.n1, 1, i, 200)
-			c.wait(5 * ms)
-		}
-		newer := c.goBackAfter(func() {
-			c.n1.saveTime = 0
-			c.growToFive()
-		})
-		c.loseItsWord(c.n1, newer)
-		c.n1.saveTime = sec
-		c.n1.process.forceVouch()
-		c.await("a log that is too long", c.n1.replica(1).Replica().WantsCheckpoint)
-		c.n1.tell(c.plan)
-		c.expect(!c.within(10*sec, ms, c.n1.replica(1).Replica().Leads), "it leads a group whose last writes it may lack")
-		c.n1.swapDirectory(newer)
-		c.n1.process.forceVouch()
-	})
-}

@@ -280,26 +280,3 @@ func (s *simulation) thereAndBack(g int) {
 	s.wait(s.about(sec))
 	s.rage(slices.Concat(moveFaults, s.draw(machineFaults, 2)), s.about(sec))
 }
-
-// outgrow has a sole founder's cluster grow, and its disk then go back to some time on the way.
-func (s *simulation) outgrow() {
-	founder := s.machine(1)
-	s.raging = true
-	for range 2 + s.rand.IntN(3) {
-		founder.backUp()
-		if s.chance(0.3) {
-			s.crash(founder)
-			s.wait(s.upTo(5 * sec))
-		}
-		s.addNode()
-		s.wait(s.upTo(oneOf(s.dice, 0, sec)))
-	}
-	s.heal()
-	s.raging = true
-	if b := oneOf(s.dice, founder.backups...); s.goBack(founder, b, s.chance(0.8)) && b.plan.Sole() {
-		founder.mark("went back to when it was alone")
-	}
-	founder.start()
-	s.rage(s.draw(machineFaults, 2), s.upTo(4*sec))
-	s.heal()
-}

@@ -27,7 +27,6 @@ type process struct {
 	disk   *disk.Disk
 	member
 	guarded
-	informed
 
 	inbox   []func()
 	jobs    []func()

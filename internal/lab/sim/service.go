@@ -3,7 +3,6 @@ package sim
 import (
 	"math/bits"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -49,7 +48,6 @@ type survey struct {
 	steady  bool                                            // those do not vary
 	copying bool                                            // a snapshot is on its way
 	moving  []bool                                          // by group
-	waits   []bool                                          // by group: see mustWait
 	needs   [][]need                                        // by group
 }
 
@@ -164,56 +162,8 @@ func (s *simulation) survey() *survey {
 			v.needs[g] = append(v.needs[g], n)
 		}
 		v.moving = append(v.moving, len(v.needs[g]) > 1 || len(s.plan.Groups[g].Former) > 0)
-		v.waits = append(v.waits, s.mustWait(g, v))
 	}
 	return v
-}
-
-// soleVoter returns the machine of the group's only voter, or nil.
-func (s *simulation) soleVoter(g int) *machine {
-	if sets := s.ledgers[g].voterSets(); len(sets) == 1 && len(sets[0]) == 1 {
-		return s.machine(sets[0][0].Node())
-	}
-	return nil
-}
-
-// informed is what a process has been told since its start.
-type informed struct {
-	mapHeardOf  uint64                    // the newest version that a frame's sender had
-	reported    [machinesMax + 1]groupSet // by each machine
-	everVouched bool
-}
-
-// mustWait is B69, and no more. The group's only voter has neither served nor been vouched for since its start, and says why it waits: it has heard
-// of a map that cannot reach it, or its map has a move that a sole voter has not applied, with a node that has not answered and cannot.
-func (s *simulation) mustWait(g int, v *survey) bool {
-	m := s.soleVoter(g)
-	if m == nil || m.replica(g) == nil || s.ledgers[g].servedAt() > m.process.startedAt || m.process.everVouched ||
-		!strings.Contains(m.replica(g).Status().Waiting, "gone on without this disk") {
-		return false
-	}
-	heard := func(other *machine) bool { return v.inTouch[m.id]&other.bit() != 0 && v.inTouch[other.id]&m.bit() != 0 }
-	gossips := func(other *machine) bool { return s.gossipDelayMax == 0 && !m.shunned && !other.shunned }
-	passesMap := func(other *machine) bool {
-		return heard(other) && gossips(other) && other.plan.Version >= m.process.mapHeardOf
-	}
-	if m.plan.Version < m.process.mapHeardOf && !slices.ContainsFunc(s.machines, passesMap) {
-		return true
-	}
-	for h, wanted := range m.plan.Groups {
-		silent := func(id placement.NodeID) bool {
-			other := s.machine(id)
-			answered := other == m || m.process.reported[id]&(1<<h) != 0
-			return !answered && (!heard(other) || !gossips(other) && other.plan.Version < wanted.Epoch)
-		}
-		if replica := m.replica(h); replica != nil {
-			r := replica.Replica()
-			if config := r.Config(); config.Alone(r.ID()) && wanted.Epoch > config.Target.Epoch && slices.ContainsFunc(wanted.Holders(), silent) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (s *simulation) startJudge() {
@@ -242,7 +192,7 @@ func (s *simulation) auditExcuses(surveys []*survey, limit time.Duration, slowne
 	}
 	surveys = surveys[len(surveys)-n:]
 	for g, l := range s.ledgers {
-		if l.servedAt() >= surveys[0].at || slices.ContainsFunc(surveys, func(v *survey) bool { return v.waits[g] }) {
+		if l.servedAt() >= surveys[0].at {
 			continue
 		}
 		if set := s.quorumIn(g, slownessMax, surveys...); set != 0 {

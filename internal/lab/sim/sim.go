@@ -37,7 +37,6 @@ type settings struct {
 	transfer      time.Duration // what a snapshot typically takes besides
 	buffer        time.Duration // the longest that a frame waits behind its sender's snapshots
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
-	storesMaps    bool          // and puts them into group 0
 	drift         float64       // how far a monotonic clock's rate may be from 1
 }
 
@@ -89,9 +88,6 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.watchSignals()
 		s.startOperator()
 		s.startJudge()
-		if s.nodes == 1 && s.chance(0.5) {
-			s.outgrow()
-		}
 		s.torment()
 		s.auditHealed()
 		if len(s.machines) > 1 && s.chance(0.15) {

@@ -44,7 +44,7 @@ var mustHappen = []string{
 	"had its uplink throttled", "frame lost", "frame repeated", "frame overtaken", "had its wall clock stepped",
 	"snapshot saved", "took in a snapshot", "joined", "took over a name", "died for good", "was removed", "members changed",
 	"got its former directory back", "got an old witness", "went back to its first machine", "went back beside a deceiver", "was vouched for",
-	"went back to when it was alone", "gave up an earlier lineage",
+	"was copied", "single node refused a newcomer",
 	"hears no gossip", "group sent back", "deleted a replica", "snapshots sent side by side", "left with a bare quorum",
 	"write left uncertain", "doubtful write sent again", "all clocks leapt", "token made during a leap", "token ran beside a wrong clock",
 }

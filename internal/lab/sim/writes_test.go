@@ -118,14 +118,8 @@ func TestFullDisksAcknowledgeNothingAndRecoverInPlace(t *testing.T) {
 	})
 }
 
-// readAtOnce returns at the first answer, which is due as soon as the only node has started and listened for others.
-// That outlasts a request, so a second one follows the first.
-func (c stage) readAtOnce() {
-	first := c.begin(c.n1, reading)
-	if c.within(consensus.ListenTicks*consensus.TickInterval-group.Deadline, 100*µs, first.Answered); !first.Answered() {
-		c.do(c.n1, reading)
-	}
-}
+// readAtOnce returns at the first answer, which is due as soon as the only node has started.
+func (c stage) readAtOnce() { c.do(c.n1, reading) }
 
 func TestFailedFsyncEndsTheProcess(t *testing.T) {
 	scenario(t, one, func(c stage) {

@@ -167,10 +167,14 @@ func (l *Loop) logWaits() {
 	}
 }
 
-// showMap reads the map from group 0 after a start that missed something. The engine keeps its log until then.
+// showMap reads the map from group 0 once the engine asks for it.
 func (l *Loop) showMap() {
-	for l.disk.Incomplete() && pause.For(l.ctx, showMapInterval) {
-		if latest, err := l.config.LatestMap(l.ctx); err == nil {
+	for pause.Until(l.ctx, pause.Beat(showMapInterval)) {
+		if !l.status.Load().AwaitsMap {
+			continue
+		}
+		latest, err := l.config.LatestMap(l.ctx)
+		if err == nil {
 			l.inbox.addEvent(func(e *engine.Engine) { e.MapShown(latest.Version) })
 			return
 		}
@@ -214,11 +218,6 @@ func refuse(requests []*group.Request) {
 
 // SetMap tells the node where groups should now be.
 func (l *Loop) SetMap(m *placement.Map) { l.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
-
-// MapHeard gives the version of a map that is not yet saved. The engine has it before any request that is submitted later.
-func (l *Loop) MapHeard(version uint64) {
-	l.inbox.addEvent(func(e *engine.Engine) { e.MapHeard(version) })
-}
 
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
 // It returns the groups as they were just before and just after.

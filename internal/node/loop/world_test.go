@@ -31,7 +31,7 @@ func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 	}})
 	t.Cleanup(stranger.Close)
 	install := consensus.Message{
-		Kind: consensus.Install, Group: 1, From: 2, To: 1, Lineage: membership.Generation(0).Next(7), Term: 9, LogTerm: 9,
+		Kind: consensus.Install, Group: 1, From: 2, To: 1, Term: 9, LogTerm: 9,
 		Index: c.nodes[1].Status().Groups[1].Snapshot, Config: &membership.Config{Term: 2, Index: 2, Voters: []membership.ID{1, 2}},
 	}
 	if err := stranger.SendBulk(1, install.Append(nil), kv.New().Freeze()); err != nil {

@@ -168,66 +168,11 @@ func TestDevResumesAnInterruptedFounding(t *testing.T) {
 	}
 }
 
-// Two nodes have joined dev's only one, whose directory then goes back across a reboot. It must catch up from them (B101).
-func TestDevDoesNotVouchForAnOldFounderAmongItsCluster(t *testing.T) {
-	dir, witnesses, backup, port := t.TempDir(), e2e.WitnessDir(t), t.TempDir(), quietPort()
-	run := func(boot string) *lab.Process {
-		t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(witnesses, boot))
-		dev := startDev(t, dir, "--port", port, "--nodes", "1", "--groups", "1")
-		e2e.AwaitLog(t, dev, "Every group serves")
-		return dev
-	}
-	run("first").Stop()
-	founder := filepath.Join(dir, "n1")
-	e2e.NoError(t, os.CopyFS(backup, os.DirFS(founder)))
-
-	dev, addr := run("first"), "127.0.0.1:"+port
-	o, err := admin.Admin{}.Overview(t.Context(), addr)
-	e2e.NoError(t, err)
-	for _, name := range []string{"m1", "m2"} {
-		n := &lab.Process{Name: name, Log: filepath.Join(dir, name+".log"), Argv: []string{e2e.Binary, "serve", "--name", name, "--dir", filepath.Join(dir, name), "--join", o.Nodes[0].Peer}}
-		for _, flag := range []string{"--listen", "--peer", "--http"} {
-			free, err := lab.FreeAddr(0)
-			e2e.NoError(t, err)
-			n.Argv = append(n.Argv, flag, free)
-		}
-		e2e.NoError(t, n.Start())
-		t.Cleanup(n.Kill)
-	}
-	e2e.NoError(t, dev.Await(t.Context(), func(ctx context.Context) error {
-		status, err := admin.Admin{}.Status(ctx, addr)
-		if err == nil && !e2e.SettledOn(3)(status) {
-			err = errors.New("the cluster has yet to grow")
-		}
-		return err
-	}))
-	store, err := client.Dial(t.Context(), client.Options{Addrs: []string{addr}})
-	e2e.NoError(t, err)
-	defer store.Close()
-	e2e.NoError(t, store.Set(t.Context(), "seat", "sold", 0))
-	dev.Stop()
-
-	e2e.NoError(t, errors.Join(os.RemoveAll(founder), os.CopyFS(founder, os.DirFS(backup))))
-	run("second")
-	if got, _, err := store.Get(t.Context(), "seat"); got != "sold" {
-		t.Errorf("the seat holds %q (%v)", got, err)
-	}
-}
-
 func startDev(t *testing.T, dir string, flags ...string) *lab.Process {
 	dev := &lab.Process{Name: "dev", Log: filepath.Join(t.TempDir(), "dev.log"), Argv: append([]string{e2e.Binary, "dev", "--dir", dir}, flags...)}
 	e2e.NoError(t, dev.Start())
 	t.Cleanup(dev.Kill)
 	return dev
-}
-
-// quietPort is so far below those that other tests draw that dev gets the same peer port, 2000 higher, in every run.
-func quietPort() string {
-	port := 4100
-	for listenOn(fmt.Sprint("127.0.0.1:", port)) != nil || listenOn(fmt.Sprint("127.0.0.1:", port+2000)) != nil {
-		port++
-	}
-	return strconv.Itoa(port)
 }
 
 // listenOn succeeds if nobody else does.

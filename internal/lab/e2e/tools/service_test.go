@@ -61,7 +61,7 @@ func TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot(t *testing.T) {
 
 // Or else it would join again, unasked, a second after its directory was deleted.
 func TestTheServiceLeavesARemovedNodeDown(t *testing.T) {
-	c, err := lab.Start(t.Context(), lab.Config{Binary: e2e.Binary, Dir: t.TempDir(), Nodes: 2, Groups: 1})
+	c, err := lab.Start(t.Context(), lab.Config{Binary: e2e.Binary, Dir: t.TempDir(), Nodes: 4, Groups: 1})
 	e2e.NoError(t, err)
 	defer c.Close()
 	leaving := c.Nodes[1]

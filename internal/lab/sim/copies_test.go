@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/disk"
+)
+
+// copyElsewhere stops the node, and has its next start be on a copy of its directory, on another machine.
+// The first machine keeps the original, and a witness that vouches for it.
+func (m *machine) copyElsewhere() (goBack func()) {
+	m.kill()
+	directory, witness, plan, home := m.fs.find(dataRoot).copy(), m.fs.find(witnessRoot), m.plan, m.home
+	m.fs.root.put(witnessRoot[1:], newDirectory())
+	m.becomeCopy()
+	return func() {
+		m.tamper("went back to its first machine", everyGroup)
+		m.fs.root.put(witnessRoot[1:], witness)
+		m.fs.root.put(dataRoot[1:], directory)
+		m.plan, m.home = plan, home
+		m.noteReturn()
+	}
+}
+
+// If the copy served, the original would then give a stale read, for it sees just what a restarted process sees.
+func TestASingleNodeIsCopiedAndGoesBack(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.set(c.n1, "old")
+		goBack := c.n1.copyElsewhere()
+		_, _, err := disk.Open(c.n1.diskConfig(c.plan))
+		c.expect(err != nil && strings.Contains(err.Error(), "tappet salvage"), "the copy starts, or does not say what to do: %v", err)
+		goBack()
+		c.n1.start()
+		c.do(c.elected(c.n1), reading)
+	})
+}
+
+// The copies of a majority are given every word that an operator has. Then their originals start, beside the node that has seen nothing.
+func TestAMajorityIsCopiedAndGoesBack(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		c.set(c.n1, "old")
+		c.n5.kill()
+		copied := c.allBut(c.n5)
+		var returns []func()
+		for _, m := range copied {
+			returns = append(returns, m.copyElsewhere())
+		}
+		for _, m := range copied {
+			m.start()
+			m.process.forceVouch()
+		}
+		c.leaderless(copied...)
+		for _, goBack := range returns {
+			goBack()
+		}
+		each((*machine).start, c.machines...)
+		c.do(c.elected(c.machines...), reading)
+	})
+}
+
+// Clones could not do this, as only one of those may go back at a time.
+func TestTwoNodesAreCopiedTogetherAndBothGoBack(t *testing.T) {
+	scenario(t, five, func(c stage) {
+		returns := []func(){c.n2.copyElsewhere(), c.n3.copyElsewhere()}
+		each((*machine).start, c.n2, c.n3)
+		each(c.awaitVoting, c.n2, c.n3)
+		each((*machine).kill, c.n4, c.n5)
+		c.set(c.elected(c.n1, c.n2, c.n3), "acknowledged")
+		c.n1.kill()
+		for _, goBack := range returns {
+			goBack()
+		}
+		each((*machine).start, c.allBut(c.n1)...)
+		c.leaderless(c.allBut(c.n1)...)
+	})
+}
+
+// The judge gives it no operator, though it once needed one.
+func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.n1.reboot()
+		c.startAndVouch(c.n1)
+		c.awaitSettled()
+		c.n1.kill()
+		c.n1.start()
+		c.do(c.n1, reading)
+		c.awaitSettled()
+	})
+}
+
+// It sees just what it would see had it only rebooted, so it waits in both cases.
+func TestASoleNodeThatIsRolledBackWaits(t *testing.T) {
+	scenario(t, one, func(c stage) {
+		c.set(c.n1, "old")
+		c.n1.backUp()
+		c.set(c.n1, "acknowledged")
+		c.n1.kill()
+		newest := c.n1.fs.find(dataRoot).copy()
+		c.rollBackUnseen(c.n1)
+		c.leaderless(c.n1)
+		c.asksToBeVouchedFor(c.n1)
+		c.putBackAndVouch(c.n1, newest)
+	})
+}
+
+// The group moves off n3 and back, and n3 keeps its replica. Then n3 forgets both moves, and hears only n2, which knows of the first.
+func TestAnOldDiskKeepsItsReplicaOnOldWord(t *testing.T) {
+	scenario(t, three, func(c stage) {
+		n4 := c.spare()
+		c.n3.backUp()
+		c.hold(kind(consensus.Report).to(c.n3))
+		c.move(c.n1, c.n2, n4)
+		c.await("the move", func() bool { return c.status(c.n2).Settled })
+		c.wait(100 * ms)
+		c.n2.kill()
+		c.move(c.n1, c.n2, c.n3)
+		c.await("the move back", func() bool { return c.status(c.n3).Arrived == c.plan.Version })
+		c.take()
+		c.release()
+
+		c.split(c.n2, c.n3)
+		c.rollBackUnseen(c.n3)
+		c.n2.start()
+		c.await("n3 to be misled", c.n3.replica(0).Replica().MovedOff)
+		c.wait(2 * sec)
+		c.expect(slices.Contains(c.ledgers[0].config.Voters, c.n3.replica(0).Replica().ID()), "n3 has lost its voter")
+	})
+}
