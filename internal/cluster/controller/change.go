@@ -41,12 +41,12 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 		})
 	}
 	switch bearer := cmp.Or(next.Named(c.Join.Name), &placement.Node{}); {
-	case next.Sole():
-		return errSingleForLife
 	case bearer.ID != c.Replaces:
 		return fmt.Errorf("the name %q has just changed hands", c.Join.Name)
 	case !v.Peer(bearer.ID).Down: // if gossip misses it nothing is lost: it votes until each group's log lets it go
 		return fmt.Errorf("a node named %q is running at %s; give this one its own --name", bearer.Name, v.Peer(bearer.ID).Peer)
+	case next.Sole():
+		return errSingleForLife
 	}
 	if next.Node(c.Join.ID) == nil {
 		if err := next.Add(*c.Join); err != nil || c.Replaces == 0 {

@@ -3,7 +3,6 @@ package tools
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -20,7 +19,6 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
@@ -75,42 +73,38 @@ func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
 	}
 }
 
-// One or two nodes wait for an operator after a reboot (B2, B12). dev cannot know that its directory is the newest, so it only says how to vouch (B111).
+// A single node waits for an operator after a reboot. dev cannot know that its directory is the newest, so it only says how to vouch (B111).
 func TestDevLeavesVouchingToItsUser(t *testing.T) {
-	for _, nodes := range []string{"1", "2"} {
-		t.Run(nodes, func(t *testing.T) {
-			dir, old, witnesses, port := t.TempDir(), t.TempDir(), e2e.WitnessDir(t), freePorts(t, 2)
-			run := func(dir, boot string) *lab.Process {
-				t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(witnesses, boot))
-				return startDev(t, dir, "--port", port, "--nodes", nodes, "--groups", "2")
-			}
-			dev := run(dir, "first")
-			e2e.AwaitLog(t, dev, "Every group serves")
-			dev.Stop()
-			e2e.NoError(t, os.CopyFS(old, os.DirFS(dir)))
+	dir, old, witnesses, port := t.TempDir(), t.TempDir(), e2e.WitnessDir(t), freePorts(t, 2)
+	run := func(dir, boot string) *lab.Process {
+		t.Setenv("TAPPET_WITNESS_DIR", filepath.Join(witnesses, boot))
+		return startDev(t, dir, "--port", port, "--nodes", "1", "--groups", "2")
+	}
+	dev := run(dir, "first")
+	e2e.AwaitLog(t, dev, "Every group serves")
+	dev.Stop()
+	e2e.NoError(t, os.CopyFS(old, os.DirFS(dir)))
 
-			dev = run(dir, "first")
-			e2e.AwaitLog(t, dev, "Every group serves")
-			store, err := client.Dial(t.Context(), client.Options{Addrs: []string{"127.0.0.1:" + port}})
-			e2e.NoError(t, err)
-			defer store.Close()
-			e2e.NoError(t, store.Set(t.Context(), "seat", "sold", 0))
-			dev.Stop()
+	dev = run(dir, "first")
+	e2e.AwaitLog(t, dev, "Every group serves")
+	store, err := client.Dial(t.Context(), client.Options{Addrs: []string{"127.0.0.1:" + port}})
+	e2e.NoError(t, err)
+	defer store.Close()
+	e2e.NoError(t, store.Set(t.Context(), "seat", "sold", 0))
+	dev.Stop()
 
-			dev = run(old, "second")
-			awaitAdvice(t, dev)
-			brief, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			if got, _, err := store.Get(brief, "seat"); err == nil {
-				t.Fatalf("an old copy serves, and the sold seat holds %q", got)
-			}
-			dev.Stop()
+	dev = run(old, "second")
+	awaitAdvice(t, dev)
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if got, _, err := store.Get(brief, "seat"); err == nil {
+		t.Fatalf("an old copy serves, and the sold seat holds %q", got)
+	}
+	dev.Stop()
 
-			followAdvice(t, run(dir, "third"))
-			if got, _, err := store.Get(t.Context(), "seat"); got != "sold" {
-				t.Errorf("the seat holds %q (%v)", got, err)
-			}
-		})
+	followAdvice(t, run(dir, "third"))
+	if got, _, err := store.Get(t.Context(), "seat"); got != "sold" {
+		t.Errorf("the seat holds %q (%v)", got, err)
 	}
 }
 
