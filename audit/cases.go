@@ -26,7 +26,7 @@ type trial struct {
 }
 
 func allCases() []trial {
-	return slices.Concat(labCases(), volumeCases(), foundingCases(), oldDiskCases(), copyCases(), pipelineCases(), goClientCases(),
+	return slices.Concat(labCases(), volumeCases(), foundingCases(), copyCases(), pipelineCases(), goClientCases(),
 		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases(), limitCases(), sizeCases(), machineCases())
 }
 
@@ -124,16 +124,6 @@ func quiet(name string, size, groups int, story func(a *attack, n []*node), flag
 		defer c.close()
 		story(&attack{cluster: c, load: newLoad(c), rng: random(0), doing: *oneCase}, c.nodes())
 	}
-}
-
-// grow adds nodes until there are five, and waits until all vote.
-func (a *attack) grow() []*node {
-	for len(a.nodes()) < 5 {
-		a.add()
-	}
-	a.moved()
-	a.settle(a.doing)
-	return a.nodes()
 }
 
 // stillSold asks these nodes for sold seats, for a time. They may refuse, but not call one free.

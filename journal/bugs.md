@@ -56,7 +56,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | | What happened |
 |---|---|
 | [B1](bugs/01-volume-under-a-running-node.md) | A volume that was mounted under a running node was overwritten |
-| [B2](bugs/02-old-founder.md) | A founder's old disk sold a sold seat (partly open) |
+| [B2](bugs/02-old-founder.md) | A founder's old disk sold a sold seat |
 | [B3](bugs/03-a-second-cluster.md) | `init` founded a second cluster beside a healthy one (partly open) |
 | [B4](bugs/04-a-client-strays.md) | The Go client strayed into another cluster, and `status` took another's word (partly open) |
 | [B5](bugs/05-copies-of-an-attempt.md) | One call of the Go client applied twice, and a write that was "not done" was done |
@@ -123,7 +123,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B66](bugs/66-a-cell-that-needs-its-slow-node.md) | A slow leader stayed, because its cell had no majority without it |
 | [B67](bugs/67-a-start-syncs-too-often.md) | On slow disks, a start's own syncs used up the 5 s |
 | [B68](bugs/68-blamed-for-noticing.md) | The simulator blamed a node for noticing a real rollback |
-| [B69](bugs/69-a-sole-voter-waits-for-a-map.md) | A sole voter waited for a newer map without limit, and then 2 s more (partly open) |
+| [B69](bugs/69-a-sole-voter-waits-for-a-map.md) | A sole voter waited for a newer map without limit, and then 2 s more |
 | [B70](bugs/70-an-answer-after-2-s.md) | A request that timed out was answered just after its 2 s |
 | [B71](bugs/71-stopped-is-not-overloaded.md) | The Go client took a group that had stopped for an overloaded one |
 | [B72](bugs/72-a-crowd-waits-for-the-window.md) | A crowd that waited with large commands took the whole of every turn |
@@ -186,7 +186,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B129](bugs/129-a-spare-file-that-is-gone.md) | A spare log file that was deleted stopped a running node's writes |
 | [B130](bugs/130-a-failed-sync-of-the-map.md) | A failed sync of the map's record did not end the process |
 | [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped (open) |
-| [B132](bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back (open) |
+| [B132](bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back |
 
 ## Wrong answers and lost data
 

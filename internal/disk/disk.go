@@ -57,6 +57,7 @@ type Config struct {
 	Groups             []placement.GroupID // that the map gives the node
 	// Sole means that no other node has a copy, so to lose a group is an error.
 	Sole         bool
+	VotersMin    int // that a group may have, unless the node is Sole
 	SegmentBytes int64
 	BlockBytes   int  // see wal.Config
 	Loaders      int  // groups loaded at once
@@ -194,7 +195,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 func (d *Disk) checkVoters(read *reading) error {
 	for _, s := range read.replicas.Replicas() {
 		voters, whole := s.LatestVoters(), read.damage == nil || !s.Interrupted()
-		if !d.Sole && whole && len(voters) < placement.VotersMin && slices.Contains(voters, s.ID()) {
+		if !d.Sole && whole && len(voters) < d.VotersMin && slices.Contains(voters, s.ID()) {
 			return fmt.Errorf("group %d in %s has too few voters: %w", s.Group, d.Dir, placement.ErrTooFewNodes)
 		}
 	}

@@ -1,6 +1,6 @@
 # B2: a founder's old disk sold a sold seat
 
-**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
+**Closed** by [copies.md](../copies.md) and [one-or-three.md](../one-or-three.md), which deleted most of what this page describes. Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A single node grew into five. Its disk was then restored to when it was alone, and its machine rebooted. Beside four nodes
 that were up, it elected itself and sold a seat again. It then rejoined with its own entries in place of the committed ones, so the replicas differed for good.

@@ -1,6 +1,6 @@
 # B69: a sole voter waited for a newer map without limit, and then 2 s more
 
-**Partly [open](../../docs/known-issues.md).** Found by fresh seeds of the simulator.
+**Closed:** [a single node no longer grows](../one-or-three.md). Found by fresh seeds of the simulator.
 
 **How it showed.** Two of 100,000 fresh seeds missed the 5 s with a quorum of one. In both, a single node was growing, and was restarted with its own disk
 while it was still a group's only voter. Neither run reported a wrong answer. The seeds are those of `aad3784`; any change to the core makes them other runs.

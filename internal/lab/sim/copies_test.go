@@ -113,7 +113,7 @@ func TestAnOldDiskKeepsItsReplicaOnOldWord(t *testing.T) {
 		c.n3.backUp()
 		c.hold(kind(consensus.Report).to(c.n3))
 		c.move(c.n1, c.n2, n4)
-		c.await("the move", func() bool { return c.status(c.n2).Settled })
+		c.await("the move", func() bool { return c.status(c.n2).Arrived == c.plan.Version })
 		c.wait(100 * ms)
 		c.n2.kill()
 		c.move(c.n1, c.n2, c.n3)

@@ -58,10 +58,17 @@ func (l *ledger) countsOn() []membership.ID {
 	return slices.Concat(l.config.Voters, l.config.Outgoing, l.config.Former)
 }
 
-// auditSize is R8. Only a script may break it, to show how the rules of quorums work in the smallest groups.
+// votersMin is R8. Only a script may break it, to show how the rules of quorums work in the smallest groups.
+func (s *simulation) votersMin() int {
+	if s.scripted {
+		return 1
+	}
+	return min(s.nodes, 3)
+}
+
 func (s *simulation) auditSize(g int) {
 	voters := len(s.ledgers[g].config.Voters)
-	if !s.scripted && (s.nodes == 1 && voters != 1 || s.nodes > 1 && voters < 3) {
+	if voters < s.votersMin() || !s.scripted && s.nodes == 1 && voters > 1 {
 		s.violated("a group has a size that it may not: group %d has %d voters\n%s", g, voters, s.describe())
 	}
 }

@@ -114,6 +114,8 @@ func TestAnInterruptedReplicaThatIsMisledDropsNothing(t *testing.T) {
 		store.put(name, part)
 		c.n2.plan, c.n3.plan = stale, first
 		each((*machine).start, c.n2, c.n3)
+		c.await("n3 to be misled", c.n3.replica(0).Replica().MovedOff)
+		c.n3.process.input(func() { c.n3.process.engine.MapShown(first.Version) }) // as no leader would, so that it retires all the same
 		c.await("the old replica to retire", func() bool { return c.n3.replica(0) == nil })
 		c.wait(sec)
 		each((*machine).kill, c.n2, c.n3)

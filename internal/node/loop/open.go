@@ -27,7 +27,7 @@ func openDisk(c *Config) (*disk.Disk, []*group.Stored, error) {
 	config := disk.Config{
 		FS: c.FS, Dir: filepath.Join(c.Dir, "store"), Home: homeOf(c, witnessDir),
 		WitnessDir: witnessDir, WitnessMayRollBack: disk.WitnessMayRollBack(witnessDir, c.Dir), Boot: disk.BootID(),
-		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(),
+		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(), VotersMin: placement.VotersMin,
 		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
 	}
 	if config.WitnessMayRollBack {

@@ -303,7 +303,7 @@ var plantedBugs = []plantedBug{
 		"lab/sim/model.go", "|| m.sim.ledgers[g].hasChangeBeyond(", "|| !BUG && m.sim.ledgers[g].hasChangeBeyond(",
 		"ADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy", "another disk may be lost"},
 	{"a map believed that group 0 has not shown",
-		"core/engine/storage.go", "e.mapShown == 0 ||", "e.mapShown == 0 && !BUG ||",
+		"core/engine/storage.go", "e.mapShown != 0 &&", "(BUG || e.mapShown != 0) &&",
 		"AnOldMapAmongOldMapsKeepsTheLog", "does not serve"},
 	{"a stand-in that retires by its own id",
 		"core/consensus/inquiry.go", "!m.Config.NeedsNode(r.host.Self())", "(BUG && !m.Config.Needs(r.id) || !m.Config.NeedsNode(r.host.Self()))",
