@@ -28,8 +28,9 @@ var layers = [][]string{
 	{"lab/bench", "lab/torture"},
 	{"lab/judge"},
 	{"lab", "lab/load", "lab/hostile"},
-	{"client/booking"},
-	{"node", "client"},
+	{"node"},
+	{"client/booking", "forward"},
+	{"client"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},
@@ -42,7 +43,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
+	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
 	{"format", "glob"},
 }
 

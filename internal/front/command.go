@@ -29,6 +29,9 @@ type row struct {
 	subcommands map[string]*row // Only those that need rows of their own.
 }
 
+// runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
+func (r *row) runsAlone() bool { return r.slow != nil || r.Name == "watch" }
+
 var commands = map[string]*row{}
 
 func init() {
@@ -37,6 +40,7 @@ func init() {
 	}
 	commands["multi"].local = multi
 	commands["discard"].local = discard
+	commands["unwatch"].local = unwatch
 
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
@@ -112,13 +116,17 @@ const (
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
 	cmd := rowOf(args)
-	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
+	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
+	if c.awaitsTail {
 		return false
 	}
 	if cmd == nil {
 		c.server.commands.Add(1)
 		c.unsupported(args[0])
 		return true
+	}
+	if c.waitsForLogin(cmd, args) {
+		return false
 	}
 	p := &c.loop.parsed
 	defer p.Clear()
@@ -149,7 +157,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
-	needed := max(cmd.role, roleFor(p.Row.Flags|c.multi.flagsAt(p.Row)))
+	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -169,8 +177,15 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)
-	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
+	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
 		return c.queue(p)
+	case cmd.Name == "watch":
+		return c.watchKeys(p)
+	case cmd.Row == watchSince:
+		return c.watchKeysSince(p)
+	case p.Row.Name == command.Forwarded:
+		return c.runBatch(p)
+	case c.server.isPlain() && c.runPlain(cmd):
 	case cmd.local != nil:
 		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
 	case cmd.slow != nil:
@@ -213,16 +228,19 @@ func (c *conn) submit(k *call, keys int) {
 		k.Slot = slotLedHere(member.view())
 	}
 	k.Session, k.Denied, k.Caller, k.Reply.Budget = c.session, deniedTo(c.role), k, k
-	c.pipeline.Add(&k.Request)
+	if !l.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.
+		c.pipeline.Add(&k.Request)
+	}
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
 	c.push(k)
-	if member == nil {
+	if member != nil {
+		k.Group = member.view().Map.GroupOf(k.Slot)
+	} else if !c.clusterChecked {
 		k.Answer(group.Unavailable, 0)
 		return
 	}
-	k.Group = member.view().Map.GroupOf(k.Slot)
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	l.batch = append(l.batch, &k.Request)
 }

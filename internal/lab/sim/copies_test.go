@@ -27,6 +27,7 @@ func (m *machine) copyElsewhere() (goBack func()) {
 
 // If the copy served, the original would then give a stale read, for it sees just what a restarted process sees.
 func TestASingleNodeIsCopiedAndGoesBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.set(c.n1, "old")
 		goBack := c.n1.copyElsewhere()
@@ -40,6 +41,7 @@ func TestASingleNodeIsCopiedAndGoesBack(t *testing.T) {
 
 // The copies of a majority are given every word that an operator has. Then their originals start, beside the node that has seen nothing.
 func TestAMajorityIsCopiedAndGoesBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "old")
 		c.n5.kill()
@@ -63,6 +65,7 @@ func TestAMajorityIsCopiedAndGoesBack(t *testing.T) {
 
 // Clones could not do this, as only one of those may go back at a time.
 func TestTwoNodesAreCopiedTogetherAndBothGoBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, five, func(c stage) {
 		returns := []func(){c.n2.copyElsewhere(), c.n3.copyElsewhere()}
 		each((*machine).start, c.n2, c.n3)
@@ -80,6 +83,7 @@ func TestTwoNodesAreCopiedTogetherAndBothGoBack(t *testing.T) {
 
 // The judge gives it no operator, though it once needed one.
 func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.n1.reboot()
 		c.startAndVouch(c.n1)
@@ -93,6 +97,7 @@ func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
 
 // It sees just what it would see had it only rebooted, so it waits in both cases.
 func TestASoleNodeThatIsRolledBackWaits(t *testing.T) {
+	t.Parallel()
 	scenario(t, one, func(c stage) {
 		c.set(c.n1, "old")
 		c.n1.backUp()
@@ -108,6 +113,7 @@ func TestASoleNodeThatIsRolledBackWaits(t *testing.T) {
 
 // The group moves off n3 and back, and n3 keeps its replica. Then n3 forgets both moves, and hears only n2, which knows of the first.
 func TestAnOldDiskKeepsItsReplicaOnOldWord(t *testing.T) {
+	t.Parallel()
 	scenario(t, three, func(c stage) {
 		n4 := c.spare()
 		c.n3.backUp()

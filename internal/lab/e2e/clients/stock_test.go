@@ -80,6 +80,7 @@ func printed(reply any, err error) string {
 }
 
 func TestStockClientsDoTheJob(t *testing.T) {
+	t.Parallel()
 	for name, secure := range map[string]bool{"plain": false, "secure": true} {
 		t.Run(name, func(t *testing.T) {
 			c := stockClients{e2e.StartSteadyCluster(t, lab.Config{Secure: secure})}
@@ -123,9 +124,9 @@ func (c stockClients) goRedis(t *testing.T) {
 				t.Errorf("a scan found %d seats", sold.Load())
 			}
 
-			_, err := store.TxPipelined(t.Context(), func(p redis.Pipeliner) error { return p.Set(t.Context(), "half", "done", 0).Err() })
-			e2e.FailWith(t, err, "transactions are not supported")
-			e2e.FailWith(t, store.Get(t.Context(), "half").Err(), redis.Nil.Error())
+			_, err := store.TxPipelined(t.Context(), func(p redis.Pipeliner) error { return p.Set(t.Context(), "whole", "done", 0).Err() })
+			e2e.NoError(t, err)
+			e2e.NoError(t, store.GetDel(t.Context(), "whole").Err())
 		})
 	}
 }

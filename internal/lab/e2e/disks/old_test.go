@@ -14,6 +14,7 @@ import (
 
 // A copy of a vouch that was right arrives after a later rollback, for which nobody has vouched (B11).
 func TestALateCopyOfAVouchCountsForNothing(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{"no copy (control)", "a copy"} {
 		t.Run(story, func(t *testing.T) {
 			c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
