@@ -98,8 +98,8 @@ func TestDeadLeadersReportRemovesNoNodeThatIsNeeded(t *testing.T) {
 // A node is removed, and its machine joins again under the same name. Then the network repeats the request.
 func TestALateCopyOfARemovalRemovesNobody(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
-	other := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+	c := e2e.StartCluster(t, lab.Config{Nodes: 4, Groups: 2})
+	other := e2e.StartCluster(t, lab.Config{Nodes: 4, Groups: 2})
 	via, n, copied := c.Nodes[0], c.Nodes[2], make(chan []string, 1)
 	relay := e2e.RelayTo(t, via.Addr, func(args []string) {
 		if args[1] == "remove" {
@@ -112,7 +112,7 @@ func TestALateCopyOfARemovalRemovesNobody(t *testing.T) {
 	<-n.Ended()
 	n.Forgive()
 	e2e.NoError(t, errors.Join(n.Wipe(), n.Start()))
-	e2e.AwaitStatus(t, via, e2e.SettledOn(3))
+	e2e.AwaitStatus(t, via, e2e.SettledOn(4))
 
 	request := <-copied
 	for _, addr := range []string{via.Addr, other.Nodes[0].Addr} {
