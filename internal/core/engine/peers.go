@@ -107,6 +107,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 		p.told = *heard.holdings
 	}
 	p.header, p.heardAt = heard, e.now.Monotonic
+	heard.leading.Overtaken = p.link.Overtaken(head)
 	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
 	p.link.Hear(head, len(frame), trip, transit, timed)
 	if err := e.step(p, wire.NewDecoder(p.link.Assemble(head))); err != nil {

@@ -243,7 +243,7 @@ func (p *Policy) hasRival(c *membership.Config, wait time.Duration, without ...p
 	}
 	without = append(slices.Clip(without), p.self)
 	for _, id := range c.Members() {
-		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() {
+		if peer := p.peer(id.Node()); !slices.Contains(without, peer.id) && c.Votes(id) && peer.heard() && !peer.overtaken {
 			quicker := worse(wait, peer.estimate(peer.id, c, without...)) && worse(wait, p.forDisks(c, without))
 			if quicker || p.Refuses && peer.roomy && !worse(peer.estimate(peer.id, c), wait) {
 				return true

@@ -35,6 +35,9 @@ type link struct {
 
 // A Header is at the head of every frame, so it is timed on the very link that entries take.
 type Header struct {
+	// Overtaken is set by the receiver, if a later frame has arrived first.
+	Overtaken bool
+
 	// sent is by the sender's clock, and echo by the receiver's: the last sent that
 	// was heard, plus how long ago.
 	sent, echo time.Duration
@@ -76,6 +79,8 @@ func DecodeHeader(d *wire.Decoder) Header {
 type peer struct {
 	id     placement.NodeID
 	report // the last one heard
+	// overtaken means that its latest frame was an old one. It may have died since, so it is no rival.
+	overtaken bool
 
 	sent, heardAt             time.Duration // its latest frame,
 	trip                      time.Duration // and that one's round trip
@@ -146,6 +151,7 @@ func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) (trip,
 	if !peer.heard() || !peer.report.willing || peer.heardAt == 0 {
 		peer.willingSince = now
 	}
+	peer.overtaken = h.Overtaken
 	if h.report != nil {
 		peer.report = *h.report
 	}

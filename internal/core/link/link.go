@@ -171,7 +171,7 @@ func DecodeHead(d *wire.Decoder) Head { return Head{decodeReceipt(d), decodePiec
 // transit on its way here, going by the two ends' clocks.
 func (l *Link) Hear(h Head, bytes int, trip, transit time.Duration, timed bool) {
 	now := l.host.Now()
-	if h.receipt.heard < l.acked { // it was overtaken, or answers one that was: that shows no queue, nor that the link works
+	if l.Overtaken(h) { // that shows no queue, nor that the link works
 		l.acknowledge(h.receipt, bytes, now)
 		return
 	}
@@ -183,6 +183,9 @@ func (l *Link) Hear(h Head, bytes int, trip, transit time.Duration, timed bool) 
 		l.time(transit, h.receipt.alone && h.receipt.heardAlone && !l.crowded, now)
 	}
 }
+
+// Overtaken reports whether a frame was overtaken, or answers one that was.
+func (l *Link) Overtaken(h Head) bool { return h.receipt.heard < l.acked }
 
 // Tick reports whether the link is stale: it has shrunk under what was in flight, which had better be thrown away.
 func (l *Link) Tick(heard bool) (stale bool) {

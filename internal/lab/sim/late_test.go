@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Frames of an earlier fault arrive seconds late, and their trips must not pass for a queue (B107).
@@ -14,7 +12,6 @@ func TestAMajorityServesThoughLateFramesFollowARouteThatGrows(t *testing.T) {
 
 func TestLateFramesWithAnUnluckySeed(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 107, `acknowledged no write for`)
 	lateFramesFollow(t, 10, 1)
 }
 
