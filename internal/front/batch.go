@@ -18,7 +18,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 		return command.ErrSyntax
 	}
 	mode, k := resp.BatchMode(n), c.newCall()
-	k.version, k.Transaction = resp.Exact, mode&resp.AsTransaction != 0
+	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked)
 	if needed := roleFor(k.Flags()); needed > c.role {
