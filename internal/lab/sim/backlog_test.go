@@ -91,6 +91,7 @@ func TestAReturningFollowerCatchesUpIfItsLinkHasRoom(t *testing.T) {
 func TestABacklogEndsWithItsLoad(t *testing.T) {
 	t.Parallel()
 	backlogEnds(t, *first)
+	backlogEnds(t, *first+3) // only about half of all seeds leave a backlog that could do harm
 }
 
 func backlogEnds(t *testing.T, seed uint64) {
@@ -243,6 +244,7 @@ func TestALoadThatBeginsOnFarLinksWaitsForNoWindow(t *testing.T) {
 func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
 	t.Parallel()
 	routeGrowsInASplit(t, *first)
+	routeGrowsInASplit(t, *first+2)
 }
 
 func routeGrowsInASplit(t *testing.T, seed uint64) {
