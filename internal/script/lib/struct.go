@@ -1,0 +1,211 @@
+package lib
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
+)
+
+const (
+	integerBytesMax = 32
+	resultsMax      = 8000 // C Lua's stack holds no more.
+)
+
+// These are the sizes on the 64-bit, little-endian machines that Redis runs on.
+var fieldBytes = map[byte]int{'b': 1, 'B': 1, 'h': 2, 'H': 2, 'l': 8, 'L': 8, 'T': 8, 'f': 4, 'd': 8, 'x': 1, 's': 0}
+
+// A field is one item of a format, with the byte order and the alignment that are in force for it.
+type field struct {
+	kind      byte
+	size      int
+	bigEndian bool
+	alignment int
+}
+
+// fields reads the format, which is the function's first argument.
+func fields(f lua.Frame, function string) iter.Seq[field] {
+	format := sandbox.String(f, function, 0)
+	count := func(fallback int) int {
+		rest := strings.TrimLeft(format, "0123456789")
+		digits, n := format[:len(format)-len(rest)], 0
+		if format = rest; digits == "" {
+			return fallback
+		}
+		for _, digit := range digits {
+			if n = 10*n + int(digit-'0'); n > math.MaxInt32 {
+				sandbox.Fail(f, "integral size overflow")
+			}
+		}
+		return n
+	}
+	return func(yield func(field) bool) {
+		for next := (field{alignment: 1}); format != "" && f.Context().Err() == nil; {
+			next.kind, format = format[0], format[1:]
+			switch next.kind {
+			case ' ':
+				continue
+			case '<', '>':
+				next.bigEndian = next.kind == '>'
+				continue
+			case '!':
+				if next.alignment = count(8); next.alignment == 0 || next.alignment&(next.alignment-1) != 0 {
+					sandbox.Fail(f, "alignment %d is not a power of 2", next.alignment)
+				}
+				continue
+			case 'c':
+				next.size = count(1)
+			case 'i', 'I':
+				if next.size = count(4); next.size > integerBytesMax {
+					sandbox.Fail(f, "integral size %d is larger than limit of %d", next.size, integerBytesMax)
+				}
+			default:
+				var known bool
+				if next.size, known = fieldBytes[next.kind]; !known {
+					sandbox.FailArgument(f, function, 0, fmt.Sprintf("invalid format option '%c'", next.kind))
+				}
+			}
+			if !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// padding is how many bytes come before the field, if it would otherwise begin at the offset.
+func (d field) padding(offset int) int {
+	if d.size == 0 || d.kind == 'c' {
+		return 0
+	}
+	unit := min(d.size, d.alignment)
+	return (unit - offset&(unit-1)) & (unit - 1)
+}
+
+func (d field) appendNumber(out []byte, n float64) []byte {
+	x := uint64(sandbox.Truncate(n))
+	switch {
+	case d.kind == 'f':
+		x = uint64(math.Float32bits(float32(n)))
+	case d.kind == 'd':
+		x = math.Float64bits(n)
+	case n >= 1<<63:
+		x = uint64(sandbox.Truncate(n-1<<63)) ^ 1<<63
+	}
+	for i := range d.size {
+		out = append(out, byte(x>>(8*i)))
+	}
+	if d.bigEndian {
+		slices.Reverse(out[len(out)-d.size:])
+	}
+	return out
+}
+
+func (d field) number(data string) float64 {
+	var x uint64
+	for i := range d.size {
+		if !d.bigEndian {
+			i = d.size - 1 - i
+		}
+		x = x<<8 | uint64(data[i])
+	}
+	switch d.kind {
+	case 'f':
+		return float64(math.Float32frombits(uint32(x)))
+	case 'd':
+		return math.Float64frombits(x)
+	case 'b', 'h', 'i', 'l':
+		unused := max(0, 64-8*d.size)
+		return float64(int64(x) << unused >> unused)
+	}
+	return float64(x)
+}
+
+func structPack(f lua.Frame) lua.Outcome {
+	var out []byte
+	arg := 0
+	for d := range fields(f, "pack") {
+		out = append(out, make([]byte, d.padding(len(out)))...)
+		switch d.kind {
+		case 'x':
+			out = append(out, 0)
+		case 's':
+			arg++
+			out = append(append(out, sandbox.String(f, "pack", arg)...), 0)
+		case 'c':
+			arg++
+			s := sandbox.String(f, "pack", arg)
+			if len(s) < d.size {
+				sandbox.FailArgument(f, "pack", arg+1, "string too short") // Redis names the next argument too.
+			} else if d.size > 0 {
+				s = s[:d.size]
+			}
+			out = append(out, s...)
+		default:
+			arg++
+			out = d.appendNumber(out, sandbox.Number(f, "pack", arg))
+		}
+		sandbox.CheckLength(f, len(out))
+	}
+	return f.ReturnString(string(out))
+}
+
+func structUnpack(f lua.Frame) lua.Outcome {
+	format, data, at := fields(f, "unpack"), sandbox.String(f, "unpack", 1), sandbox.Int(f, "unpack", 2, 1)-1
+	if at < 0 {
+		sandbox.FailArgument(f, "unpack", 2, "offset must be 1 or greater")
+	}
+	need := func(bytes float64) {
+		if !(0 <= bytes && bytes <= float64(len(data)-at)) {
+			sandbox.FailArgument(f, "unpack", 1, "data string too short")
+		}
+	}
+	var results []lua.Value
+	for d := range format {
+		at += d.padding(at)
+		if need(float64(d.size)); len(results) >= resultsMax {
+			sandbox.Fail(f, "stack overflow (too many results)")
+		}
+		switch d.kind {
+		case 'x':
+		case 's':
+			s, _, ended := strings.Cut(data[at:], "\x00")
+			if !ended {
+				sandbox.Fail(f, "unfinished string in data")
+			}
+			results, d.size = append(results, lua.String(strings.Clone(s))), len(s)+1
+		case 'c':
+			if d.size == 0 { // The previous result is the length, and is not returned.
+				last := len(results) - 1
+				if last < 0 || results[last].Kind() != lua.NumberKind {
+					sandbox.Fail(f, "format 'c0' needs a previous size")
+				}
+				length, _ := results[last].AsNumber()
+				need(math.Trunc(length))
+				results, d.size = results[:last], int(length)
+			}
+			results = append(results, lua.String(strings.Clone(data[at:at+d.size])))
+		default:
+			results = append(results, lua.Number(d.number(data[at:])))
+		}
+		at += d.size
+	}
+	return f.ReturnValues(append(results, lua.Number(float64(at+1)))...)
+}
+
+func structSize(f lua.Frame) lua.Outcome {
+	size := 0
+	for d := range fields(f, "size") {
+		if d.kind == 's' {
+			sandbox.FailArgument(f, "size", 0, "option 's' has no fixed size")
+		} else if d.kind == 'c' && d.size == 0 {
+			sandbox.FailArgument(f, "size", 0, "option 'c0' has no fixed size")
+		}
+		size += d.padding(size) + d.size
+	}
+	return f.ReturnNumber(float64(size))
+}

@@ -1,0 +1,57 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/script/rewrite"
+)
+
+// SourceBytesMax bounds a program's source, and so the time that it takes to compile, which cannot be interrupted.
+const SourceBytesMax = 128 << 10
+
+// programName is what Redis calls a script in errors.
+const programName = "user_script"
+
+// A Program is a user's source, compiled with polls. Sandboxes may share it.
+type Program struct {
+	prototype *lua.Prototype
+	bytes     int
+}
+
+// Compile takes about 50 µs for each KiB of ordinary source, and 0.1 s at worst.
+func Compile(source string) (_ *Program, err error) {
+	if len(source) > SourceBytesMax {
+		return nil, errors.New("the script is too large, as the limit is 128 KiB")
+	}
+	defer func() {
+		if fault := recover(); fault != nil { // No input may end the node, even if the rewriter and Lunar disagree about it.
+			err = fmt.Errorf("unsupported syntax: %v", fault)
+		}
+	}()
+	polled, err := rewrite.AddPolls(source, func() error {
+		_, err := lua.Compile("@"+programName, source)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Lua 5.1 makes a table of the arguments in every call of a function that does not use its dots.
+	polled = "local " + rewrite.Guard + "=... return function(...) do local _=... end " + polled + "\nend"
+	prototype, err := lua.Compile("@"+programName, polled)
+	if err != nil {
+		return nil, err
+	}
+	return &Program{prototype, len(polled)}, nil
+}
+
+// A Library is our own Lua. It gets no polls, so each of its loops must call Go.
+type Library func() *lua.Prototype
+
+// NewLibrary compiles source when it is first needed.
+func NewLibrary(source string) Library {
+	return sync.OnceValue(func() *lua.Prototype { return must(lua.Compile("=library", source)) })
+}
