@@ -131,10 +131,10 @@ func (a *attack) allConnections(n []*node) {
 	var held []*wire
 	var reply any
 	for len(held) < 2048 {
-		w := must(a.dial(n[0], 3*time.Second))
+		w := newWire(must(net.Dial("tcp", n[0].addr)))
 		defer w.Close()
 		_ = w.SetDeadline(time.Now().Add(time.Minute))
-		if reply = w.do("PING"); reply != "PONG" {
+		if reply = w.do("AUTH", a.id); reply != "OK" {
 			break
 		}
 		held = append(held, w)
@@ -142,7 +142,7 @@ func (a *attack) allConnections(n []*node) {
 	refused, _ := reply.(serverError)
 	bounded.faults.Add(1)
 	bounded.expect(strings.HasPrefix(string(refused), "ERR") && len(held) >= 480, "after %d connections: %v", len(held), reply)
-	other := newWire(must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", n[0].addr)))
+	other := must(a.logIn(must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)}}).Dial("tcp", n[0].addr)), 3*time.Second))
 	defer other.Close()
 	_ = other.SetDeadline(time.Now().Add(3 * time.Second))
 	reply = other.do("SET", "k", "v")
@@ -187,7 +187,7 @@ func outgrow() {
 				defer out.Flush()
 				const line = `{"op":%q,"keys":["k%d"],%q:["%d"],"call":%d,"return":%d,"outcome":"ok"}` + "\n"
 				for i := range rounds {
-					fmt.Fprintf(out, `{"watermark":%d}`+"\n"+line, 4*i, "set", i%keys, "values", i, 4*i, 4*i+1)
+					fmt.Fprintf(out, `{"recorder":"r","watermark":%d}`+"\n"+line, 4*i, "set", i%keys, "values", i, 4*i, 4*i+1)
 					fmt.Fprintf(out, line, "get", i%keys, "saw", i-keys*(i/(rounds-1)), 4*i+2, 4*i+3)
 				}
 				fmt.Fprint(out, lastWatermark)
@@ -216,7 +216,7 @@ func lagging() {
 				o.Saw, o.Outcome = nil, "unknown"
 			}
 			from := time.Now()
-			_, err = io.WriteString(in, fmt.Sprintf(`{"watermark":%d}`+"\n%s\n", at-200, must(json.Marshal(o))))
+			_, err = io.WriteString(in, fmt.Sprintf(`{"recorder":"r","watermark":%d}`+"\n%s\n", at-200, must(json.Marshal(o))))
 			slowest = max(slowest, time.Since(from))
 			thrifty.ops.Add(1)
 		}
