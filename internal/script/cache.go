@@ -8,14 +8,14 @@ const CacheBytesMax = 32 << 20
 // A Cache keeps the scripts that were used most recently. Clients send a script again if it has gone.
 // It is for one goroutine, and its zero value is empty.
 type Cache struct {
-	scripts map[SHA]*list.Element
+	scripts map[string]*list.Element
 	byUse   list.List // The most recently used is at the front.
 	bytes   int
 }
 
 // Get returns the named script, or nil.
-func (c *Cache) Get(sha SHA) *Script {
-	e := c.scripts[sha]
+func (c *Cache) Get(sha []byte) *Script {
+	e := c.scripts[string(sha)]
 	if e == nil {
 		return nil
 	}
@@ -23,18 +23,19 @@ func (c *Cache) Get(sha SHA) *Script {
 	return e.Value.(*Script)
 }
 
-// Add keeps a script, unless it failed to compile.
+// Add keeps a script.
 func (c *Cache) Add(s *Script) {
-	if s.Err != nil || c.Get(s.SHA) != nil {
+	if c.scripts[s.sha] != nil {
 		return
 	}
 	if c.scripts == nil {
-		c.scripts = map[SHA]*list.Element{}
+		c.scripts = map[string]*list.Element{}
 	}
-	c.scripts[s.SHA] = c.byUse.PushFront(s)
-	for c.bytes += s.HeldBytes(); c.bytes > CacheBytesMax; {
+	c.scripts[s.sha] = c.byUse.PushFront(s)
+	c.bytes += s.HeldBytes()
+	for c.bytes > CacheBytesMax {
 		oldest := c.byUse.Remove(c.byUse.Back()).(*Script)
-		delete(c.scripts, oldest.SHA)
+		delete(c.scripts, oldest.sha)
 		c.bytes -= oldest.HeldBytes()
 	}
 }

@@ -1,26 +1,34 @@
 package script
 
 import (
-	"bytes"
 	"errors"
 
 	lua "github.com/mmcdole/lunar"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
 // These natives bring values into a script: its keys and arguments, and its commands' replies.
 
+const commandBytesMax = 8 << 20
+
 var errCommandSize = errors.New("ERR the script sent a command that is too large, as the limit is 8 MiB, and changed nothing")
 
-func (r *run) returnStrings(f lua.Frame, list [][]byte) lua.Outcome {
-	r.values = r.values[:0]
+// marks are how redis.lua names the kinds of items that a script sees as tables. They are RESP's.
+var marks = [...]string{
+	reply.Array: "*", reply.Set: "~", reply.Map: "%", reply.Status: "+", reply.Error: "-",
+	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
+}
+
+func (m *vm) returnStrings(f lua.Frame, list [][]byte) lua.Outcome {
+	m.values = m.values[:0]
 	for _, s := range list {
-		r.values = append(r.values, newString(f, s))
+		m.values = append(m.values, newString(f, s))
 	}
-	defer clear(r.values)
-	return f.ReturnValues(r.values...)
+	defer clear(m.values)
+	return f.ReturnValues(m.values...)
 }
 
 func newString(f lua.Frame, s []byte) lua.Value {
@@ -29,85 +37,89 @@ func newString(f lua.Frame, s []byte) lua.Value {
 }
 
 // call runs a command, and returns the first item of its reply as take does.
-func (r *run) call(f lua.Frame) lua.Outcome {
-	if f.ArgumentCount() == 0 {
-		r.reply = resp.AppendError(nil, "ERR Please specify at least one argument for this call")
-	} else if !r.readArguments(f) {
-		r.reply = resp.AppendError(nil, "ERR Command arguments must be strings or integers")
-	} else {
-		r.inHost = true
-		reply, err := r.Host.Call(r.args, r.calling)
-		if r.inHost, r.reply = false, reply; err != nil {
-			sandbox.Stop(f, err)
-		}
+func (m *vm) call(f lua.Frame) lua.Outcome {
+	if why := m.readArguments(f); why != "" {
+		return f.ReturnValues(lua.String(why), lua.String(marks[reply.Error]))
 	}
-	return r.take(f)
+	m.inCommand = true
+	items, err := m.eval.Call(m.args)
+	m.inCommand, m.unread = false, items
+	if err != nil {
+		sandbox.Stop(f, err)
+	}
+	return m.take(f)
 }
 
-func (r *run) readArguments(f lua.Frame) (ok bool) {
-	r.args, r.argText = r.args[:0], r.argText[:0]
+// readArguments fills m.args, or says why it cannot.
+func (m *vm) readArguments(f lua.Frame) (why string) {
+	if f.ArgumentCount() == 0 {
+		return "ERR Please specify at least one argument for this call"
+	}
+	m.args, m.text = m.args[:0], m.text[:0]
 	for i := range f.ArgumentCount() {
-		start := len(r.argText)
-		if s, ok := f.String(i); ok {
-			r.argText = append(r.argText, s...)
-		} else if n, ok := f.Number(i); ok {
-			r.argText = resp.SpellDouble(r.argText, n) // Lua's own spelling would keep only 14 digits.
-		} else {
-			return false
+		start := len(m.text)
+		switch f.Kind(i) {
+		case lua.StringKind:
+			s, _ := f.String(i)
+			m.text = append(m.text, s...)
+		case lua.NumberKind:
+			n, _ := f.Number(i)
+			m.text = reply.AppendFloat(m.text, n) // Lua's own spelling would keep only 14 digits.
+		default:
+			return "ERR Command arguments must be strings or integers"
 		}
-		end := len(r.argText)
-		if r.args = append(r.args, r.argText[start:end:end]); end > resp.CommandBytesMax {
+		end := len(m.text)
+		if end > commandBytesMax {
 			sandbox.Stop(f, errCommandSize)
 		}
+		m.args = append(m.args, m.text[start:end:end])
 	}
-	return true
+	return ""
 }
 
 // take returns the next item of a command's reply. If redis.lua has to build a table for it, the second
-// result is its type in RESP, and the first is its text, its number or its length.
-func (r *run) take(f lua.Frame) lua.Outcome {
-	kind := r.reply[:1]
-	line, rest, _ := bytes.Cut(r.reply[1:], []byte("\r\n"))
-	n, _ := resp.ParseInt(line)
-	var value lua.Value
-	switch r.reply = rest; kind[0] {
-	case ':':
-		return f.ReturnNumber(float64(n))
-	case '_':
-		return f.ReturnNil()
-	case '#':
-		return f.ReturnBool(string(line) == "t")
-	case ',':
-		x, _ := sandbox.ParseNumber(string(line))
-		value = lua.Number(x)
-	case '+', '-', '(':
-		value = newString(f, line)
-	case '*', '%', '~':
-		if value = lua.Number(float64(n)); n < 0 {
-			return f.ReturnBool(false)
-		}
-	case '$', '=':
-		if n < 0 {
-			return f.ReturnBool(false)
-		}
-		if value, r.reply = newString(f, rest[:n]), rest[n+2:]; kind[0] == '$' {
-			return f.ReturnValue(value)
-		}
+// result is its mark, and the first is its text, its number or its length.
+func (m *vm) take(f lua.Frame) lua.Outcome {
+	it := m.unread.Next()
+	if !m.eval.RESP3 {
+		it = it.InRESP2()
 	}
-	return f.ReturnValues(value, newString(f, kind))
+	var value lua.Value
+	switch it.Kind {
+	case reply.Bulk:
+		return f.ReturnValue(newString(f, it.Bytes))
+	case reply.Int:
+		return f.ReturnNumber(float64(it.Int))
+	case reply.Bool:
+		return f.ReturnBool(it.Int != 0)
+	case reply.Null, reply.NullArray:
+		if m.eval.RESP3 {
+			return f.ReturnNil()
+		}
+		return f.ReturnBool(false)
+	case reply.Double:
+		x, _ := sandbox.ParseNumber(string(it.Bytes))
+		value = lua.Number(x)
+	case reply.Array, reply.Set, reply.Map:
+		value = lua.Number(float64(it.Int))
+	default:
+		value = newString(f, it.Bytes)
+	}
+	return f.ReturnValues(value, lua.String(marks[it.Kind]))
 }
 
-func (r *run) setVersion(f lua.Frame) lua.Outcome {
+func (m *vm) setVersion(f lua.Frame) lua.Outcome {
 	version, _ := f.Number(0)
-	r.calling = resp.Version(version)
+	m.eval.RESP3 = version == 3
 	return f.Return()
 }
 
 // permits returns nil for a command that does not exist.
-func (r *run) permits(f lua.Frame) lua.Outcome {
+func (m *vm) permits(f lua.Frame) lua.Outcome {
 	name, _ := f.CoerceString(0)
-	if permitted, known := r.Host.Permits([]byte(name)); known {
-		return f.ReturnBool(permitted)
+	row := command.Lookup([]byte(name))
+	if row == nil {
+		return f.ReturnNil()
 	}
-	return f.ReturnNil()
+	return f.ReturnBool(m.eval.Permits(row))
 }

@@ -2,91 +2,90 @@ package script
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	lua "github.com/mmcdole/lunar"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // These natives take a script's result out, as redis.lua walks it.
 
-const (
-	replyBytesMax = 16 << 20
-	lineBytesMax  = 8 << 10 // Clients read a status or an error into a buffer of fixed size.
-)
+const lineBytesMax = 8 << 10 // Clients read a status or an error into a buffer of fixed size.
 
 var (
-	errDepth     = errors.New("ERR reached lua stack limit")
-	errReplySize = errors.New("ERR the script's reply is too large, as the limit is 16 MiB, and it changed nothing")
-	errLineSize  = errors.New("ERR the script's status or error reply is too large, as the limit is 8 KiB, and it changed nothing")
+	errDepth    = errors.New("ERR reached lua stack limit")
+	errLineSize = errors.New("ERR the script's status or error reply is too large, as the limit is 8 KiB, and it changed nothing")
 )
 
 // put writes any value but a table, for which it returns true.
-func (r *run) put(f lua.Frame) lua.Outcome {
+func (m *vm) put(f lua.Frame) lua.Outcome {
+	it := reply.Item{Kind: reply.Null}
 	switch f.Kind(0) {
 	case lua.TableKind:
 		return f.ReturnBool(true)
 	case lua.StringKind:
 		s, _ := f.String(0)
-		return r.grow(f, resp.AppendBulk(r.out, s))
+		it = m.textItem(reply.Bulk, s)
 	case lua.NumberKind:
 		n, _ := f.Number(0)
-		return r.grow(f, resp.AppendInt(r.out, sandbox.Truncate(n)))
+		it = reply.Item{Kind: reply.Int, Int: sandbox.Truncate(n)}
 	case lua.BoolKind:
-		if truth, _ := f.Bool(0); r.calling == resp.V3 {
-			return r.grow(f, r.Version.AppendBool(r.out, truth))
+		truth, _ := f.Bool(0)
+		if m.eval.RESP3 {
+			it = reply.Item{Kind: reply.Bool, Int: int64(wire.Bit(truth))}
 		} else if truth {
-			return r.grow(f, resp.AppendInt(r.out, 1))
+			it = reply.Item{Kind: reply.Int, Int: 1}
 		}
 	}
-	return r.grow(f, r.Version.AppendNull(r.out))
+	return m.emit(f, it)
 }
 
-// putSpecial takes a type in RESP, and its text, its number or its length.
-func (r *run) putSpecial(f lua.Frame) lua.Outcome {
-	kind, _ := f.String(0)
+// putSpecial takes a mark, and then the item's text, its number or its length.
+func (m *vm) putSpecial(f lua.Frame) lua.Outcome {
+	mark, _ := f.String(0)
 	text, _ := f.String(1)
 	n, _ := f.Number(1)
+	kind := reply.Kind(slices.Index(marks[:], mark))
 	switch kind {
-	case "*":
-		return r.grow(f, resp.AppendArray(r.out, int(n)))
-	case "%":
-		return r.grow(f, r.Version.AppendMap(r.out, int(n)))
-	case "~":
-		return r.grow(f, r.Version.AppendSet(r.out, int(n)))
-	case ",":
-		return r.grow(f, r.Version.AppendDouble(r.out, n))
-	case "=":
+	case reply.Array, reply.Set, reply.Map:
+		return m.emit(f, reply.Item{Kind: kind, Int: int64(n)})
+	case reply.Double:
+		return m.emit(f, reply.Item{Kind: kind, Bytes: reply.AppendFloat(m.text[:0], n)})
+	case reply.Verbatim:
 		format, _ := f.String(2)
-		return r.grow(f, r.Version.AppendVerbatim(r.out, format, text))
+		return m.emit(f, m.textItem(kind, (format + "   ")[:3]+":"+text))
 	}
-	if text, _, _ = strings.Cut(text, "\x00"); len(text) > lineBytesMax { // In Redis these are C strings.
+	line, _, _ := strings.Cut(text, "\x00") // In Redis these are C strings.
+	if len(line) > lineBytesMax {
 		sandbox.Stop(f, errLineSize)
 	}
-	switch kind {
-	case "(":
-		return r.grow(f, r.Version.AppendBigNumber(r.out, text))
-	case "+":
-		return r.grow(f, resp.AppendStatus(r.out, text))
-	}
-	return r.grow(f, resp.AppendError(r.out, text))
+	return m.emit(f, m.textItem(kind, oneLine.Replace(line)))
 }
 
-func (r *run) grow(f lua.Frame, out []byte) lua.Outcome {
-	if r.out = out; len(out) > r.outMax {
-		sandbox.Stop(f, errReplySize)
+var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
+
+func (m *vm) textItem(kind reply.Kind, text string) reply.Item {
+	m.text = append(m.text[:0], text...)
+	return reply.Item{Kind: kind, Bytes: m.text}
+}
+
+func (m *vm) emit(f lua.Frame, it reply.Item) lua.Outcome {
+	if err := m.eval.Return(it); err != nil {
+		sandbox.Stop(f, err)
 	}
 	return f.Return()
 }
 
 // raise takes the text of an error that the script did not catch, and words that say where it was. Only the first call counts.
-func (r *run) raise(f lua.Frame) lua.Outcome {
-	if r.failure == nil {
+func (m *vm) raise(f lua.Frame) lua.Outcome {
+	if m.failure == nil {
 		text, _ := f.String(0)
 		place, _ := f.String(1)
-		r.failure = errors.New(shorten(text) + " script: " + r.Script.SHA.String() + place + ".")
+		m.failure = errors.New(shorten(text) + " script: " + m.script.sha + place + ".")
 	}
 	return f.Return()
 }

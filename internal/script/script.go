@@ -1,5 +1,4 @@
-// Package script runs Redis's Lua scripts. It knows nothing of the store: a script's commands go to a [Host],
-// and their replies and the script's own are RESP.
+// Package script runs Redis's Lua scripts. All that a script can reach of the store is a [command.Eval].
 //
 // Nothing outside this package and those below it knows which Lua engine is used.
 package script
@@ -9,63 +8,71 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
+	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-// A SHA names a script by the SHA-1 of its source.
-type SHA [sha1.Size]byte
+// A SHA names a script. It is the SHA-1 of the source, in lower-case hexadecimal.
+type SHA [2 * sha1.Size]byte
 
 // Sum returns the name of a script.
-func Sum(source []byte) SHA { return sha1.Sum(source) }
-
-// ParseSHA reads 40 hexadecimal digits, in either case.
-func ParseSHA(text []byte) (sha SHA, ok bool) {
-	if len(text) != hex.EncodedLen(len(sha)) {
-		return sha, false
-	}
-	_, err := hex.Decode(sha[:], text)
-	return sha, err == nil
+func Sum(source []byte) (sha SHA) {
+	sum := sha1.Sum(source)
+	hex.Encode(sha[:], sum[:])
+	return sha
 }
 
-func (sha SHA) String() string { return hex.EncodeToString(sha[:]) }
-
-// A Script is the result of compiling some source. It never changes, so goroutines may share it.
+// A Script is a [command.Script] in Lua. It never changes, so goroutines may share it.
 type Script struct {
-	SHA    SHA
-	Source string
-	// Err says why the source did not compile, in the words of a reply. Running the script then gives that error.
-	Err error
-	// ReadOnly means that the first line is "#!lua flags=no-writes". It is for the Host to enforce.
-	ReadOnly bool
-
-	program *sandbox.Program
+	sha, source string
+	readOnly    bool // The first line is "#!lua flags=no-writes".
+	program     *sandbox.Program
+	log         *slog.Logger
 }
 
-// Compile can take a tenth of a second, so it is not for a node's loop.
-func Compile(source []byte) *Script {
-	s := &Script{SHA: Sum(source), Source: string(source)}
+// Compile can take a tenth of a second, so it is not for a node's loop. Its error is in the words of a reply.
+// The log is where redis.log will write.
+func Compile(source string, log *slog.Logger) (*Script, error) {
+	sha := Sum([]byte(source))
+	s := &Script{sha: string(sha[:]), source: source, log: log}
 	body, err := s.readFlags()
 	if err != nil {
-		return &Script{SHA: s.SHA, Err: errors.New(shorten(err.Error()))}
+		return nil, errors.New(shorten(err.Error()))
 	}
-	if s.program, err = sandbox.Compile(body); err != nil {
-		return &Script{SHA: s.SHA, Err: errors.New(shorten("ERR Error compiling script (new function): " + err.Error()))}
+	s.program, err = sandbox.Compile(body)
+	if err != nil {
+		return nil, errors.New(shorten("ERR Error compiling script (new function): " + err.Error()))
 	}
-	return s
+	return s, nil
+}
+
+func (s *Script) SHA() string    { return s.sha }
+func (s *Script) Source() string { return s.source }
+
+// Run returns an error if the script raises one or passes a limit. An error that it merely returns is an ordinary reply.
+func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
+	if allowed <= 0 {
+		return 0, sandbox.ErrTime
+	}
+	e.ReadOnly = e.ReadOnly || s.readOnly
+	return takeVM().run(s, e, allowed)
 }
 
 // readFlags returns the source without its "#!" line, but with the same line numbers.
 func (s *Script) readFlags() (body string, err error) {
-	if !strings.HasPrefix(s.Source, "#!") {
-		return s.Source, nil
+	if !strings.HasPrefix(s.source, "#!") {
+		return s.source, nil
 	}
-	line, _, ended := strings.Cut(s.Source, "\n")
+	line, _, ended := strings.Cut(s.source, "\n")
 	words := strings.Fields(line)
 	if !ended {
 		return "", errors.New("ERR Invalid script shebang")
-	} else if !strings.EqualFold(words[0], "#!lua") {
+	}
+	if !strings.EqualFold(words[0], "#!lua") {
 		return "", fmt.Errorf("ERR Could not find scripting engine '%s'", words[0][2:])
 	}
 	for _, option := range words[1:] {
@@ -76,7 +83,7 @@ func (s *Script) readFlags() (body string, err error) {
 		for flag := range strings.SplitSeq(flags, ",") {
 			switch flag {
 			case "no-writes":
-				s.ReadOnly = true
+				s.readOnly = true
 			case "", "allow-oom", "allow-stale", "allow-cross-slot-keys", "no-cluster":
 				// These tell Redis what a script might do, because it cannot undo one. We go by what the script did.
 			default:
@@ -84,8 +91,8 @@ func (s *Script) readFlags() (body string, err error) {
 			}
 		}
 	}
-	return s.Source[len(line):], nil
+	return s.source[len(line):], nil
 }
 
 // HeldBytes estimates the memory that the script takes. Compiled code is a few times the size of its source.
-func (s *Script) HeldBytes() int { return 1<<10 + 8*len(s.Source) }
+func (s *Script) HeldBytes() int { return 1<<10 + 8*len(s.source) }

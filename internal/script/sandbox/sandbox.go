@@ -31,6 +31,8 @@ const (
 	callDepthMax = 6000
 	// Programs count against the heap once they have run, so a sandbox is replaced after this much source.
 	loadedBytesMax = 512 << 10
+	// The run that wears a sandbox out is charged this for making the next, or a transaction of thousands could stall the loop.
+	replacementTime = 500 * time.Microsecond
 )
 
 // A script cannot catch these errors.
@@ -89,26 +91,26 @@ func (s *Sandbox) Install(library Library, natives Natives) lua.Value {
 	return must(s.state.CallOne(must(s.state.LoadPrototype(library())).Value(), table.Value(), s.box.Value()))
 }
 
-// Run passes a program to a driver, which a library has returned, and takes the time that this needs from timeLeft.
+// Run passes a program to a driver, which a library has returned.
 // The driver should catch the errors that Lua can, because any other wears the sandbox out.
-func (s *Sandbox) Run(driver lua.Value, p *Program, timeLeft *time.Duration) error {
-	if *timeLeft <= 0 {
-		return ErrTime
-	}
+func (s *Sandbox) Run(driver lua.Value, p *Program, allowed time.Duration) (took time.Duration, err error) {
 	s.random = generator(rand.Uint64())
-	s.watch.start(*timeLeft)
+	s.watch.start(allowed)
 	main, err := s.load(p)
 	if err == nil {
 		err = s.state.CallDiscard(driver, main)
 	}
-	*timeLeft = s.watch.end()
+	took = allowed - s.watch.end()
 
 	if failure, ok := errors.AsType[*lua.Error](err); ok && failure.Category() == lua.LimitError {
 		s.watch.stop(ErrMemory)
 	} else if err != nil {
 		s.watch.stop(errors.New("ERR " + err.Error()))
 	}
-	return context.Cause(s.ctx)
+	if s.Worn() {
+		took += replacementTime
+	}
+	return took, context.Cause(s.ctx)
 }
 
 // Worn reports whether the sandbox must be replaced before the next run.

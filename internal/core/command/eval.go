@@ -1,0 +1,114 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// An Eval is all that a running script can reach.
+type Eval struct {
+	Keys, Args [][]byte
+	// ReadOnly makes every write fail. The script may set it, but must not clear it.
+	ReadOnly bool
+	// RESP3 says that the script wants its commands' replies in that version's shapes.
+	RESP3 bool
+
+	call   *Call
+	parsed Parsed
+	reply  Reply
+}
+
+const (
+	errScriptUnknown   Failure = "ERR Unknown command called from script"
+	errScriptForbidden Failure = "ERR This command is not allowed from script"
+	errScriptArity     Failure = "ERR Wrong number of args calling command from script"
+	errScriptReadOnly  Failure = "ERR Write commands are not allowed from read-only scripts."
+	errScriptToken     Failure = "ERR a command in a script cannot have a token; send ONCE key token EVALSHA"
+	errScriptSlot      Failure = "ERR Script attempted to access keys that do not hash to the same slot"
+)
+
+// Call runs a command for the script. The reply, which may be an error, is valid until the next call.
+// If Call returns an error, the script must end with it, and may not catch it.
+func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
+	c, p := e.call, &e.parsed
+	defer p.Clear()
+	e.reply.Reset()
+	e.reply.RESP3 = e.RESP3
+	slot, err := e.check(args)
+	switch {
+	case err != nil:
+		e.reply.Fail(err.Error())
+	case p.Row.Flags&(Read|Write) != 0 && c.stateless():
+		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
+		return reply.Cursor{}, Failure(NeedsSlot.String())
+	case len(p.Keys) > 0 && slot != c.Slot():
+		e.reply.Fail(string(errScriptSlot))
+	default:
+		c.Run(p.Row, p.Args, &e.reply)
+	}
+	if e.reply.TooLarge() {
+		return reply.Cursor{}, errReplyTooLarge
+	}
+	return e.reply.Cursor(), c.PassedLimit()
+}
+
+// check parses a script's command, and returns the slot of its keys.
+func (e *Eval) check(args [][]byte) (slot uint16, err error) {
+	row := Lookup(args[0])
+	switch {
+	case row == nil:
+		return 0, errScriptUnknown
+	case row.checkArity(args) != nil:
+		return 0, errScriptArity
+	case row.Run == nil || row.Flags&(NoScript|WholeGroup) != 0:
+		return 0, errScriptForbidden
+	case !e.Permits(row):
+		return 0, fmt.Errorf("ERR ACL failure in script: this user has no permissions to run the '%s' command", row.Name)
+	case e.ReadOnly && row.Flags&Write != 0:
+		return 0, errScriptReadOnly
+	}
+	copy(args[0], row.Name) // Commands expect their names in lower case.
+	if err := e.parsed.Parse(row, args); err != nil {
+		return 0, err
+	}
+	if e.parsed.Token != (kv.Token{}) {
+		return 0, errScriptToken
+	}
+	return e.parsed.Slot()
+}
+
+// Permits reports whether the script's user may run a command.
+func (e *Eval) Permits(row *Row) bool { return row.Flags&e.call.Batch.Denied == 0 }
+
+// Return adds an item to the script's own reply. If it returns an error, the script must end with it.
+func (e *Eval) Return(it reply.Item) error {
+	if it.Kind == reply.Error {
+		it.Bytes = e.call.defuse(it.Bytes)
+	}
+	out := e.call.Reply
+	out.Add(it)
+	if out.TooLarge() {
+		return errReplyTooLarge
+	}
+	return nil
+}
+
+// Clients act on these codes by themselves, and some of them look past a leading "ERR".
+var (
+	redirectCode = regexp.MustCompile(`^(ERR )?(MOVED|ASK|REDIRECT)\b`)
+	resendCode   = regexp.MustCompile(`^(ERR )?(TRYAGAIN|CLUSTERDOWN|LOADING|MASTERDOWN|READONLY|NOREPLICAS|UNCERTAIN|OOM|max number of clients)|NOSCRIPT`)
+)
+
+// defuse rewords a script's error if it would pass for one of the store's. No script may send a client to another address.
+// Nor may it have a client resend a request that may have changed something, or whose reply a token would repeat for ever.
+func (c *Call) defuse(text []byte) []byte {
+	final := c.Written() > 0 || c.Batch.Transaction || c.Batch.HasToken()
+	if !redirectCode.Match(text) && !(final && resendCode.Match(text)) {
+		return text
+	}
+	return fmt.Appendf(nil, "ERR the script said: %s", bytes.ToLower(text))
+}
