@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // branch returns the map after it has admitted some nodes, whose names begin with the given number.
@@ -25,7 +26,7 @@ func TestABranchAdmitsNoNodeOfTheOther(t *testing.T) {
 	first := foundWith(t, m.nonce)
 	ours, theirs := branch(t, first, 1, 200), branch(t, first, 1, 100)
 	callFrom := func(from *placement.Map) error {
-		return m.screen(&hello{Protocol: protocol, Cluster: first.Cluster, Tip: tipOf(from), ToName: "n1"})
+		return m.screen(&hello{Levels: format.Spoken, Cluster: first.Cluster, Tip: tipOf(from), ToName: "n1"})
 	}
 	if err := errors.Join(m.admit(ours), callFrom(ours), callFrom(first)); err != nil {
 		t.Fatal(err)
@@ -34,7 +35,7 @@ func TestABranchAdmitsNoNodeOfTheOther(t *testing.T) {
 		t.Errorf("it tells the other branch %v", err)
 	}
 	longer := branch(t, theirs, 1, 150)
-	if err := m.screen(&hello{Protocol: protocol, Cluster: first.Cluster, Tip: tipOf(longer), From: tipOf(theirs).Node, FromNonce: tipOf(theirs).Nonce}); err != errOtherBranch {
+	if err := m.screen(&hello{Levels: format.Spoken, Cluster: first.Cluster, Tip: tipOf(longer), From: tipOf(theirs).Node, FromNonce: tipOf(theirs).Nonce}); err != errOtherBranch {
 		t.Errorf("it tells a node that has the number of one of its own, and a longer map: %v", err)
 	}
 }

@@ -48,7 +48,7 @@ func newRig(t testing.TB, config Config) *rig {
 
 // newLoneRig has no cluster yet.
 func newLoneRig(t testing.TB, config Config) *rig {
-	m := &placement.Map{Cluster: "test", Version: 1, Groups: make([]placement.Group, groups+1)}
+	m := &placement.Map{Cluster: "test", Version: 1, Groups: make([]placement.Group, groups+1), Slots: placement.EvenSlots(groups)}
 	for id := range placement.NodeID(3) {
 		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Addrs: placement.Addrs{
 			Client: fmt.Sprintf("10.0.0.%d:7001", id+1), Peer: fmt.Sprintf("10.0.0.%d:9001", id+1)}})

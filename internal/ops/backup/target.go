@@ -14,7 +14,8 @@ import (
 type target struct {
 	*leaders
 	cluster string
-	layout  placement.Map // only for its division of the slots
+	groups  int // with data
+	slots   *placement.SlotTable
 	backup  *archive
 	id      kv.BackupID
 }
@@ -24,13 +25,15 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	if err != nil {
 		return nil, err
 	}
-	layout := placement.Map{Groups: make([]placement.Group, len(l.Groups))}
-	return &target{leaders: l, cluster: l.Cluster, layout: layout, backup: backup, id: backup.id()}, nil
+	if l.Slots == nil {
+		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
+	}
+	return &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, slots: l.Slots, backup: backup, id: backup.id()}, nil
 }
 
 // eachOtherGroup runs work for every group but the coordinator.
 func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
-	return eachGroup(ctx, int(coordinator)+1, t.layout.DataGroups(), nil, "", work)
+	return eachGroup(ctx, int(coordinator)+1, t.groups, nil, "", work)
 }
 
 // step runs ops as part of the restore. A group that some run has opened is past every step.
