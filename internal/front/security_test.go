@@ -35,7 +35,7 @@ func TestRoles(t *testing.T) {
 	u := r.dial()
 	for name := range commands {
 		if name != "auth" && name != "quit" {
-			u.play(name + " -> NOAUTH…")
+			r.dial().play(name + " -> NOAUTH…") // One connection may send too little before it logs in.
 		}
 	}
 	u.play(passwords.Replace(`
@@ -45,7 +45,7 @@ func TestRoles(t *testing.T) {
 		HELLO 3 AUTH r $R -> {…
 		GET k -> nil`))
 	for name, cmd := range commands {
-		if cmd.Flags&(command.Read|command.Write) != 0 && !strings.Contains("get mget exists type ttl pttl strlen", name) {
+		if cmd.Flags&command.Write != 0 { // Another test compares these flags with Valkey's.
 			u.play(name + " k -> NOPERM…")
 		}
 	}
