@@ -2,9 +2,7 @@ package front
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -123,6 +121,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		c.unsupported(args[0])
 		return true
 	}
+	cmd = cmd.forRole(c.role)
 	p := &c.loop.parsed
 	defer p.Clear()
 	parseErr := p.Parse(cmd.Row, args)
@@ -185,7 +184,10 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 		}
 		k := c.newCall()
 		k.Slot, k.Token, k.First = slot, p.Token, p.First
-		k.Add(p.Row, p.Args)
+		if err := c.loop.add(&k.Batch, p.Row, p.Args); err != nil {
+			k.release()
+			return err
+		}
 		c.submit(k, len(p.Keys))
 	}
 	return nil
@@ -197,8 +199,6 @@ func (c *conn) unsupported(name []byte) {
 	case lower == "post" || lower == "host:":
 		// A web page can make a browser send this, with commands in the body.
 		c.fail("ERR this port speaks the Redis protocol, not HTTP")
-	case strings.HasPrefix(lower, "eval") || lower == "script":
-		c.reject(nil, errors.New("ERR scripts are not supported; SET with IFEQ, DELIFEQ and MSETEX compare and write at one instant"))
 	default:
 		c.reject(nil, command.ErrUnknown(name))
 	}
@@ -206,21 +206,31 @@ func (c *conn) unsupported(name []byte) {
 
 // submit hands a call's batch, which names so many keys, to the store.
 func (c *conn) submit(k *call, keys int) {
-	l := c.loop
-	if k.Stateless() {
-		c.answerStateless(k)
-		return
+	k.Denied = deniedTo(c.role)
+	switch {
+	case needsPreparing(&k.Batch, keys):
+		c.prepare(k, keys)
+	case k.Stateless():
+		c.say(appendStateless(c.loop.out[:0], &k.Batch, k.version))
+		k.release()
+	default:
+		c.push(k)
+		c.dispatch(k, keys)
 	}
+}
+
+// dispatch sends a call that has its place among the connection's replies to its group.
+func (c *conn) dispatch(k *call, keys int) {
+	l := c.loop
 	member := l.server.member.Load()
 	if member != nil && keys == 0 {
 		k.Slot = slotLedHere(member.view())
 	}
-	k.Session, k.Denied, k.Caller, k.Reply.Budget = c.session, deniedTo(c.role), k, k
+	k.Session, k.Caller, k.Reply.Budget = c.session, k, k
 	c.pipeline.Add(&k.Request)
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
-	c.push(k)
 	if member == nil {
 		k.Answer(group.Unavailable, 0)
 		return
@@ -230,16 +240,21 @@ func (c *conn) submit(k *call, keys int) {
 	l.batch = append(l.batch, &k.Request)
 }
 
-// answerStateless runs a batch that needs nothing of the store.
-func (c *conn) answerStateless(k *call) {
+// appendStateless runs a batch with no store, and appends its reply. If a script needs one after all, it sets the batch's Slot and returns nil.
+func appendStateless(out []byte, b *command.Batch, version resp.Version) []byte {
 	var runner command.Runner
-	runner.RunStateless(&k.Batch, time.Now().UnixMilli(), &k.Reply)
-	out := c.loop.out[:0]
-	for items := k.Reply.Cursor(); items.More(); {
-		out = k.version.AppendItem(out, items.Next())
+	r := command.Reply{RESP3: version != resp.V2}
+	runner.RunStateless(b, time.Now().UnixMilli(), &r)
+	if r.Err == command.NeedsSlot {
+		return nil
 	}
-	k.release()
-	c.say(out)
+	if r.Err != command.OK {
+		return resp.AppendError(out, r.Err.String())
+	}
+	for items := r.Cursor(); items.More(); {
+		out = version.AppendItem(out, items.Next())
+	}
+	return out
 }
 
 // slotLedHere finds a place for a batch that names no key. If this node leads nothing, the client is sent to one that does.

@@ -151,7 +151,6 @@ func TestWhatClientsSend(t *testing.T) {
 		OBJECT REFCOUNT none -> nil
 		MEMORY USAGE z SAMPLES 0 -> 54
 		DEL z -> 1
-		EVAL x 0 -> ERR scripts are not supported…
 		"LPUSH\r\n+OK" a b -> ERR unknown command 'LPUSH  +OK'…
 		PING -> PONG
 		QUIT -> OK

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/script"
 )
 
 // What clients may make a node hold. A connection at one of these limits is not
@@ -320,7 +321,7 @@ func (c *conn) settle() {
 func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
 	if c.multi != nil {
-		bytes += c.multi.HeldBytes()
+		bytes += c.multi.HeldBytes() + script.HeldBytes(c.multi.SourceBytes())
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()

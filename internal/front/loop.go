@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/script"
 )
 
 const (
@@ -49,6 +50,7 @@ type loop struct {
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
 	users           *security.Users
+	scripts         script.Cache
 
 	now           time.Duration // as of the last readClock
 	reads, writes Waits         // of this turn
@@ -62,6 +64,7 @@ type loop struct {
 // An inbox is what other goroutines leave for a loop.
 type inbox struct {
 	finished       []*call // tasks
+	prepared       []preparation
 	arrived        []*conn
 	tick, stopping bool
 }
@@ -118,6 +121,9 @@ func (l *loop) openInbox() {
 
 	for _, k := range in.finished {
 		k.finishTask()
+	}
+	for _, p := range in.prepared {
+		p.finish()
 	}
 	for _, c := range in.arrived {
 		c.start()

@@ -61,7 +61,9 @@ func (c *conn) queue(p *command.Parsed) error {
 		return err
 	}
 	if !t.doomed {
-		t.Add(p.Row, p.Args)
+		if err := c.loop.add(&t.Batch, p.Row, p.Args); err != nil {
+			return err
+		}
 		t.arguments += len(p.Args)
 	}
 	if t.Bytes() > transactionBytesMax || t.arguments > transactionArgumentsMax {

@@ -1,6 +1,11 @@
 package script
 
-import "container/list"
+import (
+	"container/list"
+	"log/slog"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
+)
 
 // CacheBytesMax is room for 16,000 short scripts, or 100 of the largest that job queues use.
 const CacheBytesMax = 32 << 20
@@ -13,8 +18,30 @@ type Cache struct {
 	bytes   int
 }
 
-// Get returns the named script, or nil.
+// Get returns the named script, or nil if there is none or it is known not to compile.
 func (c *Cache) Get(sha []byte) *Script {
+	s := c.use(sha)
+	if s == nil || s.Compiled() && s.err != nil {
+		return nil
+	}
+	return s
+}
+
+// Load returns the script that has this source, and keeps it. It does not compile it.
+func (c *Cache) Load(source []byte, log *slog.Logger) (*Script, error) {
+	if len(source) > sandbox.SourceBytesMax {
+		return nil, sandbox.ErrSource
+	}
+	sha := Sum(source)
+	s := c.use(sha[:])
+	if s == nil {
+		s = New(source, log)
+		c.add(s)
+	}
+	return s, nil
+}
+
+func (c *Cache) use(sha []byte) *Script {
 	e := c.scripts[string(sha)]
 	if e == nil {
 		return nil
@@ -23,22 +50,15 @@ func (c *Cache) Get(sha []byte) *Script {
 	return e.Value.(*Script)
 }
 
-// Add keeps a script.
-func (c *Cache) Add(s *Script) {
-	if c.scripts[s.sha] != nil {
-		return
-	}
+func (c *Cache) add(s *Script) {
 	if c.scripts == nil {
 		c.scripts = map[string]*list.Element{}
 	}
 	c.scripts[s.sha] = c.byUse.PushFront(s)
-	c.bytes += s.HeldBytes()
+	c.bytes += HeldBytes(len(s.source))
 	for c.bytes > CacheBytesMax {
 		oldest := c.byUse.Remove(c.byUse.Back()).(*Script)
 		delete(c.scripts, oldest.sha)
-		c.bytes -= oldest.HeldBytes()
+		c.bytes -= HeldBytes(len(oldest.source))
 	}
 }
-
-// Len is the number of scripts that are kept.
-func (c *Cache) Len() int { return len(c.scripts) }

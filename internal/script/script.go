@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -26,40 +28,65 @@ func Sum(source []byte) (sha SHA) {
 	return sha
 }
 
-// A Script is a [command.Script] in Lua. It never changes, so goroutines may share it.
+// A Script is a [command.Script] in Lua. Goroutines may share it.
 type Script struct {
 	sha, source string
-	readOnly    bool // The first line is "#!lua flags=no-writes".
-	program     *sandbox.Program
 	log         *slog.Logger
+	lastTook    atomic.Int64
+
+	compiling sync.Once
+	compiled  atomic.Bool // The rest is set before this, and never changes.
+	program   *sandbox.Program
+	readOnly  bool // The first line is "#!lua flags=no-writes".
+	err       error
 }
 
-// Compile can take a tenth of a second, so it is not for a node's loop. Its error is in the words of a reply.
-// The log is where redis.log will write.
-func Compile(source string, log *slog.Logger) (*Script, error) {
-	sha := Sum([]byte(source))
-	s := &Script{sha: string(sha[:]), source: source, log: log}
+// New returns a script that has yet to be compiled. The log is where redis.log will write.
+func New(source []byte, log *slog.Logger) *Script {
+	sha := Sum(source)
+	return &Script{sha: string(sha[:]), source: string(source), log: log}
+}
+
+func (s *Script) SHA() string             { return s.sha }
+func (s *Script) Source() string          { return s.source }
+func (s *Script) Compiled() bool          { return s.compiled.Load() }
+func (s *Script) LastTook() time.Duration { return time.Duration(s.lastTook.Load()) }
+
+// Compile can take a tenth of a second the first time. Its error is in the words of a reply.
+func (s *Script) Compile() error {
+	s.compiling.Do(func() {
+		if err := s.compile(); err != nil {
+			s.err = errors.New(shorten(err.Error()))
+		}
+		s.compiled.Store(true)
+	})
+	return s.err
+}
+
+func (s *Script) compile() error {
 	body, err := s.readFlags()
 	if err != nil {
-		return nil, errors.New(shorten(err.Error()))
+		return err
 	}
 	s.program, err = sandbox.Compile(body)
 	if err != nil {
-		return nil, errors.New(shorten("ERR Error compiling script (new function): " + err.Error()))
+		return fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
-	return s, nil
+	return nil
 }
-
-func (s *Script) SHA() string    { return s.sha }
-func (s *Script) Source() string { return s.source }
 
 // Run returns an error if the script raises one or passes a limit. An error that it merely returns is an ordinary reply.
 func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
+	if err := s.Compile(); err != nil {
+		return 0, err
+	}
 	if allowed <= 0 {
 		return 0, sandbox.ErrTime
 	}
 	e.ReadOnly = e.ReadOnly || s.readOnly
-	return takeVM().run(s, e, allowed)
+	took, err = takeVM().run(s, e, allowed)
+	s.lastTook.Store(int64(took))
+	return took, err
 }
 
 // readFlags returns the source without its "#!" line, but with the same line numbers.
@@ -94,5 +121,5 @@ func (s *Script) readFlags() (body string, err error) {
 	return s.source[len(line):], nil
 }
 
-// HeldBytes estimates the memory that the script takes. Compiled code is a few times the size of its source.
-func (s *Script) HeldBytes() int { return 1<<10 + 8*len(s.source) }
+// HeldBytes estimates the memory that a script takes. Compiled code is a few times the size of its source.
+func HeldBytes(sourceBytes int) int { return 1<<10 + 8*sourceBytes }

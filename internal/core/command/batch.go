@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -24,9 +25,12 @@ type Batch struct {
 	Denied Flags
 	// Backup, if it is not zero, makes the batch part of that backup's restore.
 	Backup kv.BackupID
+	// ScriptTime is how long its scripts may run, all together. Attach sets it.
+	ScriptTime time.Duration
 
-	flags Flags // Those of all the rows together.
-	rows  []*Row
+	scripts []Script
+	flags   Flags // Those of all the rows together.
+	rows    []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
 	args []byte
@@ -110,9 +114,12 @@ func (b *Batch) Len() int { return len(b.rows) }
 func (b *Batch) Bytes() int { return len(b.args) + len(b.rows)*pointerBytes }
 
 // HeldBytes returns the size of its buffers.
-func (b *Batch) HeldBytes() int { return cap(b.args) + cap(b.rows)*pointerBytes }
+func (b *Batch) HeldBytes() int { return cap(b.args) + (cap(b.rows)+2*cap(b.scripts))*pointerBytes }
 
 const pointerBytes = 8
 
 // Emptied returns an empty batch that reuses the buffers of this one.
-func (b *Batch) Emptied() Batch { return Batch{rows: b.rows[:0], args: b.args[:0]} }
+func (b *Batch) Emptied() Batch {
+	clear(b.scripts)
+	return Batch{rows: b.rows[:0], args: b.args[:0], scripts: b.scripts[:0]}
+}

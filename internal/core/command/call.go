@@ -18,6 +18,7 @@ type Call struct {
 	buffer   []byte   // A command may build a value here.
 	name     [64]byte // The name of an element is built here, if it fits.
 	draws    uint64   // The number of random numbers so far.
+	eval     *Eval    // Every script reuses this.
 
 	failure error // Why the running command has failed, if it has.
 	work

@@ -38,10 +38,13 @@ const (
 	TokenTooOld    Error = 7 // An earlier attempt may have taken effect.
 
 	Restoring Error = 9
-	// Only a restore's own commands get the rest.
+	// Only a restore's own commands get these three.
 	NotEmpty    Error = 10
 	OtherBackup Error = 11
 	Restored    Error = 12
+
+	NoSuchScript Error = 13
+	NeedsSlot    Error = 14 // A script that was run with no store has used a key. The batch now has that key's Slot.
 )
 
 var errorTexts = map[Error]string{
@@ -55,6 +58,8 @@ var errorTexts = map[Error]string{
 	NotEmpty:       "ERR the group has keys",
 	OtherBackup:    "ERR the group is not being restored from this backup",
 	Restored:       "ERR the group's restore has finished",
+	NoSuchScript:   "NOSCRIPT No matching script. Please use EVAL.",
+	NeedsSlot:      "ERR the script needs a slot",
 }
 
 // String returns the line that a client gets.

@@ -31,7 +31,7 @@ const (
 	errScriptSlot      Failure = "ERR Script attempted to access keys that do not hash to the same slot"
 )
 
-// Call runs a command for the script. The reply, which may be an error, is valid until the next call.
+// Call runs a command for the script. It may change args. The reply, which may be an error, is valid until the next call.
 // If Call returns an error, the script must end with it, and may not catch it.
 func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 	c, p := e.call, &e.parsed
@@ -42,7 +42,7 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 	switch {
 	case err != nil:
 		e.reply.Fail(err.Error())
-	case p.Row.Flags&(Read|Write) != 0 && c.stateless():
+	case p.Row.Flags&(Read|Write) != 0 && c.state == nil && c.draft == nil:
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
 		return reply.Cursor{}, Failure(NeedsSlot.String())
 	case len(p.Keys) > 0 && slot != c.Slot():
@@ -71,7 +71,7 @@ func (e *Eval) check(args [][]byte) (slot uint16, err error) {
 	case e.ReadOnly && row.Flags&Write != 0:
 		return 0, errScriptReadOnly
 	}
-	copy(args[0], row.Name) // Commands expect their names in lower case.
+	copy(args[0], row.Name) // Commands expect their names in lower case, as a batch has them.
 	if err := e.parsed.Parse(row, args); err != nil {
 		return 0, err
 	}
@@ -99,15 +99,16 @@ func (e *Eval) Return(it reply.Item) error {
 
 // Clients act on these codes by themselves, and some of them look past a leading "ERR".
 var (
-	redirectCode = regexp.MustCompile(`^(ERR )?(MOVED|ASK|REDIRECT)\b`)
-	resendCode   = regexp.MustCompile(`^(ERR )?(TRYAGAIN|CLUSTERDOWN|LOADING|MASTERDOWN|READONLY|NOREPLICAS|UNCERTAIN|OOM|max number of clients)|NOSCRIPT`)
+	connectionCode = regexp.MustCompile(`^(ERR )?(MOVED|ASK|REDIRECT|NOAUTH|closing a connection)\b`)
+	resendCode     = regexp.MustCompile(`^(ERR )?(TRYAGAIN|CLUSTERDOWN|LOADING|MASTERDOWN|READONLY|NOREPLICAS|UNCERTAIN|OOM|max number of clients)|NOSCRIPT`)
 )
 
-// defuse rewords a script's error if it would pass for one of the store's. No script may send a client to another address.
-// Nor may it have a client resend a request that may have changed something, or whose reply a token would repeat for ever.
+// defuse rewords a script's error if it would pass for one of the store's. No script may send a client to another address,
+// or end its connection. Nor may it have a client resend a request that may have changed something, or
+// whose reply a token would repeat for ever.
 func (c *Call) defuse(text []byte) []byte {
 	final := c.Written() > 0 || c.Batch.Transaction || c.Batch.HasToken()
-	if !redirectCode.Match(text) && !(final && resendCode.Match(text)) {
+	if !connectionCode.Match(text) && !(final && resendCode.Match(text)) {
 		return text
 	}
 	return fmt.Appendf(nil, "ERR the script said: %s", bytes.ToLower(text))

@@ -96,6 +96,9 @@ func (x *Runner) run(r *Reply) {
 	}
 }
 
+// Took estimates how long the latest batch took.
+func (x *Runner) Took() time.Duration { return x.call.took() }
+
 // Prefetch names the keys of a batch that is about to run.
 func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 	for row, args := range b.Commands(&x.args) {

@@ -11,15 +11,19 @@ import (
 // the silence after which followers stand for election.
 const ScriptTimeMax = 100 * time.Millisecond
 
-// scriptsMax bounds the different scripts of one batch, which are searched one by one.
-const scriptsMax = 256
+// These bound the different scripts of one batch, which are searched one by one, and may all have to be compiled.
+const scriptsMax, sourceBytesMax = 256, 1 << 20
 
-// A Script is a compiled program that runs commands. Its interpreter needs a clock, so it lies outside the core.
+// A Script is a program that runs commands. Its interpreter needs a clock, so it lies outside the core.
 type Script interface {
 	// SHA returns the script's name, which is the SHA-1 of its Source in lower-case hexadecimal.
 	SHA() string
 	Source() string
-	HeldBytes() int
+	// Compile is slow until the script is Compiled, so it has been called before a batch reaches its group.
+	Compile() error
+	Compiled() bool
+	// LastTook returns how long its latest run took.
+	LastTook() time.Duration
 	// Run passes exactly one value to e.Return, or returns the error that is to be the reply. It reports how long it took.
 	Run(e *Eval, allowed time.Duration) (took time.Duration, err error)
 }
@@ -30,10 +34,11 @@ func init() {
 	for name, access := range map[string]Flags{"eval": Write, "evalsha": Write, "eval_ro": Read, "evalsha_ro": Read} {
 		register(Row{Name: name, Arity: -3, Flags: access | Scripted | NoScript, Keys: KeyRange{3, 3, 1}, FindKeys: countedKeys(2, 1), Run: eval})
 	}
+	register(Row{Name: "script", Arity: -2, Flags: Scripted | NoScript, Run: describeScripts})
 }
 
 const (
-	errTooManyScripts Failure = "ERR a transaction may have at most 256 different scripts"
+	errTooManyScripts Failure = "ERR one request may name at most 256 different scripts, with 1 MiB of source"
 	errKeysNegative   Failure = "ERR Number of keys can't be negative"
 	errKeysMissing    Failure = "ERR Number of keys can't be greater than number of args"
 )
@@ -43,7 +48,7 @@ func (b *Batch) Attach(s Script) error {
 	if b.script([]byte(s.SHA())) != nil {
 		return nil
 	}
-	if len(b.scripts) == scriptsMax {
+	if len(b.scripts) == scriptsMax || b.SourceBytes()+len(s.Source()) > sourceBytesMax {
 		return errTooManyScripts
 	}
 	b.scripts, b.ScriptTime = append(b.scripts, s), ScriptTimeMax
@@ -52,6 +57,19 @@ func (b *Batch) Attach(s Script) error {
 
 // Scripts returns those that are attached.
 func (b *Batch) Scripts() []Script { return b.scripts }
+
+// SourceBytes returns the size of their sources.
+func (b *Batch) SourceBytes() (bytes int) {
+	for _, s := range b.scripts {
+		bytes += len(s.Source())
+	}
+	return bytes
+}
+
+// OnlyScriptsUseData reports whether the batch would be Stateless without its scripts.
+func (b *Batch) OnlyScriptsUseData() bool {
+	return !slices.ContainsFunc(b.rows, func(r *Row) bool { return r.Flags&Scripted == 0 && r.Flags&(Read|Write) != 0 })
+}
 
 func (b *Batch) script(sha []byte) Script {
 	i := slices.IndexFunc(b.scripts, func(s Script) bool { return s.SHA() == string(sha) })
@@ -80,7 +98,9 @@ func eval(c *Call, args [][]byte) error {
 	e := c.eval
 	e.call, e.Keys, e.Args = c, rest[:keys], rest[keys:]
 	e.ReadOnly, e.RESP3 = table[string(args[0])].Flags&Write == 0, false
+	before := c.work
 	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
+	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
 	c.scriptTime += took
 	if err != nil {
 		return Failure(c.defuse([]byte(err.Error())))
@@ -95,4 +115,52 @@ func (c *Call) lackScript() error {
 		c.Reply.Err = NoSuchScript
 	}
 	return Failure(NoSuchScript.String())
+}
+
+// ScriptVerb checks the arguments of SCRIPT, and returns its subcommand in lower case.
+func ScriptVerb(args [][]byte) (string, error) {
+	var w Word
+	verb, operands := string(w.Of(args[1])), args[2:]
+	switch {
+	case verb == "flush" && len(operands) == 1:
+		if mode := string(w.Of(operands[0])); mode != "sync" && mode != "async" {
+			return "", Failure("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+		}
+	case (verb == "flush" || verb == "kill") && len(operands) == 0:
+	case (verb == "load" || verb == "show") && len(operands) == 1:
+	case verb == "exists" && len(operands) > 0:
+	default:
+		return "", ErrSubcommand(args, "LOAD, EXISTS, SHOW, FLUSH and KILL")
+	}
+	return verb, nil
+}
+
+// describeScripts gives the reply to SCRIPT. The connection has done the rest: it has attached those of the
+// named scripts that it has, and has replaced the source after LOAD with its SHA.
+func describeScripts(c *Call, args [][]byte) error {
+	verb, err := ScriptVerb(args)
+	switch verb {
+	case "flush":
+		c.Reply.OK()
+	case "kill": // A script ends by itself sooner than anyone could ask.
+		return Failure("NOTBUSY No scripts in execution right now.")
+	case "exists":
+		c.Reply.Array(len(args) - 2)
+		for _, sha := range args[2:] {
+			s := c.Batch.script(sha)
+			c.Reply.Flag(s != nil && s.Compile() == nil)
+		}
+	case "load", "show":
+		s := c.Batch.script(args[2])
+		if s == nil {
+			return c.lackScript()
+		}
+		text := s.SHA()
+		if verb == "show" {
+			text = s.Source()
+		}
+		c.Reply.Bulk([]byte(text))
+		return s.Compile()
+	}
+	return err
 }

@@ -47,6 +47,8 @@ const (
 	WholeGroup
 	// Restores marks a command that runs only as part of a restore.
 	Restores
+	// Scripted marks a command that names scripts. The connection attaches those to the batch.
+	Scripted
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal
 )

@@ -1,5 +1,7 @@
 package command
 
+import "time"
+
 // A batch runs in one piece on the leader's loop, so its work is bounded. The core has no clock, so work is counted in
 // steps. A step is about the time to read the next element
 // of a collection. BenchmarkTheMostWork shows how long stepsMax takes, which must stay far below the election timeout.
@@ -11,6 +13,7 @@ const (
 	lookupSteps  = 16 // To find an element by its name or its rank.
 	changeSteps  = 96 // To add, replace or remove one, on the leader and then on every replica.
 	bytesPerStep = 64
+	stepTime     = 50 * time.Nanosecond
 )
 
 const errTooMuchWork Failure = "ERR this request would read or change too many elements at once, so nothing was done; " +
@@ -18,9 +21,13 @@ const errTooMuchWork Failure = "ERR this request would read or change too many e
 
 // work is what a batch has done so far.
 type work struct {
-	steps  int
-	passed error // The limit that it has passed, if any.
+	steps      int
+	scriptTime time.Duration
+	passed     error // The limit that it has passed, if any.
 }
+
+// took estimates how long the work has taken.
+func (w work) took() time.Duration { return time.Duration(w.steps)*stepTime + w.scriptTime }
 
 // fail makes err the running command's reply, unless that has failed already. The command may then carry on as if
 // nothing were wrong: its collections look empty and ignore writes, and Run undoes the rest.

@@ -13,6 +13,9 @@ import (
 // SourceBytesMax bounds a program's source, and so the time that it takes to compile, which cannot be interrupted.
 const SourceBytesMax = 128 << 10
 
+// ErrSource is for a longer one.
+var ErrSource = errors.New("ERR the script is too large, as the limit is 128 KiB")
+
 // programName is what Redis calls a script in errors.
 const programName = "user_script"
 
@@ -25,7 +28,7 @@ type Program struct {
 // Compile takes about 50 µs for each KiB of ordinary source, and 0.1 s at worst.
 func Compile(source string) (_ *Program, err error) {
 	if len(source) > SourceBytesMax {
-		return nil, errors.New("the script is too large, as the limit is 128 KiB")
+		return nil, ErrSource
 	}
 	defer func() {
 		if fault := recover(); fault != nil { // No input may end the node, even if the rewriter and Lunar disagree about it.

@@ -1,0 +1,162 @@
+package front
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/script"
+)
+
+// forRole lets a user who may only read send EVAL, as in Redis. Only the script's writes then fail.
+func (cmd *row) forRole(role security.Role) *row {
+	const writingScript = command.Scripted | command.Write
+	if role == security.ReadOnly && cmd.Flags&writingScript == writingScript {
+		return commands[cmd.Name+"_ro"]
+	}
+	return cmd
+}
+
+// add appends a command to a batch, along with the scripts that it names. It may change args.
+func (l *loop) add(b *command.Batch, row *command.Row, args [][]byte) (err error) {
+	switch {
+	case row.Flags&command.Scripted == 0:
+	case row.Name == "script":
+		err = l.manageScripts(b, args)
+	case strings.HasPrefix(row.Name, "evalsha"):
+		err = l.attachBySHA(b, args[1:2])
+	default:
+		err = l.attachBySource(b, &args[1])
+		row = commands["evalsha"+strings.TrimPrefix(row.Name, "eval")].Row
+	}
+	b.Add(row, args)
+	return err
+}
+
+// manageScripts does the part of SCRIPT that needs the cache. The command itself then only gives the reply.
+func (l *loop) manageScripts(b *command.Batch, args [][]byte) error {
+	verb, _ := command.ScriptVerb(args)
+	switch verb {
+	case "load":
+		return l.attachBySource(b, &args[2])
+	case "exists", "show":
+		return l.attachBySHA(b, args[2:])
+	case "flush":
+		l.scripts = script.Cache{}
+	}
+	return nil
+}
+
+// attachBySHA passes over the scripts that this node lacks.
+func (l *loop) attachBySHA(b *command.Batch, shas [][]byte) error {
+	for i := range shas {
+		s := l.scripts.Get(shas[i])
+		if s == nil {
+			shas[i] = bytes.ToLower(shas[i])
+			s = l.scripts.Get(shas[i])
+		}
+		if s == nil {
+			continue
+		}
+		if err := b.Attach(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attachBySource replaces a script's source with its SHA.
+func (l *loop) attachBySource(b *command.Batch, source *[]byte) error {
+	s, err := l.scripts.Load(*source, l.server.config.Log)
+	if err != nil {
+		return err
+	}
+	*source = []byte(s.SHA())
+	return b.Attach(s)
+}
+
+// A core lets one goroutine work at a time, so that all clients together take no more than one of the machine's.
+type core chan struct{}
+
+// coreWaitMax bounds the wait for a core, and so the number of calls that closed connections can leave waiting.
+const coreWaitMax = time.Second
+
+var compiler, interpreter = make(core, 1), make(core, 1)
+
+// run reports whether the work had its turn.
+func (c core) run(work func()) bool {
+	select {
+	case c <- struct{}{}:
+		work()
+		<-c
+		return true
+	case <-time.After(coreWaitMax):
+		return false
+	}
+}
+
+func isUncompiled(s command.Script) bool { return !s.Compiled() }
+
+// needsPreparing reports whether a batch that names so many keys has work to do that would hold up the loop.
+func needsPreparing(b *command.Batch, keys int) bool {
+	return b.Flags()&command.Scripted != 0 && (keys == 0 || slices.ContainsFunc(b.Scripts(), isUncompiled))
+}
+
+// prepare compiles a call's scripts on a goroutine, while the connection runs nothing else. Scripts that declare no keys run
+// there too. If one then uses a key after all, it has done nothing yet, and starts again in that key's slot.
+func (c *conn) prepare(k *call, keys int) {
+	k.alone, k.bytes = true, k.SourceBytes()
+	c.push(k)
+	batch, version := k.Batch, k.version
+	go func() {
+		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || compiler.run(func() {
+			for _, s := range batch.Scripts() {
+				_ = s.Compile() // Running the script gives the error.
+			}
+		})
+		var text []byte
+		run := func() { text = appendStateless(nil, &batch, version) }
+		switch {
+		case ready && batch.Stateless():
+			run()
+		case ready && keys == 0 && batch.OnlyScriptsUseData():
+			ready = interpreter.run(run)
+			keys = 1
+		}
+		c.loop.post(func(in *inbox) {
+			in.prepared = append(in.prepared, preparation{k, ready, text, batch.Slot, keys})
+		})
+	}()
+}
+
+// A preparation is what prepare leaves for the loop.
+type preparation struct {
+	call  *call
+	ready bool   // It got the cores that it needed.
+	text  []byte // This is the whole reply, if the store has no part in it.
+	slot  uint16
+	keys  int
+}
+
+func (p preparation) finish() {
+	k, c := p.call, p.call.conn
+	k.alone, k.Slot, k.text = false, p.slot, p.text
+	if p.text != nil || c.phase == closed {
+		k.bytes += len(k.text)
+		c.hold(calls, len(k.text))
+		k.Answered(nil)
+		return
+	}
+	c.loop.enqueue(c)
+	if p.ready {
+		c.dispatch(k, p.keys)
+		return
+	}
+	k.Caller = k
+	c.pipeline.Add(&k.Request)
+	k.Answer(group.Busy, 0)
+}

@@ -1,0 +1,136 @@
+package script
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
+
+var child = flag.String("child", "", "run only this runaway, in this process")
+
+// want is a part of the error. An empty one allows any end.
+type runaway struct{ name, want, source string }
+
+const (
+	late, full, large, deep = "out of time", "out of memory", "too large", "stack overflow"
+
+	big    = `local s=string.rep("x",1e6) `
+	many   = `local s,t=string.rep("x",1e6),{} for i=1,1000 do t[i]=s end `
+	digits = `local s,x=string.rep("0",1e6) ` // slow to turn into a number
+)
+
+var rep = strings.Repeat
+
+var runaways = []runaway{
+	{"loop", late, `while true do end`},
+	{"pcall-loop", late, `while true do pcall(function() while true do end end) end`},
+	{"tailcall", late, `local function f() return f() end return f()`},
+	{"fib", late, `local function f(n) if n<2 then return n end return f(n-1)+f(n-2) end return f(60)`},
+	{"pattern", late, `return string.find(string.rep("a",60),string.rep("a-",12).."b")`},
+	{"recursion", deep, `local function f() return 1+f() end return f()`},
+	{"native-rec", deep, `local function f() return (string.gsub("a","a",f)) end return f()`},
+	{"index-rec", deep, `local t=setmetatable({},{__index=function(t,k) return t[k]+1 end}) return t.a`},
+	{"deep-pattern", large, `return string.find(string.rep("a",3e6),string.rep("a?",3e6))`},
+	{"deep-source", large, "return " + rep("{", 500000) + rep("}", 500000)},
+	{"rep", large, `return #string.rep("x",1e9)`},
+	{"doubling", large, `local s="x" while true do s=s..s end`},
+	{"wide-concat", large, `local s=string.rep("x",1e7) return #(s` + rep("..s", 99) + ")"},
+	{"table", full, `local t={} for i=1,1e10 do t[i]=i end`},
+	{"tables", full, `local t={} for i=1,1e10 do t[i]={i} end`},
+	{"sparse", "1", `local t={} t[60000000]=1 return 1`},
+	{"tconcat", large, many + `return #table.concat(t)`},
+	{"format", large, many + `return #string.format(string.rep("%s",1000),unpack(t))`},
+	{"gsub0", large, `return #string.gsub(string.rep("x",1e6),".+",string.rep("%0",1000))`},
+	{"gsub", large, `return #string.gsub(string.rep("x",1000),".",string.rep("y",1e6))`},
+
+	// These aim at the guards themselves.
+	{"hidden-concat", large, big + "return #(s" + rep("--[=[]]\"]=]..--\rs", 160) + ")"},
+	{"caught-method", large, `while true do pcall(("").rep,"x","1e9") end`},
+	{"shadow-guard", "reserved", `local function __guard() end local t={} for i=1,1e10 do t[i]=i end`},
+	{"goto", "labels", `local t,i={},0 ::a:: i=i+1 t[i]=i goto a`},
+	{"gsub-table", large, big + `return #s:gsub(".",setmetatable({},{__index={x=s}}))`},
+	{"separator", large, big + `local t={} for i=-999,0 do t[i]=1 end return #table.concat(t,s,"-999",0)`},
+	{"sort", late, big + `local a,b,t=s.."a",s.."b",{} for i=1,5e4 do t[i]=i%2==0 and a or b end table.sort(t)`},
+	{"sparse-remove", large, `local t={1,2,3,4} for i=1,70 do t["k"..i]=1 end for i=28,0,-1 do t[5*2^i]=1 end table.remove(t,1)`},
+	{"many-numerals", large, digits + `local t={} for i=1,9000 do t[i]=s end return math.max(unpack(t))`},
+	{"plain-find", large, big + `local a,b="w","y" for i=1,8 do a,b=a..b,b..a end return s:find(s:sub(5e5)..a,1,true)`},
+	{"long-class", large, big + `return s:find("["..("y"):rep(1e6).."]")`},
+	{"captures", "", big + `return #{s:match(("(."):rep(32)..".*"..(")"):rep(32))}`},
+	{"straight-line", late, digits + rep("x=s+s ", 20000)},
+	{"skipped-polls", late, digits + rep("if not s then "+rep("x=1 ", 20)+"end x=s+s ", 1000)},
+	{"one-expression", late, digits + "return s" + rep("+s", 50000)},
+	{"power-chain", late, digits + rep("x=s"+rep("^s", 150)+" ", 10)},
+	{"nested-sum", late, digits + rep("x="+rep("s+(", 90)+"s"+rep(")", 90)+" ", 10)},
+	{"unwinding", late, digits + `local function f(n) if n==0 then return 0 end return f(n-1)+s+s end return f(5000)+1`},
+	{"coroutines", full, `local t={} local function f(n) if n>0 then f(n-1) end coroutine.yield() end
+		for i=1,1e9 do t[i]=coroutine.wrap(f) t[i](5000) end`},
+	{"handler", full, `xpcall(error,function() local t={} for i=1,1e10 do t[i+.5]=i end end)`},
+	{"fill-argv", full, `local t,i=ARGV,0 repeat i=i+1 t[i]=i until false`},
+	{"reply-bomb", "stack limit", `local t={} for i=1,60 do t={t,t} end return t`},
+	{"slow-compile", large, "local a return a" + rep(" or a", 26000)},
+	// The same ideas as above, made small enough to pass the size limits.
+	{"most-jumps", "nil", "local a return a" + rep(" or a", 2000)},
+	{"deep-source-2", "nesting", "return " + rep("{", 60000) + rep("}", 60000)},
+	{"deep-pattern-2", late, `return ("a"):rep(1e6):find(("a?"):rep(2000).."b")`},
+
+	// These use Redis's libraries.
+	{"commands", late, `while true do redis.pcall("get","k") end`},
+	{"wide-command", large, many + `return redis.pcall("mset",unpack(t))`},
+	{"wide-reply", "16 MiB", many + `return t`},
+	{"wide-read", "16 MiB", big + `redis.call("set","k",s) local t={} for i=1,1000 do t[i]="k" end redis.pcall("mget",unpack(t))`},
+	{"json-bomb", large, `local t={} for i=1,60 do t={t,t} end return cjson.encode(t)`},
+	{"json-sparse", large, `cjson.encode_sparse_array(false,0) return cjson.encode({[1e9]=1})`},
+	{"json-depth", deep, `cjson.decode_max_depth(1e9) return cjson.decode(("["):rep(1e6))`},
+	{"pack-bomb", large, `local t={} for i=1,16 do t={t,t,t,t,t,t} end return cmsgpack.pack(t)`},
+	{"unpack-depth", deep, `return cmsgpack.unpack(("\145"):rep(1e6))`},
+	{"unpack-length", "Missing bytes", `return cmsgpack.unpack("\221\255\255\255\255")`},
+	{"bit-numerals", late, digits + `local t={} for i=1,7000 do t[i]=s end return bit.bor(unpack(t))`},
+	{"struct", large, many + `return struct.pack(("s"):rep(1000),unpack(t))`},
+	{"error-text", late, `error(setmetatable({},{__tostring=function() while true do end end}) and redis.error_reply("a "..("\n"):rep(1e5):gsub("^","x").."y"))`},
+}
+
+// Each script has a process of its own, so that its peak memory and its use of the processor can be read.
+// Those that are not meant to run out of time get plenty, so that only their own guard can stop them.
+func TestRunawaysAreStopped(t *testing.T) {
+	for _, r := range runaways {
+		if *child == r.name {
+			r.run(t)
+		}
+		if *child != "" {
+			continue
+		}
+		t.Run(r.name, func(t *testing.T) {
+			t.Parallel()
+			process := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestRunawaysAreStopped$", "-test.timeout=30s", "-child="+r.name)
+			process.Env = append(os.Environ(), "GOMAXPROCS=2")
+			if out, err := process.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %.1000s", err, out)
+			}
+			used := process.ProcessState
+			if peakKiB := used.SysUsage().(*syscall.Rusage).Maxrss; runtime.GOOS == "linux" && peakKiB > 150<<10 {
+				t.Errorf("it took %d MiB", peakKiB>>10)
+			}
+			if r.want == late && used.UserTime() > 400*time.Millisecond { // Followers would stand for election.
+				t.Errorf("it ran for %v", used.UserTime())
+			}
+		})
+	}
+}
+
+func (r runaway) run(t *testing.T) {
+	st := newStore()
+	if r.want == late {
+		st.allowed = command.ScriptTimeMax
+	}
+	if got := st.eval(r.source); !strings.Contains(got, r.want) {
+		t.Errorf("got %.200s, want %s", got, r.want)
+	}
+	newStore().play(t, pristine)
+}

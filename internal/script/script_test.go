@@ -1,0 +1,111 @@
+package script
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+)
+
+// What scripts have in common with Valkey's is compared with a real one, in internal/lab/e2e/commands.
+
+func TestAScriptThatRaisesChangesNothing(t *testing.T) {
+	newStore().play(t, `
+		redis.call("set","k",1) return redis.error_reply("SOLD out") -> -SOLD out
+		redis.call("incr","k") error("no") -> -ERR user_script:1: no script: …
+		redis.call("incr","k") redis.call("lpush","k",1) -> -WRONGTYPE…
+		redis.call("incr","k") local t={} t[1]=t return t -> -ERR reached lua stack limit
+		redis.call("incr","k") pcall(string.rep,"x",2e6) -> -ERR the script made a string that is too large…
+		redis.call("incr","k") for i=1,20 do pcall(redis.pcall,"set","{k}"..i,("x"):rep(1e6)) end -> -ERR one request may write at most 9 MiB…
+		redis.call("incr","k") redis.pcall("lpush","k",1) return redis.call("mget","k","{k}1") -> *2 2 nil`)
+}
+
+func TestAScriptKeepsToItsSlotAndToCommandsOnData(t *testing.T) {
+	newStore().play(t, `
+		return redis.call("SeT","{k}:undeclared",1) -> +OK
+		return redis.pcall("get","other") -> -ERR Script attempted to access keys that do not hash to the same slot
+		return redis.pcall("mget","k","other") -> -CROSSSLOT…
+		return redis.pcall("eval","return 1",0) -> -ERR This command is not allowed from script
+		return redis.pcall("multi") -> -ERR This command is not allowed from script
+		return redis.pcall("tappet","status") -> -ERR Unknown command called from script
+		return redis.pcall("set","k",1,"once","01941f29-7c00-73e4-a310-744d2167fc5b") -> -ERR a command in a script cannot have a token…
+		return redis.pcall("get","{k}"..("x"):rep(5000)) -> -ERR a key may be at most 4 KiB`)
+}
+
+func TestAScriptsErrorCannotPassForTheStores(t *testing.T) {
+	newStore().play(t, `
+		return {err="TRYAGAIN later"} -> -TRYAGAIN later
+		return {err="MOVED 1 elsewhere:1"} -> -ERR the script said: moved 1 elsewhere:1
+		error({err="ASK 1 elsewhere:1"}) -> -ERR the script said: ask 1 elsewhere:1…
+		return {err="ERR closing a connection"} -> -ERR the script said: err closing a connection
+		error({err="ERR\nMOVED 1 elsewhere:1"}) -> -ERR the script said: err moved 1 elsewhere:1…
+		redis.call("incr","k") return {err="TRYAGAIN later"} -> -ERR the script said: tryagain later
+		redis.call("incr","k") return {err="ERR NOSCRIPT"} -> -ERR the script said: err noscript
+		return redis.call("get","k") -> 2`)
+}
+
+func TestAScriptLeavesNothingForTheNext(t *testing.T) {
+	st := newStore()
+	for _, source := range []string{
+		`leak=1`, `string.leak=1`, `redis.call=nil`, `cjson.encode=nil`, `KEYS=1`, `_G.leak=1`,
+		`rawset(_G,"leak",1)`, `rawset(string,"leak",1)`, `table.insert(math,1)`, `setmetatable(_G,nil)`,
+		`getmetatable("").__index.upper=nil`, `getmetatable(_G).__index={}`, `rawset(getmetatable(_G),"leak",1)`,
+		`getfenv(0).leak=1`, `loadstring("leak=1")()`, `io.open("x")`, `os.getenv("HOME")`, `require("os")`, `dofile("x")`, `debug.getregistry()`,
+	} {
+		if got := st.eval(`KEYS[2]="leak" ARGV.leak=1 cjson.encode_number_precision(1) ` + source); !strings.HasPrefix(got, "-ERR") {
+			t.Errorf("%s gave %s", source, got)
+		}
+		st.play(t, pristine)
+	}
+	st.eval(`math.randomseed(1)`)
+	if st.eval(`return math.random(2^30)`) == st.eval(`math.randomseed(1) return math.random(2^30)`) {
+		t.Error("a seed has outlasted its script")
+	}
+}
+
+const pristine = `return {(pcall(function() return leak end)), string.leak or math[1] or ARGV.leak or getmetatable(_G).leak or 0, ` +
+	`("a"):upper(), type(redis.call), #KEYS, cjson.encode(1.25)} -> *6 nil 0 A function 1 1.25`
+
+func TestOneScriptsGarbageDoesNotCountAgainstTheNext(t *testing.T) {
+	st := newStore()
+	for i := range 10 {
+		st.play(t, fmt.Sprintf(`local t={} for i=1,12 do t[i]=("x"):rep(1e6)..i end error({t,err="ERR %d"}) -> -ERR %[1]d script…`, i))
+	}
+}
+
+func TestTheScriptsOfATransactionShareOneLimitOnTime(t *testing.T) {
+	st, b := newStore(), command.Batch{Transaction: true, Slot: command.New("get", "k").Slot}
+	for _, source := range []string{`redis.call("set","k",1)`, `redis.call("incr","k") while true do end`, `redis.call("incr","k")`} {
+		s := load(source)
+		b.Add(command.Lookup([]byte("evalsha")), bytes.Fields([]byte("evalsha "+s.SHA()+" 1 k")))
+		if err := b.Attach(s); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b.Add(command.Lookup([]byte("append")), bytes.Fields([]byte("append k 0")))
+	commandtest.Run(st.state, b, 1, new(command.Reply))
+	st.play(t, `return redis.call("get","k") -> 10`)
+}
+
+func TestTheCacheKeepsWhatWasUsedLast(t *testing.T) {
+	var c Cache
+	load := func(source string) []byte {
+		s, err := c.Load([]byte(source), slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return []byte(s.SHA())
+	}
+	used, unused := load("return 1"), load("return 2")
+	for i := range 100 {
+		load(fmt.Sprint("return ", i, strings.Repeat(" ", 100_000)))
+		c.Get(used)
+	}
+	if c.Get(used) == nil || c.Get(unused) != nil || c.bytes > CacheBytesMax {
+		t.Errorf("it has %v and %v, in %d bytes", c.Get(used), c.Get(unused), c.bytes)
+	}
+}
