@@ -45,11 +45,15 @@ func TestRoles(t *testing.T) {
 		HELLO 3 AUTH r $R -> {…
 		GET k -> nil`))
 	for name, cmd := range commands {
-		if cmd.Flags&command.Write != 0 { // Another test compares these flags with Valkey's.
+		if cmd.Flags&(command.Write|command.Scripted) == command.Write { // Another test compares these flags with Valkey's.
 			u.play(name + " k -> NOPERM…")
 		}
 	}
 	u.play(passwords.Replace(`
+		EVAL "return {redis.call('get','k'),redis.acl_check_cmd('set')}" 1 k -> [nil nil]
+		SCRIPT LOAD "return redis.call('set','k',1)" -> "…
+		EVAL "return redis.call('set','k',1)" 0 -> ERR ACL failure in script…
+		EVALSHA 8cef838fa3692d655ea2deab5c310317dfd7878d 1 k -> ERR ACL failure in script…
 		AUTH $W -> OK
 		SET k v -> OK
 		TAPPET x -> NOPERM…

@@ -85,7 +85,7 @@ func (m *vm) raise(f lua.Frame) lua.Outcome {
 	if m.failure == nil {
 		text, _ := f.String(0)
 		place, _ := f.String(1)
-		m.failure = errors.New(shorten(text) + " script: " + m.script.sha + place + ".")
+		m.failure = errors.New(oneLine.Replace(shorten(text)) + " script: " + m.script.sha + place + ".")
 	}
 	return f.Return()
 }

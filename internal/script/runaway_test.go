@@ -74,7 +74,7 @@ var runaways = []runaway{
 	{"handler", full, `xpcall(error,function() local t={} for i=1,1e10 do t[i+.5]=i end end)`},
 	{"fill-argv", full, `local t,i=ARGV,0 repeat i=i+1 t[i]=i until false`},
 	{"reply-bomb", "stack limit", `local t={} for i=1,60 do t={t,t} end return t`},
-	{"slow-compile", large, "local a return a" + rep(" or a", 26000)},
+	{"slow-compile", "at most 2000", "local a return a" + rep(" or a", 26000)},
 	// The same ideas as above, made small enough to pass the size limits.
 	{"most-jumps", "nil", "local a return a" + rep(" or a", 2000)},
 	{"deep-source-2", "nesting", "return " + rep("{", 60000) + rep("}", 60000)},
@@ -93,7 +93,7 @@ var runaways = []runaway{
 	{"unpack-length", "Missing bytes", `return cmsgpack.unpack("\221\255\255\255\255")`},
 	{"bit-numerals", late, digits + `local t={} for i=1,7000 do t[i]=s end return bit.bor(unpack(t))`},
 	{"struct", large, many + `return struct.pack(("s"):rep(1000),unpack(t))`},
-	{"error-text", late, `error(setmetatable({},{__tostring=function() while true do end end}) and redis.error_reply("a "..("\n"):rep(1e5):gsub("^","x").."y"))`},
+	{"error-text", late, `return redis.error_reply("a x"..("\n"):rep(1e5).."y")`},
 }
 
 // Each script has a process of its own, so that its peak memory and its use of the processor can be read.

@@ -59,7 +59,7 @@ local function estimate(template, matches, matched)
   return matches * (#template + 8 * captures) + captures * matched
 end
 
-function string.gsub(s, pattern, replacement, n)
+function string.gsub(s, pattern, replacement, ...)
   checkPattern(s, pattern)
   if type(s) == "number" then s = s .. "" end
   local kind = type(replacement)
@@ -68,11 +68,11 @@ function string.gsub(s, pattern, replacement, n)
   elseif (kind == "string" or kind == "number") and type(s) == "string" then
     replacement = replacement .. ""
     if estimate(replacement, #s + 1, #s) > estimateMax then
-      local rest, matches = gsub(s, pattern, "", n)
+      local rest, matches = gsub(s, pattern, "", ...)
       checkEstimate(estimate(replacement, matches, #s - #rest))
     end
   end
-  return guard(gsub(s, pattern, replacement, n))
+  return guard(gsub(s, pattern, replacement, ...))
 end
 
 -- Without a function to call, sort never polls.
