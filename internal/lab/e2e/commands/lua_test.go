@@ -124,5 +124,5 @@ var luaGrammar = map[string]string{
 	"replacement": `"" | "<%0>" | "%1%%" | {a = "A"} | string.upper | 5`,
 	"format":      `"%d" | "%5s" | "%-5d." | "%08.2f" | "%e" | "%x" | "%%"`,
 	"json":        `"[1,2.5e3,null]" | '{"a":{"b":[]}}' | '"\\u00e9\\ud83d\\ude00\\n"' | " true " | "[1,]" | '{"a"}' | "0x10" | "1 2" | "" | "12345678901234567"`,
-	"layout":      `">I2h" | "<i4B" | "!4bi" | "dxf" | "Ll" | "c1i3" | "y"`,
+	"layout":      `">I2h" | "<i4B" | "!4bi" | "dxf" | "Ll" | "c1i3" | "?"`,
 }

@@ -1,0 +1,164 @@
+// Package pace keeps costly requests, such as slow scripts, from holding up a node.
+//
+// A request's cost shows only once it has run. So a turn runs requests until they have taken TurnTime, and the rest wait,
+// each in the lane of its connection. The lanes that have had least go first. After a slow request, all that are expected
+// to be slow wait for as long again, which leaves half of the node's time to others.
+//
+// Like the rest of the core, it has no clock: requests report what they Took.
+package pace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+)
+
+const (
+	// TurnTime is the work after which a turn begins no further request. A request that takes as much by itself is slow.
+	TurnTime = 4 * time.Millisecond
+	// WaitMax is how long a request may wait in a lane. It leaves its group the rest of group.Deadline.
+	WaitMax = time.Second
+	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
+	memory = time.Second
+)
+
+// A Host is the node around a Pacer.
+type Host interface {
+	// Run hands a request to its group. If that runs it at once, it sets Took.
+	Run(*group.Request)
+	// Refuse ends a request that has waited too long.
+	Refuse(*group.Request)
+}
+
+// A Pacer is one node's.
+type Pacer struct {
+	host      Host
+	now       time.Duration // When the turn began.
+	spent     time.Duration // In this turn.
+	restUntil time.Duration // No slow request begins before this.
+
+	lanes     []*lane
+	bySession map[uint64]*lane
+}
+
+// A lane keeps the requests of one connection in order.
+type lane struct {
+	session   uint64
+	waiting   []waiter
+	spent     time.Duration // By its requests, since the lane was made.
+	slowUntil time.Duration
+}
+
+type waiter struct {
+	request *group.Request
+	since   time.Duration
+}
+
+// New returns a Pacer with nothing waiting.
+func New(host Host) *Pacer { return &Pacer{host: host, bySession: map[uint64]*lane{}} }
+
+// Begin starts a turn.
+func (p *Pacer) Begin(now time.Duration) { p.now, p.spent = now, 0 }
+
+// Submit runs a request at once, unless the turn is spent or others may deserve it more.
+func (p *Pacer) Submit(req *group.Request) {
+	if len(p.lanes) > 0 || p.spent >= TurnTime {
+		l := p.laneOf(req)
+		l.waiting = append(l.waiting, waiter{req, p.now})
+		return
+	}
+	if p.run(req) {
+		p.laneOf(req).charge(req, p.now)
+	}
+}
+
+// Flush spends the rest of the turn on requests that wait.
+func (p *Pacer) Flush() {
+	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.spent+a.expected(), b.spent+b.expected()) })
+	for _, l := range p.lanes {
+		p.serve(l)
+	}
+	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
+		idle := len(l.waiting) == 0 && p.now >= l.slowUntil
+		if idle {
+			delete(p.bySession, l.session)
+		}
+		return idle
+	})
+}
+
+// Due returns the time from which a waiting request could run.
+func (p *Pacer) Due() time.Duration {
+	due := time.Duration(math.MaxInt64)
+	for _, l := range p.lanes {
+		if len(l.waiting) > 0 {
+			due = min(due, p.dueOf(l))
+		}
+	}
+	return due
+}
+
+func (p *Pacer) dueOf(l *lane) time.Duration {
+	if p.now < l.slowUntil || l.expected() >= TurnTime {
+		return p.restUntil
+	}
+	return p.now
+}
+
+func (p *Pacer) serve(l *lane) {
+	for len(l.waiting) > 0 && p.now-l.waiting[0].since > WaitMax {
+		p.host.Refuse(l.pop(p.now))
+	}
+	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
+		req := l.pop(p.now)
+		p.run(req)
+		l.charge(req, p.now)
+	}
+}
+
+func (p *Pacer) run(req *group.Request) (slow bool) {
+	p.host.Run(req)
+	p.spent += req.Took
+	slow = req.Took >= TurnTime
+	if slow {
+		p.restUntil = p.now + p.spent + req.Took
+	}
+	return slow
+}
+
+func (p *Pacer) laneOf(req *group.Request) *lane {
+	l := p.bySession[req.Session]
+	if l == nil {
+		l = &lane{session: req.Session}
+		p.bySession[l.session], p.lanes = l, append(p.lanes, l)
+	}
+	return l
+}
+
+func (l *lane) pop(now time.Duration) *group.Request {
+	first := l.waiting[0]
+	l.waiting[0], l.waiting = waiter{}, l.waiting[1:]
+	first.request.Waited = now - first.since
+	return first.request
+}
+
+func (l *lane) charge(req *group.Request, now time.Duration) {
+	l.spent += req.Took
+	l.slowUntil = now
+	if req.Took >= TurnTime {
+		l.slowUntil += memory
+	}
+}
+
+// expected is how long the scripts of the lane's next request took when they last ran, for any connection.
+func (l *lane) expected() (sum time.Duration) {
+	if len(l.waiting) > 0 {
+		for _, s := range l.waiting[0].request.Scripts() {
+			sum += s.LastTook()
+		}
+	}
+	return sum
+}

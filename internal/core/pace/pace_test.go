@@ -1,0 +1,90 @@
+package pace
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+)
+
+const ms = time.Millisecond
+
+// A node has a clock that moves by what its requests take, and by a millisecond between turns.
+type node struct {
+	*Pacer
+	clock        time.Duration
+	costs        map[*group.Request]time.Duration
+	ran, refused []*group.Request
+}
+
+func newNode() *node {
+	n := &node{costs: map[*group.Request]time.Duration{}}
+	n.Pacer = New(n)
+	return n
+}
+
+func (n *node) Run(req *group.Request) {
+	req.Took = n.costs[req]
+	n.clock += req.Took
+	n.ran = append(n.ran, req)
+}
+
+func (n *node) Refuse(req *group.Request) { n.refused = append(n.refused, req) }
+
+func (n *node) pipeline(session uint64, length int, cost time.Duration) (requests []*group.Request) {
+	for range length {
+		req := &group.Request{Session: session}
+		requests, n.costs[req] = append(requests, req), cost
+	}
+	return requests
+}
+
+func (n *node) turn(arrived ...*group.Request) (took time.Duration) {
+	n.clock += ms
+	start := n.clock
+	n.Begin(start)
+	for _, req := range arrived {
+		n.Submit(req)
+	}
+	n.Flush()
+	return n.clock - start
+}
+
+func TestALongPipelineIsSpreadOverTurnsInOrder(t *testing.T) {
+	n := newNode()
+	requests := slices.Concat(n.pipeline(1, 100, ms), n.pipeline(1, 1, 50*ms), n.pipeline(1, 100, 0))
+	if took := n.turn(requests...); took != TurnTime || n.Due() > n.clock {
+		t.Fatalf("the turn took %v, and the next is due at %v", took, n.Due())
+	}
+	for range 200 {
+		n.turn()
+	}
+	if !slices.Equal(n.ran, requests) || len(n.lanes)+len(n.bySession) > 0 {
+		t.Errorf("%d of %d ran, perhaps out of order, and %d lanes are left", len(n.ran), len(requests), len(n.lanes))
+	}
+}
+
+func TestAFloodOfSlowRequestsLeavesHalfOfTheTimeToOthers(t *testing.T) {
+	n := newNode()
+	var flood []*group.Request
+	for session := range uint64(3) {
+		flood = append(flood, n.pipeline(2+session, 100, 100*ms)...)
+	}
+	busy := n.turn(flood...)
+	for n.clock < 3*time.Second {
+		took := n.turn(n.pipeline(1, 1, 0)...)
+		if busy += took; took > 100*ms {
+			t.Fatalf("a turn took %v", took)
+		}
+	}
+	for _, req := range n.ran {
+		if req.Session == 1 && req.Waited > 210*ms || req.Waited > WaitMax {
+			t.Fatalf("a request of connection %d waited %v", req.Session, req.Waited)
+		}
+	}
+	// Each connection's first slow request comes as a surprise.
+	if busy > WaitMax/2+3*100*ms || len(n.refused) != len(flood)-int(busy/(100*ms)) || len(n.lanes) > 0 {
+		t.Errorf("the flood took %v, %d were refused, and %d lanes are left", busy, len(n.refused), len(n.lanes))
+	}
+}
