@@ -98,7 +98,7 @@ func readReply(t *testing.T, in *bufio.Reader) reply {
 	e2e.NoError(t, err)
 	r := reply{kind: line[0], text: line[1 : len(line)-2], null: line == "$-1\r\n"}
 	n, _ := strconv.Atoi(r.text)
-	if r.kind == '$' && !r.null {
+	if (r.kind == '$' || r.kind == '=') && !r.null {
 		text := make([]byte, n+2)
 		_, err = io.ReadFull(in, text)
 		e2e.NoError(t, err)
