@@ -27,6 +27,9 @@ type row struct {
 	subcommands map[string]*row // Only those that need rows of their own.
 }
 
+// runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
+func (r *row) runsAlone() bool { return r.slow != nil || r.Name == "watch" }
+
 var commands = map[string]*row{}
 
 func init() {
@@ -35,6 +38,7 @@ func init() {
 	}
 	commands["multi"].local = multi
 	commands["discard"].local = discard
+	commands["unwatch"].local = unwatch
 
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
@@ -56,8 +60,6 @@ func init() {
 		{Row: named("command", -1), role: reader, local: describe},
 		{Row: named("info", -1), role: reader, local: info},
 		{Row: named("config", -2), role: reader, local: config},
-		{Row: named("wait", 3), role: reader, local: wait},
-		{Row: named("waitaof", 4), role: reader, local: wait},
 		{Row: named("cluster", -2), role: reader, local: cluster},
 	} {
 		commands[c.Name] = &c
@@ -113,13 +115,17 @@ const (
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
 	cmd := rowOf(args)
-	if c.awaitsTail = cmd != nil && cmd.slow != nil && c.head != nil; c.awaitsTail {
+	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
+	if c.awaitsTail {
 		return false
 	}
 	if cmd == nil {
 		c.server.commands.Add(1)
 		c.unsupported(args[0])
 		return true
+	}
+	if c.waitsForLogin(cmd, args) {
+		return false
 	}
 	cmd = cmd.forRole(c.role)
 	p := &c.loop.parsed
@@ -151,7 +157,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
-	needed := max(cmd.role, roleFor(p.Row.Flags|c.multi.flagsAt(p.Row)))
+	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -171,8 +177,15 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)
-	case c.multi != nil && cmd.Name != "discard" && cmd.Name != "quit":
+	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
 		return c.queue(p)
+	case cmd.Name == "watch":
+		return c.watchKeys(p)
+	case cmd.Row == watchSince:
+		return c.watchKeysSince(p)
+	case p.Row.Name == command.Forwarded:
+		return c.runBatch(p)
+	case c.server.isPlain() && c.runPlain(cmd):
 	case cmd.local != nil:
 		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
 	case cmd.slow != nil:
@@ -226,24 +239,32 @@ func (c *conn) dispatch(k *call, keys int) {
 	if member != nil && keys == 0 {
 		k.Slot = slotLedHere(member.view())
 	}
-	k.Session, k.Caller, k.Reply.Budget = c.session, k, k
-	c.pipeline.Add(&k.Request)
+	c.enrol(k)
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
-	if member == nil {
+	if member != nil {
+		k.Group = member.view().Map.GroupOf(k.Slot)
+	} else if !c.clusterChecked {
 		k.Answer(group.Unavailable, 0)
 		return
 	}
-	k.Group = member.view().Map.GroupOf(k.Slot)
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	l.batch = append(l.batch, &k.Request)
+}
+
+// enrol makes a call's request the connection's next.
+func (c *conn) enrol(k *call) {
+	k.Session, k.Caller, k.Reply.Budget = c.session, k, k
+	if !c.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.
+		c.pipeline.Add(&k.Request)
+	}
 }
 
 // appendStateless runs a batch with no store, and appends its reply. If a script needs one after all, it sets the batch's Slot and returns nil.
 func appendStateless(out []byte, b *command.Batch, version resp.Version) []byte {
 	var runner command.Runner
-	r := command.Reply{RESP3: version != resp.V2}
+	r := command.Reply{RESP3: version == resp.V3}
 	runner.RunStateless(b, time.Now().UnixMilli(), &r)
 	if r.Err == command.NeedsSlot {
 		return nil

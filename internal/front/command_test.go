@@ -140,10 +140,8 @@ func TestWhatClientsSend(t *testing.T) {
 		INFO cluster -> "# Cluster…
 		COMMAND INFO MSET nosuch -> [["mset" -3 [write] 1 -1 2 [] [] [] []] nil]
 		COMMAND -> [["append" 3…
-		CONFIG GET maxmemory-P* nothing appendonly -> ["appendonly" "yes" "maxmemory-policy" "noeviction"]
+		CONFIG GET maxmemory-P* nothing appendonly -> {"appendonly" "yes" "maxmemory-policy" "noeviction"}
 		CONFIG SET save 1 -> ERR unknown subcommand 'SET', or wrong number of arguments; Tappet has CONFIG GET
-		WAIT 9 0 -> 1
-		WAITAOF 1 9 0 -> [1 1]
 		WAIT x 0 -> ERR value is not an integer or out of range
 		HEXPIRE h 1 -> ERR unknown command 'HEXPIRE'; single fields cannot expire…
 		ZADD z 1 a -> 1
@@ -289,8 +287,12 @@ func TestNodeWithNoCluster(t *testing.T) {
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/commands.md")
-	must(t, err)
+	var page []byte
+	for _, name := range []string{"commands.md", "types.md"} {
+		text, err := os.ReadFile("../../docs/" + name)
+		must(t, err)
+		page = append(page, text...)
+	}
 	for name := range commands {
 		if !regexp.MustCompile("`" + strings.ToUpper(name) + "[ `]").Match(page) {
 			t.Errorf("%s is not", name)

@@ -156,7 +156,6 @@ func (p preparation) finish() {
 		c.dispatch(k, p.keys)
 		return
 	}
-	k.Caller = k
-	c.pipeline.Add(&k.Request)
+	c.enrol(k)
 	k.Answer(group.Busy, 0)
 }
