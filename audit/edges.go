@@ -97,7 +97,6 @@ func (a *attack) edges() {
 		DELEX $c IFNE s = 0
 		DELIFEQ $a h = 0
 		EXISTS $a $b $c = 2
-		EVAL return 0 = ERR
 		CLIENT TRACKING ON = ERR`) {
 		command, want, _ := strings.Cut(strings.TrimSpace(line), " = ")
 		got := a.ask(strings.Fields(words.Replace(command))...)

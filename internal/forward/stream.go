@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front"
@@ -91,7 +92,7 @@ func (st *stream) pack() {
 	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, Reply: b.Reply}
 	st.sent = st.joinable()
 	for _, req := range st.queue[:st.sent] {
-		b.Commands, b.Writes = append(b.Commands, req.Encoded()...), b.Writes || req.Writes()
+		b.Commands, b.Writes = req.AppendWithSources(b.Commands), b.Writes || req.Writes()
 	}
 	if st.sent > 1 || head.Transaction {
 		b.Mode |= resp.AsTransaction
@@ -119,11 +120,11 @@ func (st *stream) joinable() int {
 	return most
 }
 
-// mayJoin reports whether a request means the same in head's batch as it would alone.
+// mayJoin reports whether a request means the same in head's batch as it would alone. Scripts would share one limit on time.
 func mayJoin(head, req *group.Request) bool {
 	first, _ := senderOf(head).Identity()
 	own, _ := senderOf(req).Identity()
-	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && !req.Transaction && !req.HasToken()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && !req.Transaction && !req.HasToken() && req.Flags()&command.Scripted == 0
 }
 
 // finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"strings"
+
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -14,6 +16,30 @@ const errNotABatch Failure = "ERR BATCH takes what a Tappet forwarder sends; use
 
 // Encoded returns the batch's commands as Decode takes them. Those of several batches may be joined.
 func (b *Batch) Encoded() []byte { return b.args }
+
+// AppendWithSources appends what Encoded returns, but with each attached script's source in place of its SHA
+// wherever a node that lacks the script would need that.
+func (b *Batch) AppendWithSources(out []byte) []byte {
+	if len(b.scripts) == 0 {
+		return append(out, b.args...)
+	}
+	whole := Batch{args: out}
+	for row, args := range b.Commands(new([][]byte)) {
+		switch {
+		case row.Flags&Scripted == 0:
+		case row.Name == "script":
+			if verb, _ := ScriptVerb(args); verb == "load" {
+				args[2] = []byte(b.script(args[2]).Source())
+			}
+		case b.script(args[1]) != nil && whole.script(args[1]) == nil:
+			s := b.script(args[1])
+			whole.scripts = append(whole.scripts, s)
+			row, args[1] = table[strings.Replace(row.Name, "sha", "", 1)], []byte(s.Source())
+		}
+		whole.Add(row, args)
+	}
+	return whole.args
+}
 
 // Decode adds the commands that another batch has Encoded, up to so many arguments in all. Any client can send
 // these bytes, so each command is checked just as if it had come by itself. It uses p as scratch space.

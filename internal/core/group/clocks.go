@@ -12,20 +12,39 @@ import (
 // wallClocks are what the leader last went by. They are its own business: the log has only what it made of them.
 type wallClocks struct {
 	command.Clocks
-	readAt time.Duration
+	readAt     time.Duration
+	forScripts int64
 }
 
 // clocksFor returns an agreed time that suits the request's token, if any clock that may be right does.
 func (g *Group) clocksFor(req *Request) command.Clocks {
 	c, now := &g.reign.clocks, g.host.Now()
 	if c.readAt != now || c.Wall == 0 {
-		*c = wallClocks{command.Clocks{Wall: g.host.Health(g.host.Self()).Wall}, now}
+		*c = wallClocks{Clocks: command.Clocks{Wall: g.host.Health(g.host.Self()).Wall}, readAt: now}
 	}
 	if req.HasToken() && (c.Agreed == 0 || !req.Timely(c.Agreed)) {
 		clocks := g.credibleClocks()
 		c.Agreed = clocks[max(0, slices.IndexFunc(clocks, req.Timely))]
 	}
+	if req.Flags()&command.Scripted != 0 {
+		return command.Clocks{Wall: g.wallForScripts(c), Agreed: c.Agreed}
+	}
 	return c.Clocks
+}
+
+// wallSlackMillis is how far from the others' a leader's clock may seem to be, and still be believed. Theirs are known only roughly.
+const wallSlackMillis = 250
+
+// wallForScripts keeps a new leader whose clock is wrong from refilling a rate limiter that goes by TIME.
+func (g *Group) wallForScripts(c *wallClocks) int64 {
+	if c.forScripts == 0 {
+		clocks := g.credibleClocks()
+		c.forScripts = min(max(c.Wall, clocks[0]), clocks[len(clocks)-1])
+		if c.forScripts == 0 || max(c.Wall-c.forScripts, c.forScripts-c.Wall) <= wallSlackMillis {
+			c.forScripts = c.Wall
+		}
+	}
+	return c.forScripts
 }
 
 // credibleClocks returns the voters' wall clocks that may be right, in order. There is one at least; 0 is not known.

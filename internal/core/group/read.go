@@ -6,6 +6,7 @@ package group
 // acknowledged by then had been applied here, and nothing else had been seen.
 func (g *Group) read(req *Request) {
 	g.reign.runner.Read(g.state, &req.Batch, g.logTime(), g.clocksFor(req).Wall, &req.Reply)
+	req.Took = g.reign.runner.Took()
 	req.barIfInVain()
 	if g.replica.Leased() {
 		g.answerAll(&g.reign.unconfirmed, Done) // the lease speaks for them too, and this one must not pass them

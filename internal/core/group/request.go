@@ -25,6 +25,7 @@ type Request struct {
 	Outcome Outcome
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
 	Reply   command.Reply    // for Done
+	Took    time.Duration    // This estimates how long it took to run.
 
 	pipeline *Pipeline // nil if its sender has one request at a time, or minds no order
 	place    uint64    // in that

@@ -29,6 +29,7 @@ func (g *Group) decide(req *Request) {
 	}
 	draft := reign.overlay.Draft(g.logTime())
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
+	req.Took = reign.runner.Took()
 	if g.lacksRoomFor(draft) {
 		draft.Discard()
 		g.answer(req, Full)

@@ -19,7 +19,7 @@ import (
 const (
 	// TurnTime is the work after which a turn begins no further request. A request that takes as much by itself is slow.
 	TurnTime = 4 * time.Millisecond
-	// WaitMax is how long a request may wait in a lane. It leaves its group the rest of group.Deadline.
+	// WaitMax is how long a request may wait in a lane.
 	WaitMax = time.Second
 	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
 	memory = time.Second
@@ -110,10 +110,10 @@ func (p *Pacer) dueOf(l *lane) time.Duration {
 
 func (p *Pacer) serve(l *lane) {
 	for len(l.waiting) > 0 && p.now-l.waiting[0].since > WaitMax {
-		p.host.Refuse(l.pop(p.now))
+		p.host.Refuse(l.pop())
 	}
 	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
-		req := l.pop(p.now)
+		req := l.pop()
 		p.run(req)
 		l.charge(req, p.now)
 	}
@@ -138,10 +138,9 @@ func (p *Pacer) laneOf(req *group.Request) *lane {
 	return l
 }
 
-func (l *lane) pop(now time.Duration) *group.Request {
+func (l *lane) pop() *group.Request {
 	first := l.waiting[0]
 	l.waiting[0], l.waiting = waiter{}, l.waiting[1:]
-	first.request.Waited = now - first.since
 	return first.request
 }
 

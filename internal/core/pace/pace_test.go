@@ -73,14 +73,11 @@ func TestAFloodOfSlowRequestsLeavesHalfOfTheTimeToOthers(t *testing.T) {
 	}
 	busy := n.turn(flood...)
 	for n.clock < 3*time.Second {
-		took := n.turn(n.pipeline(1, 1, 0)...)
-		if busy += took; took > 100*ms {
-			t.Fatalf("a turn took %v", took)
-		}
-	}
-	for _, req := range n.ran {
-		if req.Session == 1 && req.Waited > 210*ms || req.Waited > WaitMax {
-			t.Fatalf("a request of connection %d waited %v", req.Session, req.Waited)
+		quick := n.pipeline(1, 1, 0)[0]
+		took := n.turn(quick)
+		busy += took
+		if took > 100*ms || n.clock > 400*ms && !slices.Contains(n.ran, quick) {
+			t.Fatalf("a turn took %v, or left a quick request waiting", took)
 		}
 	}
 	// Each connection's first slow request comes as a surprise.
