@@ -43,6 +43,8 @@ type Config struct {
 	MemoryBytesMax int64
 	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
 	Keys func() (all, expiring int)
+	// Conditions returns at once what each group's leader says of it, by GroupID. It is called only after Attach.
+	Conditions func() []group.Condition
 	// AgreedTime returns the time by most of the node's peers. The default is this machine's.
 	AgreedTime func() time.Time
 	// PlainAddr is where clients reach the node's plain address, if it has one.
