@@ -1,0 +1,64 @@
+package script
+
+import (
+	"container/list"
+	"log/slog"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
+)
+
+// CacheBytesMax is room for 16,000 short scripts, or 100 of the largest that job queues use.
+const CacheBytesMax = 32 << 20
+
+// A Cache keeps the scripts that were used most recently. Clients send a script again if it has gone.
+// It is for one goroutine, and its zero value is empty.
+type Cache struct {
+	scripts map[string]*list.Element
+	byUse   list.List // The most recently used is at the front.
+	bytes   int
+}
+
+// Get returns the named script, or nil if there is none or it is known not to compile.
+func (c *Cache) Get(sha []byte) *Script {
+	s := c.use(sha)
+	if s == nil || s.Compiled() && s.err != nil {
+		return nil
+	}
+	return s
+}
+
+// Load returns the script that has this source, and keeps it. It does not compile it.
+func (c *Cache) Load(source []byte, log *slog.Logger) (*Script, error) {
+	if len(source) > sandbox.SourceBytesMax {
+		return nil, sandbox.ErrSource
+	}
+	sha := Sum(source)
+	s := c.use(sha[:])
+	if s == nil {
+		s = New(source, log)
+		c.add(s)
+	}
+	return s, nil
+}
+
+func (c *Cache) use(sha []byte) *Script {
+	e := c.scripts[string(sha)]
+	if e == nil {
+		return nil
+	}
+	c.byUse.MoveToFront(e)
+	return e.Value.(*Script)
+}
+
+func (c *Cache) add(s *Script) {
+	if c.scripts == nil {
+		c.scripts = map[string]*list.Element{}
+	}
+	c.scripts[s.sha] = c.byUse.PushFront(s)
+	c.bytes += HeldBytes(len(s.source))
+	for c.bytes > CacheBytesMax {
+		oldest := c.byUse.Remove(c.byUse.Back()).(*Script)
+		delete(c.scripts, oldest.sha)
+		c.bytes -= HeldBytes(len(oldest.source))
+	}
+}
