@@ -29,7 +29,7 @@ type Overview struct {
 	Slots   *placement.SlotTable `json:"slots,omitempty"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
-	Load      int             `json:"load"` // of all data groups, in operations a second
+	Load      Load            `json:"load"` // of all data groups, in operations a second
 	Nodes     []NodeOverview  `json:"nodes"`
 	Groups    []GroupOverview `json:"groups"` // by GroupID
 }
@@ -40,7 +40,7 @@ type NodeOverview struct {
 	Up       bool `json:"up"`
 	Replicas int  `json:"replicas"` // by the map, moves included
 	Leads    int  `json:"leads"`    // data groups
-	Load     int  `json:"load"`     // of those, in operations a second
+	Load     Load `json:"load"`     // of those, in operations a second
 }
 
 // A GroupOverview is a group.
@@ -52,7 +52,7 @@ type GroupOverview struct {
 	Term      uint64             `json:"term"`
 	Members   []placement.NodeID `json:"members"`
 	Moving    bool               `json:"moving,omitempty"`
-	Load      int                `json:"load"`
+	Load      Load               `json:"load"`
 	group.Condition
 }
 
@@ -148,7 +148,7 @@ func (m *Member) vouch(ctx context.Context, word Vouch) (any, error) {
 			v.Saving++
 		case g.Doubted:
 			v.Refused++
-		case before[i].Doubted || before[i].Waiting != g.Waiting: // a sole voter may wait with no doubt of its own
+		case before[i].Doubted:
 			v.Trusted++
 		}
 	}
@@ -183,6 +183,9 @@ func (m *Member) Overview() *Overview {
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Map.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
+	for id := range nodes {
+		nodes[id].Load.Known = !v.Peer(placement.NodeID(id)).Down // one that seems down may serve others
+	}
 	slots := make([][]string, len(v.Map.Groups))
 	for _, r := range v.Map.Slots.Ranges() {
 		slots[r.Group] = append(slots[r.Group], r.String())
@@ -191,12 +194,12 @@ func (m *Member) Overview() *Overview {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
 			ID: placement.GroupID(id), Leader: l.Node, Preferred: planned.Leader, Term: l.Term,
-			Members: planned.Members, Moving: planned.Moving(), Load: l.Load, Condition: l.Condition,
+			Members: planned.Members, Moving: planned.Moving(), Load: Load(l.Rate), Condition: l.Condition,
 		}
 		if g.ID != placement.Meta {
 			g.Slots = strings.Join(slots[g.ID], ",")
 			nodes[g.Leader].Leads++
-			nodes[g.Leader].Load += g.Load
+			nodes[g.Leader].Load = nodes[g.Leader].Load.plus(l.Rate)
 		}
 		for _, id := range planned.Holders() {
 			nodes[id].Replicas++
