@@ -76,7 +76,7 @@ func (c *Command) check() (slot uint16, err error) {
 	case len(c.Keys) > 1 && c.Kind >= Incr && !c.spelledOut():
 		return 0, errors.New("Incr, Expire and TimeToLive take one key")
 	case c.Kind == Other && len(c.Args) == 0:
-		return 0, errors.New("Args needs the name of a command")
+		return 0, errors.New("a command of the kind Other needs Args")
 	case c.Kind == Set && len(c.Values) != len(c.Keys):
 		return 0, fmt.Errorf("%d keys need as many values, not %d", len(c.Keys), len(c.Values))
 	case c.If != Always && c.Kind != Set && (c.Kind != Del || c.If != IfEquals):
