@@ -367,7 +367,7 @@ var plantedBugs = []plantedBug{
 		"ARouteThatGrowsInASplitCostsTheMajorityNoLeader", "elections for|acknowledged no write"},
 	{"old answers that all wait their turn",
 		"core/link/queue.go", "l.subject == about", "l.subject == about && !BUG",
-		"ABacklogEndsWithItsLoad/10s", "acknowledged no write"},
+		"ABacklogEndsWithItsLoad/10s.*", "acknowledged no write"},
 	{"an append dropped because heartbeats have passed it",
 		"core/consensus/election.go", "(m.Kind != Append ||", "(BUG || m.Kind != Append ||",
 		"AWriteThatNeedsSecondsOnANeededLinkGetsThrough", "did not get through|did not serve"},
