@@ -41,14 +41,13 @@ type Call struct {
 	request  request
 	slot     uint16
 	deadline time.Time
-	queuedAt time.Time          // for its latest attempt
-	setbacks int                // attempts that ended without an answer to the command
-	restTill time.Time          // while resting
-	maybe    bool               // some attempt, or a copy of one, may have been applied or may yet be
-	cause    error              // of the last setback
-	turn     *turn              // only under Session.Go
-	recorded func(history.Op)   // takes its end, if it is being recorded
-	decode   func(*reply) error // if set, it takes a reply that is not an error
+	queuedAt time.Time        // for its latest attempt
+	setbacks int              // attempts that ended without an answer to the command
+	restTill time.Time        // while resting
+	maybe    bool             // some attempt, or a copy of one, may have been applied or may yet be
+	cause    error            // of the last setback
+	turn     *turn            // only under Session.Go
+	recorded func(history.Op) // takes its end, if it is being recorded
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -113,12 +112,8 @@ func (call *Call) writes() bool {
 	return call.Command.writes()
 }
 
-func notDone(cause error) Result {
-	return Result{Outcome: NotDone, Err: fmt.Errorf("%w: %w", ErrNotDone, cause)}
-}
-
 func (call *Call) refuse(cause error) {
-	call.Result = notDone(cause)
+	call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
 	if call.Finished != nil {
 		call.Finished(call)
 	}
@@ -217,7 +212,9 @@ func (c *Client) send(call *Call, now time.Time) {
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
-		call.beginRecord(recorder)
+		if recorder != nil && call.raw == nil && call.Batch == nil && call.Kind < TimeToLive { // The format has no place for the other kinds.
+			call.recorded = recorder.Begin(call.question())
+		}
 	}
 	if call.writes() && !call.maybe && !call.hasOwnToken() {
 		call.request.setToken(ticket.nextToken(now))
@@ -229,18 +226,6 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 	return call.request.appendTo(batch)
 }
 
-// take keeps what the call needs of a reply that is not an error.
-func (call *Call) take(r *reply) error {
-	switch {
-	case call.decode != nil:
-		return call.decode(r)
-	case call.Batch != nil:
-		r.appendTo(&call.Batch.Reply)
-		return nil
-	}
-	return call.read(&call.Command, r)
-}
-
 // answered acts on a node's reply.
 func (c *Client) answered(call *Call, from *node, r *reply) {
 	if call.raw != nil {
@@ -249,7 +234,9 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		return
 	}
 	if r.kind != '-' {
-		if err := call.take(r); err != nil {
+		if call.Batch != nil {
+			r.appendTo(&call.Batch.Reply)
+		} else if err := call.read(&call.Command, r); err != nil {
 			call.maybe = true
 			c.fail(call, err)
 			return
@@ -278,7 +265,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "ERR", "OOM", "CROSSSLOT", "NOPERM":
+	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
 		c.fail(call, cause)
 		return
 	default: // nothing is promised about a code we do not know
@@ -333,7 +320,10 @@ func (c *Client) fail(call *Call, cause error) {
 }
 
 func (c *Client) end(call *Call) {
-	call.endRecord()
+	if call.recorded != nil {
+		call.recorded(call.answer())
+		call.recorded = nil
+	}
 	var freed []*Call
 	if call.turn != nil {
 		freed = call.turn.end(call)

@@ -433,3 +433,23 @@ func TestAnIPv6AddressIsNamedAsRedisNamesIt(t *testing.T) {
 	})
 	r.dial().play("GET a -> MOVED 15495 ::1:7002")
 }
+
+func TestNoCommandGoesToASlotsNewGroupWhileAnEarlierOneWaitsAtTheOld(t *testing.T) {
+	r := newLoneRig(t, Config{})
+	var view atomic.Pointer[placement.View]
+	view.Store(r.view)
+	r.Attach(r, view.Load)
+	seen, release := r.stall("foo")
+	u := r.dial()
+	u.send("INCR foo\r\n")
+	await(t, "the first waits", func() bool { return seen() == 1 })
+
+	moved := *r.view.Map
+	moved.Slots = placement.EvenSlots(1)
+	view.Store(placement.NewView(&moved, 1))
+	u.send("INCR foo\r\n")
+	await(t, "the second is taken", func() bool { return seen() == 2 })
+	release()
+	u.expect("1", "2")
+	u.play("INCR foo -> 1") // The rig moves no keys, so this shows the new group.
+}

@@ -86,7 +86,7 @@ func (x *Runner) run(r *Reply) {
 		}
 		r.Array(len(c.Batch.rows[c.Batch.watches:]))
 	}
-	for row, args := range c.Batch.Commands(&x.args) {
+	for row, args := range c.Batch.afterWatches(&x.args) {
 		c.Run(row, args, r)
 		switch {
 		case r.Err != OK:
@@ -104,6 +104,9 @@ func (x *Runner) run(r *Reply) {
 		return
 	}
 }
+
+// Took estimates how long the latest batch took.
+func (x *Runner) Took() time.Duration { return x.call.took() }
 
 // Prefetch names the keys of a batch that is about to run.
 func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {

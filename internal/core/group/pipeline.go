@@ -18,15 +18,22 @@ func (p *Pipeline) Add(req *Request) {
 	if s.unanswered == 0 {
 		s.group = req.Group
 	}
-	req.Group = s.group
+	req.Group, req.barred = s.group, s.barredAt > p.seen
 	s.unanswered++
 	s.unreplied++
 }
 
+// TurnAway is Answer for a request that its own connection keeps from the store. It leaves the store's half of the stream alone.
+func (req *Request) TurnAway(outcome Outcome) {
+	req.Outcome, req.bars = outcome, true
+	req.Deliver()
+}
+
 func (p *Pipeline) answered(req *Request) {
-	req.stream.sender.unanswered--
+	s := &req.stream.sender
+	s.unanswered--
 	if req.bars {
-		p.barredAt = max(p.barredAt, req.place)
+		p.barredAt, s.barredAt = max(p.barredAt, req.place), max(s.barredAt, req.place)
 	}
 }
 

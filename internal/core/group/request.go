@@ -23,6 +23,7 @@ type Request struct {
 	Outcome Outcome
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
 	Reply   command.Reply    // for Done
+	Took    time.Duration    // This estimates how long it took to run.
 
 	order // Pipeline.Add fills this in.
 

@@ -27,6 +27,7 @@ type senderHalf struct {
 	id                    streamID
 	group                 placement.GroupID
 	unanswered, unreplied int
+	barredAt              place  // The latest request that is known to have barred the stream.
 	toldAt                place  // The latest request whose reply has shown the client a bar.
 	refusal               string // The error for requests that were sent before the client had seen it.
 	refusedAt             place  // The request that first got that error.
@@ -47,6 +48,7 @@ type order struct {
 	stream   *stream
 	place    place
 	seen     place // Its client may have seen the replies up to this one before sending it.
+	barred   bool  // A bar was known to stand when it was added.
 	bars     bool  // It has barred its stream.
 }
 
@@ -84,7 +86,7 @@ func (req *Request) barIfInVain() {
 // EndIfBarred is End for a request that is about to run, and must not. It raises no bar of its own,
 // or a client that never stops sending to the slot would be shut out for good.
 func (req *Request) EndIfBarred() bool {
-	barred := req.stream != nil && req.seen < req.stream.store.barredAt
+	barred := req.stream != nil && (req.barred || req.seen < req.stream.store.barredAt)
 	if barred {
 		req.Outcome, req.Leader = Busy, 0
 	}

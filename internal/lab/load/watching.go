@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/harrowgate/tappet/client"
 )
@@ -34,12 +35,25 @@ func tryWatching(ctx context.Context, store *client.Client, write client.Command
 	if slices.ContainsFunc(saw, func(v client.Value) bool { return !meets(v, &write) }) {
 		return client.Result{Outcome: client.Done, Refused: true}
 	}
-	write.If = client.Always
-	results, err := store.Transact(ctx, []client.Command{write}, watch)
-	if err != nil {
+	if _, err := store.Transact(ctx, watch, spell(&write)...); err != nil {
 		return failure(err)
 	}
-	return results[0]
+	return client.Result{Outcome: client.Done}
+}
+
+// spell returns a command with no condition for each key of a Set or a Del.
+func spell(write *client.Command) (commands [][]string) {
+	for i, key := range write.Keys {
+		switch {
+		case write.Kind == client.Del:
+			commands = append(commands, []string{"DEL", key})
+		case write.TTL > 0:
+			commands = append(commands, []string{"SET", key, write.Values[i], "PX", strconv.FormatInt(write.TTL.Milliseconds(), 10)})
+		default:
+			commands = append(commands, []string{"SET", key, write.Values[i]})
+		}
+	}
+	return commands
 }
 
 func meets(v client.Value, write *client.Command) bool {

@@ -80,7 +80,6 @@ func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
 // Any change to the core makes a seed another run.
 func TestASeedInWhichAnOldDiskDeletesItsReplica(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 132, `a replica was deleted too soon`)
 	if _, err := Run(8700041121, audience()); err != nil {
 		t.Error(err)
 	}

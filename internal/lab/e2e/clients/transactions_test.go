@@ -42,6 +42,7 @@ while True:
 
 	nodeSeller = `
 import { Cluster } from "ioredis";
+import "./keys.mjs";
 const [password, ...addrs] = process.argv.slice(1);
 const store = new Cluster(addrs, { redisOptions: { password } }).on("error", () => {});
 for (;;) {
@@ -176,34 +177,30 @@ for key, size, count in ("k", 100, 500_000), ("k" * 4000, 4000, 30_000):
 func TestTheGoClientsTransactions(t *testing.T) {
 	t.Parallel()
 	ctx, store := t.Context(), e2e.DialStore(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2}), client.Options{})
-	seat := []string{"{t}seat"}
-	commands := []client.Command{
-		{Kind: client.Set, Keys: seat, Values: []string{"ann"}},
-		{Kind: client.Set, Keys: seat, Values: []string{"bob"}, If: client.IfAbsent},
-		{Kind: client.Incr, Keys: seat},
-		{Kind: client.Incr, Keys: []string{"{t}sold"}},
-		{Kind: client.Get, Keys: seat},
-	}
-	watch, err := store.Watch(ctx, seat...)
+	const seat = "{t}seat"
+	commands := [][]string{{"SET", seat, "ann"}, {"INCR", seat}, {"INCR", "{t}sold"}, {"GET", seat}}
+	spent, err := store.Watch(ctx, seat)
 	e2e.NoError(t, err)
-	r, err := store.Transact(ctx, commands, watch)
+	r, err := store.Transact(ctx, spent, commands...)
 	e2e.NoError(t, err)
-	if r[0].Refused || !r[1].Refused || !errors.Is(r[2].Err, client.ErrNotDone) || r[3].N != 1 || r[4].Saw[0].Data != "ann" {
-		t.Errorf("the results are %+v", r)
+	if r[0].Text != "OK" || r[1].Err == nil || r[2].Int != 1 || r[3].Text != "ann" {
+		t.Errorf("the replies are %+v", r)
 	}
 
-	big := client.Command{Kind: client.Set, Keys: seat, Values: []string{strings.Repeat("x", 1<<20)}}
+	fresh, err := store.Watch(ctx, seat)
+	e2e.NoError(t, err)
+	big := []string{"SET", seat, strings.Repeat("x", 1<<20)}
 	for why, c := range map[string]struct {
-		more    []client.Command
-		watches []client.Watch
+		watch client.Watch
+		more  [][]string
 	}{
-		client.ErrAborted.Error():  {watches: []client.Watch{watch}},
-		"a Watch must come from":   {watches: []client.Watch{{}}},
-		"different slots":          {more: []client.Command{{Kind: client.Get, Keys: []string{"other"}}}},
-		client.ErrTooLarge.Error(): {more: slices.Repeat([]client.Command{big}, 8)},
-		"the reply would exceed":   {more: []client.Command{big, {Kind: client.Get, Keys: slices.Repeat(seat, 17)}}},
+		client.ErrAborted.Error():  {watch: spent},
+		"needs a key":              {watch: client.Watch{}},
+		"CROSSSLOT":                {fresh, [][]string{{"GET", "other"}}},
+		client.ErrTooLarge.Error(): {fresh, slices.Repeat([][]string{big}, 8)},
+		"the reply would exceed":   {fresh, [][]string{big, append([]string{"MGET"}, slices.Repeat([]string{seat}, 17)...)}},
 	} {
-		_, err := store.Transact(ctx, slices.Concat(commands, c.more), c.watches...)
+		_, err := store.Transact(ctx, c.watch, slices.Concat(commands, c.more)...)
 		e2e.FailWith(t, err, why)
 		if sold, _, _ := store.Get(ctx, "{t}sold"); sold != "1" || !errors.Is(err, client.ErrNotDone) {
 			t.Errorf("after %v, %s are sold", err, sold)

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -57,10 +58,10 @@ func TestTwoInitsFoundOneCluster(t *testing.T) {
 	}
 }
 
-// One init is given two nodes. Just as it has found both empty, another is given the one that does not decide.
+// One init is given three nodes. Just as it has found them empty, another is given one that does not decide.
 func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, lab.Config{Nodes: 2, Groups: 2})
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	nonces := map[*lab.Node]string{}
 	for _, n := range c.Nodes {
 		e2e.NoError(t, n.Wipe())
@@ -73,10 +74,8 @@ func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
 		e2e.Eventually(t, func() error { return admin.Admin{}.Call(t.Context(), n.Addr, "identify", nil, &id) })
 		nonces[n] = id.Nonce
 	}
-	decider, shared := c.Nodes[0], c.Nodes[1]
-	if nonces[shared] < nonces[decider] {
-		decider, shared = shared, decider
-	}
+	byNonce := slices.SortedFunc(slices.Values(c.Nodes), func(a, b *lab.Node) int { return strings.Compare(nonces[a], nonces[b]) })
+	decider, shared := byNonce[0], byNonce[1]
 	relay := e2e.RelayTo(t, decider.Addr, func(args []string) {
 		if args[1] == "found" {
 			_, _ = c.Tappet(t.Context(), "init", "--groups", "2", shared.Addr)
@@ -84,7 +83,7 @@ func TestInitsOnOverlappingNodesLeaveNoneStuck(t *testing.T) {
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, _ = admin.Admin{Progress: func(string) { cancel() }}.Init(ctx, []string{relay, shared.Addr}, admin.Founding{Groups: 2})
+	_, _ = admin.Admin{Progress: func(string) { cancel() }}.Init(ctx, []string{relay, shared.Addr, byNonce[2].Addr}, admin.Founding{Groups: 2})
 
 	in := func(n *lab.Node) string {
 		var id cluster.Identity
