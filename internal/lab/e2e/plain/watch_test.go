@@ -3,14 +3,15 @@ package plain
 import (
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 )
 
 // A transaction that has a script is encoded afresh for the leader, and must keep its watches then too.
 func TestAWatchPassesThroughTheForwarder(t *testing.T) {
 	t.Parallel()
-	atBoth(t, lab.Config{}, func(t *testing.T, c *lab.Cluster, addr string) {
-		s, other := connect(t, c.Login, addr), connect(t, c.Login, addr)
+	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
+		s, other := connect(t, resp.Dialer{}, addr), connect(t, resp.Dialer{}, addr)
 		for _, increment := range []string{"INCR k", `EVAL "return redis.call('INCR', KEYS[1])" 1 k`} {
 			s.pipeline("SET k 0", "WATCH k", "MULTI", increment, "EXEC", "WATCH k")
 			other.expect("INCRBY k 10", "11")
