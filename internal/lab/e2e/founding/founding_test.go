@@ -231,6 +231,7 @@ func TestServeRefusesWhatWouldHarmANode(t *testing.T) {
 
 	twin, err := c.Add(t.Context())
 	e2e.NoError(t, err)
+	e2e.AwaitLog(t, &twin.Process, "a single node takes in no others")
 	e2e.NoError(t, twin.Wipe())
 	e2e.SetFlag(twin, "--name", n.Name)
 	e2e.NoError(t, twin.Start())
