@@ -37,9 +37,9 @@ func TestStockClientsWithDefaultSettingsGetRightAnswersWhileNodesFail(t *testing
 	url := c.URL(proxy.Addr)
 	libraries := map[string]func() string{
 		"go-redis":   startGoRedis(t, url),
-		"ioredis":    startProgram(t, "node", "testdata/buyers.mjs", "ioredis", url),
-		"node-redis": startProgram(t, "node", "testdata/buyers.mjs", "node-redis", url),
-		"redis-py":   startProgram(t, "/usr/bin/python3", "testdata/buyers.py", url),
+		"ioredis":    e2e.StartProgram(t, "node", "testdata/buyers.mjs", "ioredis", url),
+		"node-redis": e2e.StartProgram(t, "node", "testdata/buyers.mjs", "node-redis", url),
+		"redis-py":   e2e.StartProgram(t, "/usr/bin/python3", "testdata/buyers.py", url),
 	}
 	failEachNode(t, c)
 
@@ -144,18 +144,6 @@ func checkService(t *testing.T, library string, rounds []round) {
 	t.Logf("%s: %d rounds, of which the longest took %v", library, len(rounds), longest)
 	if len(rounds) < 1000 || longest > timeoutMin {
 		t.Fail()
-	}
-}
-
-func startProgram(t *testing.T, argv ...string) (stop func() string) {
-	var out bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr = &out, t.Output()
-	input, err := cmd.StdinPipe()
-	e2e.NoError(t, errors.Join(err, cmd.Start()))
-	return func() string {
-		e2e.NoError(t, errors.Join(input.Close(), cmd.Wait()))
-		return out.String()
 	}
 }
 
