@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
@@ -43,7 +45,7 @@ func TestRoles(t *testing.T) {
 		HELLO 3 AUTH r $R -> {…
 		GET k -> nil`))
 	for name, cmd := range commands {
-		if cmd.translate != nil && !strings.Contains("get mget exists type ttl pttl strlen", name) {
+		if cmd.Flags&(command.Read|command.Write) != 0 && !strings.Contains("get mget exists type ttl pttl strlen", name) {
 			u.play(name + " k -> NOPERM…")
 		}
 	}
@@ -68,9 +70,9 @@ func TestAFirstAttemptRunsOnlyOnceThoughItsUsersRoleChanges(t *testing.T) {
 		FIRST $T ONCE n $A INCR n -> NOPERM…
 		AUTH w $W -> OK
 		FIRST $T ONCE n $A INCR n -> UNCERTAIN…
-		MULTI -> ERR…
+		MULTI -> OK
 		FIRST $T ONCE n $B INCR n -> ERR…
-		DISCARD -> ERR…
+		DISCARD -> OK
 		FIRST $T ONCE n $B INCR n -> UNCERTAIN…
 		FIRST $T ONCE n $C INCR n -> 1
 		AUTH r $R -> OK
