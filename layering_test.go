@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"lab/judge"},
 	{"lab", "lab/load", "lab/hostile"},
 	{"client/booking"},
-	{"node", "client"},
+	{"node", "ops/salvage", "client"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},

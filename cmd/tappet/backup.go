@@ -30,6 +30,9 @@ that the backup takes.`,
 }
 
 func describeBackup(m *backup.Manifest) string {
+	if m.Salvaged {
+		return fmt.Sprintf("%d keys of cluster %s, salvaged from its nodes' directories on %s", m.Keys, m.Cluster, m.Started.Format("2006-01-02 15:04:05 MST"))
+	}
 	return fmt.Sprintf("%d keys of cluster %s, as of %s and the %v after",
 		m.Keys, m.Cluster, m.Started.Format("2006-01-02 15:04:05.000 MST"), m.Finished.Sub(m.Started).Round(time.Millisecond))
 }

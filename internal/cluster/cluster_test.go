@@ -55,7 +55,7 @@ func TestARecordThatCameLateIsNotWrittenOver(t *testing.T) {
 		t.Fatal(err)
 	}
 	refusal := m.admit(foundWith(t, m.nonce))
-	if _, saved, err := readRecord(wal.OS{}, dir); refusal == nil || err != nil || saved.Cluster != "earlier" {
+	if _, saved, err := ReadRecord(wal.OS{}, dir); refusal == nil || err != nil || saved.Cluster != "earlier" {
 		t.Errorf("founding gave %v, and left %+v, %v", refusal, saved, err)
 	}
 }

@@ -122,7 +122,7 @@ func Open(config Config) (*Member, error) {
 	if err := m.readReservation(); err != nil {
 		return nil, err
 	}
-	self, saved, err := readRecord(config.FS, config.Dir)
+	self, saved, err := ReadRecord(config.FS, config.Dir)
 	if errors.Is(err, wire.ErrDamaged) {
 		config.Log.Warn("the record of this node's identity is damaged; it will be fetched again from the other nodes", "reason", err)
 		m.config.HasData = true

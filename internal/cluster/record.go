@@ -26,8 +26,8 @@ const (
 	recordHeaderBytes = 7
 )
 
-// readRecord returns no map, and no error, if there is no record.
-func readRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, error) {
+// ReadRecord returns whose directory it is, and the last map that the node knew. With no record, it returns no map and no error.
+func ReadRecord(disk wal.FS, dir string) (placement.NodeID, *placement.Map, error) {
 	return readPlace(disk, filepath.Join(dir, recordFile))
 }
 
@@ -57,7 +57,7 @@ func readPlace(disk wal.FS, path string) (placement.NodeID, *placement.Map, erro
 
 // writeFirstRecord is for a process that started without one. A record that has turned up since may be the only copy of its cluster's map.
 func writeFirstRecord(disk wal.FS, dir string, self placement.NodeID, m *placement.Map) error {
-	switch owner, saved, err := readRecord(disk, dir); {
+	switch owner, saved, err := ReadRecord(disk, dir); {
 	case err != nil && !errors.Is(err, wire.ErrDamaged):
 		return err
 	case saved != nil && (saved.Cluster != m.Cluster || owner != self):

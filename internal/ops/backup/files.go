@@ -55,6 +55,8 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	Groups   int       `json:"groups"`
 	Keys     int64     `json:"keys"`
+	// Salvaged means that it was made from the directories of stopped nodes. The times are then those of the salvage.
+	Salvaged bool `json:"salvaged,omitempty"`
 	// Unproven says why the backup may lack data even though its files are undamaged. It is empty if the backup is known to be whole.
 	Unproven string `json:"unproven,omitempty"`
 }

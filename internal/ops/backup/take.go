@@ -8,15 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
@@ -29,53 +25,33 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := claim(dir); err != nil {
+	m := &Manifest{Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
+	if err := Write(dir, m, func(w *Writer) error { return copyGroups(ctx, a, l, w) }); err != nil {
 		return nil, err
 	}
+	return m, nil
+}
 
-	m := &Manifest{Format: format, Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
-	sums := make([]string, m.Groups)
-	origins := make([]kv.BackupID, m.Groups)
-	var keys atomic.Int64
+func copyGroups(ctx context.Context, a admin.Admin, l *leaders, w *Writer) error {
 	var copies turns
-	err = eachGroup(ctx, 1, m.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
-		name, sum := fileOf(group), &sums[group-1]
+	err := eachGroup(ctx, 1, w.manifest.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
 		var tries []string
 		err := l.at(ctx, group, func(leader string) error {
-			return copies.run(func() (err error) {
-				first := chunkRequest{Cluster: m.Cluster, Group: group, Begin: rand.Text(), Abandons: tries}
+			return copies.run(func() error {
+				first := chunkRequest{Cluster: w.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries}
 				tries = append(tries, first.Begin)
-				*sum, err = writeFile(dir, name, func(w io.Writer) error { return download(ctx, a, leader, first, w) })
-				return err
+				return w.save(group, func(file io.Writer) error { return download(ctx, a, leader, first, file) })
 			})
 		})
 		if err != nil {
 			return err
 		}
-		// Read it back as a restore would: a backup is only as good as that.
-		state, err := (&archive{Manifest: *m, dir: dir, sums: map[string]string{name: *sum}}).load(group)
-		if err == nil {
-			keys.Add(int64(state.Keys()))
-			origins[group-1] = state.Restoration().Backup
-		}
-		return err
+		return w.readBack(group)
 	})
-	if err == nil && slices.Min(origins) != slices.Max(origins) {
-		err = errors.New("the cluster was restored meanwhile, and some groups were copied before that")
+	if err == nil && w.spansRestore() {
+		return errors.New("the cluster was restored meanwhile, and some groups were copied before that")
 	}
-	if err == nil {
-		m.Finished, m.Keys = time.Now().UTC(), keys.Load()
-		err = seal(dir, m, sums)
-	}
-	if err == nil {
-		err = release(dir)
-	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("%w; something else writes to %s now, so try again with a new directory", err, dir)
-	} else if err != nil {
-		return nil, fmt.Errorf("%w; %s is unfinished, so delete it and try again", err, dir)
-	}
-	return m, nil
+	return err
 }
 
 // turns lets a backup's copies run side by side. One that a node has no room for waits for the others,

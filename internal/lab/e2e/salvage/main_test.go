@@ -1,0 +1,10 @@
+// Package backups tests backups and restores, on real processes.
+package salvage
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }

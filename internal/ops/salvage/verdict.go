@@ -1,0 +1,71 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/recovery"
+)
+
+// verdict returns why a backup of each group's newest log would be unproven, or nothing if it would not be.
+func (s *survey) verdict() (unproven string, _ error) {
+	byProof := map[consensus.Proof][]*group{}
+	for _, g := range s.groups {
+		byProof[g.proof()] = append(byProof[g.proof()], g)
+	}
+	if short := byProof[consensus.TooFew]; len(short) > 0 {
+		err := fmt.Errorf("%w, as %d of %d groups have too few current replicas. In group %d, %s", ErrTooFew, len(short), len(s.groups), short[0].id, s.explain(short[0]))
+		if !s.AcceptLoss {
+			return "", err
+		}
+		return err.Error(), nil
+	}
+	if bare := byProof[consensus.NoSpare]; len(bare) > 0 {
+		return fmt.Sprintf("it has every acknowledged write only if none of the nodes' directories was an older copy or had lost the end of its log. "+
+			"In %d of %d groups, no witness and no further replica was there to check that", len(bare), len(s.groups)), nil
+	}
+	return "", nil
+}
+
+func (g *group) proof() consensus.Proof {
+	if g.newest() == nil {
+		return consensus.TooFew
+	}
+	var atHand []consensus.Remains
+	for _, r := range g.replicas {
+		atHand = append(atHand, r.Remains)
+	}
+	return g.newest().Prove(atHand)
+}
+
+// explain says why each of a group's voters does not count.
+func (s *survey) explain(g *group) string {
+	newest := g.newest()
+	if newest == nil {
+		return "no replica can be read"
+	}
+	var reasons []string
+	for _, id := range newest.Config.Members() {
+		i := slices.IndexFunc(g.replicas, func(r *replica) bool { return r.ID == id })
+		switch {
+		case !newest.Config.Votes(id):
+		case i < 0:
+			reasons = append(reasons, "the replica of "+s.nameOf(id)+" is missing")
+		case newest.Behind(g.replicas[i].Remains):
+			reasons = append(reasons, g.replicas[i].dir.path+" has later writes, but its snapshot is damaged")
+		case g.replicas[i].Attests(newest.Remains) == recovery.Amnesiac:
+			reasons = append(reasons, g.replicas[i].dir.path+" has lost part of its log, or is not the directory on which its node last ran")
+		}
+	}
+	return strings.Join(reasons, "; ")
+}
+
+func (s *survey) nameOf(id membership.ID) string {
+	if node := s.layout.Node(id.Node()); node != nil {
+		return node.Name
+	}
+	return fmt.Sprint("node ", id.Node())
+}
