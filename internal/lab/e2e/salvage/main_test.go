@@ -1,4 +1,4 @@
-// Package backups tests backups and restores, on real processes.
+// Package salvage tests that stopped clusters are carried over to new ones, on real processes.
 package salvage
 
 import (
