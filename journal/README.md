@@ -55,6 +55,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
+| [salvage.md](salvage.md) | a backup from the directories of stopped nodes |
 
 | Proving it | |
 |---|---|
