@@ -45,7 +45,8 @@ type Options struct {
 	Username, Password string
 	TLS                *tls.Config
 
-	// Dial opens a connection to a node, before TLS. The default is TCP.
+	// Dial opens a connection to a node, before TLS. The default is TCP, and goes by
+	// a host's last addresses while the name servers are slow or fail.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// ConnsPerNode is how many connections calls to one node are spread over.

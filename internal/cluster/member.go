@@ -106,6 +106,7 @@ type Member struct {
 	streams *streams
 
 	strangers, otherBuilds rate.Sometimes // they try twice a second
+	outages                outages
 
 	alarmMu sync.Mutex
 	alarm   *poll.Poller // of watch, while that runs

@@ -258,7 +258,11 @@ func (m *Member) DialStream(ctx context.Context, to placement.NodeID) (net.Conn,
 	if addr == "" {
 		return nil, fmt.Errorf("node %d has no known address", to)
 	}
-	conn, _, err := m.dial(ctx, addr, hello{Purpose: forRaft, To: to})
+	conn, a, err := m.dial(ctx, addr, hello{Purpose: forRaft, To: to})
+	// A peer that is only starting is no trouble, and nor is a dial that this node calls off as it stops.
+	if a.Error != errStarting.Error() && a.Error != errNoCluster.Error() && !errors.Is(ctx.Err(), context.Canceled) {
+		m.outages.note(m.config.Log, to, addr, err)
+	}
 	return conn, err
 }
 

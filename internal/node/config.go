@@ -87,7 +87,7 @@ func (c *Config) listen() (*ports, error) {
 }
 
 func (c *Config) open(flag, addr, advertise string) (_ net.Listener, advertised string, _ error) {
-	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	resolved, err := tcp.ResolveOwn(addr)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; give %s a HOST:PORT of this machine", err, flag)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // A Dialer opens connections to client ports. The zero Dialer uses neither TLS
@@ -33,11 +35,7 @@ func (e ServerError) Error() string { return string(e) }
 
 // Dial connects to addr and, given a password, authenticates.
 func (d Dialer) Dial(ctx context.Context, addr string) (*Conn, error) {
-	dial := new(net.Dialer).DialContext
-	if d.TLS != nil {
-		dial = (&tls.Dialer{Config: d.TLS}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", addr)
+	socket, err := d.connect(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +47,28 @@ func (d Dialer) Dial(ctx context.Context, addr string) (*Conn, error) {
 		}
 	}
 	return c, nil
+}
+
+func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
+	socket, err := tcp.Dial(ctx, addr)
+	if err != nil || d.TLS == nil {
+		return socket, err
+	}
+	return Secure(ctx, socket, d.TLS, addr)
+}
+
+// Secure begins TLS on a connection to addr, and closes it if that fails.
+func Secure(ctx context.Context, socket net.Conn, config *tls.Config, addr string) (net.Conn, error) {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	secure := tls.Client(socket, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return secure, nil
 }
 
 // Do sends a command and returns its reply. After any error but a ServerError,

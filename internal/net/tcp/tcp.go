@@ -1,14 +1,24 @@
-// Package tcp opens connections that recover quickly from a lost packet, and rations those that come in.
+// Package tcp opens connections that recover quickly from a lost packet, even while name servers fail, and rations those that come in.
 package tcp
 
 import (
 	"context"
 	"net"
+	"net/netip"
+	"slices"
 )
 
-// Dial connects to a host:port.
-func Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return (&net.Dialer{Control: hasten}).DialContext(ctx, "tcp", addr)
+// ResolveOwn turns a HOST:PORT into an address to listen at. Like the standard library, it prefers IPv4.
+func ResolveOwn(addr string) (*net.TCPAddr, error) {
+	host, port, _ := net.SplitHostPort(addr) // ResolveTCPAddr says what is wrong with it
+	ips, err := Hosts.Resolve(context.Background(), host)
+	if err != nil {
+		return nil, err
+	}
+	if len(ips) > 0 {
+		addr = net.JoinHostPort(ips[max(0, slices.IndexFunc(ips, netip.Addr.Is4))].String(), port)
+	}
+	return net.ResolveTCPAddr("tcp", addr)
 }
 
 // Listen accepts connections at the address.

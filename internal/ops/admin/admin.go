@@ -3,10 +3,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -32,6 +35,8 @@ const (
 // An Admin speaks to nodes at their client addresses.
 type Admin struct {
 	Dialer resp.Dialer
+	// Timeout limits each call, from when its host has been looked up. The default is callTimeout.
+	Timeout time.Duration
 	// Progress, if set, is told in a line how long work is going.
 	Progress func(string)
 }
@@ -154,7 +159,11 @@ func hearsOfGroup0(o *cluster.Overview) bool {
 
 // Call sends one verb to one node, and decodes the answer into result unless that is nil.
 func (a Admin) Call(ctx context.Context, addr, verb string, arg, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	host, _, _ := net.SplitHostPort(addr) // Dial says what is wrong with it
+	if _, err := tcp.Hosts.Resolve(ctx, host); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.Timeout, callTimeout))
 	defer cancel()
 	conn, err := a.Dialer.Dial(ctx, addr)
 	if err != nil {

@@ -80,9 +80,8 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 		s.Groups[i].GroupOverview = g
 	}
 	held := make([][]group.Status, len(o.Nodes))
+	a.Timeout = detailTimeout
 	_ = each(len(o.Nodes), func(i int) error {
-		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
-		defer cancel()
 		s.Nodes[i].NodeOverview = o.Nodes[i]
 		to := cluster.Addressee{Cluster: o.Cluster, Node: o.Nodes[i].ID}
 		if err := a.Call(ctx, o.Nodes[i].Client, "replicas", to, &held[i]); err != nil {
