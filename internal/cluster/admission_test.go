@@ -15,7 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/net/peer"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // answering is a Dial that leads to a node that answers so.
@@ -44,7 +44,7 @@ func TestANodeThatIsLetInCanRestartWithItsFlags(t *testing.T) {
 				if h.Change.Join != nil {
 					return answer{Error: "group 0 has no leader"}
 				}
-				return answer{Streams: peer.Version, Map: offered.Encode(), MayKeep: true}
+				return answer{Levels: format.Spoken, Map: offered.Encode(), MayKeep: true}
 			})
 			if err := m.join(t.Context(), "seed"); closed(m.admitted) != fits || !fits && !strings.Contains(err.Error(), "zone") {
 				t.Errorf("in zone %q, with the store of %v, joining gives %v", zone, owner, err)
@@ -88,20 +88,20 @@ func TestTheSuccessorOfANodeThatIsLeavingLeavesOnce(t *testing.T) {
 	})
 }
 
-// Earlier builds name no version.
-var otherVersions = []int{0, peer.Version - 1, peer.Version + 1}
+// Builds from before format levels name none.
+var otherBuilds = []format.Range{{}, {Oldest: 1, Newest: format.Spoken.Oldest - 1}, {Oldest: format.Spoken.Newest + 1, Newest: 99}}
 
 func TestANodeJoinsNoClusterOfAnotherBuild(t *testing.T) {
-	for _, version := range otherVersions {
+	for _, levels := range otherBuilds {
 		m, offered := open(t, t.TempDir()), foundWith(t, "")
 		m.config.Dial = answering(func(h hello) answer {
 			if h.Change.Join != nil {
-				t.Errorf("it asks a cluster of version %d for a place", version)
+				t.Errorf("it asks a cluster of %v for a place", levels)
 			}
-			return answer{Streams: version, Map: offered.Encode()}
+			return answer{Levels: levels, Map: offered.Encode()}
 		})
 		if err := m.join(t.Context(), "seed"); err != errOtherBuild || closed(m.admitted) {
-			t.Errorf("with version %d it answers %v, and has %+v", version, err, m.identity())
+			t.Errorf("with %v it answers %v, and has %+v", levels, err, m.identity())
 		}
 	}
 }
@@ -111,13 +111,25 @@ func TestANodeOfAnotherBuildIsGivenNoPlace(t *testing.T) {
 	if err := m.admit(foundWith(t, m.nonce)); err != nil {
 		t.Fatal(err)
 	}
-	for _, version := range otherVersions {
+	for _, levels := range otherBuilds {
 		for _, h := range []hello{{Keep: 2}, {Change: m.joining(m.admission.Map, 0)}, {Cluster: "c", From: 2, Change: m.joining(m.admission.Map, 0)}} {
-			h.Purpose, h.Streams = forChange, version
-			if _, err := m.consider(t.Context(), &h); err != errOtherBuild {
+			h.Purpose, h.Levels = forChange, levels
+			if err := m.screen(&h); !errors.Is(err, errOtherBuild) {
 				t.Errorf("%+v gets %v", h, err)
 			}
 		}
+	}
+}
+
+// The node must not take such a record for a damaged one, which it would fetch again and write over.
+func TestANodeDoesNotStartAboveItsFormatLevel(t *testing.T) {
+	m, later := open(t, t.TempDir()), foundWith(t, "")
+	later.Level = format.Spoken.Newest + 1
+	if err := writeRecord(m.config.FS, m.config.Dir, 1, later); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(m.config); !errors.Is(err, placement.ErrLevel) {
+		t.Errorf("it opens with %v", err)
 	}
 }
 

@@ -139,7 +139,7 @@ func ReadEverywhere(t *testing.T, c *lab.Cluster, patience time.Duration, value 
 
 // KeysOfGroups returns a key in each of a cluster's groups.
 func KeysOfGroups(groups int) map[placement.GroupID]string {
-	layout, keys := placement.Map{Groups: make([]placement.Group, groups+1)}, map[placement.GroupID]string{}
+	layout, keys := placement.EvenSlots(groups), map[placement.GroupID]string{}
 	for i := 0; len(keys) < groups; i++ {
 		keys[layout.GroupOf(placement.Slot([]byte(strconv.Itoa(i))))] = strconv.Itoa(i)
 	}
