@@ -26,10 +26,11 @@ const (
 var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/bench", "lab/torture"},
-	{"lab/judge"},
+	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/load", "lab/hostile"},
-	{"client/booking"},
-	{"node", "ops/salvage", "client"},
+	{"node"},
+	{"client/booking", "forward"},
+	{"client"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},
@@ -42,8 +43,8 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/apart"},
-	{"format"},
+	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
+	{"format", "glob"},
 }
 
 // A package of one of these sets imports none of ours from outside it.

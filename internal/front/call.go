@@ -22,9 +22,12 @@ type call struct {
 	version resp.Version  // as it was when the command came
 	arrived time.Duration // by the loop's clock
 	done    bool
-	large   bool   // which window it is in
-	alone   bool   // the connection runs nothing else meanwhile
+	large   bool // which window it is in
+	alone   bool // the connection runs nothing else meanwhile
+	watch   watchRole
 	text    []byte // the whole reply, if the call has no batch for the store
+
+	credentials *Credentials // as they were when the command came
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
@@ -49,7 +52,7 @@ var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (c *conn) newCall() *call {
 	k := callPool.Get().(*call)
-	k.conn, k.version, k.arrived = c, c.version, c.inAt
+	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
 	return k
 }
 
@@ -83,6 +86,9 @@ func (k *call) Answered(*group.Request) {
 		k.release()
 		c.leaveIfDone()
 		return
+	}
+	if k.watch == getsTicket {
+		k.keepTicket()
 	}
 	// A small reply does not ask, but may wait long.
 	if bytes := min(k.Reply.HeldBytes(), 2*reply.FreeBytes); bytes > keptBytesMax {
@@ -133,6 +139,8 @@ func (k *call) appendReply(b []byte) []byte {
 	}
 }
 
+const errRepliesWaiting = "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
+
 const errThinLinks = "TRYAGAIN the links between the nodes have lately been too slow for a write this large; nothing was done"
 
 // The network cuts no batch that is shorter than this, even with TLS.
@@ -143,8 +151,13 @@ const segmentBytesMin = 400
 func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
 	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
+	if k.watch == spendsTickets && (resent || code == "MOVED") {
+		return k.appendAbort(b, why)
+	}
 	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()
-	if resent && k.opens && (k.passable || mayBeCut) {
+	if alone := k.opens && k.next == nil && !mayBeCut; resent && !alone && k.conn.server.isPlain() {
+		why = "NOTDONE" + why[len(code):] // No bar holds back the rest of its pipeline, so no client may resend it by itself.
+	} else if resent && k.opens && (k.passable || mayBeCut) {
 		if why == errThinLinks { // the guarantees promise this text, so only the space moves
 			code += ":" + why[len(code):]
 		}
@@ -175,7 +188,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return r.Reply.Err.String()
 	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""
-	case r.Group == placement.Meta: // No client's request is for that group, so this one came before there was a map.
+	case r.Group == placement.Meta && r.Outcome != group.Done: // No client's request is for that group, so this one came before there was a map.
 		return errNoCluster
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
@@ -188,7 +201,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		if r.Writes() {
 			return "UNCERTAIN too many large replies are waiting, and this one was dropped; pipeline fewer at a time"
 		}
-		return "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"
+		return errRepliesWaiting
 	case group.Unavailable, group.Moved, group.CutOff:
 		return "CLUSTERDOWN this key's group cannot commit, or has no leader that this node can reach; try another node"
 	case group.Busy:

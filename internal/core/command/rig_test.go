@@ -75,16 +75,7 @@ func restoring(backup kv.BackupID, b Batch) Batch {
 	return b
 }
 
-// transaction joins commands, in the slot of the first.
-func transaction(commands ...Batch) Batch {
-	b := Batch{Transaction: true, Slot: commands[0].Slot}
-	for _, c := range commands {
-		for row, args := range c.Commands(new([][]byte)) {
-			b.Add(row, args)
-		}
-	}
-	return b
-}
+var transaction = NewTransaction
 
 // do runs a batch and shows its reply.
 func do(s *leader, b Batch) string {
@@ -156,9 +147,9 @@ func covers(spans kv.Spans, made int64) bool {
 }
 
 func scanAll(s *leader, count int64, between func()) (keys []string) {
-	for slot, position := int64(0), int64(0); slot >= 0; between() {
+	for slot, position := int64(0), int64(0); slot < kv.Slots; between() {
 		var r Reply
-		scan := cmd(Scan, position, count)
+		scan := cmd(Scan, kv.Slots-1, position, count)
 		scan.Slot = uint16(slot)
 		s.Read(scan, 0, &r)
 		items := r.Cursor()
