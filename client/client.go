@@ -127,6 +127,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.readURLs(); err != nil {
 		return nil, fmt.Errorf("client: Options.Addrs: %w", err)
 	}
+	looksUpHosts := options.Dial == nil
 	options.setDefaults()
 	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -142,6 +143,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
+	}
+	if looksUpHosts {
+		go c.lookUpNodes()
 	}
 	return c, nil
 }

@@ -27,7 +27,8 @@ func init() {
 		Use:   "init ADDRESS...",
 		Short: "Found a cluster on nodes that are running and empty, and print its URL",
 		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group can
-commit. It changes nothing unless every one of them is empty.
+commit. It changes nothing unless every one of them is empty. If they all belong to one cluster
+already, it prints the same URL again.
 
 The last line of its output is the cluster's URL, which holds an id drawn at random. The cluster
 serves only clients that give that id. So if all nodes are wiped and init runs again, the programs
@@ -72,6 +73,9 @@ will ever have, and at least 2.`,
 
 func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 	m, err := operator().Init(ctx, addrs, founding)
+	if earlier, ok := errors.AsType[admin.FoundedError](err); ok {
+		return adopt(ctx, addrs, earlier.Cluster, founding)
+	}
 	if m != nil { // the cluster exists, even if its groups were slow to commit
 		fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), founding.Groups, len(m.Groups[1].Members))
 		printURL(m.Cluster, m.Nodes[0].Client)
@@ -79,12 +83,22 @@ func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 	return err
 }
 
+// adopt is for a cluster that was founded earlier, and that neither a URL nor an id file has named.
+func adopt(ctx context.Context, addrs []string, id string, founding admin.Founding) error {
+	if founding.Record != nil {
+		if err := founding.Record(id); err != nil {
+			return err
+		}
+	}
+	return confirm(ctx, addrs, id, "start the nodes on empty directories")
+}
+
 func confirm(ctx context.Context, addrs []string, id, toFoundAnew string) error {
 	advertised, err := operator().Confirm(ctx, addrs, id)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was founded. Only if cluster %s is gone for good, %s to found a new, empty one", err, id, toFoundAnew)
 	}
-	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed.\n", id)
+	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed, not even its number of groups.\n", id)
 	printURL(id, advertised)
 	return nil
 }

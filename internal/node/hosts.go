@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -42,14 +41,6 @@ func readHostsFile(files wal.FS, dir string, log *slog.Logger) *hostsFile {
 		tcp.Hosts.Remember(host, ips)
 	}
 	return f
-}
-
-// lookUpAhead looks the addresses up side by side, since the node tries them one after another.
-func lookUpAhead(ctx context.Context, addrs []string) {
-	for _, addr := range addrs {
-		host, _, _ := net.SplitHostPort(addr)
-		go tcp.Hosts.Resolve(ctx, host)
-	}
 }
 
 // keep saves what the dialer learns, until ctx ends. It returns only a failed sync, which the system may have told to nobody else.

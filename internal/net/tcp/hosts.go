@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	knownPatience = 100 * time.Millisecond
 	// hostsMax is several times the largest cluster. Beyond it, the host that was asked for longest ago is forgotten.
 	hostsMax = 4096
+
+	lookupsAheadMax = 16 // at once
 )
 
 // Hosts is this process's table.
@@ -123,6 +127,29 @@ func (t *HostTable) entry(host string) *hostEntry {
 	}
 	t.hosts[host] = new(hostEntry)
 	return t.hosts[host]
+}
+
+// NeedsLookup reports whether the host of a HOST:PORT is a name.
+func NeedsLookup(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return isName(host)
+}
+
+// LookUpAhead finds the hosts of these HOST:PORTs that are not known yet, several at once, for when they are needed.
+func (t *HostTable) LookUpAhead(ctx context.Context, addrs []string) {
+	known := t.All()
+	var lookups errgroup.Group
+	lookups.SetLimit(lookupsAheadMax)
+	for _, addr := range addrs {
+		host, _, _ := net.SplitHostPort(addr)
+		if len(known[host].IPs) == 0 && ctx.Err() == nil {
+			lookups.Go(func() error {
+				_, err := t.Resolve(ctx, host)
+				return err
+			})
+		}
+	}
+	_ = lookups.Wait() // whoever dials such a host gets the error
 }
 
 // All returns every name in the table.

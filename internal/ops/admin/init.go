@@ -26,6 +26,11 @@ type Founding struct {
 	Record func(id string) error
 }
 
+// FoundedError is Init's refusal of nodes that all belong to one cluster already, as when it is run again.
+type FoundedError struct{ Cluster string }
+
+func (e FoundedError) Error() string { return "every node already belongs to cluster " + e.Cluster }
+
 // Init founds a cluster on empty nodes, and returns once every group can commit.
 // It returns the map if the cluster was founded, even if that wait then fails.
 func (a Admin) Init(ctx context.Context, addrs []string, f Founding) (*placement.Map, error) {
@@ -104,6 +109,10 @@ func (a Admin) founders(ctx context.Context, addrs []string) (nodes []placement.
 	ids, err := a.identify(ctx, addrs)
 	if err != nil {
 		return nil, err
+	}
+	first := ids[0].Cluster
+	if first != "" && !slices.ContainsFunc(ids, func(id cluster.Identity) bool { return id.Cluster != first }) {
+		return nil, FoundedError{first}
 	}
 	for i, id := range ids {
 		if nodes = append(nodes, id.Node); id.ID != 0 {

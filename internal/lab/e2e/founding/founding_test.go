@@ -44,9 +44,12 @@ func TestClusterIsFoundedOnce(t *testing.T) {
 
 func testFoundedOnce(t *testing.T, lost string) {
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--join", "") }})
-	e2e.PlantKeys(t, c)
+	intact := e2e.PlantKeys(t, c)
 	initAll := append([]string{"init"}, c.Addrs()...)
-	e2e.Refuses(t, c, "already belongs", initAll...)
+	if out, err := c.Tappet(t.Context(), initAll...); err != nil || lastLine(out) != c.URL(c.Nodes[0].Addr) {
+		t.Fatalf("the second init printed %q, %v", out, err)
+	}
+	intact()
 
 	// Three wiped nodes are a majority, and empty. They must not start the groups afresh.
 	c.Each((*lab.Node).Kill)

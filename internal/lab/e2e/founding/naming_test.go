@@ -102,8 +102,12 @@ func TestInitWithAnIDFileNeverGivesOutASecondURL(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
 	file := filepath.Join(t.TempDir(), "id")
 	init := append([]string{"init", "--groups", "2", "--id-file", file}, c.Addrs()...)
-	e2e.Refuses(t, c, "already belongs", init...)
+	if out, err := c.Tappet(t.Context(), init...); err != nil || lastLine(out) != c.URL(c.Nodes[0].Addr) {
+		t.Fatalf("for a cluster that was founded without the file, init printed %q, %v", out, err)
+	}
 	wipeAll(t, c)
+	e2e.Refuses(t, c, "Nothing was founded", init...)
+	e2e.NoError(t, os.Remove(file))
 	e2e.Refuses(t, c, "nothing was changed", append(init, "--id-file", filepath.Join(file, "in no directory"))...)
 
 	first, err := c.Tappet(t.Context(), init...)
