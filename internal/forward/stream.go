@@ -96,6 +96,9 @@ func (st *stream) pack() {
 	if st.sent > 1 || head.Transaction {
 		b.Mode |= resp.AsTransaction
 	}
+	if head.Reply.RESP3 {
+		b.Mode |= resp.ForRESP3
+	}
 	st.swollen = st.swollen || len(b.Commands) > keptBytesMax
 }
 
@@ -120,7 +123,7 @@ func (st *stream) joinable() int {
 func mayJoin(head, req *group.Request) bool {
 	first, _ := senderOf(head).Identity()
 	own, _ := senderOf(req).Identity()
-	return own == first && !req.Transaction && !req.HasToken()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && !req.Transaction && !req.HasToken()
 }
 
 // finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.

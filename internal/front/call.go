@@ -53,6 +53,7 @@ var callPool = sync.Pool{New: func() any { return new(call) }}
 func (c *conn) newCall() *call {
 	k := callPool.Get().(*call)
 	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
+	k.Reply.RESP3 = c.version == resp.V3
 	return k
 }
 
