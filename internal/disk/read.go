@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -48,12 +47,6 @@ func Read(dir string, witnessDirs []string) (*Stopped, error) {
 	return &Stopped{who.Owner, read.replicas.Replicas(), d}, log.Close()
 }
 
-// BootID is empty where the system has none.
-func BootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-}
-
 // findNote returns the zero Mark if no directory has a note from this boot. Of several notes, it takes the last.
 func (d *Disk) findNote(id string, witnessDirs []string) (found wal.Mark, _ error) {
 	for _, dir := range witnessDirs {
@@ -63,12 +56,12 @@ func (d *Disk) findNote(id string, witnessDirs []string) (found wal.Mark, _ erro
 		} else if err != nil {
 			return found, err
 		}
-		noted, err := (&witness{file: file, seed: wire.Checksum(1, []byte(d.Boot))}).read()
+		noted, err := (&witness{seed: wire.Checksum(1, []byte(d.Boot))}).read(file)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return found, err
 		}
 		if noted.Batch != 0 {
-			found = noted
+			found, d.WitnessMayRollBack = noted, WitnessMayRollBack(dir, d.Dir)
 		}
 	}
 	return found, nil
