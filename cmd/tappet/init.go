@@ -74,7 +74,7 @@ will ever have, and at least 2.`,
 func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 	m, err := operator().Init(ctx, addrs, founding)
 	if earlier, ok := errors.AsType[admin.FoundedError](err); ok {
-		return adopt(ctx, addrs, earlier.Cluster, founding)
+		return adopt(ctx, addrs, earlier, founding.Record)
 	}
 	if m != nil { // the cluster exists, even if its groups were slow to commit
 		fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), founding.Groups, len(m.Groups[1].Members))
@@ -84,13 +84,21 @@ func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 }
 
 // adopt is for a cluster that was founded earlier, and that neither a URL nor an id file has named.
-func adopt(ctx context.Context, addrs []string, id string, founding admin.Founding) error {
-	if founding.Record != nil {
-		if err := founding.Record(id); err != nil {
+// It waits only for an init that has just finished: a cluster that is in trouble needs its operator.
+func adopt(ctx context.Context, addrs []string, earlier admin.FoundedError, record func(id string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	advertised, err := operator().Confirm(ctx, addrs, earlier.Cluster)
+	if err != nil {
+		return fmt.Errorf("%w, so nothing was changed; but not all of its groups serve, so see 'tappet status'", earlier)
+	}
+	if record != nil {
+		if err := record(earlier.Cluster); err != nil {
 			return err
 		}
 	}
-	return confirm(ctx, addrs, id, "start the nodes on empty directories")
+	printFoundedEarlier(earlier.Cluster, advertised)
+	return nil
 }
 
 func confirm(ctx context.Context, addrs []string, id, toFoundAnew string) error {
@@ -98,9 +106,13 @@ func confirm(ctx context.Context, addrs []string, id, toFoundAnew string) error 
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was founded. Only if cluster %s is gone for good, %s to found a new, empty one", err, id, toFoundAnew)
 	}
-	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed, not even its number of groups.\n", id)
-	printURL(id, advertised)
+	printFoundedEarlier(id, advertised)
 	return nil
+}
+
+func printFoundedEarlier(id, addr string) {
+	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed, and --groups was ignored.\n", id)
+	printURL(id, addr)
 }
 
 func printURL(id, addr string) {
