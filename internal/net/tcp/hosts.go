@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -138,18 +136,19 @@ func NeedsLookup(addr string) bool {
 // LookUpAhead finds the hosts of these HOST:PORTs that are not known yet, several at once, for when they are needed.
 func (t *HostTable) LookUpAhead(ctx context.Context, addrs []string) {
 	known := t.All()
-	var lookups errgroup.Group
-	lookups.SetLimit(lookupsAheadMax)
+	turns := make(chan struct{}, lookupsAheadMax)
+	var lookups sync.WaitGroup
+	defer lookups.Wait()
 	for _, addr := range addrs {
 		host, _, _ := net.SplitHostPort(addr)
 		if len(known[host].IPs) == 0 && ctx.Err() == nil {
-			lookups.Go(func() error {
-				_, err := t.Resolve(ctx, host)
-				return err
+			turns <- struct{}{}
+			lookups.Go(func() {
+				_, _ = t.Resolve(ctx, host) // whoever dials the host gets the error
+				<-turns
 			})
 		}
 	}
-	_ = lookups.Wait() // whoever dials such a host gets the error
 }
 
 // All returns every name in the table.
