@@ -30,7 +30,6 @@ func (m *Member) watch(ctx context.Context) error {
 		replicas, now := m.store.Status().Groups, time.Since(m.opened)
 		v, claims := watcher.Look(m.gossip.News(), replicas, now)
 		if last := m.view.Swap(v); last.Map != v.Map {
-			m.store.MapHeard(v.Map.Version)
 			offer(m.newMap, struct{}{})
 		}
 		rates.Measure(replicas, len(v.Map.Nodes), now)

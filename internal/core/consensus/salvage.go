@@ -25,7 +25,10 @@ type Remains struct {
 
 // Remains sums the replica up.
 func (s *Stored) Remains() Remains {
-	r := Remains{s.id, s.standing, s.generation, s.lineage, s.log.last(), s.config, s.config.Generations}
+	r := Remains{s.id, s.standing, s.generation, 0, s.log.last(), s.config, s.config.Generations}
+	if s.lineage.After(0) { // format 5 has a flag there
+		r.Lineage = s.lineage
+	}
 	for _, e := range s.log.slice(s.log.base.Index+1, s.log.last().Index+1, noLimit) {
 		if !changesMembers(e) {
 			continue

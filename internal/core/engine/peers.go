@@ -107,6 +107,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 		p.told = *heard.holdings
 	}
 	p.header, p.heardAt = heard, e.now.Monotonic
+	heard.leading.Overtaken = p.link.Overtaken(head)
 	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
 	p.link.Hear(head, len(frame), trip, transit, timed)
 	if err := e.step(p, wire.NewDecoder(p.link.Assemble(head))); err != nil {
@@ -131,8 +132,6 @@ func (e *Engine) step(from *peer, d wire.Decoder) error {
 		}
 		if h := e.touch(m.Group); h != nil {
 			h.Replica().Step(m)
-		} else if m.Kind == consensus.Ask && int(m.Group) < len(e.Map.Groups) && slices.Contains(e.Map.Groups[m.Group].Former, e.Self) {
-			host{e}.Send(consensus.EmptyReport(m))
 		}
 	}
 	return nil
@@ -144,11 +143,6 @@ func (e *Engine) Lost(node placement.NodeID) {
 	for _, h := range e.replicas {
 		e.touch(h.id).Replica().Lost(node)
 	}
-}
-
-// heardOfMapAfter reports whether any node, linked or not, had a newer map when it was last heard.
-func (e *Engine) heardOfMapAfter(version uint64) bool {
-	return slices.ContainsFunc(e.known, func(p *peer) bool { return p != nil && p.mapVersion > version })
 }
 
 func (e *Engine) mapIsOld() bool {

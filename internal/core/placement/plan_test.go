@@ -144,11 +144,11 @@ func TestRandomJoinsAndRemovalsSettle(t *testing.T) {
 	for seed := range uint64(30) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		zones := 1 + r.IntN(5)
-		m := found(t, 1+r.IntN(20), zones, 1+r.IntN(70))
+		m := found(t, max(VotersMin, 1+r.IntN(20)), zones, 1+r.IntN(70))
 		for step := range 12 {
 			m = m.Next()
 			active := m.active()
-			if r.IntN(2) == 0 && len(active) > 1 {
+			if r.IntN(2) == 0 && len(active) > VotersMin {
 				gone := m.Node(active[r.IntN(len(active))]).Name
 				if err := m.Retire(gone, NewView(m, 1), noneCommits); err != nil {
 					t.Fatal(err)
