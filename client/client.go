@@ -15,6 +15,8 @@
 // A write is never sent again once its call has ended. [Client.Go] starts a call
 // without waiting for it, and a [Session] keeps such calls in order.
 //
+// [Client.Send] sends any command on a key, such as those on hashes, sets, sorted sets and lists.
+//
 // To hold and sell seats, use [github.com/harrowgate/tappet/client/booking].
 package client
 
@@ -45,7 +47,8 @@ type Options struct {
 	Username, Password string
 	TLS                *tls.Config
 
-	// Dial opens a connection to a node, before TLS. The default is TCP.
+	// Dial opens a connection to a node, before TLS. The default is TCP, and goes by
+	// a host's last addresses while the name servers are slow or fail.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// ConnsPerNode is how many connections calls to one node are spread over.
@@ -126,6 +129,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.readURLs(); err != nil {
 		return nil, fmt.Errorf("client: Options.Addrs: %w", err)
 	}
+	looksUpHosts := options.Dial == nil
 	options.setDefaults()
 	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -141,6 +145,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
+	}
+	if looksUpHosts {
+		go c.lookUpNodes()
 	}
 	return c, nil
 }

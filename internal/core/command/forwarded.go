@@ -78,6 +78,9 @@ func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	if string(args[0]) == FlushSlots && !b.Transaction { // No other internal command may be forwarded.
 		row = table[FlushSlots]
 	}
+	if row == nil && table[string(args[0])] == nil {
+		return ErrUnknown(args[0])
+	}
 	if row == nil || row.Run == nil {
 		return errNotABatch
 	}
