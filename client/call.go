@@ -265,6 +265,12 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
+	case "NOSCRIPT":
+		if call.Kind != Eval {
+			c.fail(call, cause)
+			return
+		}
+		call.includeSource()
 	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
 		c.fail(call, cause)
 		return

@@ -22,6 +22,7 @@ const (
 	TimeToLive              // Result.N is one key's milliseconds left: -1 if permanent, -2 if absent
 	Other                   // run the command in Args, whatever it is; see Result.Reply
 	Transaction             // run the commands in Queued at one instant; Result.Reply has an item for each
+	Eval                    // run Script on Keys and Args; see Result.Reply
 )
 
 // Condition is what must hold of every key for a write to happen.
@@ -48,10 +49,11 @@ type Command struct {
 	KeepTTL bool          // for Set: leave each key's expiry as it is
 	By      int64         // for Incr; 0 means 1
 
-	// These are for Other and Transaction. Keys must then have at least one key of the slot, and a Session orders by them.
-	// Options.Recorder leaves both kinds out, so they must not write the keys of a history that is to be checked.
-	Args   []string   // for Other: the command's name, and all of its arguments
+	// These are for Other, Transaction and Eval. Keys must then have at least one key of the slot, and a Session orders by them.
+	// Options.Recorder leaves these kinds out, so they must not write the keys of a history that is to be checked.
+	Args   []string   // for Other: the command's name, and all of its arguments; for Eval: the script's ARGV
 	Queued [][]string // for Transaction: the same for each command
+	Script *Script    // for Eval
 }
 
 func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
@@ -69,7 +71,7 @@ func (c *Command) increment() int64 {
 // check returns the command's slot, or what is wrong with the command.
 func (c *Command) check() (slot uint16, err error) {
 	switch {
-	case c.Kind > Transaction || c.If > IfDiffers:
+	case c.Kind > Eval || c.If > IfDiffers:
 		return 0, errors.New("no such kind of command or condition")
 	case len(c.Keys) == 0:
 		return 0, errors.New("a command needs a key")
@@ -77,6 +79,8 @@ func (c *Command) check() (slot uint16, err error) {
 		return 0, errors.New("Incr, Expire and TimeToLive take one key")
 	case c.Kind == Other && len(c.Args) == 0:
 		return 0, errors.New("a command of the kind Other needs Args")
+	case c.Kind == Eval && c.Script == nil:
+		return 0, errors.New("a command of the kind Eval needs a Script")
 	case c.Kind == Set && len(c.Values) != len(c.Keys):
 		return 0, fmt.Errorf("%d keys need as many values, not %d", len(c.Keys), len(c.Values))
 	case c.If != Always && c.Kind != Set && (c.Kind != Del || c.If != IfEquals):
@@ -189,7 +193,7 @@ type Result struct {
 	Refused  bool      // Done, but the condition was false, or Expire found no key, so nothing changed
 	Saw      []Value   // for Get, one for each key
 	N        int64     // see Kind
-	Reply    Reply     // for Other and Transaction
+	Reply    Reply     // for Other, Transaction and Eval
 	Attempts int       // how often the command was sent
 	Sent     time.Time // when it first was
 }

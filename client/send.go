@@ -18,7 +18,15 @@ import (
 //
 // The error is the call's, or else a [CommandError]. For a command that begins otherwise, such as ZUNION, give [Client.Do] the kind [Other].
 func (c *Client) Send(ctx context.Context, name, key string, args ...any) (Reply, error) {
-	words := append(make([]string, 0, 2+len(args)), name, key)
+	words, err := appendWords([]string{name, key}, args)
+	if err != nil {
+		return Reply{}, err
+	}
+	r := c.Do(ctx, Command{Kind: Other, Keys: words[1:2], Args: words})
+	return r.Reply, cmp.Or(r.Err, r.Reply.Err)
+}
+
+func appendWords(words []string, args []any) ([]string, error) {
 	for _, arg := range args {
 		switch arg := arg.(type) {
 		case string:
@@ -28,11 +36,10 @@ func (c *Client) Send(ctx context.Context, name, key string, args ...any) (Reply
 		case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64, float32, float64:
 			words = append(words, fmt.Sprint(arg))
 		default:
-			return Reply{}, fmt.Errorf("%w: an argument must be a string, bytes or a number, and not a %T", ErrNotDone, arg)
+			return nil, fmt.Errorf("%w: an argument must be a string, bytes or a number, and not a %T", ErrNotDone, arg)
 		}
 	}
-	r := c.Do(ctx, Command{Kind: Other, Keys: words[1:2], Args: words})
-	return r.Reply, cmp.Or(r.Err, r.Reply.Err)
+	return words, nil
 }
 
 // A Reply is what a command answered.
@@ -72,13 +79,16 @@ func (r Reply) Map() map[string]string {
 }
 
 // spelledOut reports whether the caller gives the words. The client then cannot tell whether they write, and assumes so.
-func (c *Command) spelledOut() bool { return c.Kind == Other || c.Kind == Transaction }
+func (c *Command) spelledOut() bool { return c.Kind >= Other }
 
 // encodeSpelledOut writes a resp.Batch, whose answer keeps the errors of commands apart from those of the store.
 func (c *Command) encodeSpelledOut(r *request) {
 	commands, mode := c.Queued, resp.AsTransaction
-	if c.Kind == Other {
+	switch c.Kind {
+	case Other:
 		commands, mode = [][]string{c.Args}, 0
+	case Eval:
+		commands, mode = [][]string{c.Script.wordsBySHA(c.Keys, c.Args)}, 0
 	}
 	var encoded []byte
 	for _, args := range commands {

@@ -40,6 +40,8 @@ func (r *request) number(n int64) {
 	r.word(string(strconv.AppendInt(digits[:0], n, 10)))
 }
 
+const tokenTextBytes = 36
+
 func (r *request) leaveRoomForToken() {
 	const blank = "00000000-0000-0000-0000-000000000000"
 	r.word(blank)
@@ -82,7 +84,7 @@ type reply struct {
 
 const (
 	replyLengthMax = 1 << 29 // bytes of a string, or items of an array
-	replyDepthMax  = 8
+	replyDepthMax  = 16
 )
 
 // read replaces r with the next reply, reusing its memory.

@@ -89,7 +89,7 @@ func explain(result *client.Result) (why string, final bool) {
 		return string(said), false
 	case result.Outcome == client.Unknown:
 		return errUncertain, false
-	case code == "ERR" || code == "OOM" || code == "NOPERM" || code == "CROSSSLOT":
+	case code == "ERR" || code == "OOM" || code == "NOPERM" || code == "CROSSSLOT" || code == "NOSCRIPT":
 		return string(said), true
 	case errors.Is(result.Err, client.ErrTooLarge):
 		return "ERR " + client.ErrTooLarge.Error(), true

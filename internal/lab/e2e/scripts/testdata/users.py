@@ -1,6 +1,7 @@
 """Uses a lock library and a rate limiter until its input ends. See libraries_test.go."""
 
 import contextlib
+import logging
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,10 +10,12 @@ from time import monotonic_ns as now, sleep
 import limits
 import redis
 
+logging.disable()  # The cluster client logs every redirection.
 mode, addr = sys.argv[1:]
 store = (redis.RedisCluster if mode == "cluster" else redis.Redis).from_url("redis://" + addr)
 scheme = "redis+cluster://" if mode == "cluster" else "redis://"
-limiter = limits.strategies.MovingWindowRateLimiter(limits.storage.storage_from_string(scheme + addr))
+storage = limits.storage.storage_from_string(scheme + addr)  # The limiter keeps only a weak reference to it.
+limiter = limits.strategies.MovingWindowRateLimiter(storage)
 ended, printing = threading.Event(), threading.Lock()
 
 
