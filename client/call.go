@@ -198,7 +198,7 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 // send queues an attempt with the node that is thought to lead the call's slot.
 func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
-	c.routes.leader(call.slot).linkFor(call, now).queue(call)
+	c.routes.target(call.slot).linkFor(call, now).queue(call)
 }
 
 // appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.
@@ -253,10 +253,12 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 	switch code, detail, _ := strings.Cut(r.text, " "); code {
 	case "MOVED":
 		c.routes.moved(from, call.slot, detail)
-	case "CLUSTERDOWN", "LOADING":
+	case "CLUSTERDOWN", "LOADING", "NOTDONE":
+		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "UNCERTAIN":
 		call.maybe = true
+		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":
 		// A write in doubt is worth settling whatever the load.

@@ -37,6 +37,7 @@ import (
 type Options struct {
 	// Addrs are some of the nodes, and the rest are discovered. Give the URL that `tappet init` printed, which names
 	// the cluster, and then more URLs or bare HOST:PORTs. Only dev clusters, and those from before 1.0, need no name.
+	// They may instead be plain addresses, or a load balancer in front of those.
 	Addrs []string
 
 	// A login and TLS keep strangers out, for about 2 µs of a node's CPU an operation. They are off as
@@ -65,6 +66,10 @@ type Options struct {
 	// questions a second on each busy connection. It is off because a client's own clock is what shows that all the
 	// nodes' are wrong together. Turn it on where this machine's time cannot be trusted. See journal/plain-address.md.
 	ClusterTime bool
+
+	// Direct keeps the client from using any plain address, even to get round a leader that it cannot reach. It gains nothing
+	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.
+	Direct bool
 
 	// PendingMax bounds the calls in progress; more are not done. The default is 1,048,576.
 	PendingMax int

@@ -126,7 +126,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
 	withdraw := func(call *Call) bool {
-		elsewhere := trouble != nil && call.raw == nil && c.routes.leader(call.slot) != l.node
+		elsewhere := trouble != nil && call.raw == nil && c.routes.target(call.slot) != l.node
 		if !elsewhere && held && l.waitsForOthers(call) {
 			if elsewhere = l.node.laneFor(call, now) != nil; !elsewhere && laneless == nil {
 				laneless = []uint16{call.slot}
@@ -148,11 +148,10 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		}
 	}
 	l.unsent.deleteFunc(withdraw)
-	key, waits := l.waitingKey()
 	if trouble != nil && l.troubledAt.IsZero() {
 		l.troubledAt = now
 	}
-	stranded := waits && trouble != nil && now.Sub(l.troubledAt) > appealAfter
+	stranded := trouble != nil && now.Sub(l.troubledAt) > detourAfter && l.keepsACallerWaiting()
 	known := l.pace
 	l.mu.Unlock()
 
@@ -163,7 +162,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		c.routes.doubt(l.node)
 	}
 	if stranded {
-		c.routes.appeal(now, l.node, key)
+		c.routes.stranded(l.node)
 	}
 	if hungUp != nil {
 		go hungUp.Close() // closing TLS writes, and so may block
@@ -171,19 +170,10 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	return withdrawn, true
 }
 
-// waitingKey returns a key of the call that was sent last, or is to be sent next.
-func (l *link) waitingKey() (key string, ok bool) {
-	var call *Call
-	if sent := l.sent.all(); len(sent) > 0 {
-		call = sent[len(sent)-1].call
-	}
-	if l.unsent.len() > 0 {
-		call = l.unsent.all()[0]
-	}
-	if call == nil || len(call.Keys) == 0 {
-		return "", false
-	}
-	return call.Keys[0], true
+// keepsACallerWaiting reports whether any call on the link is more than a question of the client's own.
+func (l *link) keepsACallerWaiting() bool {
+	isCallers := func(call *Call) bool { return call != nil && call.raw == nil }
+	return slices.ContainsFunc(l.unsent.all(), isCallers) || slices.ContainsFunc(l.sent.all(), func(a attempt) bool { return isCallers(a.call) })
 }
 
 // trouble returns what is wrong with a link that has work, if anything is.

@@ -95,22 +95,3 @@ func TestALeaderThatCanBeReachedIsShownTheStrandedCallToo(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 }
-
-func TestAnAppealForOneLeaderDelaysNoneForAnother(t *testing.T) {
-	f := startFake(t, 3, func(int, string) string { return "+OK" })
-	r, now := &f.dial(t, Options{}).routes, time.Now()
-	r.mu.Lock()
-	nodes := []*node{r.node(f.addrs[0]), r.node(f.addrs[1]), r.node(f.addrs[2])}
-	r.mu.Unlock()
-	for _, leader := range nodes {
-		for range 100 { // it may draw the leader itself
-			r.appeal(now, leader, leader.addr)
-		}
-		for slices.ContainsFunc(nodes, func(n *node) bool { return n.appealing.Load() }) {
-			time.Sleep(time.Millisecond)
-		}
-		if !slices.Contains(f.commands(), "EXISTS "+leader.addr) {
-			t.Fatalf("nobody was asked about %s: %q", leader.addr, f.commands())
-		}
-	}
-}

@@ -28,30 +28,27 @@ const (
 	// The pause after an answer. A large cluster's is long, so it is asked for less often.
 	askPauseMin      = 20 * time.Millisecond
 	askPausePerRange = 20 * time.Microsecond
-
-	// A link that has been in trouble for longer than most elections take is appealed against, so often.
-	appealAfter = time.Second
-	appealPause = 50 * time.Millisecond
 )
 
 // A node is one server, as far as the client knows it.
 type node struct {
-	client     *Client
-	addr       string
-	links      []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
-	lanes      lanes
-	doubtedAt  atomic.Pointer[time.Time]
-	asking     atomic.Bool
-	appealing  atomic.Bool
-	nextAppeal time.Time  // under routes.mu; paced apart, or a second node that is out of reach would wait for the first
-	mu         sync.Mutex // for making links and lanes
+	client    *Client
+	addr      string
+	links     []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
+	lanes     lanes
+	doubtedAt atomic.Pointer[time.Time]
+	asking    atomic.Bool
+	detour    detour
+	isPlain   atomic.Bool // it has been found to be a plain address
+	failed    atomic.Bool // as a way round some leader
+	mu        sync.Mutex  // for making links and lanes
 }
 
-// No held command may delay routes, and an appeal may be held like any command. So each has a link of its own.
+// No held command may delay routes or a probe, and the routes of a large cluster are long. So each has a link of its own.
 const ownLinks = 2
 
-func (n *node) routesLink() *link  { return n.link(len(n.links) - 1) }
-func (n *node) appealsLink() *link { return n.link(len(n.links) - 2) }
+func (n *node) routesLink() *link { return n.link(len(n.links) - 1) }
+func (n *node) probeLink() *link  { return n.link(len(n.links) - 2) }
 
 func (n *node) linkFor(call *Call, now time.Time) *link {
 	if lane := n.laneFor(call, now); lane != nil {
@@ -221,30 +218,12 @@ func (r *routes) ask(now time.Time, then func(error)) {
 	}, "CLUSTER", "SLOTS")
 }
 
-// appeal asks another node for a key whose leader has long been out of reach. The answer is only a redirection.
-// But a leader that is told of such redirections, and gets no request from anybody, hands its groups over.
-// So it is asked too, in case the trouble is with one connection, or a large command on a thin network.
-func (r *routes) appeal(now time.Time, leader *node, key string) {
-	r.mu.Lock()
-	other, due := r.nodes[rand.N(len(r.nodes))], !now.Before(leader.nextAppeal) && !r.client.closed.Load()
-	if due = due && other != leader; due {
-		leader.nextAppeal = now.Add(appealPause)
-	}
-	r.mu.Unlock()
-	if due {
-		r.askForKey(now, leader, key)
-		r.askForKey(now, other, key)
-	}
-}
-
-func (r *routes) askForKey(now time.Time, n *node, key string) {
-	if !n.appealing.Swap(true) {
-		n.appealsLink().ask(now, func(*reply, error) { n.appealing.Store(false) }, "EXISTS", key)
-	}
-}
-
 // learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.
 func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
+	if from.isPlain.Load() { // It has every slot.
+		r.assign(from, 0, placement.Slots-1, askedAt)
+		return nil
+	}
 	if answer.kind == '-' {
 		return answer.refusal()
 	}
@@ -260,13 +239,7 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 		host, port := item.items[2].items[0].text, item.items[2].items[1].number
 		leader := r.node(from.neighbour(host, strconv.FormatInt(port, 10)))
 		named[leader] = true
-		first := max(item.items[0].number, 0)
-		for slot := first; slot <= min(item.items[1].number, placement.Slots-1); slot++ {
-			r.firsts[slot].Store(uint32(first))
-			if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
-				r.leaders[slot].Store(leader)
-			}
-		}
+		r.assign(leader, max(item.items[0].number, 0), min(item.items[1].number, placement.Slots-1), askedAt)
 	}
 	// One answer may be stale, so the nodes in use stay worth asking too.
 	for slot := range r.leaders {
@@ -278,4 +251,14 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	}
 	r.nodes = slices.AppendSeq(r.nodes[:len(r.client.options.Addrs)], maps.Keys(named))
 	return nil
+}
+
+// assign gives a node a range of slots, but for those whose leader was serving them when the question was asked.
+func (r *routes) assign(leader *node, first, last int64, askedAt time.Time) {
+	for slot := first; slot <= last; slot++ {
+		r.firsts[slot].Store(uint32(first))
+		if old := r.leaders[slot].Load(); old != leader && (old == nil || old.inDoubt(askedAt)) {
+			r.leaders[slot].Store(leader)
+		}
+	}
 }

@@ -146,7 +146,7 @@ func (r *reply) tellsOfAnElection() bool {
 		return false
 	}
 	code, _, _ := strings.Cut(r.text, " ")
-	return code == "MOVED" || code == "CLUSTERDOWN" || code == "UNCERTAIN"
+	return code == "MOVED" || code == "CLUSTERDOWN" || code == "NOTDONE" || code == "UNCERTAIN"
 }
 
 // refusal is for the answer to a question of the client's own.

@@ -27,6 +27,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} groups have no node to spare. See to the nodes that are down or ailing, and stop no other."}
 
+      # Such a node keeps its groups. If nodes are firewalled from each other's client ports on purpose, drop this rule.
+      - alert: TappetNodeUnreachable
+        expr: max by (job) (tappet_peers_unreachable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes are up, but their addresses for clients do not answer. Their peers' status pages name them."}
+
       - alert: TappetRequestsFailing
         expr: |
           sum by (job) (rate(tappet_requests_failed_total[2m]))

@@ -78,7 +78,7 @@ func printStatus(out io.Writer, s *admin.Status) {
 		}
 		return strings.Join(list, ",")
 	}
-	var up, serving, stopped, atRisk, outOfMemory, refusingTokens, unreached int
+	var up, serving, stopped, atRisk, outOfMemory, refusingTokens int
 	lacked := map[placement.NodeID]int{} // by how many groups
 
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -100,9 +100,6 @@ func printStatus(out io.Writer, s *admin.Status) {
 		}
 		if g.RefusesTokens {
 			refusingTokens++
-		}
-		if g.Unreached {
-			unreached++
 		}
 		if g.Serves() && g.ID != placement.Meta {
 			serving++
@@ -156,9 +153,6 @@ func printStatus(out io.Writer, s *admin.Status) {
 	}
 	if refusingTokens > 0 {
 		fmt.Fprintf(out, "%d groups refuse writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.\n", refusingTokens)
-	}
-	if unreached > 0 {
-		fmt.Fprintf(out, "%d groups have leaders that clients do not reach. Check their advertised addresses, and the clients' way to them.\n", unreached)
 	}
 	if n := s.Restoring(); n > 0 {
 		fmt.Fprintf(out, "The cluster is being restored, and %d groups are closed. If 'tappet restore' has stopped, run it again.\n", n)

@@ -37,8 +37,9 @@ type Server struct {
 	logins  *Logins
 	trouble func() string
 
-	streams map[streamID]*stream // Each has a batch on its way.
-	spare   []*stream
+	streams   map[streamID]*stream // Each has a batch on its way.
+	unordered streamID             // This is the last id given to a request that minds no order.
+	spare     []*stream
 
 	room     *semaphore.Weighted // It counts returnedBytesMax.
 	mu       sync.Mutex
@@ -83,9 +84,10 @@ func (s *Server) turn(requests []*group.Request) {
 			senderOf(req).Refuse(trouble)
 			continue
 		}
-		st := s.streams[streamOf(req)]
+		id := s.streamOf(req)
+		st := s.streams[id]
 		if st == nil {
-			st = s.open(streamOf(req))
+			st = s.open(id)
 			ready = append(ready, st)
 		}
 		st.queue = append(st.queue, queued{req, deadline})

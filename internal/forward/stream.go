@@ -42,9 +42,16 @@ type stream struct {
 	swollen bool
 }
 
-type streamID uint64
+type streamID int64
 
-func streamOf(req *group.Request) streamID { return streamID(req.Session<<16 | uint64(req.Slot)) }
+// streamOf gives a request that minds no order a stream of its own, with a negative id.
+func (s *Server) streamOf(req *group.Request) streamID {
+	if senderOf(req).MindsOrder() {
+		return streamID(req.Session<<16 | uint64(req.Slot))
+	}
+	s.unordered--
+	return s.unordered
+}
 
 type queued struct {
 	*group.Request

@@ -13,6 +13,9 @@ import (
 // runBatch submits a resp.Batch. It has no place in the connection's pipeline: the forwarder keeps each of its own
 // clients in order, and one client's setback must not turn away the requests of another.
 func (c *conn) runBatch(p *command.Parsed) error {
+	if c.server.isPlain() && !c.server.config.Plain.InNode {
+		return resp.ServerError("ERR one proxy cannot be put behind another; give it the addresses of nodes")
+	}
 	n, ok := resp.ParseInt(p.Args[2])
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax

@@ -75,6 +75,7 @@ type conn struct {
 	txn     *transaction // It is nil until WATCH or MULTI.
 
 	credentials     *Credentials // Only a plain address keeps them.
+	unordered       bool         // It has sent CLIENT UNORDERED.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
 	loginUnchecked  error        // It is why that had no answer.
 

@@ -62,7 +62,9 @@ func (s *Server) greet(guest *lobby.Guest) {
 	if s.config.Users == nil {
 		c.role = security.Admin
 	} else if replies = c.awaitLogin(); c.role == security.Nobody {
-		s.dropped.Add(1)
+		if string(replies) != ok { // A lone QUIT is how peers see that this port can be reached.
+			s.dropped.Add(1)
+		}
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(replies)
 		if secure, ok := c.stream.(security.Conn); ok {

@@ -18,6 +18,8 @@ type Plain struct {
 	Cluster func() string
 	// Trouble returns the error that health checks are to get now, or "".
 	Trouble func() string
+	// InNode lets it take the batches of a proxy. A proxy takes none, and a node sends only to leaders, so no batch goes in a circle.
+	InNode bool
 	// Forward sends one step of a SCAN or its like, and waits for the reply.
 	Forward func(Credentials, *resp.Batch) error
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
@@ -33,11 +35,15 @@ type Sender interface {
 	group.Caller
 	// Identity returns who sent the request. Connections of one client have the same number, and numbers start at 1.
 	Identity() (_ *Credentials, client int)
+	// MindsOrder is false after CLIENT UNORDERED, which lets the connection's requests run side by side.
+	MindsOrder() bool
 	// Refuse answers the request with an error of the store.
 	Refuse(why string)
 }
 
 func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.parent.number }
+
+func (k *call) MindsOrder() bool { return !k.conn.unordered }
 
 func (k *call) Refuse(why string) {
 	k.conn.server.failed.Add(1)
@@ -62,7 +68,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
 	case strings.HasPrefix(cmd.Name, "cluster"):
-		why = "ERR This instance has cluster support disabled" // By these words of Redis's, rueidis knows to carry on.
+		why = resp.NoClusterSupport
 	case cmd.Name == "tappet":
 		why = "ERR this is a plain address; give a node's cluster address instead"
 	}

@@ -119,6 +119,9 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 	case sub == "ticket":
 		c.ticket = cmp.Or(c.ticket, rand.Text())
 		return resp.AppendBulk(b, c.ticket)
+	case sub == "unordered":
+		c.unordered = true
+		return append(b, ok...)
 	case sub == "greeting":
 		return c.appendGreeting(b)
 	case sub == "tracking":

@@ -39,6 +39,12 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 
 func (n *node) sample() monitor.Sample {
 	s := monitor.Sample{Unready: n.ready(), Clients: n.server.Stats(), MemoryBytesMax: n.config.MemoryBytesMax}
+	s.Unreachable = n.unreachablePeers()
+	if n.plain != nil {
+		s.Plain = n.plain.Stats()
+		s.Clients.Dropped += s.Plain.Dropped
+		s.Clients.LoginsFailed += s.Plain.LoginsFailed
+	}
 	if l := n.loop.Load(); l != nil {
 		s.Self, s.Cluster, s.Node = n.member.View().Self, *n.member.Overview(), *l.Status()
 	}

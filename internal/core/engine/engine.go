@@ -200,10 +200,6 @@ func (e *Engine) Submit(requests ...*group.Request) {
 
 func (e *Engine) submit(req *group.Request) {
 	h := e.touch(req.Group)
-	// Nodes themselves ask for the map, and SCAN and its like ask each replica and follow no redirection.
-	if h != nil && h.id != placement.Meta && !req.WholeGroup() {
-		e.policy.Requested(h.Replica().Leader())
-	}
 	switch {
 	case h == nil:
 		req.Answer(group.Moved, 0)
@@ -403,7 +399,6 @@ func (e *Engine) Status() *Status {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
 		g.NoRoomAt = e.noRoomAt(h.id)
-		g.Unreached = e.policy.Unreached() && h.id != placement.Meta
 		s.Groups = append(s.Groups, g)
 		if s.AgreedWall == 0 && h.id != placement.Meta {
 			s.AgreedWall = h.AgreedWall()

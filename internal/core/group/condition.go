@@ -16,7 +16,6 @@ type Condition struct {
 	Restoring     bool `json:"restoring,omitempty"`
 	OutOfMemory   bool `json:"out_of_memory,omitempty"`
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
-	Unreached     bool `json:"unreached,omitempty"`
 }
 
 // Condition is the zero value unless the replica is Serving.
@@ -24,7 +23,7 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.Unreached}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens}
 }
 
 // lateAfter is just over the most that a voter is allowed, and leaves time to say so before the Deadline.
@@ -38,7 +37,7 @@ func (g *Group) keepsWaiting() bool {
 
 // Serves reports whether the group would take any client's write.
 func (c Condition) Serves() bool {
-	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens && !c.Unreached
+	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens
 }
 
 // AtRisk reports whether the group could not commit after one more failure, or cannot already.
@@ -53,5 +52,5 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
 	refusals := c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
-	return margins && refusals && c.Unreached == d.Unreached
+	return margins && refusals
 }

@@ -253,8 +253,6 @@ type Status struct {
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
 	// NoRoomAt is a node that the group is to move onto, and that can take no more. The host fills it in.
 	NoRoomAt placement.NodeID `json:"no_room_at,omitempty"`
-	// Unreached means that clients are sent to the node, and none arrives. The host fills it in.
-	Unreached bool `json:"unreached,omitempty"`
 	// RefusesTokens means that the leader turns away writes with tokens, for what some clocks say or have said.
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 }

@@ -6,7 +6,6 @@
 //  1. A node that has a rival stands aside, and hands its groups over: the longer its wait, the faster.
 //     So does one whose own turn and disk take three times as long as those of a majority that could do
 //     without it, and one that must refuse writes that a peer could take, even with its help.
-//     So does one that clients want and do not reach (clients.go).
 //  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have, or are full.
 //     Full links are compared with links under the same load (load.go).
 //  3. A node that has lost a group while it had a rival rests, however the group went, and then takes its groups back bit by bit.
@@ -111,7 +110,6 @@ type Policy struct {
 	measure
 	links
 	loads
-	clients
 
 	reason        string        // for standing aside; "" if it is willing to lead
 	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
@@ -149,7 +147,6 @@ func New(host Host, self placement.NodeID, groups int) *Policy {
 func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.Circumstances = c
 	p.tickLinks()
-	p.tickClients()
 	p.tickLoad(replicas)
 	p.tickMeasure(replicas)
 
@@ -288,8 +285,6 @@ func (p *Policy) standAside(outdone bool, replicas []Replica) {
 		p.reason = "its disk is full or has stopped, or it cannot reach a majority whose disks work"
 	case p.Now < p.outdoneUntil:
 		p.reason = "writes wait much longer here than they would at a peer, for its CPU, its disk or its links"
-	case p.Now < p.shunnedUntil:
-		p.reason = "clients that were sent to it have not arrived; check its advertised address, and their way to it"
 	case p.own.rest > probationTime:
 		p.reason = "it has lately had to give way, and may only seem well because it leads less"
 	default:
@@ -302,9 +297,6 @@ func (p *Policy) standAside(outdone bool, replicas []Replica) {
 
 // quota is how many groups to give away now. All at once, for a little slowness, would swamp the others.
 func (p *Policy) quota(outdone bool, groups int) int {
-	if p.Unreached() {
-		return groups
-	}
 	if !outdone {
 		return 0
 	}
@@ -362,8 +354,7 @@ func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
 	for _, node := range r.Successors() {
 		peer := p.peer(node)
 		welcome := node == r.Preferred() && peer.welcomes(r.Group())
-		helps := sheds && (peer.seeks() || !p.Unreached()) // clients reach one that seeks
-		if peer.willing() && (going || peer.steady() && (helps || welcome)) {
+		if peer.willing() && (going || peer.steady() && (sheds || welcome)) {
 			s.triedAt = p.Now
 			r.HandOver(node)
 			return true

@@ -39,13 +39,12 @@ type Header struct {
 	// was heard, plus how long ago.
 	sent, echo time.Duration
 	deaf       bool    // the sender no longer hears the receiver
-	seeks      bool    // the sender has lately sent clients to the receiver
 	report     *report // only in a greeting
 }
 
 // Append appends the encoding of h to b.
 func (h Header) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf)|wire.Bit(h.seeks)<<1, wire.Bit(h.report != nil))
+	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil))
 	if r := h.report; r != nil {
 		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(r.load), uint64(r.writeBytesMax), uint64(len(r.links)))
 		for _, l := range r.links {
@@ -59,9 +58,7 @@ func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
 
 // DecodeHeader is the inverse of Header.Append.
 func DecodeHeader(d *wire.Decoder) Header {
-	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint())}
-	flags := d.Uint()
-	h.deaf, h.seeks = flags&1 != 0, flags&2 != 0
+	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool()}
 	if d.Bool() {
 		duration := func() time.Duration { return time.Duration(min(d.Uint(), micros(never))) * time.Microsecond }
 		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration(), load: int(min(d.Uint(), loadBytesMax)), writeBytesMax: int(d.Uint())}
@@ -82,9 +79,6 @@ type peer struct {
 	deaf                      bool          // to this node
 	quietTicks, unlinkedTicks int
 	willingSince              time.Duration // it has been heard, and willing, from then until heardAt
-
-	seeking     bool          // this node; see clients.go
-	soughtUntil time.Duration // by this node
 
 	owed  bool // a report
 	trips series[time.Duration]
@@ -130,7 +124,7 @@ func (l *links) Greets(node placement.NodeID) bool { return l.peer(node).owed }
 // HeaderFor begins a frame. It is valid until the next Tick.
 func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 	peer := p.peer(node)
-	h := Header{sent: now, deaf: !peer.heard(), seeks: now < peer.soughtUntil}
+	h := Header{sent: now, deaf: !peer.heard()}
 	if peer.sent != 0 && !h.deaf {
 		h.echo = peer.sent + now - peer.heardAt
 	}
@@ -150,7 +144,6 @@ func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) (trip,
 		peer.report = *h.report
 	}
 	peer.sent, peer.heardAt, peer.quietTicks, peer.deaf, peer.trip = h.sent, now, 0, h.deaf, 0
-	peer.seeking = h.seeks
 	if h.echo != 0 {
 		peer.trip = max(0, now-h.echo)
 	}

@@ -46,3 +46,6 @@ type Greeting struct {
 func (g Greeting) Append(b []byte) []byte {
 	return AppendInt(AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 4), g.Cluster), g.Role), g.Plain), g.UnixMilli)
 }
+
+// NoClusterSupport is a plain address's answer to CLUSTER. Clients know a standalone Redis by these words.
+const NoClusterSupport = "ERR This instance has cluster support disabled"

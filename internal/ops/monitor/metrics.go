@@ -51,6 +51,9 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("requests_slowed_total", "Times that the node's loop had to leave some connection's work for later.", float64(s.Clients.Slowed))
 	out.counter("connections_dropped_total", "Client connections refused, or closed for their conduct.", float64(s.Clients.Dropped))
 	out.counter("logins_failed_total", "Wrong user names and passwords.", float64(s.Clients.LoginsFailed))
+	out.counter("plain_commands_total", "Commands sent to the plain address.", float64(s.Plain.Commands))
+	out.counter("plain_requests_failed_total", "Those that it could not get done, or not for certain.", float64(s.Plain.Failed))
+	out.gauge("peers_unreachable", "Nodes of this one's cell that are up, but whose addresses for clients do not answer it.", float64(len(s.Unreachable)))
 	if s.Self == 0 {
 		return
 	}

@@ -25,7 +25,9 @@ import (
 type Sample struct {
 	Unready        error
 	Clients        front.Stats
+	Plain          front.Stats // zero without a plain address
 	MemoryBytesMax int64
+	Unreachable    []string // nodes that are up, but whose addresses for clients do not answer
 
 	// Zero until the node belongs to a cluster and has read its disk.
 	Self    placement.NodeID

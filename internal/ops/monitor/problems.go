@@ -53,8 +53,9 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		say(stopped, "%s %s writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",
 			several("Group", refusing), plural(len(refusing), "refuses", "refuse"))
 	}
-	if unreached := c.groups(func(g group.Condition) bool { return g.Unreached }); len(unreached) > 0 {
-		say(stopped, "Clients do not reach the leader of %s. Check its advertised address, and their way to it.", several("group", unreached))
+	if names := s.Unreachable; len(names) > 0 {
+		say(stopped, "%s %s up, but this node cannot reach the address given to clients. Check --advertise and the firewall, or stop %s.",
+			several("Node", names), plural(len(names), "is", "are"), plural(len(names), "it", "them"))
 	}
 	if 2*len(c.down) > len(c.nodes) {
 		say(stopped, "This node hears from only %d of %d. It may be the one that is cut off: compare another node's page.", len(c.nodes)-len(c.down), len(c.nodes))
