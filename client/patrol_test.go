@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"

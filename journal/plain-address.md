@@ -33,3 +33,16 @@ So it gives up on both. With all three, two terms have 851,132 states and no vio
 Commands that gather behind a batch become the next one, so a hot slot is not held to one command a round trip. They then share the limits of one request.
 If a joined batch is refused as a whole, for the size of its replies or at the memory limit, its commands go again one by one.
 A retry record holds 4 KiB of replies, and a resent batch with more is `UNCERTAIN`. So a batch has 128 commands, or half of a longer queue.
+
+## Clients no longer move leaders
+
+A leader used to give way when its peers kept redirecting clients to it and none arrived ([B58](bugs/58-unreached.md)). A client that ignores `MOVED` looks the same.
+So the usual bulk load, one file piped to every node, moved leaders as it went and left keys out, and 200 short connections gave one node every group.
+The rule also did nothing for a client that was alone in its trouble.
+
+Now such a client goes through another node's plain address. It asks a node that it does reach for that address, so neither the map nor gossip changed.
+It sends nothing that way until a probe of the leader, on a connection of its own, has lost a race against a probe of the plain address. So a far or busy leader is not gone round.
+Its calls carry their own tokens, and cannot be joined. `CLIENT UNORDERED` keeps them from queueing one round trip apart.
+
+One case got worse. If a node advertises an address that nobody reaches, its groups used to move within 3 s, and now wait for an operator, who is paged.
+Its peers could have voted it out, but behind NAT they may fail to reach an address that clients do reach, and then no node could lead.

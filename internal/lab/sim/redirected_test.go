@@ -27,6 +27,7 @@ func (c stage) readOnlyFrom(machines []*machine, length time.Duration) {
 func (c stage) dataTerm() uint64 { return c.n1.replica(1).Status().Term }
 
 func TestNothingThatClientsDoMovesALeader(t *testing.T) {
+	t.Parallel()
 	for name, play := range map[string]func(c stage){
 		"all is idle": func(c stage) { c.wait(10 * sec) },
 		"a client or two do not follow": func(c stage) {

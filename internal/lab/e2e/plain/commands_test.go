@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/redis/rueidis"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -100,4 +101,17 @@ func TestRedisCLILoadsTwoMillionSeatsThroughOneAddress(t *testing.T) {
 		t.Fatalf("%v: %.1000s", err, out)
 	}
 	connect(t, resp.Dialer(c.Login), c.Nodes[1].Plain).expect("DBSIZE", fmt.Sprint(seats))
+}
+
+func TestTheGoClientNeedsOnlyAPlainAddress(t *testing.T) {
+	atBoth(t, lab.Config{MustBeNamed: true}, func(t *testing.T, c *lab.Cluster, addr string) {
+		store, err := client.Dial(t.Context(), client.Options{Addrs: []string{c.URL(addr)}})
+		e2e.NoError(t, err)
+		defer store.Close()
+		for _, key := range e2e.KeysOfGroups(6) {
+			if n, err := store.Incr(t.Context(), key); n != 1 {
+				t.Errorf("%s became %d: %v", key, n, err)
+			}
+		}
+	})
 }

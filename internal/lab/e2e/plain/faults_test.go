@@ -79,3 +79,22 @@ func isolate(t *testing.T, c *lab.Cluster, victim *lab.Node) (heal func()) {
 	e2e.Cut(t, []*lab.Node{victim}, c.Nodes)
 	return func() { e2e.Cut(t, c.Nodes, nil) }
 }
+
+// By a mistake, each node gives out the next one's plain address as its own cluster address.
+func TestNoRequestGoesInACircle(t *testing.T) {
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
+	c.Each((*lab.Node).Stop)
+	for i, n := range c.Nodes {
+		e2e.SetFlag(n, "--advertise-client", c.Nodes[(i+1)%3].Plain)
+		e2e.NoError(t, n.Start())
+	}
+	e2e.NoError(t, c.Nodes[0].Await(t.Context(), c.Nodes[0].Ready))
+	s := connect(t, resp.Dialer{}, c.Nodes[0].Plain)
+	var reads []string
+	for _, key := range e2e.KeysOfGroups(6) {
+		reads = append(reads, "GET "+key)
+	}
+	if replies := s.pipeline(reads...); !strings.Contains(fmt.Sprint(replies), "-NOTDONE") {
+		t.Errorf("a node forwarded to a plain address: %q", replies)
+	}
+}
