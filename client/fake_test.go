@@ -12,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // fakeCluster is nodes that answer as a script says. One of them leads every slot, unless view says otherwise.
@@ -23,10 +24,11 @@ type fakeCluster struct {
 	script func(node int, command string) string
 
 	cluster atomic.Int32
-	view    atomic.Pointer[[]int] // if set, who is said to lead each of so many equal groups
+	plain   atomic.Pointer[string] // if set, the plain address of every node
+	view    atomic.Pointer[[]int]  // if set, who is said to lead each of so many equal groups
 
 	mu   sync.Mutex
-	seen []string // every command other than CLUSTER SLOTS, CLUSTER MYID and CLIENT TICKET
+	seen []string // every command other than the client's own questions
 }
 
 // Answers of a script, beside RESP.
@@ -74,6 +76,14 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 		}
 		if command == "CLUSTER MYID" {
 			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", node+1, clusterid.Mark(f.id()))
+			continue
+		}
+		if command == "PING" {
+			fmt.Fprint(conn, "+PONG\r\n")
+			continue
+		}
+		if command == "CLIENT GREETING" {
+			conn.Write(resp.Greeting{Cluster: f.id(), Plain: *cmp.Or(f.plain.Load(), new(""))}.Append(nil))
 			continue
 		}
 		if command == "CLIENT TICKET" {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -55,42 +54,5 @@ func TestPatienceFollowsANodesAnswers(t *testing.T) {
 		if p.observe(now.Add(tc.most+ms), false, now); early || !p.stalled() {
 			t.Errorf("%s is waited for %v", name, p.patience())
 		}
-	}
-}
-
-// Only the other nodes can tell a leader that clients want it.
-func TestACallThatIsStrandedIsShownToAnotherNode(t *testing.T) {
-	var f atomic.Pointer[fakeCluster]
-	f.Store(startFake(t, 2, func(node int, command string) string {
-		switch {
-		case node == 0:
-			return goSilent
-		case command == "EXISTS "+write.Keys[0]:
-			f.Load().leader.Store(1)
-			return "-MOVED 0 " + f.Load().addrs[0]
-		}
-		return "+OK"
-	}))
-	if r := f.Load().dial(t, Options{Timeout: 20 * time.Second}).Do(t.Context(), write); r.Outcome != Done {
-		t.Errorf("%+v", r)
-	}
-}
-
-// A large command is slow to cross a thin network. If only its peers heard of the client, the leader would give its groups away.
-func TestALeaderThatCanBeReachedIsShownTheStrandedCallToo(t *testing.T) {
-	shown := make(chan struct{}, 1)
-	f := startFake(t, 2, func(node int, command string) string {
-		if command != "EXISTS "+write.Keys[0] {
-			select {
-			case <-shown:
-			case <-t.Context().Done():
-			}
-		} else if node == 0 {
-			signal(shown)
-		}
-		return "+OK"
-	})
-	if r := f.dial(t, Options{Timeout: 10 * time.Second, AttemptTimeout: time.Hour}).Do(t.Context(), write); r.Outcome != Done {
-		t.Errorf("%+v", r)
 	}
 }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestClientsNameTheClusterHereToo(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{MustBeNamed: true}, func(t *testing.T, c *lab.Cluster, addr string) {
 		connect(t, resp.Dialer{}, addr).expect("PING", "PONG", "INCR n", "-READONLY", "AUTH "+c.Login.Password, "OK", "INCR n", "1")
 		connect(t, resp.Dialer{}, addr).expect("AUTH "+clusterid.Password(clusterid.New(), ""), "-READONLY", "INCR n", "-READONLY")
@@ -20,6 +21,7 @@ func TestClientsNameTheClusterHereToo(t *testing.T) {
 
 // The proxy's own login is an admin's, and must lend nobody anything.
 func TestEachRequestRunsAsItsOwnUser(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{Secure: true}, func(t *testing.T, c *lab.Cluster, addr string) {
 		e2e.NoError(t, c.Credentials.AddUser("viewer", security.ReadOnly))
 		viewer, app := e2e.LoginOf(t, c.Credentials, "viewer"), e2e.LoginOf(t, c.Credentials, "app")
@@ -44,6 +46,7 @@ func TestEachRequestRunsAsItsOwnUser(t *testing.T) {
 }
 
 func TestAProxyDoesNotListenBeyondLoopbackUnguarded(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
 	e2e.Refuses(t, c, "--insecure", "proxy", "--listen", ":0", c.Nodes[0].Addr)
 }

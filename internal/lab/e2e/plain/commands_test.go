@@ -19,6 +19,7 @@ import (
 )
 
 func TestItLooksLikeOneStandaloneRedis(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
 		s := connect(t, resp.Dialer{}, addr)
 		about := fmt.Sprint(s.pipeline("HELLO 3", "INFO", "COMMAND INFO get"))
@@ -42,6 +43,7 @@ func TestItLooksLikeOneStandaloneRedis(t *testing.T) {
 }
 
 func TestTransactionsAndTokensPassThrough(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, c *lab.Cluster, addr string) {
 		token := uuid.Must(uuid.NewV7()).String()
 		const ancient = "00000000-0001-7000-8000-000000000000"
@@ -58,6 +60,7 @@ func TestTransactionsAndTokensPassThrough(t *testing.T) {
 
 // Together the replies are more than one request may have, but the client did not ask for them to be one.
 func TestPipelinedCommandsDoNotShareALimit(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
 		s, large := connect(t, resp.Dialer{}, addr), strings.Repeat("x", 1<<20)
 		_, err := s.Do(t.Context(), "SET", "{a}large", large)
@@ -104,6 +107,7 @@ func TestRedisCLILoadsTwoMillionSeatsThroughOneAddress(t *testing.T) {
 }
 
 func TestTheGoClientNeedsOnlyAPlainAddress(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{MustBeNamed: true}, func(t *testing.T, c *lab.Cluster, addr string) {
 		store, err := client.Dial(t.Context(), client.Options{Addrs: []string{c.URL(addr)}})
 		e2e.NoError(t, err)

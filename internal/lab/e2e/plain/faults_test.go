@@ -17,6 +17,7 @@ import (
 const timeoutMin = 2 * time.Second
 
 func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	s := connect(t, resp.Dialer{}, startProxy(t, c).Addr)
 	s.expect("INCR n", "1")
@@ -39,6 +40,7 @@ func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
 }
 
 func TestANodeInAMinorityRefusesAndFailsItsHealthCheck(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true, MustBeNamed: true, Prepare: e2e.WithFaults})
 	checker, s := connect(t, resp.Dialer{}, c.Nodes[0].Plain), connect(t, resp.Dialer(c.Login), c.Nodes[0].Plain)
 	awaitPing := func(want string) {
@@ -59,6 +61,7 @@ func TestANodeInAMinorityRefusesAndFailsItsHealthCheck(t *testing.T) {
 }
 
 func TestAWrongClockSpoilsNoToken(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true, Prepare: func(n *lab.Node) {
 		e2e.WithFaults(n)
 		// The cluster is an hour away from the forwarder's clock, and one node another hour from the rest.
@@ -82,6 +85,7 @@ func isolate(t *testing.T, c *lab.Cluster, victim *lab.Node) (heal func()) {
 
 // By a mistake, each node gives out the next one's plain address as its own cluster address.
 func TestNoRequestGoesInACircle(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
 	c.Each((*lab.Node).Stop)
 	for i, n := range c.Nodes {

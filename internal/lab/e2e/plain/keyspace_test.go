@@ -11,6 +11,7 @@ import (
 )
 
 func TestScansAndTheirKinCoverTheWholeCluster(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, c *lab.Cluster, addr string) {
 		s := connect(t, resp.Dialer{}, addr)
 		s.expect("DBSIZE", "0", "RANDOMKEY", "nil", "SET {a}only v", "OK", "RANDOMKEY", "{a}only", "SCAN 0 MATCH {a}*", "[0 [{a}only]]",

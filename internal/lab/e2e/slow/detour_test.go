@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -96,7 +97,7 @@ func TestAClientThatReachesOneNodeCountsRightThroughAFailover(t *testing.T) {
 	store := e2e.DialStore(t, c, options)
 	const callers, each = 8, 200
 	var all errgroup.Group
-	for _, key := range slices.Repeat(e2e.KeysOfGroups(5), callers) {
+	for _, key := range slices.Repeat(slices.Collect(maps.Values(e2e.KeysOfGroups(5))), callers) {
 		all.Go(func() (err error) {
 			for i := 0; i < each && err == nil; i++ {
 				if i == each-10 {
