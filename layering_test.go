@@ -51,7 +51,7 @@ var layers = [][]string{
 var (
 	core = []string{
 		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire",
-		"cluster/controller", "cluster/view", "cluster/gossip/news", "format",
+		"cluster/controller", "cluster/view", "cluster/gossip/news", "format", "glob",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.

@@ -65,7 +65,7 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
-	x.call.Tx, x.call.Batch, x.call.original.large = tx, b, nil
+	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{}
 	r.Reset()
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
@@ -94,9 +94,9 @@ func (x *Runner) run(r *Reply) {
 		case r.TooLarge():
 			r.Reset()
 			r.Fail(string(errReplyTooLarge))
-		case c.Written() > WrittenBytesMax:
+		case c.PassedLimit() != nil:
 			r.Reset()
-			r.Fail(string(errWritesTooMuch))
+			r.Fail(c.PassedLimit().Error())
 		default:
 			continue
 		}
@@ -118,4 +118,6 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 }
 
 // Shed lets go of the buffers that batches reuse, and of the batches that those point into.
-func (x *Runner) Shed() { *x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched}} }
+func (x *Runner) Shed() {
+	*x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched, voters: x.call.voters}}
+}

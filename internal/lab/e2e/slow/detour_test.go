@@ -37,16 +37,20 @@ func TestANodeWhoseAddressLeadsNowhereRaisesAnAlert(t *testing.T) {
 		e2e.NoError(t, lost.Await(t.Context(), lost.Ready))
 	}
 
+	metrics, err := others[0].Fetch(t.Context(), "/metrics")
+	e2e.NoError(t, err)
+	dropped := regexp.MustCompile(`\ntappet_connections_dropped_total \d+\n`).FindAll(metrics, 1)[0]
+
 	restartAt(nowhere.Addr().String())
 	for _, n := range others {
 		awaitPage(t, n, "/metrics", "\ntappet_peers_unreachable 1\n")
-		awaitPage(t, n, "/metrics", "\ntappet_connections_dropped_total 0\n")
 		awaitPage(t, n, "/", "Node n1 is up, but")
 	}
 	restartAt(lost.Addr)
 	for _, n := range c.Nodes {
 		awaitPage(t, n, "/metrics", "\ntappet_peers_unreachable 0\n")
 	}
+	awaitPage(t, others[0], "/metrics", string(dropped)) // The peers' probes did not count as bad clients.
 }
 
 func awaitPage(t *testing.T, n *lab.Node, path, text string) {
