@@ -23,8 +23,8 @@ func init() {
 		Long: `Starts a cluster on loopback, one process a node, and stays in the foreground.
 On a directory that it has used before, it resumes with the data that is there.
 
-After a reboot, one or two nodes wait for your word that DIR is the newest copy of their data. dev keeps
-them running, and prints the command that gives it. More nodes check each other and need no word, but
+After a reboot, a single node waits for your word that DIR is the newest copy of its data. dev keeps
+it running, and prints the command that gives it. More nodes check each other and need no word, but
 they cannot notice if all of DIR went back to an old copy across a reboot.
 
 Once every group serves, it writes DIR/nodes.json, with each node's addresses, process id
@@ -32,8 +32,8 @@ and command line. Kill any node and start it again by hand: dev says that it end
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch {
-			case config.Nodes < 1 || config.Nodes > 1000:
-				return exitError{2, errors.New("--nodes must be from 1 to 1000")}
+			case placement.CheckNodeCount(config.Nodes) != nil || config.Nodes > 1000:
+				return exitError{2, errors.New("--nodes must be 1, or from 3 to 1000")}
 			case config.Groups < 1 || config.Groups > placement.GroupsMax:
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
 			case config.Port < 1 || config.Port+config.Nodes-1 > 65535:
@@ -61,7 +61,7 @@ and command line. Kill any node and start it again by hand: dev says that it end
 				}
 				_, port, _ := net.SplitHostPort(c.Nodes[0].Addr)
 				fmt.Printf("Every group serves. Hold a seat for ten minutes:\n\n"+
-					"  redis-cli -c -p %s SET '{train:12}:seat:4' held:k3:ann NX PX 600000\n\n"+
+					"  redis-cli -c -p %s SET '{train:12}:seat:4' held:k3:ann NX GET PX 600000\n\n"+
 					"Logs are beside %s. Ctrl-C stops the nodes.\n", port, filepath.Join(config.Dir, lab.NodesFile))
 			}, func(n *lab.Node) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\n%v\ndev leaves it down. To start it again:\n\n  %s\n", n.Crashed(), strings.Join(n.Argv, " "))

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -68,17 +67,16 @@ func (r *Replica) Status() Status {
 
 const vouchAdvice = "if you are sure of this disk, run 'tappet node vouch' with this node's address"
 
+// leaderAdvice covers both cases, because a replica cannot tell a node that is down from one that is up and cannot vote.
+const leaderAdvice = "start any of the group's nodes that are down or, if none is, see 'A lost majority' in the guide to operating"
+
 func (r *Replica) waitingFor() string {
 	led, voters := r.Leader() != 0, len(r.config.Voters)
 	switch {
-	case r.standing == recovery.Sound && r.heldBack() && r.host.Ticks() >= r.listensUntil:
-		return "to learn whether the cluster has gone on without this disk, as its map has changed: start the other nodes or, " + vouchAdvice
 	case r.standing == recovery.Sound && r.config.Votes(r.id):
 		return ""
 	case r.overlong:
 		return "for a snapshot of its own to be saved, as its log is long"
-	case r.strayed:
-		return "for an operator, as this directory has served alone while the cluster went on without it: keep it for what was written meanwhile, and start the node on an empty one"
 	case led && r.standing != recovery.Sound:
 		return "to catch up, as its disk may be old"
 	case led:
@@ -86,22 +84,14 @@ func (r *Replica) waitingFor() string {
 	case r.copied:
 		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in the guide to operating"
 	case voters == 0:
-		return "for a leader to copy from, as it has no data: start a majority of the group's nodes"
-	case r.standing == recovery.Suspect && r.needsVouch():
-		return "for an operator, as a group of one or two cannot show that this disk was not rolled back: " + vouchAdvice
+		return "for a leader to copy from, as it has no data: " + leaderAdvice
+	case r.standing == recovery.Suspect && voters == 1:
+		return "for an operator, as a single node cannot show that its disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:
 		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
 			recovery.Quorum(voters), voters, vouchAdvice)
 	case r.standing == recovery.Amnesiac:
-		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: start the group's other nodes, or see 'A lost majority' in the guide to operating"
+		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: " + leaderAdvice
 	}
-	return "for a leader to make it a voter: start a majority of the group's nodes"
-}
-
-// needsVouch reports whether some set of voters is too small for this replica to count in it as a suspect.
-func (r *Replica) needsVouch() bool {
-	tooFew := func(voters []membership.ID) bool {
-		return slices.Contains(voters, r.id) && recovery.Quorum(len(voters)) > len(voters)
-	}
-	return tooFew(r.config.Voters) || tooFew(r.config.Outgoing)
+	return "for a leader to make it a voter: " + leaderAdvice
 }

@@ -1,0 +1,96 @@
+package script
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// These natives take a script's result out, as redis.lua walks it.
+
+const lineBytesMax = 8 << 10 // Clients read a status or an error into a buffer of fixed size.
+
+var (
+	errDepth    = errors.New("ERR reached lua stack limit")
+	errLineSize = errors.New("ERR the script's status or error reply is too large, as the limit is 8 KiB, and it changed nothing")
+)
+
+// put writes any value but a table, for which it returns true.
+func (m *vm) put(f lua.Frame) lua.Outcome {
+	it := reply.Item{Kind: reply.Null}
+	switch f.Kind(0) {
+	case lua.TableKind:
+		return f.ReturnBool(true)
+	case lua.StringKind:
+		s, _ := f.String(0)
+		it = m.textItem(reply.Bulk, s)
+	case lua.NumberKind:
+		n, _ := f.Number(0)
+		it = reply.Item{Kind: reply.Int, Int: sandbox.Truncate(n)}
+	case lua.BoolKind:
+		truth, _ := f.Bool(0)
+		if m.eval.RESP3 {
+			it = reply.Item{Kind: reply.Bool, Int: int64(wire.Bit(truth))}
+		} else if truth {
+			it = reply.Item{Kind: reply.Int, Int: 1}
+		}
+	}
+	return m.emit(f, it)
+}
+
+// putSpecial takes a mark, and then the item's text, its number or its length.
+func (m *vm) putSpecial(f lua.Frame) lua.Outcome {
+	mark, _ := f.String(0)
+	text, _ := f.String(1)
+	n, _ := f.Number(1)
+	kind := reply.Kind(slices.Index(marks[:], mark))
+	switch kind {
+	case reply.Array, reply.Set, reply.Map:
+		return m.emit(f, reply.Item{Kind: kind, Int: int64(n)})
+	case reply.Double:
+		return m.emit(f, reply.Item{Kind: kind, Bytes: reply.AppendFloat(m.text[:0], n)})
+	case reply.Verbatim:
+		format, _ := f.String(2)
+		return m.emit(f, m.textItem(kind, (format + "   ")[:3]+":"+text))
+	}
+	line, _, _ := strings.Cut(text, "\x00") // In Redis these are C strings.
+	if len(line) > lineBytesMax {
+		sandbox.Stop(f, errLineSize)
+	}
+	return m.emit(f, m.textItem(kind, oneLine.Replace(line)))
+}
+
+var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
+
+func (m *vm) textItem(kind reply.Kind, text string) reply.Item {
+	m.text = append(m.text[:0], text...)
+	return reply.Item{Kind: kind, Bytes: m.text}
+}
+
+func (m *vm) emit(f lua.Frame, it reply.Item) lua.Outcome {
+	if err := m.eval.Return(it); err != nil {
+		sandbox.Stop(f, err)
+	}
+	return f.Return()
+}
+
+// raise takes the text of an error that the script did not catch, and words that say where it was. Only the first call counts.
+func (m *vm) raise(f lua.Frame) lua.Outcome {
+	if m.failure == nil {
+		text, _ := f.String(0)
+		place, _ := f.String(1)
+		m.failure = errors.New(oneLine.Replace(shorten(text)) + " script: " + m.script.sha + place + ".")
+	}
+	return f.Return()
+}
+
+func tooDeep(f lua.Frame) lua.Outcome {
+	sandbox.Stop(f, errDepth)
+	return f.Return()
+}
