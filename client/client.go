@@ -48,7 +48,8 @@ type Options struct {
 	Username, Password string
 	TLS                *tls.Config
 
-	// Dial opens a connection to a node, before TLS. The default is TCP.
+	// Dial opens a connection to a node, before TLS. The default is TCP, and goes by
+	// a host's last addresses while the name servers are slow or fail.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// ConnsPerNode is how many connections calls to one node are spread over.
@@ -133,6 +134,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.readURLs(); err != nil {
 		return nil, fmt.Errorf("client: Options.Addrs: %w", err)
 	}
+	looksUpHosts := options.Dial == nil
 	options.setDefaults()
 	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -148,6 +150,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
+	}
+	if looksUpHosts {
+		go c.lookUpNodes()
 	}
 	return c, nil
 }
