@@ -73,5 +73,5 @@ None has a test yet.
   A light flood delayed no other address by a second. A heavy one was not tried, and nor was `CAP_NET_ADMIN`.
 - **A crash between a replica's drop record and its discard** leaves the snapshot on disk until that group returns, by reading.
 - **While only `member.tmp` could not be written,** `node remove` waited, for 55 s until the fault ended. A real quota was not tried.
-- **About 125 of 1,150 mutants** of the checkpoints, the log and the disk survive the quick tests. Most concern pacing, memory or messages. `mutate` has not been run in full since `8d8a9ea`.
+- **57 mutants of the witness and the directory's identity, and 31 of `kv/tree`,** survive the quick tests ([mutants.md](mutants.md#the-log-and-the-disk-again)). Those of the checkpoints were not tried again. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.

@@ -101,6 +101,52 @@ With every scenario a survivor took over three minutes, a third of that in one a
 
 Six conditions and bounds that did nothing were deleted.
 
+## The log and the disk again
+
+Hollows, bridges and held directories came after the last full run, and many of their mutants survived. One that touches a sync, a checksum or a deletion
+could hide a loss, so we went through all of them.
+
+`go run ./internal/lab/mutate -only '^internal/disk/' -cores 8 -seeds 20`, with `judges` cut down to `disk`, `wal`, `kv`, `tree` and the simulator, takes about five minutes.
+The first run skipped the listed survivors, and one scenario that was failing with no mutant on. Between the runs, `disk` gained the code that notices copies.
+
+| | Before | After |
+|---|---|---|
+| Mutants | 943 | 1,027 |
+| Killed by a unit test | 784 | 890 |
+| by a scenario | 22 | 20 |
+| by running out of time or memory | 23 | 24 |
+| Survived, with a reason in `harmless.txt` | 27 | 36 |
+| Survived, in the witness and the identity of a directory | 25 | 57 |
+| Survived, elsewhere | 62 | 0 |
+
+Two mutants got their tests after the second run, and only they were tried again. **None showed a bug in the store.** These rules had no quick test:
+
+- a hollow spares the segment that ends with the first needed batch, and the one being written; and none is made after a release;
+- a bridge ends at a release or a restart. A stale one would call a replica sound that had lost a write;
+- a replica that wrote inside a hollow is doubted, and not deleted;
+- a last frame that fails its checksum is damage if a bad sector lies in its body;
+- the identity is written before the log, and the new format before any new record;
+- only this node's set-aside directories are deleted, also under a relative path;
+- the pages of a failed sync are dropped before the log is read.
+
+Two mutants that had been listed as harmless were not quite: a leftover that is written over changes a copy made with hard links, and a file that was
+already gone held up a deletion. These are the new entries in the list:
+
+| Survivor | Why no test should kill it |
+|---|---|
+| `r.next.bridge` is not set to nil | The mutant keeps the value from before the statement, which is nil too. With the assignment deleted by hand, a new test fails |
+| `surplus` takes `i > 0` for `i >= 0` | Only a start calls `Keep`, before any release, so the first segment is a kept one |
+| Eight in `finish`, `load` and `advance` | A buffer is kept longer, or made again |
+| The queue probes its flags at every write | One more system call |
+
+Four older entries come near a sync or a checksum. `SaveSnapshot` syncs a directory once more. An interrupted `fdatasync` ends the process instead of being tried again,
+which no test can bring about. A bad block that is not cleared fails its checksum anyway. And a file of starts that fails its checksum decodes to nothing.
+
+**The 57 are not shown to be harmless.** They decide where a witness may be kept, whether it is renewed, and whether a directory is a copy. Seven are in code for macOS,
+which is not compiled here. Tests on real processes are no judges, so we do not know how many those would kill.
+
+`kv/tree` is in scope now. Of its 219 mutants, 33 survived. One of those let a fork write into the tree that a snapshot reads, and has a test now; one is listed. The other 31 are not sorted yet.
+
 ## The kinds that it does not make
 
 A second independent review made 40 by hand, of the kinds that the generator leaves out: a wrong term or index, swapped

@@ -106,6 +106,22 @@ func TestALookTellsAWrongChecksumFromAFailedRead(t *testing.T) {
 	}
 }
 
+// A brokenLister returns some of the names, and an error.
+type brokenLister struct{ wal.FS }
+
+func (b brokenLister) List(dir string) ([]string, error) {
+	names, _ := b.FS.List(dir)
+	return names[1:], errInjected
+}
+
+func TestHalfAListingIsNotBelieved(t *testing.T) {
+	r := newRig(t)
+	r.start()
+	if _, err := Look(brokenLister{r.FS}, r.Dir); !errors.Is(err, errInjected) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // A staleLister lists a file that someone has just deleted.
 type staleLister struct{ wal.FS }
 

@@ -137,3 +137,12 @@ func TestALeftoverIsDeletedAndNotWrittenOver(t *testing.T) {
 		t.Errorf("the copy has %q (%v)", text, err)
 	}
 }
+
+func TestEachReleasedSegmentIsReusedInTurn(t *testing.T) {
+	l := keptLog(t)
+	l.Release(9)
+	appendThrough(t, l, 21)
+	if got := segmentsOnDisk(l); !slices.Equal(got, []uint64{3, 4, 5, 6}) {
+		t.Errorf("the segments are %v", got)
+	}
+}
