@@ -26,6 +26,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [scans.md](scans.md) | a SCAN that fails rather than miss keys, and scans that go by slot |
 | [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
 | [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
+| [naming-the-cluster.md](naming-the-cluster.md) | clients name their cluster, so nodes need not guess |
+| [name-servers.md](name-servers.md) | going by a host's last addresses |
 | [identity.md](identity.md) | two machines under one name are two nodes |
 
 | Being fast | |

@@ -11,9 +11,9 @@ import (
 
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use:   "backup ADDRESS DIRECTORY",
+		Use:   "backup URL DIRECTORY",
 		Short: "Copy a serving cluster's data into a new directory",
-		Long: `Copies the data of the cluster that has a node at this client address, while it serves.
+		Long: `Copies the data of the cluster at the URL, while it serves.
 
 The backup holds every write that was acknowledged before it began. Each group is copied as it
 was at one instant, so no party is torn; different groups' instants differ by at most the time

@@ -10,7 +10,7 @@ import (
 
 func init() {
 	remove := &cobra.Command{
-		Use:   "remove ADDRESS NAME",
+		Use:   "remove URL NAME",
 		Short: "Move every replica off a node, live or dead, and drop it from the cluster",
 		Long: `Asks the cluster, through the client address of any member, to remove the named node, and
 waits until it has. It refuses if that would leave fewer than three nodes, or a group without a
@@ -36,10 +36,11 @@ one leaves by itself. Until it has, the name is refused, and NAME@NUMBER says wh
 	}
 	var force bool
 	vouch := &cobra.Command{
-		Use:   "vouch ADDRESS",
+		Use:   "vouch URL",
 		Short: "Tell a waiting node that its disk is current",
 		Long: `After a reboot, a node does not count until enough of the others show that its disk was not
 rolled back. When they cannot, or there are none, this gives your word instead.
+Give the cluster's URL with that node's address in it.
 
 Use it only if the disk was not restored from a backup or a snapshot, and loses nothing that
 was synced. If that is wrong, acknowledged writes can be lost and a seat can be sold twice.

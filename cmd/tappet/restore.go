@@ -13,9 +13,9 @@ import (
 func init() {
 	var verifyOnly bool
 	cmd := &cobra.Command{
-		Use:   "restore {ADDRESS | --verify} DIRECTORY",
+		Use:   "restore {URL | --verify} DIRECTORY",
 		Short: "Fill a new, empty cluster from a backup",
-		Long: `Fills the cluster that has a node at this client address from a backup. The cluster may have
+		Long: `Fills the cluster at the URL from a backup. The cluster may have
 any number of nodes and groups. It serves no client until all of the backup is in. If this
 stops part of the way, run it again: it goes on from there.
 

@@ -15,7 +15,7 @@ import (
 func init() {
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "status [ADDRESS]",
+		Use:   "status [URL | ADDRESS]",
 		Short: "Show the nodes and groups, with leaders and lag",
 		Long: `Shows the cluster of the node with this client address (default 127.0.0.1:7001).
 Group 0 holds the cluster's map, and no keys. LIVE counts the voters that answer.
