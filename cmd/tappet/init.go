@@ -27,7 +27,9 @@ func init() {
 		Use:   "init ADDRESS...",
 		Short: "Found a cluster on nodes that are running and empty, and print its URL",
 		Long: `Founds a cluster on the nodes with these client addresses, and waits until every group can
-commit. It changes nothing unless every one of them is empty.
+commit. Give at least three nodes, or a single one, which can never take in others. It changes
+nothing unless every one of them is empty. If they all belong to one cluster already, it prints
+the same URL again.
 
 The last line of its output is the cluster's URL, which holds an id drawn at random. The cluster
 serves only clients that give that id. So if all nodes are wiped and init runs again, the programs
@@ -72,6 +74,9 @@ will ever have, and at least 2.`,
 
 func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 	m, err := operator().Init(ctx, addrs, founding)
+	if earlier, ok := errors.AsType[admin.FoundedError](err); ok {
+		return adopt(ctx, addrs, earlier, founding.Record)
+	}
 	if m != nil { // the cluster exists, even if its groups were slow to commit
 		fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), founding.Groups, len(m.Groups[1].Members))
 		printURL(m.Cluster, m.Nodes[0].Client)
@@ -79,14 +84,36 @@ func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 	return err
 }
 
+// adopt is for a cluster that was founded earlier, and that neither a URL nor an id file has named.
+// It waits only for an init that has just finished: a cluster that is in trouble needs its operator.
+func adopt(ctx context.Context, addrs []string, earlier admin.FoundedError, record func(id string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	advertised, err := operator().Confirm(ctx, addrs, earlier.Cluster)
+	if err != nil {
+		return fmt.Errorf("%w, so nothing was changed; but not all of its groups serve, so see 'tappet status'", earlier)
+	}
+	if record != nil {
+		if err := record(earlier.Cluster); err != nil {
+			return err
+		}
+	}
+	printFoundedEarlier(earlier.Cluster, advertised)
+	return nil
+}
+
 func confirm(ctx context.Context, addrs []string, id, toFoundAnew string) error {
 	advertised, err := operator().Confirm(ctx, addrs, id)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was founded. Only if cluster %s is gone for good, %s to found a new, empty one", err, id, toFoundAnew)
 	}
-	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed.\n", id)
-	printURL(id, advertised)
+	printFoundedEarlier(id, advertised)
 	return nil
+}
+
+func printFoundedEarlier(id, addr string) {
+	fmt.Printf("Cluster %s was founded earlier, and serves. Nothing was changed, and --groups was ignored.\n", id)
+	printURL(id, addr)
 }
 
 func printURL(id, addr string) {

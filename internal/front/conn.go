@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/script"
 )
 
 // What clients may make a node hold. A connection at one of these limits is not
@@ -75,6 +76,7 @@ type conn struct {
 	txn     *transaction // It is nil until WATCH or MULTI.
 
 	credentials     *Credentials // Only a plain address keeps them.
+	unordered       bool         // It has sent CLIENT UNORDERED.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
 	loginUnchecked  error        // It is why that had no answer.
 
@@ -249,7 +251,7 @@ func (c *conn) settle() {
 func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
 	if c.txn != nil {
-		bytes += c.txn.HeldBytes()
+		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.SourceBytes())
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()

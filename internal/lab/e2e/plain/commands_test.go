@@ -12,12 +12,14 @@ import (
 	"github.com/google/uuid"
 	"github.com/redis/rueidis"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
 func TestItLooksLikeOneStandaloneRedis(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
 		s := connect(t, resp.Dialer{}, addr)
 		about := fmt.Sprint(s.pipeline("HELLO 3", "INFO", "COMMAND INFO get"))
@@ -41,6 +43,7 @@ func TestItLooksLikeOneStandaloneRedis(t *testing.T) {
 }
 
 func TestTransactionsAndTokensPassThrough(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, c *lab.Cluster, addr string) {
 		token := uuid.Must(uuid.NewV7()).String()
 		const ancient = "00000000-0001-7000-8000-000000000000"
@@ -57,6 +60,7 @@ func TestTransactionsAndTokensPassThrough(t *testing.T) {
 
 // Together the replies are more than one request may have, but the client did not ask for them to be one.
 func TestPipelinedCommandsDoNotShareALimit(t *testing.T) {
+	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
 		s, large := connect(t, resp.Dialer{}, addr), strings.Repeat("x", 1<<20)
 		_, err := s.Do(t.Context(), "SET", "{a}large", large)
@@ -100,4 +104,18 @@ func TestRedisCLILoadsTwoMillionSeatsThroughOneAddress(t *testing.T) {
 		t.Fatalf("%v: %.1000s", err, out)
 	}
 	connect(t, resp.Dialer(c.Login), c.Nodes[1].Plain).expect("DBSIZE", fmt.Sprint(seats))
+}
+
+func TestTheGoClientNeedsOnlyAPlainAddress(t *testing.T) {
+	t.Parallel()
+	atBoth(t, lab.Config{MustBeNamed: true}, func(t *testing.T, c *lab.Cluster, addr string) {
+		store, err := client.Dial(t.Context(), client.Options{Addrs: []string{c.URL(addr)}})
+		e2e.NoError(t, err)
+		defer store.Close()
+		for _, key := range e2e.KeysOfGroups(6) {
+			if n, err := store.Incr(t.Context(), key); n != 1 {
+				t.Errorf("%s became %d: %v", key, n, err)
+			}
+		}
+	})
 }

@@ -17,6 +17,7 @@ import (
 const timeoutMin = 2 * time.Second
 
 func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	s := connect(t, resp.Dialer{}, startProxy(t, c).Addr)
 	s.expect("INCR n", "1")
@@ -39,6 +40,7 @@ func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
 }
 
 func TestANodeInAMinorityRefusesAndFailsItsHealthCheck(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true, MustBeNamed: true, Prepare: e2e.WithFaults})
 	checker, s := connect(t, resp.Dialer{}, c.Nodes[0].Plain), connect(t, resp.Dialer(c.Login), c.Nodes[0].Plain)
 	awaitPing := func(want string) {
@@ -59,6 +61,7 @@ func TestANodeInAMinorityRefusesAndFailsItsHealthCheck(t *testing.T) {
 }
 
 func TestAWrongClockSpoilsNoToken(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true, Prepare: func(n *lab.Node) {
 		e2e.WithFaults(n)
 		// The cluster is an hour away from the forwarder's clock, and one node another hour from the rest.
@@ -78,4 +81,24 @@ func isolate(t *testing.T, c *lab.Cluster, victim *lab.Node) (heal func()) {
 	e2e.Cut(t, c.Nodes, []*lab.Node{victim})
 	e2e.Cut(t, []*lab.Node{victim}, c.Nodes)
 	return func() { e2e.Cut(t, c.Nodes, nil) }
+}
+
+// By a mistake, each node gives out the next one's plain address as its own cluster address.
+func TestNoRequestGoesInACircle(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
+	c.Each((*lab.Node).Stop)
+	for i, n := range c.Nodes {
+		e2e.SetFlag(n, "--advertise-client", c.Nodes[(i+1)%3].Plain)
+		e2e.NoError(t, n.Start())
+	}
+	e2e.NoError(t, c.Nodes[0].Await(t.Context(), c.Nodes[0].Ready))
+	s := connect(t, resp.Dialer{}, c.Nodes[0].Plain)
+	var reads []string
+	for _, key := range e2e.KeysOfGroups(6) {
+		reads = append(reads, "GET "+key)
+	}
+	if replies := s.pipeline(reads...); !strings.Contains(fmt.Sprint(replies), "-NOTDONE") {
+		t.Errorf("a node forwarded to a plain address: %q", replies)
+	}
 }
