@@ -157,8 +157,12 @@ func (c *Client) Close() {
 
 // Do carries out a command. It returns within some milliseconds of ctx's end.
 func (c *Client) Do(ctx context.Context, command Command) Result {
+	return c.await(ctx, &Call{Command: command})
+}
+
+func (c *Client) await(ctx context.Context, call *Call) Result {
 	done := make(chan struct{})
-	call := &Call{Command: command, Finished: func(*Call) { close(done) }, ctx: ctx}
+	call.Finished, call.ctx = func(*Call) { close(done) }, ctx
 	call.Deadline, _ = ctx.Deadline()
 	c.Go(call)
 	<-done

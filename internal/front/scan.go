@@ -121,21 +121,14 @@ func scanReply(space keyspace, given, fingerprint uint64, q scanQuery) ([]byte, 
 	return resp.AppendCommand(resp.AppendBulk(resp.AppendArray(nil, 2), fmt.Sprint(next)), keys...), nil
 }
 
-var (
-	// Every key that matches a pattern with this beginning has the same tag.
-	literalTag = regexp.MustCompile(`^[^{*?[\\]*\{[^}*?[\\]+\}`)
-	wholeTag   = regexp.MustCompile(`^\{[^}]+\}\*$`)
-)
+var wholeTag = regexp.MustCompile(`^\{[^}]+\}\*$`)
 
 func newScanQuery(pattern []byte, count int) (scanQuery, error) {
-	q := scanQuery{pattern: pattern, count: count, last: placement.Slots - 1}
+	q := scanQuery{pattern: pattern, count: count}
 	if len(pattern) > glob.PatternBytesMax {
 		return q, resp.ServerError(fmt.Sprintf("ERR a pattern may be at most %d bytes", glob.PatternBytesMax))
 	}
-	if prefix := literalTag.Find(pattern); prefix != nil {
-		q.first = placement.Slot(prefix)
-		q.last = q.first
-	}
+	q.first, q.last = placement.PatternSlots(pattern)
 	return q, nil
 }
 

@@ -1,6 +1,9 @@
 package placement
 
-import "bytes"
+import (
+	"bytes"
+	"regexp"
+)
 
 // Slots is the number of hash slots, fixed by the Redis Cluster protocol.
 const Slots = 16384
@@ -18,6 +21,18 @@ func Slot(key []byte) uint16 {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
 	}
 	return crc % Slots
+}
+
+// Every key that matches a pattern with this beginning has the same tag.
+var literalTag = regexp.MustCompile(`^[^{*?[\\]*\{[^}*?[\\]+\}`)
+
+// PatternSlots returns the range of slots in which keys can match a Redis pattern: either one slot, or all.
+func PatternSlots(pattern []byte) (first, last uint16) {
+	prefix := literalTag.Find(pattern)
+	if prefix == nil {
+		return 0, Slots - 1
+	}
+	return Slot(prefix), Slot(prefix)
 }
 
 // crcTable is for CRC-16/XMODEM.
