@@ -39,6 +39,7 @@ import (
 type Options struct {
 	// Addrs are some of the nodes, and the rest are discovered. Give the URL that `tappet init` printed, which names
 	// the cluster, and then more URLs or bare HOST:PORTs. Only dev clusters, and those from before 1.0, need no name.
+	// They may instead be plain addresses, or a load balancer in front of those.
 	Addrs []string
 
 	// A login and TLS keep strangers out, for about 2 µs of a node's CPU an operation. They are off as
@@ -47,7 +48,8 @@ type Options struct {
 	Username, Password string
 	TLS                *tls.Config
 
-	// Dial opens a connection to a node, before TLS. The default is TCP.
+	// Dial opens a connection to a node, before TLS. The default is TCP, and goes by
+	// a host's last addresses while the name servers are slow or fail.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// ConnsPerNode is how many connections calls to one node are spread over.
@@ -67,6 +69,10 @@ type Options struct {
 	// questions a second on each busy connection. It is off because a client's own clock is what shows that all the
 	// nodes' are wrong together. Turn it on where this machine's time cannot be trusted. See journal/plain-address.md.
 	ClusterTime bool
+
+	// Direct keeps the client from using any plain address, even to get round a leader that it cannot reach. It gains nothing
+	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.
+	Direct bool
 
 	// PendingMax bounds the calls in progress; more are not done. The default is 1,048,576.
 	PendingMax int
@@ -128,6 +134,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.readURLs(); err != nil {
 		return nil, fmt.Errorf("client: Options.Addrs: %w", err)
 	}
+	looksUpHosts := options.Dial == nil
 	options.setDefaults()
 	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -143,6 +150,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
+	}
+	if looksUpHosts {
+		go c.lookUpNodes()
 	}
 	return c, nil
 }
