@@ -26,7 +26,7 @@ const (
 var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/bench", "lab/torture"},
-	{"lab/judge"},
+	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/load", "lab/hostile"},
 	{"node"},
 	{"client/booking", "forward"},

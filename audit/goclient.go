@@ -18,12 +18,14 @@ import (
 	goclient "github.com/harrowgate/tappet/client"
 )
 
+var withPlain = []string{"--plain", "127.0.0.1:0", "--advertise-plain", "127.0.0.1"}
+
 func goClientCases() []trial {
 	return []trial{
 		{"B5 the network repeats the Go client's requests", loaded(3, 2, (*attack).echoes)},
 		{"B48 the network slows after short silences", quiet("case", 1, 1, (*attack).slowAfterSilences)},
-		{"B58 the only client cannot reach one node", quiet("case", 5, 6, (*attack).unreached)},
-		{"B58 the Go client cannot reach one node, which others do", loaded(5, 6, (*attack).unreached)},
+		{"B58 the only client cannot reach one node", quiet("case", 5, 6, (*attack).unreached, withPlain...)},
+		{"B58 the Go client cannot reach one node, which others do", loaded(5, 6, (*attack).unreached, withPlain...)},
 		{"B58 one node's address for clients leads nowhere", quiet("case", 5, 6, (*attack).misaddressed)},
 		{"B23 calls are started from Finished", quiet("case", 1, 1, (*attack).chainedCalls)},
 		{"B23 a long session is closed", quiet("case", 1, 1, (*attack).longSession)},
@@ -202,8 +204,13 @@ func (a *attack) misaddressed([]*node) {
 	kill(lost)
 	lost.args = append(lost.args, "--advertise-client", a.host+":21400")
 	start(lost)
-	time.Sleep(15 * time.Second) // for it to be handed its groups
-	a.reached(a.byLeading())
+	time.Sleep(20 * time.Second) // Its peers must have noticed by then.
+	others := slices.DeleteFunc(a.byLeading(), func(n *node) bool { return n == lost })
+	for _, n := range others {
+		goCalls.expect(n.metric("tappet_peers_unreachable") == 1, "%s: %s raises no alert", a.doing, n.name)
+	}
+	kill(lost) // The manual says to stop it.
+	a.reached(others)
 }
 
 func (a *attack) callsEverywhere(store *goclient.Client) {

@@ -59,6 +59,8 @@ type Stored struct {
 	copied      bool    // see MarkCopied
 	lastBase    uint64  // its baseBatch, even if it has been interrupted since
 	unsaved     *Stored // its latest checkpoint, while the log is being read
+	// Releases before 1.0 began a lineage at each vouch for a single node. Only salvage looks at it.
+	lineage membership.Generation
 }
 
 // foundingPosition is where every group begins: an empty state that needs no
@@ -337,7 +339,7 @@ func DecodeStanding(d *wire.Decoder) recovery.Standing {
 
 func (s *Stored) replayProgress(d *wire.Decoder) error {
 	s.term, s.vote, s.commit = d.Uint(), membership.ID(d.Uint()), d.Uint()
-	d.Uint() // unused since release 1.0
+	s.lineage = membership.Generation(d.Uint())
 	if err := s.log.append(decodeEntries(nil, d, d.Uint())); err != nil {
 		return err
 	}

@@ -82,9 +82,8 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 		return nil, err
 	}
 	answers := make([]nodeAnswer, len(o.Nodes))
+	a.Timeout = detailTimeout
 	_ = each(len(o.Nodes), func(i int) error {
-		ctx, cancel := context.WithTimeout(ctx, detailTimeout)
-		defer cancel()
 		to := cluster.Addressee{Cluster: o.Cluster, Node: o.Nodes[i].ID}
 		answers[i].err = a.Call(ctx, o.Nodes[i].Client, "replicas", to, &answers[i].replicas)
 		return nil
