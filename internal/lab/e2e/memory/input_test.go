@@ -101,7 +101,7 @@ func sendBadInput(t *testing.T) {
 		encode("GET", big):                 "a key may be at most 4 KiB",
 		encode("SET", "big", big+"v"):      "a value may be at most 1 MiB",
 		encode("DEL", "big", "other"):      "CROSSSLOT",
-		"FLUSHALL\r\n":                     "unknown command",
+		"SHUTDOWN\r\n":                     "unknown command",
 	}
 	// The largest command that is allowed must get through the log and to the followers.
 	largest := []string{"MSET"}
