@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/bench", "lab/torture"},
 	{"lab/judge"},
-	{"lab", "lab/load", "lab/hostile"},
+	{"lab", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
 	{"client/booking", "forward"},
 	{"client"},

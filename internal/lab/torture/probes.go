@@ -56,6 +56,9 @@ func (s *scene) startProbes(c *client.Client) {
 			}
 		})
 	}
+	for i := range collectionProbes {
+		s.probes.Go(func() { s.keepUsingCollections(i, c, c, s.router.lossy.Client) })
+	}
 	for i := range holdWatchers {
 		s.probes.Go(func() {
 			for n := 0; s.probing.Err() == nil; n++ {

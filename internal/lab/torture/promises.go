@@ -3,6 +3,7 @@ package torture
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -39,6 +40,9 @@ type promises struct {
 	linearizable, soldOnce, durable, once, fresh, minority, available tally
 	notEarly, notLate, ordered, badDisk, recovers, thorough           tally
 	truthful, ownWord                                                 tally
+
+	collections   tally
+	collectionOps atomic.Int64
 
 	bounded                          tally
 	memoryBytes, diskBytes, bytesMax int64 // the most that a node had, and might
@@ -80,6 +84,7 @@ func (t *tally) state(name, evidence string, args ...any) Promise {
 func (p *promises) list(r *Report) []Promise {
 	return []Promise{
 		p.linearizable.state("Every operation takes effect at one instant", "the checker's verdict on %d operations: %s", r.Operations, r.Verdict),
+		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets and lists, with %d operations", p.collections.Checks, p.collectionOps.Load()),
 		p.soldOnce.state("No seat is sold twice, and no sale is lost", "audit of %d writes that changed a seat", r.Load.Changed),
 		p.durable.state("An acknowledged write survives", "%d increments each found all that came before", p.durable.Checks),
 		p.once.state("A retried write applies once or not at all", "%d increments were resent or followed an unknown one", p.once.Checks),
@@ -99,7 +104,7 @@ func (p *promises) list(r *Report) []Promise {
 }
 
 func (p *promises) anyBroken() bool {
-	for _, t := range []*tally{&p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
+	for _, t := range []*tally{&p.collections, &p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
 		t.mu.Lock()
 		broken := t.Broken
 		t.mu.Unlock()
