@@ -11,9 +11,9 @@ import (
 
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use:   "backup ADDRESS DIRECTORY",
+		Use:   "backup URL DIRECTORY",
 		Short: "Copy a serving cluster's data into a new directory",
-		Long: `Copies the data of the cluster that has a node at this client address, while it serves.
+		Long: `Copies the data of the cluster at the URL, while it serves.
 
 The backup holds every write that was acknowledged before it began. Each group is copied as it
 was at one instant, so no party is torn; different groups' instants differ by at most the time
@@ -30,6 +30,9 @@ that the backup takes.`,
 }
 
 func describeBackup(m *backup.Manifest) string {
+	if m.Salvaged {
+		return fmt.Sprintf("%d keys of cluster %s, salvaged from its nodes' directories on %s", m.Keys, m.Cluster, m.Started.Format("2006-01-02 15:04:05 MST"))
+	}
 	return fmt.Sprintf("%d keys of cluster %s, as of %s and the %v after",
 		m.Keys, m.Cluster, m.Started.Format("2006-01-02 15:04:05.000 MST"), m.Finished.Sub(m.Started).Round(time.Millisecond))
 }

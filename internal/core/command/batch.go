@@ -85,11 +85,19 @@ func (b *Batch) Add(row *Row, args [][]byte) {
 	}
 }
 
-// Commands yields the row and arguments of each command after the watches. It keeps those in scratch, where they are valid until the next.
+// Commands yields each command's row and arguments. It keeps those in scratch, where they are valid until the next.
 func (b *Batch) Commands(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
+	return decodeCommands(b.rows, b.args, scratch)
+}
+
+func (b *Batch) afterWatches(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
+	return decodeCommands(b.rows[b.watches:], b.args[b.watchBytes:], scratch)
+}
+
+func decodeCommands(rows []*Row, args []byte, scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return func(yield func(*Row, [][]byte) bool) {
-		d := wire.NewDecoder(b.args[b.watchBytes:])
-		for _, row := range b.rows[b.watches:] {
+		d := wire.NewDecoder(args)
+		for _, row := range rows {
 			*scratch = decodeArgs(&d, (*scratch)[:0])
 			if !yield(row, *scratch) {
 				return

@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/collections"
 )
 
 // Clients reach every machine, whatever has been cut: a deposed leader always has callers.
@@ -30,13 +31,16 @@ type call struct {
 	history.Op
 	group    int
 	batch    command.Batch
-	marked   bool // Its attempts are marked as the first, while none is in doubt.
+	watch    *heldWatch // The one that a read makes, or that guards a transaction.
+	marked   bool       // Its attempts are marked as the first, while none is in doubt.
 	token    bool
 	made     time.Duration // by its token
 	patience time.Duration // for each attempt
 	// retry says where to send the next attempt, or nil to give up.
 	retry func(last *attempt) *machine
 	ended func()
+
+	collection *collections.Call // It is set if the call is on one.
 
 	attempts, refusals, committed int
 	doubtful                      bool          // some attempt may have been applied
@@ -102,7 +106,7 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	if s.lateRequests > 0 && s.chance(s.lateRequests) {
 		delay = s.upTo(2 * sec)
 	}
-	conn := new(connection)
+	conn := &connection{Pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	for _, c := range calls {
 		a := &attempt{call: c, to: m, conn: conn}
 		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Batch: c.batch, Caller: a}
@@ -181,7 +185,7 @@ func (s *simulation) conclude(a *attempt, answer group.Outcome) {
 	c := a.call
 	a.ended, c.answer = true, answer
 	if answer == group.Done && a.Reply.Err == command.OK {
-		s.end(c, s.read(c, &a.Reply))
+		s.end(c, s.read(a))
 		return
 	}
 	if answer == group.Done && a.Reply.Err != command.TokenTooOld && a.Reply.Err != command.TokenTooNew {
