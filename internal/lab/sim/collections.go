@@ -33,7 +33,7 @@ func (s *simulation) readCollection(a *attempt) history.Outcome {
 	}
 	outcome, saw, possible := a.collection.Read(items)
 	if !possible {
-		s.violated("%q got %v", a.collection.Words, items)
+		s.violated("the history is not valid: %q got %v", a.collection.Words, items)
 	}
 	s.marks["collection used"]++
 	a.Saw = saw

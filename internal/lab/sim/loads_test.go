@@ -37,3 +37,21 @@ func TestRandomRunsWithCollections(t *testing.T) {
 	t.Parallel()
 	playWith(t, []string{"collection used"}, (*simulation).useCollections)
 }
+
+// The disks are so slow that many changes to each collection are uncommitted at any time, and that each new leader inherits some.
+func TestCollectionsInARush(t *testing.T) {
+	t.Parallel()
+	scenario(t, five, func(c stage) {
+		each(func(m *machine) { m.syncTime = 200 * ms }, c.machines...)
+		for range 3 {
+			c.startCalling((*simulation).useCollections)
+		}
+		for range 8 {
+			c.wait(4 * sec)
+			leader := c.elected(c.machines...)
+			leader.kill()
+			leader.start()
+		}
+		c.auditHistory()
+	})
+}

@@ -44,7 +44,7 @@ func checkContents(t *testing.T, tree *Tree, want map[string]string) {
 // checkShape returns a node's height.
 func checkShape(t *testing.T, n *node) (height int) {
 	t.Helper()
-	if n.overfull() {
+	if len(n.children) > childrenMax || n.isLeaf() && n.count > 1 && (n.count > leafElementsMax || n.bytes > leafBytesMax) {
 		t.Fatalf("a node has %d children, %d elements and %d bytes", len(n.children), n.count, n.bytes)
 	}
 	if n.isLeaf() {
@@ -144,6 +144,17 @@ func TestAShortEditCopiesNoLongElement(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if copied := after.TotalAlloc - before.TotalAlloc; copied >= long {
 		t.Errorf("it allocated %d bytes", copied)
+	}
+}
+
+func TestOnlyTheFirstEditAfterAForkCopies(t *testing.T) {
+	var tree Tree
+	for i := range 10_000 {
+		tree.Put(numbered(i), []byte("free"))
+	}
+	fork, name, value := tree.Fork(), numbered(5000), []byte("sold")
+	if n := testing.AllocsPerRun(10, func() { fork.Put(name, value) }); n > 0 {
+		t.Errorf("each later one allocates %v times", n)
 	}
 }
 

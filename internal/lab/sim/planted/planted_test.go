@@ -72,10 +72,10 @@ var plantedBugs = []plantedBug{
 
 	{"a new leader that overlooks the removed elements in its log",
 		"core/kv/overlay.go", "follow := kinds[e.Kind].follow", "if BUG && e.Kind == RemoveElement { continue }\nfollow := kinds[e.Kind].follow",
-		"RandomRunsWithCollections", invalid},
+		"CollectionsInARush", invalid},
 	{"an element that stays in the overlay once it is committed",
 		"core/kv/overlay.go", "d.index(name, nil)", "if !BUG { d.index(name, nil) }",
-		"RandomRunsWithCollections", invalid},
+		"CollectionsInARush", invalid},
 
 	{"an acknowledgement before fsync",
 		"core/consensus/driver.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].Kind == AppendReply)",
