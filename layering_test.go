@@ -44,19 +44,19 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp", "script/rewrite"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
-	{"format", "glob"},
+	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
+	{"format", "glob", "typed"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/pace", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire",
+		"core/engine", "core/pace", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
 		"cluster/controller", "cluster/view", "cluster/gossip/news", "format", "glob",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "format", "history", "pause", "clusterid", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "format", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

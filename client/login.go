@@ -1,10 +1,12 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/typed/address"
 )
 
 // Login sets TLS, Username and Password from a user's directory, as made by
@@ -25,10 +27,14 @@ func (o *Options) readURLs() (err error) {
 	login := security.Client{TLS: o.TLS, Username: o.Username, Password: o.Password}
 	o.Addrs = slices.Clone(o.Addrs)
 	for i, addr := range o.Addrs {
-		if security.IsURL(addr) {
-			if o.Addrs[i], err = login.UseURL(addr); err != nil {
-				return err
-			}
+		switch {
+		case security.IsURL(addr):
+			o.Addrs[i], err = login.UseURL(addr)
+		case o.Dial == nil: // the program's own dialer may take any kind of address
+			o.Addrs[i], err = address.HostPort(addr)
+		}
+		if err != nil {
+			return fmt.Errorf("address %d: %w", i+1, err)
 		}
 	}
 	o.TLS, o.Username, o.Password = login.TLS, login.Username, login.Password

@@ -50,7 +50,9 @@ and command line. Kill any node and start it again by hand: dev says that it end
 				config.MemoryBytes = node.DefaultMemoryBytes
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Starting the cluster in %s ...\n", config.Dir)
-			return lab.Dev(cmd.Context(), config, func(n *lab.Node, why error) {
+			ctx, stop := untilHangup(cmd.Context())
+			defer stop()
+			return lab.Dev(ctx, config, func(n *lab.Node, why error) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\n%s does not serve yet: %v\n", n.Name, why)
 				if strings.Contains(why.Error(), "'tappet node vouch'") {
 					fmt.Fprintf(cmd.ErrOrStderr(), "Only if %s is the newest copy of its data, run this in another terminal:\n\n  %s node vouch %s\n", n.Dir, n.Argv[0], n.Addr)

@@ -3,17 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
+	"log/slog"
 	"os"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/typed"
 )
 
 // login is how any command gets into a cluster. Its secret is best taken from files, because
@@ -51,6 +51,18 @@ func readURLs(args []string) (err error) {
 	return err
 }
 
+// readAddresses is for arguments that are all addresses. Like --join, they may be joined by commas.
+func readAddresses(args []string) ([]string, error) {
+	var addrs addresses
+	if err := addrs.Set(strings.Join(args, ",")); err != nil {
+		return nil, exitError{2, err}
+	}
+	if len(addrs) == 0 && len(args) > 0 {
+		return nil, exitError{2, errors.New("the address is empty")}
+	}
+	return addrs, nil
+}
+
 // operator is how a command reaches a cluster.
 func operator() admin.Admin {
 	return admin.Admin{Dialer: resp.Dialer(login), Progress: func(line string) { fmt.Fprintln(os.Stderr, line) }}
@@ -76,8 +88,8 @@ func family(name, short string, members ...*cobra.Command) *cobra.Command {
 // readEnvironment sets the flags that the command line left out.
 func readEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
-		name := "TAPPET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		name := variableOf(flag)
+		if value := os.Getenv(name); typed.Trim(value) != "" && !flag.Changed {
 			if bad := flags.Set(flag.Name, value); bad != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", name, bad))
 			}
@@ -86,17 +98,19 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-// size is a flag's number of bytes, which may have a unit.
-type size int64
-
-func (s *size) Type() string   { return "size" }
-func (s *size) String() string { return fmt.Sprint(int64(*s)) }
-
-func (s *size) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
-		return errors.New("give a number of bytes, such as 1000000, 500MB or 2GiB")
+// warnOfMisspeltVariables does not refuse them, as other programs may use the prefix too.
+func warnOfMisspeltVariables(log *slog.Logger) {
+	known := map[string]bool{}
+	eachFlag(root, func(flag *pflag.Flag) { known[variableOf(flag)] = true })
+	for _, setting := range os.Environ() {
+		name, _, _ := strings.Cut(setting, "=")
+		fromKubernetes := strings.Contains(name, "_SERVICE_") || strings.Contains(name, "_PORT")
+		if strings.Contains(strings.ToUpper(name), "TAPPET_") && !known[name] && !fromKubernetes {
+			log.Warn("ignored a variable that stands for no flag; see 'tappet serve --help'", "name", name)
+		}
 	}
-	*s = size(n)
-	return nil
+}
+
+func variableOf(flag *pflag.Flag) string {
+	return "TAPPET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 }

@@ -41,7 +41,11 @@ exists, init founds nothing. It prints the same URL if the cluster serves, and f
 The number of groups cannot be changed later. Choose about 12 for each node that the cluster
 will ever have, and at least 2.`,
 		Args: needs(1, -1),
-		RunE: func(cmd *cobra.Command, addrs []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			addrs, err := readAddresses(args)
+			if err != nil {
+				return err
+			}
 			if founding.Groups < 1 || founding.Groups > placement.GroupsMax {
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
 			}

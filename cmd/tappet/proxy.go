@@ -27,19 +27,24 @@ It keeps no data. Clients use the cluster's URL with the proxy's address in it: 
 cluster and log in as they would at a node, and each request is sent on under its own user.`,
 		Example: "  tappet proxy --listen 127.0.0.1:6379 redis://app:tappet-ID@a1:7001 a2:7001 a3:7001",
 		Args:    needs(1, -1),
-		RunE: func(cmd *cobra.Command, addrs []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			addrs, err := readAddresses(args)
+			if err != nil {
+				return err
+			}
 			listener, secure, err := port.open()
 			if err != nil {
 				return exitError{2, err}
 			}
 			log, flush := node.NewLog(os.Stderr, slog.LevelInfo)
 			defer flush()
+			outliveHangups(log)
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
 			return forward.Proxy{Cluster: cluster, TLS: secure, Log: log}.Serve(cmd.Context(), listener)
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&port.addr, "listen", "127.0.0.1:6379", "address for clients")
+	flags.Var(hostPort(&port.addr, "127.0.0.1:6379"), "listen", "address for clients")
 	// TLS is off because the proxy belongs on loopback, where it protects nothing. Give it if other machines connect. See journal/plain-address.md.
 	flags.StringVar(&port.certificate, "certificate", "", "PEM file with a certificate and its key; clients must then use TLS")
 	// This saves making a certificate. It is off because passwords and data would cross the network in the clear. Turn it on

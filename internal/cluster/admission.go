@@ -93,6 +93,10 @@ func (m *Member) join(ctx context.Context, addr string) error {
 	if m.place(offered) != nil {
 		return m.admit(offered)
 	}
+	if err := placement.CheckZoneSpelling(m.config.Zone, offered.Present()); err != nil {
+		m.waitFor("%w", err)
+		return err
+	}
 	c := m.joining(offered, 0)
 	if m.config.Owner.Node == 0 && (c.Replaces != 0 || !m.config.HasData) {
 		changed, err := m.ask(ctx, addr, 0, c)

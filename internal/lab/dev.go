@@ -20,12 +20,13 @@ import (
 
 const (
 	// NodesFile, in a dev cluster's directory, lists its nodes as NodeRecords.
-	// It appears once every group serves.
+	// It appears once every group serves, and its leader has settled.
 	NodesFile = "nodes.json"
 	// shapeFile says that the directory holds a cluster, and of what size.
 	shapeFile = "dev.json"
 	// quietFor is how long nodes get to serve, or to be called by others, before Dev says why they wait.
-	quietFor = 3 * time.Second
+	quietFor  = 3 * time.Second
+	settleMax = 10 * time.Second
 )
 
 // A NodeRecord is all that a stranger needs to stop a node and start it again.
@@ -77,6 +78,7 @@ func Dev(ctx context.Context, config Config, waiting func(*Node, error), serving
 		return err
 	}
 	defer c.Close()
+	c.awaitSettledLeaders(ctx)
 	records := make([]NodeRecord, len(c.Nodes))
 	for i, n := range c.Nodes {
 		records[i] = NodeRecord{Addr: n.Addr, Plain: n.Plain, HTTP: n.HTTP, PID: n.PID(), Dir: n.Dir, Argv: n.Argv}
@@ -189,4 +191,17 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("stopped before the nodes served: %w", ctx.Err())
+}
+
+// awaitSettledLeaders waits while the first leaders hand their groups to the preferred ones, since some
+// clients give up when slots move. Load or a slow node can keep that from ending, so it waits for settleMax at most.
+func (c *Cluster) awaitSettledLeaders(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, settleMax)
+	defer cancel()
+	seesMoves := func(n *Node) bool {
+		o, err := admin.Admin{}.Overview(ctx, n.Addr)
+		return err != nil || slices.ContainsFunc(o.Groups, func(g cluster.GroupOverview) bool { return g.Leader != g.Preferred || !g.Commits })
+	}
+	for slices.ContainsFunc(c.Nodes, seesMoves) && pause.For(ctx, pollEvery) {
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node/loop"
+	"github.com/harrowgate/tappet/internal/typed/address"
 )
 
 // Config is what `tappet serve` is told.
@@ -107,17 +108,28 @@ func (c *Config) open(flag, addr, advertise string) (_ net.Listener, advertised 
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; give %s a free HOST:PORT of this machine", err, flag)
 	}
-	if _, _, err := net.SplitHostPort(advertise); err == nil {
-		return listener, advertise, nil
+	given, err := address.Parse(advertise)
+	if err != nil {
+		return listener, "", err
 	}
-	host, _, _ := net.SplitHostPort(addr)
-	if host = cmp.Or(advertise, c.AdvertiseHost, host); host == "" || net.ParseIP(host).IsUnspecified() {
-		if host, err = os.Hostname(); err != nil {
-			return listener, "", fmt.Errorf("%w; say with --advertise how others reach this machine", err)
+	listensAt, _, _ := net.SplitHostPort(addr)
+	host, err := reachableHost(given.Host, c.AdvertiseHost, listensAt)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	return listener, net.JoinHostPort(host, cmp.Or(given.Port, port)), err
+}
+
+// reachableHost returns the first choice that others could dial, or else this machine's name.
+func reachableHost(choices ...string) (string, error) {
+	for _, host := range choices {
+		if host != "" && !net.ParseIP(host).IsUnspecified() {
+			return host, nil
 		}
 	}
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	return listener, net.JoinHostPort(host, port), nil
+	host, err := os.Hostname()
+	if err != nil {
+		return "", fmt.Errorf("%w; say with --advertise how others reach this machine", err)
+	}
+	return host, nil
 }
 
 func (p *ports) close() {

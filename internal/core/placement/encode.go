@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/typed"
 )
 
 // plainBytesMax bounds a map once inflated. One of 1,000 nodes takes about 250 KB.
@@ -64,6 +65,8 @@ func (m *Map) decode(b []byte) error {
 		if int(n.ID) != i+1 {
 			return fmt.Errorf("node %d is out of order", n.ID)
 		}
+		// Releases before 1.0 stored labels with any spaces or quotes around them, which the nodes' flags now lose.
+		m.Nodes[i].Name, m.Nodes[i].Zone = typed.Trim(n.Name), typed.Trim(n.Zone)
 	}
 	unknown := func(id NodeID) bool { return m.Node(id) == nil }
 	for id, g := range m.Groups {

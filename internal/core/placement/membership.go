@@ -21,6 +21,9 @@ func Found(cluster string, nodes []Node, groups int) (*Map, error) {
 	}
 	m := &Map{Cluster: cluster, Version: 1, Groups: make([]Group, groups+1), Slots: EvenSlots(groups), Level: format.Spoken.Newest}
 	for _, n := range nodes {
+		if err := CheckZoneSpelling(n.Zone, m.Nodes); err != nil {
+			return nil, err
+		}
 		if m.Named(n.Name) != nil {
 			return nil, fmt.Errorf("two nodes are named %q; give each its own --name", n.Name)
 		}

@@ -27,5 +27,9 @@ func OpenClient(dir string) (Client, error) {
 	if err != nil {
 		return Client{}, fmt.Errorf("login in %s: %w; give one of the directories under 'logins' that 'tappet credentials new' makes", dir, err)
 	}
-	return Client{config, strings.TrimSpace(string(files[1])), strings.TrimSpace(string(files[2]))}, nil
+	login := Client{config, strings.TrimSpace(string(files[1])), strings.TrimSpace(string(files[2]))}
+	if strings.ContainsAny(login.Username+login.Password, "\r\n") {
+		return Client{}, fmt.Errorf("login in %s: %s and %s must each have one line, and no comment", dir, usernameFile, passwordFile)
+	}
+	return login, nil
 }

@@ -189,6 +189,12 @@ func (n *Node) Users() *Users { return n.current.Load().users }
 // Expires returns the end of the certificate in use.
 func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
+// Covers fails unless a client that dials the HOST:PORT would take the certificate in use.
+func (n *Node) Covers(addr string) error {
+	host, _, _ := net.SplitHostPort(addr)
+	return n.current.Load().forClients.Certificates[0].Leaf.VerifyHostname(host)
+}
+
 // ClientPort is for clients, who go on to prove themselves with a password.
 func (n *Node) ClientPort() *Port {
 	return &Port{func() *tls.Config { return n.current.Load().forClients }, adviceForClients}
@@ -218,21 +224,33 @@ func (n *Node) ToClientPorts() *tls.Config {
 	}
 }
 
-func parseAuthority(pem []byte) (*x509.CertPool, error) {
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(pem) {
+// parseAuthority is stricter than the library, which would pass over a damaged certificate without a word.
+func parseAuthority(text []byte) (*x509.CertPool, error) {
+	const begin = "-----BEGIN CERTIFICATE-----"
+	certificates := strings.Split(string(text), begin)[1:]
+	if len(certificates) == 0 {
 		return nil, errors.New(authorityFile + " holds no certificate")
+	}
+	pool := x509.NewCertPool()
+	for i, certificate := range certificates {
+		if !pool.AppendCertsFromPEM([]byte(begin + certificate)) {
+			return nil, fmt.Errorf("certificate %d in %s is damaged", i+1, authorityFile)
+		}
 	}
 	return pool, nil
 }
 
-func readFiles(dir string, names ...string) ([][]byte, error) {
-	files := make([][]byte, len(names))
-	for i, name := range names {
-		var err error
-		if files[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+// readFiles reads text files that may have been through an editor.
+func readFiles(dir string, names ...string) (files [][]byte, _ error) {
+	for _, name := range names {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
 			return nil, err
 		}
+		if bytes.IndexByte(text, 0) >= 0 {
+			return nil, fmt.Errorf("%s has zero bytes, as UTF-16 does; save it as UTF-8", name)
+		}
+		files = append(files, bytes.ReplaceAll(text, []byte("\ufeff"), nil)) // files that were joined may have several byte order marks
 	}
 	return files, nil
 }

@@ -75,13 +75,11 @@ func (s Set) Renew(hosts ...string) error {
 		return err
 	}
 	hosts = append(slices.Clone(hosts), peerName, "localhost", "127.0.0.1", "::1")
-	path := filepath.Join(s.NodeDir(), identityFile)
-	if last, err := tls.LoadX509KeyPair(path, path); err == nil {
-		hosts = append(hosts, last.Leaf.DNSNames...)
-		for _, ip := range last.Leaf.IPAddresses {
-			hosts = append(hosts, ip.String())
-		}
+	earlier, err := s.hosts()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot read the hosts of %s in %s: %w; delete it, and give every host", identityFile, s.NodeDir(), err)
 	}
+	hosts = append(hosts, earlier...)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Tappet node"}, NotAfter: time.Now().AddDate(nodeYears, 0, 0),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -99,6 +97,23 @@ func (s Set) Renew(hosts ...string) error {
 		return err
 	}
 	return write(s.NodeDir(), identityFile, append(certificate, key...))
+}
+
+// hosts returns those that the nodes' certificate names now.
+func (s Set) hosts() ([]string, error) {
+	files, err := readFiles(s.NodeDir(), identityFile)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := tls.X509KeyPair(files[0], files[0])
+	if err != nil {
+		return nil, err
+	}
+	hosts := identity.Leaf.DNSNames
+	for _, ip := range identity.Leaf.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts, nil
 }
 
 var (
@@ -125,15 +140,16 @@ func (s Set) AddUser(name string, role Role) error {
 		return err
 	}
 	var users Users
-	text, err := os.ReadFile(filepath.Join(s.NodeDir(), usersFile))
+	var text []byte
+	files, err := readFiles(s.NodeDir(), usersFile)
 	if err == nil {
-		err = users.UnmarshalText(text)
+		text, err = files[0], users.UnmarshalText(files[0])
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return fmt.Errorf("%s: %w", filepath.Join(s.NodeDir(), usersFile), err)
 	}
 	password := users.Add(name, role)
-	text, _ = users.MarshalText()
+	text = users.rewriteLine(text, name)
 	login := s.LoginDir(name)
 	return errors.Join(write(login, authorityFile, authority), write(login, usernameFile, []byte(name+"\n")),
 		write(login, passwordFile, []byte(password+"\n")), write(s.NodeDir(), usersFile, text))

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/typed"
+	"github.com/harrowgate/tappet/internal/typed/address"
 )
 
 // URL is how clients name a cluster and reach one of its nodes. It holds no secret.
@@ -36,8 +38,10 @@ func (c Client) Cluster() string {
 // UseURL has the client name the URL's cluster, and returns the URL's HOST:PORT. The URL's user, secret
 // and TLS count only where the client has none of its own. No error quotes the URL, which may hold a secret.
 func (c *Client) UseURL(text string) (addr string, _ error) {
-	u, err := url.Parse(strings.TrimSpace(text))
+	u, err := url.Parse(typed.Trim(text))
 	switch {
+	case strings.Count(text, "://") > 1 || len(typed.List(text[strings.LastIndex(text, "@")+1:])) > 1:
+		return "", errors.New("a URL has one address; give any others apart from it")
 	case err != nil || u.Scheme != "redis" && u.Scheme != "rediss" || u.Hostname() == "":
 		return "", errors.New("a URL must look like redis://app:tappet-ID@HOST:PORT, with rediss:// for TLS")
 	case u.RequestURI() != "/" && u.RequestURI() != "/0" || u.Fragment != "":
@@ -59,5 +63,5 @@ func (c *Client) UseURL(text string) (addr string, _ error) {
 	if u.Scheme == "rediss" && c.TLS == nil {
 		c.TLS = new(tls.Config)
 	}
-	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "6379")), nil // the scheme's own default
+	return address.HostPort(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "6379"))) // the scheme's own default
 }

@@ -5,10 +5,13 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/harrowgate/tappet/internal/typed"
 )
 
 // A Role is what a user may do. Each includes those before it.
@@ -79,38 +82,73 @@ func (u *Users) set(name string, to user) {
 	u.byName[name] = to
 }
 
-// MarshalText writes one user a line: name, role and hash.
-func (u *Users) MarshalText() ([]byte, error) {
-	var text []byte
-	for _, name := range slices.Sorted(maps.Keys(u.byName)) {
-		text = fmt.Appendf(text, "%s %s sha256:%x\n", name, u.byName[name].role, u.byName[name].digest)
-	}
-	return text, nil
-}
-
-// UnmarshalText reads what MarshalText writes. Its errors quote nothing, in
+// UnmarshalText reads one user a line: name, role and hash. Its errors quote nothing, in
 // case someone has put a password in the file.
 func (u *Users) UnmarshalText(text []byte) error {
+	lineOf := map[string]int{}
 	for i, line := range strings.Split(string(text), "\n") {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || fields[0][0] == '#' {
+		fields := fieldsOf(line)
+		if len(fields) == 0 {
 			continue
 		}
-		if len(fields) != 3 {
-			return fmt.Errorf("line %d: want a name, a role and a hash", i+1)
-		}
-		role, err := ParseRole(fields[1])
+		name := fields[0]
+		found, err := parseUser(fields)
 		if err != nil {
 			return fmt.Errorf("line %d: %w", i+1, err)
 		}
-		digits, ok := strings.CutPrefix(fields[2], "sha256:")
-		digest, err := hex.DecodeString(digits)
-		if !ok || err != nil || len(digest) != sha256.Size {
-			return fmt.Errorf("line %d: the hash must be sha256: and 64 hex digits", i+1)
+		if lineOf[name] != 0 {
+			return fmt.Errorf("line %d: the same user is on line %d; delete one of the two", i+1, lineOf[name])
 		}
-		u.set(fields[0], user{role, [sha256.Size]byte(digest)})
+		lineOf[name] = i + 1
+		u.set(name, found)
 	}
 	return nil
+}
+
+// fieldsOf returns the words of a line, up to any comment.
+func fieldsOf(line string) []string {
+	fields := strings.Fields(line)
+	if i := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); i >= 0 {
+		return fields[:i]
+	}
+	return fields
+}
+
+func parseUser(fields []string) (user, error) {
+	if len(fields) != 3 {
+		return user{}, errors.New("want a name, a role and a hash")
+	}
+	if name, _ := typed.Label(fields[0]); name != fields[0] {
+		return user{}, errors.New("the name has quotes, or invisible or unreadable characters")
+	}
+	role, err := ParseRole(fields[1])
+	if err != nil {
+		return user{}, err
+	}
+	digits, ok := strings.CutPrefix(fields[2], "sha256:")
+	digest, err := hex.DecodeString(digits)
+	if !ok || err != nil || len(digest) != sha256.Size {
+		return user{}, errors.New("the hash must be sha256: and 64 hex digits")
+	}
+	return user{role, [sha256.Size]byte(digest)}, nil
+}
+
+// rewriteLine returns a file of users with one user's line brought up to date, or added. All else stays as it was.
+func (u *Users) rewriteLine(text []byte, name string) []byte {
+	entry := fmt.Sprintf("%s %s sha256:%x", name, u.byName[name].role, u.byName[name].digest)
+	var lines []string
+	found := false
+	for line := range strings.Lines(string(text)) {
+		if fields := fieldsOf(line); len(fields) > 0 && fields[0] == name {
+			_, comment, _ := strings.Cut(line, fields[2])
+			line, found = entry+comment, true
+		}
+		lines = append(lines, strings.TrimSuffix(line, "\n"))
+	}
+	if !found {
+		lines = append(lines, entry)
+	}
+	return []byte(strings.Join(lines, "\n") + "\n")
 }
 
 // With returns the users as they would be if the login had that role. It returns u itself if it has.

@@ -20,6 +20,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/typed/address"
 )
 
 const (
@@ -158,8 +159,12 @@ func hearsOfGroup0(o *cluster.Overview) bool {
 }
 
 // Call sends one verb to one node, and decodes the answer into result unless that is nil.
-func (a Admin) Call(ctx context.Context, addr, verb string, arg, result any) error {
-	host, _, _ := net.SplitHostPort(addr) // Dial says what is wrong with it
+func (a Admin) Call(ctx context.Context, given, verb string, arg, result any) error {
+	addr, err := address.HostPort(given)
+	if err != nil {
+		return fmt.Errorf("%q is not an address: %w", given, err)
+	}
+	host, _, _ := net.SplitHostPort(addr)
 	if _, err := tcp.Hosts.Resolve(ctx, host); err != nil {
 		return err
 	}
