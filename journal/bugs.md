@@ -161,7 +161,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused (partly open) |
 | [B105](bugs/105-a-paused-init.md) | An `init` that was paused founded after its reservations had lapsed |
 | [B106](bugs/106-padded-scans.md) | Commands of 8 MB hold up others' large writes (mended for `SCAN`, and otherwise open) |
-| [B107](bugs/107-late-frames.md) | Late frames and pauses passed for a queue when a route grew (partly open) |
+| [B107](bugs/107-late-frames.md) | Late frames and pauses passed for a queue when a route grew |
 | [B108](bugs/108-a-copy-was-refused.md) | A snapshot that was sent again was refused while the first was slow to save |
 | [B109](bugs/109-disowned-after-a-move.md) | The simulator took a disowned directory for recovered |
 | [B110](bugs/110-false-comfort.md) | A leader said that it commits while a write waited for one round after another |

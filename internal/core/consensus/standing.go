@@ -11,6 +11,8 @@ func (r *Replica) mark() recovery.Mark {
 	mark := recovery.Mark{Incarnation: r.incarnation, Standing: r.standing}
 	if r.standing == recovery.Sound || r.settled() {
 		mark.Generation = r.generation
+	} else if r.standing == recovery.Suspect { // whose home was on the disk before it drew
+		mark.Generation = r.generation.FirstInHome()
 	}
 	return mark
 }
@@ -28,6 +30,9 @@ func (r *Replica) incarnate() {
 }
 
 func (r *Replica) drawGeneration() {
+	if r.copied {
+		r.generation = r.generation.NextHome()
+	}
 	r.generation = r.generation.Next(r.host.Random())
 	if !r.provisional() {
 		r.writeStanding()
@@ -38,22 +43,24 @@ func (r *Replica) drawGeneration() {
 // thinksItselfSound holds while a vouch waits, too: evidence against that may be shown only once.
 func (r *Replica) thinksItselfSound() bool { return r.standing == recovery.Sound || r.vouched }
 
-// expose is for a replica that thought itself sound, and has been shown that it has forgotten something.
+// expose is for a replica whose word counted, and has been shown that it has forgotten something.
 func (r *Replica) expose(evidence string) {
 	r.logger().Error(evidence + "; it will not count until it has caught up")
 	r.standing, r.vouched = recovery.Amnesiac, false
 	r.incarnate() // since an incarnation's standing only improves
 }
 
-// outdated reports whether a sender thinks itself sound, but the log has it that a copy of it has run since (R5).
+// outdated reports whether the log has it that a copy of a sender has run since. If the sender thinks itself
+// sound, any later generation shows that (R5). A suspect may have drawn one itself, but not in a later home (R9).
 func (r *Replica) outdated(id membership.ID, mark recovery.Mark) bool {
-	return mark.Standing == recovery.Sound && r.recorded.Of(id).After(mark.Generation)
+	recorded := r.recorded.Of(id)
+	return mark.Standing == recovery.Sound && recorded.After(mark.Generation) || recorded.InLaterHome(mark.Generation)
 }
 
 // compareGeneration is the replica's own side of R5. It is given what some log records of it.
 func (r *Replica) compareGeneration(recorded membership.Generation) {
 	switch sound := r.thinksItselfSound(); {
-	case sound && recorded.After(r.generation):
+	case sound && recorded.After(r.generation), r.standing == recovery.Suspect && recorded.InLaterHome(r.generation):
 		r.generation = recorded
 		r.expose("a copy of this disk has run since")
 	case !sound && recorded != r.generation && !r.generation.Replaces(recorded): // another copy got that far first

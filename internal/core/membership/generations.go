@@ -8,10 +8,12 @@ import (
 
 // A Generation tells a replica from its own older copies; see package recovery.
 // It is a count, above a random number in which two copies that have counted as far differ.
+// The top of the count says how often the replica has been copied to a new home.
 type Generation uint64
 
 const (
 	drawnBits = 32
+	homeShift = drawnBits + 20
 	levelBit  = 1 << (drawnBits - 1)
 )
 
@@ -19,6 +21,15 @@ const (
 func (g Generation) Next(random uint64) Generation {
 	return (g>>drawnBits+1)<<drawnBits | Generation(random>>(64-drawnBits))&^levelBit
 }
+
+// FirstInHome returns a generation below all that were drawn in the same home as g.
+func (g Generation) FirstInHome() Generation { return g >> homeShift << homeShift }
+
+// NextHome returns a generation above all that can be drawn in the same home as g.
+func (g Generation) NextHome() Generation { return g.FirstInHome() + 1<<homeShift }
+
+// InLaterHome reports whether g was drawn in a copy that has succeeded the other's directory.
+func (g Generation) InLaterHome(other Generation) bool { return g.FirstInHome() > other }
 
 // Level returns a new generation with the same count. Its record outdates nothing that was not outdated before.
 func (g Generation) Level(random uint64) Generation {

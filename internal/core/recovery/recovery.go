@@ -35,7 +35,7 @@ type Mark struct {
 	// Incarnation is drawn at random at each start, and is never 0.
 	Incarnation uint64
 	Standing    Standing
-	// Generation is 0 until it is on disk, so that the log outdates only a disk that went back.
+	// Generation tells at most the home until it is on disk, so that the log outdates only a disk that went back.
 	Generation membership.Generation
 }
 

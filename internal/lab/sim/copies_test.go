@@ -81,6 +81,37 @@ func TestTwoNodesAreCopiedTogetherAndBothGoBack(t *testing.T) {
 	})
 }
 
+// A service file starts what was left behind at each old machine's next boot. As mere suspects, the three would be a quorum.
+func TestOriginalsThatRebootAfterAMoveServeNothing(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.set(c.n1, "old")
+		var returns, movesOn []func()
+		for _, m := range c.machines {
+			returns = append(returns, m.copyElsewhere())
+			m.start()
+			c.awaitVoting(m)
+			c.wait(100 * ms)
+		}
+		c.set(c.elected(c.machines...), "acknowledged")
+		for i, m := range c.machines {
+			movesOn = append(movesOn, m.copyElsewhere())
+			returns[i]()
+		}
+		for _, m := range c.machines {
+			for range 3 { // each start draws a higher generation
+				m.reboot()
+				m.start()
+				c.wait(100 * ms)
+			}
+		}
+		c.leaderless(c.machines...)
+		for _, moveOn := range movesOn {
+			moveOn()
+		}
+	})
+}
+
 // The judge gives it no operator, though it once needed one.
 func TestASoleNodeThatKeepsItsWitnessRestartsUnaided(t *testing.T) {
 	t.Parallel()

@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 )
 
 // As TestAnOldDirectoryBesideOneDeceiver, but the old disks are from when the group had two voters. It has five by now.
@@ -44,4 +48,26 @@ func TestAnOldDirectoryBesideOneDeceiverOfTwoVoters(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An earlier release ran such groups. The voters at the log's end decide, as no snapshot need have been saved since the group grew.
+func TestADirectoryOpensOnlyOnceItsGroupHasThreeVoters(t *testing.T) {
+	t.Parallel()
+	scenario(t, with(five, func(s *settings) { s.nodes = 2 }), func(c stage) {
+		open := func() error {
+			c.n1.kill()
+			defer c.n1.start()
+			config := c.n1.diskConfig(c.plan)
+			config.VotersMin = placement.VotersMin
+			_, _, err := disk.Open(config)
+			return err
+		}
+		for _, members := range [][]*machine{{c.n1, c.n2}, {c.n1, c.n2, c.spare()}, {c.n1, c.n2}} {
+			c.move(members...)
+			c.wait(sec)
+			c.awaitSettled()
+			err := open()
+			c.expect(errors.Is(err, placement.ErrTooFewNodes) == (len(members) < 3), "with %d voters it opens with %v", len(members), err)
+		}
+	})
 }

@@ -98,6 +98,13 @@ func TestAClusterMovesOneNodeAtATimeAndLeavesNothingThatServes(t *testing.T) {
 		e2e.NoError(t, n.Start())
 	}
 	requireNoAnswer(t, c)
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Reboot())
+	}
+	for _, n := range c.Nodes {
+		e2e.NoError(t, n.Start())
+	}
+	requireNoAnswer(t, c)
 }
 
 // These are the steps of 'A lost majority' in the guide, with directories that are put back by copying.
