@@ -212,7 +212,7 @@ func (c *Client) send(call *Call, now time.Time) {
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
-		if recorder != nil && call.raw == nil && call.Kind < TimeToLive { // The format has no place for the other kinds.
+		if recorder != nil && call.raw == nil && call.Batch == nil && call.Kind < TimeToLive { // The format has no place for the other kinds.
 			call.recorded = recorder.Begin(call.question())
 		}
 	}
@@ -267,6 +267,12 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
+	case "NOSCRIPT":
+		if call.Kind != Eval {
+			c.fail(call, cause)
+			return
+		}
+		call.includeSource()
 	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
 		c.fail(call, cause)
 		return
