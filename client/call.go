@@ -267,7 +267,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
+	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "NOSCRIPT", "WRONGTYPE":
 		c.fail(call, cause)
 		return
 	default: // nothing is promised about a code we do not know

@@ -31,8 +31,10 @@ So it gives up on both. With all three, two terms have 851,132 states and no vio
 ## Joining commands
 
 Commands that gather behind a batch become the next one, so a hot slot is not held to one command a round trip. They then share the limits of one request.
-If a joined batch is refused as a whole, for the size of its replies or at the memory limit, its commands go again one by one.
+If a joined batch is refused as a whole, for the size of its replies or at the memory limit, its commands go again in halves.
 A retry record holds 4 KiB of replies, and a resent batch with more is `UNCERTAIN`. So a batch has 128 commands, or half of a longer queue.
+At first scripts and transactions went alone. That held them to one for each commit, so a long pipeline of them on one slot would have run out of time on a healthy cluster.
+They are now joined too, and a script that finds the batch's time used up fails the batch and not only itself.
 
 ## Clients no longer move leaders
 

@@ -28,7 +28,7 @@ func (st *stream) settle() {
 	switch {
 	case st.sent > 1 && (final || why == "" && values.First().Kind == reply.Error):
 		// The batch as a whole passed a limit, and changed nothing. Its commands did not ask to share a fate.
-		st.singly = st.sent
+		st.split = split{left: st.sent, most: st.sent / 2}
 	case why == "":
 		st.deliver(values.Cursor())
 	case final:
@@ -47,7 +47,12 @@ func (st *stream) deliver(items reply.Cursor) {
 		items.Next() // This is the array of their replies.
 	}
 	for _, req := range st.queue[:st.sent] {
-		for due := int64(1); due > 0; due-- {
+		due := int64(1)
+		if st.sent > 1 && req.Transaction {
+			req.Reply.Array(req.Len())
+			due = int64(req.Len())
+		}
+		for ; due > 0; due-- {
 			item := items.Next()
 			req.Reply.Add(item)
 			due += item.Children()
@@ -76,7 +81,7 @@ func (st *stream) refuse(n int, why string) {
 }
 
 func (st *stream) drop(n int) {
-	st.queue, st.singly = slices.Delete(st.queue, 0, n), max(0, st.singly-n)
+	st.queue, st.split.left = slices.Delete(st.queue, 0, n), max(0, st.split.left-n)
 }
 
 // explain returns the error for a call that was not done, or may have been. A final one says that it
@@ -89,7 +94,7 @@ func explain(result *client.Result) (why string, final bool) {
 		return string(said), false
 	case result.Outcome == client.Unknown:
 		return errUncertain, false
-	case code == "ERR" || code == "OOM" || code == "NOPERM" || code == "CROSSSLOT":
+	case code == "ERR" || code == "OOM" || code == "NOPERM" || code == "CROSSSLOT" || code == "NOSCRIPT":
 		return string(said), true
 	case errors.Is(result.Err, client.ErrTooLarge):
 		return "ERR " + client.ErrTooLarge.Error(), true

@@ -23,6 +23,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	mode, k := resp.BatchMode(n), c.newCall()
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
+	k.Joined = mode&resp.Joined != 0
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, c.loop.add)
 	if needed := roleFor(k.Flags()); needed > c.role {
 		err = fmt.Errorf("NOPERM this command needs a user who is %s, and this one is %s", needed, c.role)

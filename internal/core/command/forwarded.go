@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -18,12 +19,15 @@ const errNotABatch Failure = "ERR BATCH takes what a Tappet forwarder sends; use
 func (b *Batch) Encoded() []byte { return b.args }
 
 // AppendWithSources appends what Encoded returns, but with each attached script's source in place of its SHA
-// wherever a node that lacks the script would need that.
-func (b *Batch) AppendWithSources(out []byte) []byte {
+// wherever a node that lacks the script would need that. It leaves out the sources that an earlier batch in out has, if there is one.
+func (b *Batch) AppendWithSources(out []byte, earlier *Batch) []byte {
 	if len(b.scripts) == 0 {
 		return append(out, b.args...)
 	}
-	whole := Batch{args: out}
+	whole := Batch{args: append(out, b.args[:b.watchBytes]...)}
+	if earlier != nil {
+		whole.scripts = slices.Clip(earlier.scripts)
+	}
 	for row, args := range b.Commands(new([][]byte)) {
 		switch {
 		case row.Flags&Scripted == 0:
@@ -40,6 +44,9 @@ func (b *Batch) AppendWithSources(out []byte) []byte {
 	}
 	return whole.args
 }
+
+// Watches reports whether the batch is a transaction that runs only if some keys have not changed.
+func (b *Batch) Watches() bool { return b.watches > 0 }
 
 // Decode adds the commands that another batch has Encoded, up to so many arguments in all. Any client can send
 // these bytes, so each command is checked just as if it had come by itself. It uses p as scratch space.

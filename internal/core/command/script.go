@@ -102,6 +102,9 @@ func eval(c *Call, args [][]byte) error {
 	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
 	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
 	c.scriptTime += took
+	if err != nil && c.Batch.Joined && c.scriptTime >= c.Batch.ScriptTime {
+		c.passed = errTooMuchWork
+	}
 	if err != nil {
 		return Failure(c.defuse([]byte(err.Error())))
 	}
@@ -111,7 +114,7 @@ func eval(c *Call, args [][]byte) error {
 // lackScript refuses the whole batch, so that its client can send the source under the same token.
 // Only a transaction with no token goes on without the script, as it does in Redis.
 func (c *Call) lackScript() error {
-	if !c.Batch.Transaction || c.Batch.HasToken() {
+	if !c.Batch.Transaction || c.Batch.Joined || c.Batch.HasToken() {
 		c.Reply.Err = NoSuchScript
 	}
 	return Failure(NoSuchScript.String())

@@ -26,8 +26,9 @@ type BatchMode uint8
 const (
 	AsTransaction BatchMode = 1 << iota // The reply is an array with a value for each command.
 	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
+	Joined                              // The transaction is made of several requests. See command.Batch.
 
-	BatchModeMax = AsTransaction | ForRESP3
+	BatchModeMax = AsTransaction | ForRESP3 | Joined
 )
 
 // Exact is the version in which a Batch is answered. It is RESP3, but keeps two things that the forwarder needs. A null array

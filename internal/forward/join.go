@@ -1,0 +1,76 @@
+package forward
+
+import (
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// The requests that have gathered in a stream go as one transaction, so that a hot slot is not held to one of them for each round trip.
+
+const (
+	// A retry record has room for the replies of about so many small commands, and a resent batch whose
+	// replies did not fit is UNCERTAIN. So a batch weighs more only if a long queue would otherwise take too many round trips.
+	joinedUsual = 128
+	// scriptWeight allows for a script's longer reply, and for the time that it holds up its leader.
+	scriptWeight = 8
+	// joinedBytesMax also keeps a batch within the arguments that a node takes, since each has a byte at least.
+	joinedBytesMax = 64 << 10
+)
+
+// A split follows a batch that was refused as a whole. Its requests go again in smaller ones, until each has the answer that it would get alone.
+type split struct {
+	left int // So many of them are still in the queue.
+	most int // So many may go together.
+}
+
+// pack makes the next batch from the head of the queue.
+func (st *stream) pack() {
+	head, b := st.queue[0], &st.batch
+	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, Reply: b.Reply}
+	st.sent = st.joinable()
+	var earlier *command.Batch
+	for _, req := range st.queue[:st.sent] {
+		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier), b.Writes || req.Writes()
+		if len(req.Scripts()) > 0 {
+			earlier = &req.Batch
+		}
+	}
+	if st.sent > 1 || head.Joined {
+		b.Mode = resp.AsTransaction | resp.Joined
+	} else if head.Transaction {
+		b.Mode = resp.AsTransaction
+	}
+	if head.Reply.RESP3 {
+		b.Mode |= resp.ForRESP3
+	}
+	st.swollen = st.swollen || len(b.Commands) > keptBytesMax
+}
+
+// joinable returns how many requests from the head of the queue can go as one batch.
+func (st *stream) joinable() int {
+	head, candidates := st.queue[0].Request, st.queue
+	if !mayJoin(head, head) {
+		return 1
+	}
+	if st.split.left > 0 {
+		candidates = candidates[:min(st.split.left, st.split.most)]
+	}
+	weight, bytes := 0, 0
+	for n, req := range candidates {
+		weight += req.Len() + scriptWeight*len(req.Scripts())
+		bytes += len(req.Encoded())
+		full := bytes > joinedBytesMax || weight > joinedUsual && n >= len(st.queue)/2
+		if n > 0 && (full || !mayJoin(head, req.Request)) {
+			return n
+		}
+	}
+	return len(candidates)
+}
+
+// mayJoin reports whether a request means the same in head's batch as it would alone.
+func mayJoin(head, req *group.Request) bool {
+	first, _ := senderOf(head).Identity()
+	own, _ := senderOf(req).Identity()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches()
+}
