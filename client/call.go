@@ -267,7 +267,13 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "NOSCRIPT", "WRONGTYPE":
+	case "NOSCRIPT":
+		if call.Kind != Eval {
+			c.fail(call, cause)
+			return
+		}
+		call.includeSource()
+	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
 		c.fail(call, cause)
 		return
 	default: // nothing is promised about a code we do not know

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -24,8 +26,8 @@ func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
 
 	c.Each((*lab.Node).Pause)
 	began := time.Now()
-	// The transaction waits behind the first batch, and must never be sent.
-	s.expect("GET n", "-NOTDONE", "INCR n", "-UNCERTAIN", "MULTI", "OK", "INCRBY n 100", "QUEUED", "EXEC", "-NOTDONE")
+	// The write with its own token waits behind the first batch, and must never be sent.
+	s.expect("GET n", "-NOTDONE", "INCR n", "-UNCERTAIN", "ONCE n "+uuid.Must(uuid.NewV7()).String()+" INCRBY n 100", "-NOTDONE")
 	if took := time.Since(began); took > timeoutMin {
 		t.Errorf("the answers took %v", took)
 	}
