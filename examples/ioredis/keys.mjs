@@ -1,4 +1,4 @@
-// One key: ioredis finds a command's keys in a table that lacks these three commands. So it sends them to a random node,
+// One key: ioredis finds a command's keys in a table that lacks these commands. So it sends them to a random node,
 // and leaves keyPrefix off their keys, which lets two buyers hold one seat. Importing this file fixes both, for every client in the program.
 
 import { Command } from "ioredis";
@@ -8,6 +8,8 @@ const keyPositions = {
   delifeq: () => [0],
   mdelifeq: (args) => [...args.keys()].slice(1, -1),
   once: () => [0],
+  watchsince: (args) => [...args.keys()].slice(1),
+  watchticket: (args) => [...args.keys()],
 };
 
 // ioredis has no public way to add a command's keys. This is the method in which it prefixes them.

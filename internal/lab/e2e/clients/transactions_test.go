@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
@@ -40,6 +42,7 @@ while True:
 
 	nodeSeller = `
 import { Cluster } from "ioredis";
+import "./keys.mjs";
 const [password, ...addrs] = process.argv.slice(1);
 const store = new Cluster(addrs, { redisOptions: { password } }).on("error", () => {});
 for (;;) {
@@ -82,6 +85,7 @@ func sellWithGoRedis(ctx context.Context, store *redis.ClusterClient) (seats []s
 }
 
 func TestWatchedTransactionsSellNoSeatTwiceThoughLeadersAreKilled(t *testing.T) {
+	t.Parallel()
 	python, node := pythonExample(t), nodeExample(t)
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	e2e.AskLeader(t, c, "SET", "{t}sold", "0")
@@ -148,6 +152,7 @@ func TestWatchedTransactionsSellNoSeatTwiceThoughLeadersAreKilled(t *testing.T) 
 
 // redis-py writes all of a pipeline before it reads any reply. The second is more than a node takes in.
 func TestAVeryLargePipelineIsAnsweredOrToldTheLimit(t *testing.T) {
+	t.Parallel()
 	const script = `
 import redis, sys
 host, port = sys.argv[2].split(":")
@@ -166,5 +171,39 @@ for key, size, count in ("k", 100, 500_000), ("k" * 4000, 4000, 30_000):
 	out, err := exec.CommandContext(ctx, python, "-c", script, c.Login.Password, c.Addrs()[0]).CombinedOutput()
 	if want := "4500\n500000 b'xxxxxxx False\n30000 closing a True\n"; err != nil || string(out) != want {
 		t.Errorf("%v: %.2000s", err, out)
+	}
+}
+
+func TestTheGoClientsTransactions(t *testing.T) {
+	t.Parallel()
+	ctx, store := t.Context(), e2e.DialStore(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 2}), client.Options{})
+	const seat = "{t}seat"
+	commands := [][]string{{"SET", seat, "ann"}, {"INCR", seat}, {"INCR", "{t}sold"}, {"GET", seat}}
+	spent, err := store.Watch(ctx, seat)
+	e2e.NoError(t, err)
+	r, err := store.Transact(ctx, spent, commands...)
+	e2e.NoError(t, err)
+	if r[0].Text != "OK" || r[1].Err == nil || r[2].Int != 1 || r[3].Text != "ann" {
+		t.Errorf("the replies are %+v", r)
+	}
+
+	fresh, err := store.Watch(ctx, seat)
+	e2e.NoError(t, err)
+	big := []string{"SET", seat, strings.Repeat("x", 1<<20)}
+	for why, c := range map[string]struct {
+		watch client.Watch
+		more  [][]string
+	}{
+		client.ErrAborted.Error():  {watch: spent},
+		"needs a key":              {watch: client.Watch{}},
+		"CROSSSLOT":                {fresh, [][]string{{"GET", "other"}}},
+		client.ErrTooLarge.Error(): {fresh, slices.Repeat([][]string{big}, 8)},
+		"the reply would exceed":   {fresh, [][]string{big, append([]string{"MGET"}, slices.Repeat([]string{seat}, 17)...)}},
+	} {
+		_, err := store.Transact(ctx, c.watch, slices.Concat(commands, c.more)...)
+		e2e.FailWith(t, err, why)
+		if sold, _, _ := store.Get(ctx, "{t}sold"); sold != "1" || !errors.Is(err, client.ErrNotDone) {
+			t.Errorf("after %v, %s are sold", err, sold)
+		}
 	}
 }
