@@ -239,14 +239,15 @@ func (c *conn) dispatch(k *call, keys int) {
 	if member != nil && keys == 0 {
 		k.Slot = slotLedHere(member.view())
 	}
+	if member != nil {
+		k.Group = member.view().Map.GroupOf(k.Slot)
+	}
 	c.enrol(k)
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
-	if member != nil {
-		k.Group = member.view().Map.GroupOf(k.Slot)
-	} else if !c.clusterChecked {
-		k.Answer(group.Unavailable, 0)
+	if member == nil && !c.clusterChecked {
+		k.TurnAway(group.Unavailable)
 		return
 	}
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.

@@ -16,6 +16,9 @@ type Batch struct {
 	Slot uint16
 	// Transaction makes the reply an array with a value for each command. Without it there is exactly one command.
 	Transaction bool
+	// Joined marks a transaction that a forwarder made of several requests. If one of its scripts is missing or finds no
+	// time left, the whole batch fails, so that they can be sent apart.
+	Joined bool
 	// Token, if it is not zero, makes a repeat of a batch that writes get the first reply and do nothing.
 	Token kv.Token
 	// First says that no attempt with this token was sent before, and that this one cannot come twice.
@@ -85,11 +88,19 @@ func (b *Batch) Add(row *Row, args [][]byte) {
 	}
 }
 
-// Commands yields the row and arguments of each command after the watches. It keeps those in scratch, where they are valid until the next.
+// Commands yields each command's row and arguments. It keeps those in scratch, where they are valid until the next.
 func (b *Batch) Commands(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
+	return decodeCommands(b.rows, b.args, scratch)
+}
+
+func (b *Batch) afterWatches(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
+	return decodeCommands(b.rows[b.watches:], b.args[b.watchBytes:], scratch)
+}
+
+func decodeCommands(rows []*Row, args []byte, scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return func(yield func(*Row, [][]byte) bool) {
-		d := wire.NewDecoder(b.args[b.watchBytes:])
-		for _, row := range b.rows[b.watches:] {
+		d := wire.NewDecoder(args)
+		for _, row := range rows {
 			*scratch = decodeArgs(&d, (*scratch)[:0])
 			if !yield(row, *scratch) {
 				return
