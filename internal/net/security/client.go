@@ -28,7 +28,7 @@ func OpenClient(dir string) (Client, error) {
 		return Client{}, fmt.Errorf("login in %s: %w; give one of the directories under 'logins' that 'tappet credentials new' makes", dir, err)
 	}
 	login := Client{config, strings.TrimSpace(string(files[1])), strings.TrimSpace(string(files[2]))}
-	if strings.ContainsAny(login.Username+login.Password, "\r\n") {
+	if login.Password == "" || strings.ContainsAny(login.Username+login.Password, "\r\n") {
 		return Client{}, fmt.Errorf("login in %s: %s and %s must each have one line, and no comment", dir, usernameFile, passwordFile)
 	}
 	return login, nil
