@@ -18,6 +18,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -119,7 +120,7 @@ func (f fortress) sayHello(t *testing.T, wrap func(net.Conn) net.Conn) (net.Conn
 		}
 	}
 	var answer struct{ Error string }
-	err = errors.Join(gossip.WriteFrame(conn, map[string]any{"protocol": 4, "purpose": "raft", "cluster": o.Cluster, "from": from.ID, "from_addr": from.Peer}),
+	err = errors.Join(gossip.WriteFrame(conn, map[string]any{"levels": format.Spoken, "purpose": "raft", "cluster": o.Cluster, "from": from.ID, "from_addr": from.Peer}),
 		gossip.ReadFrame(conn, &answer, 1<<10))
 	if answer.Error != "" {
 		t.Fatalf("the hello was read, and answered: %s", answer.Error)
