@@ -18,7 +18,7 @@ No node can tell from the files, so it asks the file system for something that a
 | The device, or the file system's id | Device numbers change across boots, and when a volume is attached elsewhere, which is a safe move |
 | **The directory's time of birth** | On Linux no program can set it, and a file system that keeps none says so. It needs no list of file systems |
 
-It was run on ext4 only. The other rows, and the code for macOS, rest on reading.
+It was run on ext4, and on an overlay that was mounted again at another path. The other rows, and the code for macOS, rest on reading.
 
 **Putting a directory back** is a step in the guide, and people do it with `rm` and `cp`, which gives a new time of birth. So a home also has a *place*: the machine's id and name, the path, the parent's birth, and the witness directory.
 Either will do. A directory in the same place is at worst a rollback, which the witness and R4 already judge. The path and the parent were not enough, since machines from one image agree in both.

@@ -60,6 +60,10 @@ func TestAHomeThatHasBeenForgottenIsNotThisOne(t *testing.T) {
 		r.Home.Directory = fmt.Sprint(i % 2)
 		r.wantStandings("1:amnesiac 2:amnesiac")
 	}
+	d, _ := r.start()
+	if len(d.who.Stays) != staysMax || !strings.Contains(r.logs.String(), "this directory is a copy") {
+		t.Errorf("it remembers %d stays, and has logged:\n%s", len(d.who.Stays), &r.logs)
+	}
 }
 
 func TestADirectoryWithNoHomeIsAdoptedWhereItFirstStarts(t *testing.T) {

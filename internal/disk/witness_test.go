@@ -32,6 +32,9 @@ func TestAWitnessThatIsRenewedGoesOnFollowingTheLog(t *testing.T) {
 			t.Fatalf("before the witness was %s, the disk had one: %v; afterwards: %v", harm, had, d.HasWitness())
 		}
 		r.must(d.RenewWitness())
+		if !d.HasWitness() {
+			t.Fatalf("the witness that was %s is not back", harm)
+		}
 		r.must(store(d, 1, 3))
 		r.must(store(d, 2, 2))
 		r.wantStandings("1:sound 2:sound")

@@ -1,0 +1,50 @@
+package disk
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// statSays asks the system's own stat, so that these tests do not go by the code that they test.
+func statSays(t *testing.T, args ...string) string {
+	out, err := exec.Command("stat", args...).Output()
+	if err != nil {
+		t.Skip(err)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+func TestOnlyAWitnessInMemoryAndApartFromTheDataIsTrusted(t *testing.T) {
+	const memory, elsewhere = "/dev/shm", "/proc"
+	if statSays(t, "-f", "-c", "%T", memory) != "tmpfs" {
+		t.Skip(memory, "is not in memory")
+	}
+	for _, tc := range []struct {
+		witness, data string
+		mayRollBack   bool
+	}{{memory, elsewhere, false}, {memory, memory, true}, {elsewhere, memory, true}} {
+		if WitnessMayRollBack(tc.witness, tc.data) != tc.mayRollBack {
+			t.Errorf("it does not find %+v", tc)
+		}
+	}
+}
+
+func TestADirectoryHasAHomeIfItHasATimeOfBirth(t *testing.T) {
+	for _, dir := range []string{t.TempDir(), os.TempDir(), "/dev/shm", "/proc"} {
+		birth, home := statSays(t, "-c", "%W", dir), HomeOf(dir, "witness")
+		if birth == "0" && home != (Home{}) || birth != "0" && !strings.HasPrefix(home.Directory, birth+".") {
+			t.Errorf("%s was born at %s, and has the home %+v", dir, birth, home)
+		}
+	}
+}
+
+func TestAMountPointHasNoPlace(t *testing.T) {
+	if statSays(t, "-c", "%m", "/dev/shm") != "/dev/shm" {
+		t.Skip("/dev/shm is no mount point")
+	}
+	if HomeOf("/dev/shm", "witness").Place != "" {
+		t.Error("a copy on another volume would count, if it were mounted there")
+	}
+}
