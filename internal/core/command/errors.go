@@ -12,7 +12,7 @@ const (
 	ErrWrongType  Failure = "WRONGTYPE Operation against a key holding the wrong kind of value"
 	ErrCrossSlot  Failure = "CROSSSLOT Keys in request don't hash to the same slot"
 
-	errKeyCount      Failure = "ERR invalid numkeys value: it must be above 0, and match the keys that follow"
+	errKeyCount      Failure = "ERR invalid numkeys value or out of range"
 	errKeySize       Failure = "ERR a key may be at most 4 KiB"
 	errValueSize     Failure = "ERR a value may be at most 1 MiB"
 	errReplyTooLarge Failure = "ERR the reply would exceed 16 MiB; ask for fewer keys at a time"

@@ -1,32 +1,10 @@
 package sim
 
-import (
-	"fmt"
-	"sync/atomic"
-	"testing"
-)
+import "testing"
 
-// These are the runs of TestSeeds, with transactions beside the other calls. For many, raise -seeds.
 func TestRandomRunsWithTransactions(t *testing.T) {
 	t.Parallel()
-	const share = 5
-	var ran, aborted atomic.Int64
-	for n := range *seeds / share {
-		t.Run(fmt.Sprint(*first+n), func(t *testing.T) {
-			t.Parallel()
-			result, err := runWith(*first+n, audience(), (*simulation).transact, (*simulation).watchAndSwap)
-			if err != nil {
-				t.Error(err)
-			}
-			ran.Add(int64(result.Marks["watched transaction ran"]))
-			aborted.Add(int64(result.Marks["watched transaction aborted"]))
-		})
-	}
-	t.Cleanup(func() {
-		if t.Logf("%d watched transactions ran, and %d were aborted", ran.Load(), aborted.Load()); ran.Load() == 0 || aborted.Load() == 0 {
-			t.Error("that tests too little")
-		}
-	})
+	playWith(t, []string{"watched transaction ran", "watched transaction aborted"}, (*simulation).transact, (*simulation).watchAndSwap)
 }
 
 // Many clients swap the same few keys, on disks so slow that a write is nearly always uncommitted. Some replies are lost, and leaders change.

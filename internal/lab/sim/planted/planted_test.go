@@ -70,6 +70,13 @@ var plantedBugs = []plantedBug{
 		"core/consensus/confirm.go", "r.standing == recovery.Sound", "(BUG || r.standing == recovery.Sound)",
 		"RolledBackNodeConfirmsTheOldLeader", stale},
 
+	{"a new leader that overlooks the removed elements in its log",
+		"core/kv/overlay.go", "follow := kinds[e.Kind].follow", "if BUG && e.Kind == RemoveElement { continue }\nfollow := kinds[e.Kind].follow",
+		"CollectionsInARush", invalid},
+	{"an element that stays in the overlay once it is committed",
+		"core/kv/overlay.go", "d.index(name, nil)", "if !BUG { d.index(name, nil) }",
+		"CollectionsInARush", invalid},
+
 	{"an acknowledgement before fsync",
 		"core/consensus/driver.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].Kind == AppendReply)",
 		"PowerFailsEverywhereJustAfterAnAcknowledgement", lost},
@@ -201,6 +208,9 @@ var plantedBugs = []plantedBug{
 	{"a copy that is only a suspect",
 		"disk/home.go", "s.MarkCopied()", "if !BUG { s.MarkCopied() }",
 		"AMajorityIsCopiedAndGoesBack", "should have refused"},
+	{"a copy that draws as its original would",
+		"core/consensus/standing.go", "if r.copied {", "if r.copied && !BUG {",
+		"OriginalsThatRebootAfterAMoveServeNothing", secondHistory},
 	{"a copy that takes a vouch",
 		"core/consensus/standing.go", "|| r.copied", "|| r.copied && !BUG",
 		"AMajorityIsCopiedAndGoesBack", "should have refused"},
