@@ -19,8 +19,10 @@ func TestACommandThatIsTooLargeKeepsItsConnection(t *testing.T) {
 		u.send("SET k 1\r\n" + tooLarge + "MULTI\r\nINCR k\r\n" + tooLarge + "EXEC\r\nGET k\r\n")
 		u.expect("OK", want, "OK", "QUEUED", want, "EXECABORT…", `"1"`)
 	}
-	u.send(encode(append([]string{"EXISTS"}, keys[1:]...)...))
-	u.expect(fmt.Sprint(resp.ArgumentsMax - 1))
+	u.send(encode(append([]string{"EXISTS"}, keys[:100_000]...)...) + encode(append([]string{"DEL"}, keys[1:]...)...))
+	u.expect("100000", "ERR this request would read or change too many…")
+	u.send(encode(append([]string{"DEL"}, keys[:32_768]...)...))
+	u.expect("1")
 }
 
 // Its replies are far more than the node keeps, and its commands more than the kernel does.

@@ -93,7 +93,7 @@ func TestATransactionIsBounded(t *testing.T) {
 	u := newRig(t, Config{}).dial()
 	for line, most := range map[string]int{
 		encode("SET", "k", strings.Repeat("v", command.ValueBytesMax)): 7,
-		encode("INCR", "k"): transactionArgumentsMax / 2,
+		encode("SET", "k", "v", "NX"):                                  transactionArgumentsMax / 4,
 	} {
 		queue := func() {
 			u.play("DEL k -> …\nMULTI -> OK")

@@ -87,7 +87,9 @@ func (x *Runner) run(r *Reply) {
 		r.Array(len(c.Batch.rows[c.Batch.watches:]))
 	}
 	for row, args := range c.Batch.afterWatches(&x.args) {
-		c.Run(row, args, r)
+		if x.spendOnKeys(row, args) {
+			c.Run(row, args, r)
+		}
 		switch {
 		case r.Err != OK:
 			r.refuse(r.Err)

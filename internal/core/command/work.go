@@ -6,14 +6,16 @@ import "time"
 // steps. A step is about the time to read the next element
 // of a collection. BenchmarkTheMostWork shows how long stepsMax takes, which must stay far below the election timeout.
 const (
-	stepsMax     = 1 << 21
-	scoreSteps   = 2  // To write a score as text.
-	probeSteps   = 8  // For each of kv.Tx.Probes.
-	keepSteps    = 8  // To hold an element in a result that is being built.
-	lookupSteps  = 16 // To find an element by its name or its rank.
-	changeSteps  = 96 // To add, replace or remove one, on the leader and then on every replica.
-	bytesPerStep = 64
-	stepTime     = 50 * time.Nanosecond
+	stepsMax      = 1 << 21
+	scoreSteps    = 2  // To write a score as text.
+	probeSteps    = 8  // For each of kv.Tx.Probes.
+	keepSteps     = 8  // To hold an element in a result that is being built.
+	lookupSteps   = 16 // To find an element by its name or its rank.
+	changeSteps   = 96 // To add, replace or remove one, on the leader and then on every replica.
+	readKeySteps  = 20 // To read one of many keys.
+	writeKeySteps = 60 // To write one, and apply that.
+	bytesPerStep  = 64
+	stepTime      = 50 * time.Nanosecond
 )
 
 const errTooMuchWork Failure = "ERR this request would read or change too many elements at once, so nothing was done; " +
@@ -54,6 +56,21 @@ func (c *Call) spend(steps, bytes int) bool {
 	c.steps += steps + bytes/bytesPerStep
 	c.failure = c.PassedLimit()
 	return !c.failed()
+}
+
+// spendOnKeys counts the keys of a command that is about to run, and reports whether it may. One key by itself is not worth counting.
+func (x *Runner) spendOnKeys(row *Row, args [][]byte) bool {
+	c := &x.call
+	if row.Keys == oneKey && !c.Batch.Transaction {
+		return true
+	}
+	each := readKeySteps
+	if row.Flags&Write != 0 {
+		each = writeKeySteps
+	}
+	x.keys = row.AppendKeys(x.keys[:0], args)
+	c.steps += each * len(x.keys)
+	return c.PassedLimit() == nil
 }
 
 // spendOnSorting counts one item's part in a sort, in which it may be compared some twenty times.

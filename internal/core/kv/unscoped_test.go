@@ -2,7 +2,7 @@ package kv
 
 import "github.com/harrowgate/tappet/internal/core/placement"
 
-// These methods find a key's slot by hashing it. They are for the callers that have yet to move to Tx.
+// These methods let tests name a key without its slot.
 
 // Get is Tx.Get.
 func (s *State) Get(key []byte) (v Value, expiry int64, present bool) {
