@@ -1,7 +1,10 @@
 package command
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -86,5 +89,35 @@ func BenchmarkTheMostWork(b *testing.B) {
 				s.runner.Run(kv.NewOverlay(s.State).Draft(s.Now()), &batch, Clocks{}, new(Reply))
 			}
 		})
+	}
+}
+
+// BenchmarkCollections times a leader that runs and then applies each command, with two entries of 200 in flight.
+func BenchmarkCollections(b *testing.B) {
+	for _, n := range []int{16, 100_000} {
+		s := withLargeKeys(n)
+		for _, form := range []string{"rpoplpush {t}l {t}l", "zadd {t}z N N", "zscore {t}z N", "zrank {t}z N"} {
+			batches := make([]Batch, 100_000)
+			for i := range batches {
+				number := func() string { return strconv.Itoa(rand.IntN(n)) }
+				batches[i] = line(strings.Replace(strings.Replace(form, "N", number(), 1), "N", number(), 1))
+			}
+			b.Run(fmt.Sprint(n, "/", strings.Fields(form)[0]), func(b *testing.B) { runInEntries(b, s, batches) })
+		}
+	}
+}
+
+func runInEntries(b *testing.B, s *leader, batches []Batch) {
+	overlay, r := kv.NewOverlay(s.State), new(Reply)
+	var inFlight []byte
+	for i := 0; b.Loop(); i++ {
+		draft := overlay.Draft(overlay.Sealed() + 1)
+		s.runner.Run(draft, &batches[i%len(batches)], Clocks{}, r)
+		draft.Admit()
+		if i%200 == 0 {
+			s.State.Apply(inFlight)
+			overlay.Trim()
+			inFlight = append(inFlight[:0], overlay.Seal()...)
+		}
 	}
 }

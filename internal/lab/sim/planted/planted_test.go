@@ -75,7 +75,7 @@ var plantedBugs = []plantedBug{
 		"CollectionsInARush", invalid},
 	{"an element that stays in the overlay once it is committed",
 		"core/kv/overlay.go", "d.index(name, nil)", "if !BUG { d.index(name, nil) }",
-		"CollectionsInARush", invalid},
+		"CollectionsInARush", "panic: .* index out of range"},
 
 	{"an acknowledgement before fsync",
 		"core/consensus/driver.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].Kind == AppendReply)",
