@@ -358,7 +358,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | A replaced machine never exited if its successor had its host name | the same | Nodes under one name were told apart by their addresses. | `names.TestTheOldMachineExitsThoughItsAddressIsTaken` |
 | A machine that had been replaced under its name woke up, and a fifth of the groups were out for 45 s | the same | Each of the two kept telling the cluster that the name was at its own address. | `disks.TestAReplacedNodeThatWakesExits` |
 | A node with a hung disk kept a healthy one from rejoining | the same | A group had one seat for a learner. | `TestSickNodeDoesNotKeepOthersOut` |
-| With full disks, or in a group of two, every signal said that all was well, and the documented rolling restart stopped all writes | an independent review | Each signal counted the nodes that were up, and the procedure never asked whether a node could be spared. | `tools.TestSignalsShowFullDisksInAnIdleCluster`, `tools.TestSignalsShowThatAGroupOfTwoHasNoneToSpare`, `tools.TestTheDocumentedRollingRestartNeverStopsAGroup` |
+| With full disks, or in a group of two, every signal said that all was well, and the documented rolling restart stopped all writes | an independent review | Each signal counted the nodes that were up, and the procedure never asked whether a node could be spared. | `tools.TestSignalsShowFullDisksInAnIdleCluster`, `tools.TestSignalsShowThatOneOrTwoNodesHaveNoneToSpare`, `tools.TestTheDocumentedRollingRestartNeverStopsAGroup` |
 | A group stalled for good though the operator had vouched for a majority † | simulator, 3 of 30,000 seeds | Its leader had acknowledged its own first entry as a suspect, and nothing asked it again. | `TestVouchingHelpsALeaderThatHasYetToCommit` |
 | A group waited for an operator's word, and no node said so † | simulator, 3 of 15,000 seeds | A leader with no quorum in any term stayed, and a replica that has a leader says only that it is catching up. | `TestSuspectBesideAnAmnesiacAsksToBeVouchedFor` |
 | With one node of three down and one clock a minute slow, every token was refused † | an independent review | Tokens went by the time that a majority had reached, and a node that was never heard counted as the slowest. The simulator took a refused token for service. | `TestAMinorityOfWrongClocksStopsNoToken`, `tools.TestTokensRunWithOneNodeDownAndOneClockSlow` |

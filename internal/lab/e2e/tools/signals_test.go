@@ -121,13 +121,18 @@ func TestSignalsShowFullDisksInAnIdleCluster(t *testing.T) {
 	c.takesWrites()
 }
 
-func TestSignalsShowThatAGroupOfTwoHasNoneToSpare(t *testing.T) {
+func TestSignalsShowThatOneOrTwoNodesHaveNoneToSpare(t *testing.T) {
 	t.Parallel()
-	c := startWatched(t, 2)
-	c.measures(c.Nodes, 0, 7, 0)
-	c.shows(c.Nodes, "/", true, "One more failure would stop")
-	c.shows(c.Nodes, "/ok-to-stop", false, "no node to spare")
-	c.shows(c.Nodes, "/readyz", true, "")
+	noneToSpare := func(c watched, up []*lab.Node) {
+		c.measures(up, 0, 7, 0)
+		c.shows(up, "/", true, "One more failure would stop")
+		c.shows(up, "/ok-to-stop", false, "no node to spare")
+		c.shows(up, "/readyz", true, "")
+	}
+	single, c := startWatched(t, 1), startWatched(t, 3)
+	noneToSpare(single, single.Nodes)
+	c.Nodes[2].Kill()
+	noneToSpare(c, c.Nodes[:2])
 
 	c.Nodes[1].Kill()
 	c.measures(c.Nodes[:1], 7, 7, -1)
@@ -253,9 +258,9 @@ func TestTheDocumentedRollingRestartNeverStopsAGroup(t *testing.T) {
 
 func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
 	t.Parallel()
-	c := startWatched(t, 3)
+	c := startWatched(t, 5)
 	via, full, sound := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	c.fillDisks(full)
+	c.fillDisks(full, c.Nodes[3])
 	e2e.SetEverywhere(t, c.Cluster, 30*time.Second, "x")
 	c.shows([]*lab.Node{via, sound}, "/readyz", true)
 	c.shows([]*lab.Node{via, sound}, "/ok-to-stop", false, full.Name)
@@ -269,7 +274,7 @@ func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
 // The slow disks make the move last until the reboot has struck.
 func TestALeavingNodeSaysThatItWaits(t *testing.T) {
 	t.Parallel()
-	c := startWatched(t, 2)
+	c := startWatched(t, 4)
 	stays, leaves := c.Nodes[0], c.Nodes[1]
 	c.impose(fault.Conditions{Serial: 1, SyncDelay: 300 * time.Millisecond}, c.Nodes)
 	_, _, err := admin.Admin{}.BeginRemoval(t.Context(), stays.Addr, leaves.Name)
@@ -278,6 +283,7 @@ func TestALeavingNodeSaysThatItWaits(t *testing.T) {
 		return slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Moving })
 	}
 	e2e.AwaitStatus(t, leaves, moving)
+	c.Nodes[2].Kill() // so that the groups need the one that leaves
 	e2e.NoError(t, errors.Join(leaves.Reboot(), leaves.Start()))
 	e2e.AwaitStatus(t, stays, func(s *admin.Status) bool {
 		return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(s.Nodes[1].Waiting))...), func(g placement.GroupID) bool {
