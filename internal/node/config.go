@@ -11,7 +11,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node/loop"
@@ -37,8 +36,8 @@ type Config struct {
 	Credentials *security.Node
 	Insecure    bool
 
-	// FaultsFile, if set, has the node misbehave as that file says. See package fault.
-	FaultsFile string
+	// Misbehave, if set, gives the node faults that last until ctx ends. It is only for tests.
+	Misbehave func(ctx context.Context) (Faults, error)
 
 	Leases                      bool
 	LogBytesMin, MemoryBytesMax int64 // 0 for the defaults
@@ -48,7 +47,7 @@ type Config struct {
 // A world is the process's only way to its peers, its disk and its clocks.
 type world struct {
 	accept func(net.Conn) (net.Conn, error) // nil without TLS
-	dial   func(ctx context.Context, addr string) (net.Conn, error)
+	dial   dialFunc
 	fs     wal.FS
 	clock  loop.Clock
 	gauge  loop.Gauge
@@ -58,10 +57,19 @@ func realWorld(files wal.FS) world {
 	return world{nil, tcp.Dial, files, loop.RealClock, loop.RealGauge}
 }
 
+// Faults wrap each part of a node's world in one that may fail.
+type Faults interface {
+	Network(real dialFunc) dialFunc
+	Disk(real wal.FS, dir string) wal.FS
+	Clock(real loop.Clock) loop.Clock
+	Gauge(real loop.Gauge) loop.Gauge
+}
+
+type dialFunc = func(ctx context.Context, addr string) (net.Conn, error)
+
 // misbehave is for tests of the store under faults, and for nothing else.
 func (w *world) misbehave(ctx context.Context, c *Config) error {
-	c.Log.Warn("UNSAFE: this node injects faults, and must hold no data that matters", "file", c.FaultsFile)
-	in, err := fault.Follow(ctx, c.FaultsFile)
+	in, err := c.Misbehave(ctx)
 	if err == nil {
 		w.dial, w.fs, w.clock = in.Network(w.dial), in.Disk(w.fs, c.Dir), in.Clock(w.clock)
 		w.gauge = in.Gauge(w.gauge)
