@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
+	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
 	{"format", "glob"},
 }
 
@@ -82,6 +82,9 @@ func mayImport(pkg, imported string) bool {
 	if pkg == "audit" { // it knows the store only from its documents, and is a user of the client
 		return imported == "client"
 	}
+	if isLab(imported) && !isLab(pkg) && layerOf(pkg) > 0 { // the store itself knows nothing of how it is tested
+		return false
+	}
 	return layerOf(imported) > layerOf(pkg) && !leaves(core) && !leaves(checker) && !leaves(client)
 }
 
@@ -119,6 +122,8 @@ func TestNoFileIsTooLong(t *testing.T) {
 func layerOf(pkg string) int {
 	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
 }
+
+func isLab(pkg string) bool { return strings.HasPrefix(pkg+"/", "lab/") }
 
 func shortName(dir string) string { return strings.Replace(dir, "internal/", "", 1) }
 

@@ -85,11 +85,9 @@ func (j *Job) disturbance() (at time.Duration, disturbed bool) {
 // Prepare is the lab.Config.Prepare of a cluster on which the event is to happen.
 func (e Event) Prepare(n *lab.Node) {
 	if _, injected := symptoms[e]; injected {
-		n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(&n.Process))
+		n.AcceptFaults()
 	}
 }
-
-func faultsFile(p *lab.Process) string { return p.Dir + ".faults" }
 
 // happen does what the event does to the target's processes, and later undoes it.
 func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start time.Time, say func(string, ...any)) error {
@@ -123,7 +121,7 @@ func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start tim
 	errs := []error{harming.Wait()}
 
 	pause.Until(ctx, start.Add(e.end(plan)))
-	if symptom, injected := symptoms[e]; injected && ctx.Err() == nil && !fault.Felt(faultsFile(victims[0]), symptom, 1) {
+	if symptom, injected := symptoms[e]; injected && ctx.Err() == nil && !victims[0].Felt(symptom) {
 		errs = append(errs, fmt.Errorf("the event %s never touched %s, so the run shows nothing", e, names[0]))
 	}
 	say("back: %s", strings.Join(names, ", "))
@@ -133,7 +131,7 @@ func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start tim
 	}
 	if _, injected := symptoms[e]; injected {
 		for _, n := range t.Processes {
-			errs = append(errs, fault.Impose(faultsFile(n), fault.Conditions{Serial: 2}))
+			errs = append(errs, n.Suffer(fault.Conditions{}))
 		}
 	}
 	return errors.Join(errs...)
@@ -148,20 +146,9 @@ func (e Event) harm(c *lab.Cluster, victim *lab.Process) error {
 	case Stop:
 		victim.Stop()
 	case SlowDisk:
-		return fault.Impose(faultsFile(victim), fault.Conditions{Serial: 1, SyncDelay: slowSync})
+		return victim.Suffer(fault.Conditions{SyncDelay: slowSync})
 	case Cut:
-		var others []string
-		peer := c.Nodes[slices.IndexFunc(c.Nodes, func(n *lab.Node) bool { return &n.Process == victim })].Peer
-		for _, n := range c.Nodes {
-			if n.Peer == peer {
-				continue
-			}
-			others = append(others, n.Peer)
-			if err := fault.Impose(faultsFile(&n.Process), fault.Conditions{Serial: 1, Cut: []string{peer}}); err != nil {
-				return err
-			}
-		}
-		return fault.Impose(faultsFile(victim), fault.Conditions{Serial: 1, Cut: others})
+		return c.Isolate(c.Nodes[slices.IndexFunc(c.Nodes, func(n *lab.Node) bool { return &n.Process == victim })])
 	}
 	return nil
 }

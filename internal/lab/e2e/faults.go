@@ -5,12 +5,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
-	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/relay"
 )
 
 func Hide(t *testing.T, path string) (putBack func()) {
@@ -21,17 +20,15 @@ func Hide(t *testing.T, path string) (putBack func()) {
 
 // RelayTo returns an address that leads to addr. It shows each command to see before it passes it on.
 func RelayTo(t *testing.T, addr string, see func(args []string)) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	relay := func(caller net.Conn) {
-		defer caller.Close()
-		node, err := net.Dial("tcp", addr)
-		if err != nil {
-			return
-		}
-		defer node.Close()
-		go io.Copy(caller, node)
+	return FilterTo(t, addr, func(args []string) bool {
+		see(args)
+		return true
+	})
+}
+
+// FilterTo is like RelayTo, but a command that pass refuses ends its connection, and is not passed on.
+func FilterTo(t *testing.T, addr string, pass func(args []string) bool) string {
+	filter := func(node io.Writer, caller io.Reader) {
 		for commands := resp.NewReader(caller); ; {
 			command, err := commands.Read()
 			if err != nil {
@@ -41,34 +38,19 @@ func RelayTo(t *testing.T, addr string, see func(args []string)) string {
 			for _, arg := range command.Items {
 				args = append(args, arg.Text)
 			}
-			see(args)
+			if !pass(args) {
+				return
+			}
 			node.Write(resp.AppendCommand(nil, args...))
 		}
 	}
-	go func() {
-		for {
-			caller, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go relay(caller)
-		}
-	}()
+	listener, err := relay.Start(addr, func(net.Addr) (requests, replies relay.Pump) { return filter, relay.Copy })
+	NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
 	return listener.Addr().String()
 }
 
-func WithFaults(n *lab.Node) { SetFlag(n, "--unsafe-faults", n.Dir+".faults") }
+// WithFaults is the lab.Config.Prepare of a cluster whose nodes are to suffer faults.
+func WithFaults(n *lab.Node) { n.AcceptFaults() }
 
-// cuts numbers them, since a node heeds only conditions with a new serial.
-var cuts atomic.Int64
-
-// Cut takes the place of any earlier cut from the same nodes.
-func Cut(t *testing.T, from, to []*lab.Node) {
-	conditions := fault.Conditions{Serial: int(cuts.Add(1))}
-	for _, n := range to {
-		conditions.Cut = append(conditions.Cut, n.Peer)
-	}
-	for _, n := range from {
-		NoError(t, fault.Impose(n.Dir+".faults", conditions))
-	}
-}
+func Cut(t *testing.T, from, to []*lab.Node) { NoError(t, lab.Cut(from, to)) }

@@ -59,8 +59,11 @@ const (
 	ClockWrong Symptom = "clock-wrong"
 )
 
-// Impose replaces the conditions in a file at one stroke.
+// Impose replaces the conditions in a file at one stroke. A node notices them by their serial number, so that must rise.
 func Impose(file string, c Conditions) error {
+	if c.Serial <= LastSerial(file) {
+		return fmt.Errorf("serial number %d is not above the last in %s", c.Serial, file)
+	}
 	text, err := json.Marshal(c)
 	if err != nil {
 		return err
@@ -69,6 +72,16 @@ func Impose(file string, c Conditions) error {
 		return err
 	}
 	return os.Rename(file+".tmp", file)
+}
+
+// LastSerial returns the serial number of the conditions in a file, or 0 if it has none.
+func LastSerial(file string) int {
+	var c Conditions
+	text, err := os.ReadFile(file)
+	if err != nil || json.Unmarshal(text, &c) != nil {
+		return 0
+	}
+	return c.Serial
 }
 
 // Felt reports whether the node that follows a file has had the symptom under

@@ -65,8 +65,6 @@ type probedGroup struct {
 
 func (g *probedGroup) key(name string) string { return "{" + g.tag + "}:" + name }
 
-func faultsFile(n *lab.Node) string { return n.Dir + ".faults" }
-
 // admit puts a node among those that are probed and attacked.
 func (s *scene) admit(n *lab.Node) *member {
 	login := s.cluster.Login
@@ -124,7 +122,7 @@ func (s *scene) impose(ctx context.Context, l layer) imposition {
 	s.mu.Unlock()
 	for _, m := range s.everyone() {
 		s.await(ctx, m.Name+" to obey its faults file", func() error {
-			if m.Running() && !m.paused.open() && !fault.Felt(faultsFile(m.Node), fault.Obeyed, serial) {
+			if m.Running() && !m.paused.open() && !fault.Felt(m.FaultsFile(), fault.Obeyed, serial) {
 				return errors.New("it has not")
 			}
 			return nil
@@ -144,7 +142,7 @@ func (i imposition) lift() {
 func (i imposition) felt(symptom fault.Symptom) string {
 	nodes := 0
 	for _, m := range i.scene.everyone() {
-		if fault.Felt(faultsFile(m.Node), symptom, i.serial) {
+		if fault.Felt(m.FaultsFile(), symptom, i.serial) {
 			nodes++
 		}
 	}
@@ -161,7 +159,7 @@ func (s *scene) writeConditions() {
 		for _, serial := range slices.Sorted(maps.Keys(s.layers)) {
 			s.layers[serial](m, &c)
 		}
-		s.must(fault.Impose(faultsFile(m.Node), c))
+		s.must(fault.Impose(m.FaultsFile(), c))
 	}
 }
 

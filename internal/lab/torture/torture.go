@@ -127,7 +127,7 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 
 func (p *Plan) settle() error {
 	p.Cluster.Nodes, p.Cluster.Groups = cmp.Or(p.Cluster.Nodes, 5), cmp.Or(p.Cluster.Groups, 60)
-	p.Cluster.Prepare = func(n *lab.Node) { n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n)) }
+	p.Cluster.Prepare = (*lab.Node).AcceptFaults
 	p.Cluster.Flags = append([]string{"--memory-bytes", fmt.Sprint(dataBytesFor(&p.Load))}, p.Cluster.Flags...) // a later one wins
 	p.Load.Seed, p.Load.Duration = p.Seed, loadLasts
 	if slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Name == "clock-drift" }) {

@@ -3,8 +3,6 @@ package backups
 import (
 	"context"
 	"encoding/json"
-	"io"
-	"net"
 	"sync"
 	"testing"
 
@@ -43,50 +41,18 @@ type trap struct {
 func startRelayed(t *testing.T, config lab.Config) *relayed {
 	c := &relayed{t: t}
 	config.Prepare = func(n *lab.Node) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		e2e.NoError(t, err)
-		t.Cleanup(func() { listener.Close() })
-		e2e.SetFlag(n, "--advertise-client", listener.Addr().String())
-		go func() {
-			for {
-				conn, err := listener.Accept()
-				if err != nil {
-					return
-				}
-				go c.relay(conn, n.Addr)
-			}
-		}()
+		e2e.SetFlag(n, "--advertise-client", e2e.FilterTo(t, n.Addr, c.pass))
 	}
 	c.Cluster = e2e.StartCluster(t, config)
 	return c
 }
 
-func (c *relayed) relay(caller net.Conn, addr string) {
-	defer caller.Close()
-	node, err := net.Dial("tcp", addr)
-	if err != nil {
-		return
+func (c *relayed) pass(args []string) bool {
+	held := c.inspect(args)
+	if held != nil {
+		c.deliverLate(held, args)
 	}
-	defer node.Close()
-	go func() {
-		io.Copy(caller, node)
-		caller.Close()
-	}()
-	for commands := resp.NewReader(caller); ; {
-		command, err := commands.Read()
-		if err != nil {
-			return
-		}
-		var args []string
-		for _, arg := range command.Items {
-			args = append(args, arg.Text)
-		}
-		if held := c.inspect(args); held != nil {
-			c.deliverLate(held, args)
-			return
-		}
-		node.Write(resp.AppendCommand(nil, args...))
-	}
+	return held == nil
 }
 
 // inspect notes a command, and returns the trap that it has sprung, if any.

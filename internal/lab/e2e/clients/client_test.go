@@ -114,8 +114,8 @@ func TestNoLengthOfTimeOverflows(t *testing.T) {
 func TestAWriteThatWaitsToBeSentStillRuns(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Prepare: func(n *lab.Node) {
-		e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults")
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, WallStep: 28 * time.Second}))
+		n.AcceptFaults()
+		e2e.NoError(t, n.Suffer(fault.Conditions{WallStep: 28 * time.Second}))
 	}})
 	var slow atomic.Bool
 	store := e2e.DialStore(t, c, client.Options{AttemptTimeout: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {

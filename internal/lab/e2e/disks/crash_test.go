@@ -21,7 +21,7 @@ import (
 )
 
 // losingUnsyncedWrites makes a kill as hard on the disk as a power cut.
-func losingUnsyncedWrites(n *lab.Node) { e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults") }
+func losingUnsyncedWrites(n *lab.Node) { n.AcceptFaults() }
 
 func TestServiceResumesWhicheverTwoNodesAreKilled(t *testing.T) {
 	t.Parallel()

@@ -43,12 +43,12 @@ func TestARollbackAfterAMoveAndAWipeLosesNothing(t *testing.T) {
 
 	n3.Kill() // it keeps its id, so its new replicas and its lost ones are on one node
 	e2e.NoError(t, os.RemoveAll(filepath.Join(n3.Dir, "store")))
-	e2e.NoError(t, errors.Join(fault.Impose(n3.Dir+".faults", fault.Conditions{Serial: 1, SyncDelay: 700 * time.Millisecond}), n3.Start()))
+	e2e.NoError(t, errors.Join(n3.Suffer(fault.Conditions{SyncDelay: 700 * time.Millisecond}), n3.Start()))
 	e2e.AwaitStatus(t, n1, func(s *admin.Status) bool { return catchingUp(s.Nodes[2]) > 0 })
 	time.Sleep(500 * time.Millisecond) // for leaders to address it, but not for its disk to take a snapshot
 	n1.Kill()
 	n6.Kill()
-	e2e.NoError(t, errors.Join(n4.Wipe(), n4.Reboot(), os.CopyFS(n4.Dir, os.DirFS(backup)), fault.Impose(n3.Dir+".faults", fault.Conditions{Serial: 2})))
+	e2e.NoError(t, errors.Join(n4.Wipe(), n4.Reboot(), os.CopyFS(n4.Dir, os.DirFS(backup)), n3.Suffer(fault.Conditions{})))
 	e2e.NoError(t, errors.Join(n2.Start(), n4.Start(), n5.Start()))
 	e2e.ReadEverywhere(t, c, 8*time.Second, "sold")
 
@@ -65,12 +65,12 @@ func TestVouchingServesANodeThatWasCatchingUp(t *testing.T) {
 	n3, value := c.Nodes[2], strings.Repeat("x", 100_000)
 	e2e.NoError(t, n3.Reboot())
 	e2e.SetEverywhere(t, c, time.Minute, value)
-	e2e.NoError(t, errors.Join(fault.Impose(n3.Dir+".faults", fault.Conditions{Serial: 1, SyncDelay: 100 * time.Millisecond}), n3.Start()))
+	e2e.NoError(t, errors.Join(n3.Suffer(fault.Conditions{SyncDelay: 100 * time.Millisecond}), n3.Start()))
 	e2e.AwaitStatus(t, c.Nodes[3], func(s *admin.Status) bool { return catchingUp(s.Nodes[2]) > 0 })
 	time.Sleep(300 * time.Millisecond)
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()
-	e2e.NoError(t, fault.Impose(n3.Dir+".faults", fault.Conditions{Serial: 2}))
+	e2e.NoError(t, n3.Suffer(fault.Conditions{}))
 
 	out, err := c.Tappet(t.Context(), "node", "vouch", n3.Addr)
 	if err != nil || !strings.Contains(string(out), "now trusts its disk") {
@@ -144,13 +144,13 @@ func TestADamagedFullDiskWaitsForRoomAndIsTidied(t *testing.T) {
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	n.Kill()
 	e2e.NoError(t, os.WriteFile(filepath.Join(n.Dir, "store", "identity"), []byte("damaged"), 0o600))
-	e2e.NoError(t, errors.Join(fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, DiskFull: true}), n.Start()))
+	e2e.NoError(t, errors.Join(n.Suffer(fault.Conditions{DiskFull: true}), n.Start()))
 	e2e.AwaitLog(t, &n.Process, "once there is room")
 	setAside := func() []string { names, _ := filepath.Glob(filepath.Join(n.Dir, "*set-aside*")); return names }
 	if len(setAside()) != 1 {
 		t.Fatalf("the damaged files are in %v", setAside())
 	}
-	e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 2}))
+	e2e.NoError(t, n.Suffer(fault.Conditions{}))
 	e2e.AwaitLog(t, &n.Process, "deletes the damaged files")
 	if len(setAside()) != 0 {
 		t.Errorf("%v is still there", setAside())

@@ -108,7 +108,7 @@ func TestNoSecondClusterSellsTheSeatsAgain(t *testing.T) {
 			e2e.NoError(t, founder.Start())
 			out, err := c.Tappet(t.Context(), "init", "--groups", "6", founder.Addr)
 			for _, n := range c.Nodes[1:] {
-				e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 2}))
+				e2e.NoError(t, n.Suffer(fault.Conditions{}))
 			}
 			e2e.NoError(t, err)
 			stores := map[string]*client.Client{"the client that sold them": store}

@@ -18,7 +18,7 @@ func TestNewcomersThatDiedCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Groups: 6, Prepare: e2e.WithFaults})
 	for _, n := range c.Nodes {
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{}))
 	}
 	old := slices.Clone(c.Nodes)
 	for range 5 {
@@ -27,11 +27,11 @@ func TestNewcomersThatDiedCanBeRemoved(t *testing.T) {
 	}
 	newcomers := c.Nodes[5:]
 	for _, n := range old {
-		conditions := fault.Conditions{Serial: 2}
+		conditions := fault.Conditions{}
 		for _, to := range newcomers {
 			conditions.Cut = append(conditions.Cut, to.Peer)
 		}
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", conditions))
+		e2e.NoError(t, n.Suffer(conditions))
 	}
 	e2e.AwaitStatus(t, old[0], func(s *admin.Status) bool { return len(s.Nodes) == 10 && s.Nodes[9].Replicas > 0 })
 	for _, n := range newcomers {

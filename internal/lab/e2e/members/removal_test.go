@@ -19,14 +19,11 @@ import (
 // is on its way back when it loses its majority. That old report is then the best that anyone has.
 func TestDeadLeadersReportRemovesNoNodeThatIsNeeded(t *testing.T) {
 	t.Parallel()
-	faults := func(n *lab.Node) string { return n.Dir + ".faults" }
-	c := e2e.StartCluster(t, lab.Config{Groups: 2, Prepare: func(n *lab.Node) { e2e.SetFlag(n, "--unsafe-faults", faults(n)) }})
-	serial := 0
+	c := e2e.StartCluster(t, lab.Config{Groups: 2, Prepare: e2e.WithFaults})
 	hang := func(n *lab.Node, hung bool) {
-		serial++
-		e2e.NoError(t, fault.Impose(faults(n), fault.Conditions{Serial: serial, DiskHung: hung}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{DiskHung: hung}))
 		e2e.Eventually(t, func() error {
-			if !fault.Felt(faults(n), fault.Obeyed, serial) {
+			if !n.Felt(fault.Obeyed) {
 				return errors.New("the disk is as it was")
 			}
 			return nil

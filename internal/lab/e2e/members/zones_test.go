@@ -32,7 +32,7 @@ func TestAMovingGroupOutlivesAZone(t *testing.T) {
 		if inA(n) {
 			n.Kill()
 		}
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 2}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{}))
 	}
 	if unanswered := e2e.ReadEverywhere(t, c, 15*time.Second, ""); unanswered > 0 {
 		t.Errorf("without n3, n6 and n9, %d of 600 reads got no answer in 15 s. Before:\n%s", unanswered, before)

@@ -136,7 +136,7 @@ func TestAReplacedNodeVotesForAsLongAsItIsNeeded(t *testing.T) {
 	e2e.FailWith(t, successor.Ready(t.Context()), "503")
 
 	for _, n := range c.Nodes[:5] {
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 2}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{}))
 	}
 	exitsAsReplaced(t, old)
 	intact()

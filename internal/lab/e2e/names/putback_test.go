@@ -97,7 +97,7 @@ func TestADirectoryThatIsPutBackIsCalledLate(t *testing.T) {
 	e2e.NoError(t, n.Start())
 	time.Sleep(4 * time.Second)
 	for _, other := range others {
-		e2e.NoError(t, fault.Impose(other.Dir+".faults", fault.Conditions{Serial: 2}))
+		e2e.NoError(t, other.Suffer(fault.Conditions{}))
 	}
 	isWholeAgain(t, c, n)
 }
@@ -162,23 +162,23 @@ func TestTheOldMachineWakesInTheMiddleOfTheCopy(t *testing.T) {
 			t.Fatalf("%s: %+v", key, r)
 		}
 	}
-	limit := func(serial, bytesPerSecond int) {
+	limit := func(bytesPerSecond int) {
 		for _, n := range c.Nodes[5:9] {
-			e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: serial, BytesPerSecond: bytesPerSecond}))
+			e2e.NoError(t, n.Suffer(fault.Conditions{BytesPerSecond: bytesPerSecond}))
 		}
 	}
 	// A follower that lagged could not catch up over such links, and the group would stop before the story has begun.
 	e2e.AwaitStatus(t, c.Nodes[5], func(s *admin.Status) bool {
 		return !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Live < 5 || g.Lag > 0 })
 	})
-	limit(1, 50<<10)
+	limit(50 << 10)
 	old := keepsNumber(t, c)
 	e2e.AwaitStatus(t, c.Nodes[5], func(s *admin.Status) bool {
 		return slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return cell(g) && g.Live == 5 })
 	})
 	c.Nodes[7].Kill()
 	c.Nodes[8].Kill()
-	limit(2, 0)
+	limit(0)
 	e2e.NoError(t, old.Start())
 
 	// These are subtests, so that the known failure hides no other.

@@ -63,7 +63,7 @@ func TestAWrongClockSpoilsNoToken(t *testing.T) {
 		e2e.WithFaults(n)
 		// The cluster is an hour away from the forwarder's clock, and one node another hour from the rest.
 		step := map[bool]time.Duration{false: time.Hour, true: 2 * time.Hour}[n.Name == "n1"]
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{WallStep: step}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{WallStep: step}))
 	}})
 	for round, addr := range []string{c.Nodes[0].Plain, startProxy(t, c).Addr} {
 		s := connect(t, resp.Dialer{}, addr)

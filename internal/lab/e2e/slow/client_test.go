@@ -21,16 +21,16 @@ import (
 func TestAnElectionOnASlowNetworkIsNotTakenForOverload(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Prepare: e2e.WithFaults})
-	impose := func(serial int, on, cut []*lab.Node) {
-		conditions := fault.Conditions{Serial: serial, Delay: 150 * time.Millisecond}
+	impose := func(on, cut []*lab.Node) {
+		conditions := fault.Conditions{Delay: 150 * time.Millisecond}
 		for _, n := range cut {
 			conditions.Cut = append(conditions.Cut, n.Peer)
 		}
 		for _, n := range on {
-			e2e.NoError(t, fault.Impose(n.Dir+".faults", conditions))
+			e2e.NoError(t, n.Suffer(conditions))
 		}
 	}
-	impose(1, c.Nodes, nil)
+	impose(c.Nodes, nil)
 	time.Sleep(3 * time.Second)
 
 	var all sync.WaitGroup
@@ -54,8 +54,8 @@ func TestAnElectionOnASlowNetworkIsNotTakenForOverload(t *testing.T) {
 		})
 	}
 	time.Sleep(2 * time.Second)
-	impose(2, c.Nodes[:2], c.Nodes[2:])
-	impose(2, c.Nodes[2:], c.Nodes[:2])
+	impose(c.Nodes[:2], c.Nodes[2:])
+	impose(c.Nodes[2:], c.Nodes[:2])
 	if all.Wait(); refused.Load() > 0 {
 		t.Fatalf("%d of %d calls ended with ErrOverloaded, at 1,000 a second for each client", refused.Load(), calls.Load())
 	}
@@ -75,12 +75,12 @@ func splitWhileSlow(t *testing.T, slow fault.Conditions) {
 	store := e2e.DialStore(t, c, client.Options{})
 	small, large := c.Nodes[:2], c.Nodes[2:]
 	for _, sides := range [][2][]*lab.Node{{small, large}, {large, small}} {
-		slow.Serial, slow.Cut = 1, nil
+		slow.Cut = nil
 		for _, n := range sides[1] {
 			slow.Cut = append(slow.Cut, n.Peer)
 		}
 		for _, n := range sides[0] {
-			e2e.NoError(t, fault.Impose(n.Dir+".faults", slow))
+			e2e.NoError(t, n.Suffer(slow))
 		}
 	}
 	time.Sleep(6 * time.Second)

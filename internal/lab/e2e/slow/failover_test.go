@@ -23,7 +23,7 @@ func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
 	store := e2e.DialStore(t, c, client.Options{})
 	for _, n := range c.Nodes {
 		e2e.NoError(t, n.Reboot())
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, SyncDelay: 200 * time.Millisecond}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{SyncDelay: 200 * time.Millisecond}))
 	}
 	for _, n := range c.Nodes {
 		e2e.NoError(t, n.Start())
@@ -86,7 +86,7 @@ func (l laggards) serveInTime(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	for _, n := range c.Nodes {
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, Delay: l.delay}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{Delay: l.delay}))
 	}
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()

@@ -28,7 +28,7 @@ func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 		zone := started % len(zones)
 		zones[zone], started = append(zones[zone], n), started+1
 		e2e.SetFlag(n, "--zone", fmt.Sprint("zone", zone))
-		e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults")
+		n.AcceptFaults()
 	}})
 	small, large := zones[0], slices.Concat(zones[1], zones[2])
 	early := everyKindOfClient(t, small)
@@ -39,7 +39,7 @@ func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 	e2e.Cut(t, large, small)
 	for _, n := range c.Nodes {
 		e2e.Eventually(t, func() error {
-			if !fault.Felt(n.Dir+".faults", fault.Obeyed, 1) {
+			if !n.Felt(fault.Obeyed) {
 				return fmt.Errorf("%s is not cut off", n.Name)
 			}
 			return nil

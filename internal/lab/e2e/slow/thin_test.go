@@ -19,7 +19,7 @@ func TestALargeWriteOnEvenlyThinLinks(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 5, Prepare: e2e.WithFaults})
 	for _, n := range c.Nodes {
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, BytesPerSecond: 500_000}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{BytesPerSecond: 500_000}))
 	}
 	terms := func() (sum int) {
 		o, err := admin.Admin{}.Overview(t.Context(), c.Addrs()[0])

@@ -33,7 +33,7 @@ func TestLargeWritesToOneGroupHoldUpNoOther(t *testing.T) {
 		t.Skip("this machine moves leaders by itself")
 	}
 	for _, n := range c.Nodes {
-		e2e.NoError(t, fault.Impose(n.Dir+".faults", fault.Conditions{Serial: 1, Delay: 10 * time.Millisecond}))
+		e2e.NoError(t, n.Suffer(fault.Conditions{Delay: 10 * time.Millisecond}))
 	}
 
 	ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)

@@ -33,7 +33,7 @@ func sell(t *testing.T, c *lab.Cluster, ahead time.Duration) (token string) {
 func TestTokensRunWithOneNodeDownAndOneClockSlow(t *testing.T) {
 	t.Parallel()
 	c := startWatched(t, 3)
-	c.impose(fault.Conditions{Serial: 1, WallStep: -time.Minute}, c.Nodes[1:2])
+	c.impose(fault.Conditions{WallStep: -time.Minute}, c.Nodes[1:2])
 	c.Each((*lab.Node).Kill)
 	e2e.NoError(t, errors.Join(c.Nodes[0].Start(), c.Nodes[1].Start()))
 	sell(t, c.Cluster, 0)
@@ -45,7 +45,7 @@ func TestALeapOfAllClocksIsShownAndNoRestoreSpreadsIt(t *testing.T) {
 	const leap = 2 * time.Hour
 	c, dir := startWatched(t, 3), t.TempDir()
 	before := sell(t, c.Cluster, 0)
-	c.impose(fault.Conditions{Serial: 1, WallStep: leap}, c.Nodes)
+	c.impose(fault.Conditions{WallStep: leap}, c.Nodes)
 	during := sell(t, c.Cluster, leap)
 
 	// A client whose clock is right.
@@ -71,7 +71,7 @@ func TestALeapOfAllClocksIsShownAndNoRestoreSpreadsIt(t *testing.T) {
 	says("/", "refuses writes that have tokens")
 	says("/metrics", `tappet_cluster_groups{state="stopped"} 1`)
 
-	c.impose(fault.Conditions{Serial: 2}, c.Nodes)
+	c.impose(fault.Conditions{}, c.Nodes)
 	sell(t, c.Cluster, 0)
 	c.shows(c.Nodes, "/readyz", true)
 	_, err := c.Tappet(t.Context(), "backup", c.Nodes[0].Addr, dir)
@@ -82,7 +82,7 @@ func TestALeapOfAllClocksIsShownAndNoRestoreSpreadsIt(t *testing.T) {
 	e2e.NoError(t, err)
 	e2e.NoError(t, e2e.IncrementOnce(t.Context(), fresh.Cluster, tokenAhead(0)))
 	e2e.FailWith(t, e2e.IncrementOnce(t.Context(), fresh.Cluster, before), "UNCERTAIN")
-	fresh.impose(fault.Conditions{Serial: 1, WallStep: leap}, fresh.Nodes)
+	fresh.impose(fault.Conditions{WallStep: leap}, fresh.Nodes)
 	sell(t, fresh.Cluster, leap)
 	e2e.FailWith(t, e2e.IncrementOnce(t.Context(), fresh.Cluster, during), "UNCERTAIN")
 }

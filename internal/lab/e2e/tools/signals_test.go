@@ -33,19 +33,18 @@ type watched struct {
 }
 
 func startWatched(t *testing.T, nodes int, flags ...string) watched {
-	prepare := func(n *lab.Node) { e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults") }
-	return watched{e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 6, Flags: flags, Prepare: prepare}), t}
+	return watched{e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 6, Flags: flags, Prepare: e2e.WithFaults}), t}
 }
 
 func (c watched) fillDisks(nodes ...*lab.Node) {
-	c.impose(fault.Conditions{Serial: 1, DiskFull: true}, nodes)
+	c.impose(fault.Conditions{DiskFull: true}, nodes)
 }
 
-func (c watched) makeRoom(nodes ...*lab.Node) { c.impose(fault.Conditions{Serial: 2}, nodes) }
+func (c watched) makeRoom(nodes ...*lab.Node) { c.impose(fault.Conditions{}, nodes) }
 
 func (c watched) impose(conditions fault.Conditions, nodes []*lab.Node) {
 	for _, n := range nodes {
-		e2e.NoError(c.t, fault.Impose(n.Dir+".faults", conditions))
+		e2e.NoError(c.t, n.Suffer(conditions))
 	}
 }
 
@@ -271,7 +270,7 @@ func TestALeavingNodeSaysThatItWaits(t *testing.T) {
 	t.Parallel()
 	c := startWatched(t, 2)
 	stays, leaves := c.Nodes[0], c.Nodes[1]
-	c.impose(fault.Conditions{Serial: 1, SyncDelay: 300 * time.Millisecond}, c.Nodes)
+	c.impose(fault.Conditions{SyncDelay: 300 * time.Millisecond}, c.Nodes)
 	_, _, err := admin.Admin{}.BeginRemoval(t.Context(), stays.Addr, leaves.Name)
 	e2e.NoError(t, err)
 	moving := func(s *admin.Status) bool {
