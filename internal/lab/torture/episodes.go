@@ -60,14 +60,32 @@ func (d *dealer) episode() []Fault {
 	return episode
 }
 
+// A cast has the draws that shape an episode. They all come from the seed, whatever the timing.
+type cast struct {
+	order []int    // of the nodes, victims first
+	seeds []uint64 // one for each fault
+}
+
+func (d *dealer) cast(episode []Fault, nodes int) cast {
+	c := cast{order: d.random.Perm(nodes)}
+	for range episode {
+		c.seeds = append(c.seeds, d.random.Uint64())
+	}
+	return c
+}
+
 // torment carries out episodes one after another. It ends early if a promise is
 // broken, since the cluster's logs are then worth more than further faults.
 func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strikes []Strike) {
 	d := dealer{plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 0))}
 	s.await(ctx, "the new cluster to be whole", func() error { return s.whole(ctx) })
-	for first := true; ; first = false {
+	for range plan.SkipEpisodes {
+		d.cast(d.episode(), plan.Cluster.Nodes)
+	}
+	for played := 0; ; played++ {
 		pause.For(ctx, calm)
-		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && !first)
+		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && played > 0)
+		finished = finished || played > 0 && played == plan.EpisodesMax
 		if finished || ctx.Err() != nil || s.promises.anyBroken() || s.wrong.Load() {
 			return strikes
 		}
@@ -75,7 +93,7 @@ func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strik
 			continue
 		}
 		end := s.troubled.begin()
-		for _, strike := range s.play(ctx, d.episode(), d.random, start) {
+		for _, strike := range s.play(ctx, &d, start) {
 			plan.Progress("%5.1fs  %-18s %-28s %s", strike.From.Seconds(), strike.Fault, strike.Detail, strike.Outcome())
 			strikes = append(strikes, strike)
 		}
@@ -97,16 +115,19 @@ func (s Strike) Outcome() string {
 	return s.Evidence
 }
 
-// play starts the faults within half a second of each other, each on its own victim.
-// All draws that shape the episode come from the seed, whatever the timing.
-func (s *scene) play(ctx context.Context, episode []Fault, random *rand.Rand, start time.Time) []Strike {
-	nodes := s.everyone()
-	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+// play starts the next episode's faults within half a second of each other, each on its own victim.
+func (s *scene) play(ctx context.Context, d *dealer, start time.Time) []Strike {
+	episode, everyone := d.episode(), s.everyone()
+	cast := d.cast(episode, len(everyone))
+	var nodes []*member
+	for _, i := range cast.order {
+		nodes = append(nodes, everyone[i])
+	}
 	strikes := make([]Strike, len(episode))
 	var all sync.WaitGroup
 	for i, f := range episode {
 		a := &attack{
-			scene: s, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+			scene: s, ctx: ctx, random: rand.New(rand.NewPCG(cast.seeds[i], 0)),
 			victim: nodes[i], others: slices.Concat(nodes[:i], nodes[i+1:]), detail: nodes[i].Name,
 		}
 		all.Go(func() {
