@@ -538,16 +538,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	binary := simulator(t)
 	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			others := cmp.Or(covered[bug.name], noGuards)
-			only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
-			if out, err := runPlanted(binary, "", others, only); err != nil {
-				t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
-			}
-			if out, err := runPlanted(binary, bug.name, others, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
-				t.Errorf("Test%s should have failed with %q:\n%s", bug.scenario, bug.complaint, out)
-			}
-		})
+		bug.mustBeCaught(t, binary)
 	}
+}
+
+func (bug plantedBug) mustBeCaught(t *testing.T, binary string) {
+	t.Run(bug.name, func(t *testing.T) {
+		t.Parallel()
+		others := cmp.Or(covered[bug.name], noGuards)
+		only := "-test.run=^Test" + strings.Replace(bug.scenario, "/", "$/", 1) + "$"
+		if out, err := runPlanted(binary, "", others, only); err != nil {
+			t.Fatalf("the scenario fails with no bug switched on:\n%s", out)
+		}
+		if out, err := runPlanted(binary, bug.name, others, only); err == nil || !regexp.MustCompile(bug.complaint).MatchString(out) {
+			t.Errorf("Test%s should have failed with %q:\n%s", bug.scenario, bug.complaint, out)
+		}
+	})
 }

@@ -19,6 +19,8 @@ import (
 	_ "github.com/harrowgate/tappet/internal/lab/sim" // so that Go runs these tests again when the store changes
 )
 
+const internalDir = "../../.."
+
 var first = flag.Uint64("first", 1, "the first seed, and the seed of each scenario")
 
 // scratch is a directory for the altered files, and for the programs that are built from them.
@@ -37,7 +39,8 @@ func TestMain(m *testing.M) {
 
 // This takes a few seconds, so run it after any refactoring of the core.
 func TestEveryBugCanBePlanted(t *testing.T) {
-	tests, err := runPlanted(simulator(t), "", "", "-test.list=.")
+	binary := simulator(t)
+	tests, err := runPlanted(binary, "", "", "-test.list=.")
 	if err != nil {
 		t.Fatalf("%v\n%s", err, tests)
 	}
@@ -45,6 +48,11 @@ func TestEveryBugCanBePlanted(t *testing.T) {
 		test, _, _ := strings.Cut("Test"+bug.scenario, "/")
 		if !slices.Contains(strings.Fields(tests), test) {
 			t.Errorf("%q is to be caught by %s, which the simulator does not have", bug.name, test)
+		}
+		// Code that had to be searched for may have been found in the wrong place.
+		text, err := os.ReadFile(filepath.Join(internalDir, bug.file))
+		if err != nil || !strings.Contains(string(text), bug.old) {
+			bug.mustBeCaught(t, binary)
 		}
 	}
 }
@@ -105,7 +113,7 @@ func plantedToo(name string) bool { return slices.Contains(plantedOthers, name) 
 
 // plant returns a copy of each package that has one of the bugs, by its directory.
 func plant(bugs []plantedBug) (map[string]packageCopy, error) {
-	internal, err := filepath.Abs("../../..")
+	internal, err := filepath.Abs(internalDir)
 	if err != nil {
 		return nil, err
 	}
