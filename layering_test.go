@@ -35,13 +35,14 @@ var layers = [][]string{
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
-	{"cluster/view"},
+	{"cluster/view", "script"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
-	{"core/group", "core/leading", "core/link", "core/command/commandtest"},
-	{"core/consensus", "core/command"},
+	{"core/pace"},
+	{"core/group", "core/leading", "core/link", "core/command/commandtest", "script/lib"},
+	{"script/sandbox", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
-	{"front/resp"},
+	{"front/resp", "script/rewrite"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
 	{"format", "glob"},
@@ -50,8 +51,8 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire",
-		"cluster/controller", "cluster/view", "cluster/gossip/news", "format",
+		"core/engine", "core/pace", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire",
+		"cluster/controller", "cluster/view", "cluster/gossip/news", "format", "glob",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.

@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/script"
 )
 
 // What clients may make a node hold. A connection at one of these limits is not
@@ -249,7 +250,7 @@ func (c *conn) settle() {
 func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
 	if c.txn != nil {
-		bytes += c.txn.HeldBytes()
+		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.SourceBytes())
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()

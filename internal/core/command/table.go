@@ -31,6 +31,9 @@ type Row struct {
 	findToken func(args [][]byte) int
 }
 
+// A function is the Run of a row.
+type function = func(c *Call, args [][]byte) error
+
 // Flags say what a command needs. One with neither Read nor Write looks at no data, so any node can answer it.
 type Flags uint16
 
@@ -44,6 +47,8 @@ const (
 	WholeGroup
 	// Restores marks a command that runs only as part of a restore.
 	Restores
+	// Scripted marks a command that names scripts. The connection attaches those to the batch.
+	Scripted
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal
 	// Watches marks a command about the watches of a transaction. It sees what the leader has decided, as a write does.
@@ -54,9 +59,11 @@ const (
 type KeyRange struct{ First, Last, Step int }
 
 var (
-	oneKey   = KeyRange{1, 1, 1}
-	allKeys  = KeyRange{1, -1, 1}
-	keyPairs = KeyRange{1, -1, 2}
+	oneKey    = KeyRange{1, 1, 1}
+	secondKey = KeyRange{2, 2, 1}
+	twoKeys   = KeyRange{1, 2, 1}
+	allKeys   = KeyRange{1, -1, 1}
+	keyPairs  = KeyRange{1, -1, 2}
 )
 
 // countedKeys is a FindKeys for keys that follow their number, which is the argument at the given index.

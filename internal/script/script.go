@@ -1,0 +1,125 @@
+// Package script runs Redis's Lua scripts. All that a script can reach of the store is a [command.Eval].
+//
+// Nothing outside this package and those below it knows which Lua engine is used.
+package script
+
+import (
+	"crypto/sha1"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
+)
+
+// A SHA names a script. It is the SHA-1 of the source, in lower-case hexadecimal.
+type SHA [2 * sha1.Size]byte
+
+// Sum returns the name of a script.
+func Sum(source []byte) (sha SHA) {
+	sum := sha1.Sum(source)
+	hex.Encode(sha[:], sum[:])
+	return sha
+}
+
+// A Script is a [command.Script] in Lua. Goroutines may share it.
+type Script struct {
+	sha, source string
+	log         *slog.Logger
+	lastTook    atomic.Int64
+
+	compiling sync.Once
+	compiled  atomic.Bool // The rest is set before this, and never changes.
+	program   *sandbox.Program
+	readOnly  bool // The first line is "#!lua flags=no-writes".
+	err       error
+}
+
+// New returns a script that has yet to be compiled. The log is where redis.log will write.
+func New(source []byte, log *slog.Logger) *Script {
+	sha := Sum(source)
+	return &Script{sha: string(sha[:]), source: string(source), log: log}
+}
+
+func (s *Script) SHA() string             { return s.sha }
+func (s *Script) Source() string          { return s.source }
+func (s *Script) Compiled() bool          { return s.compiled.Load() }
+func (s *Script) LastTook() time.Duration { return time.Duration(s.lastTook.Load()) }
+
+// Compile can take a tenth of a second the first time. Its error is in the words of a reply.
+func (s *Script) Compile() error {
+	s.compiling.Do(func() {
+		if err := s.compile(); err != nil {
+			s.err = errors.New(shorten(err.Error()))
+		}
+		s.compiled.Store(true)
+	})
+	return s.err
+}
+
+func (s *Script) compile() error {
+	body, err := s.readFlags()
+	if err != nil {
+		return err
+	}
+	s.program, err = sandbox.Compile(body)
+	if err != nil {
+		return fmt.Errorf("ERR Error compiling script (new function): %w", err)
+	}
+	return nil
+}
+
+// Run returns an error if the script raises one or passes a limit. An error that it merely returns is an ordinary reply.
+func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
+	if err := s.Compile(); err != nil {
+		return 0, err
+	}
+	if allowed <= 0 {
+		return 0, sandbox.ErrTime
+	}
+	e.ReadOnly = e.ReadOnly || s.readOnly
+	took, err = takeVM().run(s, e, allowed)
+	s.lastTook.Store(int64(took))
+	return took, err
+}
+
+// readFlags returns the source without its "#!" line, but with the same line numbers.
+func (s *Script) readFlags() (body string, err error) {
+	if !strings.HasPrefix(s.source, "#!") {
+		return s.source, nil
+	}
+	line, _, ended := strings.Cut(s.source, "\n")
+	words := strings.Fields(line)
+	if !ended {
+		return "", errors.New("ERR Invalid script shebang")
+	}
+	if !strings.EqualFold(words[0], "#!lua") {
+		return "", fmt.Errorf("ERR Could not find scripting engine '%s'", words[0][2:])
+	}
+	for _, option := range words[1:] {
+		flags, ok := strings.CutPrefix(option, "flags=")
+		if !ok {
+			return "", errors.New("ERR Unknown lua shebang option: " + option)
+		}
+		for flag := range strings.SplitSeq(flags, ",") {
+			switch flag {
+			case "no-writes":
+				s.readOnly = true
+			case "", "allow-oom", "allow-stale", "allow-cross-slot-keys", "no-cluster":
+				// These tell Redis what a script might do, because it cannot undo one. We go by what the script did.
+			default:
+				return "", errors.New("ERR Unexpected flag in script shebang: " + flag)
+			}
+		}
+	}
+	return s.source[len(line):], nil
+}
+
+// HeldBytes estimates the memory that a script takes. Compiled code is a few times the size of its source.
+func HeldBytes(sourceBytes int) int { return 1<<10 + 8*sourceBytes }
