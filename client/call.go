@@ -198,7 +198,7 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 // send queues an attempt with the node that is thought to lead the call's slot.
 func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
-	c.routes.leader(call.slot).linkFor(call, now).queue(call)
+	c.routes.target(call.slot).linkFor(call, now).queue(call)
 }
 
 // appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.
@@ -212,7 +212,7 @@ func (c *Client) send(call *Call, now time.Time) {
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
-		if recorder != nil && call.raw == nil && call.Kind != TimeToLive { // the format has no place for that
+		if recorder != nil && call.raw == nil && call.Batch == nil && call.Kind < TimeToLive { // The format has no place for the other kinds.
 			call.recorded = recorder.Begin(call.question())
 		}
 	}
@@ -253,10 +253,12 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 	switch code, detail, _ := strings.Cut(r.text, " "); code {
 	case "MOVED":
 		c.routes.moved(from, call.slot, detail)
-	case "CLUSTERDOWN", "LOADING":
+	case "CLUSTERDOWN", "LOADING", "NOTDONE":
+		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "UNCERTAIN":
 		call.maybe = true
+		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":
 		// A write in doubt is worth settling whatever the load.
@@ -265,7 +267,13 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "ERR", "OOM", "CROSSSLOT", "NOPERM":
+	case "NOSCRIPT":
+		if call.Kind != Eval {
+			c.fail(call, cause)
+			return
+		}
+		call.includeSource()
+	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
 		c.fail(call, cause)
 		return
 	default: // nothing is promised about a code we do not know

@@ -40,6 +40,8 @@ func (r *request) number(n int64) {
 	r.word(string(strconv.AppendInt(digits[:0], n, 10)))
 }
 
+const tokenTextBytes = 36
+
 func (r *request) leaveRoomForToken() {
 	const blank = "00000000-0000-0000-0000-000000000000"
 	r.word(blank)
@@ -55,7 +57,7 @@ func (r *request) setToken(id uuid.UUID) {
 }
 
 // ErrTooLarge is the cause of a call that no node would read.
-var ErrTooLarge = errors.New("a command may have at most 4096 words and 8 MiB: send fewer keys at a time")
+var ErrTooLarge = errors.New("a command may have at most 131072 words and 8 MiB: send fewer keys at a time")
 
 // fits reports whether a node would read the request with so many more words and bytes.
 func (r *request) fits(words, bytes int) bool {
@@ -82,7 +84,7 @@ type reply struct {
 
 const (
 	replyLengthMax = 1 << 29 // bytes of a string, or items of an array
-	replyDepthMax  = 8
+	replyDepthMax  = 16
 )
 
 // read replaces r with the next reply, reusing its memory.
@@ -146,7 +148,7 @@ func (r *reply) tellsOfAnElection() bool {
 		return false
 	}
 	code, _, _ := strings.Cut(r.text, " ")
-	return code == "MOVED" || code == "CLUSTERDOWN" || code == "UNCERTAIN"
+	return code == "MOVED" || code == "CLUSTERDOWN" || code == "NOTDONE" || code == "UNCERTAIN"
 }
 
 // refusal is for the answer to a question of the client's own.

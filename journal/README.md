@@ -15,6 +15,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
+| [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
+| [one-or-three.md](one-or-three.md) | a cluster is one node for life, or at least three |
 | [witness.md](witness.md) | a model of the witness, and never writing over the only copy |
 | [members.md](members.md) | changing members without losing the leader, and ending a move |
 | [snapshots.md](snapshots.md) | a snapshot that outlasts its term, and does not jam its link |
@@ -26,6 +28,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [scans.md](scans.md) | a SCAN that fails rather than miss keys, and scans that go by slot |
 | [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
 | [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
+| [naming-the-cluster.md](naming-the-cluster.md) | clients name their cluster, so nodes need not guess |
+| [name-servers.md](name-servers.md) | going by a host's last addresses |
 | [identity.md](identity.md) | two machines under one name are two nodes |
 
 | Being fast | |
@@ -59,6 +63,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
+| [salvage.md](salvage.md) | a backup from the directories of stopped nodes |
 
 | Proving it | |
 |---|---|

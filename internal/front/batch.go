@@ -13,6 +13,9 @@ import (
 // runBatch submits a resp.Batch. It has no place in the connection's pipeline: the forwarder keeps each of its own
 // clients in order, and one client's setback must not turn away the requests of another.
 func (c *conn) runBatch(p *command.Parsed) error {
+	if c.server.isPlain() && !c.server.config.Plain.InNode {
+		return resp.ServerError("ERR one proxy cannot be put behind another; give it the addresses of nodes")
+	}
 	n, ok := resp.ParseInt(p.Args[2])
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
@@ -20,6 +23,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	mode, k := resp.BatchMode(n), c.newCall()
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
+	k.Joined = mode&resp.Joined != 0
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, c.loop.add)
 	if needed := roleFor(k.Flags()); needed > c.role {
 		err = fmt.Errorf("NOPERM this command needs a user who is %s, and this one is %s", needed, c.role)

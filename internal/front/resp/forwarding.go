@@ -26,8 +26,9 @@ type BatchMode uint8
 const (
 	AsTransaction BatchMode = 1 << iota // The reply is an array with a value for each command.
 	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
+	Joined                              // The transaction is made of several requests. See command.Batch.
 
-	BatchModeMax = AsTransaction | ForRESP3
+	BatchModeMax = AsTransaction | ForRESP3 | Joined
 )
 
 // Exact is the version in which a Batch is answered. It is RESP3, but keeps two things that the forwarder needs. A null array
@@ -46,3 +47,6 @@ type Greeting struct {
 func (g Greeting) Append(b []byte) []byte {
 	return AppendInt(AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 4), g.Cluster), g.Role), g.Plain), g.UnixMilli)
 }
+
+// NoClusterSupport is a plain address's answer to CLUSTER. Clients know a standalone Redis by these words.
+const NoClusterSupport = "ERR This instance has cluster support disabled"

@@ -37,7 +37,6 @@ type settings struct {
 	transfer      time.Duration // what a snapshot typically takes besides
 	buffer        time.Duration // the longest that a frame waits behind its sender's snapshots
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
-	storesMaps    bool          // and puts them into group 0
 	drift         float64       // how far a monotonic clock's rate may be from 1
 	seed          uint64        // for a scenario; 0 leaves it to the flag -first
 }
@@ -70,7 +69,10 @@ type Result struct {
 
 // Run plays one seed, and tells its story to trace unless that is nil. The
 // error says which promise was broken.
-func Run(seed uint64, trace io.Writer) (Result, error) {
+func Run(seed uint64, trace io.Writer) (Result, error) { return runWith(seed, trace) }
+
+// runWith adds more kinds of call to the load.
+func runWith(seed uint64, trace io.Writer, more ...calling) (Result, error) {
 	d := newDice(seed)
 	s := newSimulation(d, settings{
 		nodes:    oneOf(d, 1, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 5, 6, 7, 10),
@@ -87,12 +89,12 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.found(s.spreadGroups())
 		s.lostReplies, s.lateRequests = oneOf(d, 0, 0.05), oneOf(d, 0, 0.02)
 		s.startLoad()
+		for _, call := range more {
+			s.startCalling(call)
+		}
 		s.watchSignals()
 		s.startOperator()
 		s.startJudge()
-		if s.nodes == 1 && s.chance(0.5) {
-			s.outgrow()
-		}
 		s.torment()
 		s.auditHealed()
 		if len(s.machines) > 1 && s.chance(0.15) {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -17,14 +19,15 @@ import (
 const timeoutMin = 2 * time.Second
 
 func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
 	s := connect(t, resp.Dialer{}, startProxy(t, c).Addr)
 	s.expect("INCR n", "1")
 
 	c.Each((*lab.Node).Pause)
 	began := time.Now()
-	// The transaction waits behind the first batch, and must never be sent.
-	s.expect("GET n", "-NOTDONE", "INCR n", "-UNCERTAIN", "MULTI", "OK", "INCRBY n 100", "QUEUED", "EXEC", "-NOTDONE")
+	// The write with its own token waits behind the first batch, and must never be sent.
+	s.expect("GET n", "-NOTDONE", "INCR n", "-UNCERTAIN", "ONCE n "+uuid.Must(uuid.NewV7()).String()+" INCRBY n 100", "-NOTDONE")
 	if took := time.Since(began); took > timeoutMin {
 		t.Errorf("the answers took %v", took)
 	}
@@ -39,6 +42,7 @@ func TestWithNoLeaderItSaysWhatItKnowsInTime(t *testing.T) {
 }
 
 func TestANodeInAMinorityRefusesAndFailsItsHealthCheck(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true, MustBeNamed: true, Prepare: e2e.WithFaults})
 	checker, s := connect(t, resp.Dialer{}, c.Nodes[0].Plain), connect(t, resp.Dialer(c.Login), c.Nodes[0].Plain)
 	awaitPing := func(want string) {
@@ -59,6 +63,7 @@ func TestANodeInAMinorityRefusesAndFailsItsHealthCheck(t *testing.T) {
 }
 
 func TestAWrongClockSpoilsNoToken(t *testing.T) {
+	t.Parallel()
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true, Prepare: func(n *lab.Node) {
 		e2e.WithFaults(n)
 		// The cluster is an hour away from the forwarder's clock, and one node another hour from the rest.
@@ -78,4 +83,24 @@ func isolate(t *testing.T, c *lab.Cluster, victim *lab.Node) (heal func()) {
 	e2e.Cut(t, c.Nodes, []*lab.Node{victim})
 	e2e.Cut(t, []*lab.Node{victim}, c.Nodes)
 	return func() { e2e.Cut(t, c.Nodes, nil) }
+}
+
+// By a mistake, each node gives out the next one's plain address as its own cluster address.
+func TestNoRequestGoesInACircle(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
+	c.Each((*lab.Node).Stop)
+	for i, n := range c.Nodes {
+		e2e.SetFlag(n, "--advertise-client", c.Nodes[(i+1)%3].Plain)
+		e2e.NoError(t, n.Start())
+	}
+	e2e.NoError(t, c.Nodes[0].Await(t.Context(), c.Nodes[0].Ready))
+	s := connect(t, resp.Dialer{}, c.Nodes[0].Plain)
+	var reads []string
+	for _, key := range e2e.KeysOfGroups(6) {
+		reads = append(reads, "GET "+key)
+	}
+	if replies := s.pipeline(reads...); !strings.Contains(fmt.Sprint(replies), "-NOTDONE") {
+		t.Errorf("a node forwarded to a plain address: %q", replies)
+	}
 }
