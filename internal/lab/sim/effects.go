@@ -50,7 +50,7 @@ func (e *effects) takeKeysFrom(state *kv.State) {
 
 // auditEffects is given the committed entries in order.
 func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
-	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), func(e kv.Effect) bool { return e.Kind == kv.Seed })
+	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), unaudited)
 	for len(logged) > 0 {
 		if logged[0].Kind != kv.Stamp {
 			s.violated("the log holds a write that no client sent: %+v", logged[0])
@@ -97,6 +97,9 @@ func (s *simulation) effectsOf(l *ledger, w sentWrite, now time.Duration) (all [
 		}
 		l.tokens[w.Token] = true
 		all = append(all, kv.Effect{Kind: kv.Remember, Key: w.Token[:], Value: binary.BigEndian.AppendUint16(nil, placement.Slot([]byte(w.Keys[0])))})
+	}
+	if w.collection != nil {
+		return all
 	}
 	if w.watch != nil {
 		if aborted(&w.Reply) { // A leader may always abort it.

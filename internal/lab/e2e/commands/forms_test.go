@@ -10,7 +10,7 @@ var valkeyFamilies = map[string]string{
 		SETNX key value | SETEX key s value | PSETEX key ms value | MSET pair pair* | MSETNX pair pair* | GETDEL key | GETSET key value |
 		GETEX key life* | SET key value IFEQ value option* | DELIFEQ key value | INCR key | DECR key | INCRBY key value | DECRBY key value | INCRBYFLOAT key amount |
 		APPEND key value | SETRANGE key index value | GETRANGE key index index | SUBSTR key index index |
-		SET key text | LCS key key lcs* | PING value? | ECHO value`,
+		MSETEX 2 pair pair option* | MSETEX few pair | SET key text | LCS key key lcs* | PING value? | ECHO value`,
 
 	"bits": `SET key text | SETBIT key offset bit | GETBIT key offset | GET key | BITCOUNT key index* | BITCOUNT key index offset unit |
 		BITPOS key bit index* | BITPOS key bit index offset unit | BITOP bitop key key key* | BITFIELD key step step* | BITFIELD_RO key step*`,

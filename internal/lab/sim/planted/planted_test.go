@@ -70,6 +70,13 @@ var plantedBugs = []plantedBug{
 		"core/consensus/confirm.go", "r.standing == recovery.Sound", "(BUG || r.standing == recovery.Sound)",
 		"RolledBackNodeConfirmsTheOldLeader", stale},
 
+	{"a new leader that overlooks the removed elements in its log",
+		"core/kv/overlay.go", "follow := kinds[e.Kind].follow", "if BUG && e.Kind == RemoveElement { continue }\nfollow := kinds[e.Kind].follow",
+		"CollectionsInARush", invalid},
+	{"an element that stays in the overlay once it is committed",
+		"core/kv/overlay.go", "d.index(name, nil)", "if !BUG { d.index(name, nil) }",
+		"CollectionsInARush", invalid},
+
 	{"an acknowledgement before fsync",
 		"core/consensus/driver.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].Kind == AppendReply)",
 		"PowerFailsEverywhereJustAfterAnAcknowledgement", lost},

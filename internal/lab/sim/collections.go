@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"bytes"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/lab/collections"
+)
+
+const collectionPrefix = "collection:"
+
+// useCollections makes one call on a hash, a set, a sorted set or a list.
+func (s *simulation) useCollections(group int, hint **machine) {
+	drawn := collections.Draw(s.rand, key(group, collectionPrefix), s.calls)
+	c := s.newCall(group, drawn.Op, drawn.Op.Kind != history.Get && s.chance(0.9))
+	token := c.batch.Token
+	c.batch, c.collection = command.New(drawn.Words[0], drawn.Words[1:]...), &drawn
+	c.batch.Token = token
+	s.sendByHints(c, hint)
+}
+
+func (s *simulation) readCollection(a *attempt) history.Outcome {
+	var items []history.Value
+	for cursor := a.Reply.Cursor(); cursor.More(); {
+		switch it := cursor.Next(); it.Kind {
+		case reply.Array, reply.Set, reply.Map, reply.NullArray:
+		default:
+			items = append(items, valueOf(it))
+		}
+	}
+	outcome, saw, possible := a.collection.Read(items)
+	if !possible {
+		s.violated("the history is not valid: %q got %v", a.collection.Words, items)
+	}
+	s.marks["collection used"]++
+	a.Saw = saw
+	return outcome
+}
+
+// unaudited picks out the effects that auditEffects does not work out afresh. Those on collections
+// depend on their encodings, so only the history and the replicas' digests judge them.
+func unaudited(e kv.Effect) bool {
+	return e.Kind == kv.Seed || bytes.Contains(e.Key, []byte(collectionPrefix))
+}
