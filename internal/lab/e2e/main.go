@@ -16,9 +16,9 @@ import (
 	"testing"
 )
 
-// A test uses about a third of a core, and a dozen packages run at once. So if each package runs
-// one test for every eight cores, half of the machine is free for the moments when they need more.
-const coresPerTest = 8
+// CoresPerTest decides how many of a package's tests run at once. A test uses about a third of a core, but some
+// sixteen packages run side by side. This leaves half of the machine free for the moments when they need more.
+var CoresPerTest = 16
 
 // Binary is the tappet command under test.
 var Binary string
@@ -27,7 +27,7 @@ var Binary string
 func Main(m *testing.M) {
 	flag.StringVar(&Binary, "against", os.Getenv("E2E_BINARY"), "a build of tappet to test or measure, in place of a new one")
 	// This is only the default: the command line is parsed afterwards.
-	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/CoresPerTest))); err != nil {
 		log.Panic(err)
 	}
 	flag.Parse()
