@@ -25,7 +25,8 @@ const (
 // layers lists every package, without "internal/". One imports only from the rows below its own.
 var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
-	{"lab/bench", "lab/torture"},
+	{"lab/torture"},
+	{"lab/bench"},
 	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/load", "lab/hostile"},
 	{"node"},

@@ -24,7 +24,7 @@ func (b *Batch) AppendWithSources(out []byte, earlier *Batch) []byte {
 	if len(b.scripts) == 0 {
 		return append(out, b.args...)
 	}
-	whole := Batch{args: append(out, b.args[:b.watchBytes]...)}
+	whole := Batch{args: out}
 	if earlier != nil {
 		whole.scripts = slices.Clip(earlier.scripts)
 	}

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"math/bits"
 	"net"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -24,6 +26,8 @@ type dialect func(*client.Command) (before, after []string, repeatable bool)
 type stock struct {
 	rueidis.Client
 	dialect dialect
+	// believesErrors takes every error but UNCERTAIN to mean that a write was not done, as a forwarder promises.
+	believesErrors bool
 }
 
 // dialStock connects rueidis to anything that speaks Redis, clustered or not.
@@ -52,7 +56,7 @@ func dialStock(job Job, dial Dial, access resp.Dialer, dialect dialect) (Store, 
 	if err != nil {
 		return nil, err
 	}
-	return stock{c, dialect}, nil
+	return stock{c, dialect, job.Driver == PlainDriver}, nil
 }
 
 // multiplex returns rueidis's way of saying up to so many connections a node: a power of two.
@@ -73,6 +77,9 @@ func (s stock) Go(call *client.Call) {
 			}
 		} else if call.Err = s.write(ctx, call); call.Err != nil {
 			call.Outcome = client.Unknown // even an error from the server may follow an attempt that was lost
+			if said, is := rueidis.IsRedisErr(call.Err); is && s.believesErrors && !strings.HasPrefix(said.Error(), "UNCERTAIN") {
+				call.Outcome = client.NotDone
+			}
 		}
 		cancel()
 		call.Finished(call)
@@ -120,26 +127,37 @@ func (s stock) write(ctx context.Context, call *client.Call) error {
 // tappetDialect puts a token on every write.
 func tappetDialect(c *client.Command) (before, after []string, repeatable bool) {
 	after = append(make([]string, 0, 8+2*len(c.Keys)), uuid.Must(uuid.NewV7()).String())
+	return []string{"ONCE"}, appendWrite(after, c), true
+}
+
+// plainDialect leaves the tokens to a forwarder.
+func plainDialect(c *client.Command) (before, after []string, repeatable bool) {
+	words := appendWrite(make([]string, 0, 8+2*len(c.Keys)), c)
+	at := slices.Index(words, c.Keys[0])
+	return words[:at], words[at+1:], false
+}
+
+// appendWrite appends a write in Tappet's own commands.
+func appendWrite(words []string, c *client.Command) []string {
 	switch count := strconv.Itoa(len(c.Keys)); {
 	case c.Kind == client.Del:
-		after = append(append(append(after, "MDELIFEQ", count), c.Keys...), c.Expect)
-		return []string{"ONCE"}, after, true
+		return append(append(append(words, "MDELIFEQ", count), c.Keys...), c.Expect)
 	case len(c.Keys) == 1:
-		after = append(after, "SET")
+		words = append(words, "SET")
 	default:
-		after = append(after, "MSETEX", count)
+		words = append(words, "MSETEX", count)
 	}
 	for i, key := range c.Keys {
-		after = append(after, key, c.Values[i])
+		words = append(words, key, c.Values[i])
 	}
 	switch c.If {
 	case client.IfAbsent:
-		after = append(after, "NX")
+		words = append(words, "NX")
 	case client.IfEquals:
-		after = append(after, "IFEQ", c.Expect)
+		words = append(words, "IFEQ", c.Expect)
 	}
 	if c.TTL > 0 {
-		after = append(after, "PX", strconv.FormatInt(c.TTL.Milliseconds(), 10))
+		words = append(words, "PX", strconv.FormatInt(c.TTL.Milliseconds(), 10))
 	}
-	return []string{"ONCE"}, after, true
+	return words
 }

@@ -49,6 +49,7 @@ type Store interface {
 const (
 	OwnDriver   = "tappet"
 	StockDriver = "rueidis"
+	PlainDriver = "plain" // rueidis too, but with no tokens, for a proxy or a plain address
 	RedisDriver = "redis" // rueidis too, but with only the commands of any Redis or Valkey
 )
 
@@ -63,10 +64,12 @@ func Driver(access resp.Dialer) Connect {
 			})
 		case StockDriver:
 			return dialStock(job, dial, access, tappetDialect)
+		case PlainDriver:
+			return dialStock(job, dial, access, plainDialect)
 		case RedisDriver:
 			return dialStock(job, dial, access, redisDialect)
 		}
-		return nil, fmt.Errorf("there is no driver %q: choose %s, %s or %s", job.Driver, OwnDriver, StockDriver, RedisDriver)
+		return nil, fmt.Errorf("there is no driver %q: choose %s, %s, %s or %s", job.Driver, OwnDriver, StockDriver, PlainDriver, RedisDriver)
 	}
 }
 

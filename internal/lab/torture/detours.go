@@ -41,6 +41,7 @@ type detour struct {
 // A router takes the booking load, and sends it the sound way unless a detour is in force.
 type router struct {
 	sound       *client.Client
+	forwarded   *forwarders // If set, these take the place of sound.
 	lossy, late detour
 	inForce     atomic.Pointer[detour]
 	watching    float64      // see Plan.Watching
@@ -95,6 +96,8 @@ func (r *router) Go(call *client.Call) {
 	}
 	if d := r.inForce.Load(); d != nil && d.takes(call) {
 		start(d.Client, d.divert(call))
+	} else if r.forwarded != nil {
+		r.forwarded.Go(call)
 	} else {
 		start(r.sound, call)
 	}

@@ -48,6 +48,8 @@ type Plan struct {
 	Duration time.Duration
 	// Overlap lets an episode take out two nodes in different ways, on a bad network.
 	Overlap bool
+	// Forwarded sends the load through a proxy and the plain addresses, with no tokens of its own.
+	Forwarded bool
 	// CheckAfterwards checks the history from a file, so that a wrong answer does not end the run.
 	CheckAfterwards bool
 	// Watching is the share of conditional writes that are made of WATCH, a read and a transaction, which puts those under every fault.
@@ -154,7 +156,7 @@ func (p *Plan) settle() error {
 // attack is the part of a run for which the cluster lives.
 func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err error) {
 	plan.Progress("Starting %d nodes with %d groups ...", plan.Cluster.Nodes, plan.Cluster.Groups)
-	plan.Cluster.MustBeNamed = true
+	plan.Cluster.MustBeNamed, plan.Cluster.Plain = true, plan.Forwarded
 	if s.cluster, err = lab.Start(ctx, plan.Cluster); err != nil {
 		return err
 	}
@@ -172,6 +174,13 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 	defer s.router.close()
 	if err := s.router.dial(ctx, options); err != nil {
 		return err
+	}
+	if plan.Forwarded {
+		s.router.forwarded = new(forwarders)
+		defer s.router.forwarded.close()
+		if err := s.router.forwarded.start(ctx, s.cluster); err != nil {
+			return err
+		}
 	}
 
 	plan.Progress("Loading %d seats ...", plan.Load.Seats)

@@ -54,6 +54,13 @@ func Test5PercentTimeoutsWithRetries(t *testing.T) {
 	survive(t, planOf(t, "timeouts"))
 }
 
+func TestAForwardedLoadWithNoTokens(t *testing.T) {
+	t.Parallel()
+	plan := planOf(t, "kill", "deposed-leader", "isolate", "clock-step", "whole-restart")
+	plan.Forwarded = true
+	survive(t, plan)
+}
+
 func TestLateDeliveries(t *testing.T) {
 	t.Parallel()
 	survive(t, planOf(t, "late-delivery"))
