@@ -60,6 +60,8 @@ func (s *simulation) read(a *attempt) history.Outcome {
 	switch first := items.Next(); {
 	case first.Kind == reply.Error:
 		s.violated("%v got %s", c, first.Bytes)
+	case c.collection != nil:
+		return s.readCollection(a)
 	case c.Kind == history.Txn:
 		return s.readTransaction(a)
 	case c.watch != nil:
