@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,12 +13,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/node"
 )
 
 func init() {
 	var config lab.Config
+	var proxy proxyPort
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine until interrupted",
@@ -49,6 +53,10 @@ and command line. Kill any node and start it again by hand: dev says that it end
 			if os.Getenv("TAPPET_MEMORY_BYTES") == "" { // the nodes read that themselves
 				config.MemoryBytes = node.DefaultMemoryBytes
 			}
+			serveProxy, err := openDevProxy(proxy)
+			if err != nil {
+				return exitError{2, err}
+			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Starting the cluster in %s ...\n", config.Dir)
 			ctx, stop := untilHangup(cmd.Context())
 			defer stop()
@@ -58,6 +66,7 @@ and command line. Kill any node and start it again by hand: dev says that it end
 					fmt.Fprintf(cmd.ErrOrStderr(), "Only if %s is the newest copy of its data, run this in another terminal:\n\n  %s node vouch %s\n", n.Dir, n.Argv[0], n.Addr)
 				}
 			}, func(c *lab.Cluster) {
+				go serveProxy(ctx, c)
 				for _, n := range c.Nodes {
 					fmt.Printf("  %-4s %s   plain %s   status page http://%s   pid %d\n", n.Name, n.Addr, n.Plain, n.HTTP, n.PID())
 				}
@@ -75,5 +84,23 @@ and command line. Kill any node and start it again by hand: dev says that it end
 	flags.IntVar(&config.Nodes, "nodes", 5, "number of nodes")
 	flags.IntVar(&config.Groups, "groups", 60, "number of Raft groups")
 	flags.IntVar(&config.Port, "port", 7001, "first client port")
+	// This gives a container one port to publish. It is off because each node has a plain address already. See journal/plain-address.md.
+	flags.StringVar(&proxy.addr, "proxy", "", "also serve the whole cluster as one standalone Redis on this HOST:PORT")
+	// This lets a container's port be reached. It is off because anyone who connects is an admin. Turn it on only for data that does not matter.
+	flags.BoolVar(&proxy.insecure, "insecure", false, "let --proxy listen beyond loopback: anyone who can connect is an admin")
 	root.AddCommand(cmd)
+}
+
+// openDevProxy listens at once, so that a bad address stops dev before it starts any node, and early clients wait.
+func openDevProxy(port proxyPort) (serve func(context.Context, *lab.Cluster), _ error) {
+	if port.addr == "" {
+		return func(context.Context, *lab.Cluster) {}, nil
+	}
+	listener, _, err := port.open("--proxy")
+	return func(ctx context.Context, c *lab.Cluster) {
+		proxy := forward.Proxy{Cluster: c.ClientOptions(), Log: slog.Default()}
+		if err := proxy.Serve(ctx, listener); err != nil {
+			slog.Error("the proxy has ended", "reason", err)
+		}
+	}, err
 }

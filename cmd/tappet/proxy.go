@@ -32,7 +32,7 @@ cluster and log in as they would at a node, and each request is sent on under it
 			if err != nil {
 				return err
 			}
-			listener, secure, err := port.open()
+			listener, secure, err := port.open("--listen")
 			if err != nil {
 				return exitError{2, err}
 			}
@@ -59,14 +59,14 @@ type proxyPort struct {
 	insecure          bool
 }
 
-func (p proxyPort) open() (_ net.Listener, secure *security.Port, _ error) {
+func (p proxyPort) open(flag string) (_ net.Listener, secure *security.Port, _ error) {
 	addr, err := net.ResolveTCPAddr("tcp", p.addr)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w; give --listen a HOST:PORT of this machine", err)
+		return nil, nil, fmt.Errorf("%w; give %s a HOST:PORT of this machine", err, flag)
 	}
 	if guarded := p.certificate != "" && login.TLS != nil; !addr.IP.IsLoopback() && !guarded && !p.insecure {
-		return nil, nil, fmt.Errorf("--listen %s can be reached from other machines; give --certificate and "+
-			"a --login to a cluster that has credentials, or --insecure to run without", addr)
+		return nil, nil, fmt.Errorf("%s %s can be reached from other machines, so it needs --insecure, "+
+			"or else 'tappet proxy' with --certificate and a --login to a cluster that has credentials", flag, addr)
 	}
 	if p.certificate != "" {
 		if secure, err = security.OpenPort(p.certificate); err != nil {
@@ -75,7 +75,7 @@ func (p proxyPort) open() (_ net.Listener, secure *security.Port, _ error) {
 	}
 	listener, err := tcp.Listen(addr)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w; give --listen a free HOST:PORT of this machine", err)
+		return nil, nil, fmt.Errorf("%w; give %s a free HOST:PORT of this machine", err, flag)
 	}
 	return listener, secure, nil
 }

@@ -119,3 +119,18 @@ func TestTheGoClientNeedsOnlyAPlainAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestAThrowawayClusterNeedsOnePort(t *testing.T) {
+	t.Parallel()
+	addr, err := lab.FreeAddr(0)
+	e2e.NoError(t, err)
+	node, err := lab.FreeAddr(0)
+	e2e.NoError(t, err)
+	dev := &lab.Process{Name: "dev", Log: t.TempDir() + "/log", Env: []string{"TAPPET_WITNESS_DIR=" + e2e.WitnessDir(t)}, Argv: []string{
+		e2e.Binary, "dev", "--dir", t.TempDir(), "--nodes", "1", "--groups", "1", "--port", strings.Split(node, ":")[1], "--proxy", addr,
+	}}
+	e2e.NoError(t, dev.Start())
+	defer dev.Stop()
+	e2e.AwaitLog(t, dev, "Starting the cluster")
+	connect(t, resp.Dialer{}, addr).expect("INCR n", "1")
+}
