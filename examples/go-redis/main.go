@@ -19,7 +19,8 @@ import (
 
 func options(addrs []string) *redis.ClusterOptions {
 	return &redis.ClusterOptions{
-		Addrs: addrs,
+		Addrs:    addrs,
+		Password: os.Getenv("REDISCLI_AUTH"), // tappet-ID, which names the cluster
 		// Within 5 s: by default, go-redis keeps asking a leader that has gone silent for a minute.
 		DialTimeout:                500 * time.Millisecond,
 		DialerRetries:              1, // it counts attempts, and five take 3 s at a machine that has gone dark

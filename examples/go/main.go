@@ -20,7 +20,7 @@ import (
 
 func main() {
 	ctx := context.Background()
-	store, err := client.Dial(ctx, client.Options{Addrs: os.Args[1:]})
+	store, err := client.Dial(ctx, client.Options{Addrs: os.Args[1:], Password: os.Getenv("REDISCLI_AUTH")})
 	if err != nil {
 		log.Fatal(err)
 	}

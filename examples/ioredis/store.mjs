@@ -9,7 +9,8 @@ export const newToken = () => uuid7({ msecs: Date.now() });
 
 export const settings = {
   // Within 5 s: by default, ioredis waits for ever on a leader that has gone silent.
-  redisOptions: { connectTimeout: 500, socketTimeout: 500 },
+  // The password is tappet-ID, which names the cluster. In a URL, ioredis would use it only for the first node.
+  redisOptions: { connectTimeout: 500, socketTimeout: 500, password: process.env.REDISCLI_AUTH },
   slotsRefreshTimeout: 500,
 };
 

@@ -4,6 +4,7 @@
 """
 
 import logging
+import os
 import random
 import secrets
 import sys
@@ -26,10 +27,11 @@ class Store(RedisCluster):
 def connect():
     nodes = [ClusterNode(host, int(port)) for host, port in (a.rsplit(":", 1) for a in sys.argv[1:])]
     random.shuffle(nodes)
+    password = os.environ.get("REDISCLI_AUTH")  # tappet-ID, which names the cluster
     # Within 5 s: by default, redis-py waits on a leader that has gone silent for 5 s, or for ever.
     # In order: by default, one CLUSTERDOWN makes it send a whole pipeline again, with what has run.
     # In 4.3.4 the number counts attempts. In a version where it counts repeats, give 0.
-    return Store(startup_nodes=nodes, socket_timeout=0.5, socket_connect_timeout=0.5, cluster_error_retry_attempts=1)
+    return Store(startup_nodes=nodes, password=password, socket_timeout=0.5, socket_connect_timeout=0.5, cluster_error_retry_attempts=1)
 
 
 def uuid7():

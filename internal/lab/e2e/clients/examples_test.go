@@ -29,6 +29,18 @@ var examples = []struct {
 	{"redis-py", pythonExample},
 }
 
+func TestExamplesNameTheirCluster(t *testing.T) {
+	t.Parallel()
+	for _, example := range examples {
+		t.Run(example.name, func(t *testing.T) {
+			argv := example.argv(t)
+			c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 3, MustBeNamed: true})
+			argv = append([]string{"env", "REDISCLI_AUTH=" + c.Login.Password}, argv...)
+			startClerk(t, append(argv, c.Addrs()...)).book(t, 2, 30*time.Second)
+		})
+	}
+}
+
 // Each example books seats without a break while its leader is killed, and the next one paused.
 // It numbers them with a counter, so a write that was applied twice leaves a gap.
 func TestExamplesBookEachSeatOnceThroughFailovers(t *testing.T) {
