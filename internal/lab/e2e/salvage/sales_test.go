@@ -27,9 +27,9 @@ const (
 	unproven = "it is unproven"
 )
 
-// start keeps the log short, so that replicas have both snapshots and entries.
+// start keeps the log short, so that replicas have both snapshots and entries. A dev cluster would not notice copies.
 func start(t *testing.T, nodes int) *lab.Cluster {
-	return e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 6, Flags: []string{"--log-bytes", "1MiB"}})
+	return e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 6, MustBeNamed: true, Flags: []string{"--log-bytes", "1MiB"}})
 }
 
 // sales are buyers who each buy one seat after another, and remember how many were acknowledged.
