@@ -8,6 +8,7 @@ package command
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -81,8 +82,11 @@ func countedKeys(at, step int) func(keys, args [][]byte) [][]byte {
 func cutCounted(args [][]byte, step int) (counted, rest [][]byte, err error) {
 	n, ok := wire.ParseInt(args[0])
 	args = args[1:]
-	if !ok || n < 1 || n > int64(len(args)/step) {
+	if !ok || n < 1 || n > math.MaxInt32 {
 		return nil, nil, errKeyCount
+	}
+	if int(n) > len(args)/step {
+		return nil, nil, ErrSyntax
 	}
 	return args[:int(n)*step], args[int(n)*step:], nil
 }

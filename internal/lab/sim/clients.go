@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/collections"
 )
 
 // Clients reach every machine, whatever has been cut: a deposed leader always has callers.
@@ -38,6 +39,8 @@ type call struct {
 	// retry says where to send the next attempt, or nil to give up.
 	retry func(last *attempt) *machine
 	ended func()
+
+	collection *collections.Call // It is set if the call is on one.
 
 	attempts, refusals, committed int
 	doubtful                      bool          // some attempt may have been applied
