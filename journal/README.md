@@ -30,6 +30,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
 | [naming-the-cluster.md](naming-the-cluster.md) | clients name their cluster, so nodes need not guess |
 | [name-servers.md](name-servers.md) | going by a host's last addresses |
+| [typed-input.md](typed-input.md) | reading what an operator types |
 | [identity.md](identity.md) | two machines under one name are two nodes |
 
 | Being fast | |

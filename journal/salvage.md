@@ -39,3 +39,9 @@ No rule can notice that *all* the directories are old copies. So the message say
 
 The logs of all nodes would not fit for a large cluster. The first pass keeps about 200 bytes of each replica, and the second reads one node's log
 at a time. If the chosen replica's snapshot is damaged, the next newest takes its place, and the proof is made again.
+
+## How it was checked
+
+The model passes at the sizes in `spec/salvage_test.go`, the largest with 4.2M states. On real processes, 24 clusters of 40 groups were killed under load at a random moment while
+they grew, lost a node, or refilled a wiped one. In 17 of them some replica was in a joint configuration. With all directories, every salvage had every acknowledged sale.
+Of 96 salvages that lacked one to three directories, 27 were refused, and the other 69 lost nothing. With the step that applies the whole log taken out, the tests lost 16 to 301 sales.
