@@ -45,7 +45,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp", "script/rewrite"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
+	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
 	{"format", "glob", "typed"},
 }
 

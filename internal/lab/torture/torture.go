@@ -46,6 +46,8 @@ type Plan struct {
 	Faults []Fault
 	// Duration is for how long episodes are begun. With none, each fault strikes once, in order.
 	Duration time.Duration
+	// These pick a stretch of the episodes, so that several clusters can share a long plan. Zero means no limit.
+	SkipEpisodes, EpisodesMax int
 	// Overlap lets an episode take out two nodes in different ways, on a bad network.
 	Overlap bool
 	// Forwarded sends the load through a proxy and the plain addresses, with no tokens of its own.
@@ -132,7 +134,7 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 
 func (p *Plan) settle() error {
 	p.Cluster.Nodes, p.Cluster.Groups = cmp.Or(p.Cluster.Nodes, 5), cmp.Or(p.Cluster.Groups, 60)
-	p.Cluster.Prepare = func(n *lab.Node) { n.Argv = append(n.Argv, "--unsafe-faults", faultsFile(n)) }
+	p.Cluster.Prepare = (*lab.Node).AcceptFaults
 	p.Cluster.Flags = append([]string{"--memory-bytes", fmt.Sprint(dataBytesFor(&p.Load))}, p.Cluster.Flags...) // a later one wins
 	p.Load.Seed, p.Load.Duration = p.Seed, loadLasts
 	if slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Name == "clock-drift" }) {
