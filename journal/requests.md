@@ -48,7 +48,8 @@ A train's seat map is an `MGET` of 4,500 keys, and the limit was 4,096 arguments
 It now resumes, and skips a command that is too large without keeping it.
 
 Raising the limit to 131,072 was not enough. A `DEL` of that many keys took 450 to 540 ms of CPU, and on three busy nodes its leader was replaced. So keys count towards a request's
-limit on work, which allows about 100,000 to be read and 35,000 to be written.
+limit on work, which allows about 100,000 to be read and 35,000 to be written. Beside such requests, the slowest `PING` then took 80 ms, where it had taken 418 on a busier machine.
+Seven of them in a row still made the node seem slow, so that it handed its group over. That is left to `leading`.
 
 redis-py writes a whole pipeline before it reads. With 16 MiB of replies unread the node stopped reading, and each side waited for the other. After 10 s the node sent one error and closed,
 and the client, short of replies, sent everything again. The node now takes in up to 32 MiB of commands from a client that has read nothing for a second or two. Commands are usually far

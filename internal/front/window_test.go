@@ -333,3 +333,16 @@ func TestAPaddedScanHoldsUpNoLargeWrites(t *testing.T) {
 	reader.send(encode("SCAN", "0", "TYPE", bigValue[:64<<10]))
 	reader.expect("ERR the 'scan' command may be at most 64 KiB")
 }
+
+func TestAClientThatCostTheStoreMoreGoesLater(t *testing.T) {
+	for costly := range 2 {
+		l := newLoop(New(Config{}))
+		conns := []*conn{l.arrive(1), l.arrive(2)}
+		k := conns[costly].newCall()
+		k.Took = 50 * time.Millisecond
+		k.Answered(nil)
+		if l.next() == conns[costly] {
+			t.Errorf("client %d goes first", costly+1)
+		}
+	}
+}
