@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strconv"
@@ -18,6 +19,10 @@ const heldPrefix, soldPrefix = "held:", "sold:"
 type Hold struct {
 	claim
 	length time.Duration
+}
+
+func newHold(buyer string, length time.Duration, seats []string) Hold {
+	return Hold{claim{heldPrefix + rand.Text() + ":" + buyer, seats}, length}
 }
 
 // A Sale is the right to refund the seats that [Desk.Confirm] sold. It is kept as a Hold is.

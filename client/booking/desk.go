@@ -15,14 +15,13 @@
 // [Hold] or [Sale] that the next one needs. So a value that has gone never comes back, and a
 // request that comes too late finds nothing to act on.
 //
-// All calls but Hold may be repeated, from any process. Each answers for the booking and not for
+// All calls but Hold and HoldBest may be repeated, from any process. Each answers for the booking and not for
 // the attempt: nil means that the booking is as asked, whichever attempt made it so. If there was
 // no answer the error is [client.ErrUnknown], and the call should be made again.
 package booking
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,7 +53,7 @@ func NewDesk(store Store) Desk { return Desk{store} }
 // After any error there is no hold to confirm. If the error is [client.ErrUnknown] the seats may
 // be taken all the same, until that time has passed.
 func (d Desk) Hold(ctx context.Context, buyer string, length time.Duration, seats ...string) (Hold, error) {
-	hold := Hold{claim{heldPrefix + rand.Text() + ":" + buyer, slices.Clone(seats)}, length}
+	hold := newHold(buyer, length, slices.Clone(seats))
 	if err := hold.check(); err != nil {
 		return Hold{}, err
 	}

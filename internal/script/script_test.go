@@ -91,6 +91,12 @@ func TestTheScriptsOfATransactionShareOneLimitOnTime(t *testing.T) {
 	st.play(t, `return redis.call("get","k") -> 10`)
 }
 
+func TestAScriptTakesAsManyArgumentsAsACommandMayHave(t *testing.T) {
+	if got := newStore().eval(`return {#ARGV, redis.call("rpush", "k", unpack(ARGV, 1, 7900))}`, make([]string, 1<<17)...); got != "*2 131072 7900" {
+		t.Error(got)
+	}
+}
+
 func TestTheCacheKeepsWhatWasUsedLast(t *testing.T) {
 	var c Cache
 	load := func(source string) []byte {

@@ -29,7 +29,7 @@ func IncrementOnce(ctx context.Context, c *lab.Cluster, token string) (err error
 	return fmt.Errorf("no node took the write: %w", err)
 }
 
-func DialStore(t *testing.T, c *lab.Cluster, options client.Options) *client.Client {
+func DialStore(t testing.TB, c *lab.Cluster, options client.Options) *client.Client {
 	t.Helper()
 	options.Addrs = c.Addrs()
 	options.Addrs[0] = c.URL(options.Addrs[0])

@@ -72,7 +72,7 @@ func StartLoneNode(t *testing.T, env []string, flags ...string) *lab.Process {
 
 // StartCluster returns a serving cluster that ends with the test.
 // The test fails if a node exits by itself; see Forgive for one that should.
-func StartCluster(t *testing.T, config lab.Config) *lab.Cluster {
+func StartCluster(t testing.TB, config lab.Config) *lab.Cluster {
 	t.Helper()
 	config.Binary = Binary
 	c, err := lab.Start(t.Context(), config)
@@ -94,7 +94,7 @@ func StartCluster(t *testing.T, config lab.Config) *lab.Cluster {
 
 // StartSteadyCluster is for tests that no change of leader may disturb. A node that
 // starts first may miss its turn to stand, and its groups are handed to it seconds later.
-func StartSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
+func StartSteadyCluster(t testing.TB, config lab.Config) *lab.Cluster {
 	t.Helper()
 	c := StartCluster(t, config)
 	AwaitPreferredLeaders(t, c)
@@ -102,7 +102,7 @@ func StartSteadyCluster(t *testing.T, config lab.Config) *lab.Cluster {
 }
 
 // AwaitLeadersBack is for after a test's fault, which must not make a node rest.
-func AwaitLeadersBack(t *testing.T, c *lab.Cluster) {
+func AwaitLeadersBack(t testing.TB, c *lab.Cluster) {
 	t.Helper()
 	Eventually(t, func() error { return ledAsPreferred(t.Context(), c) })
 }

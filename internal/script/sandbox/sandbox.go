@@ -29,6 +29,8 @@ const (
 	StringBytesMax = 1 << 20
 
 	callDepthMax = 6000
+	// The stack must have room for all the arguments that a command may have.
+	stackValuesMax = 160 << 10
 	// Programs count against the heap once they have run, so a sandbox is replaced after this much source.
 	loadedBytesMax = 512 << 10
 	// The run that wears a sandbox out is charged this for making the next, or a transaction of thousands could stall the loop.
@@ -74,6 +76,7 @@ func New() *Sandbox {
 		Libraries:    lua.LibrarySet{lua.BaseLibrary, lua.StringLibrary, lua.TableLibrary, lua.MathLibrary},
 		MaxHeapBytes: HeapBytesMax,
 		MaxFrames:    callDepthMax,
+		MaxValues:    stackValuesMax,
 	}))
 	ctx, stop := context.WithCancelCause(context.Background())
 	s := &Sandbox{state: state, ctx: ctx, watch: newWatchdog(stop), loaded: map[*Program]lua.Value{}}

@@ -1,0 +1,85 @@
+package scripts
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+const endless = "while true do end"
+
+// floods has the n'th request of each flood.
+var floods = map[string]func(n int) []byte{
+	"endless scripts": func(int) []byte { return encode("EVAL", endless, "1", "k") },
+	"with no keys":    func(int) []byte { return encode("EVAL", endless, "0") },
+	"of 20 ms":        func(int) []byte { return encode("EVAL", "while os.clock() < 0.02 do end", "1", "k") },
+	"quick by turns":  func(n int) []byte { return encode("EVAL", "while ARGV[1] == '1' do end", "1", "k", fmt.Sprint(n%2)) },
+	"slow to compile": func(n int) []byte {
+		return encode("EVAL", fmt.Sprint("local a = ", n, strings.Repeat(" or a", 2000), strings.Repeat(" a=a+a", 15_000), " ", endless), "1", "k")
+	},
+	"in transactions": func(int) []byte {
+		return slices.Concat(encode("MULTI"), bytes.Repeat(encode("EVAL", endless, "1", "k"), 100), encode("EXEC"))
+	},
+	"costly commands": func(int) []byte { return encode("LCS", "{k}text", "{k}text") },
+}
+
+func encode(words ...string) []byte { return resp.AppendCommand(nil, words...) }
+
+func TestAFloodOfSlowRequestsMovesNoLeaderAndFailsNobodyElse(t *testing.T) {
+	for name, request := range floods {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6})
+			e2e.AskLeader(t, c, "SET", "{k}text", strings.Repeat("ab", 1500))
+			store, script, before := e2e.DialStore(t, c, client.Options{}), client.NewScript(increment), terms(t, c)
+
+			until := time.Now().Add(6 * time.Second)
+			defer flood(t, e2e.LeaderOf(t, c, "k").Addr, request, until)()
+			var waits []time.Duration
+			for began := time.Now(); began.Before(until); began = time.Now() {
+				_, err := store.Eval(t.Context(), script, []string{"k"})
+				e2e.NoError(t, err)
+				waits = append(waits, time.Since(began))
+			}
+			slices.Sort(waits)
+			t.Logf("another client's %d scripts took %v at the median, and %v at most", len(waits), waits[len(waits)/2], slices.Max(waits))
+			if after := terms(t, c); !slices.Equal(before, after) {
+				t.Errorf("the terms went from %v to %v", before, after)
+			}
+		})
+	}
+}
+
+// flood has eight connections pipeline requests as fast as the node reads them.
+func flood(t *testing.T, addr string, request func(int) []byte, until time.Time) (wait func()) {
+	var flooding sync.WaitGroup
+	for i := range 8 {
+		conn := e2e.Connect(t, addr)
+		e2e.NoError(t, conn.SetDeadline(until))
+		flooding.Go(func() { _, _ = io.Copy(io.Discard, conn) })
+		flooding.Go(func() {
+			for n, err := i<<20, error(nil); err == nil; n++ {
+				_, err = conn.Write(request(n))
+			}
+		})
+	}
+	return flooding.Wait
+}
+
+func terms(t *testing.T, c *lab.Cluster) (terms []uint64) {
+	for _, g := range e2e.AwaitStatus(t, c.Nodes[0], e2e.SettledOn(len(c.Nodes))).Groups {
+		terms = append(terms, g.Term)
+	}
+	return terms
+}
