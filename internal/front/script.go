@@ -157,5 +157,5 @@ func (p preparation) finish() {
 		return
 	}
 	c.enrol(k)
-	k.Answer(group.Busy, 0)
+	k.TurnAway(group.Busy)
 }

@@ -86,7 +86,7 @@ func (x *Runner) run(r *Reply) {
 		}
 		r.Array(len(c.Batch.rows[c.Batch.watches:]))
 	}
-	for row, args := range c.Batch.Commands(&x.args) {
+	for row, args := range c.Batch.afterWatches(&x.args) {
 		c.Run(row, args, r)
 		switch {
 		case r.Err != OK:
