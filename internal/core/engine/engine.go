@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/core/link"
+	"github.com/harrowgate/tappet/internal/core/pace"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -107,6 +108,7 @@ type Engine struct {
 	ended    []*group.Request // for World.Answer
 	jobs     []func()         // for World.Aside
 
+	pacer      *pace.Pacer
 	prefetcher kv.Prefetcher
 	newLeaders int
 
@@ -135,6 +137,7 @@ type hosted struct {
 func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
+	e.pacer = pace.New(host{e})
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	for _, s := range c.Stored {
 		e.start(s)
@@ -175,10 +178,16 @@ func (e *Engine) touch(group placement.GroupID) *hosted {
 }
 
 // Begin starts a turn. The clocks must have been read after its inputs arrived.
-func (e *Engine) Begin(now Time) { e.now = now }
+func (e *Engine) Begin(now Time) {
+	e.now = now
+	e.pacer.Begin(now.Monotonic)
+}
 
 // NextTick is the monotonic time by which another turn is due, even with no input.
 func (e *Engine) NextTick() time.Duration { return e.nextTick }
+
+// NextTurn is the same, or sooner if requests are waiting for a turn with time to spare.
+func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()) }
 
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
@@ -191,7 +200,7 @@ func (e *Engine) Submit(requests ...*group.Request) {
 		}
 		e.prefetcher.Run()
 		for _, req := range requests[:n] {
-			e.submit(req)
+			e.pacer.Submit(req)
 		}
 		requests = requests[n:]
 	}
@@ -208,6 +217,10 @@ func (e *Engine) submit(req *group.Request) {
 		h.Submit(req)
 	}
 }
+
+func (h host) Run(req *group.Request)          { h.submit(req) }
+func (h host) Refuse(req *group.Request)       { h.turnAway(req, group.Busy) }
+func (h host) Overran(took time.Duration) bool { return h.pacer.Overran(took) }
 
 func (e *Engine) turnAway(req *group.Request, why group.Outcome) {
 	req.End(why, 0)
@@ -260,6 +273,7 @@ func (e *Engine) Drain() { e.leaving = true }
 
 // Flush ends a turn.
 func (e *Engine) Flush() {
+	e.pacer.Flush()
 	if e.now.Monotonic >= e.nextTick {
 		e.tick()
 		defer e.shed()
@@ -334,6 +348,7 @@ func (e *Engine) NewLeaders() int { return e.newLeaders }
 
 // Close answers every request that is still held.
 func (e *Engine) Close() {
+	e.pacer.Close()
 	for _, h := range e.replicas {
 		h.Close()
 	}

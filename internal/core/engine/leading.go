@@ -38,6 +38,7 @@ func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 
 func (e *Engine) tickPolicy() {
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: e.now.Monotonic - e.nextTick, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
+	c.Occupied = e.pacer.Tick()
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}

@@ -34,6 +34,8 @@ type Host interface {
 	Full(placement.GroupID) (full bool, recordBytesMax int64)
 	// TooLarge reports whether the links have lately been found too thin for a write of so many bytes.
 	TooLarge(bytes int) bool
+	// Overran takes the time of a request that had waited here, and reports whether the turn has none left for more.
+	Overran(took time.Duration) bool
 }
 
 // A Group is one replica, its state, and the requests that wait on it.

@@ -18,7 +18,11 @@ func (g *Group) dispatchWaiting() {
 	case g.replica.Serving() || g.reignsEarly():
 		g.answerAll(&g.bounced, Busy) // running one now could put it after a later one of its stream
 		for g.waiting.head != nil && g.mayServe(g.waiting.head) {
-			g.serve(g.waiting.pop())
+			req := g.waiting.pop()
+			g.serve(req)
+			if g.host.Overran(req.Took) { // To run all of a flood would bring on the next election.
+				g.answerAll(&g.waiting, Busy)
+			}
 		}
 	case leader != 0 && leader != g.host.Self():
 		g.answerAll(&g.bounced, Moved)

@@ -94,6 +94,7 @@ type Circumstances struct {
 	Now      time.Duration
 	Late     time.Duration // the tick is
 	Unsynced time.Duration // for how long the oldest write has waited for the disk
+	Occupied time.Duration // lately, by costly requests, which would hold up any other leader as much
 	DiskFull bool
 	// Refuses means that the node has no memory for more data, and Roomy that it is nowhere near that.
 	Refuses, Roomy bool
@@ -188,7 +189,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 // outdone reports whether the node has a rival, and has had one in most of the latest stretches of time. One bad moment costs nothing.
 func (p *Policy) outdone(replicas []Replica) bool {
 	// What has not answered yet may only be slow, and no slower than at the peers.
-	if wait := min(p.wait, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) && !p.rivalledInAGroup(replicas, wait) {
+	if wait := min(p.wait-p.Occupied, 2*stuck); !p.hasRival(&p.cell, wait) && !p.sluggish(wait) && !p.rivalledInAGroup(replicas, wait) {
 		p.rivalledTicks = 0
 		return false
 	}

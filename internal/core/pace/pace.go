@@ -21,6 +21,8 @@ const (
 	TurnTime = 4 * time.Millisecond
 	// WaitMax is how long a request may wait in a lane.
 	WaitMax = time.Second
+	// overrunTime is ample for the ordinary requests that gather during an election.
+	overrunTime = 50 * time.Millisecond
 	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
 	memory = time.Second
 )
@@ -38,6 +40,7 @@ type Pacer struct {
 	host      Host
 	now       time.Duration // When the turn began.
 	spent     time.Duration // In this turn.
+	occupied  time.Duration // See Tick.
 	restUntil time.Duration // No slow request begins before this.
 
 	lanes     []*lane
@@ -61,7 +64,18 @@ type waiter struct {
 func New(host Host) *Pacer { return &Pacer{host: host, bySession: map[uint64]*lane{}} }
 
 // Begin starts a turn.
-func (p *Pacer) Begin(now time.Duration) { p.now, p.spent = now, 0 }
+func (p *Pacer) Begin(now time.Duration) {
+	if p.spent >= TurnTime {
+		p.occupied += p.spent
+	}
+	p.now, p.spent = now, 0
+}
+
+// Tick returns about how long requests have taken in the last 32 ticks, counting only the turns that they filled.
+func (p *Pacer) Tick() time.Duration {
+	p.occupied = p.occupied * 31 / 32
+	return p.occupied
+}
 
 // Submit runs a request at once, unless the turn is spent or others may deserve it more.
 func (p *Pacer) Submit(req *group.Request) {
@@ -88,6 +102,21 @@ func (p *Pacer) Flush() {
 		}
 		return idle
 	})
+}
+
+// Overran counts a request that its group has run later, as after an election. It reports whether the turn is now so long that no more may.
+func (p *Pacer) Overran(took time.Duration) bool {
+	p.spent += took
+	return took > 0 && p.spent >= overrunTime
+}
+
+// Close refuses all that wait.
+func (p *Pacer) Close() {
+	for _, l := range p.lanes {
+		for len(l.waiting) > 0 {
+			p.host.Refuse(l.pop())
+		}
+	}
 }
 
 // Due returns the time from which a waiting request could run.

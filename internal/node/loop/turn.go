@@ -33,8 +33,8 @@ type Clients interface {
 func (l *Loop) takeTurns() {
 	e, clients := l.engine, l.config.Clients
 	for l.ctx.Err() == nil {
-		timeout := e.NextTick() - l.config.Clock().Monotonic
-		part := min(partTimeMax, timeout/partsPerTurn)
+		began := l.config.Clock().Monotonic
+		timeout, part := e.NextTurn()-began, min(partTimeMax, (e.NextTick()-began)/partsPerTurn)
 		if clients.Pending() || len(l.posted.requests) > 0 {
 			timeout = 0
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 const endless = "while true do end"
@@ -31,7 +30,7 @@ var floods = map[string]func(n int) []byte{
 	"in transactions": func(int) []byte {
 		return slices.Concat(encode("MULTI"), bytes.Repeat(encode("EVAL", endless, "1", "k"), 100), encode("EXEC"))
 	},
-	"costly commands": func(int) []byte { return encode("LCS", "{k}text", "{k}text") },
+	"costly commands": func(int) []byte { return encode("SINTERCARD", "2", "{k}set", "{k}set") },
 }
 
 func encode(words ...string) []byte { return resp.AppendCommand(nil, words...) }
@@ -41,7 +40,9 @@ func TestAFloodOfSlowRequestsMovesNoLeaderAndFailsNobodyElse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6})
-			e2e.AskLeader(t, c, "SET", "{k}text", strings.Repeat("ab", 1500))
+			for i := range 50 {
+				e2e.AskLeader(t, c, "EVAL", "for i = 1, 1000 do redis.call('sadd', KEYS[1], i * 50 + ARGV[1]) end", "1", "{k}set", fmt.Sprint(i))
+			}
 			store, script, before := e2e.DialStore(t, c, client.Options{}), client.NewScript(increment), terms(t, c)
 
 			until := time.Now().Add(6 * time.Second)
