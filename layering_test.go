@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/load", "lab/hostile"},
 	{"node"},
-	{"client/booking", "forward"},
+	{"client/booking", "lab/scripted", "forward"},
 	{"client"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},

@@ -70,6 +70,7 @@ Faults:` + catalogue.String(),
 	flags.IntVar(&plan.Load.Party, "party", plan.Load.Party, "most seats in one booking")
 	flags.BoolVar(&plan.Load.Impatient, "impatient", plan.Load.Impatient, impatientUsage)
 	flags.Float64Var(&plan.Watching, "watching", 0, "share of writes, from 0 to 1, that use WATCH and a transaction in place of a condition")
+	flags.Float64Var(&plan.Load.Scripts, "scripts", 0, scriptsUsage)
 	flags.StringVar(&page, "html", "tappet-torture.html", "where to write the page")
 	// JSON is for programs, so turn it on in scripts; it is off because people read the default. No gain was measured. See
 	// journal/torture.md.

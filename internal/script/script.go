@@ -44,7 +44,9 @@ type Script struct {
 // New returns a script that has yet to be compiled. The log is where redis.log will write.
 func New(source []byte, log *slog.Logger) *Script {
 	sha := Sum(source)
-	return &Script{sha: string(sha[:]), source: string(source), log: log}
+	s := &Script{sha: string(sha[:]), source: string(source), log: log}
+	s.lastTook.Store(int64(10 * time.Millisecond)) // It counts as slow until it has run, or a flood of different ones would never have to rest.
+	return s
 }
 
 func (s *Script) SHA() string             { return s.sha }

@@ -24,7 +24,7 @@ const (
 	// overrunTime is ample for the ordinary requests that gather during an election.
 	overrunTime = 50 * time.Millisecond
 	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
-	memory = time.Second
+	memory = 10 * time.Second
 )
 
 // A Host is the node around a Pacer.
@@ -43,6 +43,7 @@ type Pacer struct {
 	occupied  time.Duration // See Tick.
 	restUntil time.Duration // No slow request begins before this.
 
+	backlog   bool // Some request is waiting.
 	lanes     []*lane
 	bySession map[uint64]*lane
 }
@@ -79,9 +80,9 @@ func (p *Pacer) Tick() time.Duration {
 
 // Submit runs a request at once, unless the turn is spent or others may deserve it more.
 func (p *Pacer) Submit(req *group.Request) {
-	if len(p.lanes) > 0 || p.spent >= TurnTime {
+	if p.backlog || p.spent >= TurnTime || p.now < p.restUntil || p.bySession[req.Session] != nil {
 		l := p.laneOf(req)
-		l.waiting = append(l.waiting, waiter{req, p.now})
+		l.waiting, p.backlog = append(l.waiting, waiter{req, p.now}), true
 		return
 	}
 	if p.run(req) {
@@ -92,8 +93,10 @@ func (p *Pacer) Submit(req *group.Request) {
 // Flush spends the rest of the turn on requests that wait.
 func (p *Pacer) Flush() {
 	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.spent+a.expected(), b.spent+b.expected()) })
+	p.backlog = false
 	for _, l := range p.lanes {
 		p.serve(l)
+		p.backlog = p.backlog || len(l.waiting) > 0
 	}
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
 		idle := len(l.waiting) == 0 && p.now >= l.slowUntil

@@ -72,7 +72,7 @@ func TestAFloodOfSlowRequestsLeavesHalfOfTheTimeToOthers(t *testing.T) {
 		flood = append(flood, n.pipeline(2+session, 100, 100*ms)...)
 	}
 	busy := n.turn(flood...)
-	for n.clock < 3*time.Second {
+	for n.clock < 2*WaitMax+memory {
 		quick := n.pipeline(1, 1, 0)[0]
 		took := n.turn(quick)
 		busy += took

@@ -55,6 +55,9 @@ const (
 // Driver returns the way to connect to a cluster with a job's driver.
 func Driver(access resp.Dialer) Connect {
 	return func(ctx context.Context, job Job, dial Dial) (Store, error) {
+		if job.Plan.Scripts > 0 && job.Driver != OwnDriver {
+			return nil, fmt.Errorf("--scripts is for the driver %s; the driver %s sends scripts by itself", OwnDriver, RedisDriver)
+		}
 		switch job.Driver {
 		case OwnDriver:
 			return client.Dial(ctx, client.Options{

@@ -42,6 +42,7 @@ type Plan struct {
 	HotReads     float64 // share of those
 	SurgeRate    float64 // replaces Rate for the middle third of the run; 0 is no surge
 	SurgeCoaches int     // if not 0, what the surge adds is all for so many coaches
+	Scripts      float64 // share of writes that are sent as Lua scripts
 	LostReplies  float64 // share of replies that are thrown away unread
 
 	// ClockRateError is by how much a server's clock may run fast, and so a hold end early.
@@ -76,7 +77,7 @@ func (p *Plan) Validate() error {
 		return errors.New("the rate must be above 0")
 	case p.Duration <= 0 || p.Timeout <= 0 || p.Hold < time.Millisecond || p.Warmup < 0 || p.MoveEvery < 0:
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
-	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies):
+	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts):
 		return errors.New("a share must be from 0 to 1, such as 0.7")
 	case !(p.Skew >= 0 && p.Skew <= 5):
 		return errors.New("the skew must be from 0 (uniform) to 5")

@@ -66,6 +66,13 @@ func TestBookingsByWatchAndTransaction(t *testing.T) {
 	inBothReadModes(t, plan)
 }
 
+func TestBookingsByScript(t *testing.T) {
+	t.Parallel()
+	plan := planOf(t, "deposed-leader", "timeouts", "late-delivery")
+	plan.Load.Scripts = 0.5
+	inBothReadModes(t, plan)
+}
+
 // The old Confirm kept the hold's value. Owners are patient here, so that only a request that
 // comes late can follow a sale. One strike nearly always shows it, and two leave little to chance.
 // A checker that followed would stop the run before either, and leave the audit nothing to find.

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/lab/scripted"
+	"github.com/harrowgate/tappet/internal/script"
+)
+
+// These are the runs of TestSeeds, with scripts beside the other calls. For many, raise -seeds.
+func TestRandomRunsWithScripts(t *testing.T) {
+	t.Parallel()
+	const share = 5
+	var ran atomic.Int64
+	for n := range *seeds / share {
+		t.Run(fmt.Sprint(*first+n), func(t *testing.T) {
+			t.Parallel()
+			result, err := runWith(*first+n, audience(), (*simulation).writeByScript)
+			if err != nil {
+				t.Error(err)
+			}
+			ran.Add(int64(result.Marks["script ran"]))
+		})
+	}
+	t.Cleanup(func() {
+		t.Log(ran.Load(), "scripts ran")
+		if ran.Load() == 0 {
+			t.Fail()
+		}
+	})
+}
+
+var conditionalWrite = script.New([]byte(scripted.Source), slog.New(slog.DiscardHandler))
+
+func (s *simulation) writeByScript(g int, hint **machine) {
+	op := s.someOp(g)
+	if op.Kind != history.Set && (op.Kind != history.Del || op.If == history.Always) {
+		return
+	}
+	c := s.newCall(g, op, s.chance(0.8))
+	token := c.batch.Token
+	c.batch = command.New("evalsha", slices.Concat([]string{conditionalWrite.SHA(), strconv.Itoa(len(op.Keys))}, op.Keys, scripted.Args(op))...)
+	if err := c.batch.Attach(seededScript{conditionalWrite, s, oneOf(s.dice, 10*µs, 10*µs, ms, 10*ms, 60*ms)}); err != nil {
+		s.violated("%v", err)
+	}
+	c.batch.Token = token
+	s.sendByHints(c, hint)
+}
+
+// A seededScript runs real Lua, but claims the time that the seed gave it, so that a run replays exactly.
+type seededScript struct {
+	*script.Script
+	sim   *simulation
+	takes time.Duration
+}
+
+func (s seededScript) LastTook() time.Duration { return s.takes }
+
+func (s seededScript) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
+	s.sim.marks["script ran"]++
+	_, err := s.Script.Run(e, time.Hour)
+	return s.takes, err
+}
