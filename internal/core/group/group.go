@@ -90,7 +90,7 @@ func (g *Group) Submit(req *Request) {
 		return
 	}
 	g.unanswered++
-	req.deadline = g.host.Now() + Deadline
+	req.deadline = g.host.Now() + Deadline - req.Waited
 	if g.waiting.head == nil && g.bounced.head == nil && g.replica.Serving() && g.mayServe(req) {
 		g.serve(req)
 	} else {
@@ -235,7 +235,7 @@ func (g *Group) endReign() {
 // merge puts a reign's requests back in the order in which they ran. A stream's plain reads precede its other requests.
 func merge(reads, decided queue) (all queue) {
 	for reads.head != nil || decided.head != nil {
-		if r, d := reads.head, decided.head; r == nil || d != nil && (d.after < r.after || d.deadline < r.deadline) {
+		if r, d := reads.head, decided.head; r == nil || d != nil && (d.after < r.after || d.submitted() < r.submitted()) {
 			all.push(decided.pop())
 		} else {
 			all.push(reads.pop())

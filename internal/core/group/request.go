@@ -13,12 +13,16 @@ import (
 // within 2 s, which leaves time for the next tick, and for a long turn before it.
 const Deadline = 1800 * time.Millisecond
 
+// WaitedMax is how long a node that has no time for a request may keep it from its group.
+const WaitedMax = time.Second
+
 // A Request is a batch of commands on its way through a group.
 type Request struct {
 	Group placement.GroupID
 	command.Batch
 	Session uint64 // This names the connection.
 	Caller  Caller
+	Waited  time.Duration // This part of its Deadline, at most WaitedMax, passed before it reached its group.
 
 	Outcome Outcome
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
@@ -35,6 +39,7 @@ type Request struct {
 	term   uint64
 	stamp  time.Duration // the log time then
 	after  time.Duration // the last stamp that had been proposed
+	offset int           // how long the open entry was then
 	logged bool          // it has effects
 }
 
@@ -47,6 +52,9 @@ const (
 func (req *Request) Logged() (term uint64, stamp time.Duration, ok bool) {
 	return req.term, req.stamp, req.logged
 }
+
+// Offset says where in their entry the effects begin.
+func (req *Request) Offset() int { return req.offset }
 
 // A Caller waits for requests.
 type Caller interface {
@@ -138,4 +146,27 @@ func (q *queue) pop() *Request {
 	return req
 }
 
-func (q *queue) overdue(now time.Duration) bool { return q.head != nil && q.head.deadline <= now }
+// submitted returns when the request reached its group.
+func (req *Request) submitted() time.Duration { return req.deadline - Deadline + req.Waited }
+
+// overdue reports whether any deadline has passed, in a queue that is in order of submission.
+func (q *queue) overdue(now time.Duration) bool {
+	for req := q.head; req != nil && req.submitted()+Deadline-WaitedMax <= now; req = req.next {
+		if req.deadline <= now {
+			return true
+		}
+	}
+	return false
+}
+
+// takeOverdue removes the requests whose deadlines have passed, and yields them. Those of one stream come due in order.
+func (q *queue) takeOverdue(now time.Duration, yield func(*Request)) {
+	all := *q
+	for *q = (queue{}); all.head != nil; {
+		if req := all.pop(); req.deadline <= now {
+			yield(req)
+		} else {
+			q.push(req)
+		}
+	}
+}

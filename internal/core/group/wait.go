@@ -60,18 +60,11 @@ func (g *Group) turnAway() {
 func (g *Group) expireRequests() {
 	now := g.host.Now()
 	g.giveUp(now)
-	for g.waiting.overdue(now) {
-		g.answer(g.waiting.pop(), Unavailable)
+	expire := func(req *Request) { g.answer(req, Unavailable) }
+	if g.waiting.overdue(now) {
+		g.waiting.takeOverdue(now, expire)
 	}
-	// Requests are bounced after waiting elsewhere, so not in order of deadline.
-	all := g.bounced
-	for g.bounced = (queue{}); all.head != nil; {
-		if all.overdue(now) {
-			g.answer(all.pop(), Unavailable)
-		} else {
-			g.bounced.push(all.pop())
-		}
-	}
+	g.bounced.takeOverdue(now, expire) // Requests are bounced after waiting elsewhere, so not in order of submission.
 }
 
 func (g *Group) answerAll(q *queue, outcome Outcome) {

@@ -40,6 +40,7 @@ func (g *Group) decide(req *Request) {
 		g.answer(req, TooLarge)
 		return
 	}
+	req.offset = reign.overlay.Open()
 	draft.Admit()
 	if !g.replica.Current() {
 		reign.overlay.Stamp(draft.Now())
@@ -130,13 +131,13 @@ func (g *Group) giveUp(due time.Duration) {
 		}
 	}
 	for _, q := range queues {
-		for q.overdue(due) {
-			if req := q.pop(); req.logged || req.place < open[req.stream] {
+		q.takeOverdue(due, func(req *Request) {
+			if req.logged || req.place < open[req.stream] {
 				g.endDecided(req, Uncertain)
 			} else {
 				g.endDecided(req, Unavailable)
 			}
-		}
+		})
 	}
 }
 

@@ -19,8 +19,6 @@ import (
 const (
 	// TurnTime is the work after which a turn begins no further request. A request that takes as much by itself is slow.
 	TurnTime = 4 * time.Millisecond
-	// WaitMax is how long a request may wait in a lane.
-	WaitMax = time.Second
 	// overrunTime is ample for the ordinary requests that gather during an election.
 	overrunTime = 50 * time.Millisecond
 	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
@@ -141,10 +139,11 @@ func (p *Pacer) dueOf(l *lane) time.Duration {
 }
 
 func (p *Pacer) serve(l *lane) {
-	for len(l.waiting) > 0 && p.now-l.waiting[0].since > WaitMax {
+	for len(l.waiting) > 0 && p.now-l.waiting[0].since > group.WaitedMax {
 		p.host.Refuse(l.pop())
 	}
 	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
+		l.waiting[0].request.Waited = p.now - l.waiting[0].since
 		req := l.pop()
 		p.run(req)
 		l.charge(req, p.now)

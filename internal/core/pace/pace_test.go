@@ -72,7 +72,7 @@ func TestAFloodOfSlowRequestsLeavesHalfOfTheTimeToOthers(t *testing.T) {
 		flood = append(flood, n.pipeline(2+session, 100, 100*ms)...)
 	}
 	busy := n.turn(flood...)
-	for n.clock < 2*WaitMax+memory {
+	for n.clock < 2*group.WaitedMax+memory {
 		quick := n.pipeline(1, 1, 0)[0]
 		took := n.turn(quick)
 		busy += took
@@ -81,7 +81,7 @@ func TestAFloodOfSlowRequestsLeavesHalfOfTheTimeToOthers(t *testing.T) {
 		}
 	}
 	// Each connection's first slow request comes as a surprise.
-	if busy > WaitMax/2+3*100*ms || len(n.refused) != len(flood)-int(busy/(100*ms)) || len(n.lanes) > 0 {
+	if busy > group.WaitedMax/2+3*100*ms || len(n.refused) != len(flood)-int(busy/(100*ms)) || len(n.lanes) > 0 {
 		t.Errorf("the flood took %v, %d were refused, and %d lanes are left", busy, len(n.refused), len(n.lanes))
 	}
 }

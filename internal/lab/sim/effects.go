@@ -50,6 +50,9 @@ func (e *effects) takeKeysFrom(state *kv.State) {
 
 // auditEffects is given the committed entries in order.
 func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
+	if s.marks["script ran"] > 0 {
+		s.orderAsRun(l, term)
+	}
 	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), unaudited)
 	for len(logged) > 0 {
 		if logged[0].Kind != kv.Stamp {
@@ -76,6 +79,27 @@ func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
 		}
 		logged = logged[n:]
 	}
+}
+
+// orderAsRun allows for slow scripts, which let other connections go first. No write may pass one of its own connection.
+func (s *simulation) orderAsRun(l *ledger, term uint64) {
+	ranAt := func(w sentWrite) []int64 {
+		in, at, ok := w.Logged()
+		if !ok || in != term {
+			return nil
+		}
+		return []int64{int64(at), int64(w.Offset())}
+	}
+	last := map[uint64][]int64{}
+	for _, w := range l.sent {
+		if at := ranAt(w); at != nil {
+			if slices.Compare(at, last[w.Session]) < 0 {
+				s.violated("pipelined calls took effect out of order: %v ran too soon", w.call)
+			}
+			last[w.Session] = at
+		}
+	}
+	slices.SortStableFunc(l.sent, func(a, b sentWrite) int { return slices.Compare(ranAt(a), ranAt(b)) })
 }
 
 // Of a record, only the slot is known here.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	watchInterval = 5 * time.Millisecond
-	// If the watchdog has not looked for longer than this, the process was paused or had no core. The script is not to blame for that.
-	watchGapMax = 25 * time.Millisecond
+	// A shorter stretch is charged in full, which saves a system call.
+	briefTime = time.Millisecond
 )
 
 // A watchdog stops a run whose time is up. Its timer is left running between runs, because to set one for
@@ -21,6 +23,7 @@ type watchdog struct {
 	running, armed      bool
 	left                time.Duration
 	startedAt, lookedAt time.Time
+	used                time.Duration // The processorTime when the timer was last set.
 }
 
 func newWatchdog(stop context.CancelCauseFunc) *watchdog { return &watchdog{stop: stop} }
@@ -46,10 +49,12 @@ func (w *watchdog) end() (left time.Duration) {
 func (w *watchdog) look() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.armed = false; !w.running {
+	w.armed = false
+	if !w.running {
 		return
 	}
-	if w.charge(); w.left > 0 {
+	w.charge()
+	if w.left > 0 {
 		w.arm()
 	} else {
 		w.stop(ErrTime)
@@ -57,12 +62,23 @@ func (w *watchdog) look() {
 }
 
 func (w *watchdog) arm() {
-	w.armed = true
+	w.armed, w.used = true, processorTime()
 	time.AfterFunc(watchInterval, w.look)
 }
 
+// charge leaves out time in which the process was paused or had no core, since the script is not to blame for that.
 func (w *watchdog) charge() {
 	gap := time.Since(w.lookedAt)
-	w.left -= min(gap, watchGapMax)
 	w.lookedAt = w.lookedAt.Add(gap)
+	if gap > briefTime {
+		gap = min(gap, processorTime()-w.used)
+	}
+	w.left -= gap
+}
+
+// processorTime is the whole process's, because a goroutine may move between threads.
+func processorTime() time.Duration {
+	var used unix.Timespec
+	check(unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used))
+	return time.Duration(used.Nano())
 }
