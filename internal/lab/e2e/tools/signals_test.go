@@ -33,19 +33,18 @@ type watched struct {
 }
 
 func startWatched(t *testing.T, nodes int, flags ...string) watched {
-	prepare := func(n *lab.Node) { e2e.SetFlag(n, "--unsafe-faults", n.Dir+".faults") }
-	return watched{e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 6, Flags: flags, Prepare: prepare}), t}
+	return watched{e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 6, Flags: flags, Prepare: e2e.WithFaults}), t}
 }
 
 func (c watched) fillDisks(nodes ...*lab.Node) {
-	c.impose(fault.Conditions{Serial: 1, DiskFull: true}, nodes)
+	c.impose(fault.Conditions{DiskFull: true}, nodes)
 }
 
-func (c watched) makeRoom(nodes ...*lab.Node) { c.impose(fault.Conditions{Serial: 2}, nodes) }
+func (c watched) makeRoom(nodes ...*lab.Node) { c.impose(fault.Conditions{}, nodes) }
 
 func (c watched) impose(conditions fault.Conditions, nodes []*lab.Node) {
 	for _, n := range nodes {
-		e2e.NoError(c.t, fault.Impose(n.Dir+".faults", conditions))
+		e2e.NoError(c.t, n.Suffer(conditions))
 	}
 }
 
@@ -121,13 +120,18 @@ func TestSignalsShowFullDisksInAnIdleCluster(t *testing.T) {
 	c.takesWrites()
 }
 
-func TestSignalsShowThatAGroupOfTwoHasNoneToSpare(t *testing.T) {
+func TestSignalsShowThatOneOrTwoNodesHaveNoneToSpare(t *testing.T) {
 	t.Parallel()
-	c := startWatched(t, 2)
-	c.measures(c.Nodes, 0, 7, 0)
-	c.shows(c.Nodes, "/", true, "One more failure would stop")
-	c.shows(c.Nodes, "/ok-to-stop", false, "no node to spare")
-	c.shows(c.Nodes, "/readyz", true, "")
+	noneToSpare := func(c watched, up []*lab.Node) {
+		c.measures(up, 0, 7, 0)
+		c.shows(up, "/", true, "One more failure would stop")
+		c.shows(up, "/ok-to-stop", false, "no node to spare")
+		c.shows(up, "/readyz", true, "")
+	}
+	single, c := startWatched(t, 1), startWatched(t, 3)
+	noneToSpare(single, single.Nodes)
+	c.Nodes[2].Kill()
+	noneToSpare(c, c.Nodes[:2])
 
 	c.Nodes[1].Kill()
 	c.measures(c.Nodes[:1], 7, 7, -1)
@@ -253,9 +257,9 @@ func TestTheDocumentedRollingRestartNeverStopsAGroup(t *testing.T) {
 
 func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
 	t.Parallel()
-	c := startWatched(t, 3)
+	c := startWatched(t, 5)
 	via, full, sound := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	c.fillDisks(full)
+	c.fillDisks(full, c.Nodes[3])
 	e2e.SetEverywhere(t, c.Cluster, 30*time.Second, "x")
 	c.shows([]*lab.Node{via, sound}, "/readyz", true)
 	c.shows([]*lab.Node{via, sound}, "/ok-to-stop", false, full.Name)
@@ -269,15 +273,16 @@ func TestNoRemovalLeavesAGroupToAFullDisk(t *testing.T) {
 // The slow disks make the move last until the reboot has struck.
 func TestALeavingNodeSaysThatItWaits(t *testing.T) {
 	t.Parallel()
-	c := startWatched(t, 2)
+	c := startWatched(t, 4)
 	stays, leaves := c.Nodes[0], c.Nodes[1]
-	c.impose(fault.Conditions{Serial: 1, SyncDelay: 300 * time.Millisecond}, c.Nodes)
+	c.impose(fault.Conditions{SyncDelay: 300 * time.Millisecond}, c.Nodes)
 	_, _, err := admin.Admin{}.BeginRemoval(t.Context(), stays.Addr, leaves.Name)
 	e2e.NoError(t, err)
 	moving := func(s *admin.Status) bool {
 		return slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Moving })
 	}
 	e2e.AwaitStatus(t, leaves, moving)
+	c.Nodes[2].Kill() // so that the groups need the one that leaves
 	e2e.NoError(t, errors.Join(leaves.Reboot(), leaves.Start()))
 	e2e.AwaitStatus(t, stays, func(s *admin.Status) bool {
 		return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(s.Nodes[1].Waiting))...), func(g placement.GroupID) bool {
