@@ -79,6 +79,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
+| [scripts.md](scripts.md) | Lua: its guards, its tokens, and floods of slow scripts |
 | [torture.md](torture.md) | faults on real processes |
 | [starved.md](starved.md) | two fault tests that failed on an overloaded machine |
 | [audit.md](audit.md) | attacking the store from outside, and what that missed |

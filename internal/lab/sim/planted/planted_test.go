@@ -109,7 +109,7 @@ var plantedBugs = []plantedBug{
 		"core/group/group.go", "g.proposeTime()", "if !BUG { g.proposeTime() }",
 		"HoldEndsOnTimeInAnIdleGroup", "a hold ended late"},
 	{"a write refused though it may be committed",
-		"core/group/write.go", "q.pop(); req.logged ||", "q.pop(); req.logged && !BUG ||",
+		"core/group/write.go", "if req.logged || req.place", "if req.logged && !BUG || req.place",
 		"WriteIsCommittedAfterItsDeadline", "a refused write was committed"},
 	{"a torn party hold",
 		"core/command/set.go", "pairs, 2); !holds {", "pairs, 2); !holds {\nif first, _ := c.holdsFor(options.condition, pairs[0]); first && BUG { c.Put(pairs[0], pairs[1], options.expiry) }",

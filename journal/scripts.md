@@ -1,0 +1,64 @@
+# Lua scripts
+
+**The problem.** Without scripts, 200 buyers of the best four seats took 110 round trips and 8 s each, and lock libraries could acquire but not release.
+
+All figures here are from a shared 32-core machine with a load average of 50 to 200, so trust ratios more than times.
+
+## The engine and its guards
+
+gopher-lua computes `a,b=b,a` wrongly, and C Lua translated to Go cannot stop a backtracking pattern. Lunar is right and can, but it checks its limits only in
+some places: recursion ignores its deadline, and one `string.rep` can take a gigabyte. We do not patch it. Each script is rewritten to call Go often, and the functions that build strings are wrapped.
+
+| µs a call, commands included | Valkey 9.1 (`usec_per_call`) | Tappet (`BenchmarkScripts`) |
+|---|--:|--:|
+| Release a lock | 3.0 | 6.4 |
+| Confirm a hold | 3.6 | 9.8 |
+| A sliding window | 6.7 | 16 |
+| The best of 1,000 seats in a string | 141 | 654 |
+| An empty loop of 1,000 | 8.7 | 89 |
+| `fib(15)` | 81 | 497 |
+| Format, substitute and sort 100 strings | 68 | 624 |
+
+**The guards are not tuned yet.** A poll is a call of Go, which is most of an empty loop's cost. Polling on every eighth pass was considered and not built: one addition can parse a numeral of 1 MiB,
+so it would multiply the overrun by eight too. The profile of a short script is flat: its commands are 7%, Lunar's collector 7%, looking up globals through their read-only proxies 7%,
+and most of the rest is calls between Lua and Go. Fewer such calls, or binding the libraries to locals when rewriting, is what to try next.
+
+Of 50,000 random programs, 5 differed from Valkey. All were the 17th digit of a number that was passed to a command, where either spelling reads back the same.
+The comparison also found that `gsub` failed without a count, and that `#` of a table with holes differs, which Lua leaves open.
+
+## Tokens, compiling and scripts with no keys
+
+A connection turns `EVAL` into `EVALSHA`, and attaches the script to the batch. So the fingerprint needs no special case, the token is looked up before the script, and eviction cannot fail a request that is under way.
+Compiling happens on a goroutine while the connection waits. A script with no keys runs there too, until it first names a key; that gives its slot without any new kind of redirection.
+
+The forwarder always sends the source. That costs a SHA-1 and the bytes, and is not measured for long scripts. The Go client sends the SHA, and the source under the same token after `NOSCRIPT`.
+
+## A flood of slow scripts
+
+Eight connections pipeline for 6 s, in seven ways. Five of those are slow scripts on the loop.
+
+| Step | Of those five, floods that moved a leader |
+|---|--:|
+| Only the limit of 100 ms | 5 |
+| Package `pace`: a turn ends after 4 ms of work, and slow requests rest for as long as they ran | 5 |
+| `leading` no longer takes that time for a fault of the node | 1 |
+| A connection is remembered as slow for 10 s, and not 1 | 1 |
+| A script that has never run counts as slow | 0 |
+
+We had expected pacing to be enough. It cut another client's longest wait from about 450 ms to under 200, but the node still handed its groups over, and the flood would have followed them.
+The last to go was a flood of different scripts, each of which looked quick, so that the node never rested.
+
+Rejected without building: admitting requests in `front` by an estimate, which a script that is quick by turns defeats; and queueing in the group, where everyone else waits behind the flood.
+
+The simulator then found that time in a lane came on top of the group's 1.8 s, which broke the promise of an answer in 2 s. It now counts towards the deadline, so deadlines are in order only within a connection.
+
+**Time was first measured by the wall clock,** forgiving long gaps. On a starved machine, one-line scripts then ran out of time. Now a stretch counts only as far as the process used a processor in it.
+
+## The targets
+
+| | Target | Measured |
+|---|---|---|
+| 200 buyers each get the best four of 1,000 seats (`BenchmarkTwoHundredBuyers`) | median under 100 ms | 111 ms at first; 90 ms with locals in place of globals, which is within this machine's noise |
+| `tappet bench --scripts 1 --one-group --reads 0 --seats 100000` | 100,000 a second at a p99 of 10 ms | **missed:** 50,000 at 42 ms, and at most 73,000 |
+
+At about 10 µs a script, the second needs the whole of a leader's loop. It takes a cheaper script, or a loop that does nothing else.
