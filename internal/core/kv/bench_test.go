@@ -2,107 +2,200 @@ package kv
 
 import (
 	"bytes"
-	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const bookingSeats, bookingGroups = 2_000_000, 60
-
-// booking is one node's share of the peak: 2M seats in 60 groups, 45,000 writes for each second of log time, each in an
-// entry of its own and with a token, and half of them holds of 20 s. Seats are drawn evenly, which is the worst case for caches.
-type booking struct {
-	groups [bookingGroups]*State
-	now    time.Duration
-	perTag int
-	name   []byte
+// A traffic is a kind of load on one node.
+type traffic struct {
+	name                  string
+	seats, perTag, groups int
+	even                  bool // Seats are drawn evenly, which is the worst case for caches, and not by Zipf's law.
+	ragged                bool // Values have any length up to 200 bytes, and not 64.
+	tokens                bool
 }
 
-func newBooking(perTag int) *booking {
-	l := &booking{perTag: perTag}
-	for i := range l.groups {
-		l.groups[i] = New()
+var traffics = []traffic{
+	{name: "zipf", seats: 2_000_000, perTag: 512, groups: 10},
+	{name: "tokens", seats: 2_000_000, perTag: 512, groups: 10, tokens: true},
+	{name: "even", seats: 2_000_000, perTag: 512, groups: 10, even: true},
+	{name: "ragged", seats: 1_300_000, perTag: 77, groups: 60, ragged: true},
+	{name: "one slot", seats: 3_000_000, perTag: 3_000_000, groups: 1},
+}
+
+// A turn is a millisecond of log time, with so many writes in all groups together.
+const turnWrites = 500
+
+// A booking plays a traffic. A free seat is held for 2 s, a held one is sold, released or left to expire, and a sold one is freed.
+type booking struct {
+	traffic
+	*rand.Rand
+	states []*State
+	now    time.Duration
+	taken  []bool
+	key    []byte
+}
+
+var holder = make([]byte, 200)
+
+func newBooking(t traffic) *booking {
+	l := &booking{traffic: t, Rand: rand.New(rand.NewPCG(1, 1)), taken: make([]bool, t.seats)}
+	for range t.groups {
+		l.states = append(l.states, New())
 	}
-	for i := range bookingSeats {
-		key, group := l.seat(i)
-		group.put(&Effect{Kind: Put, Slot: placement.Slot(key), Key: key, Value: holder})
+	var entry []byte
+	for seat := range t.seats {
+		key, slot, group := l.locate(seat)
+		entry = Effect{Kind: Put, Slot: slot, Key: key, Value: l.value()}.append(entry[:0])
+		l.states[group].Apply(entry)
+		l.taken[seat] = true
 	}
 	return l
 }
 
-var holder = make([]byte, 64)
+// locate returns a seat's key, which is valid until the next call.
+func (l *booking) locate(seat int) (key []byte, slot uint16, group int) {
+	l.key = strconv.AppendInt(append(l.key[:0], "seats:{"...), int64(1e6+seat/l.perTag), 10)
+	l.key = strconv.AppendInt(append(l.key, "}:"...), int64(seat%l.perTag), 10)
+	slot = placement.Slot(l.key)
+	return l.key, slot, int(slot) * l.groups / placement.Slots
+}
 
-func (l *booking) seat(i int) ([]byte, *State) {
-	l.name = append(l.name[:0], "{0000000}:0000000"...)
-	for digit, tag := 0, i/l.perTag; digit < 7; digit, tag, i = digit+1, tag/10, i/10 {
-		l.name[1+digit], l.name[10+digit] = byte('0'+tag%10), byte('0'+i%10)
+func (l *booking) draw() (seat int) {
+	if l.even {
+		return l.IntN(l.seats)
 	}
-	return l.name, l.groups[int(placement.Slot(l.name))*bookingGroups/placement.Slots]
+	return int(math.Pow(float64(l.seats), l.Float64())) * 7_368_787 % l.seats
 }
 
-func (l *booking) entry(b []byte, random *rand.Rand) ([]byte, *State) {
-	l.now += time.Second / 45_000
-	key, group := l.seat(random.IntN(bookingSeats))
-	token := tokenAt(today+l.now.Milliseconds(), uint64(l.now))
-	b = Effect{Kind: Stamp, N: uint64(l.now)}.append(b)
-	b = Effect{Kind: Remember, Key: token[:], Value: holder[:12], N: uint64(31_000 - l.now.Milliseconds()%1000)}.append(b)
-	return Effect{Kind: Put, Slot: placement.Slot(key), Key: key, Value: holder, N: uint64(random.IntN(2) * 20_000)}.append(b), group
+func (l *booking) value() []byte {
+	if l.ragged {
+		return holder[:l.IntN(len(holder))]
+	}
+	return holder[:64]
 }
 
-func BenchmarkBooking(b *testing.B) {
-	for _, perTag := range []int{1, 64, 1000, bookingSeats} {
-		b.Run(fmt.Sprint(perTag, " a tag"), func(b *testing.B) {
-			l, random := newBooking(perTag), rand.New(rand.NewPCG(1, 1))
-			b.Run("get", func(b *testing.B) {
-				for b.Loop() {
-					key, group := l.seat(random.IntN(bookingSeats))
-					group.Get(key)
-				}
-			})
-			b.Run("get in batches", func(b *testing.B) {
-				var p Prefetcher
-				var keys [prefetchMax][]byte
-				var groups [prefetchMax]*State
-				for i := 0; b.Loop(); i = (i + 1) % prefetchMax {
-					key, group := l.seat(random.IntN(bookingSeats))
-					keys[i], groups[i] = append(keys[i][:0], key...), group
-					if p.Add(group, key); p.Full() {
-						p.Run()
-						for i, key := range keys {
-							groups[i].Get(key)
-						}
-					}
-				}
-			})
-			b.Run("apply", func(b *testing.B) {
-				var entry []byte
-				for group := (*State)(nil); b.Loop(); group.Apply(entry) {
-					entry, group = l.entry(entry[:0], random)
-				}
-			})
-		})
+func (l *booking) token() Token { return tokenAt(today+l.now.Milliseconds()-l.Int64N(5), l.Uint64()) }
+
+// turn replaces each group's entry with its next.
+func (l *booking) turn(entries [][]byte) {
+	l.now += time.Millisecond
+	for group := range entries {
+		entries[group] = Effect{Kind: Stamp, N: uint64(l.now)}.append(entries[group][:0])
+	}
+	for range turnWrites {
+		seat := l.draw()
+		key, slot, group := l.locate(seat)
+		if l.tokens {
+			token, life := l.token(), uint64(31_000-l.now.Milliseconds()%1000)
+			entries[group] = Effect{Kind: Remember, Key: token[:], Value: holder[:32], N: life}.append(entries[group])
+		}
+		e := Effect{Kind: Put, Slot: slot, Key: key, Value: l.value()}
+		if !l.taken[seat] {
+			e.N = 2000
+		} else if l.IntN(2) == 0 {
+			e.Kind, e.Value = Remove, nil
+		}
+		l.taken[seat], entries[group] = e.Kind == Put, e.append(entries[group])
 	}
 }
 
-// BenchmarkOverlay times what a leader does for a write besides applying it, with 16 in flight.
+func heapBytes() (live, allocated float64) {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc), float64(m.TotalAlloc)
+}
+
+func eachTraffic(b *testing.B, run func(*testing.B, *booking)) {
+	for _, t := range traffics {
+		b.Run(t.name, func(b *testing.B) { run(b, newBooking(t)) })
+	}
+}
+
+// BenchmarkApply times what every replica does for a write. The groups are frozen about as often as checkpoints would.
+// Each iteration is a turn, so -benchtime 10000x lets holds expire, and 40000x retry records too.
+func BenchmarkApply(b *testing.B) {
+	eachTraffic(b, func(b *testing.B, l *booking) {
+		entries, logged := make([][]byte, l.groups), make([]int64, l.groups)
+		var took time.Duration
+		_, before := heapBytes()
+		for b.Loop() {
+			l.turn(entries)
+			start := time.Now()
+			for group, s := range l.states {
+				s.Apply(entries[group])
+				logged[group] += int64(len(entries[group]))
+				if logged[group] > s.Size() {
+					logged[group] = -s.Size()
+					s.Freeze()
+				}
+			}
+			took += time.Since(start)
+		}
+		live, allocated := heapBytes()
+		b.ReportMetric(float64(took)/float64(b.N*turnWrites), "ns/op")
+		b.ReportMetric((allocated-before)/float64(b.N*turnWrites), "allocated/op")
+		b.ReportMetric(live/float64(len(l.taken)), "bytes/seat")
+	})
+}
+
+// BenchmarkGet times reads that are prefetched together, as a turn's are.
+func BenchmarkGet(b *testing.B) {
+	eachTraffic(b, func(b *testing.B, l *booking) {
+		var p Prefetcher
+		var keys [prefetchMax][]byte
+		var views [prefetchMax]Tx
+		var took time.Duration
+		for b.Loop() {
+			for i := range keys {
+				key, slot, group := l.locate(l.draw())
+				keys[i], views[i] = append(keys[i][:0], key...), l.states[group].Tx(slot)
+			}
+			start := time.Now()
+			for i, tx := range views {
+				p.Fetch(tx, keys[i])
+			}
+			p.Run()
+			for i, tx := range views {
+				v, _, _ := tx.Get(keys[i])
+				l.key = append(l.key[:0], v.Small...)
+			}
+			took += time.Since(start)
+		}
+		live, _ := heapBytes()
+		b.ReportMetric(float64(took)/float64(b.N*prefetchMax), "ns/op")
+		b.ReportMetric(live/float64(len(l.taken)), "bytes/seat")
+	})
+}
+
+// BenchmarkOverlay times what a leader does for a write with a token, besides applying it, with three entries of 50 in flight.
 func BenchmarkOverlay(b *testing.B) {
-	l := &booking{perTag: 64}
-	o := NewOverlay(New())
+	s := holdSeats(500)
+	o, slot := NewOverlay(s), placement.Slot(seat(0))
+	var keys [500][]byte
+	for i := range keys {
+		keys[i] = seat(i)
+	}
 	b.ReportAllocs()
-	for i := 1; b.Loop(); i++ {
-		key, _ := l.seat(i)
-		d, token := o.Draft(time.Duration(i)), tokenAt(today, uint64(i))
+	for i := 0; b.Loop(); i++ {
+		now, key := time.Duration(1+i/50), keys[i%len(keys)]
+		d, token := o.Draft(now), tokenAt(today+1, uint64(i))
 		d.Recall(token)
-		d.Get(key)
-		d.Put(key, holder, Never)
-		d.Remember(Record{Token: token, Expiry: Never, Reply: Value{Small: holder[:10]}})
+		d.Tx(slot).Get(key)
+		d.Tx(slot).Put(key, holder[:64], Never)
+		d.Remember(Record{Token: token, Expiry: RetryWindowMillis, Reply: Value{Small: holder[:30]}})
 		d.Admit()
-		if o.Seal(); i%8 == 0 {
-			o.state.now = time.Duration(i - 8)
+		if i%50 == 49 {
+			o.Seal()
+			s.now = max(0, now-3)
 			o.Trim()
 		}
 	}
