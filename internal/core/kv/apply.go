@@ -19,15 +19,17 @@ const windowMax = 4 * prefetchMax
 // Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
 func (s *State) Apply(entries ...[]byte) {
 	for _, entry := range entries {
-		for e := range Effects(entry) {
+		for d := wire.NewDecoder(entry); d.More(); {
+			s.window = append(s.window, Effect{})
+			e := &s.window[len(s.window)-1]
+			e.decode(&d)
 			if e.Kind == 0 {
 				panic(errNewerEffect)
 			}
 			if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
-				s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
+				e.rank = s.prefetcher.fetch(s.slots.at(e.Slot), e.Key)
 			}
-			s.window = append(s.window, e)
-			if s.prefetcher.Full() || len(s.window) == windowMax {
+			if s.prefetcher.Full() || len(s.window) == windowMax || e.Kind == Seed { // Later ranks depend on a seed.
 				s.applyWindow()
 			}
 		}
@@ -47,13 +49,25 @@ func (s *State) applyWindow() {
 	s.window = s.window[:0]
 }
 
+// rankIn returns the rank of the effect's key, without hashing that again if Apply already has.
+func (e *Effect) rankIn(s *slot) uint64 {
+	if e.rank == 0 {
+		return hashOf(s.seed, e.Key)
+	}
+	return e.rank
+}
+
 func (s *State) stamp(e *Effect) { s.advance(time.Duration(e.N)) }
 
 func (s *State) put(e *Effect) {
-	s.openSlot(e.Slot).put(e.Key, ValueOf(e.Value), s.expiryAfter(e.N))
+	slot := s.openSlot(e.Slot)
+	slot.keys.put(e.rankIn(slot), e.Key, ValueOf(e.Value), s.expiryAfter(e.N))
 }
 
-func (s *State) remove(e *Effect) { s.openSlot(e.Slot).remove(e.Key) }
+func (s *State) remove(e *Effect) {
+	slot := s.openSlot(e.Slot)
+	slot.keys.remove(e.rankIn(slot), e.Key)
+}
 
 func (s *State) renew(e *Effect) {
 	slot := s.openSlot(e.Slot)

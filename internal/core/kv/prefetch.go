@@ -19,10 +19,14 @@ type probe struct {
 }
 
 // Fetch names a key that is about to be looked up. The state must not change before Run.
-func (p *Prefetcher) Fetch(tx Tx, key []byte) {
-	if s := tx.committed(); s.keys.records > 0 && !p.Full() {
-		p.probes = append(p.probes, probe{table: &s.keys, rank: hashOf(s.seed, key), n: len(s.keys.lows)})
+func (p *Prefetcher) Fetch(tx Tx, key []byte) { p.fetch(tx.committed(), key) }
+
+func (p *Prefetcher) fetch(s *slot, key []byte) (rank uint64) {
+	if s.keys.records > 0 && !p.Full() {
+		rank = hashOf(s.seed, key)
+		p.probes = append(p.probes, probe{table: &s.keys, rank: rank, n: len(s.keys.lows)})
 	}
+	return rank
 }
 
 // Full reports whether Fetch would do nothing more.
