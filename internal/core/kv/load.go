@@ -43,7 +43,7 @@ func Load(r io.Reader) (*State, error) {
 	if _, err := in.in.ReadByte(); err != io.EOF {
 		return nil, fmt.Errorf("reading the end of snapshot: %w", errors.Join(errDamaged, err))
 	}
-	s.keys.splits, s.records.splits = 0, 0
+	s.keys.written, s.records.written = 0, 0
 	return s, nil
 }
 

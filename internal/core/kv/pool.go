@@ -28,7 +28,8 @@ type pool struct {
 	sharedBytes  int64
 
 	pages   int
-	splits  int // The pages that were added since the last sweep.
+	written int64   // The bytes that were stored since the last sweep.
+	credit  float64 // So many pages may be swept now.
 	scratch []byte
 }
 
@@ -50,17 +51,22 @@ func (p *pool) charge(l *Large, sign int) int64 {
 	return 0
 }
 
+// A pool earns the right to sweep pages as it is written to, and as log time passes.
 const (
-	sweepTime     = 10 * time.Second // All of a pool's pages are swept within this time,
-	sweepPagesMax = 512              // unless that takes more than so many at once.
+	sweepBytes     = 2 << 10          // So many bytes of writes earn one page.
+	sweepTickPages = 8                // Each tickGapMin earns so many, and no more are saved up.
+	sweepTime      = 10 * time.Second // This much time also earns all of the pool's pages.
+	sweepPagesMax  = 256              // No stamp sweeps more.
 )
 
-// sweep frees some of what has expired: too little to cause a stall, but more than was added since the last call,
-// so that it keeps up with any rate of writes. Once those stop, it goes by the log time that has passed.
+// sweep frees some of what has expired: too little to cause a stall, but enough to keep up with any rate of writes.
+// When keys expire faster than pages are earned, they gather in their pages, and each visit frees several.
 func (p *pool) sweep(now clock, passed time.Duration) {
-	due := time.Duration(p.pages) * min(passed, 2*tickGapMin) / sweepTime
-	pages := 8 + 2*p.splits + min(int(due), sweepPagesMax)
-	for p.splits = 0; pages > 0 && now.expired(p.schedule.soonest()); pages-- {
+	const pagesPerNanosecond, sharePerNanosecond = sweepTickPages / float64(tickGapMin), 1 / float64(sweepTime)
+	elapsed := float64(min(passed, 2*tickGapMin))
+	p.credit = min(p.credit+elapsed*pagesPerNanosecond, sweepTickPages)
+	p.credit = min(p.credit+elapsed*sharePerNanosecond*float64(p.pages)+float64(p.written)/sweepBytes, sweepPagesMax)
+	for p.written = 0; p.credit >= 1 && now.expired(p.schedule.soonest()); p.credit-- {
 		p.schedule[0].sweep(now.now.Milliseconds())
 	}
 }

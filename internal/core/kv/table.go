@@ -87,6 +87,7 @@ func (t *table) put(rank uint64, key []byte, v Value, expiry int64) {
 	p.store(i, key, v, &t.pool.scratch)
 	p.entries[i].expiry, p.entries[i].large = expiry, t.shelf.hold(v.Large)
 	t.count(p.entries[i], +1)
+	t.pool.written += int64(entryBytes + len(key) + len(v.Bytes()))
 	if expiry < p.soonest {
 		p.soonest = expiry
 		heap.Fix(&t.schedule, p.place)
@@ -281,7 +282,6 @@ func (t *table) attach(at int, p *page) {
 	t.lows = slices.Insert(t.lows, at, p.low)
 	heap.Push(&t.schedule, p)
 	t.pool.pages++
-	t.pool.splits++
 }
 
 // detach drops a page, whose range passes to a neighbour.
