@@ -44,9 +44,9 @@ func recordSize(key, value []byte) int {
 }
 
 // search returns where (rank, key) is or belongs.
-func (c *contents) search(rank uint64, key []byte) (i int, found bool) {
-	for n := len(c.entries); n > 1; {
-		i, n = c.bisect(rank, i, n)
+func (c *contents) search(rank uint64, key []byte, guess int) (i int, found bool) {
+	for i = guess; i > 0 && c.entries[i-1].rank >= rank; {
+		i--
 	}
 	for ; i < len(c.entries) && c.entries[i].rank <= rank; i++ {
 		if e := c.entries[i]; e.rank == rank {
@@ -57,11 +57,6 @@ func (c *contents) search(rank uint64, key []byte) (i int, found bool) {
 		}
 	}
 	return i, false
-}
-
-// bisect halves the n entries from i on, towards the last of a lower rank. It has no branch to mispredict.
-func (c *contents) bisect(rank uint64, i, n int) (_, _ int) {
-	return i + n/2*below(c.entries[i+n/2].rank, rank), n - n/2
 }
 
 // below is 1 if a < b, and otherwise 0.

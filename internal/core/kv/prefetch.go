@@ -1,11 +1,12 @@
 package kv
 
+import "github.com/harrowgate/tappet/internal/prefetch"
+
 // A lookup is a chain of about six cache misses, each of which waits for the last. A Prefetcher follows many chains
 // a link at a time, so that their misses overlap, and the lookups that come next find all in the cache.
 // It changes nothing. The zero value is ready.
 type Prefetcher struct {
 	probes []probe
-	sum    byte // of what was loaded, or the compiler would drop the loads
 }
 
 // prefetchMax is about as many misses as a processor can have under way, twice over.
@@ -44,20 +45,23 @@ func (p *Prefetcher) Run() {
 		}
 	}
 	for i := range probes {
-		k := &probes[i]
-		k.contents = k.table.pages[k.at].contents
-		k.at, k.n = 0, len(k.entries)
-	}
-	for n := pageEntriesMax; n > 1; n /= 2 {
-		for i := range probes {
-			k := &probes[i]
-			k.at, k.n = k.bisect(k.rank, k.at, k.n)
-		}
+		prefetch.Value(probes[i].table.pages[probes[i].at])
 	}
 	for i := range probes {
 		k := &probes[i]
-		e := k.entries[min(k.at+1, len(k.entries)-1)]
-		p.sum += k.data[e.offset] + k.data[e.offset+e.size-1]
+		k.contents, k.at = k.table.pages[k.at].contents, k.table.guess(k.at, k.rank)
+		prefetch.Start(k.entries[max(0, k.at-4):])
+	}
+	for i := range probes {
+		k := &probes[i]
+		for k.at > 0 && k.entries[k.at].rank > k.rank {
+			k.at--
+		}
+		for k.at < len(k.entries)-1 && k.entries[k.at].rank < k.rank {
+			k.at++
+		}
+		e := k.entries[k.at]
+		prefetch.Start(k.data[e.offset : e.offset : e.offset+e.size])
 	}
 	clear(probes)
 	p.probes = probes[:0]

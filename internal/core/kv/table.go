@@ -48,8 +48,19 @@ func (t *table) pageOf(rank uint64, key []byte) int {
 // seek returns the page and the entry at which (rank, key) is or belongs. The table is not empty.
 func (t *table) seek(rank uint64, key []byte) (at, i int, found bool) {
 	at = t.pageOf(rank, key)
-	i, found = t.pages[at].search(rank, key)
+	i, found = t.pages[at].search(rank, key, t.guess(at, rank))
 	return at, i, found
+}
+
+// guess interpolates a rank's entry in a page.
+func (t *table) guess(at int, rank uint64) int {
+	n, high := len(t.pages[at].entries), ^uint64(0)
+	if at+1 < len(t.lows) {
+		high = t.lows[at+1]
+	} else if t.pool.sharesLarges {
+		return max(0, n-1)
+	}
+	return min(max(0, n-1), int(float64(n)*float64(rank-t.lows[at])/(float64(high-t.lows[at])+1)))
 }
 
 func (t *table) record(p *page, e entry) record { return recordOf(&p.contents, e, &t.shelf) }
