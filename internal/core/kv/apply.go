@@ -14,7 +14,7 @@ const errNewerEffect = "the log holds a kind of write that this version of Tappe
 	"its data is sound: start it with the newer version that the other nodes run"
 
 // windowMax bounds the effects that are decoded ahead, while their keys are fetched into the cache.
-const windowMax = 4 * prefetchMax
+const windowMax = prefetchMax
 
 // Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
 func (s *State) Apply(entries ...[]byte) {
@@ -26,20 +26,24 @@ func (s *State) Apply(entries ...[]byte) {
 			if e.Kind == 0 {
 				panic(errNewerEffect)
 			}
-			if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
-				e.rank = s.prefetcher.fetch(s.slots.at(e.Slot), e.Key)
-			}
-			if s.prefetcher.Full() || len(s.window) == windowMax || e.Kind == Seed { // Later ranks depend on a seed.
+			if len(s.window) == windowMax || e.Kind == Seed { // The ranks of later keys depend on a seed.
 				s.applyWindow()
 			}
 		}
 	}
 	s.applyWindow()
 	s.keys.shed()
-	s.records.shed()
 }
 
 func (s *State) applyWindow() {
+	for i := range s.window {
+		e := &s.window[i]
+		if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
+			e.rank = s.prefetcher.fetch(s.slots.at(e.Slot), e.Key)
+		} else if e.Kind == Remember {
+			s.retries.prefetch(e.Key)
+		}
+	}
 	s.prefetcher.Run()
 	for i := range s.window {
 		e := &s.window[i]
@@ -50,9 +54,9 @@ func (s *State) applyWindow() {
 }
 
 // rankIn returns the rank of the effect's key, without hashing that again if Apply already has.
-func (e *Effect) rankIn(s *slot) uint64 {
+func (e *Effect) rankIn(s *slot) uint32 {
 	if e.rank == 0 {
-		return hashOf(s.seed, e.Key)
+		return rankOf(s.seed, e.Key)
 	}
 	return e.rank
 }
@@ -140,7 +144,7 @@ func (s *State) describe(e *Effect) { s.openSlot(e.Slot).attributes[e.N] = bytes
 
 func (s *State) remember(e *Effect) {
 	token, expiry := Token(e.Key), s.expiryAfter(e.N)
-	s.retries.put(token.rank(), e.Key, Value{Small: e.Value}, expiry)
+	s.retries.add(token, e.Value, expiry, s.clock)
 	s.ran.note(token.UnixMilli(), expiry)
 }
 
@@ -149,10 +153,7 @@ func (s *State) attach(e *Effect) {
 	if v.Large == nil { // The leader's version may call large what this one calls small.
 		v.Large = &Large{bytes: bytes.Clone(v.Small)}
 	}
-	rank := Token(e.Value).rank()
-	record, expiry, _ := s.retries.get(rank, e.Value)
-	record.Large = v.Large
-	s.retries.put(rank, e.Value, s.borrow(record), expiry)
+	s.retries.attach(Token(e.Value), v.Large, s.clock)
 }
 
 func (s *State) restore(e *Effect) {

@@ -105,14 +105,13 @@ func (d *Draft) Records() bool { return len(d.record) > 0 }
 // at any later one a record could be gone, and the span that takes its place not yet closed.
 func (d *Draft) Recall(token Token) (reply Value, found bool) {
 	state := d.over.state
-	var expiry int64
-	if c := d.over.retries.get(0, token[:]); c != nil {
-		reply, expiry = c.value, c.expiry
-	} else {
-		reply, expiry, _ = state.retries.get(token.rank(), token[:])
-	}
 	// An expired record may still be in memory here and not on another replica, so it must not count.
-	if state.expired(expiry) {
+	if c := d.over.retries.get(0, token[:]); c != nil {
+		reply, found = c.value, !state.expired(c.expiry)
+	} else {
+		reply, found = state.retries.get(token, state.clock)
+	}
+	if !found {
 		return Value{}, false
 	}
 	reply.Small = reply.Small[slotBytes:]

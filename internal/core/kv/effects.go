@@ -13,11 +13,10 @@ import (
 type Effect struct {
 	Kind       Kind
 	Slot       uint16
+	rank       uint32 // This is Key's rank in its slot, or 0 if that is not known. It is not stored.
 	Key, Value []byte
 	Name       []byte // An element of the collection at Key.
 	N          uint64
-
-	rank uint64 // This is Key's rank in its slot, or 0 if that is not known. It is not stored.
 }
 
 // A Kind is what an effect does. Kinds are stored in the log: never renumber them.

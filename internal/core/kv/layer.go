@@ -54,10 +54,10 @@ const (
 	idleChainsMax       = 1024 // An empty layer keeps no more.
 )
 
-// layerSeed keeps an attacker from picking keys of one chain. Nothing that a layer answers depends on it.
-var layerSeed = maphash.MakeSeed()
+// processSeed keeps an attacker from picking keys of one chain. Nothing that a layer answers depends on it.
+var processSeed = maphash.MakeSeed()
 
-func layerHash(in space, key []byte) uint64 { return maphash.Bytes(layerSeed, key) + uint64(in) }
+func layerHash(in space, key []byte) uint64 { return maphash.Bytes(processSeed, key) + uint64(in) }
 
 func (l *layer) chain(hash uint64) *links { return &l.chains[hash&uint64(len(l.chains)-1)] }
 
@@ -100,7 +100,7 @@ func (l *layer) all(in space, after int) iter.Seq[*change] {
 func (l *layer) add(c change, largeBytes int) {
 	c.key, c.value.Small = l.keep(c.key), l.keep(c.value.Small)
 	c.number, c.hash = l.last()+1, layerHash(c.space, c.key)
-	c.bytes = int64(entryBytes + recordSize(c.key, c.value.Small) + largeBytes)
+	c.bytes = int64(indexBytes + recordSize(c.key, c.value.Small) + largeBytes)
 	l.changes, l.bytes = append(l.changes, c), l.bytes+c.bytes
 	if len(l.changes) > len(l.chains) {
 		l.rehash()

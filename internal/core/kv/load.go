@@ -30,7 +30,7 @@ func Load(r io.Reader) (*State, error) {
 	in.require(in.version > 0)
 	in.header(s)
 	if in.version < 6 {
-		in.keys(s, placement.Slot)
+		in.keys(s, func(r record) { s.openSlot(placement.Slot(r.key)).put(r.key, r.value, r.expiry) })
 	} else {
 		in.slots(s)
 	}
@@ -43,7 +43,7 @@ func Load(r io.Reader) (*State, error) {
 	if _, err := in.in.ReadByte(); err != io.EOF {
 		return nil, fmt.Errorf("reading the end of snapshot: %w", errors.Join(errDamaged, err))
 	}
-	s.keys.written, s.records.written = 0, 0
+	s.keys.written = 0
 	return s, nil
 }
 
@@ -65,25 +65,29 @@ func (r *snapshotReader) header(s *State) {
 }
 
 func (r *snapshotReader) slots(s *State) {
+	var b builder
 	for tag, last := r.number(), uint64(0); tag > 0 && r.require(last < tag && tag <= Slots); tag, last = r.number(), tag {
-		number := uint16(tag - 1)
-		slot := s.openSlot(number)
+		slot := s.openSlot(uint16(tag - 1))
 		slot.seed = r.number()
 		for tag := r.number(); tag > 0 && r.require(tag <= uint64(attributesEnd)); tag = r.number() {
 			slot.attributes[tag-1] = bytes.Clone(r.bytes())
 		}
-		r.keys(s, func([]byte) uint16 { return number })
+		b.table = &slot.keys
+		r.keys(s, func(rec record) {
+			rec.rank = rankOf(slot.seed, rec.key)
+			b.add(rec)
+		})
+		b.finish()
 	}
 }
 
-func (r *snapshotReader) keys(s *State, slotOf func(key []byte) uint16) {
+func (r *snapshotReader) keys(s *State, add func(record)) {
 	for rec, ok := r.record(s); ok; rec, ok = r.record(s) {
-		v := rec.value
-		if v.Type == String && v.Large == nil {
-			v = ValueOf(v.Small)
+		if rec.value.Type == String && rec.value.Large == nil {
+			rec.value = ValueOf(rec.value.Small)
 		}
-		if r.require(v.Large == nil || len(v.Small) == 0) {
-			s.openSlot(slotOf(rec.key)).put(rec.key, v, rec.expiry)
+		if r.require(rec.value.Large == nil || len(rec.value.Small) == 0) {
+			add(rec)
 		}
 	}
 }
@@ -94,7 +98,10 @@ func (r *snapshotReader) retries(s *State) {
 		if r.version < 5 {
 			s.ran.note(token.UnixMilli(), s.now.Milliseconds())
 		} else if r.require(rec.value.Type == String && slotBytes <= size && size <= slotBytes+RecordBytesMax) {
-			s.retries.put(token.rank(), rec.key, rec.value, rec.expiry)
+			s.retries.add(token, rec.value.Small, rec.expiry, s.clock)
+			if rec.value.Large != nil {
+				s.retries.attach(token, rec.value.Large, s.clock)
+			}
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (o *Overlay) Memory() (bytes int64) {
 }
 
 // RecordBytes returns the part of Bytes, and of the state's Size, that retry records take.
-func (o *Overlay) RecordBytes() int64 { return o.retries.bytes + o.state.records.bytes }
+func (o *Overlay) RecordBytes() int64 { return o.retries.bytes + o.state.retries.bytes }
 
 // Stamp has the open entry move log time on. The time must be after Sealed, and never go back.
 func (o *Overlay) Stamp(now time.Duration) {

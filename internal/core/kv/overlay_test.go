@@ -90,10 +90,11 @@ func TestARecordMayBeAttachedToASmallValue(t *testing.T) {
 
 func TestALargeValueThatGoesLeavesItsPlaceToTheNext(t *testing.T) {
 	s := New()
+	commit(s, 0, func(d *Draft) { d.Put(seat(1), large, Never) })
 	for range 3 {
 		commit(s, 0, func(d *Draft) { d.Put(seat(0), large, Never); d.Delete(seat(0)) })
 	}
-	if got := s.slots.at(placement.Slot(seat(0))).keys.shelf.values; !slices.Equal(got, []*Large{nil}) {
+	if got := s.slots.at(placement.Slot(seat(0))).keys.shelf.values; len(got) != 2 || got[1] != nil {
 		t.Errorf("the shelf has %v", got)
 	}
 }

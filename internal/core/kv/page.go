@@ -2,8 +2,7 @@ package kv
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
+	"math"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/wire"
@@ -12,145 +11,187 @@ import (
 // A page is split beyond either bound, so no change to one costs more than a few microseconds.
 // Records are short, so even with room to grow, 16 bits reach all of its data.
 const (
-	pageEntriesMax = 128
+	pageRecordsMax = 256
 	pageBytesMax   = 32 << 10
 )
 
-// An entry places one record. It has no pointers, so the garbage collector skips pages' contents.
-type entry struct {
-	rank         uint64
-	expiry       int64
-	offset, size uint16 // in data: the type, the key's length as a varint, the key, the small value
-	large        uint32 // the place on the shelf of its large value, or 0
+// A cell places one record. It has no pointers, so the garbage collector skips pages' contents.
+type cell struct {
+	expiry int64
+	rank   uint32
+	extent
 }
 
-const entryBytes = 24
+// vacancy is a cell with no record. It ends every search, and never expires.
+var vacancy = cell{expiry: Never, rank: math.MaxUint32}
 
-// contents are a page's records, in order of rank and then key.
+func (c cell) vacant() bool { return c.size == 0 }
+
+// expiring is 1 if the record has an expiry, and otherwise 0.
+func (c cell) expiring() int { return int(wire.Bit(c.expiry != Never)) }
+
+// contents are a page's records. The cells are in order of rank and then key, with vacancies between them.
 type contents struct {
-	entries []entry
-	data    []byte
+	cells []cell
+	data  []byte
 }
 
-func (c *contents) record(e entry) (key, value []byte) {
-	record := c.data[e.offset+1 : e.offset+e.size : e.offset+e.size]
-	keyBytes, n := binary.Uvarint(record)
-	return record[n:][:keyBytes], record[n:][keyBytes:]
+func (c *contents) bytes(e extent) []byte {
+	return c.data[e.offset : e.offset+e.size : e.offset+e.size]
 }
 
-func recordSize(key, value []byte) int {
-	varintBytes := (bits.Len(uint(len(key))|1) + 6) / 7
-	return 1 + varintBytes + len(key) + len(value)
+func (c *contents) key(e extent) []byte {
+	key, _ := splitRecord(c.bytes(e))
+	return key
 }
 
-// search returns where (rank, key) is or belongs.
-func (c *contents) search(rank uint64, key []byte, guess int) (i int, found bool) {
-	for i = guess; i > 0 && c.entries[i-1].rank >= rank; {
-		i--
+// each yields the records from the i'th cell on, and reports whether it got to the end.
+func (c *contents) each(i int, s *shelf, yield func(record) bool) bool {
+	for _, at := range c.cells[i:] {
+		if !at.vacant() && !yield(record{at.rank, c.key(at.extent), decodeValue(c.bytes(at.extent), s), at.expiry}) {
+			return false
+		}
 	}
-	for ; i < len(c.entries) && c.entries[i].rank <= rank; i++ {
-		if e := c.entries[i]; e.rank == rank {
-			other, _ := c.record(e)
-			if order := bytes.Compare(other, key); order >= 0 {
-				return i, order == 0
-			}
+	return true
+}
+
+// A cellBuffer has room for the records of any page.
+type cellBuffer [pageRecordsMax + 2]cell
+
+// occupied copies the cells that are not vacant to a buffer.
+func (c *contents) occupied(buffer *cellBuffer) []cell {
+	n := 0
+	for _, at := range c.cells {
+		buffer[n] = at
+		n += below(0, uint32(at.size))
+	}
+	return buffer[:n]
+}
+
+// below is 1 if a < b, and otherwise 0. It has no branch to mispredict.
+func below(a, b uint32) int { return int((uint64(a) - uint64(b)) >> 63) }
+
+// A page holds a range of a table's records. It is a hash table with linear probing that is also sorted: a record's
+// home cell rises with its rank, and the record is at its home, or as soon after as the records before it allow.
+// So ranks that are evenly spread take one or two cache lines to find, and the worst take one pass over the page.
+type page struct {
+	contents
+	homes      homes
+	gap        extent // This is the first of a list of gaps in the data. See space.go.
+	frozen     bool   // A Frozen may be reading the contents, so they must be copied before any change.
+	records    int
+	recordsMax int // Beyond this, the page needs new cells.
+	live       int // Records take so many bytes of the data, and the rest are gaps.
+	timer
+
+	low    uint32 // The range starts at (low, lowKey).
+	lowKey string // It is empty unless the page before ends with the same rank.
+}
+
+// homes spreads the ranks from first to last evenly over some cells. Other ranks share the nearer end.
+type homes struct {
+	first, last uint32
+	scale       uint64 // This is the number of cells for each rank, times 2³².
+}
+
+func (h homes) of(rank uint32) int {
+	return int(uint64(min(max(rank, h.first), h.last)-h.first) * h.scale >> 32)
+}
+
+// start returns the first cell whose rank is at least the given one, from that rank's home on. The last cell is always vacant.
+func (p *page) start(rank uint32) int {
+	i := p.homes.of(rank)
+	for p.cells[i].rank < rank {
+		i++
+	}
+	return i
+}
+
+// search returns the cell at which (rank, key) is or belongs.
+func (p *page) search(rank uint32, key []byte) (i int, found bool) {
+	for i = p.start(rank); p.cells[i].rank == rank && !p.cells[i].vacant(); i++ {
+		if order := bytes.Compare(p.key(p.cells[i].extent), key); order >= 0 {
+			return i, order == 0
 		}
 	}
 	return i, false
 }
 
-// below is 1 if a < b, and otherwise 0.
-func below(a, b uint64) int {
-	_, borrow := bits.Sub64(a, b, 0)
-	return int(borrow)
-}
-
-// packInto copies the records to the end of data, without the gaps, and points the entries there.
-func (c *contents) packInto(data []byte) {
-	for i, e := range c.entries {
-		c.entries[i].offset = uint16(len(data))
-		data = append(data, c.data[e.offset:e.offset+e.size]...)
+// insert puts a cell where search said that it belongs. If the page is crowded then, it must be spread before the next search.
+func (p *page) insert(i int, c cell) {
+	for ; !c.vacant(); i++ {
+		c, p.cells[i] = p.cells[i], c
 	}
-	c.data = data
+	p.records++
+	if i == len(p.cells) { // No vacancy is left to end a search.
+		p.recordsMax = 0
+	}
 }
 
-// A page holds a range of a table's records.
-type page struct {
-	contents
-	timer
-	live   int  // bytes of data that entries point to; the rest are gaps
-	frozen bool // a Frozen may be reading contents: copy them before any change
-
-	low    uint64 // the range starts at (low, lowKey)
-	lowKey []byte // nil unless the page before ends with the same rank
+// vacate frees the i'th cell and its data. Records that it had displaced cannot be found until it is filled again.
+func (p *page) vacate(i int) {
+	p.release(p.cells[i].extent)
+	p.cells[i] = vacancy
+	p.records--
 }
 
-// withRoom is the capacity given to n entries or bytes, so that growth is paid for rarely.
-func withRoom(n int) int { return n + n/4 }
-
-// reallocate moves p to memory of its own, with room for the given extra bytes.
-func (p *page) reallocate(extra int) {
-	p.entries = append(slices.Grow([]entry(nil), withRoom(len(p.entries))), p.entries...)
-	p.packInto(slices.Grow([]byte(nil), withRoom(p.live+extra)))
-	p.frozen = false
+// remove vacates the i'th cell, and moves the records that it had displaced towards their homes.
+func (p *page) remove(i int) {
+	p.vacate(i)
+	for ; !p.cells[i+1].vacant() && p.homes.of(p.cells[i+1].rank) <= i; i++ {
+		p.cells[i], p.cells[i+1] = p.cells[i+1], vacancy
+	}
 }
 
+// crowded reports whether the page needs more cells.
+func (p *page) crowded() bool { return p.records > p.recordsMax }
+
+// spread gives the page new cells, of which about a third are vacant. There must be at least one record.
+func (p *page) spread(occupied []cell) {
+	n := len(occupied)
+	first, last := occupied[0].rank, occupied[n-1].rank
+	p.homes = homes{first, last, uint64(n+n/2) << 32 / (uint64(last-first) + 1)}
+	end := 0
+	for _, c := range occupied {
+		end = max(end, p.homes.of(c.rank)) + 1
+	}
+	cells := slices.Grow([]cell(nil), end+2+n/32)
+	cells = cells[:cap(cells)]
+	for i := range cells {
+		cells[i] = vacancy
+	}
+	i := -1
+	for _, c := range occupied {
+		i = max(i+1, p.homes.of(c.rank))
+		cells[i] = c
+	}
+	p.cells, p.records, p.recordsMax = cells, n, n+n/5+1
+}
+
+// fill makes the page a copy of some records, in memory of its own.
+func (p *page) fill(occupied []cell, data []byte) {
+	p.live, p.soonest, p.frozen = 0, Never, false
+	for _, c := range occupied {
+		p.live, p.soonest = p.live+c.room(), min(p.soonest, c.expiry)
+	}
+	p.data, p.gap = pack(newData(p.live), occupied, data), extent{}
+	p.spread(occupied)
+}
+
+// thaw must come before any change.
 func (p *page) thaw() {
 	if p.frozen {
-		p.reallocate(0)
+		p.cells, p.data, p.frozen = slices.Clone(p.cells), bytes.Clone(p.data[:cap(p.data)])[:len(p.data)], false
 	}
 }
 
-// store writes a record for the i'th entry. It may use scratch.
-func (p *page) store(i int, key []byte, v Value, scratch *[]byte) {
-	size := recordSize(key, v.Small)
-	if e := p.entries[i]; size > int(e.size) {
-		p.live -= int(e.size)
-		p.entries[i].size = 0
-		p.reserve(size, scratch)
-		p.entries[i].offset = uint16(len(p.data))
-		p.data = p.data[:len(p.data)+size]
-	}
-	e := &p.entries[i]
-	p.live += size - int(e.size)
-	e.size = uint16(size)
-	_ = append(wire.AppendBytes(append(p.data[e.offset:e.offset], byte(v.Type)), key), v.Small...) // fits, so writes in place
-}
-
-// reserve makes room for size more bytes of data: by closing the gaps, if that frees enough to last.
-func (p *page) reserve(size int, scratch *[]byte) {
-	switch need := p.live + size; {
-	case size <= cap(p.data)-len(p.data):
-	case need+need/8 <= cap(p.data):
-		data := p.data
-		p.packInto((*scratch)[:0])
-		*scratch, p.data = p.data, append(data[:0], p.data...)
-	default:
-		p.packInto(slices.Grow([]byte(nil), withRoom(need)))
-	}
-}
-
-// insert opens an empty i'th entry.
-func (p *page) insert(i int, rank uint64) {
-	if n := len(p.entries); n == cap(p.entries) {
-		p.entries = append(slices.Grow([]entry(nil), withRoom(n+1)), p.entries...)
-	}
-	p.entries = slices.Insert(p.entries, i, entry{rank: rank, expiry: Never})
-}
-
-// recount derives live and soonest from the entries.
-func (p *page) recount() {
-	p.live, p.soonest = 0, Never
-	for _, e := range p.entries {
-		p.live += int(e.size)
-		p.soonest = min(p.soonest, e.expiry)
-	}
-}
-
-// fills reports whether so many entries and bytes are too many for one page.
-func fills(entries, bytes int) bool {
-	return entries > pageEntriesMax || bytes > pageBytesMax
-}
+// fills reports whether so many records and bytes are too many for one page.
+func fills(records, bytes int) bool { return records > pageRecordsMax || bytes > pageBytesMax }
 
 // wasteful reports whether p holds far more memory than it uses.
-func (p *page) wasteful() bool { return cap(p.data) > 3*p.live+1024 }
+func (p *page) wasteful() bool { return cap(p.data) > 2*p.live+1024 || len(p.cells) > 4*p.records+16 }
+
+// small reports whether p may be worth folding into its neighbour.
+func (p *page) small() bool { return !fills(4*p.records, 4*p.live) }
+
+func (p *page) unbalanced() bool { return fills(p.records, p.live) || p.wasteful() || p.crowded() }

@@ -18,14 +18,10 @@ func (t *tally) add(change tally) {
 	t.bytes += change.bytes
 }
 
-// A pool is a set of tables that are counted and swept together. A state has one for keys and one for retry records.
+// A pool is a set of tables that are counted and swept together.
 type pool struct {
 	tally
 	schedule schedule[*table]
-
-	// Any number of retry records may refer to one large value, which then counts once, and apart from the tally.
-	sharesLarges bool
-	sharedBytes  int64
 
 	pages   int
 	written int64   // The bytes that were stored since the last sweep.
@@ -37,18 +33,6 @@ type pool struct {
 func (p *pool) adopt(t *table) {
 	t.pool, t.soonest = p, Never
 	heap.Push(&p.schedule, t)
-}
-
-// charge returns the change in a table's bytes when it gains a reference to a large value, or with a sign of -1 loses one.
-func (p *pool) charge(l *Large, sign int) int64 {
-	if !p.sharesLarges {
-		return int64(sign) * l.size()
-	}
-	if l.records == 0 || l.records+sign == 0 {
-		p.sharedBytes += int64(sign) * l.size()
-	}
-	l.records += sign
-	return 0
 }
 
 // A pool earns the right to sweep pages as it is written to, and as log time passes.

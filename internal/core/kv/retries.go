@@ -18,10 +18,7 @@ const RetryWindowMillis = 30_000
 type Token [16]byte
 
 // UnixMilli returns that time.
-func (t Token) UnixMilli() int64 { return int64(t.rank() >> 16) }
-
-// rank orders tokens by age: new records land on the last page, and old ones leave from the first.
-func (t Token) rank() uint64 { return binary.BigEndian.Uint64(t[:]) }
+func (t Token) UnixMilli() int64 { return int64(binary.BigEndian.Uint64(t[:]) >> 16) }
 
 // A Record is what a token's write was told. It is stored as its slot, then its reply.
 type Record struct {

@@ -10,7 +10,7 @@ import (
 // a table is laid out. So it is the same on every replica, after a restart, and while the table grows or shrinks.
 const PositionBits = 20
 
-func positionOf(hash uint64) uint32 { return uint32(hash >> (64 - PositionBits)) }
+func positionOf(rank uint32) uint32 { return rank >> (32 - PositionBits) }
 
 // A Scan finds no more than about this much, whatever it asks for, and passes over no more absent keys.
 const (
@@ -56,7 +56,7 @@ func (tx Tx) scan(position uint32, budget *scanBudget, found func(key []byte, t 
 	if position >= 1<<PositionBits {
 		return 0
 	}
-	for r := range tx.records(uint64(position) << (64 - PositionBits)) {
+	for r := range tx.records(position << (32 - PositionBits)) {
 		// A scan cannot stop between the keys of one position.
 		if budget.spent() && positionOf(r.rank) != position {
 			return positionOf(r.rank)
@@ -73,8 +73,8 @@ func (tx Tx) scan(position uint32, budget *scanBudget, found func(key []byte, t 
 	return 0
 }
 
-// records yields the view's keys from a hash on, in order of hash. It includes some that are expired or deleted.
-func (tx Tx) records(from uint64) iter.Seq[record] {
+// records yields the view's keys from a rank on, in order of rank. It includes some that are expired or deleted.
+func (tx Tx) records(from uint32) iter.Seq[record] {
 	if tx.draft == nil {
 		return tx.committed().keys.from(from)
 	}
@@ -95,12 +95,12 @@ func (tx Tx) records(from uint64) iter.Seq[record] {
 	}
 }
 
-// records returns a slot's changed keys from a hash on, in order of hash.
-func (o *Overlay) records(slot uint16, from uint64) (all []record) {
+// records returns a slot's changed keys from a rank on, in order of rank.
+func (o *Overlay) records(slot uint16, from uint32) (all []record) {
 	seed, _ := o.seedOf(slot)
 	for c := range o.changedIn(slot) {
-		if hash := hashOf(seed, c.key); hash >= from {
-			all = append(all, record{hash, c.key, c.value, c.expiry})
+		if rank := rankOf(seed, c.key); rank >= from {
+			all = append(all, record{rank, c.key, c.value, c.expiry})
 		}
 	}
 	slices.SortFunc(all, func(a, b record) int { return cmp.Compare(a.rank, b.rank) })

@@ -1,24 +1,17 @@
 package kv
 
-// A shelf numbers a table's large values from 1, so that entries can refer to them without pointers.
+// A shelf numbers a table's large values from 1, so that records can refer to them without pointers.
 type shelf struct {
 	values []*Large
 	free   []uint32
 }
 
-// at returns nil for place 0.
-func (s *shelf) at(place uint32) *Large {
-	if place == 0 {
-		return nil
-	}
-	return s.values[place-1]
-}
+func (s *shelf) empty() bool { return len(s.values) == len(s.free) }
 
-// hold returns a place for l, which may be nil.
+func (s *shelf) at(place uint32) *Large { return s.values[place-1] }
+
+// hold returns a place for l.
 func (s *shelf) hold(l *Large) (place uint32) {
-	if l == nil {
-		return 0
-	}
 	if len(s.free) == 0 {
 		s.values = append(s.values, l)
 		return uint32(len(s.values))
@@ -31,8 +24,9 @@ func (s *shelf) hold(l *Large) (place uint32) {
 
 // release undoes a hold.
 func (s *shelf) release(place uint32) {
-	if place != 0 {
-		s.values[place-1] = nil
-		s.free = append(s.free, place)
+	s.values[place-1] = nil
+	s.free = append(s.free, place)
+	if s.empty() {
+		*s = shelf{}
 	}
 }

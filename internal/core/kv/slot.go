@@ -30,23 +30,25 @@ type slot struct {
 
 // A description is what a slot has apart from its keys.
 type description struct {
+	attributes [attributesEnd][]byte
 	// The seed decides the order of the keys. It is secret, so that no client can pick keys that crowd together, and
 	// replicated, so that a position of Scan means the same everywhere. It changes only once, from 0, while the slot is empty.
-	seed       uint64
-	attributes [attributesEnd][]byte
+	seed uint64
 }
 
 func hashOf(seed uint64, key []byte) uint64 { return siphash.Hash(seed, 0, key) }
 
+func rankOf(seed uint64, key []byte) uint32 { return uint32(hashOf(seed, key) >> 32) }
+
 // get returns a key's value, even if that has expired.
 func (s *slot) get(key []byte) (v Value, expiry int64, found bool) {
-	return s.keys.get(hashOf(s.seed, key), key)
+	return s.keys.get(rankOf(s.seed, key), key)
 }
 
 func (s *slot) put(key []byte, v Value, expiry int64) {
-	s.keys.put(hashOf(s.seed, key), key, v, expiry)
+	s.keys.put(rankOf(s.seed, key), key, v, expiry)
 }
-func (s *slot) remove(key []byte) { s.keys.remove(hashOf(s.seed, key), key) }
+func (s *slot) remove(key []byte) { s.keys.remove(rankOf(s.seed, key), key) }
 
 // slotsPerBlock keeps the index of slots small in a group that has few of them.
 const slotsPerBlock = 128

@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"io"
+	"iter"
 	"math"
 	"slices"
 
@@ -30,7 +31,7 @@ type Frozen struct {
 	restoration Restoration
 	ran         tokenTimes
 	slots       []frozenSlot
-	retries     view
+	retries     retryView
 }
 
 type frozenSlot struct {
@@ -47,7 +48,7 @@ func (s *State) Freeze() *Frozen {
 
 // view returns the state's contents. Unless they are frozen, they are valid only until it changes.
 func (s *State) view(frozen bool) *Frozen {
-	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), retries: s.retries.view(frozen)}
+	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), retries: s.retries.view()}
 	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len())
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
@@ -72,7 +73,7 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 		w.slot(&f.slots[i])
 	}
 	w.numbers(0)
-	w.records(&f.retries)
+	w.records(f.retries.all())
 	w.numbers(0)
 	w.flush()
 	return w.written, w.err
@@ -128,7 +129,7 @@ func (w *snapshotWriter) slot(s *frozenSlot) {
 		}
 	}
 	w.numbers(0)
-	w.records(&s.keys)
+	w.records(s.keys.all())
 	w.numbers(0)
 }
 
@@ -145,8 +146,8 @@ func (w *snapshotWriter) blank(s *frozenSlot) bool {
 	return true
 }
 
-func (w *snapshotWriter) records(table *view) {
-	for r := range table.all() {
+func (w *snapshotWriter) records(all iter.Seq[record]) {
+	for r := range all {
 		if w.expired(r.expiry) {
 			continue
 		}

@@ -21,8 +21,7 @@ type State struct {
 	slots slotIndex
 	keys  pool // The tables of all slots.
 
-	retries table // It is ranked by the token's time.
-	records pool
+	retries retryLog
 	ran     tokenTimes
 
 	restoration Restoration
@@ -35,11 +34,7 @@ type State struct {
 }
 
 // New returns an empty state.
-func New() *State {
-	s := &State{records: pool{sharesLarges: true}}
-	s.records.adopt(&s.retries)
-	return s
-}
+func New() *State { return new(State) }
 
 // Keys returns the number of keys in memory, which for a moment can include expired ones.
 func (s *State) Keys() int { return s.keys.records }
@@ -53,15 +48,15 @@ func (s *State) Count() int { return s.countAt(s.clock) }
 func (s *State) countAt(c clock) int { return s.keys.records - s.keys.expired(c.now.Milliseconds()) }
 
 // Size returns the bytes of keys, values and retry records in memory, with their index. Room for growth adds
-// about a third. A large value counts twice while both its key and retry records refer to it.
-func (s *State) Size() int64 { return s.keys.bytes + s.records.bytes + s.records.sharedBytes }
+// about a sixth. A large value counts twice while both its key and retry records refer to it.
+func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes + s.retries.largeBytes }
 
 func (s *State) advance(to time.Duration) {
 	passed := max(0, to-s.now)
 	s.now += passed
 	s.ran.closeDue(s.now.Milliseconds())
 	s.keys.sweep(s.clock, passed)
-	s.records.sweep(s.clock, passed)
+	s.retries.sweep(s.clock)
 }
 
 // How long after the last entry a leader with nothing to write proposes an empty one.
@@ -74,15 +69,13 @@ const (
 // Due returns the log time at which the leader should propose an entry, if it has not by then.
 func (s *State) Due() (at time.Duration, ok bool) {
 	switch {
-	case s.expired(s.records.schedule.soonest()):
-		return s.now + tickGapMin, true
 	case s.keys.expiring > 0:
 		latest := s.now + tickGapExpiring
 		if soonest := s.keys.schedule.soonest(); soonest <= latest.Milliseconds() {
 			return max(time.Duration(soonest)*time.Millisecond, s.now+tickGapMin), true
 		}
 		return latest, true
-	case s.records.records > 0:
+	case s.retries.records > 0:
 		return s.now + tickGapRetries, true
 	}
 	return 0, false

@@ -102,7 +102,7 @@ func TestASlotsKeysLieTogetherAndItsRecordsNameIt(t *testing.T) {
 	if len(slots) != 5000 || !slices.IsSorted(slots) {
 		t.Errorf("%d keys are not in order of slot", len(slots))
 	}
-	for r := range s.retries.from(0) {
+	for r := range s.retries.view().all() {
 		if i := int(binary.BigEndian.Uint64(r.key[8:])); binary.BigEndian.Uint16(r.value.Small) != placement.Slot(seat(i)) {
 			t.Fatalf("record %d has lost its slot", i)
 		}
@@ -159,7 +159,7 @@ func TestIdleGroupEmptiesItself(t *testing.T) {
 		}
 		before := s.Keys()
 		commit(s, at)
-		if swept := before - s.Keys(); swept > 8*pageEntriesMax {
+		if swept := before - s.Keys(); swept > 8*pageRecordsMax {
 			t.Fatalf("one step swept %d keys", swept)
 		}
 		if want := map[bool]int{true: 50_000}[at < time.Second]; s.Count() != want {
@@ -265,7 +265,7 @@ func TestScanFindsAboutAsMuchAsItIsAskedForWithinBounds(t *testing.T) {
 	short, long, colliding := holdSeats(2*scanKeysMax), New(), New()
 	for i := range 100 {
 		commit(long, 0, func(d *Draft) { d.Put(bytes.Repeat([]byte{byte(i)}, KeyBytesMax), nil, Never) })
-		colliding.openSlot(0).keys.put(uint64(1+i/5)<<(64-PositionBits)+uint64(i), seat(i), Value{}, Never)
+		colliding.openSlot(0).keys.put(uint32(1+i/5)<<(32-PositionBits)+uint32(i), seat(i), Value{}, Never)
 	}
 	got := []int{scan(short, 10), scan(short, 1<<40), scan(long, 100), scan(colliding, 7)}
 	if want := []int{10, scanKeysMax, scanBytesMax / KeyBytesMax, 10}; !slices.Equal(got, want) {
@@ -297,8 +297,7 @@ func TestAnEntryIsDueWhenAHoldEndsOrRecordsWaitToBeSwept(t *testing.T) {
 		t.Errorf("for the hold it is due at %v", at)
 	}
 	commit(s, time.Second)
-	s.now = time.Minute // with nothing swept
-	if at, _ := s.Due(); at != s.now+tickGapMin {
+	if at, _ := s.Due(); at != s.now+tickGapRetries {
 		t.Errorf("for the record it is due at %v", at)
 	}
 }

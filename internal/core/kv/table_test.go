@@ -11,11 +11,12 @@ import (
 // The table must work, in bounded pages, however badly ranks are spread: that is the defence
 // against keys picked to collide.
 func TestTableUnderChurn(t *testing.T) {
-	ranks := map[string]func(id int) uint64{
-		"even":      func(id int) uint64 { return uint64(id) * 0x9e3779b97f4a7c15 },
-		"ascending": func(id int) uint64 { return uint64(id) },
-		"clumped":   func(id int) uint64 { return uint64(id%7) << 61 },
-		"all equal": func(int) uint64 { return 0 },
+	ranks := map[string]func(id int) uint32{
+		"even":      func(id int) uint32 { return uint32(id) * 0x9e3779b9 },
+		"ascending": func(id int) uint32 { return uint32(id) },
+		"clumped":   func(id int) uint32 { return uint32(id%7) << 29 },
+		"highest":   func(id int) uint32 { return vacancy.rank - uint32(id%3) },
+		"all equal": func(int) uint32 { return 0 },
 	}
 	for name, rank := range ranks {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +76,7 @@ func checkShape(t *testing.T, table *table, records int) {
 		if last.key != nil && cmp.Or(cmp.Compare(last.rank, r.rank), bytes.Compare(last.key, r.key)) >= 0 {
 			t.Fatalf("%s is before %s", last.key, r.key)
 		}
-		last, size = r, size+int64(entryBytes+recordSize(r.key, r.value.Small))
+		last, size = r, size+int64(indexBytes+storedSize(r.key, r.value))
 		if r.value.Large != nil {
 			size += r.value.Large.size()
 		}
@@ -84,18 +85,27 @@ func checkShape(t *testing.T, table *table, records int) {
 		t.Fatalf("counted %d records, %d expiring, %d bytes; want %d and %d bytes", table.records, table.expiring, table.bytes, records, size)
 	}
 	for i, p := range table.pages {
-		exact := *p
-		exact.recount()
-		if len(p.entries) == 0 || fills(len(p.entries), p.live) || cap(p.data) > 3*p.live+1024 || p.live != exact.live ||
-			p.soonest > exact.soonest || p.soonest < table.schedule.soonest() || table.schedule[p.place] != p || table.lows[i] != p.low {
-			t.Fatalf("page %d is out of shape: %d entries, %d of %d bytes", i, len(p.entries), p.live, cap(p.data))
+		checkPage(t, p)
+		if p.soonest < table.soonest || table.schedule[p.place] != p || table.lows[i] != p.low {
+			t.Fatalf("page %d is out of place", i)
 		}
+	}
+}
+
+func checkPage(t *testing.T, p *page) {
+	t.Helper()
+	var exact page
+	exact.fill(p.occupied(new(cellBuffer)), p.data)
+	if p.records != exact.records || p.live != exact.live || p.soonest > exact.soonest ||
+		fills(p.records, p.live) || cap(p.data) > 2*p.live+1024 || len(p.cells) > 4*p.records+16 ||
+		p.crowded() || !p.cells[len(p.cells)-1].vacant() {
+		t.Fatalf("a page is out of shape: %d records in %d cells, %d of %d bytes", p.records, len(p.cells), p.live, cap(p.data))
 	}
 }
 
 // The long records are all at one end, so to halve the page once leaves them together.
 func TestAPageIsHalvedUntilItsPartsFit(t *testing.T) {
-	for _, rank := range []uint64{0, 1000} {
+	for _, rank := range []uint32{0, 1000} {
 		table := &New().openSlot(0).keys
 		table.remove(0, nil)
 		for i := range 40 {
@@ -109,12 +119,12 @@ func TestAPageIsHalvedUntilItsPartsFit(t *testing.T) {
 }
 
 func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
-	const records = 100 * pageEntriesMax
+	const records = 100 * pageRecordsMax
 	table := &New().openSlot(0).keys
-	for i := range uint64(records) {
+	for i := range uint32(records) {
 		table.put(i, nil, Value{}, 1)
 	}
-	for i := range uint64(records) {
+	for i := range uint32(records) {
 		if i%50 > 0 {
 			table.remove(i, nil)
 		}
@@ -127,14 +137,75 @@ func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
 // To append to a page's old memory, gaps and all, could take it past what 16 bits reach.
 func TestAFoldedPageHasMemoryOfItsOwn(t *testing.T) {
 	table := &New().openSlot(0).keys
-	for i := range uint64(pageEntriesMax + 1) {
+	for i := range uint32(pageRecordsMax + 1) {
 		table.put(i, nil, Value{}, 1)
 	}
 	table.view(true)
-	for i := uint64(pageEntriesMax); i >= pageEntriesMax*3/4; i-- {
+	for i := uint32(pageRecordsMax); i >= pageRecordsMax*3/4; i-- {
 		table.remove(i, nil)
 	}
 	if len(table.pages) != 1 || table.pages[0].frozen {
 		t.Errorf("it has %d pages, and the first is frozen: %v", len(table.pages), table.pages[0].frozen)
+	}
+}
+
+func TestRecordsOfOneSizeTakeEachOthersRoom(t *testing.T) {
+	table := &New().openSlot(0).keys
+	put := func(i uint32) { table.put(i<<24, nil, Value{Small: make([]byte, 60+i%2*40)}, Never) }
+	for i := range uint32(100) {
+		put(i)
+	}
+	before := table.pages[0].data
+	for i := range uint32(1000) {
+		first := i * 7 % 96
+		for gone := range uint32(gapsTriedMax) {
+			table.remove((first+gone)<<24, nil)
+		}
+		for _, back := range []uint32{1 - first%2, 3 - first%2, first % 2, 2 + first%2} { // The long ones come first.
+			put(first + back)
+		}
+		if after := table.pages[0].data; len(after) != len(before) || &after[0] != &before[0] {
+			t.Fatalf("round %d: the data has moved, or grown from %d bytes to %d", i, len(before), len(after))
+		}
+	}
+}
+
+func TestEvenRanksLieNearTheirHomesInLittleMemory(t *testing.T) {
+	const keys = 50_000
+	slot := New().openSlot(0)
+	for i := range keys {
+		slot.put(seat(i), Value{Small: make([]byte, 64)}, Never)
+	}
+	var displaced, held int
+	for _, p := range slot.keys.pages {
+		held += cap(p.data) + 16*cap(p.cells)
+		for i, c := range p.cells {
+			if !c.vacant() {
+				displaced += i - p.homes.of(c.rank)
+			}
+		}
+	}
+	if displaced > 2*keys || held > 135*keys {
+		t.Errorf("a key is %.1f cells from its home, and holds %d bytes", float64(displaced)/keys, held/keys)
+	}
+}
+
+func TestABuilderTakesRecordsInAnyOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	b := builder{table: &New().openSlot(0).keys}
+	table := b.table
+	var all []record
+	for i := range 5000 {
+		key := fmt.Appendf(nil, "%0*d", pick(random, 1, 1, 1, 127, 128, 1+i/4000*(KeyBytesMax-1)), i)
+		rank := uint32(pick(random, i, i, i, i+1, random.IntN(i+1)))
+		all = append(all, record{rank, key, ValueOf(large[:pick(random, 0, 9, len(large))]), int64(1 + i)})
+		b.add(all[i])
+	}
+	b.finish()
+	checkShape(t, table, len(all))
+	for _, r := range all {
+		if v, expiry, _ := table.get(r.rank, r.key); expiry != r.expiry || !bytes.Equal(v.Bytes(), r.value.Bytes()) {
+			t.Fatalf("%s is wrong", r.key)
+		}
 	}
 }
