@@ -99,6 +99,7 @@ type Engine struct {
 	now      Time
 	nextTick time.Duration
 	ticks    int
+	worked   time.Duration // see Worked
 
 	replicas []*hosted // in order of group
 	byGroup  []*hosted // indexed by group; nil where there is none

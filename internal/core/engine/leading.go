@@ -28,6 +28,10 @@ func (e *Engine) SetSpace(s Space) { e.space = s }
 // Probed ends what World.Probe began.
 func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
 
+// Worked says how much CPU time the engine's thread has used since the last turn began. A tick that is late by no more than
+// that was held up by the node's load, which would hold up any other leader as much. So only the rest counts against the node.
+func (e *Engine) Worked(cpu time.Duration) { e.worked = cpu }
+
 // A seat shows a group to package leading.
 type seat struct {
 	*consensus.Replica
@@ -37,7 +41,8 @@ type seat struct {
 func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 
 func (e *Engine) tickPolicy() {
-	c := leading.Circumstances{Now: e.now.Monotonic, Late: e.now.Monotonic - e.nextTick, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
+	late := max(0, e.now.Monotonic-e.nextTick-e.worked)
+	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}

@@ -92,7 +92,7 @@ type Replica interface {
 // Circumstances are what a node knows of itself at a tick.
 type Circumstances struct {
 	Now      time.Duration
-	Late     time.Duration // the tick is
+	Late     time.Duration // the tick is, beyond what the node's own work explains
 	Unsynced time.Duration // for how long the oldest write has waited for the disk
 	DiskFull bool
 	// Refuses means that the node has no memory for more data, and Roomy that it is nowhere near that.

@@ -85,6 +85,7 @@ type Loop struct {
 	appender  appender
 	aside     aside
 	probe     probe
+	meter     workMeter
 	status    atomic.Pointer[datedStatus]
 
 	ctx     context.Context // ends with Run

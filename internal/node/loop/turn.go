@@ -46,6 +46,7 @@ func (l *Loop) takeTurns() {
 		// two the other way round, a hold would end early, or a dead lease answer.
 		now := l.config.Clock()
 		e.Begin(now)
+		e.Worked(l.meter.lap(now.Monotonic))
 		l.hear(arrived)
 		l.runPosted()
 		e.Submit(requests...)
