@@ -23,12 +23,8 @@ import (
 	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
-const (
-	// turnPace is how often a busy forwarder takes a turn. See package poll.
-	turnPace = 200 * time.Microsecond
-	// returnedBytesMax bounds the large replies that have come back and wait for a turn. Beyond it, no more are read.
-	returnedBytesMax = 32 << 20
-)
+// returnedBytesMax bounds the large replies that have come back and wait for a turn. Beyond it, no more are read.
+const returnedBytesMax = 32 << 20
 
 // A Server serves one plain address. It has a loop of its own, which alone touches all but the fields below mu.
 type Server struct {
@@ -48,7 +44,7 @@ type Server struct {
 
 // New returns a server for a configuration that has Plain set. It fills in the Poller, and Plain.Forward.
 func New(config front.Config, logins *Logins) (*Server, error) {
-	poller, err := poll.New(turnPace)
+	poller, err := poll.New(front.TurnPace)
 	if err != nil {
 		return nil, err
 	}

@@ -19,15 +19,15 @@ const (
 	readBytesMax  = 64 << 10  // from one connection at a time
 	writeBytesMax = 256 << 10 // likewise, give or take the last value
 
-	// The loop writes to so many connections in each part of a turn, and leaves further small writes to a courier.
-	ownWritesMax     = 2
+	// The loop writes to so many connections in each turn, and leaves further small writes to a courier.
+	ownWritesMax     = 16
 	deferredBytesMax = 16 << 10
 
 	// Of the connections that hold more than the average, so many are compared. Where there are more, each frees too little to pay for a search of all.
 	shedSampleMax = 64
 )
 
-// A loop is the part of a Server that only the goroutine which calls Take and Reply touches, but for the inbox.
+// A loop is the part of a Server that only one goroutine touches, but for the inbox.
 type loop struct {
 	server *Server
 	poller *poll.Poller
@@ -46,7 +46,7 @@ type loop struct {
 
 	streams         group.Streams
 	batch           []*group.Request
-	written         int // connections, in this part of a turn
+	written         int // connections, in this turn
 	ticks           int
 	warnedAt        int
 	stopping, ended bool

@@ -1,12 +1,12 @@
 // Package front speaks to clients. It turns their commands into operations,
 // hands those to the node, and writes the replies in the order asked.
 //
-// It has no thread of its own. The node's loop calls Take and Reply in each turn, so an idle
-// connection costs neither a goroutine nor a buffer, and a request crosses no lock or channel:
+// One loop serves all the connections in turns, so an idle one costs neither a goroutine nor a buffer, and
+// nothing about them needs a lock. Requests pass to the node's loop and back in lists:
 //
-//	lobby -> door -> conn -> command -> call -> Take
-//	                  ^                           |
-//	                Reply <------ Answered -------+
+//	lobby -> door -> conn -> command -> call -> Exchange -> the store
+//	                  ^                          |   ^          |
+//	                  +-------- Answered <-------+   +----------+
 package front
 
 import (
@@ -27,7 +27,7 @@ import (
 
 // Config is what a Server needs from the process around it. Every field but Poller may be zero.
 type Config struct {
-	// Poller is that of the loop which calls Take and Reply.
+	// Poller is for the server's loop alone.
 	Poller *poll.Poller
 	// Admin maps each lower-case verb of `TAPPET verb [argument]` to its work.
 	Admin map[string]AdminFunc
@@ -137,63 +137,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 }
 
-// Take reads from the connections that have had least, for about the given time. The caller must
-// answer the requests, on the loop. The slice is valid until the next Take or Reply.
-func (s *Server) Take(part time.Duration) (requests []*group.Request) {
-	l := s.loop
-	l.openInbox()
-	l.serve(part)
-	requests, l.batch = l.batch, l.batch[:0]
-	return requests
-}
-
-// Reply writes what has been answered, likewise.
-func (s *Server) Reply(part time.Duration) {
-	s.loop.serve(part)
-	s.loop.publishWaits()
-}
-
-// Pending reports whether there is work for the next turn, even if nothing more arrives.
-func (s *Server) Pending() bool { return len(s.loop.batch) > 0 || len(s.loop.ready) > 0 }
-
-// RunAlone is the loop of a process that has no store yet, or no longer. It lasts until end is called.
-func (s *Server) RunAlone() (end func()) {
-	return s.RunWith(func(requests []*group.Request) {
-		for _, req := range requests {
-			req.Answer(group.Busy, 0)
-		}
-	})
-}
-
-// RunWith runs a loop that gives store the requests of each turn, which it must answer there. It lasts until end is called.
-func (s *Server) RunWith(store func([]*group.Request)) (end func()) {
-	var ended atomic.Bool
-	var running sync.WaitGroup
-	running.Go(func() {
-		for !ended.Load() {
-			timeout := time.Hour
-			if s.Pending() {
-				timeout = 0
-			}
-			s.config.Poller.Wait(timeout)
-			store(s.Take(goTime))
-			s.Reply(goTime)
-		}
-	})
-	return func() {
-		ended.Store(true)
-		s.config.Poller.Wake()
-		running.Wait()
-	}
-}
-
 // Stats are totals since the start, except for Connections.
 type Stats struct {
 	Connections   int
 	Commands      uint64
 	Moved         uint64 // operations that were sent on to another node
 	Failed        uint64 // operations answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN
-	Slowed        uint64 // times that the clients' part of a turn ended with a connection still waiting
+	Slowed        uint64 // times that a turn ended with a connection still waiting
 	Dropped       uint64 // connections that were refused, or closed for their conduct
 	LoginsFailed  uint64
 	Reads, Writes Waits // whatever their outcome

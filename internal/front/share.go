@@ -72,7 +72,7 @@ func (s *share) settleIn() {
 	}
 }
 
-// serve is the clients' part of a turn.
+// serve gives connections their goes, for about the given time.
 func (l *loop) serve(part time.Duration) {
 	defer l.poller.Dispatch()
 	l.written = 0

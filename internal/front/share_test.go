@@ -403,14 +403,6 @@ func TestNobodySavesUpByBeingIdle(t *testing.T) {
 	}
 }
 
-func TestWhatIsTakenWhileReplyingIsPending(t *testing.T) {
-	s := New(Config{})
-	s.loop.batch = []*group.Request{{}}
-	if !s.Pending() {
-		t.Error("the loop would sleep with a request in hand")
-	}
-}
-
 // The loop is saturated by light users, whose goes cost 5 µs.
 func TestANewcomerWaitsAboutOneRound(t *testing.T) {
 	const crowd, cost = 40_000, 5 * time.Microsecond

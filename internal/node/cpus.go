@@ -4,12 +4,12 @@ package node
 // The second is Go's own count at the start, which heeds a container's limit and $GOMAXPROCS.
 type cpus struct{ machine, allowed int }
 
-// processors counts Go's processors by what needs one, not by cores. The loop keeps its own while it
+// processors counts Go's processors by what needs one, not by cores. Each loop keeps its own while it
 // dozes, as does the log's writer while it syncs; and with one for each of many cores, a collection
-// would crowd the loop out.
+// would crowd the loops out.
 func (c cpus) processors() int {
-	const theLoop, logWriter, spareMin, spareMax = 1, 1, 2, 4
-	kept, spare := theLoop+logWriter, spareMax
+	const loops, logWriter, spareMin, spareMax = 2, 1, 1, 3
+	kept, spare := loops+logWriter, spareMax
 	if c.allowed < c.machine {
 		// Threads beyond a limit do not queue for a core. They spend the quota early, and then all stop.
 		spare = min(max(c.allowed-kept, spareMin), spareMax)

@@ -1,8 +1,7 @@
 // Package loop runs an engine against the real disk, network and clock.
 //
-// One goroutine, the loop, owns the engine and the sockets of peers and clients, and
-// takes a request from its first byte to its reply. What runs beside it (workers
-// that wait for the disk, admin commands) leaves its input in the inbox.
+// One goroutine, the loop, owns the engine and the sockets of peers. Clients' requests come to it in lists, from a
+// thread of their own. All else that runs beside it (workers that wait for the disk, admin commands) leaves its input in the inbox.
 package loop
 
 import (
@@ -57,7 +56,7 @@ type Config struct {
 	FirstSync func() error
 
 	Poller   *poll.Poller // the loop's, during Run
-	Clients  Clients      // whose sockets it watches too
+	Clients  Clients
 	Listener net.Listener
 	Dial     func(context.Context, placement.NodeID) (net.Conn, error)
 	FS       wal.FS // nil for the real one

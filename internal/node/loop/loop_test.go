@@ -37,9 +37,8 @@ type cluster struct {
 
 type nobody struct{}
 
-func (nobody) Take(time.Duration) []*group.Request { return nil }
-func (nobody) Reply(time.Duration)                 {}
-func (nobody) Pending() bool                       { return false }
+func (nobody) Take() []*group.Request        { return nil }
+func (nobody) Answer(ended []*group.Request) { group.DeliverAll(ended) }
 
 func newCluster(t *testing.T) *cluster { return newClusterOf(t, 5, func(*loop.Config) {}) }
 

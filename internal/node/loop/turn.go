@@ -11,35 +11,27 @@ const (
 	// TurnPace is how often a busy loop takes a turn; see package poll.
 	TurnPace = 350 * time.Microsecond
 
-	// Clients have two parts of a turn, and what they ask for takes the engine several more.
-	// The parts shrink as a tick nears, so that their work does not make it late.
-	partTimeMax  = 1500 * time.Microsecond
-	partsPerTurn = 8
-
 	// postedTimeMax bounds the part that goes to requests from the inbox, which may each read many keys.
 	postedTimeMax = 250 * time.Microsecond
 )
 
-// Clients are the connections that the loop serves. Each call takes about the time that it is given, at most.
+// Clients are the node's connections, which another thread serves.
 type Clients interface {
-	// Take reads requests. The slice is valid until the next call of either method.
-	Take(part time.Duration) []*group.Request
-	// Reply writes the replies to those that have been answered.
-	Reply(part time.Duration)
-	// Pending reports whether they have work left for the next turn.
-	Pending() bool
+	// Take returns the requests that have come. The slice is valid until the next call.
+	Take() []*group.Request
+	// Answer has requests that have ended delivered to their callers, in order. It does not keep the slice.
+	Answer(ended []*group.Request)
 }
 
 func (l *Loop) takeTurns() {
 	e, clients := l.engine, l.config.Clients
 	for l.ctx.Err() == nil {
 		timeout := e.NextTick() - l.config.Clock().Monotonic
-		part := min(partTimeMax, timeout/partsPerTurn)
-		if clients.Pending() || len(l.posted.requests) > 0 {
+		if len(l.posted.requests) > 0 {
 			timeout = 0
 		}
 		l.config.Poller.Wait(timeout)
-		arrived, requests := l.transport.Arrived(), clients.Take(part)
+		arrived, requests := l.transport.Arrived(), clients.Take()
 		l.inbox.moveTo(&l.posted)
 
 		// The clock is read after all input. Were the process paused between the
@@ -52,8 +44,6 @@ func (l *Loop) takeTurns() {
 		e.Submit(requests...)
 		l.reapLog() // as late as its acknowledgements can still leave in this turn
 		e.Flush()
-		clients.Reply(part)
-
 		l.describeIfDue()
 		l.submitLog()
 	}

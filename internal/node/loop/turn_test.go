@@ -19,7 +19,7 @@ type latecomer struct {
 	paused  atomic.Int64
 }
 
-func (c *latecomer) Take(time.Duration) []*group.Request {
+func (c *latecomer) Take() []*group.Request {
 	if req := c.request.Swap(nil); req != nil {
 		c.paused.Add(int64(time.Minute))
 		return []*group.Request{req}
@@ -52,7 +52,7 @@ type straggler struct {
 	wanted, due atomic.Pointer[func()]
 }
 
-func (s *straggler) Take(time.Duration) []*group.Request {
+func (s *straggler) Take() []*group.Request {
 	s.due.Store(s.wanted.Swap(nil))
 	return nil
 }

@@ -77,7 +77,7 @@ func (w world) Aside(jobs []func()) {
 	w.aside.jobs <- jobs
 }
 
-func (w world) Answer(ended []*group.Request) { group.DeliverAll(ended) }
+func (w world) Answer(ended []*group.Request) { w.config.Clients.Answer(ended) }
 
 func (w world) AwaitAside() { w.aside.pending.Wait() }
 
