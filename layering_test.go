@@ -45,18 +45,18 @@ var layers = [][]string{
 	{"front/resp", "script/rewrite"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy"},
-	{"format", "glob"},
+	{"format", "glob", "prefetch"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
 		"core/engine", "core/pace", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire",
-		"cluster/controller", "cluster/view", "cluster/gossip/news", "format", "glob",
+		"cluster/controller", "cluster/view", "cluster/gossip/news", "format", "glob", "prefetch",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "format", "history", "pause", "clusterid", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "format", "prefetch", "history", "pause", "clusterid", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

@@ -100,7 +100,8 @@ func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
 
 // DeliverAll delivers requests in order.
 func DeliverAll(ended []*Request) {
-	for _, req := range ended {
+	for i, req := range ended {
+		Warm(ended, i)
 		req.Deliver()
 	}
 }

@@ -1,6 +1,10 @@
 package reply
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/prefetch"
+)
 
 const (
 	// BytesMax bounds the strings of one reply, all together.
@@ -88,6 +92,9 @@ func (v *Values) HeldBytes() int {
 	const sliceBytes = 24
 	return cap(v.data) + cap(v.shared)*sliceBytes
 }
+
+// Warm asks for the reply's buffer to be brought into the processor's cache.
+func (v *Values) Warm() { prefetch.Start(v.data) }
 
 // A Mark is a point to which a reply can be cut back.
 type Mark struct {
