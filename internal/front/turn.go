@@ -12,7 +12,7 @@ const (
 	// TurnPace is how often a busy loop takes a turn. See package poll.
 	TurnPace = 200 * time.Microsecond
 	// turnTimeMax is how long the loop serves connections before it passes their requests on.
-	turnTimeMax = 400 * time.Microsecond
+	turnTimeMax = 2 * goTime
 )
 
 // RunWith runs the server's loop until end is called. Twice in each turn, the loop calls store with the requests that

@@ -51,6 +51,7 @@ func (m *cellMember) Aside(jobs []func()) {
 
 func (*cellMember) Answer(ended []*group.Request)     { group.DeliverAll(ended) }
 func (*cellMember) AwaitAside()                       {}
+func (*cellMember) BusyAside() bool                   { return false }
 func (*cellMember) Probe()                            {}
 func (*cellMember) Release(uint64)                    {}
 func (*cellMember) Hollow(uint64)                     {}

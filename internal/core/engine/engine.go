@@ -43,6 +43,8 @@ type World interface {
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
 	Aside(jobs []func())
 	AwaitAside()
+	// BusyAside reports whether AwaitAside would have to wait for another thread.
+	BusyAside() bool
 
 	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length. There may be none.
 	Append(batch uint64, records []byte)
@@ -265,6 +267,8 @@ func (e *Engine) Flush() {
 	if e.now.Monotonic >= e.nextTick {
 		e.tick()
 		defer e.shed()
+	} else if e.untendedTicks > 0 {
+		e.tendStates()
 	}
 	for _, h := range e.touched {
 		h.Flush()
@@ -308,7 +312,6 @@ func (e *Engine) tick() {
 		e.touch(h.id).Tick()
 	}
 	e.tickStorage()
-	e.flushJobs()
 }
 
 // retireReplicas deletes those whose groups have moved off the node. A disk that is in doubt may have forgotten

@@ -16,7 +16,8 @@ const (
 	unsyncedBytesMax = 64 << 20
 	restateBytesMax  = 16 << 20    // with what else has yet to be synced
 	hungAfter        = time.Second // with no sync
-	measureTicks     = 25          // each time, the loop waits for what is being applied aside
+	measureTicks     = 25
+	untendedTicksMax = 5 // see tendStates
 
 	// Snapshots are counted for each peer, so that a sick one holds up no other. A few leave room on its link for
 	// the groups that serve. But each takes several round trips and syncs, so groups that have stopped do not take turns.
@@ -44,6 +45,9 @@ type storage struct {
 
 	stateBytes int64
 	reserved   int64 // bytes of log, at this tick
+
+	untendedTicks int // since tendStates last did its work
+	measureDue    bool
 }
 
 type unsyncedBatch struct {
@@ -213,13 +217,27 @@ func (e *Engine) full() bool { return e.ShortOfMemory || e.atLimit(e.stateBytes)
 func (e *Engine) atLimit(bytes int64) bool { return e.MemoryBytesMax > 0 && bytes >= e.MemoryBytesMax }
 
 func (e *Engine) tickStorage() {
-	e.stateBytes, e.reserved = 0, 0
+	e.reserved = 0
+	e.measureDue = e.measureDue || e.ticks%measureTicks == 1
+	e.untendedTicks++
+	e.tendStates()
+}
+
+// tendStates measures the groups' states and takes checkpoints, once for each tick. Both would have to wait for
+// what is being applied aside, so they are left for a turn in which nothing is, unless none comes.
+func (e *Engine) tendStates() {
+	e.flushJobs()
+	if e.untendedTicks < untendedTicksMax && e.World.BusyAside() {
+		return
+	}
+	e.stateBytes = 0
 	for _, h := range e.replicas {
-		if e.ticks%measureTicks == 1 {
+		if e.measureDue {
 			h.Measure()
 		}
 		e.stateBytes += h.Bytes()
 	}
+	e.measureDue, e.untendedTicks = false, 0
 	e.tickCheckpoints()
 }
 

@@ -18,6 +18,7 @@ import (
 // A shelf is the world of an only node with two groups. Its disk syncs when the test says so.
 type shelf struct {
 	World
+	busyAside          bool
 	engine             *Engine
 	appended, released uint64
 	discarded          []uint64
@@ -31,6 +32,7 @@ func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.
 func (s *shelf) Save(snapshot *Snapshot)               { s.saved = append(s.saved, snapshot) }
 func (s *shelf) Answer(ended []*group.Request)         { group.DeliverAll(ended) }
 func (s *shelf) AwaitAside()                           {}
+func (s *shelf) BusyAside() bool                       { return s.busyAside }
 func (s *shelf) Probe()                                {}
 
 func newShelf(t *testing.T) *shelf {

@@ -214,6 +214,8 @@ func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
 
 func (p *process) Answer(ended []*group.Request) { group.DeliverAll(ended) }
 
+func (p *process) BusyAside() bool { return false }
+
 func (p *process) AwaitAside() {
 	for _, job := range p.jobs {
 		job()

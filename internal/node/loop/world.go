@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
@@ -57,6 +58,7 @@ func (l *Loop) failedIf(err error, message string, group placement.GroupID) {
 type aside struct {
 	jobs    chan []func()
 	pending sync.WaitGroup
+	batches atomic.Int32 // that are pending
 }
 
 func (a *aside) start() {
@@ -68,18 +70,21 @@ func (a *aside) start() {
 				job()
 			}
 			a.pending.Done()
+			a.batches.Add(-1)
 		}
 	}()
 }
 
 func (w world) Aside(jobs []func()) {
 	w.aside.pending.Add(1)
+	w.aside.batches.Add(1)
 	w.aside.jobs <- jobs
 }
 
 func (w world) Answer(ended []*group.Request) { w.config.Clients.Answer(ended) }
 
-func (w world) AwaitAside() { w.aside.pending.Wait() }
+func (w world) AwaitAside()     { w.aside.pending.Wait() }
+func (w world) BusyAside() bool { return w.aside.batches.Load() > 0 }
 
 // receiveSnapshot loads a leader's snapshot and saves it if the engine says so.
 func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
