@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/prefetch"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -144,6 +145,12 @@ func (b *Batch) Bytes() int { return len(b.args) + len(b.rows)*pointerBytes }
 func (b *Batch) HeldBytes() int { return cap(b.args) + (cap(b.rows)+2*cap(b.scripts))*pointerBytes }
 
 const pointerBytes = 8
+
+// Warm asks for its buffers to be brought into the processor's cache.
+func (b *Batch) Warm() {
+	prefetch.Start(b.rows)
+	prefetch.Start(b.args)
+}
 
 // Emptied returns an empty batch that reuses the buffers of this one.
 func (b *Batch) Emptied() Batch {

@@ -188,6 +188,7 @@ func (e *Engine) Submit(requests ...*group.Request) {
 	for len(requests) > 0 {
 		n := 0
 		for ; n < len(requests) && !e.prefetcher.Full(); n++ {
+			group.Warm(requests, n)
 			if g := e.Group(requests[n].Group); g != nil {
 				g.Prefetch(requests[n], &e.prefetcher)
 			}

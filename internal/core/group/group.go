@@ -216,13 +216,13 @@ func (g *Group) endReign() {
 		return
 	}
 	g.reign = nil
-	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*storeHalf]bool{}
+	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*stream]bool{}
 	for req := g.decided.head; req != nil && followed(req); req = req.next {
-		stays[req.store] = true
+		stays[req.stream] = true
 	}
 	all := merge(ended.unconfirmed, g.decided)
 	for g.decided = (queue{}); all.head != nil; {
-		if req := all.pop(); followed(req) && stays[req.store] {
+		if req := all.pop(); followed(req) && stays[req.stream] {
 			g.decided.push(req)
 		} else {
 			g.bounced.push(req)

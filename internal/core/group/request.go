@@ -27,8 +27,6 @@ type Request struct {
 
 	order // Pipeline.Add fills this in.
 
-	original *Request // This is set in a stand-in. See parcel.go.
-
 	deadline time.Duration
 	round    uint64 // of confirmation, that it waits for
 	next     *Request
@@ -102,7 +100,8 @@ func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
 
 // DeliverAll delivers requests in order.
 func DeliverAll(ended []*Request) {
-	for _, req := range ended {
+	for i, req := range ended {
+		Warm(ended, i)
 		req.Deliver()
 	}
 }

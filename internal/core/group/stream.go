@@ -19,7 +19,7 @@ import (
 // must know of the other travels in the requests. A request that has no stream, a nil one, is kept in no order.
 type stream struct {
 	sender senderHalf
-	store  *storeHalf // It lies apart, so that it stays in the cache of the store's core.
+	store  storeHalf
 }
 
 // Only the Pipeline uses the senderHalf.
@@ -46,7 +46,6 @@ type place uint64
 type order struct {
 	pipeline *Pipeline
 	stream   *stream
-	store    *storeHalf // This is all that the store knows of the stream.
 	place    place
 	seen     place // Its client may have seen the replies up to this one before sending it.
 	barred   bool  // A bar was known to stand when it was added.
@@ -55,25 +54,25 @@ type order struct {
 
 // followsDecided reports whether a request of the same stream has run against the leader's view, and has yet to be answered.
 func (req *Request) followsDecided() bool {
-	return req.store != nil && req.store.decided != nil
+	return req.stream != nil && req.stream.store.decided != nil
 }
 
 func (req *Request) noteDecided() {
-	if req.store != nil {
-		req.store.decided = req
+	if req.stream != nil {
+		req.stream.store.decided = req
 	}
 }
 
 func (req *Request) noteEnded() {
-	if req.store != nil && req.store.decided == req {
-		req.store.decided = nil
+	if req.stream != nil && req.stream.store.decided == req {
+		req.stream.store.decided = nil
 	}
 }
 
 // bar is for a request that its client may send again.
 func (req *Request) bar() {
-	if req.store != nil {
-		req.bars, req.store.barredAt = true, max(req.store.barredAt, req.place)
+	if req.stream != nil {
+		req.bars, req.stream.store.barredAt = true, max(req.stream.store.barredAt, req.place)
 	}
 }
 
@@ -87,7 +86,7 @@ func (req *Request) barIfInVain() {
 // EndIfBarred is End for a request that is about to run, and must not. It raises no bar of its own,
 // or a client that never stops sending to the slot would be shut out for good.
 func (req *Request) EndIfBarred() bool {
-	barred := req.store != nil && (req.barred || req.seen < req.store.barredAt)
+	barred := req.stream != nil && (req.barred || req.seen < req.stream.store.barredAt)
 	if barred {
 		req.Outcome, req.Leader = Busy, 0
 	}
@@ -117,7 +116,7 @@ func (all *Streams) of(req *Request) *stream {
 		all.open = map[streamID]*stream{}
 	}
 	if len(all.spare) == 0 {
-		all.spare = append(all.spare, &stream{store: new(storeHalf)})
+		all.spare = append(all.spare, new(stream))
 	}
 	last := len(all.spare) - 1
 	s := all.spare[last]
@@ -127,10 +126,7 @@ func (all *Streams) of(req *Request) *stream {
 
 func (all *Streams) close(s *stream) {
 	delete(all.open, s.sender.id)
-	if s.sender.barredAt != 0 { // Otherwise the store has left nothing in its half.
-		*s.store = storeHalf{}
-	}
-	s.sender = senderHalf{}
+	*s = stream{}
 	if len(all.spare) < spareStreamsMax {
 		all.spare = append(all.spare, s)
 	}

@@ -121,17 +121,17 @@ func (g *Group) giveUp(due time.Duration) {
 	if !queues[0].overdue(due) && !queues[1].overdue(due) {
 		return
 	}
-	open := map[*storeHalf]place{} // the last place of a request that may yet take effect, or be answered
+	open := map[*stream]place{} // the last place of a request that may yet take effect, or be answered
 	for _, q := range queues {
 		for req := q.head; req != nil; req = req.next {
 			if req.logged || req.deadline > due {
-				open[req.store] = req.place
+				open[req.stream] = req.place
 			}
 		}
 	}
 	for _, q := range queues {
 		for q.overdue(due) {
-			if req := q.pop(); req.logged || req.place < open[req.store] {
+			if req := q.pop(); req.logged || req.place < open[req.stream] {
 				g.endDecided(req, Uncertain)
 			} else {
 				g.endDecided(req, Unavailable)
