@@ -43,6 +43,7 @@ func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 func (e *Engine) tickPolicy() {
 	late := max(0, e.now.Monotonic-e.nextTick-e.worked)
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
+	c.Occupied = e.pacer.Tick()
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}

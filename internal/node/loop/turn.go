@@ -26,7 +26,7 @@ type Clients interface {
 func (l *Loop) takeTurns() {
 	e, clients := l.engine, l.config.Clients
 	for l.ctx.Err() == nil {
-		timeout := e.NextTick() - l.config.Clock().Monotonic
+		timeout := e.NextTurn() - l.config.Clock().Monotonic
 		if len(l.posted.requests) > 0 {
 			timeout = 0
 		}
