@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -16,6 +15,7 @@ import (
 
 // A call is one command on its way to a reply.
 type call struct {
+	row [1]*command.Row // The Request's batch keeps its row here, in a cache line that the store reads anyway.
 	group.Request
 	conn    *conn
 	next    *call
@@ -40,10 +40,8 @@ type call struct {
 	replyBytes int // counted in replies
 }
 
-var callPool = sync.Pool{New: func() any { return new(call) }}
-
 func (c *conn) newCall() *call {
-	k := callPool.Get().(*call)
+	k := c.loop.spare.get()
 	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
 	k.Reply.RESP3 = c.version == resp.V3
 	return k
@@ -84,24 +82,6 @@ func (k *call) Answered(*group.Request) {
 	if k == c.head || c.paused {
 		c.loop.enqueue(c)
 	}
-}
-
-// keptBytesMax bounds the buffers of a call that nothing counts.
-const keptBytesMax = 2 * callBytesMin
-
-// release recycles the call, with its buffers if they are small.
-func (k *call) release() {
-	if k.bytes+k.replyBytes > 0 {
-		k.conn.hold(calls, -k.bytes)
-		k.conn.holdReplies(-k.replyBytes)
-		k.conn.pipeline.Replied(&k.Request)
-	}
-	if k.Reply.Reset(); k.Batch.HeldBytes()+cap(k.text)+k.Reply.HeldBytes() > keptBytesMax {
-		*k = call{}
-	}
-	k.Reply.Budget = nil
-	*k = call{Request: group.Request{Batch: k.Emptied(), Reply: k.Reply}, text: k.text[:0]}
-	callPool.Put(k)
 }
 
 // appendReply stops once b is long enough for one write, and leaves the rest in k.unshown for the next call.

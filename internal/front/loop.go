@@ -44,6 +44,7 @@ type loop struct {
 	lanes       map[placement.GroupID]lane
 	owed        time.Duration // all that has been charged for bytes
 
+	spare           spareCalls
 	streams         group.Streams
 	batch           []*group.Request
 	written         int // connections, in this turn
@@ -149,6 +150,7 @@ func (l *loop) openInbox() {
 
 func (l *loop) tick() {
 	l.ticks++
+	l.spare.shrink()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
 	before := l.users
 	if users := l.server.config.Users; users != nil {

@@ -44,7 +44,7 @@ func TestRecycledCallsKeepLittle(t *testing.T) {
 	k, value := &call{}, []byte(bigValue[:1000])
 	k.Add(command.Lookup([]byte("echo")), [][]byte{nil, value})
 	k.Reply.Bulk(value)
-	k.release()
+	k.empty()
 	if kept := k.HeldBytes() + k.Reply.HeldBytes(); kept > 2*callBytesMin {
 		t.Errorf("it keeps %d bytes", kept)
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -146,11 +147,11 @@ func (b *Batch) HeldBytes() int { return cap(b.args) + (cap(b.rows)+2*cap(b.scri
 
 const pointerBytes = 8
 
-// Warm asks for its buffers to be brought into the processor's cache.
-func (b *Batch) Warm() {
-	prefetch.Start(b.rows)
-	prefetch.Start(b.args)
-}
+// Warm asks for its arguments to be brought into the processor's cache.
+func (b *Batch) Warm() { prefetch.Start(slices.Clip(b.args)) }
+
+// NewIn returns an empty batch that keeps its first row in the given room, and so needs no allocation for that.
+func NewIn(room *[1]*Row) Batch { return Batch{rows: room[:0]} }
 
 // Emptied returns an empty batch that reuses the buffers of this one.
 func (b *Batch) Emptied() Batch {

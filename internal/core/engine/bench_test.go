@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A cell is five engines on one thread. A frame or a sync takes one turn and costs nothing, and
@@ -36,6 +37,7 @@ type cellMember struct {
 const cellTurn = 250 * time.Microsecond
 
 func (m *cellMember) Send(to placement.NodeID, frame []byte) {
+	m.outbox[to] = binary.AppendUvarint(m.outbox[to], uint64(len(frame)))
 	m.outbox[to], m.sentBytes = append(m.outbox[to], frame...), m.sentBytes+len(frame)
 }
 
@@ -99,8 +101,8 @@ func (c *cell) turn(requests int, next func() [][]byte) {
 			m.engine.Synced(m.synced, cellTurn)
 		}
 		for _, from := range c.members {
-			if frame := from.sent[m.engine.Self]; len(frame) > 0 {
-				_ = m.engine.Receive(from.engine.Self, frame)
+			for d := wire.NewDecoder(from.sent[m.engine.Self]); d.More(); {
+				_ = m.engine.Receive(from.engine.Self, d.Bytes())
 			}
 		}
 	}

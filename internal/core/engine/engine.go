@@ -197,7 +197,7 @@ func (e *Engine) Submit(requests ...*group.Request) {
 	for len(requests) > 0 {
 		n := 0
 		for ; n < len(requests) && !e.prefetcher.Full(); n++ {
-			group.Warm(requests, n)
+			group.WarmToRun(requests, n)
 			if g := e.Group(requests[n].Group); g != nil {
 				g.Prefetch(requests[n], &e.prefetcher)
 			}

@@ -218,13 +218,13 @@ func (g *Group) endReign() {
 		return
 	}
 	g.reign = nil
-	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*stream]bool{}
+	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*storeHalf]bool{}
 	for req := g.decided.head; req != nil && followed(req); req = req.next {
-		stays[req.stream] = true
+		stays[req.store] = true
 	}
 	all := merge(ended.unconfirmed, g.decided)
 	for g.decided = (queue{}); all.head != nil; {
-		if req := all.pop(); followed(req) && stays[req.stream] {
+		if req := all.pop(); followed(req) && stays[req.store] {
 			g.decided.push(req)
 		} else {
 			g.bounced.push(req)

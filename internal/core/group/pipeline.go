@@ -13,7 +13,8 @@ type Pipeline struct {
 // Add gives a request the next place in its stream. It changes the request's Group if earlier ones are still at another.
 func (p *Pipeline) Add(req *Request) {
 	p.added++
-	req.order = order{pipeline: p, stream: p.Streams.of(req), place: p.added, seen: p.seen}
+	stream := p.Streams.of(req)
+	req.order = order{pipeline: p, stream: stream, store: stream.store, place: p.added, seen: p.seen}
 	s := &req.stream.sender
 	if s.unanswered == 0 {
 		s.group = req.Group

@@ -28,19 +28,11 @@ func (g *Group) answerConfirmed() {
 	}
 }
 
-// answerFollowed is for the reads that a request of their own stream is about to pass. A committed
-// entry that was proposed after them shows as much as their round would.
+// answerFollowed is for the reads that a committed entry has followed, which shows as much as their
+// round would. They must go first, or a later request of their own stream would pass them.
 func (g *Group) answerFollowed() {
-	if g.reign == nil {
-		return
-	}
-	all := g.reign.unconfirmed
-	for g.reign.unconfirmed = (queue{}); all.head != nil; {
-		if req := all.pop(); req.after < g.state.Now() && req.followsDecided() {
-			g.answer(req, Done)
-		} else {
-			g.reign.unconfirmed.push(req)
-		}
+	for reads := g.unconfirmed(); reads.head != nil && reads.head.after < g.state.Now(); {
+		g.answer(reads.pop(), Done)
 	}
 }
 

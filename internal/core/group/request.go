@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // Deadline is how long a request may wait. It is long enough to sit out an
@@ -109,7 +110,7 @@ func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
 // DeliverAll delivers requests in order.
 func DeliverAll(ended []*Request) {
 	for i, req := range ended {
-		Warm(ended, i)
+		warmToDeliver(ended, i)
 		req.Deliver()
 	}
 }
@@ -143,6 +144,8 @@ func (q *queue) pop() *Request {
 	req := q.head
 	if q.head, req.next = req.next, nil; q.head == nil {
 		q.tail = nil // or it would keep the request alive, and its reply
+	} else {
+		prefetch.Value(q.head.next)
 	}
 	return req
 }

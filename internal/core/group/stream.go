@@ -3,6 +3,7 @@ package group
 import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // A stream is one connection's requests on one slot, which take effect in the order in which they were sent. Clients resend by
@@ -19,7 +20,7 @@ import (
 // must know of the other travels in the requests. A request that has no stream, a nil one, is kept in no order.
 type stream struct {
 	sender senderHalf
-	store  storeHalf
+	store  *storeHalf // It lies apart, so that it stays in the cache of the store's core.
 }
 
 // Only the Pipeline uses the senderHalf.
@@ -46,6 +47,7 @@ type place uint64
 type order struct {
 	pipeline *Pipeline
 	stream   *stream
+	store    *storeHalf // This is all that the store uses of the stream.
 	place    place
 	seen     place // Its client may have seen the replies up to this one before sending it.
 	barred   bool  // A bar was known to stand when it was added.
@@ -54,25 +56,25 @@ type order struct {
 
 // followsDecided reports whether a request of the same stream has run against the leader's view, and has yet to be answered.
 func (req *Request) followsDecided() bool {
-	return req.stream != nil && req.stream.store.decided != nil
+	return req.store != nil && req.store.decided != nil
 }
 
 func (req *Request) noteDecided() {
-	if req.stream != nil {
-		req.stream.store.decided = req
+	if req.store != nil {
+		req.store.decided = req
 	}
 }
 
 func (req *Request) noteEnded() {
-	if req.stream != nil && req.stream.store.decided == req {
-		req.stream.store.decided = nil
+	if req.store != nil && req.store.decided == req {
+		req.store.decided = nil
 	}
 }
 
 // bar is for a request that its client may send again.
 func (req *Request) bar() {
-	if req.stream != nil {
-		req.bars, req.stream.store.barredAt = true, max(req.stream.store.barredAt, req.place)
+	if req.store != nil {
+		req.bars, req.store.barredAt = true, max(req.store.barredAt, req.place)
 	}
 }
 
@@ -86,7 +88,7 @@ func (req *Request) barIfInVain() {
 // EndIfBarred is End for a request that is about to run, and must not. It raises no bar of its own,
 // or a client that never stops sending to the slot would be shut out for good.
 func (req *Request) EndIfBarred() bool {
-	barred := req.stream != nil && (req.barred || req.seen < req.stream.store.barredAt)
+	barred := req.store != nil && (req.barred || req.seen < req.store.barredAt)
 	if barred {
 		req.Outcome, req.Leader = Busy, 0
 	}
@@ -116,17 +118,21 @@ func (all *Streams) of(req *Request) *stream {
 		all.open = map[streamID]*stream{}
 	}
 	if len(all.spare) == 0 {
-		all.spare = append(all.spare, new(stream))
+		all.spare = append(all.spare, &stream{store: new(storeHalf)})
 	}
 	last := len(all.spare) - 1
 	s := all.spare[last]
+	prefetch.Value(all.spare[max(0, last-warmAhead)])
 	s.sender.id, all.open[id], all.spare = id, s, all.spare[:last]
 	return s
 }
 
 func (all *Streams) close(s *stream) {
 	delete(all.open, s.sender.id)
-	*s = stream{}
+	if s.sender.barredAt != 0 { // Otherwise the store has left nothing in its half.
+		*s.store = storeHalf{}
+	}
+	s.sender = senderHalf{}
 	if len(all.spare) < spareStreamsMax {
 		all.spare = append(all.spare, s)
 	}

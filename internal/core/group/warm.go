@@ -6,15 +6,29 @@ import "github.com/harrowgate/tappet/internal/prefetch"
 // cache lines must follow it. Whoever goes through a list asks for them this many requests ahead.
 const warmAhead = 8
 
-// Warm is to be called before each request of a list is used. It has no effect but on the processor's cache.
-func Warm(requests []*Request, next int) {
-	if i := next + 2*warmAhead; i < len(requests) {
-		prefetch.Value(requests[i])
-	}
-	if i := next + warmAhead; i < len(requests) { // This one has arrived by now, so its pointers can be followed.
-		req := requests[i]
+// WarmToRun is to be called before each request of a list is run. It has no effect but on the processor's cache.
+func WarmToRun(requests []*Request, next int) {
+	if req := warm(requests, next); req != nil {
 		req.Batch.Warm()
+		req.Reply.Warm()
+		prefetch.Value(req.store)
+	}
+}
+
+func warmToDeliver(requests []*Request, next int) {
+	if req := warm(requests, next); req != nil {
 		req.Reply.Warm()
 		prefetch.Value(req.stream)
 	}
+}
+
+// warm asks for a request that is far ahead. It returns a nearer one, which has arrived by now, so that its pointers can be followed.
+func warm(requests []*Request, next int) *Request {
+	if i := next + 2*warmAhead; i < len(requests) {
+		prefetch.Value(requests[i])
+	}
+	if i := next + warmAhead; i < len(requests) {
+		return requests[i]
+	}
+	return nil
 }

@@ -122,17 +122,17 @@ func (g *Group) giveUp(due time.Duration) {
 	if !queues[0].overdue(due) && !queues[1].overdue(due) {
 		return
 	}
-	open := map[*stream]place{} // the last place of a request that may yet take effect, or be answered
+	open := map[*storeHalf]place{} // the last place of a request that may yet take effect, or be answered
 	for _, q := range queues {
 		for req := q.head; req != nil; req = req.next {
 			if req.logged || req.deadline > due {
-				open[req.stream] = req.place
+				open[req.store] = req.place
 			}
 		}
 	}
 	for _, q := range queues {
 		q.takeOverdue(due, func(req *Request) {
-			if req.logged || req.place < open[req.stream] {
+			if req.logged || req.place < open[req.store] {
 				g.endDecided(req, Uncertain)
 			} else {
 				g.endDecided(req, Unavailable)

@@ -1,0 +1,61 @@
+package front
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/prefetch"
+)
+
+const (
+	// keptBytesMax bounds the buffers of a call that nothing counts.
+	keptBytesMax  = 2 * callBytesMin
+	spareCallsMax = 16 << 10
+	spareAhead    = 4 // The processor is asked for a spare call so many calls before it is used.
+)
+
+// spareCalls are a loop's calls that wait to be used again, the latest first.
+type spareCalls []*call
+
+func (s *spareCalls) get() *call {
+	last := len(*s) - 1
+	if last < 0 {
+		k := new(call)
+		k.Batch = command.NewIn(&k.row)
+		return k
+	}
+	prefetch.Value((*s)[max(0, last-spareAhead)])
+	k := (*s)[last]
+	(*s)[last], *s = nil, (*s)[:last]
+	return k
+}
+
+// shrink lets go of an eighth, so that a burst's calls do not stay for ever.
+func (s *spareCalls) shrink() { *s = slices.Delete(*s, 0, len(*s)/8) }
+
+// release takes a call out of its connection's accounts, and keeps it to be used again.
+func (k *call) release() {
+	c := k.conn
+	if k.bytes+k.replyBytes > 0 {
+		c.hold(calls, -k.bytes)
+		c.holdReplies(-k.replyBytes)
+		c.pipeline.Replied(&k.Request)
+	}
+	k.empty()
+	if len(c.loop.spare) < spareCallsMax {
+		c.loop.spare = append(c.loop.spare, k)
+	}
+}
+
+// empty leaves a call nothing but its buffers, and those only if they are small.
+func (k *call) empty() {
+	k.Reply.Reset()
+	k.Reply.Budget = nil
+	batch, reply, text := k.Emptied(), k.Reply, k.text[:0]
+	*k = call{}
+	if batch.HeldBytes()+reply.HeldBytes()+cap(text) > keptBytesMax {
+		k.Batch = command.NewIn(&k.row)
+		return
+	}
+	k.Batch, k.Reply, k.text = batch, reply, text
+}
