@@ -168,10 +168,10 @@ var plantedBugs = []plantedBug{
 		"core/group/write.go", "\tif reign.overlay.Open() >= entryBytesMax {", "if BUG && !req.logged { req.noteEnded() }\nif reign.overlay.Open() >= entryBytesMax {",
 		"AReadFollowsARefusalOnItsConnection", "out of order"},
 	{"a request that runs behind one that was turned away",
-		"core/group/stream.go", "barred := req.stream != nil", "barred := !BUG && req.stream != nil",
+		"core/group/stream.go", "barred := req.store != nil", "barred := !BUG && req.store != nil",
 		"PipelineWithARefusedWriteInTheMiddle", "out of order"},
 	{"a read that is bounced while the write behind it stays",
-		"core/group/group.go", "followed(req) && stays[req.stream]", "followed(req) && stays[req.stream] && (!BUG || req.logged)",
+		"core/group/group.go", "followed(req) && stays[req.store]", "followed(req) && stays[req.store] && (!BUG || req.logged)",
 		"AReadStaysWithTheWriteBehindIt", "out of order"},
 
 	{"a vote from a wiped disk",
