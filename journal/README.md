@@ -77,6 +77,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
+| [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [torture.md](torture.md) | faults on real processes |
 | [starved.md](starved.md) | two fault tests that failed on an overloaded machine |

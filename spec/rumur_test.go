@@ -66,6 +66,9 @@ func requireTime(t *testing.T) {
 }
 
 func (m model) explore(t *testing.T, size string) (failure string) {
+	if testing.Short() {
+		t.Skip("-short leaves out the models")
+	}
 	requireTime(t)
 	workers := 1
 	if strings.HasPrefix(t.Name(), "TestLarge") {

@@ -27,6 +27,9 @@ func Restart(t *testing.T, c *lab.Cluster) {
 
 // StartLimited returns a cluster, and a check of what docs/operating.md promises of its memory.
 func StartLimited(t *testing.T, limitBytes int64, config lab.Config) (_ *lab.Cluster, withinBound func(after string)) {
+	if testing.Short() {
+		t.Skip("-short leaves out the tests that fill a node's memory")
+	}
 	config.Flags = append(config.Flags, "--memory-bytes", fmt.Sprint(limitBytes))
 	c := StartSteadyCluster(t, config)
 	return c, func(after string) {
