@@ -71,14 +71,14 @@ func (x collection) walk(s span, direction kv.Direction) pairs {
 	}
 }
 
-func (x collection) put(name, value []byte) (added bool) {
+func (x collection) put(name, value []byte) {
 	if !x.c.spend(changeSteps, len(x.key)+len(name)+len(value)) {
-		return false
+		return
 	}
 	if !x.c.has(x.key) {
 		x.c.Create(x.key, x.kind, kv.Never)
 	}
-	return x.c.Elements(x.key).Put(name, value)
+	x.c.Elements(x.key).Put(name, value)
 }
 
 // drop removes an element that is known to be present.

@@ -17,37 +17,37 @@ type Elements struct {
 // Elements returns the collection at a key.
 func (tx Tx) Elements(key []byte) Elements { return Elements{tx, key} }
 
-// open looks up the key, and reports whether it holds a collection.
-func (e Elements) open() (_ collection, ok bool) {
+// open looks up the key.
+func (e Elements) open() collection {
 	h, _ := e.tx.find(e.key)
 	if h.delta != nil {
-		return collection{h.delta.base(), h.delta}, true
+		return collection{h.delta.base(), h.delta}
 	}
-	return collection{h.value.elements(), &unchanged}, h.value.Type != String
+	return collection{h.value.elements(), &unchanged}
 }
 
 // Len returns the number of elements.
 func (e Elements) Len() int {
-	c, _ := e.open()
+	c := e.open()
 	return c.len()
 }
 
 // Size returns about how many bytes the committed elements take.
 func (e Elements) Size() int {
-	c, _ := e.open()
+	c := e.open()
 	return c.base.Size()
 }
 
 // Get returns an element's value.
 func (e Elements) Get(name []byte) (value []byte, present bool) {
-	c, _ := e.open()
+	c := e.open()
 	return c.get(name)
 }
 
 // Rank returns the number of elements whose names sort before the given one, which need not be present.
 // So the ranks of two names bound the range between them.
 func (e Elements) Rank(name []byte) int {
-	c, _ := e.open()
+	c := e.open()
 	return c.rank(name)
 }
 
@@ -71,7 +71,7 @@ const (
 // The loop may change the collection, and still gets the elements as they were when it began.
 func (e Elements) Range(from, to int, direction Direction) iter.Seq2[[]byte, []byte] {
 	return func(yield func(name, value []byte) bool) {
-		c, _ := e.open()
+		c := e.open()
 		c.walk(max(from, 0), min(to, c.len()), direction, yield)
 	}
 }
@@ -79,23 +79,18 @@ func (e Elements) Range(from, to int, direction Direction) iter.Seq2[[]byte, []b
 // All yields every element, in order.
 func (e Elements) All() iter.Seq2[[]byte, []byte] { return e.Range(0, math.MaxInt, Ascending) }
 
-// Put adds or replaces an element, and reports whether it is new. The key must hold a collection, which Tx.Create makes.
-func (e Elements) Put(name, value []byte) (added bool) {
-	c, ok := e.open()
-	if !ok {
-		panic("kv: an element was put where there is no collection")
-	}
-	_, present := c.get(name)
+// Put adds or replaces an element. The key must hold a collection, which Tx.Create makes.
+func (e Elements) Put(name, value []byte) {
 	e.tx.draft.adds = true
-	e.tx.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
-	return !present
+	e.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
 }
 
-// Remove reports whether the element was there. The key stays when its last element goes.
-func (e Elements) Remove(name []byte) bool {
-	_, present := e.Get(name)
-	if present {
-		e.tx.write(Effect{Kind: RemoveElement, Key: e.key, Name: name})
+// Remove takes an element out of a collection, and logs that even if it was not there. The key stays when its last element goes.
+func (e Elements) Remove(name []byte) { e.write(Effect{Kind: RemoveElement, Key: e.key, Name: name}) }
+
+func (e Elements) write(edit Effect) {
+	if h, _ := e.tx.find(e.key); h.value.Type == String {
+		panic("kv: an element was changed where there is no collection")
 	}
-	return present
+	e.tx.write(edit)
 }

@@ -141,13 +141,15 @@ func (t *trial) edit(e Elements, m map[string]string) (changed bool) {
 	for range pick(t.Rand, 1, 1, 3, t.names/2) {
 		name, value := t.name(), t.text()
 		_, present := m[name]
+		_, found := e.Get([]byte(name))
+		t.expect("Get", found, present)
 		if t.IntN(100) < putPercent {
-			t.expect("Put", e.Put([]byte(name), []byte(value)), !present)
+			e.Put([]byte(name), []byte(value))
 			m[name], changed = value, true
-		} else {
-			t.expect("Remove", e.Remove([]byte(name)), present)
+		} else if present {
+			e.Remove([]byte(name))
 			delete(m, name)
-			changed = changed || present
+			changed = true
 		}
 	}
 	return changed
