@@ -11,7 +11,7 @@ import (
 const (
 	childrenMax     = 32
 	leafBytesMax    = 2 << 10
-	leafElementsMax = 64
+	leafElementsMax = 128
 )
 
 // nodeBytes is the size of a node in its parent's list.
