@@ -44,6 +44,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
+| [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
+| [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
