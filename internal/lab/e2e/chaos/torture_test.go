@@ -1,4 +1,4 @@
-package tortured
+package chaos
 
 import (
 	"flag"
