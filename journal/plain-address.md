@@ -48,3 +48,20 @@ Its calls carry their own tokens, and cannot be joined. `CLIENT UNORDERED` keeps
 
 One case got worse. If a node advertises an address that nobody reaches, its groups used to move within 3 s, and now wait for an operator, who is paged.
 Its peers could have voted it out, but behind NAT they may fail to reach an address that clients do reach, and then no node could lead.
+
+## What it costs
+
+Neither target is shown, and nothing has been tuned yet. Each figure is one run on a shared machine of 32 cores, at a load average of 40 to 140.
+
+| Load | Result | Target |
+|---|---|---|
+| `redis-benchmark -r 1000000 -d 64 -c 200 -P 16`, one proxy on four cores | 174,000 `GET` or 131,000 `SET` a second, at 11 and 12 µs of the proxy's CPU each | 500,000 |
+| The same with 500 connections and no pipelines | 57,000 `GET` a second, at 32 µs | |
+| `tappet bench --rate 50000` by rueidis with tokens, at the cluster addresses | the nodes took 2.5 cores, and writes had a p99 of 29 ms | |
+| The same with `--driver plain`, through HAProxy to five plain addresses | 4.9 cores, which is 1.9 times as much, and 43 ms | 1.5 times, and 2 ms more |
+
+At 150,000 a second the machine carried neither way. In the proxy's profile, system calls took 36%, and queueing, packing and encoding took 21%.
+Giving the loop's parts 1 ms in place of 100 µs seemed to gain 15%, but the machine's load changed by more than that between the runs, so it was not kept.
+
+Three things are worth trying. A node's plain address could hand its own groups' requests straight to its loop, which spares a fifth of the trips.
+`client.Go` could take a turn's calls together, with one lock and one reading of the clock. And replies could be passed on without being decoded.
