@@ -52,7 +52,8 @@ Rejected without building: admitting requests in `front` by an estimate, which a
 
 The simulator then found that time in a lane came on top of the group's 1.8 s, which broke the promise of an answer in 2 s. It now counts towards the deadline, so deadlines are in order only within a connection.
 
-**Time was first measured by the wall clock,** forgiving long gaps. On a starved machine, one-line scripts then ran out of time. Now a stretch counts only as far as the process used a processor in it.
+**Time was first measured by the wall clock,** forgiving long gaps. On a starved machine, one-line scripts then ran out of time. Counting only processor time mended that, but then one flood in 14 moved a leader again, with a wait of 557 ms.
+The likely cause is that turns were much longer than their scripts reported. Now a stretch counts for up to twice the processor time used in it, and `leading` is told the real length of such turns. Of 28 floods since, at a load average of about 40, none moved a leader.
 
 ## The targets
 

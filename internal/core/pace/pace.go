@@ -65,7 +65,7 @@ func New(host Host) *Pacer { return &Pacer{host: host, bySession: map[uint64]*la
 // Begin starts a turn.
 func (p *Pacer) Begin(now time.Duration) {
 	if p.spent >= TurnTime {
-		p.occupied += p.spent
+		p.occupied += min(now-p.now, 4*p.spent) // Took leaves out any wait for a core, but the turn was that much longer.
 	}
 	p.now, p.spent = now, 0
 }

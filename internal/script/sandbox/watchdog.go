@@ -66,12 +66,13 @@ func (w *watchdog) arm() {
 	time.AfterFunc(watchInterval, w.look)
 }
 
-// charge leaves out time in which the process was paused or had no core, since the script is not to blame for that.
+// charge leaves out most time in which the process was paused or had no core, since the script is not to blame for that.
+// With half a core it still counts in full, or on a busy machine a script could hold up the loop until an election.
 func (w *watchdog) charge() {
 	gap := time.Since(w.lookedAt)
 	w.lookedAt = w.lookedAt.Add(gap)
 	if gap > briefTime {
-		gap = min(gap, processorTime()-w.used)
+		gap = min(gap, 2*(processorTime()-w.used))
 	}
 	w.left -= gap
 }
