@@ -61,6 +61,7 @@ func (r *rig) setLeader(key string, leader placement.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.view.Leaders[r.view.Map.GroupOf(placement.Slot([]byte(key)))] = leader
+	r.Attach(r, func() *placement.View { return r.view }) // this publishes the change to the server
 }
 
 func TestAScanFailsOnceTheNodesSlotsHaveChanged(t *testing.T) {
