@@ -59,6 +59,10 @@ func newRig(t testing.TB, config Config) *rig {
 
 // newLoneRig has no cluster yet.
 func newLoneRig(t testing.TB, config Config) *rig {
+	return newRigRunBy(t, config, func(r *rig) func() { return r.RunWith(r.turn) })
+}
+
+func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *rig {
 	m := &placement.Map{Cluster: "test", Version: 1, Groups: make([]placement.Group, groups+1), Slots: placement.EvenSlots(groups)}
 	for id := range placement.NodeID(3) {
 		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Addrs: placement.Addrs{
@@ -76,7 +80,7 @@ func newLoneRig(t testing.TB, config Config) *rig {
 	config.Poller, err = poll.New(0)
 	must(t, err)
 	r.Server = New(config)
-	endLoop := r.RunWith(r.turn)
+	endLoop := runLoop(r)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r.addr, r.port = listener.Addr().String(), listener.(*net.TCPListener)

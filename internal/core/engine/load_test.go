@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+)
+
+func TestLateTicksCountInTheWaitUnlessWorkExplainsThem(t *testing.T) {
+	const late = 5 * time.Millisecond
+	for worked, counts := range map[time.Duration]bool{0: true, late / 5: true, late: false, 2 * late: false} {
+		e := newShelf(t).engine
+		e.Probed(time.Millisecond)
+		for range 20 {
+			e.Begin(Time{Monotonic: e.NextTick() + late})
+			e.Worked(worked)
+			e.Synced(e.synced, time.Millisecond)
+			e.Flush()
+		}
+		if wait := e.Status().Wait; (wait > late) != counts || wait < time.Millisecond {
+			t.Errorf("after %v of work in each turn, a write would wait %v", worked, wait)
+		}
+	}
+}
+
+func TestStatesAreMeasuredWhenNothingIsBeingAppliedOrElseSoon(t *testing.T) {
+	for _, staysBusy := range []bool{false, true} {
+		s := newShelf(t)
+		e := s.engine
+		commandtest.Run(e.Group(1).State(), commandtest.Batch("incrby", "k", 0), 0, new(command.Reply))
+		s.busyAside, e.measureDue = true, true
+		for range untendedTicksMax - 1 {
+			e.tickStorage()
+			e.Flush()
+		}
+		if e.stateBytes != 0 {
+			t.Error("the loop waited for what was being applied")
+		}
+		s.busyAside = staysBusy
+		if staysBusy {
+			e.tickStorage()
+		}
+		e.Flush()
+		if e.stateBytes == 0 {
+			t.Errorf("it was not measured; the other thread stays busy: %v", staysBusy)
+		}
+	}
+}
