@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+// By default, Go lets the heap grow to twice what is live. Most of a node's heap is data that stays, so that would waste as much
+// again at a large node, while a small and busy one would collect all the time. So the room for garbage follows how fast it is made.
+// limitHeap still bounds the whole.
+const (
+	headroomTime     = 3 * time.Second // There is room for so much of the recent garbage,
+	headroomBytesMax = 512 << 20       // up to this.
+	headroomBytesMin = 64 << 20        // A smaller heap may double, as by default.
+	headroomParts    = 4               // A large one has this part of its size, so that collecting it stays cheap.
+)
+
+// A headroom decides the room for garbage.
+type headroom struct {
+	allocated uint64 // These are all the bytes so far.
+	rate      uint64 // This is their moving average for one memoryInterval.
+}
+
+// percent is called once in each memoryInterval, and returns the room as $GOGC would give it.
+func (h *headroom) percent(live, allocated uint64) int {
+	// It rises within a second, and falls over half a minute. Memory that was given back is slow to get again.
+	recent, weight := allocated-h.allocated, uint64(128)
+	if recent > h.rate {
+		weight = 4
+	}
+	h.allocated, h.rate = allocated, (h.rate*(weight-1)+recent)/weight
+	forGarbage := min(h.rate*uint64(headroomTime/memoryInterval), headroomBytesMax)
+	live = max(live, 4<<20) // Go takes no heap for smaller than this.
+	return int(100 * max(forGarbage, min(live, headroomBytesMin), live/headroomParts) / live)
+}
+
+// paceCollector adjusts the room until ctx ends, unless the operator has set it.
+func paceCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	room, set := headroom{allocated: samples[1].Value.Uint64()}, 100
+	for pause.Until(ctx, pause.Beat(memoryInterval)) {
+		metrics.Read(samples)
+		wanted := room.percent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+		if 8*max(wanted-set, set-wanted) > set { // Each change stops the world for a moment.
+			debug.SetGCPercent(wanted)
+			set = wanted
+		}
+	}
+}
