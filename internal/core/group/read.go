@@ -28,12 +28,21 @@ func (g *Group) answerConfirmed() {
 	}
 }
 
-// answerFollowed is for the reads that a committed entry has followed, which shows as much as their
-// round would. They must go first, or a later request of their own stream would pass them.
+// answerFollowed is for the reads that a request of their own stream is about to pass. A committed
+// entry that was proposed after them shows as much as their round would.
 func (g *Group) answerFollowed() {
-	for reads := g.unconfirmed(); reads.head != nil && reads.head.after < g.state.Now(); {
-		g.answer(reads.pop(), Done)
+	if g.reign == nil {
+		return
 	}
+	reads, kept := &g.reign.unconfirmed, queue{}
+	for reads.head != nil && reads.head.after < g.state.Now() {
+		if req := reads.pop(); req.followsDecided() {
+			g.answer(req, Done)
+		} else {
+			kept.push(req)
+		}
+	}
+	reads.prepend(kept)
 }
 
 // unconfirmed is empty between reigns.

@@ -140,6 +140,15 @@ func (q *queue) push(req *Request) {
 	q.tail = req
 }
 
+func (q *queue) prepend(first queue) {
+	switch {
+	case q.head == nil:
+		*q = first
+	case first.head != nil:
+		first.tail.next, q.head = q.head, first.head
+	}
+}
+
 func (q *queue) pop() *Request {
 	req := q.head
 	if q.head, req.next = req.next, nil; q.head == nil {
