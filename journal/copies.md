@@ -22,7 +22,7 @@ It was run on ext4, and on an overlay that was mounted again at another path. Th
 
 **Putting a directory back** is a step in the guide, and people do it with `rm` and `cp`, which gives a new time of birth. So a home also has a *place*: the machine's id and name, the path, the parent's birth, and the witness directory.
 Either will do. A directory in the same place is at worst a rollback, which the witness and R4 already judge. The path and the parent were not enough, since machines from one image agree in both.
-A mount point has no place, because the volume that was mounted there before still exists. We also considered making such a directory an amnesiac that takes a forced vouch.
+The parent is one on the same volume, because a volume that was mounted there before still exists. At first the home was that of `--dir`, which was [a mistake](bugs/160-a-directory-from-the-image.md); it is now that of `store`. We also considered making such a directory an amnesiac that takes a forced vouch.
 Then three nodes, of which one had been restored, would no longer recover from a power cut by themselves.
 
 **What a copy becomes.** The prototype wrote amnesia into the log, and adopted the whole directory once every group had caught up. That had three costs: a copy that had been started in vain could not be told from a damaged disk, and so could not be salvaged as whole;

@@ -50,8 +50,8 @@ type Config struct {
 	WitnessDir string
 	// WitnessMayRollBack means that the witness can show the directory to be old, but not to be current (W6).
 	WitnessMayRollBack bool
-	Boot               string // names this boot of the machine
-	Home               Home   // of the node's directory, which holds Dir
+	Boot               string      // names this boot of the machine
+	FindHome           func() Home // of Dir, once that exists
 	Cluster            string
 	Node               placement.NodeID
 	Groups             []placement.GroupID // that the map gives the node
@@ -70,6 +70,7 @@ type Config struct {
 type Disk struct {
 	Config
 	who     identity // as it is on the disk
+	home    Home
 	log     *wal.Log
 	witness *witness
 	snapshots
@@ -128,6 +129,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		return nil, nil, err
 	}
 	who := &d.who
+	d.home = c.FindHome()
 	if d.witness, err = openWitness(&c, who.ID); err != nil {
 		return nil, nil, fmt.Errorf("the witness directory must be writable: %w", err)
 	}

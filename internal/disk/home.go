@@ -25,22 +25,31 @@ func (h Home) same(other Home) bool {
 	return h.Directory == other.Directory || h.Place != "" && h.Place == other.Place
 }
 
-// HomeOf returns the zero Home if the file system cannot tell the directory from a copy.
-func HomeOf(dir, witnessDir string) Home {
-	dir, err := filepath.EvalSymlinks(dir)
-	home := Home{Directory: directoryID(dir)}
-	if err != nil || home.Directory == "" {
+// HomeOf returns the zero Home if the file system cannot tell a store from its copy. It goes by the store because the node
+// makes that itself. The directory around it may have come with the machine's image, and so be the same on every machine.
+func HomeOf(store, witnessDir string) Home {
+	store, err := filepath.EvalSymlinks(store)
+	id := directoryID(store)
+	if err != nil || id == "" {
 		return Home{}
 	}
-	parent := filepath.Dir(dir)
-	if sameFileSystem(dir, parent) { // a volume that is mounted here does not replace the last one, which still exists
-		// Machines that were made from one image agree in their paths and parents.
-		machine, _ := os.ReadFile("/etc/machine-id")
-		host, _ := os.Hostname()
-		place := sha256.Sum256(fmt.Appendln(nil, machine, host, directoryID(parent), dir, witnessDir))
-		home.Place = fmt.Sprintf("%x", place[:16])
+	// Machines that were made from one image agree in their paths and parents.
+	machine, _ := os.ReadFile("/etc/machine-id")
+	host, _ := os.Hostname()
+	place := sha256.Sum256(fmt.Appendln(nil, machine, host, directoryID(lastingParent(store)), store, witnessDir))
+	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16])}
+}
+
+// lastingParent returns a directory that stays when the store, or the node's whole directory, is put back.
+// It is on the store's own volume, since a volume that is mounted here does not replace the last one, which still exists.
+func lastingParent(store string) string {
+	dir := store
+	for range 2 {
+		if parent := filepath.Dir(dir); sameFileSystem(dir, parent) {
+			dir = parent
+		}
 	}
-	return home
+	return dir
 }
 
 // A stay says that the log was written in a home, from the given batch until the next stay.
@@ -57,26 +66,26 @@ const staysMax = 8
 func (d *Disk) stayHere() []stay {
 	stays := slices.Clone(d.who.Stays)
 	switch last := len(stays) - 1; {
-	case d.Home == Home{}:
+	case d.home == Home{}:
 	case last < 0:
-		stays = []stay{{Home: d.Home}}
-	case stays[last].same(d.Home):
-		stays[last].Home = d.Home
+		stays = []stay{{Home: d.home}}
+	case stays[last].same(d.home):
+		stays[last].Home = d.home
 	default:
-		stays = append(stays, stay{d.Home, d.LastBatch() + 1})
+		stays = append(stays, stay{d.home, d.LastBatch() + 1})
 	}
 	return stays[max(0, len(stays)-staysMax):]
 }
 
 // copies returns the replicas that were written in another home than the present one.
 func (d *Disk) copies(stays []stay, replicas consensus.Replay) []*consensus.Stored {
-	if d.Home == (Home{}) {
+	if d.home == (Home{}) {
 		return nil
 	}
 	return slices.DeleteFunc(replicas.Replicas(), func(s *consensus.Stored) bool {
 		for _, stay := range slices.Backward(stays) {
 			if stay.From <= s.LastBase() {
-				return stay.same(d.Home)
+				return stay.same(d.home)
 			}
 		}
 		return false

@@ -83,6 +83,18 @@ func TestAHomeFollowsADirectoryThatIsPutBackAndThenRenamed(t *testing.T) {
 	}
 }
 
+func TestAStoreThatReplacesOneSetAsideHasItsOwnHome(t *testing.T) {
+	r := newRig(t)
+	r.FindHome = func() Home { return Home{Directory: directoryID(r.Dir)} }
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	r.damage(identityFile)
+	time.Sleep(20 * time.Millisecond) // births are timed by a coarse clock
+	d, _ = r.start()
+	r.must(store(d, 1, 2))
+	r.wantStandings("1:sound")
+}
+
 func TestACopyOfASingleNodeIsRefusedUntouched(t *testing.T) {
 	r := newRigAt(t, Home{Directory: "first"})
 	r.Sole, r.Home = true, Home{Directory: "second"}
@@ -92,8 +104,8 @@ func TestACopyOfASingleNodeIsRefusedUntouched(t *testing.T) {
 func TestTheFileSystemTellsACopyFromItsOriginal(t *testing.T) {
 	r := newRig(t)
 	path := func(name string) string { return filepath.Join(r.root, name) }
-	r.must(os.Mkdir(path("node"), 0o700))
-	home := HomeOf(path("node"), "witness")
+	r.must(os.MkdirAll(path("node/store"), 0o700))
+	home := HomeOf(path("node/store"), "witness")
 	if home == (Home{}) {
 		t.Skip("this file system gives directories no identity")
 	}
@@ -104,13 +116,13 @@ func TestTheFileSystemTellsACopyFromItsOriginal(t *testing.T) {
 	}
 	time.Sleep(20 * time.Millisecond) // births are timed by a coarse clock
 	r.must(os.CopyFS(path("copy"), os.DirFS(path("node"))))
-	expect("a copy", false, HomeOf(path("copy"), "witness"))
+	expect("a copy", false, HomeOf(path("copy/store"), "witness"))
 	r.must(os.Rename(path("node"), path("renamed")))
 	r.must(os.Symlink("copy", path("node")))
-	expect("the renamed original", true, HomeOf(path("renamed"), "another witness"))
-	expect("a link to a copy", false, HomeOf(path("node"), "witness"))
+	expect("the renamed original", true, HomeOf(path("renamed/store"), "another witness"))
+	expect("a link to a copy", false, HomeOf(path("node/store"), "witness"))
 	r.must(os.Remove(path("node")))
 	r.must(os.Rename(path("copy"), path("node")))
-	expect("a copy that is put back", true, HomeOf(path("node"), "witness"))
-	expect("such a copy under another witness", false, HomeOf(path("node"), "another witness"))
+	expect("a copy that is put back", true, HomeOf(path("node/store"), "witness"))
+	expect("such a copy under another witness", false, HomeOf(path("node/store"), "another witness"))
 }

@@ -40,11 +40,11 @@ func TestADirectoryHasAHomeIfItHasATimeOfBirth(t *testing.T) {
 	}
 }
 
-func TestAMountPointHasNoPlace(t *testing.T) {
+func TestAPlaceIsOnTheStoresOwnVolume(t *testing.T) {
 	if statSays(t, "-c", "%m", "/dev/shm") != "/dev/shm" {
 		t.Skip("/dev/shm is no mount point")
 	}
-	if HomeOf("/dev/shm", "witness").Place != "" {
+	if lastingParent("/dev/shm") != "/dev/shm" || lastingParent("/proc/sys") != "/proc" {
 		t.Error("a copy on another volume would count, if it were mounted there")
 	}
 }

@@ -25,6 +25,7 @@ var errInjected = errors.New("this call was to fail")
 // Nothing is really synced; the simulator is what cuts the power.
 type rig struct {
 	Config
+	Home Home
 	t    *testing.T
 	root string
 	logs bytes.Buffer
@@ -41,6 +42,7 @@ func newRig(t *testing.T) *rig {
 		FS: spy{wal.OS{}, r}, Dir: r.root + "/parent/store", WitnessDir: r.root + "/run", Cluster: "c", Node: 1,
 		SegmentBytes: 512, BlockBytes: 512, Loaders: 1, Serial: true, Random: rand.New(rand.NewPCG(1, 1)).Uint64, Log: slog.New(slog.NewTextHandler(&r.logs, nil)),
 	}
+	r.FindHome = func() Home { return r.Home }
 	return r
 }
 

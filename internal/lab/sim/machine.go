@@ -143,8 +143,9 @@ func (m *machine) launch(found bool) {
 
 func (m *machine) diskConfig(plan *placement.Map) disk.Config {
 	return disk.Config{
-		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots), Home: disk.Home{Directory: strconv.Itoa(m.home)},
-		Cluster: plan.Cluster, Node: m.id, Groups: plan.GroupsOn(m.id), Sole: plan.Sole(), VotersMin: m.sim.votersMin(),
+		FS: &m.fs, Dir: storeDir, WitnessDir: witnessRoot, Boot: strconv.Itoa(m.boots),
+		FindHome: func() disk.Home { return disk.Home{Directory: strconv.Itoa(m.home)} },
+		Cluster:  plan.Cluster, Node: m.id, Groups: plan.GroupsOn(m.id), Sole: plan.Sole(), VotersMin: m.sim.votersMin(),
 		SegmentBytes: 4 * m.sim.logBytes, BlockBytes: sectorBytes, Loaders: 1, Serial: true, Random: m.sim.rand.Uint64, Log: slog.New(logbook{machine: m}),
 	}
 }

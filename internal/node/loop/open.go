@@ -25,8 +25,9 @@ func openDisk(c *Config) (*disk.Disk, []*group.Stored, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	store := filepath.Join(c.Dir, "store")
 	config := disk.Config{
-		FS: c.FS, Dir: filepath.Join(c.Dir, "store"), Home: homeOf(c, witnessDir),
+		FS: c.FS, Dir: store, FindHome: func() disk.Home { return homeOf(c, store, witnessDir) },
 		WitnessDir: witnessDir, WitnessMayRollBack: disk.WitnessMayRollBack(witnessDir, c.Dir), Boot: disk.BootID(),
 		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(), VotersMin: placement.VotersMin,
 		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
@@ -46,11 +47,11 @@ func openDisk(c *Config) (*disk.Disk, []*group.Stored, error) {
 }
 
 // homeOf gives none to a dev cluster, whose directory people copy about with the project that it is in.
-func homeOf(c *Config, witnessDir string) disk.Home {
+func homeOf(c *Config, store, witnessDir string) disk.Home {
 	if clusterid.IsDev(c.Map.Cluster) {
 		return disk.Home{}
 	}
-	home := disk.HomeOf(c.Dir, witnessDir)
+	home := disk.HomeOf(store, witnessDir)
 	if home == (disk.Home{}) {
 		c.Log.Info("this file system cannot tell a directory from its copy; if you ever copy this one, delete the original", "dir", c.Dir)
 	}

@@ -3,6 +3,7 @@ package disks
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -133,4 +134,21 @@ func TestADirectoryThatIsPutBackIsNoCopy(t *testing.T) {
 		return err
 	})
 	requireAllSold(t, c)
+}
+
+// Machines from one image, and volumes that were formatted in the same second, have a --dir that was born at the same time.
+// Here one directory plays both.
+func TestACopyIsNoticedInADirectoryFromTheSameImage(t *testing.T) {
+	t.Parallel()
+	c := startWithFreeSeats(t, 3)
+	c.Each((*lab.Node).Stop)
+	for _, n := range c.Nodes {
+		store, original := filepath.Join(n.Dir, "store"), filepath.Join(n.Dir, "original")
+		e2e.SetFlag(n, "--witness-dir", n.WitnessDir+"-elsewhere")
+		e2e.NoError(t, errors.Join(os.Rename(store, original), os.CopyFS(store, os.DirFS(original)), n.Start()))
+	}
+	requireNoAnswer(t, c)
+	for _, n := range c.Nodes {
+		e2e.AwaitLog(t, &n.Process, "as its directory is a copy")
+	}
 }

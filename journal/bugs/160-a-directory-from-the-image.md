@@ -1,0 +1,16 @@
+# B160: a copy goes unnoticed in a directory that came with the machine's image
+
+**How it showed.** A review by a model made one ext4 image with an empty data directory, and mounted six clones of it. Three nodes ran on three of them, and stopped.
+Their files were copied into the other three with `cp -a`. The copies sold a seat, and then the originals sold it again.
+
+**What happened.** A copy was told from its original by the time of birth of `--dir`. But the node often does not make that directory. A package or an image does, and then every machine has the same time.
+By reading, the roots of volumes have the same fault: ext4 gives them the second in which they were formatted, and a root with no time of birth turned the check off.
+
+**Fix.** The node goes by `store`, which it makes itself once it belongs to a cluster. It asks only when that exists, so a store that replaces one that was set aside gets its own time.
+A `store` may still be put back by copying, so a directory that is a mount point now has a place too, which is tied to that volume's root.
+
+**What it costs.** A container that gets a new host name, and whose `store` has also been put back by copying, is now taken for a copy. It catches up from its peers, or is salvaged.
+
+**What remains.** A new machine that has the old one's image, host name and `/etc/machine-id` looks like the old machine with its files put back. The guide says so.
+
+**Tests.** `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.
