@@ -37,6 +37,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 
 | Being fast | |
 |---|---|
+| [scale-runs.md](scale-runs.md), [torture-runs.md](torture-runs.md) | every run at scale, and of torture, before release 1.0 |
 | [baseline.md](baseline.md) | the first measurement |
 | [earlier-figures.md](earlier-figures.md) | figures of a data path that has been replaced |
 | [speed.md](speed.md) | what each change to it gained |
