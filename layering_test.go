@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"lab/torture"},
 	{"lab/bench"},
 	{"lab/judge", "ops/salvage"},
-	{"lab", "lab/load", "lab/collections", "lab/hostile"},
+	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
 	{"client/booking", "lab/scripted", "forward"},
 	{"client"},

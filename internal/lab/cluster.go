@@ -36,8 +36,9 @@ type Config struct {
 	Groups int    // default 60
 	Port   int    // the first client port; default: any that are free
 
-	Flags   []string    // added to every node's `tappet serve`
-	Prepare func(*Node) // may change a node's Argv and Env before its first start
+	Machines Machines    // if set, each node is kept to one of them
+	Flags    []string    // added to every node's `tappet serve`
+	Prepare  func(*Node) // may change a node's Argv and Env before its first start
 	// MemoryBytes, if set, gives each of so many nodes its limit. Otherwise each takes the machine for its own.
 	MemoryBytes func(nodes int) int64
 	Secure      bool // make credentials in Dir, and use TLS and passwords throughout
@@ -277,7 +278,7 @@ func (c *Cluster) launch(n *Node, others []*Node) error {
 	if share := c.config.MemoryBytes; share != nil {
 		n.Argv = append(n.Argv, "--memory-bytes", fmt.Sprint(share(c.config.Nodes)))
 	}
-	n.Argv = append(n.Argv, c.config.Flags...)
+	n.Argv = c.config.Machines.On(slices.Index(c.Nodes, n), append(n.Argv, c.config.Flags...))
 	if c.config.Prepare != nil {
 		c.config.Prepare(n)
 	}

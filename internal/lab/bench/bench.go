@@ -22,9 +22,11 @@ import (
 type Job struct {
 	Plan            load.Plan `json:"plan"`
 	Addrs           []string  `json:"addrs"`
-	Driver          string    `json:"driver"`          // which client library carries the load
-	Connections     int       `json:"connections"`     // to each node
-	Cores           int       `json:"cores,omitempty"` // the most that it takes during the load; 0 for all
+	Driver          string    `json:"driver"`             // which client library carries the load
+	Connections     int       `json:"connections"`        // to each node
+	Tokens          bool      `json:"tokens,omitempty"`   // on the lean driver's writes
+	WaitFor         int       `json:"wait_for,omitempty"` // replicas, by WAIT after the lean driver's writes
+	Cores           int       `json:"cores,omitempty"`    // the most that it takes during the load; 0 for all
 	Event           Event     `json:"event,omitempty"`
 	Check           bool      `json:"check"`                      // check the history, and sweep and audit afterwards
 	CheckAfterwards bool      `json:"check_afterwards,omitempty"` // and not as it is made, when a wrong answer ends the run
@@ -50,7 +52,7 @@ func (o *Options) Validate() error {
 	if o.Connections < 1 || o.Processes < 1 || o.Processes > o.Connections {
 		return errors.New("there must be at least one process, and for each a connection to every node")
 	}
-	err := errors.Join(o.Plan.Validate(), o.Event.validate())
+	err := errors.Join(o.Plan.Validate(), o.Event.validate(), o.checkDriver())
 	for i := range o.Processes {
 		job := o.share(i)
 		err = errors.Join(err, job.checkFiles())
@@ -77,6 +79,13 @@ const preloadTimeMax = 20 * time.Second
 
 // Run measures the target. If ctx ends during the load, it reports on the part that was done.
 func Run(ctx context.Context, target *Target, options Options) (*Result, error) {
+	return run(ctx, target, options, load.Prepare)
+}
+
+// A preparer is load.Prepare, or that of a series.
+type preparer func(context.Context, load.Plan, load.Store) (*load.Run, error)
+
+func run(ctx context.Context, target *Target, options Options, prepare preparer) (*Result, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -106,7 +115,7 @@ func Run(ctx context.Context, target *Target, options Options) (*Result, error) 
 		group.Go(func() (err error) {
 			hooks := hooks{ready: func() (time.Time, error) { return gate.wait(ctx) }, progress: show.add, say: show.say}
 			if options.Processes == 1 {
-				results[i], err = generate(ctx, options.Job, target.Connect, hooks)
+				results[i], err = generate(ctx, options.Job, target.Connect, prepare, hooks)
 			} else {
 				results[i], err = generateInWorker(ctx, options.share(i), options.WorkerArgv, hooks)
 			}

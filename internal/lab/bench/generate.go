@@ -26,14 +26,14 @@ type hooks struct {
 }
 
 // generate does a job in this process.
-func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Result, error) {
+func generate(ctx context.Context, job Job, connect Connect, prepare preparer, hooks hooks) (*Result, error) {
 	dialer := newTracker(job.Driver)
 	store, err := connect(ctx, job, dialer.dial)
 	if err != nil {
 		return nil, err
 	}
 	defer store.Close()
-	run, err := load.Prepare(ctx, job.Plan, store)
+	run, err := prepare(ctx, job.Plan, store)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 	}
 
 	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(cores, cmp.Or(job.Cores, cores)))
+	runtime.GOMAXPROCS(job.processors(cores))
 	start = monotonic(start)
 	if job.Event != "" {
 		run.NoteFault(job.Event.describe(), start.Add(job.Plan.Third(1)), start.Add(job.Event.end(&job.Plan)))
@@ -99,6 +99,15 @@ func generate(ctx context.Context, job Job, connect Connect, hooks hooks) (*Resu
 		return result, result.verify(ctx, run, referee, hooks)
 	}
 	return result, nil
+}
+
+// processors returns how many goroutines may run at once during the load.
+func (j *Job) processors(cores int) int {
+	if j.Driver == LeanDriver {
+		const spare = 4 // for the schedule, the report and the garbage, so that no pacer has to wait for those
+		return j.Connections + spare
+	}
+	return min(cores, cmp.Or(j.Cores, cores))
 }
 
 // watch reports progress each second, and returns the CPU time that the measured time took here.

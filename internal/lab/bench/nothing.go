@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -42,6 +43,8 @@ func Nothing(ctx context.Context, valueBytes int) (*Target, error) {
 	return target, nil
 }
 
+const nodeIDDigits = 40
+
 // void holds the replies, ready made.
 type void struct{ slots, value []byte }
 
@@ -78,6 +81,9 @@ func (v *void) answer(out []byte, args [][]byte) []byte {
 	}
 	switch string(args[0]) {
 	case "CLUSTER":
+		if string(args[len(args)-1]) == "MYID" {
+			return resp.AppendBulk(out, strings.Repeat("0", nodeIDDigits))
+		}
 		return append(out, v.slots...)
 	case "MGET":
 		out = resp.AppendArray(out, len(args)-1)

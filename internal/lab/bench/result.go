@@ -198,6 +198,9 @@ func (r *Result) String() string {
 		}
 		say("audit       %s; %s", cmp.Or(r.SoldTwice, "no seat was sold twice"), end)
 		say("history     %v, %d operations", r.Verdict, r.Checked)
+		if share := r.Job.Plan.Sample; share < 1 {
+			say("sample      those two cover %g%% of the coaches, and those of some of the most popular seats", 100*share)
+		}
 	} else {
 		if r.SoldTwice != "" { // a run that keeps its history is audited
 			say("audit       %s", r.SoldTwice)

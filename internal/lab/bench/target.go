@@ -51,6 +51,7 @@ const (
 	StockDriver = "rueidis"
 	PlainDriver = "plain" // rueidis too, but with no tokens, for a proxy or a plain address
 	RedisDriver = "redis" // rueidis too, but with only the commands of any Redis or Valkey
+	LeanDriver  = "lean"  // the generator's own, with a thread for each of the job's connections
 )
 
 // Driver returns the way to connect to a cluster with a job's driver.
@@ -69,10 +70,12 @@ func Driver(access resp.Dialer) Connect {
 			return dialStock(job, dial, access, tappetDialect)
 		case PlainDriver:
 			return dialStock(job, dial, access, plainDialect)
+		case LeanDriver:
+			return dialLean(ctx, job, dial, access)
 		case RedisDriver:
 			return dialStock(job, dial, access, redisDialect)
 		}
-		return nil, fmt.Errorf("there is no driver %q: choose %s, %s, %s or %s", job.Driver, OwnDriver, StockDriver, PlainDriver, RedisDriver)
+		return nil, fmt.Errorf("there is no driver %q: choose %s, %s, %s, %s or %s", job.Driver, OwnDriver, StockDriver, PlainDriver, RedisDriver, LeanDriver)
 	}
 }
 

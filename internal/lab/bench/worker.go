@@ -47,7 +47,7 @@ func Work(ctx context.Context, connect Connect, in io.Reader, out io.Writer) err
 		defer mu.Unlock()
 		return json.NewEncoder(out).Encode(n)
 	}
-	result, err := generate(ctx, job, connect, hooks{
+	result, err := generate(ctx, job, connect, load.Prepare, hooks{
 		ready: func() (time.Time, error) {
 			if err := tell(note{Ready: true}); err != nil {
 				return time.Time{}, err

@@ -40,7 +40,7 @@ func (run *Run) preload(ctx context.Context) error {
 func (run *Run) preloadCoach(first, end int) error {
 	command, now := client.Command{Kind: client.Set}, run.now()
 	for i := first; i < end; i++ {
-		r, text := &run.preloaded.requests[i], string(run.plan.appendPreloaded(nil, row(i)))
+		r, text := &run.preloaded.requests[i], run.preloadedText(row(i))
 		r.client, r.call, r.other = 1, now, valueOf(text)
 		command.Keys, command.TTL = run.seats.appendKeys(command.Keys, r), run.ttl(r)
 		for range r.seats {
@@ -57,7 +57,14 @@ func (run *Run) preloadCoach(first, end int) error {
 	return nil
 }
 
-// Sweep reads every seat into the history, so that a lost write shows even if the load never came
+func (run *Run) preloadedText(booking row) string {
+	if seat := run.preloaded.requests[booking].seat; !run.seats.inSample(seat) {
+		return run.crowd.sold[seat%crowdValues]
+	}
+	return string(run.plan.appendPreloaded(nil, booking))
+}
+
+// Sweep reads every seat of the sample into the history, so that a lost write shows even if the load never came
 // back to its seat. It returns the number of seats that are taken.
 func (run *Run) Sweep(ctx context.Context) (taken int, err error) {
 	p := &page{requests: make([]request, run.seats.hot()/coachSeats+1), seen: make([]value, run.seats.hot()+coachSeats)}
@@ -65,6 +72,9 @@ func (run *Run) Sweep(ctx context.Context) (taken int, err error) {
 	group.SetLimit(coachesAtOnce)
 	for i := 0; i < len(p.requests) && ctx.Err() == nil; i++ {
 		first, end := run.seats.coach(uint32(i * coachSeats))
+		if !run.seats.inSample(first) {
+			continue
+		}
 		p.requests[i] = request{action: readCoach, seat: first, seats: uint8(end - first), other: value(i * coachSeats), client: 1}
 		group.Go(func() error { return run.sweepCoach(p, &p.requests[i]) })
 	}

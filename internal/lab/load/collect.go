@@ -20,7 +20,11 @@ const (
 func (run *Run) Record(w *history.Writer) {
 	run.history, run.auditor = w, newAuditor(run)
 	w.Start(run.epoch)
-	run.recordAll(run.preloaded, func(r *request) { w.Write(run.describe(run.preloaded, r)) })
+	run.recordAll(run.preloaded, func(r *request) {
+		if run.seats.inSample(r.seat) {
+			w.Write(run.describe(run.preloaded, r))
+		}
+	})
 }
 
 // recordAll records requests that have all ended, and were called in roughly their order.
@@ -65,7 +69,8 @@ func (run *Run) collect(at **page, paced <-chan struct{}) {
 				run.elapsed = max(0, min(run.elapsed, r.due))
 				continue
 			}
-			if run.tally(r); r.client != 0 && run.history != nil {
+			run.tally(r)
+			if r.client != 0 && run.history != nil && run.seats.inSample(r.seat) {
 				run.history.Write(run.describe(p, r))
 				run.audit(p, r)
 			}

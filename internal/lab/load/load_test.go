@@ -266,7 +266,7 @@ func TestAnOwnersCallIsNotTimedBeforeItsBooking(t *testing.T) {
 	for _, want := range []action{refund, hold, confirm} {
 		p := &page{requests: []request{{due: ownersDice, action: hold, seats: 1}}, ended: make([]atomic.Bool, 1)}
 		c := run.newCustomer().(*customer)
-		c.idle = idle
+		c.pacer = &pacer{run: run, store: run.store, idle: idle}
 		c.send(p, 0, early)
 		if r := p.requests[0]; r.action != want || r.outcome != history.OK {
 			t.Fatalf("want action %d: %+v", want, r)

@@ -40,21 +40,34 @@ func (run *Run) choose(r *request) *owner {
 	return o
 }
 
+// actionOnTakenSeat draws what a write does. A hold is a rival's.
+func (r *request) actionOnTakenSeat(isSold bool) action {
+	switch dice := uint64(r.due) % 100; { // nanoseconds, drawn at random
+	case dice < 35:
+		return hold
+	case isSold:
+		return refund
+	case dice >= 70:
+		return confirm
+	case dice >= 55:
+		return extend
+	}
+	return release
+}
+
 // act makes the request the owner's next call, unless it is left to a rival.
 func (o *owner) act(r *request, impatient bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	switch dice := uint64(r.due) % 100; { // nanoseconds, drawn at random
-	case dice < 35 || o.calls > 0 && !impatient:
+	switch chosen := r.actionOnTakenSeat(o.sale != nil); {
+	case chosen == hold || o.calls > 0 && !impatient:
 		return false
-	case o.sale != nil:
+	case chosen == refund:
 		r.action, r.other = refund, o.held.sold()
-	case dice >= 70 || o.unanswered: // which is when a late request can do most harm
+	case chosen == confirm || o.unanswered: // which is when a late request can do most harm
 		r.action, r.other, o.ends = confirm, o.held, forever
-	case dice >= 55:
-		r.action, r.other = extend, o.held
 	default:
-		r.action, r.other = release, o.held
+		r.action, r.other = chosen, o.held
 	}
 	o.calls++
 	return true

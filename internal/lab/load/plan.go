@@ -1,5 +1,5 @@
 // Package load is the booking load: customers who read, hold, extend, buy and give back seats.
-// Every write is a call of package booking, whichever store and client carry it.
+// Every write that is checked is a call of package booking, whichever store and client carry it.
 //
 // It is open loop. Every request is given the time at which it is due well beforehand, and its wait
 // counts from then, so a store that stalls cannot slow the clock by which it is judged.
@@ -45,6 +45,10 @@ type Plan struct {
 	Scripts      float64 // share of writes that are sent as Lua scripts
 	LostReplies  float64 // share of replies that are thrown away unread
 
+	// Sample is the share of coaches whose requests are made at a desk, recorded and audited. Unless it is 0,
+	// some popular seats' coaches are added to those. The others are left to a crowd, which costs far less.
+	Sample float64
+
 	// ClockRateError is by how much a server's clock may run fast, and so a hold end early.
 	ClockRateError float64
 
@@ -63,7 +67,7 @@ func Peak() Plan {
 		OnSales: 1, Seats: 2_000_000, Rate: 150_000, Clients: 40_000,
 		Skew: 1, Reads: 0.7, Party: 1, ValueBytes: 64,
 		Hold: 5 * time.Second, Timeout: 5 * time.Second,
-		HotReads: 52.0 / 60, Parts: 1, ClockRateError: ClockRateError,
+		HotReads: 52.0 / 60, Sample: 1, Parts: 1, ClockRateError: ClockRateError,
 	}
 }
 
@@ -79,6 +83,8 @@ func (p *Plan) Validate() error {
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
 	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts):
 		return errors.New("a share must be from 0 to 1, such as 0.7")
+	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.Scripts > 0 || p.preloadsHolds()):
+		return errors.New("a sample is a share from 0 to 1, and parties, scripts and a wave of expiry need all of it")
 	case !(p.Skew >= 0 && p.Skew <= 5):
 		return errors.New("the skew must be from 0 (uniform) to 5")
 	case p.SurgeCoaches < 0 || p.SurgeCoaches*coachSeats > p.Seats:

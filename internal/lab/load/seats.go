@@ -3,6 +3,8 @@ package load
 import (
 	"crypto/rand"
 	"fmt"
+	"math"
+	mathrand "math/rand/v2"
 	"strings"
 )
 
@@ -18,6 +20,7 @@ type seats struct {
 	count    uint32 // without the hot seat
 	keys     string // all of one width, end to end: one object for the collector, not millions
 	keyBytes int
+	sampled  []bool // by coach
 }
 
 func newSeats(plan *Plan) *seats {
@@ -42,8 +45,31 @@ func newSeats(plan *Plan) *seats {
 		}
 	}
 	s.keys = keys.String()
+	s.drawSample()
 	return s
 }
+
+// sampledRanks are the popular seats that every sample has. Most races happen on those.
+var sampledRanks = []int{0, 9, 99, 999}
+
+func (s *seats) drawSample() {
+	random := mathrand.New(mathrand.NewPCG(s.plan.Seed, math.MaxUint64))
+	s.sampled = make([]bool, s.hot()/coachSeats+1)
+	for coach := range s.sampled {
+		s.sampled[coach] = random.Float64() < s.plan.Sample
+	}
+	if s.plan.Sample == 0 {
+		return
+	}
+	s.sampled[s.hot()/coachSeats] = true
+	for _, rank := range sampledRanks {
+		if seat, own := s.own(s.plan.seatOfRank(rank, 0)); own {
+			s.sampled[seat/coachSeats] = true
+		}
+	}
+}
+
+func (s *seats) inSample(seat uint32) bool { return s.sampled[seat/coachSeats] }
 
 func (s *seats) hot() uint32 { return (s.count + coachSeats - 1) / coachSeats * coachSeats }
 

@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/lean"
+	"github.com/harrowgate/tappet/internal/lab/load"
+)
+
+// A leanStore carries the load over lean lines, and leaves the preload and the sweep to a real client.
+type leanStore struct {
+	Store
+	lines []*lean.Line
+}
+
+func dialLean(ctx context.Context, job Job, dial Dial, access resp.Dialer) (Store, error) {
+	job.Driver = DriverFor(ctx, job.Addrs[0], access)
+	ordinary, err := Driver(access)(ctx, job, dial)
+	if err != nil {
+		return nil, err
+	}
+	s := &leanStore{Store: ordinary}
+	for range job.Connections {
+		line, err := lean.Dial(ctx, lean.Options{Addrs: job.Addrs, Access: access, Tokens: job.Tokens, WaitFor: job.WaitFor})
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
+		s.lines = append(s.lines, line)
+	}
+	return s, nil
+}
+
+func (s *leanStore) Lines() (lines []load.Line) {
+	for _, line := range s.lines {
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func (s *leanStore) Close() {
+	for _, line := range s.lines {
+		line.Close()
+	}
+	s.Store.Close()
+}
+
+// checkDriver returns what the job asks that its driver cannot do.
+func (j *Job) checkDriver() error {
+	switch {
+	case j.WaitFor < 0 || j.Driver != LeanDriver && (j.Tokens || j.WaitFor > 0):
+		return errors.New("--tokens, and --wait-for with a number of replicas, are for --driver lean")
+	case j.Driver == LeanDriver && (j.Plan.Party > 1 || j.Plan.CoachReads > 0 || j.Event == Reconnect):
+		return errors.New("the lean driver has no parties, no reads of coaches and no event reconnect")
+	case j.Plan.Sample == 0 && (j.Check || j.History != ""):
+		return errors.New("an empty sample has no history: give --check=false, or a --sample above 0")
+	}
+	return nil
+}

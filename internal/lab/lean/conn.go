@@ -1,0 +1,178 @@
+package lean
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/net/poll"
+)
+
+const (
+	dialTimeout = time.Second
+	redialPause = 100 * time.Millisecond
+	readBytes   = 128 << 10
+)
+
+var errUnasked = errors.New("a reply came that no request had asked for")
+
+// A conn is one pipelined connection. It is opened again when it is next needed.
+type conn struct {
+	node     *node
+	waits    bool         // Its calls end only with the answer to the WAIT that follows them.
+	socket   *poll.Socket // It is nil while the connection is closed.
+	redialAt time.Time
+	tokens   tokens
+
+	out, in  []byte
+	calls    []*client.Call // in the order sent
+	answered int            // So many of those have had their replies.
+}
+
+func (c *conn) open() error {
+	c.redialAt = time.Now().Add(redialPause)
+	options := &c.node.line.options
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	opened, err := options.Access.Dial(ctx, c.node.addr)
+	if err != nil {
+		return err
+	}
+	defer opened.Close() // The socket has a descriptor of its own.
+	if options.Tokens {
+		ticket, err := opened.Do(ctx, "CLIENT", "TICKET")
+		if err != nil {
+			return err
+		}
+		c.tokens = tokens{ticket: ticket.Text}
+	}
+	socket := poll.Wrap(opened.Conn)
+	if err := socket.Detach(); err != nil {
+		return err
+	}
+	c.socket = socket
+	return nil
+}
+
+func (c *conn) queue(call *client.Call) {
+	line := c.node.line
+	if c.socket == nil && (time.Now().Before(c.redialAt) || c.open() != nil) {
+		line.tryElsewhere(call, c.node)
+		return
+	}
+	c.out, c.calls = c.appendCommand(c.out, &call.Command), append(c.calls, call)
+}
+
+func (c *conn) send() {
+	if c.socket == nil {
+		return
+	}
+	_, err := c.socket.Drain()
+	if err == nil && len(c.out) > 0 {
+		_, err = c.socket.Write(c.out)
+	}
+	c.out = c.out[:0]
+	if err != nil {
+		c.drop(err)
+	}
+}
+
+// unended returns the calls that are still this connection's.
+func (c *conn) unended() []*client.Call {
+	if c.waits {
+		return c.calls
+	}
+	return c.calls[c.answered:]
+}
+
+func (c *conn) receive(now time.Time) {
+	if len(c.unended()) == 0 {
+		return
+	}
+	err := c.read()
+	if left := c.unended(); err == nil && len(left) > 0 && now.After(left[0].Deadline) {
+		err = context.DeadlineExceeded
+	}
+	if err != nil {
+		c.drop(err)
+	} else if !c.waits && 2*c.answered >= len(c.calls) {
+		c.calls, c.answered = slices.Delete(c.calls, 0, c.answered), 0
+	}
+}
+
+// read takes in the replies that the kernel has.
+func (c *conn) read() error {
+	c.in = slices.Grow(c.in, readBytes)
+	c.socket.Allow(readBytes)
+	n, err := c.socket.Read(c.in[len(c.in):cap(c.in)])
+	if err == syscall.EAGAIN {
+		return nil
+	}
+	rest := c.in[:len(c.in)+n]
+	for err == nil {
+		r, size := parseReply(rest)
+		if size == 0 {
+			break
+		}
+		rest, err = rest[size:], c.take(r)
+	}
+	c.in = append(c.in[:0], rest...)
+	return err
+}
+
+// take gives a reply to the call whose turn it is.
+func (c *conn) take(r reply) error {
+	if c.answered == len(c.calls) {
+		return c.endWait(r)
+	}
+	call := c.calls[c.answered]
+	switch {
+	case r.kind == '-' && c.waits:
+		c.calls = slices.Delete(c.calls, c.answered, c.answered+1)
+		c.node.line.refused(call, string(r.text))
+		if len(c.calls) == 0 {
+			return errUnasked // Nothing is left to wait for, so begin afresh.
+		}
+	case r.kind == '-':
+		c.answered++
+		c.node.line.refused(call, string(r.text))
+	default:
+		c.answered++
+		r.fill(call)
+		if !c.waits {
+			call.Finished(call)
+		}
+	}
+	return nil
+}
+
+// endWait takes the answer to WAIT, which has no time limit, and so comes only once the replicas have the writes.
+func (c *conn) endWait(r reply) error {
+	if !c.waits || r.kind != ':' {
+		return errUnasked
+	}
+	for _, call := range c.calls {
+		call.Finished(call)
+	}
+	c.calls, c.answered = c.calls[:0], 0
+	return nil
+}
+
+// drop closes the connection. Its reads are tried again, and its writes end with an unknown outcome.
+func (c *conn) drop(cause error) {
+	if c.socket != nil {
+		c.socket.Release()
+	}
+	lost := c.unended()
+	c.socket, c.out, c.in, c.calls, c.answered = nil, nil, nil, nil, 0
+	for _, call := range lost {
+		if call.Kind == client.Get {
+			c.node.line.tryElsewhere(call, c.node)
+		} else {
+			fail(call, client.Unknown, cause)
+		}
+	}
+}

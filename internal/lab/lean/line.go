@@ -1,0 +1,192 @@
+// Package lean is a client for the load generator alone. It carries the booking load to Tappet, Redis
+// or Valkey at the least cost, so that a few cores can offer more than a cluster can take.
+//
+// It has no goroutines or locks, and allocates next to nothing. It follows redirections, but never
+// repeats a write that may have run. To see what a failure costs users, measure with a real client.
+package lean
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// retryEvery is how often calls that were turned away are sent again.
+const retryEvery = 10 * time.Millisecond
+
+// Options say how a line talks to its cluster.
+type Options struct {
+	Addrs  []string
+	Access resp.Dialer
+	// Tokens puts a token on each write, as Tappet's own client does.
+	Tokens bool
+	// WaitFor is how many replicas Redis must say have a write before it counts as answered.
+	WaitFor int
+}
+
+// A Line is one goroutine's connections to every node. It is a load.Line.
+type Line struct {
+	options  Options
+	leaders  [placement.Slots]uint16 // as places in nodes
+	nodes    []*node
+	hasDelEx bool // the command with which Redis deletes on a condition
+
+	turnedAway []*client.Call
+	retryAt    time.Time
+}
+
+// Dial returns a line that is connected to every leader.
+func Dial(ctx context.Context, options Options) (*Line, error) {
+	if options.Access.TLS != nil {
+		return nil, errors.New("the lean driver has no TLS: choose another")
+	}
+	l := &Line{options: options}
+	var err error
+	for _, addr := range options.Addrs {
+		if err = l.discover(ctx, addr); err == nil {
+			break
+		}
+	}
+	for _, n := range l.nodes {
+		for _, c := range n.conns {
+			err = errors.Join(err, c.open())
+		}
+	}
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// discover asks one node who leads each slot, and which commands it has.
+func (l *Line) discover(ctx context.Context, addr string) error {
+	conn, err := l.options.Access.Dial(ctx, addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = conn.Do(ctx, "DELIFEQ")
+	l.hasDelEx = err != nil && strings.Contains(err.Error(), "unknown command")
+	ranges, err := conn.Do(ctx, "CLUSTER", "SLOTS")
+	if errors.Is(err, resp.ServerError(resp.NoClusterSupport)) {
+		l.placeOf(addr)
+		return nil
+	}
+	if err == nil && len(ranges.Items) == 0 {
+		return fmt.Errorf("%s knows no leader of any slot", addr)
+	}
+	for _, r := range ranges.Items {
+		leader := r.Items[2].Items
+		place := l.placeOf(net.JoinHostPort(leader[0].Text, strconv.FormatInt(leader[1].Int, 10)))
+		for slot := r.Items[0].Int; slot <= r.Items[1].Int; slot++ {
+			l.leaders[slot] = place
+		}
+	}
+	return err
+}
+
+// placeOf returns where in nodes an address is, and adds it if it is new.
+func (l *Line) placeOf(addr string) uint16 {
+	place := slices.IndexFunc(l.nodes, func(n *node) bool { return n.addr == addr })
+	if place < 0 {
+		place, l.nodes = len(l.nodes), append(l.nodes, newNode(l, addr))
+	}
+	return uint16(place)
+}
+
+func (l *Line) leaderOf(call *client.Call) *uint16 {
+	return &l.leaders[placement.Slot([]byte(call.Keys[0]))]
+}
+
+// Go queues a read, or a write of one key.
+func (l *Line) Go(call *client.Call) {
+	call.Outcome, call.Err, call.Refused, call.Saw, call.Attempts = client.Done, nil, false, call.Saw[:0], 0
+	l.attempt(call)
+}
+
+func (l *Line) attempt(call *client.Call) {
+	call.Attempts++
+	l.nodes[*l.leaderOf(call)].queue(call)
+}
+
+// Send sends all that is queued.
+func (l *Line) Send() {
+	for _, n := range l.nodes {
+		n.send()
+	}
+}
+
+// Receive ends the calls whose answers have come, and those whose time is up.
+func (l *Line) Receive() {
+	now := time.Now()
+	for _, n := range l.nodes {
+		for _, c := range n.conns {
+			c.receive(now)
+		}
+	}
+	if len(l.turnedAway) == 0 || now.Before(l.retryAt) {
+		return
+	}
+	calls := l.turnedAway
+	l.turnedAway, l.retryAt = nil, now.Add(retryEvery)
+	for _, call := range calls {
+		if now.After(call.Deadline) {
+			fail(call, client.NotDone, context.DeadlineExceeded)
+		} else {
+			l.attempt(call)
+		}
+	}
+}
+
+// refused acts on an error that a node gave a call.
+func (l *Line) refused(call *client.Call, text string) {
+	switch words := strings.Fields(text + " . . ."); words[0] {
+	case "MOVED":
+		*l.leaderOf(call) = l.placeOf(words[2])
+		if call.Attempts == 1 {
+			l.attempt(call)
+			return
+		}
+		fallthrough
+	case "TRYAGAIN", "TRYAGAIN:", "CLUSTERDOWN", "LOADING", "NOTDONE":
+		l.turnedAway = append(l.turnedAway, call)
+	default:
+		fail(call, client.Unknown, resp.ServerError(text))
+	}
+}
+
+// tryElsewhere is for a call that cannot have had any effect at a node that is out of reach. The next node will say who leads.
+func (l *Line) tryElsewhere(call *client.Call, from *node) {
+	if leader := l.leaderOf(call); l.nodes[*leader] == from {
+		*leader = (*leader + 1) % uint16(len(l.nodes))
+	}
+	l.turnedAway = append(l.turnedAway, call)
+}
+
+func fail(call *client.Call, outcome client.Outcome, cause error) {
+	kind := client.ErrUnknown
+	if outcome == client.NotDone || call.Kind == client.Get {
+		outcome, kind = client.NotDone, client.ErrNotDone
+	}
+	call.Outcome, call.Err = outcome, fmt.Errorf("%w: %w", kind, cause)
+	call.Finished(call)
+}
+
+// Close closes the connections, once every call has ended.
+func (l *Line) Close() {
+	for _, n := range l.nodes {
+		for _, c := range n.conns {
+			c.drop(net.ErrClosed)
+		}
+	}
+}
