@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 )
 
@@ -24,17 +25,23 @@ type session struct {
 	out      string // the directory for results
 	duration time.Duration
 	seats    int
+
+	redis       string // the server's binary
+	redisShards int
+	groups      int // Tappet's, or 0 for the default
+	machines    lab.Machines
 }
 
 func main() {
-	s := &session{}
+	s := &session{redisShards: 5}
 	root := &cobra.Command{Use: "compare", SilenceUsage: true, SilenceErrors: true}
 	flags := root.PersistentFlags()
 	flags.StringVar(&s.tappet, "tappet", "", "the tappet binary (default: build it from the parent directory)")
+	flags.StringVar(&s.redis, "redis", "redis-server", "the server of Redis or Valkey")
 	flags.StringVar(&s.out, "out", "results", "directory for the reports and the plot")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "length of each run")
 	flags.IntVar(&s.seats, "seats", 2_000_000, "seats loaded")
-	root.AddCommand(curvesCommand(s), casesCommand(s), failoverCommand(s), etcdMemberCommand())
+	root.AddCommand(capacityCommand(s), curvesCommand(s), casesCommand(s), failoverCommand(s), etcdMemberCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

@@ -48,14 +48,6 @@ func (m Machines) On(n int, argv []string) []string {
 	return append([]string{"taskset", "--cpu-list", m[n%len(m)]}, argv...)
 }
 
-// Move puts a running process on the nth machine, counting round, if there are any.
-func (m Machines) Move(n int, p *Process) error {
-	if len(m) == 0 {
-		return nil
-	}
-	return pin(p.PID(), m[n%len(m)])
-}
-
 func pin(pid int, cores string) error {
 	out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cores, strconv.Itoa(pid)).CombinedOutput()
 	if err != nil {

@@ -9,12 +9,14 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 const (
 	dialTimeout = time.Second
 	redialPause = 100 * time.Millisecond
 	readBytes   = 128 << 10
+	callsAhead  = 4 // A call has left the cache by the time of its reply, so it is fetched this far ahead.
 )
 
 var errUnasked = errors.New("a reply came that no request had asked for")
@@ -28,6 +30,7 @@ type conn struct {
 	tokens   tokens
 
 	out, in  []byte
+	digits   [20]byte       // for a number in a command
 	calls    []*client.Call // in the order sent
 	answered int            // So many of those have had their replies.
 }
@@ -129,6 +132,7 @@ func (c *conn) take(r reply) error {
 		return c.endWait(r)
 	}
 	call := c.calls[c.answered]
+	prefetch.Value(c.calls[min(c.answered+callsAhead, len(c.calls)-1)])
 	switch {
 	case r.kind == '-' && c.waits:
 		c.calls = slices.Delete(c.calls, c.answered, c.answered+1)

@@ -34,8 +34,7 @@ func (c *conn) appendCommand(out []byte, command *client.Command) []byte {
 		words = append(words, "SET", key, command.Values[0], "IFEQ", command.Expect)
 	}
 	if command.TTL > 0 {
-		var digits [20]byte
-		words = append(words, "PX", borrow(strconv.AppendInt(digits[:0], command.TTL.Milliseconds(), 10)))
+		words = append(words, "PX", borrow(strconv.AppendInt(c.digits[:0], command.TTL.Milliseconds(), 10)))
 	}
 	return resp.AppendCommand(out, words...)
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/cpu"
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 const (
@@ -29,9 +31,10 @@ var errNeverSent = errors.New("not sent in time: every client was busy, or the g
 type pacer struct {
 	run    *Run
 	store  Store
-	line   Line // the same as store, or nil
-	unsent int  // requests since the line's last exchange
-	idle   chan uint32
+	line   Line        // the same as store, or nil
+	unsent int         // requests since the line's last exchange
+	idle   chan uint32 // the numbers of its clients that have no request in progress
+	spare  []*customer // With a line, an idle client waits here instead, and keeps its customer.
 
 	answered, failed, slowest atomic.Int64 // since Progress was last called
 	_                         cpu.CacheLinePad
@@ -70,12 +73,13 @@ func (p *pacer) pace(ctx context.Context, n int) {
 		stretches := (len(page.requests) + stretchRequests - 1) / stretchRequests
 		for ; stretch < stretches; stretch += len(run.pacers) {
 			first := stretch * stretchRequests
+			p.fetchAhead(page, first)
 			p.sendStretch(ctx, page, first, min(first+stretchRequests, len(page.requests)))
 		}
 		stretch -= stretches
 	}
 	for range cap(p.idle) {
-		p.takeClient()
+		p.takeCustomer()
 	}
 }
 
@@ -90,19 +94,17 @@ func (p *pacer) sendStretch(ctx context.Context, page *page, first, end int) {
 		if ctx.Err() != nil {
 			return
 		}
-		caller, waited := p.takeClient()
+		c, waited := p.takeCustomer()
 		if waited {
 			now = run.now()
 		}
 		if now-due <= run.plan.Timeout {
-			c := run.customers.Get().(*customer)
-			c.Caller, c.pacer = int(caller), p
 			c.send(page, i, now)
 		} else {
 			r.call, r.returned, r.outcome = now, now, history.Failed
 			p.count(r, errNeverSent)
 			page.ended[i].Store(true)
-			p.idle <- caller
+			p.takeBack(c)
 		}
 		if p.unsent++; p.line != nil && p.unsent >= unsentMax {
 			p.send()
@@ -111,13 +113,44 @@ func (p *pacer) sendStretch(ctx context.Context, page *page, first, end int) {
 	}
 }
 
-// takeClient returns a client that has no request in progress, once there is one.
-func (p *pacer) takeClient() (caller uint32, waited bool) {
-	waited = len(p.idle) == 0
-	for p.line != nil && len(p.idle) == 0 {
+// fetchAhead overlaps the cache misses of the pacer's next two stretches, which would otherwise be half of its work.
+func (p *pacer) fetchAhead(page *page, first int) {
+	run, stride := p.run, stretchRequests*len(p.run.pacers)
+	if at := first + 2*stride; at+stretchRequests <= len(page.requests) {
+		prefetch.Value((*[stretchRequests]request)(page.requests[at:]))
+	}
+	for i := first + stride; i < min(first+stride+stretchRequests, len(page.requests)); i++ {
+		r := &page.requests[i]
+		prefetch.Value(unsafe.StringData(run.seats.key(r.seat)))
+		prefetch.Value(unsafe.StringData(run.seats.key(r.seat + 1))) // where that key ends
+		if run.crowd != nil && r.action.writes() {
+			prefetch.Value(&run.crowd.guesses[r.seat])
+		}
+	}
+}
+
+// takeCustomer returns one whose client has no request in progress, once there is such a client.
+func (p *pacer) takeCustomer() (c *customer, waited bool) {
+	for ; p.line != nil && len(p.spare)+len(p.idle) == 0; waited = true {
 		p.rest(0)
 	}
-	return <-p.idle, waited
+	if last := len(p.spare) - 1; last >= 0 {
+		c, p.spare = p.spare[last], p.spare[:last]
+		return c, waited
+	}
+	waited = waited || len(p.idle) == 0
+	c = p.run.customers.Get().(*customer)
+	c.Caller, c.pacer = int(<-p.idle), p
+	return c, waited
+}
+
+func (p *pacer) takeBack(c *customer) {
+	if p.line != nil {
+		p.spare = append(p.spare, c)
+		return
+	}
+	p.idle <- uint32(c.Caller)
+	p.run.customers.Put(c)
 }
 
 // rest lets some of a wait go by. It uses no timer, since a late one would count as the store's wait, and hand it ready-made batches.

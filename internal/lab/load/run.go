@@ -106,7 +106,7 @@ func (s *Series) Prepare(ctx context.Context, plan Plan, store Store) (_ *Run, e
 
 func (run *Run) newCustomer() any {
 	c := &customer{run: run}
-	c.Finished = c.finished
+	c.Finished, c.keys, c.Saw = c.finished, c.oneKey[:0], c.oneValue[:0]
 	return c
 }
 

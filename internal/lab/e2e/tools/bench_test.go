@@ -55,6 +55,29 @@ func TestBenchOnEitherDriverAndInSeveralProcesses(t *testing.T) {
 	}
 }
 
+func TestTheLeanDriverHasItsSampleChecked(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []string{"--nodes 3 --groups 3", "--nodes 3 --groups 3 --down 1 --tokens"} {
+		r, _, status := runBench(t, "--driver lean --sample 0.2 --hold 300ms "+flags)
+		wantSound(t, &r, status)
+		// A whole history would have the preload and the sweep of 5,000 seats, and 2,000 requests.
+		if r.Checked < 1500 || r.Checked > 6000 {
+			t.Errorf("%s: want about a quarter of 12,000 operations checked\n%v", flags, &r)
+		}
+	}
+}
+
+func TestBenchFindsTheHighestRateWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	for flags, want := range map[string]string{"--within 1m --rates 2000,1000": "capacity 2000 ", "--within 1us --capacity --rate 4000": "capacity 0 "} {
+		out, err := c.Tappet(t.Context(), strings.Fields("bench --driver lean --seats 1000 --warmup 0s --duration 200ms "+flags+" "+c.Addrs()[0])...)
+		if err != nil || !strings.Contains(string(out), want) {
+			t.Errorf("%s: %v\n%s", flags, err, out)
+		}
+	}
+}
+
 func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{})
