@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"lab/torture"},
 	{"lab/bench"},
 	{"lab/judge", "ops/salvage"},
-	{"lab", "lab/load", "lab/collections", "lab/hostile"},
+	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
 	{"client/booking", "lab/scripted", "forward"},
 	{"client"},
@@ -57,7 +57,7 @@ var (
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "format", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "format", "prefetch", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

@@ -37,6 +37,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 
 | Being fast | |
 |---|---|
+| [scale-runs.md](scale-runs.md), [torture-runs.md](torture-runs.md) | every run at scale, and of torture, before release 1.0 |
 | [baseline.md](baseline.md) | the first measurement |
 | [earlier-figures.md](earlier-figures.md) | figures of a data path that has been replaced |
 | [speed.md](speed.md) | what each change to it gained |
@@ -47,6 +48,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
+| [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
+| [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
@@ -80,6 +83,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
+| [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [scripts.md](scripts.md) | Lua: its guards, its tokens, and floods of slow scripts |
 | [torture.md](torture.md) | faults on real processes |

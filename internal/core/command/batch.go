@@ -3,10 +3,12 @@ package command
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/prefetch"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -144,6 +146,12 @@ func (b *Batch) Bytes() int { return len(b.args) + len(b.rows)*pointerBytes }
 func (b *Batch) HeldBytes() int { return cap(b.args) + (cap(b.rows)+2*cap(b.scripts))*pointerBytes }
 
 const pointerBytes = 8
+
+// Warm asks for its arguments to be brought into the processor's cache.
+func (b *Batch) Warm() { prefetch.Start(slices.Clip(b.args)) }
+
+// NewIn returns an empty batch that keeps its first row in the given room, and so needs no allocation for that.
+func NewIn(room *[1]*Row) Batch { return Batch{rows: room[:0]} }
 
 // Emptied returns an empty batch that reuses the buffers of this one.
 func (b *Batch) Emptied() Batch {

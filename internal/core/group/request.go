@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // Deadline is how long a request may wait. It is long enough to sit out an
@@ -108,7 +109,8 @@ func (req *Request) Answer(outcome Outcome, leader placement.NodeID) {
 
 // DeliverAll delivers requests in order.
 func DeliverAll(ended []*Request) {
-	for _, req := range ended {
+	for i, req := range ended {
+		warmToDeliver(ended, i)
 		req.Deliver()
 	}
 }
@@ -138,10 +140,21 @@ func (q *queue) push(req *Request) {
 	q.tail = req
 }
 
+func (q *queue) prepend(first queue) {
+	switch {
+	case q.head == nil:
+		*q = first
+	case first.head != nil:
+		first.tail.next, q.head = q.head, first.head
+	}
+}
+
 func (q *queue) pop() *Request {
 	req := q.head
 	if q.head, req.next = req.next, nil; q.head == nil {
 		q.tail = nil // or it would keep the request alive, and its reply
+	} else {
+		prefetch.Value(q.head.next)
 	}
 	return req
 }

@@ -92,7 +92,7 @@ type Replica interface {
 // Circumstances are what a node knows of itself at a tick.
 type Circumstances struct {
 	Now      time.Duration
-	Late     time.Duration // the tick is
+	Late     time.Duration // the tick is, beyond what the node's own work explains
 	Unsynced time.Duration // for how long the oldest write has waited for the disk
 	Occupied time.Duration // lately, by costly requests, which would hold up any other leader as much
 	DiskFull bool
