@@ -35,16 +35,27 @@ func (s *State) Apply(entries ...[]byte) {
 	s.keys.shed()
 }
 
-func (s *State) applyWindow() {
+// prefetchWindow also gives the effects the ranks of their keys.
+func (s *State) prefetchWindow() {
+	var keyed [windowMax]uint8
 	for i := range s.window {
 		e := &s.window[i]
 		if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
-			e.rank = s.prefetcher.fetch(s.slots.at(e.Slot), e.Key)
+			keyed[len(s.prefetcher.probes)] = uint8(i)
+			s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
 		} else if e.Kind == Remember {
 			s.retries.prefetch(e.Key)
 		}
 	}
-	s.prefetcher.Run()
+	s.prefetcher.load()
+	for i, k := range s.prefetcher.probes {
+		s.window[keyed[i]].rank = k.rank
+	}
+	s.prefetcher.forget()
+}
+
+func (s *State) applyWindow() {
+	s.prefetchWindow()
 	for i := range s.window {
 		e := &s.window[i]
 		kinds[e.Kind].apply(s, e)

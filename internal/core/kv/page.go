@@ -76,16 +76,20 @@ func below(a, b uint32) int { return int((uint64(a) - uint64(b)) >> 63) }
 // So ranks that are evenly spread take one or two cache lines to find, and the worst take one pass over the page.
 type page struct {
 	contents
-	homes      homes
-	gap        extent // This is the first of a list of gaps in the data. See space.go.
-	frozen     bool   // A Frozen may be reading the contents, so they must be copied before any change.
-	records    int
-	recordsMax int // Beyond this, the page needs new cells.
-	live       int // Records take so many bytes of the data, and the rest are gaps.
+	homes homes
 	timer
+	live       int // Records take so many bytes of the data, and the rest are gaps.
+	records    int
+	recordsMax int16  // Beyond this, the page needs new cells.
+	frozen     bool   // A Frozen may be reading the contents, so they must be copied before any change.
+	gap        extent // This is the first of a list of gaps in the data. See space.go.
 
 	low    uint32 // The range starts at (low, lowKey).
 	lowKey string // It is empty unless the page before ends with the same rank.
+}
+
+func newPage() *page {
+	return &page{contents: contents{cells: []cell{vacancy, vacancy}}, timer: timer{soonest: Never}, recordsMax: 1}
 }
 
 // homes spreads the ranks from first to last evenly over some cells. Other ranks share the nearer end.
@@ -144,7 +148,7 @@ func (p *page) remove(i int) {
 }
 
 // crowded reports whether the page needs more cells.
-func (p *page) crowded() bool { return p.records > p.recordsMax }
+func (p *page) crowded() bool { return p.records > int(p.recordsMax) }
 
 // spread gives the page new cells, of which about a third are vacant. There must be at least one record.
 func (p *page) spread(occupied []cell) {
@@ -165,7 +169,7 @@ func (p *page) spread(occupied []cell) {
 		i = max(i+1, p.homes.of(c.rank))
 		cells[i] = c
 	}
-	p.cells, p.records, p.recordsMax = cells, n, n+n/5+1
+	p.cells, p.records, p.recordsMax = cells, n, int16(n+n/5+1)
 }
 
 // fill makes the page a copy of some records, in memory of its own.

@@ -55,7 +55,7 @@ func (t *table) get(rank uint32, key []byte) (_ Value, expiry int64, found bool)
 // put adds or replaces a record. Neither key nor v.Small may point into the table.
 func (t *table) put(rank uint32, key []byte, v Value, expiry int64) {
 	if len(t.pages) == 0 {
-		t.attach(0, &page{contents: contents{cells: []cell{vacancy, vacancy}}, timer: timer{soonest: Never}})
+		t.attach(0, newPage())
 	}
 	at := t.pageOf(rank, key)
 	p := t.pages[at]
