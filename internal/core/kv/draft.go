@@ -130,7 +130,7 @@ func (d *Draft) Remember(r Record) {
 	if r.Reply.Large != nil {
 		d.record = Effect{Kind: Attach, Slot: r.Slot, Key: r.Key, Value: token}.append(d.record)
 	}
-	o.retries.add(change{key: token, holding: holding{value: Value{Small: stored, Large: r.Reply.Large}, expiry: r.Expiry}, stamp: d.now}, 0)
+	o.addRetry(token, Value{Small: stored, Large: r.Reply.Large}, r.Expiry, d.clock)
 }
 
 // The rest is about the group as a whole, which the overlay does not follow. What these read is

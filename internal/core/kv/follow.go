@@ -19,7 +19,7 @@ func attributeKey(a Attribute) []byte { return []byte{byte(Describe), byte(a)} }
 
 func (o *Overlay) setNumber(slot uint16, key []byte, n uint64, at clock) {
 	o.buffer = binary.BigEndian.AppendUint64(o.buffer[:0], n)
-	o.slots.add(change{space: space(slot), key: key, holding: holding{value: Value{Small: o.buffer}}, stamp: at.now}, 0)
+	o.slots.add(space(slot), key, holding{value: Value{Small: o.buffer}}, at, chargeFor(key, o.buffer))
 }
 
 func (o *Overlay) number(slot uint16, key []byte) (n uint64, found bool) {
@@ -66,7 +66,7 @@ func (o *Overlay) carry(slot uint16, key []byte) holding {
 }
 
 func (o *Overlay) set(slot uint16, key []byte, h holding, at clock) {
-	o.keys.add(change{space: space(slot), key: key, holding: h, stamp: at.now}, 0)
+	o.keys.add(space(slot), key, h, at, chargeFor(key, h.value.Small))
 }
 
 func (o *Overlay) stamp(e Effect, _ clock) {
@@ -76,7 +76,7 @@ func (o *Overlay) stamp(e Effect, _ clock) {
 func (o *Overlay) put(e Effect, at clock) {
 	o.fixSeed(e.Slot, at)
 	h := holding{value: ValueOf(e.Value), expiry: at.expiryAfter(e.N)}
-	o.keys.add(change{space: space(e.Slot), key: e.Key, holding: h, stamp: at.now}, len(e.Value)-len(h.value.Small))
+	o.keys.add(space(e.Slot), e.Key, h, at, chargeFor(e.Key, e.Value))
 }
 
 func (o *Overlay) create(e Effect, at clock) {
@@ -109,7 +109,7 @@ func (o *Overlay) edit(e Effect, at clock) {
 	if e.Kind == PutElement {
 		element.value.Small, element.expiry = e.Value, Never
 	}
-	o.elements.add(change{space: d.space, key: e.Name, holding: element, stamp: at.now}, 0)
+	o.elements.add(d.space, e.Name, element, at, chargeFor(e.Name, element.value.Small))
 	d.stamp = at.now
 	d.index(e.Name, o.elements.at(o.elements.last()))
 }
@@ -141,9 +141,14 @@ func (o *Overlay) newSeed(slot uint16) uint64 {
 }
 
 func (o *Overlay) describe(e Effect, at clock) {
-	o.slots.add(change{space: space(e.Slot), key: attributeKey(Attribute(e.N)), holding: holding{value: Value{Small: e.Value}}, stamp: at.now}, 0)
+	key := attributeKey(Attribute(e.N))
+	o.slots.add(space(e.Slot), key, holding{value: Value{Small: e.Value}}, at, chargeFor(key, e.Value))
 }
 
 func (o *Overlay) remember(e Effect, at clock) {
-	o.retries.add(change{key: e.Key, holding: holding{value: Value{Small: e.Value}, expiry: at.expiryAfter(e.N)}, stamp: at.now}, 0)
+	o.addRetry(e.Key, Value{Small: e.Value}, at.expiryAfter(e.N), at)
+}
+
+func (o *Overlay) addRetry(token []byte, stored Value, expiry int64, at clock) {
+	o.retries.add(0, token, holding{value: stored, expiry: expiry}, at, chargeForRetry(stored.Small, expiry))
 }

@@ -96,16 +96,18 @@ func (l *layer) all(in space, after int) iter.Seq[*change] {
 	}
 }
 
-// add copies the change's key and small value. So many bytes of its large value are new.
-func (l *layer) add(c change, largeBytes int) {
-	c.key, c.value.Small = l.keep(c.key), l.keep(c.value.Small)
-	c.number, c.hash = l.last()+1, layerHash(c.space, c.key)
-	c.bytes = int64(indexBytes + recordSize(c.key, c.value.Small) + largeBytes)
-	l.changes, l.bytes = append(l.changes, c), l.bytes+c.bytes
+// add copies the change's key and small value. The change will add so many bytes to the state.
+func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
+	l.changes = append(l.changes, change{})
+	c := l.at(l.last())
+	h.value.Small = l.keep(h.value.Small)
+	c.space, c.key, c.holding, c.stamp = in, l.keep(key), h, at.now
+	c.number, c.hash, c.bytes = l.last(), layerHash(in, key), int64(bytes)
+	l.bytes += c.bytes
 	if len(l.changes) > len(l.chains) {
 		l.rehash()
 	} else {
-		l.link(l.at(c.number))
+		l.link(c)
 	}
 }
 

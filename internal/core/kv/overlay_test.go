@@ -59,7 +59,7 @@ func TestALargeValueCountsOnceInTheOverlay(t *testing.T) {
 
 func TestKeysOfOneHashAreToldApart(t *testing.T) {
 	var l layer
-	l.add(change{key: []byte("a")}, 0)
+	l.add(0, []byte("a"), holding{}, clock{}, 0)
 	l.changes[0].key = []byte("b")
 	if l.get(0, []byte("a")) != nil {
 		t.Error("it found the other")

@@ -25,10 +25,12 @@ const (
 // indexBytes is what a record is charged for its cell, and for its share of the vacant ones.
 const indexBytes = 24
 
-func recordSize(key, value []byte) int {
-	varintBytes := (bits.Len(uint(len(key))|1) + 6) / 7
-	return 1 + varintBytes + len(key) + len(value)
-}
+func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
+func recordSize(key, value []byte) int { return 1 + varintSize(uint64(len(key))) + len(key) + len(value) }
+
+// chargeFor is about what a key adds to the Size of a state.
+func chargeFor(key, value []byte) int { return indexBytes + recordSize(key, value) }
 
 func storedSize(key []byte, v Value) int {
 	if v.Large != nil {

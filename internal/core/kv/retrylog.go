@@ -84,6 +84,11 @@ func (s *segment) takes(size int, now clock) bool {
 
 func (s *segment) bytes() int64 { return int64(len(s.data) + retryIndexBytes*s.records) }
 
+// chargeForRetry is what a record adds to the Size of a state.
+func chargeForRetry(small []byte, expiry int64) int {
+	return retryIndexBytes + len(Token{}) + varintSize(uint64(expiry)) + varintSize(uint64(len(small))) + len(small)
+}
+
 // open returns the segment for a new record of at most the given size.
 func (l *retryLog) open(size int, now clock) *segment {
 	if len(l.segments) == 0 || !l.segments[len(l.segments)-1].takes(size, now) {

@@ -78,7 +78,7 @@ func (tx Tx) Get(key []byte) (v Value, expiry int64, present bool) {
 // SizeOf returns about how many bytes a key takes, with its string or its committed elements.
 func (tx Tx) SizeOf(key []byte) (size int, present bool) {
 	v, _, present := tx.Get(key)
-	return indexBytes + recordSize(key, v.Bytes()) + tx.Elements(key).Size(), present
+	return chargeFor(key, v.Bytes()) + tx.Elements(key).Size(), present
 }
 
 // Put stores a string, in place of whatever the key held. With an expiry that has passed, it deletes.
