@@ -9,10 +9,18 @@ import (
 // ArrangeCells puts every active node in a cell, making as many cells of five
 // as there are nodes for and mixing zones within each. Changing a node's cell
 // means moving all its replicas, so nodes stay where they are if they can.
+// For the same reason, cells that have lost nodes are filled again, and not dissolved.
 func (m *Map) ArrangeCells() {
 	active := m.active()
 	cells := m.cells()
 	spare := without(active, slices.Concat(cells...)...)
+	if Replicas < len(active) && len(active) < Replicas*len(cells) {
+		m.refill(cells, spare)
+		return
+	}
+	for g := range m.Groups {
+		m.Groups[g].Cell = 0
+	}
 	want := max(1, len(active)/Replicas)
 	slices.SortStableFunc(cells, func(a, b []NodeID) int { return len(b) - len(a) })
 	for len(cells) > want {
@@ -59,9 +67,18 @@ func (m *Map) ArrangeCells() {
 	}
 }
 
+// refill puts each newcomer in a cell that is short of nodes: of those with the fewest of its zone, the smallest.
+func (m *Map) refill(cells [][]NodeID, newcomers []NodeID) {
+	for _, id := range newcomers {
+		cells = slices.DeleteFunc(cells, func(cell []NodeID) bool { return len(cell) >= Replicas })
+		slices.SortStableFunc(cells, func(a, b []NodeID) int { return cmp.Or(m.inZone(a, id)-m.inZone(b, id), len(a)-len(b)) })
+		m.Node(id).Cell, cells[0] = m.Node(cells[0][0]).Cell, append(cells[0], id)
+	}
+}
+
 // MixAgain arranges the cells if their zones could be mixed better, as an earlier build may have left them. It reports whether it did.
 func (m *Map) MixAgain() bool {
-	better := m.mixZones(m.cells()) // a trial, on a copy
+	better := !m.pinned() && m.mixZones(m.cells()) // a trial, on a copy
 	if better {
 		m.ArrangeCells()
 	}
@@ -122,7 +139,7 @@ func (m *Map) cells() (cells [][]NodeID) {
 // Newcomers counts the nodes that wait for a cell.
 func (m *Map) Newcomers() (n int) {
 	for _, node := range m.Nodes {
-		if node.State == Active && node.Cell == 0 {
+		if node.wanted() && node.Cell == 0 {
 			n++
 		}
 	}

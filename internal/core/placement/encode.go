@@ -79,7 +79,7 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
-	if m.Level != other.Level || !slices.Equal(m.Slots.ranges, other.Slots.ranges) {
+	if m.Level != other.Level || m.Settings != other.Settings || !slices.Equal(m.Slots.ranges, other.Slots.ranges) {
 		return false
 	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {

@@ -12,18 +12,28 @@ import (
 type layout struct {
 	m    *Map
 	v    *View      // for who is down
-	cell [][]NodeID // by GroupID: the cell that it belongs in
+	cell [][]NodeID // by GroupID: the cell that it belongs in, which may have no nodes left
 	held []int      // by NodeID: replicas of data groups
+
+	// The rest is set only if some groups may need substitutes.
+	active    []NodeID
+	evenZones bool
 }
 
 func newLayout(m *Map, v *View) *layout {
-	l := &layout{m, v, make([][]NodeID, len(m.Groups)), make([]int, len(m.Nodes)+1)}
+	l := &layout{m: m, v: v, cell: make([][]NodeID, len(m.Groups)), held: make([]int, len(m.Nodes)+1)}
+	if m.pinned() || m.hasDead() {
+		l.active = m.active()
+		l.evenZones = m.evenZones(l.active)
+	}
 	cells := m.cells()
 	for c, groups := range m.shareOut(cells) {
 		for _, g := range groups {
 			l.cell[g] = cells[c]
-			l.count(g, +1)
 		}
+	}
+	for g := range GroupID(len(m.Groups)) {
+		l.count(g, +1)
 	}
 	return l
 }
@@ -37,7 +47,7 @@ func (l *layout) suggest(g GroupID) []NodeID {
 	cost := func(id NodeID) []int {
 		down, held := l.v.downs(id), 2*l.held[id]
 		if slices.Contains(now, id) {
-			// A member that is down keeps its place until an operator removes it, unless it has yet to take that place.
+			// A member that is down keeps its place until it is removed or taken for dead, unless it has yet to take that place.
 			// One that holds just one more than another is not worth a move.
 			held -= 3
 			if !l.m.Groups[g].awaits(id) {
@@ -53,6 +63,9 @@ func (l *layout) suggest(g GroupID) []NodeID {
 		members = append(members, slices.MinFunc(without(cell, members...), func(a, b NodeID) int {
 			return slices.Compare(cost(a), cost(b))
 		}))
+	}
+	if l.active != nil {
+		members = l.substitute(g, members)
 	}
 	slices.Sort(members)
 	return members
@@ -89,6 +102,7 @@ func (m *Map) finish(v *View) {
 
 // shareOut returns the groups of each cell. A group belongs where most of its
 // replicas are, until a cell has more than its size calls for.
+// While groups are pinned, none changes cells, and one whose cell has no nodes left is in none.
 func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
 	const none = -1
 	cellOf := slices.Repeat([]int{none}, len(m.Nodes)+1)
@@ -98,6 +112,9 @@ func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
 		}
 	}
 	home := func(g GroupID) int {
+		if pin := m.Groups[g].Cell; pin != 0 {
+			return slices.IndexFunc(cells, func(cell []NodeID) bool { return m.Node(cell[0]).Cell == pin })
+		}
 		best, most := none, 0
 		for _, id := range m.Groups[g].Members {
 			if c := cellOf[id]; c != none {
@@ -129,7 +146,7 @@ func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
 	for g := GroupID(1); int(g) < len(m.Groups); g++ {
 		if c := home(g); c != none {
 			shares[c] = append(shares[c], g)
-		} else {
+		} else if m.Groups[g].Cell == 0 {
 			homeless = append(homeless, g)
 		}
 	}
@@ -137,7 +154,8 @@ func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
 		c, _ := extremes()
 		shares[c] = append(shares[c], g)
 	}
-	for to, from := extremes(); fuller(from, -1, to, 1); to, from = extremes() {
+	pinned := m.pinned()
+	for to, from := extremes(); !pinned && fuller(from, -1, to, 1); to, from = extremes() {
 		// Taking turns by leader keeps the leaders of those that stay even.
 		led := map[NodeID]int{}
 		for _, g := range shares[from] {
@@ -149,7 +167,8 @@ func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
 		shares[from] = slices.DeleteFunc(shares[from], func(h GroupID) bool { return h == g })
 		shares[to] = append(shares[to], g)
 	}
-	c := max(0, home(Meta))
-	shares[c] = append(shares[c], Meta)
+	if c := home(Meta); c != none || m.Groups[Meta].Cell == 0 {
+		shares[max(0, c)] = append(shares[max(0, c)], Meta)
+	}
 	return shares
 }

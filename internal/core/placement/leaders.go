@@ -18,12 +18,7 @@ const (
 // appointLeaders gives each group whose leader is not a member the member that
 // leads the fewest.
 func (m *Map) appointLeaders() {
-	led := make([]int, len(m.Nodes)+1)
-	for _, g := range m.Groups[1:] {
-		if g.Has(g.Leader) {
-			led[g.Leader]++
-		}
-	}
+	led := m.countLed()
 	for i := range m.Groups {
 		g := &m.Groups[(i+1)%len(m.Groups)] // Meta last: it must not skew the rest
 		if !g.Has(g.Leader) {
@@ -31,6 +26,17 @@ func (m *Map) appointLeaders() {
 			led[g.Leader]++
 		}
 	}
+}
+
+// countLed returns, by NodeID, how many data groups each node should lead.
+func (m *Map) countLed() []int {
+	led := make([]int, len(m.Nodes)+1)
+	for _, g := range m.Groups[1:] {
+		if g.Has(g.Leader) {
+			led[g.Leader]++
+		}
+	}
+	return led
 }
 
 // gatherLeaders has each node lead neighbouring groups, of those with the same members. Tags that differ in their last
@@ -67,23 +73,25 @@ func (m *Map) BalanceLeaders(v *View, seen []Sighting) (changed bool) {
 		// The busiest node may have nothing to give, if one hot group is all it leads.
 		slices.SortStableFunc(cell, func(a, b NodeID) int { return load[b] - load[a] })
 		for _, from := range cell {
-			var best *Group
+			var best GroupID
 			var bestTo NodeID
 			bestGain := 0
 			for _, g := range leads[from] {
 				weight := idleLoad + seen[g].Load
-				for _, to := range m.Groups[g].Members {
+				for _, to := range m.eligibleLeaders(&m.Groups[g], v) {
 					gap := load[from] - load[to]
 					uneven := 100*gap > unevenPercent*load[from]
 					lasts := 2*gap >= 3*weight // or the next round would move it back
 					matters := seen[g].Load >= idleLoad || len(leads[from]) > len(leads[to])+1
 					if gain := weight * (gap - weight); uneven && lasts && matters && gain > bestGain && !m.Groups[g].Moving() {
-						best, bestTo, bestGain = &m.Groups[g], to, gain
+						best, bestTo, bestGain = g, to, gain
 					}
 				}
 			}
-			if best != nil {
-				best.Leader, changed = bestTo, true
+			if bestGain > 0 {
+				m.Groups[best].Leader, changed = bestTo, true
+				load[from] -= idleLoad + seen[best].Load // A substitute is of another cell, whose turn may be yet to come.
+				load[bestTo] += idleLoad + seen[best].Load
 				break
 			}
 		}

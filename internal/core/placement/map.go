@@ -3,6 +3,7 @@
 //
 // A cell is five to nine nodes. Because no group crosses cells, a node has
 // about four busy peers however large the cluster is, so its batches stay full.
+// The exception is a cell that has lost a node: see substitutes.go.
 //
 // The package is pure: no I/O, no clock, and equal inputs give equal maps.
 package placement
@@ -42,7 +43,8 @@ type Map struct {
 	Nodes   []Node  `json:"nodes"`   // in order of ID, without gaps; see Map.Node
 	Groups  []Group `json:"groups"`  // indexed by GroupID
 
-	Slots *SlotTable `json:"slots,omitempty"`
+	Slots    *SlotTable `json:"slots,omitempty"`
+	Settings Settings   `json:"settings,omitzero"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`
@@ -57,12 +59,17 @@ type Node struct {
 	State State  `json:"state,omitempty"`
 	// Retired says that an operator has removed it, or its successor. Whoever bears its name from then on owes it no place.
 	Retired bool `json:"retired,omitempty"`
+	// Dead says that it has been down for so long that its replicas are to be rebuilt on others. It has no cell meanwhile.
+	Dead bool `json:"dead,omitempty"`
 	// Addrs are the addresses last recorded. A View has the current ones.
 	Addrs
 	// Nonce names the process that made the directory a node. No other can take this place.
 	// It outlasts a removal, since it also tells two histories of a cluster apart.
 	Nonce string `json:"nonce,omitempty"`
 }
+
+// wanted reports whether the node should hold replicas.
+func (n *Node) wanted() bool { return n.State == Active && !n.Dead }
 
 // Addrs are the host:port pairs that a node advertises.
 type Addrs struct {
@@ -84,6 +91,8 @@ const (
 type Group struct {
 	Members []NodeID `json:"members"` // where its replicas should be, ascending
 	Leader  NodeID   `json:"leader"`  // the member that should lead while it is fit
+	// Cell is the cell to which the group is pinned, or 0. Only a pinned group stays on nodes of several cells.
+	Cell int `json:"cell,omitempty"`
 	// Epoch is the version of the map in which Members last changed. It names the move.
 	Epoch uint64 `json:"epoch"`
 	// Former lists the members before a move, until the move is seen to be over.
@@ -166,7 +175,7 @@ func (m *Map) Next() *Map {
 // active returns the nodes that should hold replicas.
 func (m *Map) active() (ids []NodeID) {
 	for _, n := range m.Nodes {
-		if n.State == Active {
+		if n.wanted() {
 			ids = append(ids, n.ID)
 		}
 	}

@@ -53,7 +53,7 @@ func (m *Map) Add(n Node) error {
 func (m *Map) Replace(old, by NodeID) {
 	from, to := m.Node(old), m.Node(by)
 	to.Zone, to.Cell, to.State, from.State = cmp.Or(to.Zone, from.Zone), from.Cell, from.State, Leaving
-	to.Retired = from.Retired
+	to.Retired, to.Dead = from.Retired, false
 	for _, id := range m.GroupsOn(old) {
 		g := &m.Groups[id]
 		g.Former, g.Members, g.Epoch = g.Holders(), append(without(g.Members, old), by), m.Version
@@ -82,12 +82,11 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 	if m.Sole() {
 		return fmt.Errorf("%s is the last node", name)
 	}
-	if len(m.active()) <= VotersMin {
+	if len(without(m.active(), id)) < VotersMin {
 		return fmt.Errorf("a cluster keeps at least %d nodes; start another with --join before you remove %s", VotersMin, name)
 	}
 	after := m.Next()
-	after.Node(id).State = Leaving
-	after.ArrangeCells()
+	after.dismiss(id)
 	after.finish(v)
 	for g, group := range m.Groups {
 		now, members := group.Members, after.Groups[g].Members
@@ -104,11 +103,22 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 			return fmt.Errorf("removing %s would cost group %d its majority, as it cannot count on some that are up; see 'tappet status', and mend or remove those first", name, g)
 		}
 	}
-	m.Nodes = after.Nodes
+	m.dismiss(id)
 	for i, n := range m.Nodes {
 		if n.Name == m.Node(id).Name { // also those that it had replaced
 			m.Nodes[i].Retired = true
 		}
 	}
 	return nil
+}
+
+// dismiss has the node leave. Where there are several cells, they stay as they are.
+func (m *Map) dismiss(id NodeID) {
+	if len(m.cells()) > 1 {
+		m.pinGroups()
+	}
+	m.Node(id).State = Leaving
+	if m.Newcomers() > 0 || len(m.active()) <= Replicas {
+		m.ArrangeCells()
+	}
 }

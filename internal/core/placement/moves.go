@@ -49,7 +49,7 @@ func (m *Map) StartMoves(v *View) {
 			occupy(g)
 		}
 	}
-	leaving := func(id NodeID) bool { return m.Node(id).State != Active }
+	leaving := func(id NodeID) bool { return !m.Node(id).wanted() }
 	full := func(id NodeID) bool { return busy[id] >= movesPerNodeMax }
 
 	l := newLayout(m, v)
@@ -83,17 +83,23 @@ func (m *Map) StartMoves(v *View) {
 
 // Unsettled counts the groups that are moving or have yet to.
 func (v *View) Unsettled() (groups int) {
-	after := v.Map.Next()
-	if after.Newcomers() > 0 { // otherwise they are arranged already, and arranging is quadratic
-		after.ArrangeCells()
-	}
-	after.finish(v)
+	after := v.goal()
 	for g, now := range v.Map.Groups {
 		if now.Moving() || !slices.Equal(now.Members, after.Groups[g].Members) {
 			groups++
 		}
 	}
 	return groups
+}
+
+// goal returns the map as it will be after all moves, if no node comes or goes.
+func (v *View) goal() *Map {
+	after := v.Map.Next()
+	if after.Newcomers() > 0 { // otherwise they are arranged already, and arranging is quadratic
+		after.ArrangeCells()
+	}
+	after.finish(v)
+	return after
 }
 
 // Moving counts the groups that are on their way.

@@ -74,7 +74,7 @@ func checkShape(t *testing.T, m *Map) {
 	t.Helper()
 	size := min(Replicas, len(m.active()))
 	for _, cell := range m.cells() {
-		if len(cell) < size || len(cell) > 9 {
+		if len(cell) < size && !m.pinned() || len(cell) > 9 {
 			t.Fatalf("a cell has %d nodes", len(cell))
 		}
 	}
@@ -83,7 +83,7 @@ func checkShape(t *testing.T, m *Map) {
 			t.Fatalf("group %d is %v", id, g)
 		}
 		for _, n := range g.Members {
-			if m.Node(n).State != Active || m.Node(n).Cell != m.Node(g.Leader).Cell {
+			if m.Node(n).State != Active || m.Node(n).Cell != m.Node(g.Leader).Cell && g.Cell == 0 {
 				t.Fatalf("group %d is on %+v and %+v", id, m.Node(n), m.Node(g.Leader))
 			}
 		}

@@ -26,5 +26,6 @@ func CheckNodeCount(nodes int) error {
 // TooSmall reports whether an earlier release left the cluster with two nodes, or on its way to or from fewer than three.
 func (m *Map) TooSmall() bool {
 	small := func(g Group) bool { return len(g.Members) < VotersMin || g.Moving() && len(g.Former) < VotersMin }
-	return !m.Sole() && (len(m.active()) < VotersMin || slices.ContainsFunc(m.Groups, small))
+	staying := slices.DeleteFunc(m.Present(), func(n Node) bool { return n.State != Active })
+	return !m.Sole() && (len(staying) < VotersMin || slices.ContainsFunc(m.Groups, small))
 }

@@ -16,6 +16,8 @@ type Presence struct {
 	Addrs
 	Down   bool
 	NoRoom bool // some move waits for its memory
+	// NearlyFull means that a few more replicas could bring the node to its memory limit.
+	NearlyFull bool
 }
 
 // NewView returns the view of a node that knows only the map.

@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	replaceAfterDefault = 10 * time.Minute // A reboot takes less.
+	replaceAfterMin     = time.Second
+	replaceNever        = -1
+
+	// These two values mean the same for every setting.
+	valueOff, valueDefault = "off", "default"
+)
+
+// Settings are what an operator can change in a running cluster. The zero value has every default.
+type Settings struct {
+	ReplaceAfter time.Duration `json:"replace_after,omitempty"` // Read it through Patience.
+	LeaderZone   string        `json:"leader_zone,omitempty"`
+}
+
+// Patience returns how long a node must be down to be taken for dead, and whether any ever is.
+func (s Settings) Patience() (_ time.Duration, replaces bool) {
+	return cmp.Or(s.ReplaceAfter, replaceAfterDefault), s.ReplaceAfter != replaceNever
+}
+
+// A Setting is one of the Settings, as an operator reads and writes it.
+type Setting struct {
+	Name, Help string
+	Get        func(Settings) string
+	Set        func(m *Map, value string) error
+}
+
+// AllSettings lists every setting, in order of name.
+var AllSettings = []Setting{
+	{
+		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or off (the default)",
+		Get: func(s Settings) string { return cmp.Or(s.LeaderZone, valueOff) }, Set: setLeaderZone,
+	},
+	{
+		Name: "replace-after", Help: "how long a node is down before its replicas are rebuilt on others, or off (default 10m)",
+		Get: getReplaceAfter, Set: setReplaceAfter,
+	},
+}
+
+// FindSetting returns the setting that has the name.
+func FindSetting(name string) (Setting, error) {
+	var names []string
+	for _, s := range AllSettings {
+		if s.Name == name {
+			return s, nil
+		}
+		names = append(names, s.Name)
+	}
+	return Setting{}, fmt.Errorf("no setting is named %q; the settings are %s", name, strings.Join(names, ", "))
+}
+
+func getReplaceAfter(s Settings) string {
+	patience, replaces := s.Patience()
+	if !replaces {
+		return valueOff
+	}
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(patience.String())
+}
+
+func setReplaceAfter(m *Map, value string) error {
+	patience, err := time.ParseDuration(value)
+	switch {
+	case value == valueDefault:
+		patience = 0
+	case value == valueOff:
+		patience = replaceNever
+	case err != nil || patience < replaceAfterMin:
+		return fmt.Errorf("replace-after must be off, or a time of at least %v such as 90s or 10m, and not %q", replaceAfterMin, value)
+	}
+	m.Settings.ReplaceAfter = patience
+	return nil
+}
+
+func setLeaderZone(m *Map, zone string) error {
+	switch {
+	case zone != "" && zone != valueOff && slices.ContainsFunc(m.Present(), func(n Node) bool { return n.Zone == zone }):
+		m.Settings.LeaderZone = zone
+	case zone == valueOff, zone == valueDefault:
+		m.Settings.LeaderZone = ""
+	default:
+		return fmt.Errorf("leader-zone must be off, or a zone that 'tappet status' shows, and not %q", zone)
+	}
+	return nil
+}
