@@ -49,6 +49,10 @@ func (l *layout) suggest(g GroupID) []NodeID {
 		if slices.Contains(now, id) {
 			// A member that is down keeps its place until it is removed or taken for dead, unless it has yet to take that place.
 			// One that holds just one more than another is not worth a move.
+			// After a loss it must hold half as many again, or evening out could copy as much as the repair does.
+			if l.m.Groups[g].Cell != 0 {
+				held = held * 2 / 3
+			}
 			held -= 3
 			if !l.m.Groups[g].awaits(id) {
 				down = 0

@@ -112,11 +112,9 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 	return nil
 }
 
-// dismiss has the node leave. Where there are several cells, they stay as they are.
+// dismiss has the node leave. The cells stay as they are, unless a newcomer waits or all nodes are to hold every group.
 func (m *Map) dismiss(id NodeID) {
-	if len(m.cells()) > 1 {
-		m.pinGroups()
-	}
+	m.pinGroups()
 	m.Node(id).State = Leaving
 	if m.Newcomers() > 0 || len(m.active()) <= Replicas {
 		m.ArrangeCells()
