@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view", "script"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
-	{"core/pace"},
+	{"core/pace", "core/handoff"},
 	{"core/group", "core/leading", "core/link", "core/command/commandtest", "script/lib"},
 	{"script/sandbox", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
@@ -52,7 +52,7 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/engine", "core/pace", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
+		"core/engine", "core/pace", "core/handoff", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
 		"cluster/controller", "cluster/view", "cluster/gossip/news", "format", "glob",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}

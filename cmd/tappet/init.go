@@ -38,8 +38,8 @@ of the first cluster get errors, and never an empty store.
 In a script that may run again, give --id-file on a disk that outlasts the nodes. Once that file
 exists, init founds nothing. It prints the same URL if the cluster serves, and fails otherwise.
 
-The number of groups cannot be changed later. Choose about 12 for each node that the cluster
-will ever have, and at least 2.`,
+Choose about 12 groups for each node. 'tappet split' can raise their number later, but nothing
+lowers it.`,
 		Args: needs(1, -1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			addrs, err := readAddresses(args)

@@ -13,7 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
-const removeEvery, removeTimeout = 200 * time.Millisecond, 8 * time.Second
+const insistEvery, insistTimeout = 200 * time.Millisecond, 8 * time.Second
 
 // A removal may be refused for a voter that was late a moment ago. This outlasts its probation.
 const removeGrace = 3 * time.Second
@@ -41,19 +41,45 @@ func (m *Member) control(ctx context.Context) {
 // update sees one through. The caller holds m.updating.
 func (m *Member) update(ctx context.Context, u *controller.Update) (*placement.Map, error) {
 	for req := u.Next(); req != nil; req = u.Next() {
-		answered := make(group.Signal, 1)
-		req.Caller = answered
-		m.store.Submit(req)
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-answered:
+		if err := m.submit(ctx, req); err != nil {
+			return nil, err
 		}
 	}
 	if u.Changed {
 		m.config.Log.Info("changed the map", "version", u.Map.Version)
 	}
 	return u.Map, u.Err
+}
+
+// submit returns nil once the request has its outcome.
+func (m *Member) submit(ctx context.Context, req *group.Request) error {
+	answered := make(group.Signal, 1)
+	req.Caller = answered
+	m.store.Submit(req)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-answered:
+		return nil
+	}
+}
+
+// A Split is the argument of "split".
+type Split struct {
+	Cluster string `json:"cluster"`
+	Groups  int    `json:"groups"`
+}
+
+// split begins to raise the number of groups. That is over once a map of the returned version, or a later one, has no handoffs.
+func (m *Member) split(ctx context.Context, s Split) (version uint64, _ error) {
+	if s.Groups < 1 {
+		return 0, fmt.Errorf("the number of groups must be from 1 to %d, not %d", placement.GroupsMax, s.Groups)
+	}
+	splitting, err := m.insist(ctx, s.Cluster, controller.Change{Groups: s.Groups})
+	if err != nil {
+		return 0, err
+	}
+	return splitting.Version, nil
 }
 
 // A Leaver is the argument of "remove". Names and addresses pass on, so it has what a late copy cannot mistake.
@@ -69,22 +95,31 @@ type Removal struct {
 	Version uint64           `json:"version"`
 }
 
-// remove begins a node's removal, sitting out an election if the dead node led the meta group.
+// remove begins a node's removal.
 func (m *Member) remove(ctx context.Context, l Leaver) (Removal, error) {
-	if err := m.checkAddressee(Addressee{Cluster: l.Cluster}); err != nil {
+	leaving, err := m.insist(ctx, l.Cluster, controller.Change{Remove: fmt.Sprint(l.Name, "@", l.Node)})
+	if err != nil {
 		return Removal{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
+	return Removal{l.Node, leaving.Version}, nil
+}
+
+// insist carries out an operator's change, sitting out an election in the meta group.
+func (m *Member) insist(ctx context.Context, cluster string, change controller.Change) (*placement.Map, error) {
+	if err := m.checkAddressee(Addressee{Cluster: cluster}); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, insistTimeout)
 	defer cancel()
 	for start := time.Now(); ; {
-		leaving, err := m.request(ctx, controller.Change{Remove: fmt.Sprint(l.Name, "@", l.Node)}, true)
+		changed, err := m.request(ctx, change, true)
 		switch {
 		case err == nil:
-			return Removal{l.Node, leaving.Version}, nil
-		case errors.As(err, new(controller.Refusal)) && time.Since(start) > removeGrace:
-			return Removal{}, err
-		case !pause.For(ctx, removeEvery):
-			return Removal{}, fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)
+			return changed, nil
+		case errors.As(err, new(controller.Refusal)) && (change.Remove == "" || time.Since(start) > removeGrace):
+			return nil, err
+		case !pause.For(ctx, insistEvery):
+			return nil, fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)
 		}
 	}
 }

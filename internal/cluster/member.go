@@ -103,6 +103,7 @@ type Member struct {
 	view    atomic.Pointer[placement.View]
 	newMap  chan struct{} // the view has a map that the store lacks
 	streams *streams
+	movers  movers
 
 	strangers, otherBuilds rate.Sometimes // they try twice a second
 	outages                outages

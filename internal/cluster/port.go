@@ -27,9 +27,10 @@ const (
 type purpose string
 
 const (
-	forRaft   purpose = "raft"
-	forGossip purpose = "gossip"
-	forChange purpose = "change" // one request and its answer
+	forRaft    purpose = "raft"
+	forGossip  purpose = "gossip"
+	forChange  purpose = "change"  // one request and its answer
+	forHandoff purpose = "handoff" // steps for the taker of some slots, each with its answer
 )
 
 type hello struct {
@@ -109,6 +110,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		guest.Close()
 	case h.Purpose == forRaft:
 		m.streams.deliver(ctx, conn)
+	case h.Purpose == forHandoff:
+		m.serveSteps(ctx, conn)
 	case h.Purpose == forGossip:
 		m.gossip.Serve(ctx, conn, h.From)
 	default:
@@ -126,7 +129,7 @@ func (m *Member) screen(h *hello) error {
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
-	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == "" && h.Challenger == twin{}
+	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == "" && h.Change.Groups == 0 && h.Challenger == twin{}
 	if h.Cluster != ours && !newcomer {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)

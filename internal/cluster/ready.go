@@ -26,6 +26,9 @@ func (m *Member) lookout() lookout {
 		return l
 	}
 	for _, r := range m.store.Status().Groups {
+		if int(r.Group) >= len(l.leads) { // A split has added it since the view was read.
+			break
+		}
 		l.held[r.Group] = r
 		// A voter misses a silent leader seconds before gossip does.
 		if lead := &l.leads[r.Group]; r.Voting && r.Leader != lead.Node {
@@ -55,6 +58,10 @@ func (m *Member) Ready() error {
 	if l.Map.Node(l.Self).State == placement.Removed {
 		return m.errRemoved()
 	}
+	needed := map[int]bool{int(placement.Meta): true} // No client needs a new group until it has slots.
+	for _, r := range l.Slots.Ranges() {
+		needed[int(r.Group)] = true
+	}
 	namesake := func(id placement.NodeID) bool { return id != l.Self && l.Map.Node(id).Name == m.config.Name }
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
@@ -62,7 +69,7 @@ func (m *Member) Ready() error {
 		due := !g.Moving() || slices.ContainsFunc(g.Former, namesake) // no ordinary move excuses it
 		staying := g.Has(l.Self) && (had || due)
 		switch {
-		case !g.Has(l.Self) && !had:
+		case !g.Has(l.Self) && !had, !needed[id]:
 		case r.Waiting != "" && (staying || !c.Commits):
 			return fmt.Errorf("group %d waits %s", id, r.Waiting)
 		case !c.Commits:
@@ -91,7 +98,7 @@ func (m *Member) OKToStop() error {
 	for id, g := range l.Map.Groups {
 		_, held := l.held[placement.GroupID(id)]
 		switch c := l.leads[id].Condition; {
-		case !held && !g.Has(l.Self), c.Outlasts(l.Self):
+		case !held && !g.Has(l.Self), g.Founding != nil, c.Outlasts(l.Self):
 		case !c.Commits:
 			return l.cannotCommit(id)
 		default:

@@ -23,15 +23,34 @@ type Identity struct {
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
 type Overview struct {
-	Cluster string               `json:"cluster"`
-	Version uint64               `json:"version"` // of the map
-	Level   format.Level         `json:"level"`
-	Slots   *placement.SlotTable `json:"slots,omitempty"`
+	Cluster   string               `json:"cluster"`
+	Version   uint64               `json:"version"` // of the map
+	Level     format.Level         `json:"level"`
+	Slots     *placement.SlotTable `json:"slots,omitempty"`
+	Splitting Splitting            `json:"splitting,omitzero"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
 	Load      Load            `json:"load"` // of all data groups, in operations a second
 	Nodes     []NodeOverview  `json:"nodes"`
 	Groups    []GroupOverview `json:"groups"` // by GroupID
+}
+
+// Splitting is what a split has left to do. It is the zero value if none is under way.
+type Splitting struct {
+	Slots    int  `json:"slots"`              // that have yet to reach their groups
+	Founding int  `json:"founding,omitempty"` // the groups that have yet to be founded
+	NoRoom   bool `json:"no_room,omitempty"`  // some slots wait for memory
+}
+
+func (s Splitting) String() string {
+	line := fmt.Sprintf("%d slots have yet to move", s.Slots)
+	if s.Founding > 0 {
+		line += fmt.Sprintf("; %d new groups are being founded, which needs all of their nodes to be up", s.Founding)
+	}
+	if s.NoRoom {
+		line += "; some wait for a node that has no room for a second copy of them, so delete keys, add nodes or raise --memory-bytes"
+	}
+	return line
 }
 
 // A NodeOverview is a node that has not been removed.
@@ -52,6 +71,7 @@ type GroupOverview struct {
 	Term      uint64             `json:"term"`
 	Members   []placement.NodeID `json:"members"`
 	Moving    bool               `json:"moving,omitempty"`
+	Founding  bool               `json:"founding,omitempty"` // a split has added it, and it holds nothing yet
 	Load      Load               `json:"load"`
 	group.Condition
 }
@@ -76,6 +96,7 @@ func (m *Member) Verbs() map[string]verb {
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(m.replicas),
 		"remove":   running(withArg(m.remove)),
+		"split":    running(withArg(m.split)),
 		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
 		"vouch":    running(withArg(m.vouch)),
 	}
@@ -181,20 +202,21 @@ func (m *Member) Overview() *Overview {
 		return nil
 	}
 	v := m.lookout()
-	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Map.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
+	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
+	o.Splitting = v.splitting()
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
 	for id := range nodes {
 		nodes[id].Load.Known = !v.Peer(placement.NodeID(id)).Down // one that seems down may serve others
 	}
 	slots := make([][]string, len(v.Map.Groups))
-	for _, r := range v.Map.Slots.Ranges() {
+	for _, r := range v.Slots.Joined() {
 		slots[r.Group] = append(slots[r.Group], r.String())
 	}
 	for id, l := range v.leads {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
 			ID: placement.GroupID(id), Leader: l.Node, Preferred: planned.Leader, Term: l.Term,
-			Members: planned.Members, Moving: planned.Moving(), Load: Load(l.Rate), Condition: l.Condition,
+			Members: planned.Members, Moving: planned.Moving(), Founding: planned.Founding != nil, Load: Load(l.Rate), Condition: l.Condition,
 		}
 		if g.ID != placement.Meta {
 			g.Slots = strings.Join(slots[g.ID], ",")
@@ -213,4 +235,15 @@ func (m *Member) Overview() *Overview {
 		o.Nodes = append(o.Nodes, n)
 	}
 	return o
+}
+
+func (l lookout) splitting() Splitting {
+	s := Splitting{Slots: l.Map.SlotsToHandOver()}
+	for id, g := range l.Map.Groups {
+		if g.Founding != nil {
+			s.Founding++
+		}
+		s.NoRoom = s.NoRoom || s.Slots > 0 && l.leads[id].TakerFull
+	}
+	return s
 }

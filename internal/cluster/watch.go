@@ -24,6 +24,7 @@ func (m *Member) watch(ctx context.Context) error {
 	m.setAlarm(alarm)
 	defer alarm.Close()
 	defer m.setAlarm(nil)
+	defer m.movers.ended.Wait()
 	watcher := view.NewWatcher(m.View())
 	var rates view.Rates
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
@@ -35,15 +36,17 @@ func (m *Member) watch(ctx context.Context) error {
 		rates.Measure(replicas, len(v.Map.Nodes), now)
 		for i, claim := range claims {
 			claims[i].Rate = rates.Of(claim.Group)
+			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)
 		}
 		m.gossip.Report(claims)
+		m.startMovers(ctx, v)
 	}
 	return nil
 }
 
 // liveLeads is the lead of each group, with no leader, rate or condition where the claimant is down.
 func liveLeads(heard *news.News, v *placement.View) []news.Lead {
-	leads := heard.Leads()
+	leads := heard.Leads()[:len(v.Map.Groups)] // The news may be of a later map, with more groups.
 	for g, l := range leads {
 		if v.Peer(l.Node).Down {
 			leads[g].Node, leads[g].Rate, leads[g].Condition = 0, news.Rate{}, group.Condition{}

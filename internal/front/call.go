@@ -204,7 +204,14 @@ func (s *Server) ownFailure(r *group.Request) string {
 var unbracketed = strings.NewReplacer("[", "", "]", "")
 
 // whomToAsk returns the best guess at a group's leader that is not this node, or 0.
+// If the slot has passed to another group, this node may well be the one to ask again.
 func whomToAsk(view *placement.View, r *group.Request) placement.NodeID {
+	if int(r.Group) >= len(view.Leaders) { // This node has yet to hear of the slot's new group.
+		return 0
+	}
+	if r.SlotMoved {
+		return view.Leaders[r.Group]
+	}
 	if r.Leader != 0 && r.Leader != view.Self {
 		return r.Leader
 	}

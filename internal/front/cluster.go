@@ -93,7 +93,7 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 }
 
 func appendSlots(b []byte, view *placement.View) []byte {
-	b = resp.AppendArray(b, len(view.Map.Slots.Ranges()))
+	b = resp.AppendArray(b, len(view.Slots.Ranges()))
 	for _, m := range mastersOf(view) {
 		for _, r := range m.ranges {
 			b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), int64(r[0])), int64(r[1]))
@@ -152,7 +152,7 @@ func clusterInfo(view *placement.View, conditions []group.Condition) string {
 		size += min(len(m.ranges), 1)
 	}
 	state, ok := "fail", 0
-	for _, r := range view.Map.Slots.Ranges() {
+	for _, r := range view.Slots.Ranges() {
 		if c := &conditions[r.Group]; c.Commits && !c.Restoring {
 			state, ok = "ok", ok+int(r.Last-r.First)+1
 		}

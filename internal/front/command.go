@@ -240,7 +240,7 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.Slot = slotLedHere(member.view())
 	}
 	if member != nil {
-		k.Group = member.view().Map.GroupOf(k.Slot)
+		k.Group = member.view().Slots.GroupOf(k.Slot)
 	}
 	c.enrol(k)
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
@@ -281,7 +281,7 @@ func appendStateless(out []byte, b *command.Batch, version resp.Version) []byte 
 
 // slotLedHere finds a place for a batch that names no key. If this node leads nothing, the client is sent to one that does.
 func slotLedHere(view *placement.View) uint16 {
-	for _, r := range view.Map.Slots.Ranges() {
+	for _, r := range view.Slots.Ranges() {
 		if masterOf(view, r.Group) == view.Self {
 			return r.First
 		}

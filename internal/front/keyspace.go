@@ -45,7 +45,7 @@ const (
 // fingerprint sums up the slots of which clients are told that this node is the master.
 func (l localKeys) fingerprint() uint32 {
 	var ends []byte
-	for _, r := range l.view.Map.Slots.Ranges() {
+	for _, r := range l.view.Slots.Ranges() {
 		if l.isMaster(r.Group) {
 			ends = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(ends, r.First), r.Last)
 		}
@@ -56,9 +56,8 @@ func (l localKeys) fingerprint() uint32 {
 func (l localKeys) isMaster(g placement.GroupID) bool { return masterOf(l.view, g) == l.view.Self }
 
 func (l localKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
-	last := min(l.view.Map.Slots.RangeOf(from.slot()).Last, q.last)
+	reply, last, err := l.askRun(command.Scan, from.slot(), q.last, fmt.Sprint(from.position()), fmt.Sprint(q.count))
 	page := scanPage{next: cursorAt(last+1, 0)}
-	reply, err := l.ask(from.slot(), command.New(command.Scan, fmt.Sprint(last), fmt.Sprint(from.position()), fmt.Sprint(q.count)))
 	if reply == nil {
 		return page, err
 	}
@@ -89,12 +88,24 @@ func (l localKeys) flush(from uint16) (int64, uint16, error) {
 
 // tally runs a command that replies with a number of keys, from a slot to the end of its range.
 func (l localKeys) tally(name string, from uint16) (keys int64, next uint16, err error) {
-	last := l.view.Map.Slots.RangeOf(from).Last
-	reply, err := l.ask(from, command.New(name, fmt.Sprint(last)))
+	reply, last, err := l.askRun(name, from, placement.Slots-1)
 	if reply != nil {
 		keys = reply.First().Int
 	}
 	return keys, last + 1, err
+}
+
+var errRunDivided = resp.ServerError(command.RunDivided.String())
+
+// askRun runs a command on the slots from first to the end of its range, or to the limit, and returns the last of them.
+// If part of the range is leaving its group, it makes do with the first slot.
+func (l localKeys) askRun(name string, first, limit uint16, args ...string) (_ *command.Reply, last uint16, _ error) {
+	last = min(l.view.Slots.RangeOf(first).Last, limit)
+	reply, err := l.ask(first, command.New(name, append([]string{fmt.Sprint(last)}, args...)...))
+	if err == errRunDivided && last > first {
+		return l.askRun(name, first, first, args...)
+	}
+	return reply, last, err
 }
 
 // An allowance is a budget of so many bytes.
@@ -111,7 +122,7 @@ const pageBytesMax = 256 << 10
 // ask runs a batch in a slot's group. It returns neither a reply nor an error if the slot is no part of the keyspace.
 // The view may be behind, so a group with a replica here is asked even if another node seems to lead it.
 func (l localKeys) ask(slot uint16, batch command.Batch) (*command.Reply, error) {
-	g := l.view.Map.GroupOf(slot)
+	g := l.view.Slots.GroupOf(slot)
 	needed := l.bySlot || l.isMaster(g)
 	if !needed && !l.view.Map.Groups[g].Has(l.view.Self) {
 		return nil, nil

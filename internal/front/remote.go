@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -59,8 +60,16 @@ func (c clusterKeys) flush(from uint16) (keys int64, next uint16, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
+	return c.flushRun(from, next)
+}
+
+// flushRun makes do with the first slot if the others are no longer all in its group.
+func (c clusterKeys) flushRun(from, next uint16) (_ int64, _ uint16, err error) {
 	flush := command.New(command.FlushSlots, fmt.Sprint(next-1))
 	b := &resp.Batch{Slot: from, Commands: flush.Encoded(), Writes: true}
 	err = c.config.Plain.Forward(*c.credentials, b)
+	if errors.Is(err, errRunDivided) && next > from+1 {
+		return c.flushRun(from, from+1)
+	}
 	return b.Reply.First().Int, next, err
 }

@@ -154,9 +154,9 @@ func (c *conn) groupOf(p *command.Parsed) placement.GroupID {
 	switch member := c.server.member.Load(); {
 	case member == nil:
 	case c.inMulti():
-		return member.view().Map.GroupOf(c.txn.Slot)
+		return member.view().Slots.GroupOf(c.txn.Slot)
 	case len(p.Keys) > 0:
-		return member.view().Map.GroupOf(placement.Slot(p.Keys[0]))
+		return member.view().Slots.GroupOf(placement.Slot(p.Keys[0]))
 	}
 	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -12,12 +13,16 @@ import (
 // R8 of spec/README.md.
 var errSingleForLife = errors.New("a single node takes in no others; to grow, found a cluster of at least three, and restore a backup of this one into it")
 
+var errRestoring = errors.New("the cluster is being restored; split it once 'tappet restore' has finished")
+
 // A Change is what a node or an operator asks of the controller.
 type Change struct {
 	Join *placement.Node `json:"join,omitempty"` // with an ID if it has been a node before
 	// Replaces is the node that bore the joiner's name when it asked, so a request that comes late replaces nobody.
 	Replaces placement.NodeID `json:"replaces,omitempty"`
 	Remove   string           `json:"remove,omitempty"` // a name, as Map.Find takes it
+	// Groups is the number of data groups into which the cluster is to split.
+	Groups int `json:"groups,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
 }
@@ -30,6 +35,12 @@ func (c *Controller) Request(change Change) *Update {
 func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) error {
 	if c.Read {
 		return nil
+	}
+	if c.Groups != 0 {
+		if slices.ContainsFunc(heard.Leads(), func(l news.Lead) bool { return l.Restoring }) {
+			return errRestoring
+		}
+		return next.Split(c.Groups, v)
 	}
 	if c.Join == nil {
 		leads := heard.Leads()

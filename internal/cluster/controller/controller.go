@@ -74,7 +74,7 @@ func (c *Controller) Round() *Update {
 		}
 		c.steer(next, known)
 		changed := !next.SamePlaces(known.news.Map)
-		c.busy, c.content = changed || next.Moving() > 0, known
+		c.busy, c.content = changed || next.Moving() > 0 || len(next.Handoffs) > 0, known
 		if changed || c.newcomers > 0 || c.uneven {
 			c.content = knowledge{}
 		}
@@ -93,7 +93,8 @@ func (c *Controller) Rest() time.Duration {
 func (c *Controller) steer(next *placement.Map, known knowledge) {
 	v, now := known.view, c.host.Now()
 	seen := make([]placement.Sighting, len(next.Groups))
-	for g, l := range known.news.Leads() {
+	leads := known.news.Leads()[:len(next.Groups)] // If the news has a later map, this update will fail.
+	for g, l := range leads {
 		seen[g] = l.Sighting
 	}
 	for i, n := range next.Nodes {
@@ -102,6 +103,8 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		}
 	}
 	next.FinishMoves(seen)
+	next.FinishHandoffs(seen)
+	steerSplit(next, known, leads)
 	if n := next.Newcomers(); n != c.newcomers {
 		c.newcomers, c.newcomersSince = n, now
 	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {

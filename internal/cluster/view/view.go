@@ -24,11 +24,17 @@ const (
 
 // A Watcher keeps one node's view fresh.
 type Watcher struct {
-	view    *placement.View
-	news    *news.News
-	heard   []news.Lead
-	leaders []placement.NodeID // as the local replicas saw them
-	meters  map[placement.GroupID]*meter
+	view   *placement.View
+	news   *news.News
+	heard  []news.Lead
+	local  []localWord
+	meters map[placement.GroupID]*meter
+}
+
+// A localWord is what one of the node's own replicas knows that matters for routing.
+type localWord struct {
+	leader placement.NodeID
+	handed uint64
 }
 
 // NewWatcher starts from the view of a node that knows only the map.
@@ -39,13 +45,13 @@ func NewWatcher(first *placement.View) *Watcher {
 // Look returns the view, which is the same pointer for as long as its content
 // is the same, and the claims that the node should report.
 func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Duration) (*placement.View, []news.Claim) {
-	leaders := make([]placement.NodeID, len(replicas))
+	local := make([]localWord, len(replicas))
 	for i, r := range replicas {
-		leaders[i] = r.Leader
+		local[i] = localWord{r.Leader, r.Handed}
 	}
 	// Work that grows with the cluster is done only when there is news.
-	if latest != w.news || !slices.Equal(leaders, w.leaders) {
-		w.news, w.heard, w.leaders = latest, latest.Leads(), leaders
+	if latest != w.news || !slices.Equal(local, w.local) {
+		w.news, w.heard, w.local = latest, latest.Leads(), local
 		w.view = w.nextView(replicas)
 	}
 	return w.view, w.claims(replicas, now)
@@ -54,8 +60,11 @@ func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Dura
 func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	last := w.view
 	v := &placement.View{
-		Map: w.news.Map, Self: last.Self,
+		Map: w.news.Map, Self: last.Self, Slots: w.slots(replicas),
 		Leaders: slices.Clone(last.Leaders), Peers: make([]placement.Presence, len(w.news.Map.Nodes)),
+	}
+	for _, added := range v.Map.Groups[len(v.Leaders):] {
+		v.Leaders = append(v.Leaders, added.Leader)
 	}
 	for i, n := range v.Map.Nodes {
 		v.Peers[i] = placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed}
@@ -86,10 +95,23 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 			}
 		}
 	}
-	if v.Map == last.Map && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) {
+	sameSlots := v.Slots == last.Slots || slices.Equal(v.Slots.Ranges(), last.Slots.Ranges())
+	if v.Map == last.Map && sameSlots && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) {
 		return last
 	}
 	return v
+}
+
+// slots does not wait for the map to show a handoff. Clients are waiting, and group 0 may be down.
+func (w *Watcher) slots(replicas []group.Status) *placement.SlotTable {
+	table := w.news.Map.Slots
+	for _, h := range w.news.Map.Handoffs {
+		shows := func(r group.Status) bool { return (r.Group == h.Group || r.Group == h.To) && r.Handed >= h.Version }
+		if h.Started() && (max(w.heard[h.Group].Handed, w.heard[h.To].Handed) >= h.Version || slices.ContainsFunc(replicas, shows)) {
+			table = table.After(h)
+		}
+	}
+	return table
 }
 
 // A meter measures the load of a group while this node leads it.
@@ -101,6 +123,9 @@ type meter struct {
 
 func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []news.Claim) {
 	for _, r := range replicas {
+		if r.Volunteer != 0 {
+			claims = append(claims, news.Claim{Group: r.Group, Volunteer: r.Volunteer})
+		}
 		if !r.Serving {
 			delete(w.meters, r.Group)
 			continue
@@ -112,7 +137,7 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 			w.meters[r.Group] = m
 		}
 		m.measure(r.Ops, now)
-		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, NoRoomAt: r.NoRoomAt}
+		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, NoRoomAt: r.NoRoomAt, Handed: r.Handed}
 		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: seen, Condition: r.Condition()})
 	}
 	return claims

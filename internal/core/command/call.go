@@ -16,6 +16,8 @@ type Call struct {
 	clock
 	watched  watchedKeys
 	voters   func() int
+	hasRoom  func(bytes int64) bool
+	export   export
 	original original
 	buffer   []byte   // A command may build a value here.
 	name     [64]byte // The name of an element is built here, if it fits.

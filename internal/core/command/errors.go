@@ -45,6 +45,8 @@ const (
 
 	NoSuchScript Error = 13
 	NeedsSlot    Error = 14 // A script that was run with no store has used a key. The batch now has that key's Slot.
+
+	RunDivided Error = 16 // Part of a run of slots has left the group.
 )
 
 var errorTexts = map[Error]string{
@@ -59,6 +61,7 @@ var errorTexts = map[Error]string{
 	OtherBackup:    "ERR the group is not being restored from this backup",
 	Restored:       "ERR the group's restore has finished",
 	NoSuchScript:   "NOSCRIPT No matching script. Please use EVAL.",
+	RunDivided:     "ERR some of these slots have just moved to another group; nothing was done",
 	NeedsSlot:      "ERR the script needs a slot",
 }
 

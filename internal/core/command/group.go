@@ -24,11 +24,11 @@ const (
 func init() {
 	const surveys = Read | WholeGroup | Internal
 	register(
-		Row{Name: Count, Arity: 1, Flags: surveys, Run: countGroup},
+		Row{Name: Count, Arity: 1, Flags: surveys | AnySlot, Run: countGroup},
 		Row{Name: CountSlots, Arity: 2, Flags: surveys, Run: countSlots},
 		Row{Name: FlushSlots, Arity: 2, Flags: Write | Admin | WholeGroup | Internal, Run: flushSlots},
 		Row{Name: Scan, Arity: 4, Flags: surveys, Run: scanSlots},
-		Row{Name: Freeze, Arity: 1, Flags: surveys, Run: freeze},
+		Row{Name: Freeze, Arity: 1, Flags: surveys | AnySlot, Run: freeze},
 	)
 }
 
@@ -56,6 +56,9 @@ func (c *Call) tallySlots(lastSlot []byte, visit func(kv.Tx)) error {
 	if !ok {
 		return ErrNotInteger
 	}
+	if !c.requireRun(last) {
+		return nil
+	}
 	keys := 0
 	for slot := range c.Through(uint16(last)) {
 		keys += slot.Count()
@@ -65,12 +68,28 @@ func (c *Call) tallySlots(lastSlot []byte, visit func(kv.Tx)) error {
 	return nil
 }
 
+// requireRun fails the batch unless the group serves the whole run, which may come from an old table of slots.
+// No table has unmoved slots in one range with slots that were taken, so such slots are another group's.
+func (c *Call) requireRun(last int64) bool {
+	stage := c.Tenure().Stage
+	for slot := c.Slot(); int64(slot) <= min(last, kv.Slots-1); slot++ {
+		if tx := c.In(slot); !tx.Serves() || tx.Tenure().Stage != stage {
+			c.Reply.Err = RunDivided
+			return false
+		}
+	}
+	return true
+}
+
 func scanSlots(c *Call, args [][]byte) error {
 	last, lastOK := wire.ParseInt(args[1])
 	position, positionOK := wire.ParseInt(args[2])
 	count, countOK := wire.ParseInt(args[3])
 	if !lastOK || !positionOK || !countOK {
 		return ErrNotInteger
+	}
+	if !c.requireRun(last) {
+		return nil
 	}
 	var keys [][]byte
 	var types []kv.Type

@@ -9,8 +9,9 @@ import (
 // A Reply is a batch's result. No later write changes its bytes. Reusing one avoids allocation.
 type Reply struct {
 	reply.Values
-	Err    Error      // If this is not OK, the rest is empty. A command may set it to undo and fail its whole batch.
-	Frozen *kv.Frozen // This is the reply to Freeze.
+	Err      Error      // If this is not OK, the rest is empty. A command may set it to undo and fail its whole batch.
+	Frozen   *kv.Frozen // This is the reply to Freeze.
+	Shipment *Shipment  // A giver adds this to its verdict on a Step.
 	// RESP3 is set by the caller. A few commands then nest pairs that they otherwise list one after another.
 	RESP3 bool
 }
@@ -18,7 +19,7 @@ type Reply struct {
 // Reset empties r, and keeps its Budget and its RESP3.
 func (r *Reply) Reset() {
 	r.Values.Reset()
-	r.Err, r.Frozen = OK, nil
+	r.Err, r.Frozen, r.Shipment = OK, nil, nil
 }
 
 func (r *Reply) refuse(why Error) {

@@ -36,18 +36,20 @@ const (
 func init() {
 	const restores = Write | Internal | Restores
 	register(
-		Row{Name: Close, Arity: 1, Flags: restores | WholeGroup, Run: closeGroup},
+		Row{Name: Close, Arity: 1, Flags: restores | WholeGroup | AnySlot, Run: closeGroup},
 		Row{Name: Fill, Arity: -4, Flags: restores, Keys: KeyRange{1, -1, 3}, Run: fill},
 		Row{Name: FillCollection, Arity: -4, Flags: restores, Keys: oneKey, Run: fillCollection},
-		Row{Name: Mark, Arity: 2, Flags: restores | WholeGroup, Run: mark},
-		Row{Name: Spend, Arity: 3, Flags: restores, Run: spend},
-		Row{Name: Open, Arity: 1, Flags: restores | WholeGroup, Run: openGroup},
+		Row{Name: Mark, Arity: 2, Flags: restores | WholeGroup | AnySlot, Run: mark},
+		Row{Name: Spend, Arity: 3, Flags: restores | AnySlot, Run: spend},
+		Row{Name: Open, Arity: 1, Flags: restores | WholeGroup | AnySlot, Run: openGroup},
 	)
 }
 
 // admit returns why the batch may not run now, or OK.
 func admit(r kv.Restoration, b *Batch) Error {
 	switch {
+	case b.flags&HandsOff != 0:
+		return OK
 	case b.Backup == 0 && r.Closed:
 		return Restoring
 	case b.Backup == 0 && b.flags&Restores != 0, b.Backup != 0 && b.HasToken():

@@ -54,6 +54,10 @@ const (
 	Internal
 	// Watches marks a command about the watches of a transaction. It sees what the leader has decided, as a write does.
 	Watches
+	// AnySlot marks a command that runs whether or not its group owns the batch's slot.
+	AnySlot
+	// HandsOff marks a Step of a handoff. A restore does not keep it out, since slots that have been given must arrive.
+	HandsOff
 )
 
 // A KeyRange says which arguments are keys. Last counts from the end if it is negative. The zero value means none.

@@ -32,6 +32,8 @@ type Status struct {
 	Settled   bool       `json:"settled"`
 	Followers []Follower `json:"followers,omitempty"` // known to the leader only
 	Margin    Margin     `json:"margin,omitzero"`     // likewise
+	// Volunteer is the replica's id, while the map has yet to choose the first voters of its group.
+	Volunteer placement.ReplicaID `json:"volunteer,omitempty"`
 	// Waiting says, in words, why the replica does not count yet.
 	Waiting string `json:"waiting,omitempty"`
 }
@@ -51,7 +53,7 @@ func (r *Replica) Status() Status {
 		Amnesiac: r.standing == recovery.Amnesiac, Copied: r.copied,
 		Term: r.term, Commit: r.commit, Applied: r.applied.Index, Snapshot: r.snapshot.Index, Rounds: r.rounds,
 		Voters: membership.Nodes(c.Voters), Learners: membership.Nodes(c.Learners), Changing: c.Changing(), Waiting: r.waitingFor(),
-		Margin: r.margin(),
+		Margin: r.margin(), Volunteer: r.volunteered(),
 	}
 	if c.Arrived() {
 		s.Arrived = c.Target.Epoch
@@ -81,6 +83,8 @@ func (r *Replica) waitingFor() string {
 		return "to catch up, as its disk may be old"
 	case led:
 		return "to catch up and be made a voter"
+	case r.wanted.SeeksVoters():
+		return "for all the nodes of this new group to be up, so that it can be founded"
 	case r.copied:
 		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in the guide to operating"
 	case voters == 0:

@@ -127,6 +127,7 @@ type hosted struct {
 	touched bool
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
+	handed  uint64           // likewise
 
 	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
@@ -230,6 +231,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		return
 	}
 	e.Map = m
+	e.makeRoomForGroups()
 	for id, g := range m.Groups {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)
@@ -275,6 +277,9 @@ func (e *Engine) Flush() {
 			}
 			h.leader, e.newLeaders = leader, e.newLeaders+1
 		}
+		if h.Handed() != h.handed {
+			h.handed, e.newLeaders = h.Handed(), e.newLeaders+1
+		}
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
@@ -301,6 +306,7 @@ func (e *Engine) tick() {
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
 	e.retireReplicas()
+	e.foundGroups()
 	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
@@ -329,7 +335,7 @@ func (e *Engine) retireReplicas() {
 	}
 }
 
-// NewLeaders counts the times that a group's leader has changed, as far as this node knows.
+// NewLeaders counts the times that the leader of a group or of some slots has changed, as far as this node knows.
 func (e *Engine) NewLeaders() int { return e.newLeaders }
 
 // Close answers every request that is still held.

@@ -24,12 +24,14 @@ type Contents struct {
 	Bytes    int64 `json:"bytes"`
 	// Restoring means that the group is closed to clients until a restore has finished.
 	Restoring bool `json:"restoring,omitempty"`
+	// Handed is the version of the latest handoff in which the group has taken or dropped slots.
+	Handed uint64 `json:"handed,omitempty"`
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed()}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.
@@ -105,6 +107,7 @@ func (g *Group) apply(term uint64, entry []byte) {
 	g.state.Apply(entry)
 	if g.reign != nil {
 		g.reign.overlay.Trim()
+		g.reign.runner.Applied(entry)
 		g.reign.appliedAt = g.host.Now()
 	}
 	g.answerCommitted(term)

@@ -32,6 +32,8 @@ type Host interface {
 	LogBytesMin() int64
 	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
 	Full(placement.GroupID) (full bool, recordBytesMax int64)
+	// HasRoom reports whether every node of the group could hold so many more bytes.
+	HasRoom(id placement.GroupID, bytes int64) bool
 	// TooLarge reports whether the links have lately been found too thin for a write of so many bytes.
 	TooLarge(bytes int) bool
 }
@@ -47,6 +49,7 @@ type Group struct {
 	waiting queue // for a leader that can serve them
 	decided queue // in order; they outlast the reign that decided them
 	bounced queue // certainly not applied; they wait only to learn where to go
+	parked  queue // for the taker of their slots, during a reign
 
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
@@ -122,6 +125,10 @@ func (g *Group) serve(req *Request) {
 		g.host.Ended(req)
 		return
 	}
+	if !g.ownsSlotOf(req) {
+		g.passOn(req)
+		return
+	}
 	g.reign.alone = false
 	if req.Writes() || g.ahead(req) && !req.WholeGroup() {
 		g.decide(req)
@@ -170,6 +177,7 @@ func (g *Group) Flush() {
 	if g.reign != nil {
 		g.answerConfirmed()
 		g.answerUnlogged()
+		g.releaseParked()
 	}
 }
 
@@ -186,6 +194,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay}
 	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
+	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
 
 // reignsEarly lets requests share the wait for a new leader's first entry: on slow disks, there is no time for both in turn.
@@ -227,6 +236,9 @@ func (g *Group) endReign() {
 		} else {
 			g.bounced.push(req)
 		}
+	}
+	for g.parked.head != nil {
+		g.bounced.push(g.parked.pop())
 	}
 }
 

@@ -24,6 +24,8 @@ type Request struct {
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group
 	Reply   command.Reply    // for Done
 	Took    time.Duration    // This estimates how long it took to run.
+	// SlotMoved goes with Moved if the slot is another group's. Group has then been changed to that one.
+	SlotMoved bool
 
 	order // Pipeline.Add fills this in.
 

@@ -71,6 +71,7 @@ func (r *rig) Aside(job func())                           { r.asides++; job() }
 func (r *rig) Ended(req *Request)                         { req.Deliver() }
 func (r *rig) AwaitAside()                                {}
 func (r *rig) TooLarge(bytes int) bool                    { return r.thin && bytes > 1000 }
+func (r *rig) HasRoom(placement.GroupID, int64) bool      { return !r.full }
 func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 }
 func (r *rig) LogBytesMin() int64                         { return 0 }
 

@@ -56,6 +56,9 @@ func (g *Group) turnAway() {
 func (g *Group) expireRequests() {
 	now := g.host.Now()
 	g.giveUp(now)
+	for g.parked.overdue(now) {
+		g.answer(g.parked.pop(), Unavailable)
+	}
 	for g.waiting.overdue(now) {
 		g.answer(g.waiting.pop(), Unavailable)
 	}

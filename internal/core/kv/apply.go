@@ -122,7 +122,9 @@ func (s *State) seed(e *Effect) {
 	}
 }
 
-func (s *State) describe(e *Effect) { s.openSlot(e.Slot).attributes[e.N] = bytes.Clone(e.Value) }
+func (s *State) describe(e *Effect) {
+	s.openSlot(e.Slot).attributes[e.N], s.handed = bytes.Clone(e.Value), nil
+}
 
 func (s *State) remember(e *Effect) {
 	token, expiry := Token(e.Key), s.expiryAfter(e.N)

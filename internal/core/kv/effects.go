@@ -41,6 +41,7 @@ const (
 	Seed                          // The slot, which is empty, orders its keys by the secret N from now on.
 	Describe                      // The slot's Attribute N becomes Value.
 
+	Retime // The slot's staged expiries pass into this log's time, from the giver's millisecond N.
 	kindsEnd
 )
 
@@ -77,6 +78,7 @@ var kinds = [kindsEnd]struct {
 	Flush:         {true, allKeys, (*State).flush, (*Overlay).flush},
 	Seed:          {true, noKeys, (*State).seed, (*Overlay).seed},
 	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},
+	Retime:        {true, allKeys, (*State).retime, nil},
 }
 
 // slotFollows is set in the stored kind of an effect that names its slot. Logs from before 1.0

@@ -26,7 +26,8 @@ type State struct {
 	ran     tokenTimes
 
 	restoration Restoration
-	epoch       uint64 // The number of times that the state has been frozen.
+	handed      *uint64 // Handed keeps its result here until an attribute changes.
+	epoch       uint64  // The number of times that the state has been frozen.
 
 	// Apply reuses these.
 	borrowed, packed []byte

@@ -143,6 +143,11 @@ func New(host Host, self placement.NodeID, groups int) *Policy {
 	return &Policy{host: host, self: self, seats: make([]seat, groups)}
 }
 
+// SetGroups raises the number of groups.
+func (p *Policy) SetGroups(groups int) {
+	p.seats = append(p.seats, make([]seat, groups-len(p.seats))...)
+}
+
 // Tick measures, and applies the rules.
 func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.Circumstances = c

@@ -61,6 +61,12 @@ func (m *Map) decode(b []byte) error {
 	if m.Slots == nil || slices.ContainsFunc(m.Slots.ranges, func(r SlotRange) bool { return int(r.Group) > m.DataGroups() }) {
 		return errors.New("some slots belong to none of its groups")
 	}
+	for _, h := range m.Handoffs {
+		owned := h.First <= h.Last && h.Last < Slots && m.GroupOf(h.First) == h.Group && m.Slots.RangeOf(h.First).Has(h.Last)
+		if !owned || h.To == Meta || h.To == h.Group || int(h.To) > m.DataGroups() {
+			return fmt.Errorf("slots %v cannot pass from group %d to group %d", h.SlotRange, h.Group, h.To)
+		}
+	}
 	for i, n := range m.Nodes {
 		if int(n.ID) != i+1 {
 			return fmt.Errorf("node %d is out of order", n.ID)
@@ -79,10 +85,11 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
-	if m.Level != other.Level || !slices.Equal(m.Slots.ranges, other.Slots.ranges) {
+	if m.Level != other.Level || !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {
 		return false
 	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
-		return a.Leader == b.Leader && a.Epoch == b.Epoch && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
+		sameFounding := (a.Founding == nil) == (b.Founding == nil) && a.SeeksVoters() == b.SeeksVoters()
+		return sameFounding && a.Leader == b.Leader && a.Epoch == b.Epoch && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})
 }

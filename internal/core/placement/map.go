@@ -43,6 +43,8 @@ type Map struct {
 	Groups  []Group `json:"groups"`  // indexed by GroupID
 
 	Slots *SlotTable `json:"slots,omitempty"`
+	// Handoffs are the slots that are to change groups. Until that is over, the table has them with their givers.
+	Handoffs []Handoff `json:"handoffs,omitempty"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`
@@ -88,6 +90,8 @@ type Group struct {
 	Epoch uint64 `json:"epoch"`
 	// Former lists the members before a move, until the move is seen to be over.
 	Former []NodeID `json:"former,omitempty"`
+	// Founding is set from when a split adds the group until it is seen to commit. It has no slots meanwhile.
+	Founding *Founding `json:"founding,omitempty"`
 }
 
 // Has reports whether the group should have a replica on the node.
@@ -160,6 +164,7 @@ func (m *Map) GroupOf(slot uint16) GroupID { return m.Slots.GroupOf(slot) }
 func (m *Map) Next() *Map {
 	next := *m
 	next.Version, next.Nodes, next.Groups = m.Version+1, slices.Clone(m.Nodes), slices.Clone(m.Groups)
+	next.Handoffs = slices.Clone(m.Handoffs)
 	return &next
 }
 

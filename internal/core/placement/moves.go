@@ -15,6 +15,10 @@ type Sighting struct {
 	Load int `json:"load,omitempty"`
 	// NoRoomAt is a node whose memory the group's move waits for, or 0.
 	NoRoomAt NodeID `json:"no_room_at,omitempty"`
+	// Handed is the version of the latest handoff in which the group has taken or dropped slots. That too stays true.
+	Handed uint64 `json:"handed,omitempty"`
+	// TakerFull means that the group is to give slots to one that has no room for them.
+	TakerFull bool `json:"taker_full,omitempty"`
 }
 
 // FinishMoves notes the groups that have arrived, and removes

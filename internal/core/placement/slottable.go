@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sort"
 )
 
@@ -16,6 +18,17 @@ type SlotRange struct {
 
 // Len returns the number of slots in the range.
 func (r SlotRange) Len() int { return int(r.Last-r.First) + 1 }
+
+// Has reports whether the slot is in the range.
+func (r SlotRange) Has(slot uint16) bool { return r.First <= slot && slot <= r.Last }
+
+// All yields the slots of the range.
+func (r SlotRange) All() iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		for slot := r.First; slot <= r.Last && yield(slot); slot++ {
+		}
+	}
+}
 
 func (r SlotRange) String() string { return fmt.Sprint(r.First, "-", r.Last) }
 
@@ -67,6 +80,36 @@ func (t *SlotTable) RangeOf(slot uint16) SlotRange {
 
 // Ranges returns all ranges in ascending order. The caller must not change them.
 func (t *SlotTable) Ranges() []SlotRange { return t.ranges }
+
+// Joined returns the ranges as people should see them, with neighbours of one group as one.
+func (t *SlotTable) Joined() (joined []SlotRange) {
+	for _, r := range t.ranges {
+		if n := len(joined); n > 0 && joined[n-1].Group == r.Group {
+			joined[n-1].Last = r.Last
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// After returns the table in which the taker has the slots of a handoff, which must lie within one range.
+// They make a range of their own. Ranges are never joined, so all slots of one have had the same history.
+func (t *SlotTable) After(h Handoff) *SlotTable {
+	whole, parts := t.RangeOf(h.First), []SlotRange{{h.First, h.Last, h.To}}
+	if whole.First < h.First {
+		parts = slices.Insert(parts, 0, SlotRange{whole.First, h.First - 1, whole.Group})
+	}
+	if h.Last < whole.Last {
+		parts = append(parts, SlotRange{h.Last + 1, whole.Last, whole.Group})
+	}
+	i := slices.Index(t.ranges, whole)
+	after := &SlotTable{slices.Concat(t.ranges[:i], parts, t.ranges[i+1:]), t.owners}
+	for slot := range h.All() {
+		after.owners[slot] = h.To
+	}
+	return after
+}
 
 // MarshalJSON writes the ranges.
 func (t *SlotTable) MarshalJSON() ([]byte, error) { return json.Marshal(t.ranges) }

@@ -9,6 +9,8 @@ type View struct {
 	Self    NodeID
 	Leaders []NodeID   // by GroupID: the last known leader, never 0
 	Peers   []Presence // in step with Map.Nodes
+	// Slots is the table by which requests are routed: that of the map, after the handoffs whose takers are known to serve.
+	Slots *SlotTable
 }
 
 // Presence is what was last heard of a node.
@@ -20,7 +22,7 @@ type Presence struct {
 
 // NewView returns the view of a node that knows only the map.
 func NewView(m *Map, self NodeID) *View {
-	v := &View{m, self, make([]NodeID, len(m.Groups)), make([]Presence, len(m.Nodes))}
+	v := &View{m, self, make([]NodeID, len(m.Groups)), make([]Presence, len(m.Nodes)), m.Slots}
 	for g := range m.Groups {
 		v.Leaders[g] = m.Groups[g].Leader
 	}
@@ -62,3 +64,8 @@ func (v *View) MajorityUp(nodes []NodeID) bool { return 2*v.downs(nodes...) < le
 
 // AllUp reports whether every node that is to stay is up.
 func (v *View) AllUp() bool { return v.downs(v.Map.active()...) == 0 }
+
+// HasDuty reports whether this node should be working on a handoff, because that is under way and the node leads its giver.
+func (v *View) HasDuty(h Handoff) bool {
+	return h.Started() && v.Leaders[h.Group] == v.Self && slices.Contains(v.Map.Handoffs, h)
+}

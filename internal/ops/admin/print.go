@@ -58,9 +58,16 @@ func (s *Status) printGroups(table io.Writer) {
 		if g.Moving {
 			members = cmp.Or(names(g.Voters...), unknown) + " -> " + members
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, cmp.Or(g.Slots, "(map)"), leader, term,
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, g.slots(), leader, term,
 			g.live(), g.spare(), figure(g.Lag), figure(g.Keys), figure(g.Load.Figure()), members)
 	}
+}
+
+func (g *GroupStatus) slots() string {
+	if g.ID == placement.Meta {
+		return "(map)"
+	}
+	return cmp.Or(g.Slots, "(none)")
 }
 
 // live counts the voters that answer the leader or, if there is none, that answered us.
@@ -143,6 +150,9 @@ func (s *Status) printGroupProblems(out io.Writer) {
 			fmt.Fprintf(out, format+"\n", groups)
 		}
 	}
+	if s.Splitting.Slots > 0 {
+		fmt.Fprintf(out, "The cluster is splitting into %d groups: %v.\n", len(s.Groups)-1, s.Splitting)
+	}
 	say("%d groups have yet to finish moving.", s.Unsettled)
 	say("The loss of one zone would stop %d groups. It takes three zones or more, of nearly equal size, to outlive one.", s.Exposed())
 	say("One more failure would stop %d groups.",
@@ -150,7 +160,7 @@ func (s *Status) printGroupProblems(out io.Writer) {
 	say("It is unknown whether %d groups can commit, because their leaders could not be asked.",
 		count(s.Groups, func(g GroupStatus) bool { return g.Unknown }))
 	say("%d groups cannot commit.",
-		count(s.Groups, func(g GroupStatus) bool { return !g.Commits && !g.Unknown }))
+		count(s.Groups, func(g GroupStatus) bool { return !g.Commits && !g.Unknown && !g.Founding }))
 	say("%d groups refuse writes that add data, as their leaders are at --memory-bytes.",
 		count(s.Groups, func(g GroupStatus) bool { return g.OutOfMemory }))
 	say("%d groups refuse writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",

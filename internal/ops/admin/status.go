@@ -14,11 +14,12 @@ const detailTimeout = 2 * time.Second
 
 // Status is one node's overview, filled in with what each node says of itself. A figure that nobody could give is nil.
 type Status struct {
-	Cluster   string        `json:"cluster"`
-	Version   uint64        `json:"version"`
-	Unsettled int           `json:"unsettled"` // groups that are moving, or have yet to
-	Nodes     []NodeStatus  `json:"nodes"`
-	Groups    []GroupStatus `json:"groups"`
+	Cluster   string            `json:"cluster"`
+	Version   uint64            `json:"version"`
+	Unsettled int               `json:"unsettled"` // groups that are moving, or have yet to
+	Splitting cluster.Splitting `json:"splitting,omitzero"`
+	Nodes     []NodeStatus      `json:"nodes"`
+	Groups    []GroupStatus     `json:"groups"`
 }
 
 // NodeStatus is a node.
@@ -51,9 +52,9 @@ type GroupStatus struct {
 // Led reports whether a leader of the group has answered.
 func (g *GroupStatus) Led() bool { return g.Live > 0 }
 
-// Serves reports whether every group, the map's included, would take a write.
+// Serves reports whether every group, the map's included, would take a write. No client needs one that is being founded.
 func (s *Status) Serves() bool {
-	return !slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !g.Serves() })
+	return !slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !g.Serves() && !g.Founding })
 }
 
 // Restoring counts the groups that are closed until a restore has finished.

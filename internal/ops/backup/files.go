@@ -91,8 +91,9 @@ func seal(dir string, m *Manifest, groupSums []string) error {
 // An archive is a finished backup.
 type archive struct {
 	Manifest
-	dir  string
-	sums map[string]string // by file name
+	dir    string
+	sums   map[string]string // by file name
+	latest *latestCopies     // once it has been verified
 }
 
 func open(dir string) (*archive, error) {

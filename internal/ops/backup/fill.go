@@ -22,6 +22,9 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
 	}
 	for item := range state.All() {
+		if !t.backup.latest.has(item.Slot, state.Tx(item.Slot).Tenure()) {
+			continue
+		}
 		if err := fillers[t.slots.GroupOf(item.Slot)].add(state, item); err != nil {
 			return err
 		}

@@ -75,7 +75,7 @@ func (l *leaders) addrOf(group placement.GroupID) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range l.Nodes {
-		if n.ID == l.Groups[group].Leader {
+		if int(group) < len(l.Groups) && n.ID == l.Groups[group].Leader {
 			return n.Client
 		}
 	}
@@ -102,7 +102,7 @@ func (l *leaders) refresh(ctx context.Context, group placement.GroupID) {
 		})
 	}
 	asking.Wait()
-	if answers = slices.DeleteFunc(answers, func(o *cluster.Overview) bool { return o == nil }); len(answers) == 0 {
+	if answers = slices.DeleteFunc(answers, func(o *cluster.Overview) bool { return o == nil || int(group) >= len(o.Groups) }); len(answers) == 0 {
 		return
 	}
 	l.mu.Lock()

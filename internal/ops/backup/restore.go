@@ -45,6 +45,9 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 		err = t.closeOthers(ctx)
 	}
 	if err == nil {
+		err = t.checkNoSplitBegan(ctx)
+	}
+	if err == nil {
 		err = t.fill(ctx, int(filesIn))
 	}
 	if err == nil {
@@ -61,6 +64,9 @@ func (t *target) checkEmpty(ctx context.Context) error {
 	_, err := t.run(ctx, coordinator, t.id, opOf(command.Count))
 	if !errors.Is(err, refusal(command.OtherBackup)) {
 		return err // this restore has begun, so the keys may be its own
+	}
+	if t.splitting {
+		return errors.New("the cluster is splitting; restore into it once 'tappet split' has returned")
 	}
 	check := func(ctx context.Context, group placement.GroupID) error {
 		keys, err := t.run(ctx, group, 0, opOf(command.Count))
@@ -88,6 +94,15 @@ func (t *target) closeOthers(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// checkNoSplitBegan makes sure that the groups which have been closed are all that there are. They give no slots away from now on.
+func (t *target) checkNoSplitBegan(ctx context.Context) error {
+	t.refresh(ctx, coordinator)
+	if len(t.Groups)-1 > t.groups {
+		return errors.New("the cluster has begun to split")
+	}
+	return nil
 }
 
 // fill writes the backup's files, except the first few that an earlier run has.

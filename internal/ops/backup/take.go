@@ -26,32 +26,55 @@ func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, erro
 		return nil, err
 	}
 	m := &Manifest{Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
-	if err := Write(dir, m, func(w *Writer) error { return copyGroups(ctx, a, l, w) }); err != nil {
+	if err := Write(dir, m, func(w *Writer) error { return copyCluster(ctx, l, w) }); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
 
-func copyGroups(ctx context.Context, a admin.Admin, l *leaders, w *Writer) error {
-	var copies turns
-	err := eachGroup(ctx, 1, w.manifest.Groups, a.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
-		var tries []string
-		err := l.at(ctx, group, func(leader string) error {
-			return copies.run(func() error {
-				first := chunkRequest{Cluster: w.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries}
-				tries = append(tries, first.Begin)
-				return w.save(group, func(file io.Writer) error { return download(ctx, a, leader, first, file) })
-			})
-		})
-		if err != nil {
-			return err
+// copyCluster begins with the group that a restore closes first and opens last, so that it can tell if one has come between.
+// It ends with the groups that have been handed slots meanwhile.
+func copyCluster(ctx context.Context, l *leaders, w *Writer) error {
+	c, groups := &copier{leaders: l, writer: w}, l.Groups
+	if err := c.copy(ctx, coordinator); err != nil {
+		return err
+	}
+	restoredBefore := w.restored()
+	err := eachGroup(ctx, 1, w.manifest.Groups, l.admin.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
+		if group == coordinator || groups[group].Founding {
+			return nil
 		}
-		return w.readBack(group)
+		return c.copy(ctx, group)
 	})
-	if err == nil && w.spansRestore() {
+	for lacking := w.Lacking(); err == nil && len(lacking) > 0; lacking = w.Lacking() {
+		err = c.copy(ctx, lacking[0])
+	}
+	if err == nil && w.restored() != restoredBefore {
 		return errors.New("the cluster was restored meanwhile, and some groups were copied before that")
 	}
 	return err
+}
+
+// A copier saves groups from their leaders.
+type copier struct {
+	*leaders
+	writer *Writer
+	copies turns
+}
+
+func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
+	var tries []string
+	err := c.at(ctx, group, func(leader string) error {
+		return c.copies.run(func() error {
+			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries}
+			tries = append(tries, first.Begin)
+			return c.writer.save(group, func(file io.Writer) error { return download(ctx, c.admin, leader, first, file) })
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return c.writer.readBack(group)
 }
 
 // turns lets a backup's copies run side by side. One that a node has no room for waits for the others,

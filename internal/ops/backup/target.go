@@ -13,11 +13,12 @@ import (
 // A target is the cluster into which a backup is being restored.
 type target struct {
 	*leaders
-	cluster string
-	groups  int // with data
-	slots   *placement.SlotTable
-	backup  *archive
-	id      kv.BackupID
+	cluster   string
+	groups    int // with data
+	slots     *placement.SlotTable
+	splitting bool
+	backup    *archive
+	id        kv.BackupID
 }
 
 func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive) (*target, error) {
@@ -28,7 +29,7 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	if l.Slots == nil {
 		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
 	}
-	return &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, slots: l.Slots, backup: backup, id: backup.id()}, nil
+	return &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}, nil
 }
 
 // eachOtherGroup runs work for every group but the coordinator.

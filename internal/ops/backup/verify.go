@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -32,7 +31,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		return nil, nil, err
 	}
 	ran := make([]kv.Spans, backup.Groups)
-	var keys atomic.Int64
+	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
 		state, err := backup.load(group)
 		if err != nil {
@@ -42,11 +41,12 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}
 		ran[group-1] = state.Tokens()
-		keys.Add(int64(state.Keys()))
+		slots.note(group, state)
 		return nil
 	})
-	if err == nil && keys.Load() != backup.Keys {
-		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, keys.Load())
+	if err == nil && slots.keys() != backup.Keys {
+		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.keys())
 	}
+	backup.latest = slots.latest()
 	return backup, kv.Union(ran...), err
 }

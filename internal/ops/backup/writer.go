@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -17,19 +20,21 @@ import (
 type Writer struct {
 	dir      string
 	manifest *Manifest
-	sums     []string      // of each group's file
-	origins  []kv.BackupID // what each group was restored from
-	keys     atomic.Int64
+	cover    cover
+
+	mu      sync.Mutex
+	sums    map[placement.GroupID]string      // of each group's file
+	origins map[placement.GroupID]kv.BackupID // what each group was restored from
 }
 
 // Write makes a backup in dir, which must be new or empty. The manifest must have the cluster, the start and
-// the number of groups, and fill must add each of those. Write fills in the rest.
+// the number of groups, and Write fills in the rest. A group that fill does not add is saved as empty.
 func Write(dir string, m *Manifest, fill func(*Writer) error) error {
 	if err := claim(dir); err != nil {
 		return err
 	}
 	m.Format = format
-	w := &Writer{dir: dir, manifest: m, sums: make([]string, m.Groups), origins: make([]kv.BackupID, m.Groups)}
+	w := &Writer{dir: dir, manifest: m, sums: map[placement.GroupID]string{}, origins: map[placement.GroupID]kv.BackupID{}}
 	err := fill(w)
 	if err == nil {
 		err = w.finish()
@@ -50,28 +55,64 @@ func (w *Writer) Add(group placement.GroupID, state *kv.Frozen) error {
 	return w.readBack(group)
 }
 
-func (w *Writer) save(group placement.GroupID, write func(io.Writer) error) (err error) {
-	w.sums[group-1], err = writeFile(w.dir, fileOf(group), write)
+// Lacking returns the groups that may have been handed slots which no file has. They must be added, even if they were before.
+func (w *Writer) Lacking() []placement.GroupID { return w.cover.lacking() }
+
+// save replaces any file that the group has.
+func (w *Writer) save(group placement.GroupID, write func(io.Writer) error) error {
+	if w.sumOf(group) != "" {
+		if err := os.Remove(filepath.Join(w.dir, fileOf(group))); err != nil {
+			return err
+		}
+	}
+	sum, err := writeFile(w.dir, fileOf(group), write)
+	if err != nil {
+		sum = ""
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sums[group] = sum
 	return err
+}
+
+func (w *Writer) sumOf(group placement.GroupID) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.sums[group]
 }
 
 // readBack reads a group's file as a restore would: a backup is only as good as that.
 func (w *Writer) readBack(group placement.GroupID) error {
-	saved := archive{Manifest: *w.manifest, dir: w.dir, sums: map[string]string{fileOf(group): w.sums[group-1]}}
+	saved := archive{Manifest: *w.manifest, dir: w.dir, sums: map[string]string{fileOf(group): w.sumOf(group)}}
 	state, err := saved.load(group)
-	if err == nil {
-		w.keys.Add(int64(state.Keys()))
-		w.origins[group-1] = state.Restoration().Backup
+	if err != nil {
+		return err
 	}
-	return err
+	w.cover.note(group, state)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.origins[group] = state.Restoration().Backup
+	return nil
 }
 
-// spansRestore reports whether some groups are from before their cluster was restored, and others from after.
-func (w *Writer) spansRestore() bool { return slices.Min(w.origins) != slices.Max(w.origins) }
+// restored reports whether any group so far has been restored from a backup.
+func (w *Writer) restored() bool { return slices.Max(slices.Collect(maps.Values(w.origins))) != 0 }
 
 func (w *Writer) finish() error {
-	w.manifest.Finished, w.manifest.Keys = time.Now().UTC(), w.keys.Load()
-	if err := seal(w.dir, w.manifest, w.sums); err != nil {
+	for group := range w.sums {
+		w.manifest.Groups = max(w.manifest.Groups, int(group))
+	}
+	var sums []string
+	for group := placement.GroupID(1); int(group) <= w.manifest.Groups; group++ {
+		if w.sums[group] == "" {
+			if err := w.Add(group, kv.New().Freeze()); err != nil {
+				return err
+			}
+		}
+		sums = append(sums, w.sums[group])
+	}
+	w.manifest.Finished, w.manifest.Keys = time.Now().UTC(), w.cover.keys()
+	if err := seal(w.dir, w.manifest, sums); err != nil {
 		return err
 	}
 	return release(w.dir)

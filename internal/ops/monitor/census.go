@@ -62,10 +62,10 @@ func (c *census) healthOf(n cluster.NodeOverview) health {
 	return whole
 }
 
-// groups returns those that match, the group of the map included.
+// groups returns those that match, the group of the map included. No client needs one that is being founded.
 func (c *census) groups(matches func(group.Condition) bool) (ids []placement.GroupID) {
 	for _, g := range c.Groups {
-		if matches(g.Condition) {
+		if matches(g.Condition) && !g.Founding {
 			ids = append(ids, g.ID)
 		}
 	}
@@ -76,6 +76,9 @@ func (c *census) groups(matches func(group.Condition) bool) (ids []placement.Gro
 func (c *census) spare() int {
 	least := len(c.Nodes)
 	for _, g := range c.Groups {
+		if g.Founding {
+			continue
+		}
 		if !g.Commits {
 			return -1
 		}

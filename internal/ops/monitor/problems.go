@@ -115,6 +115,9 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	if n := s.Cluster.Unsettled; n > 0 {
 		say(whole, "%s %s moving between nodes, and %s meanwhile.", figure(float64(n)), plural(n, "group is", "groups are"), plural(n, "serves", "serve"))
 	}
+	if s.Cluster.Splitting.Slots > 0 {
+		say(whole, "The cluster is splitting into %d groups, and serves meanwhile: %v.", len(c.Groups)-1, s.Cluster.Splitting)
+	}
 	return all
 }
 

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/ops/backup"
@@ -65,11 +64,9 @@ func (s *survey) saveAll(ctx context.Context, w *backup.Writer) error {
 				return err
 			}
 		}
-		if !g.saved {
-			if err := w.Add(g.id, kv.New().Freeze()); err != nil {
-				return err
-			}
-		}
+	}
+	for _, id := range w.Lacking() {
+		s.group(id).lacksSlots = true
 	}
 	return nil
 }

@@ -37,9 +37,10 @@ type directory struct {
 }
 
 type group struct {
-	id       placement.GroupID
-	replicas []*replica
-	saved    bool
+	id         placement.GroupID
+	replicas   []*replica
+	saved      bool
+	lacksSlots bool // another group has handed it slots that are in no log at hand
 }
 
 type replica struct {
@@ -48,10 +49,10 @@ type replica struct {
 	unreadable bool // its snapshot is damaged, but its log still shows how far it had come
 }
 
-// newest returns nil if no replica can be read.
+// newest returns nil if no replica can be read. One that waits for its group to be founded has no log.
 func (g *group) newest() (newest *replica) {
 	for _, r := range g.replicas {
-		if !r.unreadable && (newest == nil || newest.Behind(r.Remains)) {
+		if !r.unreadable && r.End.Index > 0 && (newest == nil || newest.Behind(r.Remains)) {
 			newest = r
 		}
 	}

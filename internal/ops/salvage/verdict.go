@@ -14,7 +14,9 @@ import (
 func (s *survey) verdict() (unproven string, _ error) {
 	byProof := map[consensus.Proof][]*group{}
 	for _, g := range s.groups {
-		byProof[g.proof()] = append(byProof[g.proof()], g)
+		if s.mayHaveSlots(g) {
+			byProof[g.proof()] = append(byProof[g.proof()], g)
+		}
 	}
 	if short := byProof[consensus.TooFew]; len(short) > 0 {
 		err := fmt.Errorf("%w, as %d of %d groups have too few current replicas. In group %d, %s", ErrTooFew, len(short), len(s.groups), short[0].id, s.explain(short[0]))
@@ -30,8 +32,14 @@ func (s *survey) verdict() (unproven string, _ error) {
 	return "", nil
 }
 
+// mayHaveSlots is false for a group that a split was still founding. Had it been handed slots since, their giver's log would show that.
+func (s *survey) mayHaveSlots(g *group) bool {
+	founded := int(g.id) < len(s.layout.Groups) && s.layout.Groups[g.id].Founding == nil
+	return founded || g.newest() != nil || g.lacksSlots
+}
+
 func (g *group) proof() consensus.Proof {
-	if g.newest() == nil {
+	if g.newest() == nil || g.lacksSlots {
 		return consensus.TooFew
 	}
 	var atHand []consensus.Remains
@@ -48,6 +56,9 @@ func (s *survey) explain(g *group) string {
 		return "no replica can be read"
 	}
 	var reasons []string
+	if g.lacksSlots {
+		reasons = append(reasons, "no replica has the slots that it was handed")
+	}
 	for _, id := range newest.Config.Members() {
 		i := slices.IndexFunc(g.replicas, func(r *replica) bool { return r.ID == id })
 		switch {

@@ -31,6 +31,8 @@ type Claim struct {
 	placement.Sighting
 	group.Condition
 	Rate Rate `json:"rate,omitzero"`
+	// Volunteer is set in a claim that has no term. It offers an empty replica as one of a new group's first voters.
+	Volunteer placement.ReplicaID `json:"volunteer,omitempty"`
 }
 
 // A Rate is a group's operations a second, as its leader last measured them.
@@ -40,7 +42,8 @@ type Rate struct {
 }
 
 func (c Claim) equal(d Claim) bool {
-	return c.Group == d.Group && c.Term == d.Term && c.Sighting == d.Sighting && c.Rate == d.Rate && c.Condition.Equal(d.Condition)
+	return c.Group == d.Group && c.Term == d.Term && c.Sighting == d.Sighting && c.Rate == d.Rate &&
+		c.Volunteer == d.Volunteer && c.Condition.Equal(d.Condition)
 }
 
 // News is all that a node has heard. It is immutable.

@@ -1,0 +1,33 @@
+package controller
+
+import (
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// steerSplit founds the groups that a split has added, and starts the handoffs whose turn has come.
+func steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
+	if len(next.Handoffs) == 0 {
+		return
+	}
+	commits := func(g placement.GroupID) bool { return leads[g].Commits && !known.view.Peer(leads[g].Node).Down }
+	next.FoundGroups(volunteers(known.news), commits)
+	next.StartHandoffs(func(g placement.GroupID) bool { return commits(g) && !leads[g].Restoring })
+}
+
+// volunteers returns a function that gives the replica which a node has offered to a new group, or 0.
+func volunteers(heard *news.News) func(placement.GroupID, placement.NodeID) placement.ReplicaID {
+	type seat struct {
+		group placement.GroupID
+		node  placement.NodeID
+	}
+	offers := map[seat]placement.ReplicaID{}
+	for node, report := range heard.Reports {
+		for _, claim := range report.Leads {
+			if claim.Volunteer != 0 {
+				offers[seat{claim.Group, node}] = claim.Volunteer
+			}
+		}
+	}
+	return func(g placement.GroupID, node placement.NodeID) placement.ReplicaID { return offers[seat{g, node}] }
+}

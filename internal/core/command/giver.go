@@ -1,0 +1,97 @@
+package command
+
+import "github.com/harrowgate/tappet/internal/core/kv"
+
+// backlogBytesMax bounds the changes that a giver gathers while a copy is on its way.
+const backlogBytesMax = 64 << 20
+
+// An export is a copy that this leader has begun. It ends with the leadership, and the next leader begins another.
+type export struct {
+	copy    uint64
+	backlog *kv.Backlog // It is nil once it has grown too long.
+}
+
+// Applied must be told of every entry that the leader applies.
+func (x *Runner) Applied(entry []byte) {
+	out := &x.call.export
+	if out.backlog == nil {
+		return
+	}
+	out.backlog.Add(entry)
+	if out.backlog.Bytes() > backlogBytesMax {
+		out.backlog = nil
+	}
+}
+
+// hasGiven reports whether the step's slots wait for their taker.
+func (c *Call) hasGiven(s Step) bool {
+	t := c.tenureIn(s)
+	return t.Stage == kv.Given && t.Version == s.Version
+}
+
+// mayGive reports whether the step's slots are still the group's, as they were when the handoff was ordered.
+func (c *Call) mayGive(s Step) bool {
+	t := c.tenureIn(s)
+	return t.Serves() && t.Version < s.Version
+}
+
+func survey(c *Call, s Step) Verdict {
+	if !c.mayGive(s) && !c.hasGiven(s) {
+		return Past
+	}
+	c.export = export{}
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s)}
+	for slot := range s.All() {
+		c.Reply.Shipment.Bytes += c.In(slot).Bytes()
+	}
+	return Agreed
+}
+
+// beginExport needs the committed view, which a leader lacks until it has committed an entry.
+func beginExport(c *Call, s Step) Verdict {
+	if c.state == nil || !c.mayGive(s) && !c.hasGiven(s) {
+		return CopyLost
+	}
+	c.export = export{s.Copy, &kv.Backlog{Slots: s.SlotRange}}
+	c.Reply.Shipment = &Shipment{Export: c.state.Export(s.SlotRange)}
+	return Agreed
+}
+
+func drain(c *Call, s Step) Verdict {
+	backlog := c.export.backlog
+	switch {
+	case c.state == nil || c.export.copy != s.Copy:
+		return CopyLost
+	case backlog == nil:
+		return Outrun
+	}
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: int64(backlog.Bytes()), Export: backlog.Drain(), Closing: c.state.Closing()}
+	return Agreed
+}
+
+func give(c *Call, s Step) Verdict {
+	switch {
+	case c.hasGiven(s):
+		return Agreed
+	case !c.mayGive(s):
+		return Past
+	case c.Restoration().Closed: // The taker may be open, and would serve part of a backup.
+		c.Reply.Err = Restoring
+		return CopyLost
+	}
+	for slot := range s.All() {
+		c.In(slot).SetTenure(kv.Tenure{Stage: kv.Given, Version: s.Version, Partner: s.To})
+	}
+	return Agreed
+}
+
+func drop(c *Call, s Step) Verdict {
+	if !c.hasGiven(s) {
+		return Past
+	}
+	c.export = export{}
+	for slot := range s.All() {
+		c.draft.Vacate(slot, kv.Tenure{Stage: kv.Dropped, Version: s.Version, Partner: s.To})
+	}
+	return Agreed
+}

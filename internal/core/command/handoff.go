@@ -1,0 +1,92 @@
+package command
+
+import (
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// These commands are the steps by which slots pass from one group to another. Package handoff sends them, and
+// spec/handoff.md has their rules. Any of them may come late or twice. Each replies with a Verdict.
+const (
+	// Survey asks the giver how far the handoff has come, and ends any copy that is under way.
+	Survey = "handoff-survey"
+	// Begin has the taker stage a new copy, if it has room for N bytes.
+	Begin = "handoff-begin"
+	// Copy has the giver export the slots, and gather their later changes.
+	Copy = "handoff-copy"
+	// Drain has the giver export the changes that it has gathered.
+	Drain = "handoff-drain"
+	// Part brings the taker the Data that is part N of the copy, from 1.
+	Part = "handoff-part"
+	// Give has the giver stop serving the slots, for good.
+	Give = "handoff-give"
+	// Take has the taker serve them, if it has all N parts. Its Data is the giver's Closing.
+	Take = "handoff-take"
+	// Drop has the giver delete them.
+	Drop = "handoff-drop"
+)
+
+// A Step is one of those commands.
+type Step struct {
+	Name string
+	placement.Handoff
+	Copy uint64 // This random number names one attempt to copy the slots.
+	N    uint64
+	Data []byte
+}
+
+// A Verdict is a group's reply to a Step.
+type Verdict int64
+
+const (
+	Agreed   Verdict = iota + 1 // The step has been done, now or before.
+	Past                        // The group has finished its share of this handoff.
+	CopyLost                    // The group does not have this copy, or not all of it.
+	NoRoom
+	Outrun // The slots have changed faster than they were copied.
+)
+
+// A Shipment is what the giver's replies have beside their verdicts.
+type Shipment struct {
+	Given   bool  // The Give is committed.
+	Bytes   int64 // This is the size of the slots, or after Drain that of the changes.
+	Export  kv.Export
+	Closing []byte
+}
+
+func init() {
+	const handsOff = Internal | AnySlot | HandsOff
+	for name, run := range map[string]func(*Call, Step) Verdict{Survey: survey, Copy: beginExport, Drain: drain} {
+		register(Row{Name: name, Arity: 3, Flags: Read | handsOff, Run: runStep(run)})
+	}
+	for name, run := range map[string]func(*Call, Step) Verdict{Begin: beginStaging, Part: stagePart, Give: give, Take: take, Drop: drop} {
+		register(Row{Name: name, Arity: 3, Flags: Write | handsOff, Run: runStep(run)})
+	}
+}
+
+// Batch returns the step as a command.
+func (s Step) Batch() Batch {
+	b := New(s.Name, wire.AppendUints(nil, uint64(s.First), uint64(s.Last), uint64(s.Group), uint64(s.To), s.Version, s.Copy, s.N), s.Data)
+	if b.flags&HandsOff == 0 {
+		return Batch{}
+	}
+	return b
+}
+
+func runStep(run func(*Call, Step) Verdict) function {
+	return func(c *Call, args [][]byte) error {
+		s, d := Step{Data: args[2]}, wire.NewDecoder(args[1])
+		s.First, s.Last = uint16(d.Uint()), uint16(d.Uint())
+		s.Group, s.To = placement.GroupID(d.Uint()), placement.GroupID(d.Uint())
+		s.Version, s.Copy, s.N = d.Uint(), d.Uint(), d.Uint()
+		if d.Err() != nil || s.First > s.Last || s.Last >= placement.Slots || s.Version == 0 {
+			return ErrSyntax
+		}
+		c.Reply.Int(int64(run(c, s)))
+		return nil
+	}
+}
+
+// tenureIn returns that of a step's slots. Every step changes them together, so the first speaks for all.
+func (c *Call) tenureIn(s Step) kv.Tenure { return c.In(s.First).Tenure() }

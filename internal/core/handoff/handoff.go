@@ -1,0 +1,183 @@
+// Package handoff moves a range of slots from one group to another, while both serve.
+//
+// A Mover runs beside the giver's leader, and only sends commands to the two groups. What each command does is decided
+// in that group's own log (see command.Step). So a mover may stop at any point, or run beside another, and the
+// next one simply starts again. spec/handoff.md has the rules.
+//
+// The package has no I/O and no clock.
+package handoff
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// PartBytes is small enough that staging a part holds up the taker's other requests for about a millisecond.
+const PartBytes = 256 << 10
+
+// triesMax is how often in a row the taker may fail to answer before the copy is given up. It outlasts an election.
+const triesMax = 20
+
+// The reasons for which a Run ends early.
+var (
+	ErrNoRoom   = errors.New("a node of the taker has no room for the slots")
+	errNoAnswer = errors.New("the group did not answer")
+	errCopyLost = errors.New("the copy has been replaced, or its leader has changed")
+	errOutrun   = errors.New("the slots change faster than they can be copied")
+	errPast     = errors.New("the group is past this handoff")
+)
+
+// An Answer is what came of a step. The zero value means that nothing is known.
+type Answer struct {
+	Verdict command.Verdict
+	*command.Shipment
+}
+
+// AnswerTo reads a request for a step, once that has ended.
+func AnswerTo(req *group.Request) Answer {
+	if req.Outcome != group.Done || req.Reply.Err != command.OK {
+		return Answer{}
+	}
+	return Answer{command.Verdict(req.Reply.First().Int), req.Reply.Shipment}
+}
+
+func (a Answer) err(step string) error {
+	why := errNoAnswer
+	switch a.Verdict {
+	case command.Agreed:
+		return nil
+	case command.Past:
+		why = errPast
+	case command.CopyLost:
+		why = errCopyLost
+	case command.NoRoom:
+		why = ErrNoRoom
+	case command.Outrun:
+		why = errOutrun
+	}
+	return fmt.Errorf("%s: %w", step, why)
+}
+
+// A Host carries a mover's steps, and waits for each for a limited time.
+type Host interface {
+	// AskGiver submits a step to this node's replica of the giver.
+	AskGiver(command.Step) Answer
+	// AskTaker sends a step to the taker's leader. If no verdict comes, it pauses, and returns 0.
+	AskTaker(command.Step) command.Verdict
+	Random() uint64
+}
+
+// A Mover carries out one handoff.
+type Mover struct {
+	Host      Host
+	Handoff   placement.Handoff
+	PartBytes int
+
+	copy, parts uint64
+	outrun      bool // A copy could not keep up with the writes, so the next one stops them first.
+}
+
+// Run returns nil once the giver has dropped the slots. After an error it can be called again.
+func (m *Mover) Run() error {
+	m.copy, m.parts = m.Host.Random()|1, 0
+	slots, err := m.askGiver(command.Survey)
+	if errors.Is(err, errPast) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := m.deliver(slots); err != nil {
+		m.outrun = errors.Is(err, errOutrun)
+		return err
+	}
+	_, err = m.askGiver(command.Drop)
+	return err
+}
+
+// deliver returns nil only if the taker has committed its Take.
+func (m *Mover) deliver(slots *command.Shipment) error {
+	room := uint64(slots.Bytes)
+	if slots.Given {
+		room = 0 // It is too late to refuse.
+	}
+	err := m.askTaker(command.Begin, room, nil)
+	if errors.Is(err, errPast) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if m.outrun {
+		if _, err := m.askGiver(command.Give); err != nil {
+			return err
+		}
+	}
+	if err := m.copyAhead(); err != nil {
+		return err
+	}
+	return m.switchOver()
+}
+
+// copyAhead sends the slots and then their changes, until few are left or their number stops falling.
+func (m *Mover) copyAhead() error {
+	if _, err := m.ship(command.Copy); err != nil {
+		return err
+	}
+	for before := int64(math.MaxInt64); ; {
+		changes, err := m.ship(command.Drain)
+		if err != nil || changes.Bytes <= int64(m.PartBytes) || changes.Bytes >= before {
+			return err
+		}
+		before = changes.Bytes
+	}
+}
+
+// switchOver is the part for which clients wait.
+func (m *Mover) switchOver() error {
+	if _, err := m.askGiver(command.Give); err != nil {
+		return err
+	}
+	last, err := m.ship(command.Drain)
+	if err != nil {
+		return err
+	}
+	return m.askTaker(command.Take, m.parts, last.Closing)
+}
+
+// ship has the giver export something, and sends that to the taker.
+func (m *Mover) ship(step string) (*command.Shipment, error) {
+	shipment, err := m.askGiver(step)
+	if err != nil {
+		return nil, err
+	}
+	return shipment, m.send(shipment.Export)
+}
+
+func (m *Mover) send(export kv.Export) error {
+	for part := range export.Parts(m.PartBytes) {
+		m.parts++
+		if err := m.askTaker(command.Part, m.parts, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askGiver asks only once. A Drain that got no answer may have emptied the backlog all the same.
+func (m *Mover) askGiver(step string) (*command.Shipment, error) {
+	answer := m.Host.AskGiver(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy})
+	return answer.Shipment, answer.err(step)
+}
+
+func (m *Mover) askTaker(step string, n uint64, data []byte) error {
+	var answer Answer
+	for try := 0; answer.Verdict == 0 && try < triesMax; try++ {
+		answer.Verdict = m.Host.AskTaker(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy, N: n, Data: data})
+	}
+	return answer.err(step)
+}

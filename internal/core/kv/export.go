@@ -1,0 +1,180 @@
+package kv
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// This file is the giver's side of a handoff, and intake.go is the taker's. Slots travel as parts, which are series of
+// effects like entries. But a part has no stamps, and in place of a key's life it has its expiry, in the giver's log time.
+
+// An Export is the effects that bring a copy of some slots up to date. It may be read on any thread.
+type Export iter.Seq[Effect]
+
+// Parts yields the effects in parts of about so many bytes. A part is valid until the next.
+func (x Export) Parts(bytes int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var part []byte
+		for e := range x {
+			if len(part) >= bytes && e.Kind != Attach { // That belongs with the record before it.
+				if !yield(part) {
+					return
+				}
+				part = part[:0]
+			}
+			part = e.append(part)
+		}
+		if len(part) > 0 {
+			yield(part)
+		}
+	}
+}
+
+// hasLife reports whether the N of an effect is a key's life.
+func (k Kind) hasLife() bool { return k == Put || k == Create || k == Renew }
+
+func slotOfRecord(stored []byte) uint16 { return binary.BigEndian.Uint16(stored) }
+
+// Bytes returns about how much memory the slot's committed keys take.
+func (tx Tx) Bytes() int64 { return tx.committed().keys.bytes }
+
+// Export returns all that some slots have now, with their retry records.
+func (s *State) Export(slots placement.SlotRange) Export {
+	f := s.Freeze()
+	f.slots = slices.DeleteFunc(f.slots, func(slot frozenSlot) bool { return !slots.Has(slot.number) })
+	return func(yield func(Effect) bool) {
+		more := f.exportRecords(slots, yield)
+		for i := 0; more && i < len(f.slots); i++ {
+			more = f.exportSlot(&f.slots[i], yield)
+		}
+	}
+}
+
+// exportRecords comes before the keys. A record can only get a large value from a key, so each such value is
+// put under a temporary one. It is thus sent and stored once, however many records share it.
+func (f *Frozen) exportRecords(slots placement.SlotRange, yield func(Effect) bool) bool {
+	type shared struct {
+		slot  uint16
+		large *Large
+	}
+	temporary := map[shared][]byte{}
+	for r := range f.retries.all() {
+		slot := slotOfRecord(r.value.Small)
+		if !slots.Has(slot) || f.expired(r.expiry) {
+			continue
+		}
+		value := shared{slot, r.value.Large}
+		if value.large != nil && temporary[value] == nil {
+			temporary[value] = []byte(strconv.Itoa(len(temporary)))
+			if !yield(Effect{Kind: Put, Slot: slot, Key: temporary[value], Value: r.value.Bytes(), N: Never}) {
+				return false
+			}
+		}
+		if !yield(Effect{Kind: Remember, Key: r.key, Value: r.value.Small, N: f.lifeUntil(r.expiry)}) {
+			return false
+		}
+		if value.large != nil && !yield(Effect{Kind: Attach, Slot: slot, Key: temporary[value], Value: r.key}) {
+			return false
+		}
+	}
+	return true
+}
+
+// exportSlot begins by removing the temporary keys.
+func (f *Frozen) exportSlot(s *frozenSlot, yield func(Effect) bool) bool {
+	if !yield(Effect{Kind: Flush, Slot: s.number}) || !yield(Effect{Kind: Seed, Slot: s.number, N: s.seed}) {
+		return false
+	}
+	for a := Ownership + 1; a < attributesEnd; a++ {
+		if len(s.attributes[a]) > 0 && !yield(Effect{Kind: Describe, Slot: s.number, N: uint64(a), Value: s.attributes[a]}) {
+			return false
+		}
+	}
+	for r := range s.keys.all() {
+		if !f.expired(r.expiry) && !exportKey(s.number, r, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+func exportKey(slot uint16, r record, yield func(Effect) bool) bool {
+	if r.value.Type == String {
+		return yield(Effect{Kind: Put, Slot: slot, Key: r.key, Value: r.value.Bytes(), N: uint64(r.expiry)})
+	}
+	more := yield(Effect{Kind: Create, Slot: slot, Key: r.key, Value: []byte{byte(r.value.Type)}, N: uint64(r.expiry)})
+	elements := r.value.elements()
+	cursor := elements.Cursor()
+	for rank := 0; more && rank < elements.Len(); rank++ {
+		name, value, _ := cursor.At(rank)
+		more = yield(Effect{Kind: PutElement, Slot: slot, Key: r.key, Name: name, Value: value})
+	}
+	return more
+}
+
+// A Backlog gathers what has been committed in some slots since they were exported.
+type Backlog struct {
+	Slots  placement.SlotRange
+	pieces [][]byte // There is one for each entry, so that a long backlog is never copied.
+	bytes  int
+}
+
+// Add takes in the next committed entry.
+func (b *Backlog) Add(entry []byte) {
+	var piece []byte
+	var at clock
+	for e := range Effects(entry) {
+		if e.Kind == Stamp {
+			at.now = time.Duration(e.N)
+		} else if e.Kind.hasLife() {
+			e.N = uint64(at.expiryAfter(e.N))
+		}
+		if travels(e, b.Slots) {
+			piece = e.append(piece)
+		}
+	}
+	if len(piece) > 0 {
+		b.pieces, b.bytes = append(b.pieces, piece), b.bytes+cap(piece)
+	}
+}
+
+// travels reports whether an effect is one that the taker of some slots must have.
+func travels(e Effect, slots placement.SlotRange) bool {
+	if e.Kind == Remember {
+		return len(e.Key) == len(Token{}) && len(e.Value) >= slotBytes && slots.Has(slotOfRecord(e.Value))
+	}
+	return kinds[e.Kind].hasSlot && slots.Has(e.Slot) && (e.Kind != Describe || Attribute(e.N) != Ownership)
+}
+
+// Bytes returns the memory that the backlog takes.
+func (b *Backlog) Bytes() int { return b.bytes }
+
+// Drain returns the backlog, and empties it.
+func (b *Backlog) Drain() Export {
+	pieces := b.pieces
+	b.pieces, b.bytes = nil, 0
+	return func(yield func(Effect) bool) {
+		for _, piece := range pieces {
+			for e := range Effects(piece) {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Closing returns what a taker needs after the last part: the giver's log time, and the times of the tokens that it has forgotten.
+func (s *State) Closing() []byte {
+	b := wire.AppendUints(nil, uint64(s.now.Milliseconds()))
+	for _, span := range s.ran.closed {
+		b = wire.AppendUints(b, uint64(span.From), uint64(span.To))
+	}
+	return b
+}

@@ -1,0 +1,90 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// No command reads a slot that its group does not serve. So these methods only log their effects, and spare the overlay.
+
+// stagedOffset is added to the expiries of staged keys, which are still in the giver's log time. It is 139 years, so none expires.
+const stagedOffset = 1 << 42
+
+// later adds a length of time to an expiry, without reaching Never.
+func later(expiry, millis int64) int64 { return min(expiry, Never-1-millis) + millis }
+
+func (d *Draft) log(e Effect) { d.effects = e.append(d.effects) }
+
+// Vacate deletes all that a slot has, and gives it a tenure in which it is not served.
+func (d *Draft) Vacate(slot uint16, t Tenure) {
+	d.Tx(slot).SetTenure(t)
+	d.log(Effect{Kind: Flush, Slot: slot})
+	for a := Ownership + 1; a < attributesEnd; a++ {
+		d.log(Effect{Kind: Describe, Slot: slot, N: uint64(a)})
+	}
+}
+
+// Stage adds a part of an Export to staged slots. It reports false if the part is damaged, or is about others.
+func (d *Draft) Stage(slots placement.SlotRange, part []byte) bool {
+	for e := range Effects(part) {
+		if !travels(e, slots) {
+			return false
+		}
+		if e.Kind.hasLife() {
+			e.N = d.lifeUntil(stagedExpiry(int64(e.N)))
+		}
+		d.log(e)
+	}
+	return true
+}
+
+func stagedExpiry(givers int64) int64 {
+	if givers == Never {
+		return Never
+	}
+	return later(givers, stagedOffset)
+}
+
+// Adopt readies staged slots for serving, given their giver's Closing.
+func (d *Draft) Adopt(slots placement.SlotRange, closing []byte) {
+	in := wire.NewDecoder(closing)
+	giversTime := in.Uint()
+	for in.More() {
+		d.Spend(int64(in.Uint()), int64(in.Uint()))
+	}
+	for slot := range slots.All() {
+		d.log(Effect{Kind: Retime, Slot: slot, N: giversTime})
+	}
+}
+
+// retime gives each staged key the time that it had left at the giver. Rounding neither shortens a hold nor revives one.
+func (s *State) retime(e *Effect) {
+	s.openSlot(e.Slot).keys.retime(func(staged int64) int64 {
+		left := staged - stagedOffset - int64(e.N)
+		if left <= 0 {
+			return deleted
+		}
+		return later(left, MillisUp(s.now))
+	})
+}
+
+// retime replaces every expiry but Never. The function must keep their order.
+func (t *table) retime(replace func(expiry int64) int64) {
+	for _, p := range t.pages {
+		if p.soonest == Never {
+			continue
+		}
+		if p.frozen { // Only the entries change, so the data stays shared.
+			p.entries = slices.Clone(p.entries)
+		}
+		for i := range p.entries {
+			if e := &p.entries[i]; e.expiry != Never {
+				e.expiry = replace(e.expiry)
+			}
+		}
+		p.soonest = replace(p.soonest)
+	}
+	t.reschedule()
+}

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"iter"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Stage is where a slot stands with one group. Stages are stored in logs and snapshots: never renumber them.
+//
+//	the giver:  Unmoved or Taken --Give--> Given --Drop--> Dropped
+//	the taker:  Unmoved or Dropped --Begin--> Staged --Take--> Taken
+type Stage uint8
+
+const (
+	// Unmoved is a slot that has neither come to the group nor left it. The group serves it if asked. That is safe
+	// because a table of slots names only the group that was founded with a slot, or one that is known to have taken it.
+	Unmoved Stage = iota
+	Staged        // The group has part of a copy, which no client sees.
+	Taken         // The group serves the slot.
+	Given         // The group has all the keys, but will never serve them again.
+	Dropped       // The taker has the slot.
+)
+
+// A Tenure is a slot's Ownership attribute: the latest handoff of it in which the group has had a part.
+type Tenure struct {
+	Stage   Stage
+	Version uint64            // Each handoff of a slot has a higher one than the last.
+	Partner placement.GroupID // This is the other group in the handoff.
+
+	// The first slot of a staged range names the copy that is arriving, and counts its parts so far.
+	Copy, Parts uint64
+}
+
+// Serves reports whether the stage is one in which the slot is the group's own.
+func (t Tenure) Serves() bool { return t.Stage == Unmoved || t.Stage == Taken }
+
+func tenureOf(attribute []byte) Tenure {
+	if len(attribute) == 0 {
+		return Tenure{}
+	}
+	d := wire.NewDecoder(attribute)
+	return Tenure{Stage(d.Uint()), d.Uint(), placement.GroupID(d.Uint()), d.Uint(), d.Uint()}
+}
+
+// Tenure returns the slot's.
+func (tx Tx) Tenure() Tenure { return tenureOf(tx.Attribute(Ownership)) }
+
+// SetTenure replaces it.
+func (tx Tx) SetTenure(t Tenure) {
+	tx.SetAttribute(Ownership, wire.AppendUints(nil, uint64(t.Stage), t.Version, uint64(t.Partner), t.Copy, t.Parts))
+}
+
+// Serves reports whether commands may use the slot. In a draft a Give counts at once, and a Take only when it is committed.
+func (tx Tx) Serves() bool {
+	serves := func(attribute []byte) bool { return len(attribute) == 0 || Stage(attribute[0]) == Taken }
+	return serves(tx.committed().attributes[Ownership]) && serves(tx.Attribute(Ownership))
+}
+
+// Peek returns the leader's view of a slot between drafts. It is only for reading attributes.
+func (o *Overlay) Peek(slot uint16) Tx {
+	o.draft.over = o
+	return o.draft.Tx(slot)
+}
+
+// Used yields the committed view of each slot that has ever had keys or attributes.
+func (s *State) Used() iter.Seq[Tx] {
+	return func(yield func(Tx) bool) {
+		for number := range s.slots.from(0) {
+			if !yield(s.Tx(number)) {
+				return
+			}
+		}
+	}
+}
+
+// Handed returns the version of the latest handoff in which the group has taken or dropped slots, or 0.
+func (s *State) Handed() uint64 {
+	if s.handed == nil {
+		s.handed = new(uint64)
+		for tx := range s.Used() {
+			if t := tx.Tenure(); t.Stage == Taken || t.Stage == Dropped {
+				*s.handed = max(*s.handed, t.Version)
+			}
+		}
+	}
+	return *s.handed
+}

@@ -1,0 +1,156 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A split adds empty groups to the map, with a list of the handoffs that will give them their share of the slots.
+// The controller then founds each group, starts the handoffs a few at a time, and enters each in the table when it is over.
+
+const (
+	// A node holds the slots of a handoff twice until it is over. These two keep that to an eighth of all slots.
+	handoffSlotsMax    = 512
+	handoffsPerNodeMax = 4
+)
+
+// A Handoff is an order to pass a range of slots from their group, the giver, to another, the taker. It is never withdrawn.
+type Handoff struct {
+	SlotRange
+	To GroupID `json:"to"`
+	// Version is that of the map in which the handoff was started, or 0 while it waits for its turn.
+	Version uint64 `json:"version,omitempty"`
+}
+
+// Started reports whether the handoff has had its turn. A group is in only one such handoff at a time.
+func (h Handoff) Started() bool { return h.Version != 0 }
+
+// A ReplicaID names one directory's replica of a group. It is a membership.ID.
+type ReplicaID uint64
+
+// A Founding is how far a group has come that a split has added.
+type Founding struct {
+	// Voters are the group's first, and Epoch was the group's when they were chosen. They are set once.
+	Voters []ReplicaID `json:"voters,omitempty"`
+	Epoch  uint64      `json:"epoch,omitempty"`
+}
+
+// SeeksVoters reports whether the group is waiting for each of its members to save an empty replica.
+func (g *Group) SeeksVoters() bool { return g.Founding != nil && len(g.Founding.Voters) == 0 }
+
+// Split raises the number of data groups. It changes nothing if the map has that many already.
+func (m *Map) Split(groups int, v *View) error {
+	switch had := m.DataGroups(); {
+	case groups == had:
+		return nil
+	case groups < had:
+		return fmt.Errorf("the cluster already has %d groups, and their number cannot be lowered", had)
+	case groups > GroupsMax:
+		return fmt.Errorf("a cluster can have at most %d groups, not %d", GroupsMax, groups)
+	case len(m.Handoffs) > 0:
+		return fmt.Errorf("the cluster is still splitting into %d groups; wait for that with 'tappet split --groups %[1]d'", had)
+	}
+	m.addGroups(groups, v)
+	m.Handoffs = planHandoffs(m.Slots, groups)
+	return nil
+}
+
+func (m *Map) addGroups(groups int, v *View) {
+	first := GroupID(len(m.Groups))
+	for m.DataGroups() < groups {
+		m.Groups = append(m.Groups, Group{Founding: &Founding{}})
+	}
+	l := newLayout(m, v)
+	for g := first; int(g) <= groups; g++ {
+		l.set(g, l.suggest(g))
+	}
+	m.appointLeaders()
+}
+
+// planHandoffs evens out the slots among so many groups. Those that have too many give their highest.
+func planHandoffs(t *SlotTable, groups int) (plan []Handoff) {
+	surplus := make([]int, groups+1)
+	for _, r := range t.ranges {
+		surplus[r.Group] += r.Len()
+	}
+	for g := 1; g <= groups; g++ {
+		surplus[g] -= (Slots + groups - g) / groups // The first groups keep the odd slots.
+	}
+	to := groups
+	for _, r := range slices.Backward(t.ranges) {
+		for left := r.Len(); left > 0 && surplus[r.Group] > 0; {
+			for surplus[to] >= 0 {
+				to--
+			}
+			n := min(left, surplus[r.Group], -surplus[to], handoffSlotsMax)
+			left, surplus[r.Group], surplus[to] = left-n, surplus[r.Group]-n, surplus[to]+n
+			first := r.First + uint16(left)
+			plan = append(plan, Handoff{SlotRange: SlotRange{first, first + uint16(n) - 1, r.Group}, To: GroupID(to)})
+		}
+	}
+	return plan
+}
+
+// FoundGroups chooses the voters of each new group once all of its members have volunteered a replica,
+// and notes the groups that have begun to commit.
+func (m *Map) FoundGroups(volunteer func(GroupID, NodeID) ReplicaID, commits func(GroupID) bool) {
+	for id := range GroupID(len(m.Groups)) {
+		switch g := &m.Groups[id]; {
+		case g.SeeksVoters():
+			voters := make([]ReplicaID, len(g.Members))
+			for i, node := range g.Members {
+				voters[i] = volunteer(id, node)
+			}
+			if !slices.Contains(voters, 0) {
+				g.Founding = &Founding{voters, g.Epoch}
+			}
+		case g.Founding != nil && commits(id):
+			g.Founding = nil
+		}
+	}
+}
+
+// FinishHandoffs enters in the table the slots that their givers have dropped.
+func (m *Map) FinishHandoffs(seen []Sighting) {
+	m.Handoffs = slices.DeleteFunc(m.Handoffs, func(h Handoff) bool {
+		over := h.Started() && seen[h.Group].Handed >= h.Version
+		if over {
+			m.Slots = m.Slots.After(h)
+		}
+		return over
+	})
+}
+
+// StartHandoffs starts those whose groups are both ready and in no other, as far as their nodes are not too busy.
+func (m *Map) StartHandoffs(ready func(GroupID) bool) {
+	engaged, busy := make([]bool, len(m.Groups)), make([]int, len(m.Nodes)+1)
+	nodesOf := func(h Handoff) []NodeID {
+		return append(without(m.Groups[h.Group].Members, m.Groups[h.To].Members...), m.Groups[h.To].Members...)
+	}
+	occupy := func(h Handoff) {
+		engaged[h.Group], engaged[h.To] = true, true
+		for _, id := range nodesOf(h) {
+			busy[id]++
+		}
+	}
+	for _, h := range m.Handoffs {
+		if h.Started() {
+			occupy(h)
+		}
+	}
+	full := func(id NodeID) bool { return busy[id] >= handoffsPerNodeMax }
+	for i, h := range m.Handoffs {
+		if !engaged[h.Group] && !engaged[h.To] && ready(h.Group) && ready(h.To) && !slices.ContainsFunc(nodesOf(h), full) {
+			m.Handoffs[i].Version = m.Version
+			occupy(h)
+		}
+	}
+}
+
+// SlotsToHandOver counts the slots that have yet to reach their groups.
+func (m *Map) SlotsToHandOver() (slots int) {
+	for _, h := range m.Handoffs {
+		slots += h.Len()
+	}
+	return slots
+}

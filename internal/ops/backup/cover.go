@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Groups are copied at different instants, so a slot that was changing groups may be in two files, or in none.
+// A cover finds the file that has each slot's latest keys. Files may be noted side by side, but not while it is being read.
+type cover struct {
+	mu    sync.Mutex
+	files map[placement.GroupID][]slotInFile
+}
+
+type slotInFile struct {
+	slot uint16
+	kv.Tenure
+	keys int
+}
+
+// note takes in a group's file, in place of any earlier one.
+func (c *cover) note(group placement.GroupID, state *kv.State) {
+	slots := []slotInFile{}
+	for tx := range state.Used() {
+		slots = append(slots, slotInFile{tx.Slot(), tx.Tenure(), tx.Count()})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.files == nil {
+		c.files = map[placement.GroupID][]slotInFile{}
+	}
+	c.files[group] = slots
+}
+
+// recency orders the whole copies of a slot by age. It is -1 for a tenure that has no whole copy.
+func recency(t kv.Tenure) int64 {
+	switch t.Stage {
+	case kv.Unmoved, kv.Given:
+		return 2 * int64(t.Version)
+	case kv.Taken:
+		return 2*int64(t.Version) + 1
+	}
+	return -1
+}
+
+// latestCopies has the recency of each slot's latest copy.
+type latestCopies [kv.Slots]int64
+
+func (l *latestCopies) has(slot uint16, t kv.Tenure) bool { return recency(t) == l[slot] }
+
+func (c *cover) latest() *latestCopies {
+	latest := new(latestCopies)
+	for _, file := range c.files {
+		for _, s := range file {
+			latest[s.slot] = max(latest[s.slot], recency(s.Tenure))
+		}
+	}
+	return latest
+}
+
+// keys counts those that a restore would write.
+func (c *cover) keys() (n int64) {
+	latest := c.latest()
+	for _, file := range c.files {
+		for _, s := range file {
+			if latest.has(s.slot, s.Tenure) {
+				n += int64(s.keys)
+			}
+		}
+	}
+	return n
+}
+
+// lacking returns the groups that may have later keys of some slot than any file has. A giver's
+// keys are the latest only if the taker's file shows that it had not taken them.
+func (c *cover) lacking() []placement.GroupID {
+	latest, takers := c.latest(), map[placement.GroupID]bool{}
+	for _, file := range c.files {
+		for _, s := range file {
+			handedOn := s.Stage == kv.Dropped || s.Stage == kv.Given && c.files[s.Partner] == nil
+			if handedOn && latest[s.slot] < recency(kv.Tenure{Stage: kv.Taken, Version: s.Version}) {
+				takers[s.Partner] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(takers))
+}
