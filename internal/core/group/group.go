@@ -36,6 +36,8 @@ type Host interface {
 	HasRoom(id placement.GroupID, bytes int64) bool
 	// TooLarge reports whether the links have lately been found too thin for a write of so many bytes.
 	TooLarge(bytes int) bool
+	// Overran takes the time of a request that had waited here, and reports whether the turn has none left for more.
+	Overran(took time.Duration) bool
 }
 
 // A Group is one replica, its state, and the requests that wait on it.
@@ -91,7 +93,7 @@ func (g *Group) Submit(req *Request) {
 		return
 	}
 	g.unanswered++
-	req.deadline = g.host.Now() + Deadline
+	req.deadline = g.host.Now() + Deadline - req.Waited
 	if g.waiting.head == nil && g.bounced.head == nil && g.replica.Serving() && g.mayServe(req) {
 		g.serve(req)
 	} else {
@@ -245,7 +247,7 @@ func (g *Group) endReign() {
 // merge puts a reign's requests back in the order in which they ran. A stream's plain reads precede its other requests.
 func merge(reads, decided queue) (all queue) {
 	for reads.head != nil || decided.head != nil {
-		if r, d := reads.head, decided.head; r == nil || d != nil && (d.after < r.after || d.deadline < r.deadline) {
+		if r, d := reads.head, decided.head; r == nil || d != nil && (d.after < r.after || d.submitted() < r.submitted()) {
 			all.push(decided.pop())
 		} else {
 			all.push(reads.pop())

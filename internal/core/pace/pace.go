@@ -19,10 +19,10 @@ import (
 const (
 	// TurnTime is the work after which a turn begins no further request. A request that takes as much by itself is slow.
 	TurnTime = 4 * time.Millisecond
-	// WaitMax is how long a request may wait in a lane.
-	WaitMax = time.Second
+	// overrunTime is ample for the ordinary requests that gather during an election.
+	overrunTime = 50 * time.Millisecond
 	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
-	memory = time.Second
+	memory = 10 * time.Second
 )
 
 // A Host is the node around a Pacer.
@@ -38,8 +38,10 @@ type Pacer struct {
 	host      Host
 	now       time.Duration // When the turn began.
 	spent     time.Duration // In this turn.
+	occupied  time.Duration // See Tick.
 	restUntil time.Duration // No slow request begins before this.
 
+	backlog   bool // Some request is waiting.
 	lanes     []*lane
 	bySession map[uint64]*lane
 }
@@ -61,13 +63,24 @@ type waiter struct {
 func New(host Host) *Pacer { return &Pacer{host: host, bySession: map[uint64]*lane{}} }
 
 // Begin starts a turn.
-func (p *Pacer) Begin(now time.Duration) { p.now, p.spent = now, 0 }
+func (p *Pacer) Begin(now time.Duration) {
+	if p.spent >= TurnTime {
+		p.occupied += p.spent
+	}
+	p.now, p.spent = now, 0
+}
+
+// Tick returns about how long requests have taken in the last 32 ticks, counting only the turns that they filled.
+func (p *Pacer) Tick() time.Duration {
+	p.occupied = p.occupied * 31 / 32
+	return p.occupied
+}
 
 // Submit runs a request at once, unless the turn is spent or others may deserve it more.
 func (p *Pacer) Submit(req *group.Request) {
-	if len(p.lanes) > 0 || p.spent >= TurnTime {
+	if p.backlog || p.spent >= TurnTime || p.now < p.restUntil || p.bySession[req.Session] != nil {
 		l := p.laneOf(req)
-		l.waiting = append(l.waiting, waiter{req, p.now})
+		l.waiting, p.backlog = append(l.waiting, waiter{req, p.now}), true
 		return
 	}
 	if p.run(req) {
@@ -78,8 +91,10 @@ func (p *Pacer) Submit(req *group.Request) {
 // Flush spends the rest of the turn on requests that wait.
 func (p *Pacer) Flush() {
 	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.spent+a.expected(), b.spent+b.expected()) })
+	p.backlog = false
 	for _, l := range p.lanes {
 		p.serve(l)
+		p.backlog = p.backlog || len(l.waiting) > 0
 	}
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
 		idle := len(l.waiting) == 0 && p.now >= l.slowUntil
@@ -88,6 +103,21 @@ func (p *Pacer) Flush() {
 		}
 		return idle
 	})
+}
+
+// Overran counts a request that its group has run later, as after an election. It reports whether the turn is now so long that no more may.
+func (p *Pacer) Overran(took time.Duration) bool {
+	p.spent += took
+	return took > 0 && p.spent >= overrunTime
+}
+
+// Close refuses all that wait.
+func (p *Pacer) Close() {
+	for _, l := range p.lanes {
+		for len(l.waiting) > 0 {
+			p.host.Refuse(l.pop())
+		}
+	}
 }
 
 // Due returns the time from which a waiting request could run.
@@ -109,10 +139,11 @@ func (p *Pacer) dueOf(l *lane) time.Duration {
 }
 
 func (p *Pacer) serve(l *lane) {
-	for len(l.waiting) > 0 && p.now-l.waiting[0].since > WaitMax {
+	for len(l.waiting) > 0 && p.now-l.waiting[0].since > group.WaitedMax {
 		p.host.Refuse(l.pop())
 	}
 	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
+		l.waiting[0].request.Waited = p.now - l.waiting[0].since
 		req := l.pop()
 		p.run(req)
 		l.charge(req, p.now)
