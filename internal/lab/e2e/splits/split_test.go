@@ -1,6 +1,7 @@
 package splits
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -33,9 +35,13 @@ func TestASplitUnderLoadFailsNoRequest(t *testing.T) {
 			t.Log(report.WorstSecond())
 			e2e.Restart(t, c)
 			wantTrains(t, c)
-			e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
+			e2e.Eventually(t, func() error {
+				s, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Status(t.Context(), c.Nodes[0].Addr)
 				empty := func(g admin.GroupStatus) bool { return g.Keys == nil || *g.Keys == 0 }
-				return len(s.Groups) == 1+11 && s.Serves() && !slices.ContainsFunc(s.Groups, empty)
+				if err == nil && (len(s.Groups) != 1+11 || !s.Serves() || slices.ContainsFunc(s.Groups, empty)) {
+					err = errors.New("there are not 11 groups that serve and have keys")
+				}
+				return err
 			})
 		})
 	}
