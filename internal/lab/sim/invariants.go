@@ -23,10 +23,11 @@ import (
 // The audit watches from outside: it sees frames, answers, and each replica's
 // position and state. It catches a broken rule long before a client could.
 type audit struct {
-	ledgers     []ledger // by group
-	fingerprint uint64
-	marks       map[string]int
-	maps        map[uint64]*placement.Map // by version
+	ledgers      []ledger // by group
+	fingerprint  uint64
+	marks        map[string]int
+	maps         map[uint64]*placement.Map // by version
+	slotVersions map[uint16]uint64         // the latest at which each roaming slot has been served
 	// contentSince is when the latest round of steering began that left the map as it was.
 	contentSince time.Duration
 }
@@ -77,17 +78,21 @@ type logEntry struct {
 }
 
 func newAudit(groups int) audit {
-	a := audit{marks: map[string]int{}, maps: map[uint64]*placement.Map{}}
+	a := audit{marks: map[string]int{}, maps: map[uint64]*placement.Map{}, slotVersions: map[uint16]uint64{}}
 	for range groups {
-		a.ledgers = append(a.ledgers, ledger{
-			leaders: map[uint64]reign{}, votes: map[ballot]candidate{}, entries: map[consensus.Position]logEntry{},
-			stood: map[candidacy]bool{}, won: map[candidacy]bool{}, void: map[candidacy]bool{},
-			committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
-			effects: effects{tokens: map[kv.Token]bool{}},
-			guards:  guards{ends: map[uint64]uint64{}, configs: map[uint64]*membership.Config{}},
-		})
+		a.ledgers = append(a.ledgers, newLedger())
 	}
 	return a
+}
+
+func newLedger() ledger {
+	return ledger{
+		leaders: map[uint64]reign{}, votes: map[ballot]candidate{}, entries: map[consensus.Position]logEntry{},
+		stood: map[candidacy]bool{}, won: map[candidacy]bool{}, void: map[candidacy]bool{},
+		committed: map[uint64]uint64{}, digests: map[uint64]uint64{},
+		effects: effects{tokens: map[kv.Token]bool{}},
+		guards:  guards{ends: map[uint64]uint64{}, configs: map[uint64]*membership.Config{}},
+	}
 }
 
 // witness adds something that happened now to the run's fingerprint.
@@ -221,12 +226,15 @@ func (s *simulation) auditCommitted(p *process, group int, at consensus.Position
 func (s *simulation) auditServed(a *attempt) {
 	s.marks["served"]++
 	s.notePrompt(a)
-	if l := &s.ledgers[a.group]; a.Kind == history.Get {
+	if a.roams() {
+		s.auditOwner(a)
+	}
+	if l := &s.ledgers[a.Group]; a.Kind == history.Get {
 		l.readAt = s.now
 	} else {
 		l.wroteAt = s.now
 	}
-	if a.to.replica(a.group).Replica().Applied().Index < a.floor {
+	if a.to.replica(int(a.Group)).Replica().Applied().Index < a.floor {
 		s.violated("a stale read: %v answered %v without entry %d", a.to, a.call, a.floor)
 	}
 }

@@ -15,6 +15,7 @@ type load struct {
 	lostReplies, lateRequests float64
 	latest                    map[string]string // what some client last learned of each key
 	holds                     map[string]hold   // by value
+	roaming                   []int             // the roaming tags, if they are in use
 }
 
 // A hold is a value that was written with an expiry, and never extended.
@@ -35,17 +36,21 @@ type calling func(s *simulation, group int, hint **machine)
 
 func (s *simulation) startCalling(call calling) {
 	for group := range s.groups {
-		hints := slices.Repeat([]*machine{s.machine(s.plan.Groups[group].Leader)}, callers)
-		var next func()
-		next = func() {
-			if !s.lulled {
-				call(s, group, &hints[s.rand.IntN(callers)])
-				s.readFromRivals(group)
-			}
-			s.after(s.upTo(oneOf(s.dice, ms, 3*callGap, 3*callGap)), next)
-		}
-		next()
+		s.startCallingGroup(group, call)
 	}
+}
+
+func (s *simulation) startCallingGroup(group int, call calling) {
+	hints := slices.Repeat([]*machine{s.machine(s.plan.Groups[group].Leader)}, callers)
+	var next func()
+	next = func() {
+		if !s.lulled {
+			call(s, group, &hints[s.rand.IntN(callers)])
+			s.readFromRivals(group)
+		}
+		s.after(s.upTo(oneOf(s.dice, ms, 3*callGap, 3*callGap)), next)
+	}
+	next()
 }
 
 func (s *simulation) callOnce(g int, hint **machine) {
@@ -98,10 +103,12 @@ func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) f
 		switch p := last.to.process; {
 		case c.answer == group.Moved && last.Leader != 0:
 			*hint = s.machine(last.Leader)
+		case last.SlotMoved && p != nil && int(last.Group) < len(p.view.Leaders):
+			*hint = s.machine(p.view.Leaders[last.Group])
 		case c.answer == group.Moved && p != nil && p.view != nil && s.chance(0.5):
-			*hint = s.machine(p.view.Leaders[c.group])
+			*hint = s.machine(p.view.Leaders[c.groupAt(last.to)])
 		case *hint == last.to && (c.answer != 0 || s.chance(0.5)):
-			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.group].Holders()...))
+			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.groupAt(last.to)].Holders()...))
 		}
 		if s.now > time.Duration(c.Call)+limit {
 			return nil
@@ -196,7 +203,8 @@ func (s *simulation) sweep() {
 	s.lostReplies, s.lateRequests = 0, 0
 	s.within(time.Minute, 100*ms, func() bool { return !s.leaptTo(s.now) })
 	insist := func(group int, op history.Op) {
-		c, hint := s.newCall(group, op, op.Kind != history.Get), s.machine(s.plan.Groups[group].Leader)
+		c := s.newCall(group, op, op.Kind != history.Get)
+		hint := s.machine(s.plan.Groups[c.groupAt(s.machines[0])].Leader)
 		c.patience, c.retry = 500*ms, s.followHints(c, &hint, 5*sec)
 		c.ended = func() {
 			if c.Outcome != history.OK {
@@ -205,7 +213,11 @@ func (s *simulation) sweep() {
 		}
 		s.try(hint, c)
 	}
+	var groups []int
 	for group := range s.groups {
+		groups = append(groups, group)
+	}
+	for _, group := range append(groups, s.roaming...) {
 		insist(group, history.Op{Kind: history.Incr, Keys: []string{key(group, "counter")}, By: 1})
 		for _, name := range []string{"a", "b", "c", "note", "piped"} {
 			insist(group, history.Op{Kind: history.Get, Keys: []string{key(group, name)}})

@@ -25,6 +25,7 @@ type member struct {
 	linkedUntil [machinesMax + 1]time.Duration
 	told        [machinesMax + 1]*news.News
 	savingMap   bool
+	moving      []placement.Handoff // those for which it runs a mover
 }
 
 const (
@@ -92,6 +93,7 @@ func (p *process) look() {
 	}
 	p.gossip()
 	p.followMap()
+	p.startMovers()
 	p.unpaused(view.LookEvery, p.look)
 }
 

@@ -69,9 +69,10 @@ func (s *scene) readSignals(ctx context.Context, m *member) {
 				self = n.ID
 			}
 		}
-		for i, g := range o.Groups[placement.Meta+1:] {
+		for _, probed := range s.groups {
+			g := o.Groups[o.Slots.GroupOf(placement.Slot([]byte(probed.tag)))]
 			vouched := unready == nil && slices.Contains(g.Members, self)
-			s.groups[i].signals.heard(time.Now(), g.Serves() || vouched, g.Leader == self)
+			probed.signals.heard(time.Now(), g.Serves() || vouched, g.Leader == self)
 		}
 	}
 }
