@@ -55,6 +55,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} nodes are down. Restart them, or run 'tappet node remove'."}
 
+      - alert: TappetRepairStalled
+        expr: min by (job) (tappet_cluster_repairs_stalled) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The replicas of {{ $value }} nodes that are down are not being rebuilt. 'tappet status' says why."}
+
       - alert: TappetNodeNotReady
         expr: tappet_ready == 0
         for: 10m

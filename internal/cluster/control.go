@@ -26,6 +26,7 @@ func (h host) Offer(m *placement.Map) { h.gossip.Offer(m) }
 func (h host) Now() time.Duration     { return time.Since(h.opened) }
 
 func (m *Member) control(ctx context.Context) {
+	var repairs repairLog
 	for rest := m.controller.Rest(); pause.Until(ctx, pause.Beat(rest)); {
 		m.updating.Lock()
 		if u := m.controller.Round(); u != nil {
@@ -35,6 +36,7 @@ func (m *Member) control(ctx context.Context) {
 		}
 		rest = m.controller.Rest()
 		m.updating.Unlock()
+		repairs.update(ctx, m.config.Log, m.View())
 	}
 }
 

@@ -28,6 +28,7 @@ type Overview struct {
 	Level     format.Level         `json:"level"`
 	Slots     *placement.SlotTable `json:"slots,omitempty"`
 	Splitting Splitting            `json:"splitting,omitzero"`
+	Repairs   []placement.Repair   `json:"repairs,omitempty"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
 	Load      Load            `json:"load"` // of all data groups, in operations a second
@@ -96,6 +97,7 @@ func (m *Member) Verbs() map[string]verb {
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(m.replicas),
 		"remove":   running(withArg(m.remove)),
+		"config":   running(withArg(m.configure)),
 		"split":    running(withArg(m.split)),
 		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
 		"vouch":    running(withArg(m.vouch)),
@@ -203,7 +205,7 @@ func (m *Member) Overview() *Overview {
 	}
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
-	o.Splitting = v.splitting()
+	o.Splitting, o.Repairs = v.splitting(), v.Repairs()
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
 	for id := range nodes {
 		nodes[id].Load.Known = !v.Peer(placement.NodeID(id)).Down // one that seems down may serve others

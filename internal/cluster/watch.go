@@ -28,7 +28,8 @@ func (m *Member) watch(ctx context.Context) error {
 	watcher := view.NewWatcher(m.View())
 	var rates view.Rates
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
-		replicas, now := m.store.Status().Groups, time.Since(m.opened)
+		status := m.store.Status()
+		replicas, now := status.Groups, time.Since(m.opened)
 		v, claims := watcher.Look(m.gossip.News(), replicas, now)
 		if last := m.view.Swap(v); last.Map != v.Map {
 			offer(m.newMap, struct{}{})
@@ -38,6 +39,7 @@ func (m *Member) watch(ctx context.Context) error {
 			claims[i].Rate = rates.Of(claim.Group)
 			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)
 		}
+		m.gossip.SetNearlyFull(status.NearlyFull)
 		m.gossip.Report(claims)
 		m.startMovers(ctx, v)
 	}

@@ -22,7 +22,8 @@ type Change struct {
 	Replaces placement.NodeID `json:"replaces,omitempty"`
 	Remove   string           `json:"remove,omitempty"` // a name, as Map.Find takes it
 	// Groups is the number of data groups into which the cluster is to split.
-	Groups int `json:"groups,omitempty"`
+	Groups int         `json:"groups,omitempty"`
+	Set    *Assignment `json:"set,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
 }
@@ -35,6 +36,9 @@ func (c *Controller) Request(change Change) *Update {
 func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) error {
 	if c.Read {
 		return nil
+	}
+	if c.Set != nil {
+		return c.Set.apply(next)
 	}
 	if c.Groups != 0 {
 		if slices.ContainsFunc(heard.Leads(), func(l news.Lead) bool { return l.Restoring }) {

@@ -1,4 +1,4 @@
-// Package controller changes the cluster's map: it lets nodes in and out, and
+// Package controller changes the cluster's map: it lets nodes in and out, replaces dead ones, and
 // starts and ends moves. Every node has one, and it works only on the node that
 // leads the meta group. All that matters is in the map, so a successor simply carries on.
 //
@@ -48,6 +48,7 @@ type steering struct {
 	mixed          bool // a round has found nothing to gain by mixing the cells again
 	uneven         bool
 	unevenSince    time.Duration
+	absences       absences
 	busy           bool
 	content        knowledge // with which the last round found nothing to do or to wait for
 }
@@ -75,7 +76,7 @@ func (c *Controller) Round() *Update {
 		c.steer(next, known)
 		changed := !next.SamePlaces(known.news.Map)
 		c.busy, c.content = changed || next.Moving() > 0 || len(next.Handoffs) > 0, known
-		if changed || c.newcomers > 0 || c.uneven {
+		if changed || c.newcomers > 0 || c.uneven || c.absences.counting() {
 			c.content = knowledge{}
 		}
 		return nil
@@ -105,6 +106,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	next.FinishMoves(seen)
 	next.FinishHandoffs(seen)
 	steerSplit(next, known, leads)
+	c.absences.judge(next, v, now)
 	if n := next.Newcomers(); n != c.newcomers {
 		c.newcomers, c.newcomersSince = n, now
 	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {
@@ -113,6 +115,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 		c.mixed = !next.MixAgain()
 	}
 	next.StartMoves(v)
+	next.LeadFromZone(v)
 
 	switch {
 	case !next.Next().BalanceLeaders(v, seen): // a trial, on a copy

@@ -121,6 +121,13 @@ func (g *Gossip) Report(claims []news.Claim) {
 	g.changed()
 }
 
+// SetNearlyFull sets what the node's next reports say of its memory.
+func (g *Gossip) SetNearlyFull(nearlyFull bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.board.NearlyFull = nearlyFull
+}
+
 func (g *Gossip) changed() {
 	g.news, g.changes = nil, g.changes+1
 	for l := range g.links {

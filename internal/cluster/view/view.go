@@ -68,6 +68,9 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	}
 	for i, n := range v.Map.Nodes {
 		v.Peers[i] = placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed}
+		if r := w.news.Reports[n.ID]; r != nil {
+			v.Peers[i].NearlyFull = r.NearlyFull
+		}
 	}
 	for g, l := range w.heard {
 		if l.Node != 0 {

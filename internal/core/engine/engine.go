@@ -383,6 +383,7 @@ type Status struct {
 	// AgreedWall is the Unix millisecond by most of the node's peers, or by itself if it knows none.
 	AgreedWall int64 `json:"-"`
 	AwaitsMap  bool  `json:"-"` // see Engine.AwaitsMap
+	NearlyFull bool  `json:"-"` // see Engine.nearlyFull
 }
 
 // Status describes the engine. The result shares no memory with it.
@@ -398,6 +399,7 @@ func (e *Engine) Status() *Status {
 			s.AgreedWall = h.AgreedWall()
 		}
 	}
+	s.NearlyFull = e.nearlyFull(s.Groups)
 	s.AgreedWall = cmp.Or(s.AgreedWall, e.now.Wall)
 	return s
 }

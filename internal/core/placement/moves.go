@@ -2,9 +2,9 @@ package placement
 
 import "slices"
 
-// movesPerNodeMax bounds the groups that one node sends or receives at a time,
+// MovesPerNodeMax bounds the groups that one node sends or receives at a time,
 // so that copying them leaves room for serving.
-const movesPerNodeMax = 2
+const MovesPerNodeMax = 2
 
 // A Sighting is what a group's leader last said of it.
 type Sighting struct {
@@ -54,7 +54,7 @@ func (m *Map) StartMoves(v *View) {
 		}
 	}
 	leaving := func(id NodeID) bool { return !m.Node(id).wanted() }
-	full := func(id NodeID) bool { return busy[id] >= movesPerNodeMax }
+	full := func(id NodeID) bool { return busy[id] >= MovesPerNodeMax }
 
 	l := newLayout(m, v)
 	for id := range GroupID(len(m.Groups)) {

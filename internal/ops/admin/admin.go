@@ -90,7 +90,7 @@ func (a Admin) Remove(ctx context.Context, addr, name string) (left int, _ error
 		}
 		line := fmt.Sprintf("%s still holds %d replicas", name, now.Nodes[i].Replicas)
 		for _, n := range now.Nodes {
-			if !n.Up && n.State == placement.Active && n.ID != removal.Node {
+			if !n.Up && !n.Dead && n.State == placement.Active && n.ID != removal.Node {
 				return line + fmt.Sprintf("; moves onto %s wait until it is back, or is removed too", n.Name), false
 			}
 		}

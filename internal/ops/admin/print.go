@@ -24,6 +24,9 @@ func (s *Status) Print(out io.Writer) {
 
 	fmt.Fprintln(out)
 	s.printNodeProblems(out)
+	for _, r := range s.Repairs {
+		fmt.Fprintln(out, r.Text)
+	}
 	s.printGroupProblems(out)
 	up := count(s.Nodes, func(n NodeStatus) bool { return n.Up })
 	serving := fmt.Sprint(count(s.Groups, func(g GroupStatus) bool { return g.Serves() && g.ID != placement.Meta }))
@@ -97,6 +100,9 @@ func (s *Status) printNodes(table io.Writer) {
 		state, megabytes := "down", unknown
 		if n.Up {
 			state = "up"
+		}
+		if n.Dead {
+			state += ",dead"
 		}
 		if n.State == placement.Leaving {
 			state += ",leaving"

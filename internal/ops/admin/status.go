@@ -14,12 +14,13 @@ const detailTimeout = 2 * time.Second
 
 // Status is one node's overview, filled in with what each node says of itself. A figure that nobody could give is nil.
 type Status struct {
-	Cluster   string            `json:"cluster"`
-	Version   uint64            `json:"version"`
-	Unsettled int               `json:"unsettled"` // groups that are moving, or have yet to
-	Splitting cluster.Splitting `json:"splitting,omitzero"`
-	Nodes     []NodeStatus      `json:"nodes"`
-	Groups    []GroupStatus     `json:"groups"`
+	Cluster   string             `json:"cluster"`
+	Version   uint64             `json:"version"`
+	Unsettled int                `json:"unsettled"` // groups that are moving, or have yet to
+	Splitting cluster.Splitting  `json:"splitting,omitzero"`
+	Repairs   []placement.Repair `json:"repairs,omitempty"`
+	Nodes     []NodeStatus       `json:"nodes"`
+	Groups    []GroupStatus      `json:"groups"`
 }
 
 // NodeStatus is a node.

@@ -72,6 +72,16 @@ func (c *census) groups(matches func(group.Condition) bool) (ids []placement.Gro
 	return ids
 }
 
+// stalledRepairs counts the nodes that are down, and whose replicas the cluster cannot rebuild by itself.
+func (c *census) stalledRepairs() (n int) {
+	for _, r := range c.Repairs {
+		if r.Stage.Stalled() {
+			n++
+		}
+	}
+	return n
+}
+
 // spare is how many more nodes the cluster could lose, whichever they are; -1 if some group cannot commit.
 func (c *census) spare() int {
 	least := len(c.Nodes)

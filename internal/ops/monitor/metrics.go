@@ -84,6 +84,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.gauge("cluster_groups_at_risk", "Groups that could not commit after one more failure, or cannot already.", float64(len(c.groups(group.Condition.AtRisk))))
 	out.gauge("cluster_spare_nodes", "How many more nodes could fail, whichever they are; -1 if some group cannot commit.", float64(c.spare()))
+	out.gauge("cluster_repairs_stalled", "Nodes that are down, and whose replicas the cluster cannot rebuild by itself.", float64(c.stalledRepairs()))
 	out.gauge("cluster_groups_unsettled", "Groups that are moving between nodes, or have yet to.", float64(s.Cluster.Unsettled))
 }
 

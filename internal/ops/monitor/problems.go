@@ -84,6 +84,13 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		}
 		say(degraded, "%s Restart what is down or, if it is gone for good, run 'tappet node remove'.", text)
 	}
+	told := map[placement.Stage]bool{placement.Pending: true, placement.RepairOff: true}
+	for _, r := range c.Repairs {
+		if !told[r.Stage] { // One node stands for all that are at its stage.
+			say(degraded, "%s", r.Text)
+		}
+		told[r.Stage] = true
+	}
 	if n := len(c.ailing); n > 0 {
 		say(degraded, "%s %s ailing: up, but behind, out of touch, or with a full or stalled disk. Groups cannot count on %s.",
 			several("Node", c.ailing), plural(n, "is", "are"), plural(n, "it", "them"))

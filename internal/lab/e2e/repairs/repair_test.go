@@ -90,7 +90,7 @@ func TestNodesThatDieInTurnAreReplacedUnaided(t *testing.T) {
 				t.Fatalf("the groups are now %+v", s.Groups)
 			}
 		}
-		e2e.AwaitLog(t, named(c, s, s.Groups[placement.Meta].Leader).Process, last.Name+" is dead, and its replicas have been rebuilt")
+		e2e.AwaitLog(t, &named(c, s, s.Groups[placement.Meta].Leader).Process, last.Name+" is dead, and its replicas have been rebuilt")
 
 		e2e.NoError(t, last.Start())
 		e2e.AwaitStatus(t, last, func(now *admin.Status) bool {
@@ -98,7 +98,8 @@ func TestNodesThatDieInTurnAreReplacedUnaided(t *testing.T) {
 			return now.Version > s.Version && slices.ContainsFunc(now.Nodes, back) && e2e.SettledOn(*nodes)(now)
 		})
 	})
-	t.Logf("%d requests failed; %v", report.Failed(), report.WorstSecond())
+	reads, writes := report.WorstSecond()
+	t.Logf("%d requests failed; in the worst second, reads took %v ms and writes %v", report.Failed(), reads, writes)
 }
 
 func TestARepairWaitsForRoomAndSaysSo(t *testing.T) {

@@ -25,6 +25,7 @@ tests:
     input_series:
       - {series: 'tappet_cluster_groups{job="t", instance="a", state="stopped"}', values: '3x20'}
       - {series: 'tappet_cluster_groups_at_risk{job="t", instance="a"}', values: '5x20'}
+      - {series: 'tappet_cluster_repairs_stalled{job="t", instance="a"}', values: '1x20'}
       - {series: 'tappet_cluster_nodes{job="t", instance="a", state="down"}', values: '3x20'}
       - {series: 'tappet_disk_free_bytes{job="t", instance="a"}', values: '0x20'}
       - {series: 'tappet_disk_size_bytes{job="t", instance="a"}', values: '1000x20'}
@@ -38,7 +39,7 @@ tests:
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="0.05"}', values: '0+5000x20'}
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="+Inf"}', values: '0+6000x20'}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 11}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 12}]}
   - name: a disk that loses 1% a minute pages with over half an hour to go
     interval: 1m
     input_series:
