@@ -15,6 +15,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
+| [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
 | [one-or-three.md](one-or-three.md) | a cluster is one node for life, or at least three |
 | [witness.md](witness.md) | a model of the witness, and never writing over the only copy |

@@ -2,9 +2,9 @@ package placement
 
 import "slices"
 
-// MovesPerNodeMax bounds the groups that one node sends or receives at a time,
+// movesPerNodeMax bounds the groups that one node sends or receives at a time,
 // so that copying them leaves room for serving.
-const MovesPerNodeMax = 2
+const movesPerNodeMax = 2
 
 // A Sighting is what a group's leader last said of it.
 type Sighting struct {
@@ -39,12 +39,15 @@ func (m *Map) FinishMoves(seen []Sighting) {
 // StartMoves sends some groups to where they should be. It starts no move onto
 // a node that is down or has no room in v, or that needs a majority which is not up.
 func (m *Map) StartMoves(v *View) {
-	busy := make([]int, len(m.Nodes)+1)
+	busy, receiving := make([]int, len(m.Nodes)+1), make([]bool, len(m.Nodes)+1)
 	occupy := func(g Group) {
 		// A move that waits for a node to come back, or to have room, must not hold up the others.
 		if arriving := without(g.Members, g.Former...); v.canTake(arriving) {
 			for _, id := range append(arriving, g.Former...) {
 				busy[id]++
+			}
+			for _, id := range arriving {
+				receiving[id] = true
 			}
 		}
 	}
@@ -54,7 +57,9 @@ func (m *Map) StartMoves(v *View) {
 		}
 	}
 	leaving := func(id NodeID) bool { return !m.Node(id).wanted() }
-	full := func(id NodeID) bool { return busy[id] >= MovesPerNodeMax }
+	full := func(id NodeID) bool { return busy[id] >= movesPerNodeMax }
+	dead := func(id NodeID) bool { return m.Node(id).Dead }
+	receives := func(id NodeID) bool { return receiving[id] }
 
 	l := newLayout(m, v)
 	for id := range GroupID(len(m.Groups)) {
@@ -69,6 +74,9 @@ func (m *Map) StartMoves(v *View) {
 		mayWait := len(members) <= len(g.Members) && !slices.ContainsFunc(g.Members, leaving)
 		if spread := Zones(m.Zone).Spread; mayWait && spread(g.Members) && !spread(members) && !v.AllUp() {
 			continue // it would take any zone before a node that is down, and this move can wait
+		}
+		if !g.Moving() && slices.ContainsFunc(g.Members, dead) && slices.ContainsFunc(arriving, receives) {
+			continue // a node promises room for only one more replica
 		}
 		if g.Moving() {
 			// Only losing a member is reason to change course.

@@ -56,7 +56,7 @@ func settle(t *testing.T, m *Map, down ...NodeID) (_ *Map, replicasMoved int) {
 			}
 			for _, id := range without(g.Members, g.Former...) {
 				replicasMoved++
-				if arriving[id]++; arriving[id] > MovesPerNodeMax || slices.Contains(down, id) {
+				if arriving[id]++; arriving[id] > movesPerNodeMax || slices.Contains(down, id) {
 					t.Fatalf("too many replicas go to node %d", id)
 				}
 			}

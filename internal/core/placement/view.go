@@ -18,7 +18,7 @@ type Presence struct {
 	Addrs
 	Down   bool
 	NoRoom bool // some move waits for its memory
-	// NearlyFull means that a few more replicas could bring the node to its memory limit.
+	// NearlyFull means that one more replica could bring the node close to its memory limit.
 	NearlyFull bool
 }
 

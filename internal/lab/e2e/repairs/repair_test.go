@@ -99,7 +99,7 @@ func TestNodesThatDieInTurnAreReplacedUnaided(t *testing.T) {
 		})
 	})
 	reads, writes := report.WorstSecond()
-	t.Logf("%d requests failed; in the worst second, reads took %v ms and writes %v", report.Failed(), reads, writes)
+	t.Logf("%d requests failed; in the worst second, reads took %v and writes %v", report.Failed(), reads, writes)
 }
 
 func TestARepairWaitsForRoomAndSaysSo(t *testing.T) {
