@@ -114,7 +114,9 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 
 // dismiss has the node leave. The cells stay as they are, unless a newcomer waits or all nodes are to hold every group.
 func (m *Map) dismiss(id NodeID) {
-	m.pinGroups()
+	if m.Node(id).Cell != 0 {
+		m.pinGroups()
+	}
 	m.Node(id).State = Leaving
 	if m.Newcomers() > 0 || len(m.active()) <= Replicas {
 		m.ArrangeCells()
