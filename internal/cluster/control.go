@@ -15,8 +15,8 @@ import (
 
 const insistEvery, insistTimeout = 200 * time.Millisecond, 8 * time.Second
 
-// A removal may be refused for a voter that was late a moment ago. This outlasts its probation.
-const removeGrace = 3 * time.Second
+// A change may be refused for a voter that was late a moment ago, or for a restore that has just ended. This outlasts both.
+const refusalGrace = 3 * time.Second
 
 // host shows a member to its controller.
 type host struct{ *Member }
@@ -116,7 +116,7 @@ func (m *Member) insist(ctx context.Context, cluster string, change controller.C
 		switch {
 		case err == nil:
 			return changed, nil
-		case errors.As(err, new(controller.Refusal)) && (change.Remove == "" || time.Since(start) > removeGrace):
+		case errors.As(err, new(controller.Refusal)) && time.Since(start) > refusalGrace:
 			return nil, err
 		case !pause.For(ctx, insistEvery):
 			return nil, fmt.Errorf("the map cannot be changed now; see to group 0 in 'tappet status', and try again: %w", err)

@@ -103,10 +103,8 @@ func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) f
 		switch p := last.to.process; {
 		case c.answer == group.Moved && last.Leader != 0:
 			*hint = s.machine(last.Leader)
-		case last.SlotMoved && p != nil && int(last.Group) < len(p.view.Leaders):
+		case c.answer == group.Moved && p.knowsOf(last.Group) && (last.SlotMoved || s.chance(0.5)):
 			*hint = s.machine(p.view.Leaders[last.Group])
-		case c.answer == group.Moved && p != nil && p.view != nil && s.chance(0.5):
-			*hint = s.machine(p.view.Leaders[c.groupAt(last.to)])
 		case *hint == last.to && (c.answer != 0 || s.chance(0.5)):
 			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.groupAt(last.to)].Holders()...))
 		}

@@ -65,6 +65,11 @@ func (p *process) News() *news.News {
 func (p *process) View() *placement.View { return p.view }
 func (p *process) Now() time.Duration    { return p.clock.read(p.sim.now).Monotonic }
 
+// knowsOf reports whether there is a process, and its view has the group.
+func (p *process) knowsOf(g placement.GroupID) bool {
+	return p != nil && p.view != nil && int(g) < len(p.view.Leaders)
+}
+
 func (p *process) Offer(m *placement.Map) {
 	p.sim.auditMap(m)
 	p.hear(&news.News{Map: m})
