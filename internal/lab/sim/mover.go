@@ -98,6 +98,7 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 		})
 		s.mayRepeat(step.To, step)
 	})
+	s.replayParts(step)
 	if verdict == 0 {
 		c.await(stepPause, func(func()) {})
 	}
@@ -107,11 +108,26 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 // mayRepeat sometimes delivers a step again much later, as a process might that was paused.
 func (s *simulation) mayRepeat(g placement.GroupID, step command.Step) {
 	for s.chance(0.4) {
-		s.after(s.upTo(oneOf(s.dice, 10*(s.hop+s.sync), 10*sec)), func() {
-			if leader, _ := s.leader(int(g)); leader != nil {
-				leader.process.takeStep(g, step, func(handoff.Answer) {})
-			}
-		})
+		s.after(s.upTo(oneOf(s.dice, 10*(s.hop+s.sync), 10*sec)), func() { s.repeat(g, step) })
+	}
+}
+
+// replayParts has a first part of an earlier copy arrive at the worst moment, which is just after a new copy has begun.
+func (s *simulation) replayParts(sent command.Step) {
+	if sent.Name == command.Part && sent.N == 1 {
+		s.firstParts = append(s.firstParts, sent)
+	}
+	for _, part := range s.firstParts {
+		if sent.Name == command.Begin && part.To == sent.To && part.First == sent.First {
+			s.repeat(part.To, part)
+			return
+		}
+	}
+}
+
+func (s *simulation) repeat(g placement.GroupID, step command.Step) {
+	if leader, _ := s.leader(int(g)); leader != nil {
+		leader.process.takeStep(g, step, func(handoff.Answer) {})
 	}
 }
 

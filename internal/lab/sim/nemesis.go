@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
@@ -19,7 +20,8 @@ type nemesis struct {
 	steady         bool // every sync and hop takes all of its typical time, and no more
 	reckless       bool // disks may be lost without limit
 	gossipDelayMax time.Duration
-	smallestGroup  int // the fewest members that any has had since all were last settled
+	firstParts     []command.Step // of every copy of slots so far
+	smallestGroup  int            // the fewest members that any has had since all were last settled
 }
 
 // torment is the middle of every run.

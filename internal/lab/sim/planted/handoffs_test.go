@@ -13,7 +13,7 @@ func init() {
 		{"a part that is staged again",
 			"core/command/taker.go", "case s.N <= t.Parts:", "case s.N <= t.Parts && !BUG:", rush, harm},
 		{"a part of any copy",
-			"core/command/taker.go", "t.Copy == s.Copy", "(t.Copy == s.Copy || BUG)", rush, harm},
+			"core/command/taker.go", "case !c.stages(s) || s.N >", "case !(c.stages(s) || BUG && t.Stage == kv.Staged) || s.N >", rush, harm},
 		{"a late start of a copy that is obeyed",
 			"core/command/taker.go", "case c.hasTaken(s):\n\t\treturn Past", "case c.hasTaken(s) && !BUG:\n\t\treturn Past", rush, harm + "|did not serve|did not settle"},
 		{"staged keys that expire",
