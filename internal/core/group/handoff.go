@@ -19,7 +19,7 @@ func (g *Group) passOn(req *Request) {
 		g.parked.push(req)
 		return
 	}
-	req.Group, req.SlotMoved = tenure.Partner, true
+	req.MovedTo = tenure.Partner
 	g.end(req, Moved, 0)
 }
 

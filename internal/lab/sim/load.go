@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -103,8 +104,8 @@ func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) f
 		switch p := last.to.process; {
 		case c.answer == group.Moved && last.Leader != 0:
 			*hint = s.machine(last.Leader)
-		case c.answer == group.Moved && p.knowsOf(last.Group) && (last.SlotMoved || s.chance(0.5)):
-			*hint = s.machine(p.view.Leaders[last.Group])
+		case c.answer == group.Moved && p.knowsOf(cmp.Or(last.MovedTo, last.Group)) && (last.MovedTo != 0 || s.chance(0.5)):
+			*hint = s.machine(p.view.Leaders[cmp.Or(last.MovedTo, last.Group)])
 		case *hint == last.to && (c.answer != 0 || s.chance(0.5)):
 			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.groupAt(last.to)].Holders()...))
 		}
