@@ -102,6 +102,23 @@ func TestNodesThatDieInTurnAreReplacedUnaided(t *testing.T) {
 	t.Logf("%d requests failed; in the worst second, reads took %v and writes %v", report.Failed(), reads, writes)
 }
 
+func TestAZonesOutageStartsNoCopying(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 6, Groups: 6, Prepare: inThreeZones()})
+	config(t, c, c.Nodes[0], "replace-after", "2s")
+	before := awaitRepairs(t, c, 0, "")
+	for _, n := range before.Nodes {
+		if n.Zone == "a" {
+			named(c, before, n.ID).Kill()
+		}
+	}
+	awaitRepairs(t, c, 2, placement.Outage)
+	time.Sleep(5 * time.Second)
+	if _, copied := changes(before, awaitRepairs(t, c, 2, placement.Outage), 0); copied > 0 {
+		t.Errorf("%d replicas were copied", copied)
+	}
+}
+
 func TestARepairWaitsForRoomAndSaysSo(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 6, Groups: 6, Flags: []string{"--memory-bytes", "20MB"}})
