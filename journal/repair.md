@@ -16,7 +16,7 @@ Only the first and the last of these were built. The other figures are worked ou
 | Keep spare nodes outside the cells | 60 | Most clusters have none, and a spare does no work |
 | Take a node from a cell of six | about 120 | That node's own replicas move too, and 15 nodes have no such cell |
 | Merge the short cell into another | about 104, with evening out | The second or third death makes a cell of over nine, which must be split again |
-| **Pin each group to its cell, and borrow a substitute from any other** | 60 | Chosen |
+| **Pin each group to its cell, and borrow a substitute from any other** | 60, measured | Chosen |
 
 The price is that a leader in a short cell has more peers, and so smaller batches, until the seat is filled. That was not measured. It also lasts in a cluster
 that is scaled down, until enough nodes join to fill every cell, or only five are left. Removing whole cells keeps the others whole, but their groups stay scattered.
