@@ -100,6 +100,23 @@ func TestAScanForATagReadsOnlyItsSlot(t *testing.T) {
 	u.play("SCAN " + cursor + " MATCH " + tagHere + ":* -> MOVED 3300 10.0.0.2:7001")
 }
 
+// Such keys can still be forged for a slot from before 1.0, whose order is no secret.
+func TestAScanOfKeysThatCrowdOneCursorFailsAndCopiesFewOfThem(t *testing.T) {
+	r, u := newScanRig(t)
+	r.setIntercept(func(req *group.Request) bool {
+		key := make([]byte, 100)
+		for range 100_000 {
+			req.Reply.Bulk(key)
+		}
+		if held := req.Reply.HeldBytes(); held > 1<<20 {
+			t.Errorf("the reply holds %d bytes", held)
+		}
+		req.Answer(group.Done, 0)
+		return true
+	})
+	u.play("SCAN 0 COUNT 1 -> ERR over 256 KiB of keys lie at this one cursor…")
+}
+
 func TestOnlyALiteralTagNarrowsAScan(t *testing.T) {
 	for pattern, narrow := range map[string]bool{
 		"{t}": true, "a}{t}*": true, "{{t}*": true, "\xff{\xfe}*": true,

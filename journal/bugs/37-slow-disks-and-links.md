@@ -116,3 +116,4 @@ What could fix it, and why none was done:
 - A shorter promise narrows what leases tolerate of clocks.
 
 So the case is marked, with the same seeds and limit, and the mark accepts only a stop of under 5.2 s.
+A [review](../review-of-changed-tests.md) later found the eight seeds passing again, and moved the mark to a test of its own, with a seed that fails.

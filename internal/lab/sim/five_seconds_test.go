@@ -336,8 +336,6 @@ func TestTheSlowestClustersServeWithin5sOfAPowerCut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			if slow.delay > 0 {
 				known.Bug(t, 37, `acknowledged no write for`)
-			} else {
-				known.Sometimes(t, 37, `acknowledged no write for 5\.[01]`) // One seed in 150 has every sync wait behind another.
 			}
 			for seed := range uint64(8) {
 				powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, slow.leases }).seeded(seed+1), syncMax, slow.delay)
@@ -386,6 +384,13 @@ func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
 			c.within5s(stop())
 		})
 	}
+}
+
+// About one seed in 150 has every sync wait behind another.
+func TestAPowerCutWithLeasesAndAnUnluckySeed(t *testing.T) {
+	t.Parallel()
+	known.Sometimes(t, 37, `acknowledged no write for 5\.[01]`)
+	powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, 1 }).seeded(144), syncMax, 0)
 }
 
 func powerCut(t *testing.T, set settings, sync, delay time.Duration) {

@@ -259,3 +259,23 @@ func TestAScanFindsEvenKeysThatWereForgedToShareAHash(t *testing.T) {
 		t.Errorf("it found %d keys of %d", found, 2*honest)
 	}
 }
+
+// Whoever knew a slot's order could forge keys that crowd one cursor, whatever the hash function.
+func TestNoTwoClustersScanTheSameKeysInTheSameOrder(t *testing.T) {
+	const count = 100
+	order := func() (keys []string) {
+		c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1})
+		mset := []string{"MSET"}
+		for i := range count {
+			mset = append(mset, fmt.Sprint("{t}seat", i), "")
+		}
+		e2e.AskLeader(t, c, mset...)
+		for _, key := range e2e.AskLeader(t, c, "SCAN", "0", "COUNT", "1000").Items[1].Items {
+			keys = append(keys, key.Text)
+		}
+		return keys
+	}
+	if first, second := order(), order(); len(first) != count || len(second) != count || slices.Equal(first, second) {
+		t.Errorf("one scan gave %q, and the other %q", first, second)
+	}
+}

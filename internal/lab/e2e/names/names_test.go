@@ -271,7 +271,18 @@ func TestAReplacedDirectorySaysWhereItsPlaceIs(t *testing.T) {
 // The old machine goes silent and closes no connection, so its peers will not miss it for seconds.
 func TestANodeAtANewAddressIsNotTakenForACopy(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, lab.Config{Groups: 6})
+	t.Run("its files are copied, in a dev cluster", func(t *testing.T) {
+		moveNeededNode(t, lab.Config{Groups: 6}, func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) })
+	})
+	t.Run("its files go along, as on a volume", func(t *testing.T) {
+		moveNeededNode(t, lab.Config{Groups: 6, MustBeNamed: true}, func(from, to string) error {
+			return errors.Join(os.Rename(from+"/store", to+"/store"), os.Rename(from+"/member", to+"/member"))
+		})
+	})
+}
+
+func moveNeededNode(t *testing.T, config lab.Config, moveFiles func(from, to string) error) {
+	c := e2e.StartCluster(t, config)
 	intact, n := e2e.PlantKeys(t, c), c.Nodes[2]
 	moved := &lab.Node{Process: lab.Process{Name: n.Name, Dir: t.TempDir(), Log: n.Log + ".moved", Argv: slices.Clone(n.Argv)}}
 	t.Cleanup(moved.Kill)
@@ -282,7 +293,7 @@ func TestANodeAtANewAddressIsNotTakenForACopy(t *testing.T) {
 	intact()
 	n.Pause()
 	start := time.Now()
-	e2e.NoError(t, errors.Join(os.CopyFS(moved.Dir, os.DirFS(n.Dir)), moved.Start()))
+	e2e.NoError(t, errors.Join(moveFiles(n.Dir, moved.Dir), moved.Start()))
 	e2e.SetEverywhere(t, c, 5*time.Second, "still served")
 	t.Log("served after", time.Since(start))
 	if strings.Contains(moved.LogTail(1000), "a copy of its directory") {
