@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"testing"
 )
@@ -38,5 +39,17 @@ func TestAWitnessThatIsRenewedGoesOnFollowingTheLog(t *testing.T) {
 		r.must(store(d, 1, 3))
 		r.must(store(d, 2, 2))
 		r.wantStandings("1:sound 2:sound")
+	}
+}
+
+func TestRenewingAWitnessReportsEachFailureAndLeaksNoFile(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	open := r.open
+	for call, want := range []error{nil, errInjected, errInjected} {
+		r.calls, r.failing = nil, call
+		if err := d.RenewWitness(); !errors.Is(err, want) || r.open != open {
+			t.Errorf("with call %d of %q failing, it ends with %v and %d more open files", call, r.calls, err, r.open-open)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 func TestRemainsHaveTheCommittedVotersAtEachStepOfAMove(t *testing.T) {
@@ -70,5 +71,26 @@ func TestProve(t *testing.T) {
 		if got := log.Prove(atHand); got != c.want {
 			t.Errorf("%s: got proof %d, want %d", c.name, got, c.want)
 		}
+	}
+}
+
+func TestSalvageHeedsTheEntriesThatAreNotKnownToBeCommitted(t *testing.T) {
+	r := newRig(t, 3)
+	r.follow(2)
+	r.hear(r.next(1, entry{}, recording(3, later)))
+	s := r.replay()[r.group]
+	remains := s.Remains()
+	r.expect(s.commit < remains.End.Index, "the change is committed already")
+	r.expect(remains.Recorded.Of(3) == later, "an old copy of replica 3 would count")
+	s.CommitAll()
+	r.expect(s.commit == remains.End.Index, "only %d entries would be saved", s.commit)
+}
+
+func TestRemainsTellALineageFromTheFlagOfFormat5(t *testing.T) {
+	for written, want := range map[uint64]membership.Generation{1: 0, 1<<32 + 5: 1<<32 + 5} {
+		r := newRig(t, 1)
+		r.Write(wire.AppendUints(nil, recordEntries, 7, 2, 1, 1, written, 2, 0))
+		got := r.replay()[7].Remains().Lineage
+		r.expect(got == want, "it reads %d as the lineage %d", written, got)
 	}
 }

@@ -93,6 +93,8 @@ func (g *generator) visit(node ast.Node, ancestors []ast.Node) bool {
 		g.mutateOperator(node)
 	case *ast.CallExpr:
 		g.mutateMinMax(node)
+	case *ast.ArrayType:
+		return false // its length must stay a constant
 	}
 	return true
 }

@@ -1,0 +1,48 @@
+# A review of the tests that changed, and of the fixes for wrong answers
+
+A test that is replaced must be as strict, and someone who did not write the change must check it. This review was made by a model that wrote none of the changes.
+It covers `cd4e996` to `55a66d8d`. It compared the names of all tests, marks and skips, and read the differences in the judges, the planted bugs, the models and most packages.
+It did not read the rewritten model and write tests of `core/command`, the tests of `core/kv` and `node/loop`, the harness of the simulator's clients, or the comparison with Redis.
+
+## Where strictness had been lost
+
+| Test | What was wrong | What was done |
+|---|---|---|
+| `TestTheSlowestClustersServeWithin5sOfAPowerCut`, with leases | Its mark excused all eight seeds, and the first miss hid the seeds after it. All eight pass again | The mark moved to a test of seed 144. Two of seeds 9 to 399 fail, at 5.12 and 5.17 s. The guarantee now names the exception |
+| The scans in `e2e/memory` of keys that share a hash | They forge XXH64, but slots use a seeded SipHash. So they test only large keys, and no test reached the refusal of a crowded cursor | A test in `front` reaches that refusal and its bound. Another shows that two real clusters order the same keys differently |
+| `TestANodeAtANewAddressIsNotTakenForACopy` | It was unchanged, but passed only because dev clusters take no notice of copies | It also runs on an operator's cluster, with files that move as a volume would. The other tests of `e2e/disks` and `e2e/names` passed on a build without that exemption |
+| The simulator's audit of order | Once a script has run, it takes the order between connections from the leader. That is right, but nothing showed that it still catches a fault within one | A planted bug now reorders a connection, and the audit catches it |
+| `lab/mutate` | Its mutants no longer compiled | It leaves the lengths of arrays alone. Of 165 mutants of homes, witnesses and salvage, 45 survived, and with new tests 15 do |
+
+Those 15 are mostly errors of the system that are passed on, or checks that repeat another. One drops `CommitAll`, and `e2e/salvage` kills it. `harmless.txt` still lists 33 mutants that are gone.
+
+## What is as strict as before
+
+- **The deleted tests of founders, lineages, sole voters and strays, and their planted bugs.** They need a single node that grows, or a group of two. Both are refused, and the refusals have tests.
+  One case can still arise: a founder's old directory that an *earlier* release left on another machine. By reading, it now serves at once, where it used to listen for 2 s, and ends when it meets its cluster. The upgrade's step to delete old copies is what prevents that.
+- **The tests of second clusters (B3, B4) and `TestClusterIsFoundedOnce`.** They no longer require that `init` is refused, but that no client of the first cluster is served by the second, and that the data is intact.
+- **B8, B96, B107 and B132** keep their cases and have lost their marks. B2's tests now cover clusters of any size. The judge has lost its excuse for B69, and so is stricter.
+  The checker now refuses one file that it used to call valid, with an operation that was called before a watermark above it.
+- **Tests that were given legal sizes** keep the condition that they were about, such as a quorum with no node to spare.
+- **`TestAnInterruptedReplicaThatIsMisledDropsNothing`** forces its way past the new guard, so it still tests the old one.
+- **`TestANodeOfAnotherBuildIsGivenNoPlace`** calls the function that the check moved to, which runs before the old one on every connection.
+- **`TestClientThatDoesNotReadIsToldSo`** sends more, by just what the server now reads ahead, and also checks every later reply.
+- **`TestWithNoLeaderItSaysWhatItKnowsInTime`** is new, and requires the exact outcome of each command.
+- **The tests of tokens with one XXH64** now test only an ordinary reuse of a token. Fingerprints are SHA-256 alone, so there is nothing left to forge.
+- **The models** skip on a small machine only with Go's default timeout, and never in CI.
+
+## What is weaker on purpose
+
+- **`TestAShareOfTorture`** plays every episode, but no cluster has all of them behind it. `-clusters 1` is the old test, and must be run before a release.
+- **B9's test** now expects the resend that it used to mark as a bug. The promise is tested through the proxy. At a cluster address the fault remains, and the guide says so.
+- **B58's tests** cover the Go client and the proxy. A stock cluster client that cannot reach a leader used to have that leader give way, and now waits while an alert is raised.
+
+## Trials on real processes
+
+One trial sold a seat twice, which is [B160](bugs/160-a-directory-from-the-image.md). These found nothing:
+
+- Eight upgrades from `cd4e996`: single, grown, shrunk, of two nodes, with two of five dead, and with the witness on a disk. Each kept every key, or was refused as the changelog says, and each was then salvaged and restored.
+- Thirty moves of one node under load, then a power cut; volumes attached at another path; and a `store` put back into a mount point.
+- A backup and a salvage under transactions on all four kinds of collection.
+- A second cluster at the same addresses, against the proxy, the plain and cluster addresses, and five commands.
+- 1,100 checks of the files of several recorders, with skewed clocks, stale reads and recorders that died.
