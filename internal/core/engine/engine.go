@@ -44,6 +44,8 @@ type World interface {
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
 	Aside(jobs []func())
 	AwaitAside()
+	// BusyAside reports whether AwaitAside would have to wait for another thread.
+	BusyAside() bool
 
 	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length. There may be none.
 	Append(batch uint64, records []byte)
@@ -100,6 +102,7 @@ type Engine struct {
 	now      Time
 	nextTick time.Duration
 	ticks    int
+	worked   time.Duration // see Worked
 
 	replicas []*hosted // in order of group
 	byGroup  []*hosted // indexed by group; nil where there is none
@@ -194,6 +197,7 @@ func (e *Engine) Submit(requests ...*group.Request) {
 	for len(requests) > 0 {
 		n := 0
 		for ; n < len(requests) && !e.prefetcher.Full(); n++ {
+			group.WarmToRun(requests, n)
 			if g := e.Group(requests[n].Group); g != nil {
 				g.Prefetch(requests[n], &e.prefetcher)
 			}
@@ -277,6 +281,8 @@ func (e *Engine) Flush() {
 	if e.now.Monotonic >= e.nextTick {
 		e.tick()
 		defer e.shed()
+	} else if e.untendedTicks > 0 {
+		e.tendStates()
 	}
 	for _, h := range e.touched {
 		h.Flush()
@@ -320,7 +326,6 @@ func (e *Engine) tick() {
 		e.touch(h.id).Tick()
 	}
 	e.tickStorage()
-	e.flushJobs()
 }
 
 // retireReplicas deletes those whose groups have moved off the node. A disk that is in doubt may have forgotten
