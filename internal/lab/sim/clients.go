@@ -8,7 +8,6 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab/collections"
 )
 
@@ -78,6 +77,7 @@ type attempt struct {
 	to              *machine
 	conn            *connection
 	floor           uint64        // what had been applied anywhere when it arrived
+	slotVersion     uint64        // at which its slot had been served by then, if that roams
 	submitted       time.Duration // by the node's clock
 	answered, ended bool
 }
@@ -109,7 +109,7 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	conn := &connection{Pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	for _, c := range calls {
 		a := &attempt{call: c, to: m, conn: conn}
-		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Batch: c.batch, Caller: a}
+		a.Request = group.Request{Group: c.groupAt(m), Session: s.sessions, Batch: c.batch, Caller: a}
 		if c.marked && !c.doubtful {
 			a.First = true
 		}
@@ -130,7 +130,7 @@ func (s *simulation) echo(c *call, m *machine) *attempt {
 		return nil // then no copy was left
 	}
 	a := &attempt{call: c, to: m, conn: new(connection), ended: true}
-	a.Request = group.Request{Group: placement.GroupID(c.group), Batch: c.batch, Caller: a}
+	a.Request = group.Request{Group: c.groupAt(m), Batch: c.batch, Caller: a}
 	c.attempts, c.doubtful = c.attempts+1, true
 	a.arrive()
 	return a
@@ -142,7 +142,7 @@ func (a *attempt) arrive() {
 		a.Answer(group.Unavailable, 0) // the connection is refused
 		return
 	}
-	a.floor = s.ledgers[a.group].top
+	a.floor, a.slotVersion = s.ledgers[a.Group].top, s.slotVersions[a.Slot]
 	p.input(func() {
 		a.submitted = p.clock.read(s.now).Monotonic
 		p.outstanding = append(p.outstanding, a)

@@ -27,6 +27,7 @@ type word struct {
 func (s *simulation) watchSignals() {
 	words := make([]word, s.groups)
 	s.every(wordEvery, func() {
+		words = append(words, make([]word, s.groups-len(words))...)
 		for g := range words {
 			s.auditWord(g, &words[g])
 		}
@@ -63,7 +64,7 @@ func (s *simulation) auditWord(g int, w *word) {
 
 // notePrompt is for a request that has just been served.
 func (s *simulation) notePrompt(a *attempt) {
-	switch l := &s.ledgers[a.group]; {
+	switch l := &s.ledgers[a.Group]; {
 	case a.to.clock.read(s.now).Monotonic-a.submitted >= promptly:
 	case a.Kind == history.Get:
 		l.promptReadAt = s.now

@@ -50,6 +50,9 @@ type simulation struct {
 
 	machines []*machine     // indexed by node, less one
 	plan     *placement.Map // the newest map
+	ended    bool
+	atEnd    []func() // These end the coroutines.
+
 	network
 	audit
 	clients
@@ -69,10 +72,12 @@ type Result struct {
 
 // Run plays one seed, and tells its story to trace unless that is nil. The
 // error says which promise was broken.
-func Run(seed uint64, trace io.Writer) (Result, error) { return runWith(seed, trace) }
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runWith(seed, trace, func(*simulation) {})
+}
 
-// runWith adds more kinds of call to the load.
-func runWith(seed uint64, trace io.Writer, more ...calling) (Result, error) {
+// runWith starts something more beside the load.
+func runWith(seed uint64, trace io.Writer, start func(*simulation)) (Result, error) {
 	d := newDice(seed)
 	s := newSimulation(d, settings{
 		nodes:    oneOf(d, 1, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 5, 6, 7, 10),
@@ -89,9 +94,7 @@ func runWith(seed uint64, trace io.Writer, more ...calling) (Result, error) {
 		s.found(s.spreadGroups())
 		s.lostReplies, s.lateRequests = oneOf(d, 0, 0.05), oneOf(d, 0, 0.02)
 		s.startLoad()
-		for _, call := range more {
-			s.startCalling(call)
-		}
+		start(s)
 		s.watchSignals()
 		s.startOperator()
 		s.startJudge()
@@ -127,6 +130,12 @@ func (s *simulation) play(story func()) (err error) {
 			err = fmt.Errorf("at %v: %s", s.now, p)
 		default:
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, p, debug.Stack())
+		}
+	}()
+	defer func() {
+		s.ended = true
+		for _, end := range s.atEnd {
+			end()
 		}
 	}()
 	story()
