@@ -42,7 +42,8 @@ a group that moves back to a node with an old replica is a case that the simulat
 - Moves already waited for a node at its memory limit, but by then its groups refuse writes. Now each node gossips one bit, which says whether one more replica
   would take it past 90%. Sizes of groups would be exact, but change all the time. The bit misjudges a group that is far larger than any that the node has.
   **The first form failed its test.** It left room for two replicas, since two can arrive at once, so a fresh node could not take over from one that was 85% full
-  with five groups. Now a repair sends a node one at a time.
+  with five groups. Now a repair sends a node one at a time. The same test then failed once more: a move that only evened out
+  the cell could take the room that a repair needed. So repairs start first, and have their receivers to themselves.
 
 ## Results
 

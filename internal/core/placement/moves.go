@@ -2,10 +2,6 @@ package placement
 
 import "slices"
 
-// movesPerNodeMax bounds the groups that one node sends or receives at a time,
-// so that copying them leaves room for serving.
-const movesPerNodeMax = 2
-
 // A Sighting is what a group's leader last said of it.
 type Sighting struct {
 	// Arrived is the epoch of a move that the group's log shows to be over, or 0. That stays
@@ -39,30 +35,11 @@ func (m *Map) FinishMoves(seen []Sighting) {
 // StartMoves sends some groups to where they should be. It starts no move onto
 // a node that is down or has no room in v, or that needs a majority which is not up.
 func (m *Map) StartMoves(v *View) {
-	busy, receiving := make([]int, len(m.Nodes)+1), make([]bool, len(m.Nodes)+1)
-	occupy := func(g Group) {
-		// A move that waits for a node to come back, or to have room, must not hold up the others.
-		if arriving := without(g.Members, g.Former...); v.canTake(arriving) {
-			for _, id := range append(arriving, g.Former...) {
-				busy[id]++
-			}
-			for _, id := range arriving {
-				receiving[id] = true
-			}
-		}
-	}
-	for _, g := range m.Groups {
-		if g.Moving() {
-			occupy(g)
-		}
-	}
+	busy := newTraffic(m, v)
 	leaving := func(id NodeID) bool { return !m.Node(id).wanted() }
-	full := func(id NodeID) bool { return busy[id] >= movesPerNodeMax }
-	dead := func(id NodeID) bool { return m.Node(id).Dead }
-	receives := func(id NodeID) bool { return receiving[id] }
 
 	l := newLayout(m, v)
-	for id := range GroupID(len(m.Groups)) {
+	for _, id := range m.repairsFirst() {
 		g, members := &m.Groups[id], l.suggest(id)
 		arriving := without(members, g.Members...)
 		if slices.Equal(g.Members, members) || !v.canTake(arriving) || !v.MajorityUp(members) {
@@ -75,19 +52,16 @@ func (m *Map) StartMoves(v *View) {
 		if spread := Zones(m.Zone).Spread; mayWait && spread(g.Members) && !spread(members) && !v.AllUp() {
 			continue // it would take any zone before a node that is down, and this move can wait
 		}
-		if !g.Moving() && slices.ContainsFunc(g.Members, dead) && slices.ContainsFunc(arriving, receives) {
-			continue // a node promises room for only one more replica
-		}
 		if g.Moving() {
 			// Only losing a member is reason to change course.
 			if slices.ContainsFunc(g.Members, leaving) {
 				g.Former = g.Holders()
 				l.set(id, members)
 			}
-		} else if v.MajorityUp(g.Members) && !slices.ContainsFunc(append(arriving, g.Members...), full) {
+		} else if v.MajorityUp(g.Members) && busy.admits(g.Members, arriving) {
 			g.Former = g.Members
 			l.set(id, members)
-			occupy(*g)
+			busy.add(g)
 		}
 	}
 	m.appointLeaders()

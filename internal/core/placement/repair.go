@@ -140,6 +140,23 @@ func (v *View) explain(id NodeID, stage Stage) string {
 	return "is dead, and its replicas have been rebuilt on other nodes. If it returns, it is used again. If it never will, run 'tappet node remove'."
 }
 
+// repairsFirst lists all groups, beginning with those that have a dead member, so that no other takes the room that they need.
+func (m *Map) repairsFirst() []GroupID {
+	var first, rest []GroupID
+	for id, g := range m.Groups {
+		if m.anyDead(g.Members) {
+			first = append(first, GroupID(id))
+		} else {
+			rest = append(rest, GroupID(id))
+		}
+	}
+	return append(first, rest...)
+}
+
+func (m *Map) anyDead(nodes []NodeID) bool {
+	return slices.ContainsFunc(nodes, func(id NodeID) bool { return m.Node(id).Dead })
+}
+
 func (m *Map) hasDead() bool {
 	return slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Dead })
 }

@@ -128,6 +128,24 @@ func TestNothingIsRebuiltOnANodeThatIsNearlyFull(t *testing.T) {
 	}
 }
 
+func TestANewcomersRoomGoesToRepairsFirst(t *testing.T) {
+	for dead := NodeID(1); dead <= 6; dead++ {
+		m := found(t, 6, 1, 6).Next()
+		m.DeclareDead(dead)
+		m.Add(Node{Name: "new", Zone: "z0"})
+		m.ArrangeCells()
+		for range m.GroupsOn(dead) {
+			m.StartMoves(viewWithDown(m, dead))
+			for id, g := range m.Groups {
+				if g.Moving() && !slices.Contains(g.Former, dead) && len(m.GroupsOn(dead)) > 0 {
+					t.Errorf("group %d moves while node %d still has the groups %v", id, dead, m.GroupsOn(dead))
+				}
+				m.Groups[id].Former = nil
+			}
+		}
+	}
+}
+
 func TestNothingIsRebuiltWithoutAMajority(t *testing.T) {
 	m := found(t, 10, 1, 20).Next()
 	m.DeclareDead(10)
