@@ -37,17 +37,18 @@ type Call struct {
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
-	ctx      context.Context // only under Do
-	request  request
-	slot     uint16
-	deadline time.Time
-	queuedAt time.Time        // for its latest attempt
-	setbacks int              // attempts that ended without an answer to the command
-	restTill time.Time        // while resting
-	maybe    bool             // some attempt, or a copy of one, may have been applied or may yet be
-	cause    error            // of the last setback
-	turn     *turn            // only under Session.Go
-	recorded func(history.Op) // takes its end, if it is being recorded
+	ctx       context.Context // only under Do, or for a batch that is blocked
+	request   request
+	slot      uint16
+	deadline  time.Time
+	queuedAt  time.Time        // for its latest attempt
+	blockedAt time.Time        // when its command began to wait, if it has
+	setbacks  int              // attempts that ended without an answer to the command
+	restTill  time.Time        // while resting
+	maybe     bool             // some attempt, or a copy of one, may have been applied or may yet be
+	cause     error            // of the last setback
+	turn      *turn            // only under Session.Go
+	recorded  func(history.Op) // takes its end, if it is being recorded
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -56,7 +57,7 @@ type Call struct {
 // begin reports whether the call is now in progress. If not, it is refused.
 func (c *Client) begin(call *Call, now time.Time) bool {
 	call.Result = Result{Saw: call.Saw[:0]}
-	call.setbacks, call.maybe, call.cause = 0, false, nil
+	call.setbacks, call.maybe, call.cause, call.blockedAt = 0, false, nil, time.Time{}
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(c.options.Timeout)
 	}
@@ -94,7 +95,10 @@ func (c *Client) admit(call *Call) error {
 // prepare finds the call's slot, and encodes it.
 func (call *Call) prepare() (err error) {
 	if call.Batch != nil {
-		call.slot = call.Batch.Slot
+		call.slot, call.blockedAt, call.ctx = call.Batch.Slot, call.Batch.BlockedAt, nil
+		if call.blocked() {
+			call.ctx = call.Batch.Interest
+		}
 		encodeBatch(call.Batch, &call.request)
 		return nil
 	}
@@ -198,7 +202,11 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 // send queues an attempt with the node that is thought to lead the call's slot.
 func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
-	c.routes.target(call.slot).linkFor(call, now).queue(call)
+	if target := c.routes.target(call.slot); call.blocked() {
+		go target.try(call)
+	} else {
+		target.linkFor(call, now).queue(call)
+	}
 }
 
 // appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.
@@ -231,6 +239,10 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 	if call.raw != nil {
 		call.raw(r, nil)
 		c.pending.Add(-1)
+		return
+	}
+	if r.kind == '?' && (call.Batch == nil || !call.Batch.Relayed) {
+		c.resume(call, r)
 		return
 	}
 	if r.kind != '-' {

@@ -57,7 +57,7 @@ type Options struct {
 	// a request up, its other groups get a connection each, up to 64.
 	ConnsPerNode int
 
-	// Timeout bounds a call that has no deadline of its own. The default is 10 s.
+	// Timeout bounds a call that has no deadline of its own, not counting the timeout of a command that blocks. The default is 10 s.
 	Timeout time.Duration
 
 	// AttemptTimeout is how long a connection may owe a reply before it is

@@ -52,7 +52,7 @@ func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.To
 func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	code, detail, _ := strings.Cut(string(cause), " ")
 	switch {
-	case call.Batch == nil || !strings.HasPrefix(detail, "this token "):
+	case call.Batch == nil && !call.blocked() || !strings.HasPrefix(detail, "this token "):
 		return false
 	case call.maybe || call.hasOwnToken(): // Every later attempt would get the same error.
 		call.maybe = call.maybe || code == "UNCERTAIN"
@@ -65,7 +65,7 @@ func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 
 var typedKinds = [128]typed.Kind{
 	'_': typed.Null, ':': typed.Int, '#': typed.Bool, '*': typed.Array, '~': typed.Set, '%': typed.Map, '+': typed.Status,
-	'!': typed.Error, '$': typed.Bulk, ',': typed.Double, '(': typed.BigNumber, '=': typed.Verbatim,
+	'!': typed.Error, '$': typed.Bulk, ',': typed.Double, '(': typed.BigNumber, '=': typed.Verbatim, '?': typed.Pending,
 }
 
 // appendTo converts a reply that came in the version resp.Exact.

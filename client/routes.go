@@ -39,6 +39,7 @@ type node struct {
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
 	detour    detour
+	vigil     vigil
 	isPlain   atomic.Bool // it has been found to be a plain address
 	failed    atomic.Bool // as a way round some leader
 	mu        sync.Mutex  // for making links and lanes
@@ -97,7 +98,8 @@ type routes struct {
 
 	mu      sync.Mutex
 	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
+	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer, and the spares
+	spares  []*node // see knownMin
 	nextAsk time.Time
 }
 
@@ -232,6 +234,9 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	r.nextAsk = time.Now().Add(max(askPauseMin, time.Duration(len(answer.items))*askPausePerRange))
 
 	named := map[*node]bool{}
+	for _, n := range r.spares {
+		named[n] = true
+	}
 	for _, item := range answer.items {
 		if len(item.items) < 3 || len(item.items[2].items) < 2 {
 			continue

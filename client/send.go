@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -15,6 +16,9 @@ import (
 // Like every call, it takes effect once or not at all, however often it has to be sent.
 //
 //	c.Send(ctx, "ZADD", "{train:12}:free", 1.5, "seat:4")
+//
+// A command that blocks, such as BLPOP, waits through failovers and holds up no other call. If ctx ends
+// first, the outcome is unknown, so give the command a timeout that is shorter than that of ctx.
 //
 // The error is the call's, or else a [CommandError]. For a command that begins otherwise, such as ZUNION, give [Client.Do] the kind [Other].
 func (c *Client) Send(ctx context.Context, name, key string, args ...any) (Reply, error) {
@@ -103,7 +107,30 @@ func (c *Command) encodeSpelledOut(r *request) {
 func (r *request) batch(key string, mode resp.BatchMode, commands []byte) {
 	r.word("BATCH", key)
 	r.number(int64(mode))
+	r.commandsAt = len(r.body)
 	r.bytes(commands)
+}
+
+// dropLast removes the last word, which begins at the given place.
+func (r *request) dropLast(at int) { r.words, r.body = r.words-1, r.body[:at] }
+
+func (r *request) dropElapsed() {
+	if r.elapsedAt > 0 {
+		r.dropLast(r.elapsedAt)
+		r.elapsedAt = 0
+	}
+}
+
+func (r *request) replaceCommands(commands []byte) {
+	r.dropElapsed()
+	r.dropLast(r.commandsAt)
+	r.bytes(commands)
+}
+
+func (r *request) setElapsed(d time.Duration) {
+	r.dropElapsed()
+	r.elapsedAt = len(r.body)
+	r.number(d.Microseconds())
 }
 
 // export copies a reply that came in the version resp.Exact.

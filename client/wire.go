@@ -19,6 +19,8 @@ type request struct {
 	words   int
 	body    []byte
 	tokenAt int // where in the body a write's token goes
+	// For a resp.Batch, these say where its commands begin, and the time that follows them if there is one.
+	commandsAt, elapsedAt int
 }
 
 func (r *request) reset() { *r = request{body: r.body[:0]} }
@@ -118,11 +120,11 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 	}
 	switch {
 	case r.kind == ':':
-	case strings.IndexByte("$!=*~%", r.kind) < 0 || r.number > replyLengthMax:
+	case strings.IndexByte("$!=?*~%", r.kind) < 0 || r.number > replyLengthMax:
 		return notRESP(line)
 	case r.number < 0:
 		r.null = true
-	case r.kind == '$' || r.kind == '!' || r.kind == '=':
+	case r.kind == '$' || r.kind == '!' || r.kind == '=' || r.kind == '?':
 		r.text, err = readString(from, int(r.number))
 	default:
 		count := int(r.number)

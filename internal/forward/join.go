@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"time"
+
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -44,7 +46,23 @@ func (st *stream) pack() {
 	if head.Reply.RESP3 {
 		b.Mode |= resp.ForRESP3
 	}
+	if head.MayBlock() {
+		st.packBlocking()
+	}
 	st.swollen = st.swollen || len(b.Commands) > keptBytesMax
+}
+
+// packBlocking says how the head of the queue is to wait.
+func (st *stream) packBlocking() {
+	head, b := &st.queue[0], &st.batch
+	how := head.Blocking
+	b.Interest, b.Relayed = senderOf(head.Request).Context(), how.InTries
+	if how.KeepsToken || head.HasToken() && !how.InTries {
+		b.Mode |= resp.KeepsToken
+	}
+	if how.TryUntil > 0 {
+		b.BlockedAt, head.deadline = time.Now().Add(-how.Elapsed), head.deadline.Add(resp.TryMax)
+	}
 }
 
 // joinable returns how many requests from the head of the queue can go as one batch.
@@ -72,5 +90,5 @@ func (st *stream) joinable() int {
 func mayJoin(head, req *group.Request) bool {
 	first, _ := senderOf(head).Identity()
 	own, _ := senderOf(req).Identity()
-	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches() && !req.MayBlock()
 }

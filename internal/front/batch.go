@@ -2,9 +2,11 @@ package front
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -20,10 +22,14 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
 	}
+	blocking, ok := parseTry(resp.BatchMode(n), p.Args[4:])
+	if !ok {
+		return command.ErrSyntax
+	}
 	mode, k := resp.BatchMode(n), c.newCall()
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
-	k.Joined = mode&resp.Joined != 0
+	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, c.loop.add)
 	if needed := roleFor(k.Flags()); needed > c.role {
 		err = fmt.Errorf("NOPERM this command needs a user who is %s, and this one is %s", needed, c.role)
@@ -34,6 +40,18 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	}
 	c.submit(k, max(k.Len(), 1))
 	return nil
+}
+
+// parseTry takes the arguments that follow a batch's commands.
+func parseTry(mode resp.BatchMode, args [][]byte) (_ command.Blocking, ok bool) {
+	b := command.Blocking{InTries: true, KeepsToken: mode&resp.KeepsToken != 0}
+	if len(args) == 0 {
+		return b, true
+	}
+	micros, ok := resp.ParseInt(args[0])
+	b.Elapsed = time.Duration(micros) * time.Microsecond
+	b.TryUntil = b.Elapsed + resp.TryMax
+	return b, ok && len(args) == 1 && 0 <= micros && micros < reply.Forever.Microseconds()
 }
 
 func (c *conn) appendGreeting(b []byte) []byte {

@@ -61,6 +61,9 @@ func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why))
 func (k *call) Answered(*group.Request) {
 	c := k.conn
 	k.countWeight(-1)
+	if k.Interest != nil {
+		c.endWait(k)
+	}
 	if k.Took > 0 { // A short command may have cost the store far more than its bytes show.
 		c.charge(k.Took)
 	}

@@ -52,6 +52,8 @@ type conn struct {
 	input
 	head, tail *call // taken and not yet replied to, oldest first
 
+	abandonWait func() // It is set while the tail may be blocked.
+
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
 
@@ -189,6 +191,7 @@ func (c *conn) settle() {
 	if c.ended && !c.paused {
 		c.finish()
 	}
+	c.checkWait()
 	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 {
 		if c.ended {
 			c.close()
@@ -332,6 +335,7 @@ func (c *conn) close() {
 	l := c.loop
 	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
 	c.endTransaction()
+	c.checkWait()
 	for c.head != nil {
 		if k := c.pop(); k.done {
 			k.release()

@@ -19,8 +19,10 @@ func describe(c *conn, args [][]byte, b []byte) []byte {
 		return resp.AppendInt(b, int64(len(names)))
 	case string(w.Of(args[1])) == "list":
 		return resp.AppendCommand(b, names...)
+	case string(w.Of(args[1])) == "getkeys" && len(args) > 2:
+		return appendKeysOf(b, args[2:])
 	case string(w.Of(args[1])) != "info":
-		return appendUnknownSubcommand(b, args, "COUNT, INFO and LIST")
+		return appendUnknownSubcommand(b, args, "COUNT, GETKEYS, INFO and LIST")
 	case len(args) > 2:
 		names = nil
 		for _, arg := range args[2:] {
@@ -38,6 +40,24 @@ func describe(c *conn, args [][]byte, b []byte) []byte {
 	return b
 }
 
+// appendKeysOf is COMMAND GETKEYS, which clients ask about commands such as XREAD, whose first key has no fixed place.
+func appendKeysOf(b []byte, args [][]byte) []byte {
+	var p command.Parsed
+	switch cmd := rowOf(args); {
+	case cmd == nil:
+		return resp.AppendError(b, "ERR Invalid command specified")
+	case p.Parse(cmd.Row, args) != nil:
+		return resp.AppendError(b, "ERR Invalid arguments specified for command")
+	case len(p.Keys) == 0:
+		return resp.AppendError(b, "ERR The command has no key arguments")
+	}
+	b = resp.AppendArray(b, len(p.Keys))
+	for _, key := range p.Keys {
+		b = resp.AppendBulk(b, key)
+	}
+	return b
+}
+
 func (cmd *row) appendDescription(b []byte) []byte {
 	flag := "fast"
 	switch {
@@ -49,7 +69,11 @@ func (cmd *row) appendDescription(b []byte) []byte {
 		flag = "readonly"
 	}
 	b = resp.AppendInt(resp.AppendBulk(resp.AppendArray(b, 10), cmd.Name), int64(cmd.Arity))
-	b = resp.AppendStatus(resp.AppendArray(b, 1), flag)
+	if cmd.FindKeys != nil && cmd.Keys.First == 0 {
+		b = resp.AppendStatus(resp.AppendStatus(resp.AppendArray(b, 2), flag), "movablekeys")
+	} else {
+		b = resp.AppendStatus(resp.AppendArray(b, 1), flag)
+	}
 	for _, n := range []int{cmd.Keys.First, cmd.Keys.Last, cmd.Keys.Step} {
 		b = resp.AppendInt(b, int64(n))
 	}

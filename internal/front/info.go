@@ -22,7 +22,7 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 	sections := []struct{ name, fields string }{
 		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:%s process_id:%d uptime_in_seconds:%.0f",
 			redisVersion, s.mode(), os.Getpid(), time.Since(s.started).Seconds())},
-		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", stats.Connections, s.config.ConnectionsMax)},
+		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d blocked_clients:%d", stats.Connections, s.config.ConnectionsMax, s.blocked.Load())},
 		{"Memory", fmt.Sprintf("%s maxmemory:%d maxmemory_policy:noeviction", residentMemory(), s.config.MemoryBytesMax)},
 		{"Persistence", "loading:0"},
 		{"Stats", fmt.Sprintf("total_connections_received:%d total_commands_processed:%d rejected_connections:%d acl_access_denied_auth:%d",

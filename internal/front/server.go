@@ -78,7 +78,8 @@ type Server struct {
 	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
 	connections *census
-	matching    sync.Mutex // a pattern can take long, so all of them together get one core
+	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
+	matching    sync.Mutex   // a pattern can take long, so all of them together get one core
 
 	waitsMu       sync.Mutex
 	reads, writes Waits

@@ -39,6 +39,7 @@ func (l *loop) readClock() { l.now = time.Since(l.server.started) }
 
 func (l *loop) observe(k *call) {
 	switch {
+	case k.MayBlock():
 	case k.Writes():
 		l.writes.observe(l.now - k.arrived)
 	case !k.Stateless():

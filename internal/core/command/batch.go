@@ -30,9 +30,11 @@ type Batch struct {
 	Backup kv.BackupID
 	// ScriptTime is how long its scripts may run, all together. Attach sets it.
 	ScriptTime time.Duration
+	Blocking   Blocking
 
 	scripts []Script
 	flags   Flags // Those of all the rows together.
+	blocks  bool  // One of the commands asks to block.
 	rows    []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
@@ -77,6 +79,7 @@ func NewTransaction(commands ...Batch) Batch {
 // Add appends a copy of a command that has been Parsed, and whose row has a Run.
 func (b *Batch) Add(row *Row, args [][]byte) {
 	b.flags |= row.Flags
+	b.blocks = b.blocks || row.blocks != nil && row.blocks(args)
 	b.rows = append(b.rows, row)
 	b.args = binary.AppendUvarint(b.args, uint64(len(args)))
 	b.args = append(append(b.args, byte(len(row.Name))), row.Name...)

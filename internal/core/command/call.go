@@ -24,6 +24,7 @@ type Call struct {
 
 	failure error // Why the running command has failed, if it has.
 	work
+	wish wish
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
@@ -66,6 +67,7 @@ func (c *Call) GetString(key []byte) (v kv.Value, expiry int64, present bool, er
 type clock struct {
 	logTime   time.Duration // The leader's, which may be later than that of a committed view.
 	wall      int64
+	agreed    int64 // See Clocks.
 	wallToLog int64 // Log time less Unix time, in milliseconds.
 }
 

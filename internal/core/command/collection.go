@@ -112,27 +112,3 @@ func (x collection) rebuild(add func(name, value []byte), kept ...span) {
 	}
 	x.c.Expire(x.key, expiry)
 }
-
-// popFirstOf is LMPOP and ZMPOP, given their words for the two ends. It calls pop on the first key that is present.
-func (c *Call) popFirstOf(kind kv.Type, args [][]byte, low, high string, pop func(key []byte, count int, direction kv.Direction)) error {
-	n, rest := c.atLeast(1, args[1], errNoKeys), args[2:]
-	if n >= len(rest) {
-		return ErrSyntax
-	}
-	keys, o := rest[:n], options(rest[n:])
-	direction, count := descendingIf(c.either(o.next(), high, low)), 1
-	if o.take("count", 1) {
-		count = c.atLeast(1, o.next(), "ERR count should be greater than 0")
-	}
-	c.require(len(o) == 0, ErrSyntax)
-	for _, key := range keys {
-		if !c.collection(key, kind).empty() {
-			c.Reply.Array(2)
-			c.Reply.Bulk(key)
-			pop(key, count, direction)
-			return nil
-		}
-	}
-	c.Reply.NullArray()
-	return nil
-}

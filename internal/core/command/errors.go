@@ -1,9 +1,13 @@
 package command
 
+import "fmt"
+
 // A Failure is an error that is the reply to one command. It begins with its code.
 type Failure string
 
 func (f Failure) Error() string { return string(f) }
+
+func failuref(format string, args ...any) Failure { return Failure(fmt.Sprintf(format, args...)) }
 
 // Where Redis has the same error, these are its words.
 const (
@@ -31,6 +35,7 @@ type Error uint8
 const (
 	OK        Error = 0
 	Malformed Error = 1
+	Blocked   Error = 20 // The batch is to run again later. See Runner.Wish.
 
 	ReplyForgotten Error = 4 // An earlier attempt took effect.
 	TokenReused    Error = 5
@@ -50,6 +55,7 @@ const (
 var errorTexts = map[Error]string{
 	OK:             "OK",
 	Malformed:      "ERR malformed operation",
+	Blocked:        "ERR the command is blocked",
 	ReplyForgotten: "UNCERTAIN this token has run, but its reply was too large to remember; read the keys to learn what it did",
 	TokenReused:    "ERR this token was used with other arguments; make a new token for each write",
 	TokenTooNew:    "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",

@@ -11,7 +11,7 @@ import (
 // Forwarded names the command in which a whole batch travels from a forwarder. It is the connection that unpacks it.
 const Forwarded = "batch"
 
-func init() { register(Row{Name: Forwarded, Arity: 4, Flags: Read | NoScript, Keys: oneKey}) }
+func init() { register(Row{Name: Forwarded, Arity: -4, Flags: Read | NoScript, Keys: oneKey}) }
 
 const errNotABatch Failure = "ERR BATCH takes what a Tappet forwarder sends; use MULTI and EXEC"
 

@@ -23,7 +23,6 @@ func init() {
 		Row{Name: "rpushx", Arity: -3, Flags: Write, Keys: oneKey, Run: push(right, ifPresent)},
 		Row{Name: "lpop", Arity: -2, Flags: Write, Keys: oneKey, Run: pop(left)},
 		Row{Name: "rpop", Arity: -2, Flags: Write, Keys: oneKey, Run: pop(right)},
-		Row{Name: "lmpop", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: lmpop},
 		Row{Name: "lmove", Arity: 5, Flags: Write, Keys: twoKeys, Run: lmove},
 		Row{Name: "rpoplpush", Arity: 3, Flags: Write, Keys: twoKeys, Run: rpoplpush},
 		Row{Name: "lset", Arity: 4, Flags: Write, Keys: oneKey, Run: lset},
@@ -227,13 +226,10 @@ func pop(end kv.Direction) function {
 	}
 }
 
-func lmpop(c *Call, args [][]byte) error {
-	return c.popFirstOf(kv.List, args, "left", "right", func(key []byte, count int, end kv.Direction) { c.list(key).pop(count, end) })
-}
+func (c *Call) listEnd(arg []byte) kv.Direction { return descendingIf(c.either(arg, "right", "left")) }
 
 func lmove(c *Call, args [][]byte) error {
-	end := func(arg []byte) kv.Direction { return descendingIf(c.either(arg, "right", "left")) }
-	c.moveItem(args[1], args[2], end(args[3]), end(args[4]))
+	c.moveItem(args[1], args[2], c.listEnd(args[3]), c.listEnd(args[4]))
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 
 // missing has the families of Redis's commands that Tappet lacks, with what to tell someone who sends one.
 var missing = []struct{ names, advice string }{
-	{"blpop brpop brpoplpush blmove blmpop bzpopmin bzpopmax bzmpop", "no command blocks; poll with the one that has no B in front"},
 	{"hexpire hpexpire hexpireat hpexpireat hexpiretime hpexpiretime httl hpttl hpersist hgetex hsetex",
 		"single fields cannot expire; give each its own key, or keep the deadlines in a sorted set"},
 	{"function fcall fcall_ro", "Tappet has no functions; send the code with EVAL"},

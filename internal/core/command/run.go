@@ -47,6 +47,7 @@ func (x *Runner) Read(s *kv.State, b *Batch, now time.Duration, wall int64, r *R
 func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	x.call.state, x.call.draft = nil, d
 	x.call.advance(d.Now(), clocks.Wall)
+	x.call.agreed = clocks.Agreed
 	switch {
 	case !x.begin(d.Tx(b.Slot), b, r): // This is not remembered, so that a token can run once a restore has finished.
 	case b.HasToken():
@@ -66,6 +67,7 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{}
+	x.call.wish.wants = x.call.wish.wants[:0]
 	r.Reset()
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
@@ -104,6 +106,9 @@ func (x *Runner) run(r *Reply) {
 		}
 		c.Rollback(start)
 		return
+	}
+	if len(c.wish.wants) > 0 {
+		c.block(start, r)
 	}
 }
 

@@ -28,7 +28,6 @@ func init() {
 		Row{Name: "zremrangebylex", Arity: 4, Flags: Write, Keys: oneKey, Run: zremrange(byMember)},
 		Row{Name: "zpopmin", Arity: -2, Flags: Write, Keys: oneKey, Run: zpop(up)},
 		Row{Name: "zpopmax", Arity: -2, Flags: Write, Keys: oneKey, Run: zpop(down)},
-		Row{Name: "zmpop", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: zmpop},
 	)
 }
 
@@ -220,10 +219,4 @@ func zpop(direction kv.Direction) function {
 		c.sortedSet(args[1]).pop(count, direction, how)
 		return nil
 	}
-}
-
-func zmpop(c *Call, args [][]byte) error {
-	return c.popFirstOf(kv.SortedSet, args, "min", "max", func(key []byte, count int, direction kv.Direction) {
-		c.sortedSet(key).pop(count, direction, nested)
-	})
 }

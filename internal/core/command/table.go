@@ -30,6 +30,10 @@ type Row struct {
 
 	// findToken, if set, returns the index of the option ONCE, or 0 if the arguments lack it.
 	findToken func(args [][]byte) int
+	// blocks, if set, reports whether the arguments ask the command to wait if it finds nothing.
+	blocks func(args [][]byte) bool
+	// subcommands, if set, has a row for each word that may come second.
+	subcommands map[string]*Row
 }
 
 // A function is the Run of a row.
@@ -50,6 +54,8 @@ const (
 	Restores
 	// Scripted marks a command that names scripts. The connection attaches those to the batch.
 	Scripted
+	// Dated marks a command that stores Unix times, or compares them. Like a script, it gets a time that most of the group's clocks bear out.
+	Dated
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal
 	// Watches marks a command about the watches of a transaction. It sees what the leader has decided, as a write does.
@@ -136,7 +142,7 @@ func (r *Row) AppendKeys(keys, args [][]byte) [][]byte {
 
 func (r *Row) checkArity(args [][]byte) error {
 	if len(args) == r.Arity || r.Arity < 0 && len(args) >= -r.Arity {
-		return nil
+		return r.checkSubcommand(args)
 	}
 	return ErrArity(r.Name)
 }

@@ -12,8 +12,8 @@ import (
 // wallClocks are what the leader last went by. They are its own business: the log has only what it made of them.
 type wallClocks struct {
 	command.Clocks
-	readAt     time.Duration
-	forScripts int64
+	readAt  time.Duration
+	checked int64
 }
 
 // clocksFor returns an agreed time that suits the request's token, if any clock that may be right does.
@@ -26,8 +26,8 @@ func (g *Group) clocksFor(req *Request) command.Clocks {
 		clocks := g.credibleClocks()
 		c.Agreed = clocks[max(0, slices.IndexFunc(clocks, req.Timely))]
 	}
-	if req.Flags()&command.Scripted != 0 {
-		return command.Clocks{Wall: g.wallForScripts(c), Agreed: c.Agreed}
+	if req.Flags()&(command.Scripted|command.Dated) != 0 {
+		return command.Clocks{Wall: g.checkedWall(c), Agreed: c.Agreed}
 	}
 	return c.Clocks
 }
@@ -35,16 +35,17 @@ func (g *Group) clocksFor(req *Request) command.Clocks {
 // wallSlackMillis is how far from the others' a leader's clock may seem to be, and still be believed. Theirs are known only roughly.
 const wallSlackMillis = 250
 
-// wallForScripts keeps a new leader whose clock is wrong from refilling a rate limiter that goes by TIME.
-func (g *Group) wallForScripts(c *wallClocks) int64 {
-	if c.forScripts == 0 {
+// checkedWall keeps a new leader whose clock is wrong from refilling a rate limiter that goes by TIME,
+// or from putting a stream's ids in the future.
+func (g *Group) checkedWall(c *wallClocks) int64 {
+	if c.checked == 0 {
 		clocks := g.credibleClocks()
-		c.forScripts = min(max(c.Wall, clocks[0]), clocks[len(clocks)-1])
-		if c.forScripts == 0 || max(c.Wall-c.forScripts, c.forScripts-c.Wall) <= wallSlackMillis {
-			c.forScripts = c.Wall
+		c.checked = min(max(c.Wall, clocks[0]), clocks[len(clocks)-1])
+		if c.checked == 0 || max(c.Wall-c.checked, c.checked-c.Wall) <= wallSlackMillis {
+			c.checked = c.Wall
 		}
 	}
-	return c.forScripts
+	return c.checked
 }
 
 // credibleClocks returns the voters' wall clocks that may be right, in order. There is one at least; 0 is not known.

@@ -28,6 +28,8 @@ type Host interface {
 	AwaitAside()
 	// Ended takes back a request that has its outcome, to be delivered later.
 	Ended(*Request)
+	// MembersMin is the size of the smallest group in the node's map.
+	MembersMin() int
 	// LogBytesMin is how much of its applied log a replica keeps at least.
 	LogBytesMin() int64
 	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
@@ -68,6 +70,9 @@ type reign struct {
 	alone   bool // the last request to be served wrote to the group as a whole
 
 	unconfirmed queue // reads
+
+	blocked   waitingRoom
+	overranAt time.Duration // the latest turn that had no time left to wake them
 }
 
 // New starts a group from what the disk holds.
@@ -82,7 +87,7 @@ func New(host Host, s *Stored, wanted placement.Group) *Group {
 // Replica is for messages from peers, and for snapshots. Tick and Flush go through the group.
 func (g *Group) Replica() *consensus.Replica { return g.replica }
 
-// Submit takes in a request, which is answered within Deadline.
+// Submit takes in a request, which is answered within Deadline, not counting any time for which it is blocked.
 func (g *Group) Submit(req *Request) {
 	if g.unanswered == requestsMax {
 		req.End(Busy, 0)
@@ -107,7 +112,7 @@ func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
 
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
-	return req.Flags()&(command.Write|command.Watches) != 0 || req.followsDecided() || !g.replica.Current()
+	return req.Flags()&(command.Write|command.Watches) != 0 || req.MayBlock() || req.followsDecided() || !g.replica.Current()
 }
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
@@ -118,7 +123,13 @@ func (g *Group) mayServe(req *Request) bool {
 	return g.reign.overlay.Empty() || !g.reign.alone && !(req.WholeGroup() && g.ahead(req))
 }
 
+// serve runs a request, and then the blocked ones that it has woken.
 func (g *Group) serve(req *Request) {
+	g.run(req)
+	g.wake()
+}
+
+func (g *Group) run(req *Request) {
 	if req.EndIfBarred() {
 		g.unanswered--
 		g.host.Ended(req)
@@ -134,6 +145,7 @@ func (g *Group) serve(req *Request) {
 
 // Tick moves the timers on.
 func (g *Group) Tick() {
+	g.wakeDue()
 	if g.replica.Serving() {
 		g.proposeTime()
 	}
@@ -163,6 +175,7 @@ func (g *Group) HandOver(to placement.NodeID) {
 // Flush ends a turn: the writes submitted since the last one become one
 // entry, and the reads join one round of confirmation.
 func (g *Group) Flush() {
+	g.wake()
 	if g.waiting.head != nil || g.bounced.head != nil {
 		g.replica.Flush()
 		g.dispatchWaiting()
@@ -185,9 +198,9 @@ func (g *Group) Close() {
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
-	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay}
+	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, overranAt: never}
 	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
-	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
+	g.reign.runner.CountVotersWith(func() int { return min(len(g.replica.Config().Voters), g.host.MembersMin()) })
 }
 
 // reignsEarly lets requests share the wait for a new leader's first entry: on slow disks, there is no time for both in turn.
@@ -217,6 +230,7 @@ func (g *Group) endReign() {
 	if g.triedEarly = false; ended == nil {
 		return
 	}
+	defer g.bounceBlocked(ended) // Each is the last of its stream.
 	g.reign = nil
 	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*stream]bool{}
 	for req := g.decided.head; req != nil && followed(req); req = req.next {

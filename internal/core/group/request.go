@@ -20,9 +20,11 @@ const WaitedMax = time.Second
 type Request struct {
 	Group placement.GroupID
 	command.Batch
-	Session uint64 // This names the connection.
-	Caller  Caller
-	Waited  time.Duration // This part of its Deadline, at most WaitedMax, passed before it reached its group.
+	// Interest, if set, is a context that ends when nobody waits for the answer any more. A request that is blocked then ends as Busy.
+	Interest interface{ Err() error }
+	Session  uint64 // This names the connection.
+	Caller   Caller
+	Waited   time.Duration // This part of its Deadline, at most WaitedMax, passed before it reached its group.
 
 	Outcome Outcome
 	Leader  placement.NodeID // for Moved and CutOff; 0 if this node has no replica of the group

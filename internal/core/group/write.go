@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -30,6 +31,11 @@ func (g *Group) decide(req *Request) {
 	draft := reign.overlay.Draft(g.logTime())
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
+	if req.Reply.Err == command.Blocked {
+		draft.Discard()
+		g.block(req)
+		return
+	}
 	if g.lacksRoomFor(draft) {
 		draft.Discard()
 		g.answer(req, Full)
@@ -45,6 +51,7 @@ func (g *Group) decide(req *Request) {
 	if !g.replica.Current() {
 		reign.overlay.Stamp(draft.Now())
 	}
+	g.noteChanges(req, draft)
 	req.barIfInVain()
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
 	switch {

@@ -82,6 +82,11 @@ func (e Elements) All() iter.Seq2[[]byte, []byte] { return e.Range(0, math.MaxIn
 // Put adds or replaces an element. The key must hold a collection, which Tx.Create makes.
 func (e Elements) Put(name, value []byte) {
 	e.tx.draft.adds = true
+	e.Overwrite(name, value)
+}
+
+// Overwrite is Put for an element that is there, and gets no larger. The draft does not count as one that Adds.
+func (e Elements) Overwrite(name, value []byte) {
 	e.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
 }
 

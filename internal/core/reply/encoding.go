@@ -54,7 +54,7 @@ func (c *Cursor) Next() Item {
 			return Item{}
 		}
 		it = Item{Kind: Bulk, Bytes: c.shared[index]}
-	case it.Kind > shared:
+	case it.Kind > Pending:
 		return Item{}
 	}
 	if c.data.Err() != nil {

@@ -30,10 +30,13 @@ const (
 	Verbatim  // The text follows three letters that name its format, and a colon.
 
 	shared // This is how a Bulk is stored if its bytes lie elsewhere.
+
+	// Pending ends one try of a command that blocks, and has a NextTry. Only package client ever gets it.
+	Pending
 )
 
 func (k Kind) hasInt() bool   { return Int <= k && k <= Map }
-func (k Kind) hasBytes() bool { return Status <= k && k <= Verbatim }
+func (k Kind) hasBytes() bool { return Status <= k && k <= Verbatim || k == Pending }
 
 // Children returns how many values follow the item as its parts.
 func (it Item) Children() int64 {

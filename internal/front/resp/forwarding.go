@@ -1,12 +1,21 @@
 package resp
 
-import "github.com/harrowgate/tappet/internal/core/reply"
+import (
+	"context"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// TryMax is the longest that a Batch stays blocked. It leaves most of a token's life for learning what a lost try did.
+const TryMax = 10 * time.Second
 
 // A Batch is commands for one slot, as a forwarder sends them to their leader:
 //
-//	[[FIRST ticket] ONCE key token] BATCH key mode commands
+//	[[FIRST ticket] ONCE key token] BATCH key mode commands [elapsed]
 //
 // The key is any of the slot. The answer is in the Exact version of the protocol.
+// A command may block only if the batch says for how many microseconds it has waited already.
 type Batch struct {
 	Slot     uint16
 	Mode     BatchMode
@@ -16,6 +25,13 @@ type Batch struct {
 
 	// Read, if set, is a command about the slot that changes nothing. It is sent as it is, in place of the BATCH.
 	Read []string
+
+	// Interest ends when the client of a command that blocks has left.
+	Interest context.Context
+	// Relayed says that the forwarder's client waits in tries by itself, so a reply.Pending is for that client.
+	// If this is such a try, BlockedAt is when the wait began.
+	Relayed   bool
+	BlockedAt time.Time
 
 	Reply reply.Values
 }
@@ -27,8 +43,9 @@ const (
 	AsTransaction BatchMode = 1 << iota // The reply is an array with a value for each command.
 	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
 	Joined                              // The transaction is made of several requests. See command.Batch.
+	KeepsToken                          // Every try of a command that blocks has the same token.
 
-	BatchModeMax = AsTransaction | ForRESP3 | Joined
+	BatchModeMax = AsTransaction | ForRESP3 | Joined | KeepsToken
 )
 
 // Exact is the version in which a Batch is answered. It is RESP3, but keeps two things that the forwarder needs. A null array

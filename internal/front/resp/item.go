@@ -31,6 +31,8 @@ func (v Version) AppendItem(b []byte, it reply.Item) []byte {
 		return appendLine(b, '(', it.Bytes)
 	case reply.Verbatim:
 		return appendBlob(b, '=', it.Bytes)
+	case reply.Pending:
+		return appendBlob(b, '?', it.Bytes)
 	case reply.Bool:
 		if it.Int == 0 {
 			return append(b, "#f\r\n"...)

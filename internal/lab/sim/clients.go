@@ -18,12 +18,13 @@ type clients struct {
 	sessions uint64
 	pending  int
 	history  []history.Op
+	queues   map[int]*queueAudit
 	load
 	clientClocks
 }
 
 func newClients() clients {
-	return clients{load: load{holds: map[string]hold{}, latest: map[string]string{}}}
+	return clients{queues: map[int]*queueAudit{}, load: load{holds: map[string]hold{}, latest: map[string]string{}}}
 }
 
 // A call is one operation, with all its attempts.
@@ -41,6 +42,8 @@ type call struct {
 	ended func()
 
 	collection *collections.Call // It is set if the call is on one.
+	items      []history.Value   // Those of its reply, in that case.
+	blocks     time.Duration     // Its timeout, if it may block.
 
 	attempts, refusals, committed int
 	doubtful                      bool          // some attempt may have been applied

@@ -14,12 +14,16 @@ const collectionPrefix = "collection:"
 
 // useCollections makes one call on a hash, a set, a sorted set or a list.
 func (s *simulation) useCollections(group int, hint **machine) {
-	drawn := collections.Draw(s.rand, key(group, collectionPrefix), s.calls)
+	s.sendOnCollection(group, hint, collections.Draw(s.rand, key(group, collectionPrefix), s.calls))
+}
+
+func (s *simulation) sendOnCollection(group int, hint **machine, drawn collections.Call) *call {
 	c := s.newCall(group, drawn.Op, drawn.Op.Kind != history.Get && s.chance(0.9))
 	token := c.batch.Token
 	c.batch, c.collection = command.New(drawn.Words[0], drawn.Words[1:]...), &drawn
 	c.batch.Token = token
 	s.sendByHints(c, hint)
+	return c
 }
 
 func (s *simulation) readCollection(a *attempt) history.Outcome {
@@ -36,7 +40,7 @@ func (s *simulation) readCollection(a *attempt) history.Outcome {
 		s.violated("the history is not valid: %q got %v", a.collection.Words, items)
 	}
 	s.marks["collection used"]++
-	a.Saw = saw
+	a.Saw, a.items = saw, items
 	return outcome
 }
 

@@ -50,7 +50,7 @@ func (e *effects) takeKeysFrom(state *kv.State) {
 
 // auditEffects is given the committed entries in order.
 func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
-	if s.marks["script ran"] > 0 {
+	if s.marks["script ran"]+s.marks["blocking pop sent"] > 0 {
 		s.orderAsRun(l, term)
 	}
 	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), unaudited)
@@ -81,7 +81,7 @@ func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
 	}
 }
 
-// orderAsRun allows for slow scripts, which let other connections go first. No write may pass one of its own connection.
+// orderAsRun allows for slow scripts and blocked pops, which let other connections go first. No write may pass one of its own connection.
 func (s *simulation) orderAsRun(l *ledger, term uint64) {
 	ranAt := func(w sentWrite) []int64 {
 		in, at, ok := w.Logged()

@@ -243,9 +243,16 @@ func (s *simulation) auditDeadlines(p *process) {
 	for len(p.outstanding) > 0 && p.outstanding[0].answered {
 		p.outstanding = p.outstanding[1:]
 	}
-	if len(p.outstanding) > 0 && s.now > p.runningSince+grace {
-		if a := p.outstanding[0]; p.clock.read(s.now).Monotonic > a.submitted+group.Deadline+grace {
+	for _, a := range p.outstanding {
+		due := a.submitted + group.Deadline + grace
+		if a.blocks > 0 { // It has one deadline before it blocks, and another from when it is woken, which a pause puts off.
+			due = max(due+a.blocks, p.clock.read(s.now).Monotonic-(s.now-p.runningSince)+grace) + group.Deadline
+		}
+		if !a.answered && s.now > p.runningSince+grace && p.clock.read(s.now).Monotonic > due {
 			s.violated("a request outlived its deadline: %v on %v", a.call, p)
+		}
+		if !a.answered && a.blocks == 0 {
+			return // The rest are due later.
 		}
 	}
 }

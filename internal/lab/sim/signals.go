@@ -51,7 +51,11 @@ func (s *simulation) auditWord(g int, w *word) {
 		s.violated("a false alarm: %v serves group %d promptly, and says %+v\n%s", leader, g, status.Margin, s.describe())
 	}
 	overdue := func(a *attempt) bool {
-		return a.group == g && a.Kind != history.Get && !a.answered && now-max(a.submitted, w.since) > wordLagMax
+		allowed := wordLagMax
+		if a.blocks > 0 { // It may be kept waiting once before it blocks, and once after.
+			allowed += a.blocks + wordLagMax
+		}
+		return a.group == g && a.Kind != history.Get && !a.answered && now-max(a.submitted, w.since) > allowed
 	}
 	if status.Margin.Commits && slices.ContainsFunc(p.outstanding, overdue) {
 		s.violated("false comfort: %v keeps a write to group %d waiting, and says %+v\n%s", leader, g, status.Margin, s.describe())

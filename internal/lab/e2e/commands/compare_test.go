@@ -137,7 +137,35 @@ func sameReply(command []string, queued [][]string, got, want reply) bool {
 	if slack > 0 && theirs > 0 {
 		return got.kind == want.kind && ours-slack <= theirs && theirs-slack <= ours
 	}
+	if command[0] == "XINFO" || command[0] == "XPENDING" {
+		forgiveTimes(got, want, command[0] == "XPENDING" && len(command) > 3)
+	}
 	return canonical(command, got) == canonical(command, want)
+}
+
+// forgiveTimes gives a description of a stream the wanted one's times, where they are within ten seconds. It does the same for the
+// size of the radix tree, which Tappet lacks. A list of deliveries has a time as the last item but one of each.
+func forgiveTimes(got, want reply, deliveries bool) {
+	forgive := func(ours *reply, theirs reply) {
+		a, _ := strconv.Atoi(ours.text)
+		b, _ := strconv.Atoi(theirs.text)
+		if ours.kind == ':' && min(a, b) >= 0 && max(a-b, b-a) < 10_000 {
+			ours.text = theirs.text
+		}
+	}
+	var label string
+	for i := range min(len(got.items), len(want.items)) {
+		ours, theirs := &got.items[i], want.items[i]
+		switch n := len(theirs.items); {
+		case deliveries && len(ours.items) == n:
+			forgive(&ours.items[n-2], theirs.items[n-2])
+		case slices.Contains([]string{"idle", "inactive", "seen-time", "active-time", "radix-tree-nodes"}, label):
+			forgive(ours, theirs)
+		default:
+			forgiveTimes(*ours, theirs, label == "pending")
+		}
+		label = theirs.text
+	}
 }
 
 func canonical(command []string, r reply) string {
@@ -172,17 +200,23 @@ func sortRuns(items []reply, paired bool) {
 func TestCommandsAreDescribedAsInValkey(t *testing.T) {
 	t.Parallel()
 	valkey := e2e.StartRedisAs(t, valkeyServer)
+	askValkey := func(name string) resp.Value {
+		found, err := e2e.AskNode(t, valkey, "COMMAND", "INFO", name)
+		e2e.NoError(t, err)
+		return found.Items[0]
+	}
 	describe := func(info resp.Value) string {
 		writes := slices.ContainsFunc(info.Items[2].Items, func(flag resp.Value) bool { return flag.Text == "write" })
 		return fmt.Sprintf("arity %d, writes %t", info.Items[1].Int, writes)
 	}
 	for _, ours := range e2e.AskLeader(t, e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1}), "COMMAND").Items {
 		name, firstKey := ours.Items[0].Text, ours.Items[3].Int
-		found, err := e2e.AskNode(t, valkey, "COMMAND", "INFO", name)
-		e2e.NoError(t, err)
-		theirs := found.Items[0]
+		theirs := askValkey(name)
 		if theirs.Kind == resp.Null || firstKey == 0 || strings.HasPrefix(name, "eval") { // Valkey decides that for each script.
 			continue
+		}
+		if name == "xgroup" { // Valkey gives the flags to each subcommand.
+			theirs.Items[2] = askValkey("xgroup|create").Items[2]
 		}
 		if describe(ours) != describe(theirs) || theirs.Items[3].Int != 0 && theirs.Items[3].Int != firstKey {
 			t.Errorf("%s is described as %v, and by Valkey as %v", name, ours.Items[1:4], theirs.Items[1:4])

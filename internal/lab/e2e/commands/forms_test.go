@@ -50,12 +50,29 @@ var valkeyFamilies = map[string]string{
 		LMPOP keys end count* | LLEN key | LINDEX key index | LRANGE key index index | LRANGE key 0 -1 | LPOS key member lpos* | LSET key near member |
 		LINSERT key side member member | LINSERT key side member member | LREM key index member | LTRIM key index index |
 		LMOVE key key end end | RPOPLPUSH key key`,
+
+	"pops that may block": `RPUSH key member* | ZADD key scored scored* | LRANGE key 0 -1 | ZRANGE key 0 -1 | MULTI ; bpop ; bpop ; EXEC |
+		RPUSH {t}a member ; BLPOP key {t}a wait | ZADD {t}a 1 member ; BZPOPMAX key {t}a wait | RPUSH {t}a member ; BLMOVE {t}a key end end wait`,
+
+	"streams": `XADD log newid field field* | XADD log fresh field | XADD log fresh field | XADD log trim* newid field | XADD log NOMKSTREAM fresh member* |
+		XLEN log | XRANGE log edge edge count* | XREVRANGE log edge edge count? | XRANGE log - + | XDEL log id id* | XTRIM log trim trim? |
+		XSETID log id setid* | XREAD reading* STREAMS log from | XREAD reading? STREAMS log log from from? | XINFO STREAM log full?`,
+
+	"consumer groups": `XADD log fresh field | XADD log fresh field | XADD log fresh field | XDEL log id | XTRIM log MAXLEN small |
+		XGROUP CREATE log team 0 MKSTREAM | XGROUP CREATE log team from creating? | XGROUP SETID log team from creating? | XGROUP managing |
+		XREADGROUP GROUP team who reading* STREAMS log > | XREADGROUP GROUP team who COUNT 2 STREAMS log log > > |
+		XREADGROUP GROUP team who reading? STREAMS log from | XACK log team id id* | XPENDING log team | XPENDING log team idle? edge edge few who? |
+		XCLAIM log team who age id id* claiming* | XAUTOCLAIM log team who age edge count? justid? |
+		XINFO STREAM log full | XINFO GROUPS log | XINFO CONSUMERS log team`,
 }
 
 // redisFamilies has the forms that Redis 8 has, and Valkey lacks.
 var redisFamilies = map[string]string{
 	"conditions": `SET key member | DIGEST key | SET key member test | DELEX key test?`,
 	"bits":       `SET key text | BITOP newbitop key key* | GET key`,
+	"streams": `XADD log fresh field | XADD log fresh field | XGROUP CREATE log team 0 MKSTREAM | XREADGROUP GROUP team who COUNT 3 STREAMS log > |
+		XDELEX log policy* ids | XACKDEL log team policy? ids policy? | XTRIM log policy MAXLEN small | XADD log MINID id policy fresh field |
+		XACK log team id id | XRANGE log - + | XPENDING log team`,
 }
 
 // Every family is mixed with these, so that its commands meet other types, absent keys and expiries.
@@ -120,4 +137,30 @@ var vocabulary = map[string]string{
 	"end":  `LEFT | RIGHT | lEFT | rIGHT | WHAT`,
 	"side": `BEFORE | AFTER | bEFORE | aFTER | WHAT`,
 	"lpos": `RANK few | COUNT few | MAXLEN few | COUNT 0 | WHAT`,
+
+	"wait": `0 | 0 | 1 | 0.001 | 1e3 | -1 | x | 1e30`,
+	"bpop": `BLPOP key key* wait | BRPOP key key* wait | BZPOPMIN key key* wait | BZPOPMAX key wait | BLMOVE key key end end wait |
+		BRPOPLPUSH key key wait | BLMPOP wait keys end count? | BZMPOP wait keys extreme count?`,
+
+	"log":      `{t}1 | {t}1 | {t}1 | {t}1 | {t}2 | {t}a`, // The background leaves the first two alone, so they grow long.
+	"id":       `0 | 1 | 1-1 | 2 | 5 | 5-1 | 5-2 | 5-3 | 5-4 | 5-6 | 5-9 | 5-1 | 5-2 | 5-0 | oddid`,
+	"oddid":    `7 | 5-18446744073709551615 | 18446744073709551615-18446744073709551615 | 18446744073709551616 | 05-01 | 1- | -1 | 1-1-1 | x | - | + | ''`,
+	"ids":      `IDS 1 id | IDS 2 id id | IDS 3 id id id | IDS few id`,
+	"fresh":    `5-*`,
+	"newid":    `id | 0-* | 1-* | 2-* | 1-1-* | x-*`,
+	"edge":     `id | id | - | - | + | + | (5 | (5-2 | (0-0 | (- | (18446744073709551615-18446744073709551615`,
+	"from":     `id | id | 0 | $ | + | >`,
+	"trim":     `MAXLEN few | MAXLEN = small | MAXLEN ~ few | MINID id | MINID ~ 1 | MINID ~ 9 | MAXLEN ~ 1 LIMIT few | LIMIT 0 | LIMIT 1000 | WHAT`,
+	"setid":    `ENTRIESADDED few | ENTRIESADDED 100 | MAXDELETEDID id | WHAT`,
+	"reading":  `count | COUNT 1 | NOACK | BLOCK -1 | BLOCK x`,
+	"full":     `FULL | FULL | FULL count | WHAT`,
+	"team":     `g | g | g | g\xff | ''`,
+	"who":      `ann | ann | an | \xff | ''`,
+	"creating": `MKSTREAM | ENTRIESREAD few | WHAT`,
+	"managing": `DESTROY log team | CREATECONSUMER log team who | DELCONSUMER log team who | WHAT log | DESTROY log`,
+	"age":      `0 | 0 | 0 | -1 | 500000 | x`,
+	"idle":     `IDLE age`,
+	"claiming": `FORCE | FORCE | JUSTID | IDLE 1000000 | TIME 5 | RETRYCOUNT few | LASTID id | WHAT`,
+	"justid":   `JUSTID`,
+	"policy":   `KEEPREF | DELREF | ACKED | ACKED`,
 }

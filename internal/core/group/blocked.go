@@ -1,0 +1,103 @@
+package group
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A request that is blocked has done nothing, and has been promised nothing. When it is woken it is served like one
+// that has just arrived, so every rule about answers holds for it, and even a null is confirmed. It lasts only as long as the reign.
+
+// lookEvery is how often a blocked request is checked for having been abandoned. It is also checked before it runs.
+const lookEvery = 500 * time.Millisecond
+
+// block keeps a request that has just run, and found nothing.
+func (g *Group) block(req *Request) {
+	wants, patience := g.reign.runner.Wish()
+	g.unanswered--
+	g.reign.blocked.keep(req, wants, g.host.Now(), patience)
+}
+
+// noteChanges is for a draft that is complete. An internal command may flush slots or give them away, and names no keys.
+func (g *Group) noteChanges(req *Request, draft *kv.Draft) {
+	blocked := &g.reign.blocked
+	switch {
+	case blocked.len() == 0 || !draft.Changes():
+	case req.Flags()&command.Internal != 0:
+		blocked.stirAll()
+	default:
+		for change := range draft.Changed() {
+			blocked.stir(change.Key)
+		}
+	}
+}
+
+// wake serves the requests whose keys have changed, oldest first. It follows each request at once, so that no later
+// one takes what they have waited for. If they are so many that the turn overruns, the rest are left to the next.
+func (g *Group) wake() {
+	for g.reign != nil {
+		next := g.reign.blocked.nextStirred()
+		if next == nil || !g.rerun(next) {
+			return
+		}
+	}
+}
+
+// wakeDue serves the requests whose time is up, and ends those that nobody waits for.
+func (g *Group) wakeDue() {
+	for now := g.host.Now(); g.reign != nil; {
+		switch next := g.reign.blocked.nextDue(now); {
+		case next == nil:
+			return
+		case now < next.until && !next.request.abandoned():
+			g.reign.blocked.postpone(next, now)
+		case !g.rerun(next):
+			return
+		}
+	}
+}
+
+// rerun serves a blocked request if it can, and reports whether another may follow in this turn.
+func (g *Group) rerun(w *waiter) bool {
+	req, blocked := w.request, &g.reign.blocked
+	if !g.replica.Serving() || !g.mayServe(req) || g.reign.overranAt == g.host.Now() {
+		return false
+	}
+	g.revive(w)
+	blocked.running = w
+	if req.abandoned() {
+		g.answer(req, Busy)
+	} else {
+		g.run(req)
+	}
+	blocked.dropRunning()
+	if g.reign != nil && g.host.Overran(max(req.Took, rerunTime)) {
+		g.reign.overranAt = g.host.Now()
+	}
+	return true
+}
+
+// rerunTime is about the least that it takes to run a request again.
+const rerunTime = 2 * time.Microsecond
+
+// revive makes a blocked request like one that has just been submitted.
+func (g *Group) revive(w *waiter) {
+	req, now := w.request, g.host.Now()
+	req.Blocking.Woken, req.Blocking.Elapsed = true, now-w.since
+	req.deadline, req.Waited = now+Deadline, 0
+	g.unanswered++
+}
+
+// bounceBlocked sends the requests of a reign that has ended to the next leader.
+func (g *Group) bounceBlocked(ended *reign) {
+	for _, w := range ended.blocked.oldestFirst() {
+		if w != ended.blocked.running {
+			g.revive(w)
+			g.bounced.push(w.request)
+		}
+	}
+}
+
+func (req *Request) abandoned() bool { return req.Interest != nil && req.Interest.Err() != nil }

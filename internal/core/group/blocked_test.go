@@ -1,0 +1,150 @@
+package group
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// send submits a command that is in no stream.
+func (r *rig) send(line string, changes ...func(*Request)) *Request {
+	words := strings.Fields(line)
+	req := &Request{Batch: command.New(words[0], words[1:]...), Caller: make(Signal, 1)}
+	req.Slot = slotOfK
+	for _, change := range changes {
+		change(req)
+	}
+	r.Submit(req)
+	return req
+}
+
+func withToken(req *Request) { binary.BigEndian.PutUint64(req.Token[:], 1000<<16) }
+
+// got requires the strings of a reply.
+func (r *rig) got(req *Request, want string) {
+	r.t.Helper()
+	r.ended(Done, req)
+	var texts []string
+	for items := req.Reply.Cursor(); items.More(); {
+		if text := items.Next().Bytes; len(text) > 0 {
+			texts = append(texts, string(text))
+		}
+	}
+	r.expect(strings.Join(texts, " ") == want, "it got %q, and not %q", texts, want)
+}
+
+func (r *rig) pass(d time.Duration) {
+	r.now += d
+	r.tick()
+}
+
+func TestBlockedPopsAreServedInOrderAndBeforeLaterOnes(t *testing.T) {
+	r := newRig(t, false)
+	second, third, fourth := r.send("blpop k k 0"), r.send("blmove k {k}2 left left 0"), r.send("blpop k 0")
+	first := r.send("blpop {k}3 k 0", func(req *Request) { req.Blocking.Elapsed = time.Second })
+	chained := r.send("blpop {k}2 0")
+	r.send("rpush k a b c")
+	late := r.send("lpop k")
+	r.Flush()
+	r.ended(0, first, second, third, chained)
+	r.settle()
+	r.got(first, "k a")
+	r.got(second, "k b")
+	r.got(third, "c")
+	r.got(chained, "{k}2 c")
+	r.got(late, "")
+	r.ended(0, fourth)
+}
+
+func TestANullIsConfirmed(t *testing.T) {
+	r := newRig(t, false)
+	pop, read := r.send("blpop k 5"), r.send("xread block 5000 streams {k}s $")
+	r.pass(5*time.Second - 1)
+	r.settle()
+	r.pass(1)
+	r.ended(0, pop, read)
+	r.confirm()
+	r.got(pop, "")
+	r.got(read, "")
+}
+
+func TestAReaderMeetsAnEntryThatIsNotCommittedYet(t *testing.T) {
+	r := newRig(t, false)
+	r.send("xadd k 1 f old")
+	fromStart, fromNow := r.send("xread block 0 streams k 0"), r.send("xread block 0 streams k $")
+	r.send("xadd k 2 f new")
+	r.settle()
+	r.got(fromStart, "k 1-0 f old")
+	r.got(fromNow, "k 2-0 f new")
+}
+
+func TestBlockedRequestsFollowTheLeadership(t *testing.T) {
+	r := newRig(t, false)
+	pop := r.send("blpop k 0")
+	r.pass(time.Minute)
+	r.ended(0, pop)
+	r.depose()
+	r.ended(Moved, pop)
+	r.expect(r.unanswered == 0, "%d are counted as unanswered", r.unanswered)
+}
+
+func TestAnAbandonedPopTakesNothingAndIsLetGo(t *testing.T) {
+	r := newRig(t, false)
+	ctx, leave := context.WithCancel(t.Context())
+	leaves := func(req *Request) { req.Interest = ctx }
+	woken, forgotten, stays := r.send("blpop k 0", leaves), r.send("blpop {k}2 0", leaves), r.send("blpop k 0")
+	leave()
+	r.send("rpush k a")
+	r.settle()
+	r.got(stays, "k a")
+	r.pass(lookEvery)
+	r.ended(Busy, woken, forgotten)
+	r.expect(r.unanswered == 0 && r.reign.blocked.lines == nil, "the group still holds %+v", r.reign.blocked)
+}
+
+func TestCopiesOfAPopThatAreBlockedTogetherTakeOneItem(t *testing.T) {
+	r := newRig(t, false)
+	first, again := r.send("blpop k 9", withToken), r.send("blpop k 9", withToken)
+	r.send("rpush k a b")
+	r.settle()
+	r.got(first, "k a")
+	r.got(again, "k a")
+}
+
+func TestACopyTakesNothingOnceItsTryHasEnded(t *testing.T) {
+	r := newRig(t, false)
+	try := func(length time.Duration) *Request {
+		return r.send("blpop k 0", withToken, func(req *Request) { req.Blocking = command.Blocking{InTries: true, TryUntil: length} })
+	}
+	copies := []*Request{try(time.Second), try(0)}
+	r.send("rpush k a")
+	r.settle()
+	r.ended(Done, copies...)
+	for _, req := range copies {
+		r.expect(req.Reply.First().Kind == reply.Pending, "a copy got %+v", req.Reply.First())
+	}
+}
+
+func TestAPushRunsOnlyOneRequestInVain(t *testing.T) {
+	r := newRig(t, false)
+	r.send("xgroup create k g $ mkstream")
+	var readers []*Request
+	for i := range 3 {
+		readers = append(readers, r.send(fmt.Sprint("xreadgroup group g c", i, " block 0 streams k >")))
+	}
+	r.send("xadd k 1 f v")
+	r.settle()
+	r.got(readers[0], "k 1-0 f v")
+	r.expect(!readers[2].Blocking.Woken, "the third reader ran again")
+
+	r.send(command.FlushSlots + " 16383")
+	r.settle()
+	r.settle()
+	r.got(readers[2], "NOGROUP No such key 'k' or consumer group 'g' in XREADGROUP with GROUP option")
+}

@@ -1,0 +1,194 @@
+package group
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
+
+// A waiter is a blocked request. It stands in one line for each thing that it wants.
+type waiter struct {
+	request *Request
+	lines   []*line
+	since   time.Duration // When its command began to wait, which may have been in an earlier try.
+	number  uint64        // This orders those that began together.
+	until   time.Duration // When it must run again.
+	lookAt  time.Duration // When it is next looked at, which is no later.
+	index   int           // In the timetable.
+}
+
+func byAge(a, b *waiter) int {
+	return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.number, b.number))
+}
+
+// A line has the waiters that want the same thing, oldest first. If the first finds nothing, so would
+// the rest, and so a push costs the same however many wait for it.
+type line struct {
+	lineID
+	waiters []*waiter
+	index   int  // Among the lines of its key.
+	stirred bool // Its key has changed since one of its waiters last ran.
+}
+
+type lineID struct {
+	slot uint16
+	command.Want
+}
+
+// A waitingRoom has the blocked requests of one reign. The zero value is empty.
+type waitingRoom struct {
+	lines     map[lineID]*line
+	byKey     map[string][]*line
+	stirred   []*line // In the order in which that happened. Some may have been dealt with.
+	timetable timetable
+	admitted  uint64
+	running   *waiter // It keeps its places if it blocks again.
+}
+
+func (r *waitingRoom) len() int { return len(r.timetable) }
+
+// keep takes in a request that has just found none of what it wants.
+func (r *waitingRoom) keep(req *Request, wants []command.Want, now, patience time.Duration) {
+	w := r.running
+	r.running = nil
+	if w == nil {
+		r.admitted++
+		w = &waiter{request: req, since: now - req.Blocking.Elapsed, number: r.admitted}
+		heap.Push(&r.timetable, w)
+		for _, want := range wants {
+			r.lineFor(lineID{req.Slot, want}).add(w)
+		}
+	}
+	for _, l := range w.lines {
+		l.stirred = false
+	}
+	w.until = now + patience
+	r.postpone(w, now)
+}
+
+func (r *waitingRoom) lineFor(id lineID) *line {
+	if r.lines == nil {
+		r.lines, r.byKey = map[lineID]*line{}, map[string][]*line{}
+	}
+	l := r.lines[id]
+	if l == nil {
+		l = &line{lineID: id, index: len(r.byKey[id.Key])}
+		r.lines[id], r.byKey[id.Key] = l, append(r.byKey[id.Key], l)
+	}
+	return l
+}
+
+func (l *line) add(w *waiter) {
+	if at, twice := slices.BinarySearchFunc(l.waiters, w, byAge); !twice {
+		l.waiters, w.lines = slices.Insert(l.waiters, at, w), append(w.lines, l)
+	}
+}
+
+// remove moves up those that are before the waiter, since there are usually none.
+func (l *line) remove(w *waiter) {
+	at, _ := slices.BinarySearchFunc(l.waiters, w, byAge)
+	copy(l.waiters[1:], l.waiters[:at])
+	l.waiters[0], l.waiters = nil, l.waiters[1:]
+}
+
+// dropRunning forgets the waiter that has been run, unless it has blocked again.
+func (r *waitingRoom) dropRunning() {
+	w := r.running
+	if w == nil {
+		return
+	}
+	r.running = nil
+	heap.Remove(&r.timetable, w.index)
+	for _, l := range w.lines {
+		l.remove(w)
+		if len(l.waiters) == 0 {
+			r.close(l)
+		}
+	}
+	if r.len() == 0 {
+		*r = waitingRoom{} // Maps never shrink.
+	}
+}
+
+func (r *waitingRoom) close(l *line) {
+	l.stirred = false
+	delete(r.lines, l.lineID)
+	ofKey := r.byKey[l.Key]
+	last := len(ofKey) - 1
+	if last == 0 {
+		delete(r.byKey, l.Key)
+		return
+	}
+	ofKey[l.index], ofKey[last].index = ofKey[last], l.index
+	r.byKey[l.Key] = slices.Delete(ofKey, last, last+1)
+}
+
+// stir notes that a key has changed.
+func (r *waitingRoom) stir(key []byte) { r.stirLines(r.byKey[string(key)]) }
+
+func (r *waitingRoom) stirAll() {
+	for _, w := range r.timetable {
+		r.stirLines(w.lines[:1])
+	}
+}
+
+func (r *waitingRoom) stirLines(lines []*line) {
+	for _, l := range lines {
+		if !l.stirred {
+			l.stirred, r.stirred = true, append(r.stirred, l)
+		}
+	}
+}
+
+// nextStirred returns the next waiter that may find something, or nil.
+func (r *waitingRoom) nextStirred() *waiter {
+	for ; len(r.stirred) > 0; r.stirred = r.stirred[1:] {
+		if l := r.stirred[0]; l.stirred {
+			return l.waiters[0]
+		}
+	}
+	return nil
+}
+
+// nextDue returns a waiter that is to be looked at, or nil.
+func (r *waitingRoom) nextDue(now time.Duration) *waiter {
+	if r.len() == 0 || r.timetable[0].lookAt > now {
+		return nil
+	}
+	return r.timetable[0]
+}
+
+func (r *waitingRoom) postpone(w *waiter, now time.Duration) {
+	w.lookAt = min(w.until, now+lookEvery)
+	heap.Fix(&r.timetable, w.index)
+}
+
+func (r *waitingRoom) oldestFirst() []*waiter {
+	return slices.SortedFunc(slices.Values(r.timetable), byAge)
+}
+
+// A timetable is a heap of waiters, by lookAt.
+type timetable []*waiter
+
+func (t timetable) Len() int           { return len(t) }
+func (t timetable) Less(i, j int) bool { return t[i].lookAt < t[j].lookAt }
+
+func (t timetable) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].index, t[j].index = i, j
+}
+
+func (t *timetable) Push(x any) {
+	w := x.(*waiter)
+	w.index, *t = len(*t), append(*t, w)
+}
+
+func (t *timetable) Pop() any {
+	last := len(*t) - 1
+	w := (*t)[last]
+	*t = slices.Delete(*t, last, last+1)
+	return w
+}
