@@ -10,10 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
-// knownMin is how many nodes a client should know. Given one address of a cluster with one group, it would otherwise have nobody to ask when the leader fails.
-const knownMin = 3
-
-// lookUpNodes learns of more nodes if the client knows too few. It also keeps every node's host looked up, until the client closes. Any node may
+// lookUpNodes keeps every node's host looked up, until the client closes. Any node may
 // become a leader while the name servers are down, and it would then be too late to ask them.
 func (c *Client) lookUpNodes() {
 	for try, wait := 0, time.Duration(0); pause.For(c.ctx, wait); try++ {
@@ -21,30 +18,14 @@ func (c *Client) lookUpNodes() {
 		leaders := slices.Clone(c.routes.nodes[len(c.options.Addrs):])
 		c.routes.mu.Unlock()
 		wait = time.Minute
-		knowsFew := len(c.routes.known()) < knownMin && len(leaders) > 0 && !leaders[0].isPlain.Load()
-		if !knowsFew && !slices.ContainsFunc(leaders, func(n *node) bool { return tcp.NeedsLookup(n.addr) }) {
+		if !slices.ContainsFunc(leaders, func(n *node) bool { return tcp.NeedsLookup(n.addr) }) {
 			continue
 		}
 		addrs, err := c.listNodes(leaders[try%len(leaders)].addr)
 		if err != nil {
 			wait = time.Second
 		}
-		if knowsFew && err == nil {
-			c.routes.addSpares(leaders[0], addrs[:min(len(addrs), knownMin)])
-		}
 		tcp.Hosts.LookUpAhead(c.ctx, addrs)
-	}
-}
-
-// addSpares takes addresses as the given node lists them.
-func (r *routes) addSpares(from *node, addrs []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, addr := range addrs {
-		colon := max(0, strings.LastIndexByte(addr, ':'))
-		if n := r.node(from.neighbour(addr[:colon], strings.TrimPrefix(addr[colon:], ":"))); !slices.Contains(r.spares, n) {
-			r.spares, r.nodes = append(r.spares, n), append(r.nodes, n)
-		}
 	}
 }
 

@@ -98,8 +98,7 @@ type routes struct {
 
 	mu      sync.Mutex
 	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer, and the spares
-	spares  []*node // see knownMin
+	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
 	nextAsk time.Time
 }
 
@@ -234,9 +233,6 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	r.nextAsk = time.Now().Add(max(askPauseMin, time.Duration(len(answer.items))*askPausePerRange))
 
 	named := map[*node]bool{}
-	for _, n := range r.spares {
-		named[n] = true
-	}
 	for _, item := range answer.items {
 		if len(item.items) < 3 || len(item.items[2].items) < 2 {
 			continue

@@ -288,7 +288,7 @@ func TestNodeWithNoCluster(t *testing.T) {
 
 func TestEveryCommandIsDocumented(t *testing.T) {
 	var page []byte
-	for _, name := range []string{"commands.md", "types.md"} {
+	for _, name := range []string{"commands.md", "types.md", "queues.md"} {
 		text, err := os.ReadFile("../../docs/" + name)
 		must(t, err)
 		page = append(page, text...)

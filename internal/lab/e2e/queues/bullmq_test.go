@@ -17,7 +17,7 @@ func TestBullMQRunsEveryJobThroughAKilledLeader(t *testing.T) {
 	}
 	s := startSite(t)
 	programs := map[string]func() string{}
-	for mode, addr := range map[string]string{"cluster": s.Nodes[0].Addr, "plain": s.proxy.Addr} {
+	for mode, addr := range map[string]string{"cluster": strings.Join(s.Addrs(), ","), "plain": s.proxy.Addr} {
 		programs[mode] = e2e.StartProgram(t, "node", "testdata/jobs.mjs", mode, addr)
 	}
 	awaitJobs := func() {

@@ -1,13 +1,12 @@
-// Usage: node jobs.mjs cluster|plain HOST:PORT
+// Usage: node jobs.mjs cluster|plain HOST:PORT,...
 // It adds and runs jobs of several kinds until its input ends. It then waits for the rest, and says how many never ran.
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, QueueEvents, Worker } from "bullmq";
 import { Cluster, Redis } from "ioredis";
 
 const [mode, addr] = process.argv.slice(2);
-const [host, port] = addr.split(":");
 const redisOptions = { maxRetriesPerRequest: null }; // BullMQ requires this.
-const connection = mode === "cluster" ? new Cluster([{ host, port }], { redisOptions }) : new Redis(port, host, redisOptions);
+const connection = mode === "cluster" ? new Cluster(addr.split(","), { redisOptions }) : new Redis(addr, redisOptions);
 const options = { connection, prefix: "{q}" };
 
 const added = new Set(), ran = new Set(), announced = new Set();
