@@ -35,7 +35,7 @@ type stored struct {
 
 // expectWrite is called in the order in which a node is given its requests.
 func (s *simulation) expectWrite(req *group.Request, c *call) {
-	if l := &s.ledgers[req.Group]; req.Writes() {
+	if l := &s.ledgers[req.Group]; req.Writes() && !c.roams() {
 		l.sent = append(l.sent, sentWrite{req, c})
 	}
 }

@@ -9,12 +9,21 @@ import (
 // playWith plays a share of the runs of TestSeeds, with more kinds of call beside the others. For many, raise -seeds.
 // Each of the marks must be seen in some run.
 func playWith(t *testing.T, marks []string, more ...calling) {
+	playAnd(t, marks, func(s *simulation) {
+		for _, call := range more {
+			s.startCalling(call)
+		}
+	})
+}
+
+// playAnd is playWith for anything that can be started beside the load.
+func playAnd(t *testing.T, marks []string, start func(*simulation)) {
 	const share = 5
 	counts := make([]atomic.Int64, len(marks))
 	for n := range *seeds / share {
 		t.Run(fmt.Sprint(*first+n), func(t *testing.T) {
 			t.Parallel()
-			result, err := runWith(*first+n, audience(), more...)
+			result, err := runWith(*first+n, audience(), start)
 			if err != nil {
 				t.Error(err)
 			}

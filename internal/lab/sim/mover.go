@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/handoff"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A courier stands in for that of package cluster. The mover is the shipped one. It
+// runs as a coroutine, which is resumed when the step that it waits for has ended.
+type courier struct {
+	*process
+	suspend func(struct{}) bool
+	resume  func() (struct{}, bool)
+}
+
+const stepTimeout, stepPause = 2 * sec, 50 * ms
+
+// startMovers is called with each view.
+func (p *process) startMovers() {
+	for _, h := range p.view.Map.Handoffs {
+		if !p.view.HasDuty(h) || slices.Contains(p.moving, h) {
+			continue
+		}
+		p.moving = append(p.moving, h)
+		c := &courier{process: p}
+		resume, stop := iter.Pull(func(suspend func(struct{}) bool) {
+			c.suspend = suspend
+			c.move(h)
+		})
+		c.resume, p.sim.atEnd = resume, append(p.sim.atEnd, stop)
+		resume()
+	}
+}
+
+// move uses parts so small that the few keys here take many.
+func (c *courier) move(h placement.Handoff) {
+	mover := handoff.Mover{Host: c, Handoff: h, PartBytes: oneOf(c.sim.dice, 2<<10, 8<<10, handoff.PartBytes)}
+	for c.view.HasDuty(h) && c.await(stepPause, func(func()) {}) {
+		err := mover.Run()
+		if c.sim.ended {
+			return
+		}
+		c.sim.note("%v moved %+v: %v", c, h, err)
+		if err != nil {
+			c.sim.marks["handoff begun again"]++
+		}
+	}
+	c.moving = slices.DeleteFunc(c.moving, func(other placement.Handoff) bool { return other == h })
+}
+
+// await starts some work, and waits until that is done or the time is up. It reports false if the run is over.
+func (c *courier) await(limit time.Duration, work func(done func())) bool {
+	waiting := true
+	done := func() {
+		if waiting {
+			waiting = false
+			c.unpaused(0, func() { c.resume() })
+		}
+	}
+	if !c.sim.ended {
+		c.sim.after(limit, done)
+		work(done)
+	}
+	return c.suspend(struct{}{})
+}
+
+func (c *courier) Random() uint64 { return c.sim.rand.Uint64() }
+
+func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
+	c.await(time.Hour, func(done func()) {
+		c.takeStep(step.Group, step, func(a handoff.Answer) { answer = a; done() })
+	})
+	if step.Name == command.Survey && answer.Shipment != nil && answer.Given {
+		c.sim.marks["handoff resumed after its Give"]++
+	} else if step.Name == command.Drop && answer.Verdict == command.Agreed {
+		c.sim.marks["slots handed over"]++
+		c.sim.mayRepeat(step.Group, step)
+	}
+	return answer
+}
+
+func (c *courier) AskTaker(step command.Step) command.Verdict {
+	s, to := c.sim, c.sim.machine(c.view.Leaders[step.To])
+	step.Data = bytes.Clone(step.Data)
+	var verdict command.Verdict
+	c.await(stepTimeout, func(done func()) {
+		s.carry(c.machine, to, func(p *process) {
+			p.takeStep(step.To, step, func(a handoff.Answer) {
+				s.carry(to, c.machine, func(*process) { verdict = a.Verdict; done() })
+			})
+		})
+		s.mayRepeat(step.To, step)
+	})
+	s.replayParts(step)
+	if verdict == 0 {
+		c.await(stepPause, func(func()) {})
+	}
+	return verdict
+}
+
+// mayRepeat sometimes delivers a step again much later, as a process might that was paused.
+func (s *simulation) mayRepeat(g placement.GroupID, step command.Step) {
+	for s.chance(0.4) {
+		s.after(s.upTo(oneOf(s.dice, 10*(s.hop+s.sync), 10*sec)), func() { s.repeat(g, step) })
+	}
+}
+
+// replayParts has a first part of an earlier copy arrive at the worst moment, which is just after a new copy has begun.
+func (s *simulation) replayParts(sent command.Step) {
+	if sent.Name == command.Part && sent.N == 1 {
+		s.firstParts = append(s.firstParts, sent)
+	}
+	for _, part := range s.firstParts {
+		if sent.Name == command.Begin && part.To == sent.To && part.First == sent.First {
+			s.repeat(part.To, part)
+			return
+		}
+	}
+}
+
+func (s *simulation) repeat(g placement.GroupID, step command.Step) {
+	if leader, _ := s.leader(int(g)); leader != nil {
+		leader.process.takeStep(g, step, func(handoff.Answer) {})
+	}
+}
+
+func (p *process) takeStep(g placement.GroupID, step command.Step, ended func(handoff.Answer)) {
+	req := &group.Request{Group: g, Batch: step.Batch()}
+	req.Caller = answered(func() { ended(handoff.AnswerTo(req)) })
+	p.input(func() { p.engine.Submit(req) })
+}
