@@ -177,9 +177,12 @@ func (c *conn) hasRoom() bool {
 	return !c.mustReply() && c.mayAdd(smallWindow) && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
+// runsAlone reports whether the latest call is one that no other may follow yet.
+func (c *conn) runsAlone() bool { return c.tail != nil && c.tail.alone }
+
 // mustReply reports whether only writing replies can make room for more commands.
 func (c *conn) mustReply() bool {
-	return c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil ||
+	return c.runsAlone() || c.awaitsTail && c.head != nil ||
 		!c.mayAdd(calls) || c.held[calls] >= connCallBytesMax || c.replies.bytes() >= connReplyBytesMax/2
 }
 

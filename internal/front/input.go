@@ -135,6 +135,10 @@ func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
 
 // takeCommand returns how many bytes it has used. That is none if the command is not all there, or must wait.
 func (c *conn) takeCommand(in []byte) int {
+	if c.runsAlone() { // Not even the error for a command that is too large, which the parser reports only once, may follow it.
+		c.paused = true
+		return 0
+	}
 	args, used, err := c.parser.Next(in, c.loop.args)
 	c.loop.args = args
 	switch _, malformed := err.(resp.ProtocolError); {

@@ -19,7 +19,8 @@ func (c *conn) liftAtRest() {
 }
 
 // atRest reports a pause in the client's sending. Without one, the rest of a pipeline may still be on its way.
-func (c *conn) atRest() bool { return !c.midInput() && len(c.socket.Unsent()) == 0 }
+// A call that runs alone may be such a rest, since it has no place in the pipeline until its scripts are compiled.
+func (c *conn) atRest() bool { return !c.midInput() && !c.runsAlone() && len(c.socket.Unsent()) == 0 }
 
 // midInput reports whether something has arrived, or may have, that is yet to be taken.
 func (c *conn) midInput() bool {

@@ -453,3 +453,15 @@ func TestNoCommandGoesToASlotsNewGroupWhileAnEarlierOneWaitsAtTheOld(t *testing.
 	u.expect("1", "2")
 	u.play("INCR foo -> 1") // The rig moves no keys, so this shows the new group.
 }
+
+func TestAScriptIsBarredThoughTheErrorLeftWhileItWasCompiled(t *testing.T) {
+	r := newRig(t, Config{})
+	r.busyOnce()
+	u := r.dial()
+	compiler.run(func() {
+		u.send(scripted("SET k 5\r\nEVAL $SOURCE 1 k\r\n"))
+		u.expect("TRYAGAIN…")
+	})
+	u.expect("TRYAGAIN…")
+	u.play("GET k -> nil")
+}

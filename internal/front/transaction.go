@@ -30,7 +30,7 @@ const (
 )
 
 const (
-	errTransactionSize  command.Failure = "ERR a transaction may have at most 8 MiB and 65536 arguments"
+	errTransactionSize  command.Failure = "ERR a transaction may have at most 8 MiB and 131072 arguments"
 	errTransactionToken command.Failure = "ERR a command in a transaction cannot have a token; end the transaction with ONCE key token EXEC"
 	errDoomed           command.Failure = "EXECABORT Transaction discarded because of previous errors."
 )
@@ -148,6 +148,8 @@ func (t *transaction) flagsAt(row *command.Row) command.Flags {
 func (c *conn) reject(row *command.Row, err error) {
 	why := err.Error()
 	switch {
+	case !c.inMulti() && row == watchSince: // Its transaction is already on its way, and must not run unguarded.
+		c.transaction().doomed = true
 	case !c.inMulti():
 	case !isExec(row):
 		*c.txn = transaction{open: true, doomed: true}

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 const incrementFoo = "MULTI -> OK\nINCR foo -> QUEUED\n"
@@ -98,4 +100,22 @@ func TestAConnectionsWatchesAreBounded(t *testing.T) {
 	long := encode(append([]string{"WATCH"}, slices.Repeat([]string{bigValue[:4000]}, 2000)...)...)
 	u.send(long + long)
 	u.expect("OK", string(errTransactionSize))
+}
+
+func TestACommandThatIsTooLargeWaitsForTheWatchBeforeIt(t *testing.T) {
+	r := newRig(t, Config{})
+	_, release := r.stall("foo")
+	time.AfterFunc(200*time.Millisecond, release)
+	u := r.dial()
+	u.send("WATCH foo\r\n" + encode(make([]string, resp.ArgumentsMax+1)...) + "UNWATCH\r\n")
+	u.expect("OK", "ERR a command may have at most…", "OK")
+}
+
+// WATCHSINCE is sent in one pipeline with its transaction, so the client sees its error too late.
+func TestATransactionDoesNotRunBehindARefusedTicket(t *testing.T) {
+	u := newRig(t, Config{}).dial()
+	for _, refused := range []string{"WATCHSINCE 1-0 foo bar -> CROSSSLOT…", "WATCHSINCE foo -> ERR wrong number…"} {
+		u.play(refused + "\n" + incrementFoo + "EXEC -> EXECABORT…")
+	}
+	u.play(incrementFoo + "EXEC -> [1]")
 }

@@ -43,8 +43,10 @@ func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	c.Reply, c.failure = out, c.passed
 	c.fail(row.Run(c, args))
 	if c.failed() {
+		copied := c.Written() + out.StringBytes()
 		c.Rollback(savepoint)
 		out.Cut(mark)
+		c.steps += (copied - c.Written() - out.StringBytes()) / bytesPerStep // No limit on size sees these bytes any more.
 		out.Fail(c.failure.Error())
 	}
 	c.Reply, c.failure = caller, callerFailure

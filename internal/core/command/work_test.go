@@ -121,3 +121,10 @@ func runInEntries(b *testing.B, s *leader, batches []Batch) {
 		}
 	}
 }
+
+func TestWorkCountsEvenIfItsCommandFails(t *testing.T) {
+	t.Parallel()
+	s := withLargeKeys(1)
+	do(s, cmd("lpush", "{t}l", strings.Repeat("x", ValueBytesMax)))
+	expect(t, s, transaction(slices.Repeat([]Batch{line("lmove {t}l {t}k left left")}, 200)...), errTooMuchWork)
+}

@@ -80,6 +80,9 @@ func (v *Values) Map(pairs int)      { v.Add(Item{Kind: Map, Int: int64(pairs)})
 // TooLarge reports whether items were left out because the strings exceed BytesMax.
 func (v *Values) TooLarge() bool { return v.strings > BytesMax }
 
+// StringBytes returns the size of all the strings, even of those that were left out.
+func (v *Values) StringBytes() int { return v.strings }
+
 // Len returns the number of items.
 func (v *Values) Len() int { return v.items }
 

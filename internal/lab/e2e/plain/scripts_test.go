@@ -64,3 +64,16 @@ func TestAScriptThatRunsTooLongFailsOnlyItself(t *testing.T) {
 		s.expect(slices.Concat(quick("2"), endless, quick("3"), quick("4"))...)
 	})
 }
+
+// Each of these is well within the limits on writes and replies, but together they are not.
+func TestPipelinedScriptsDoNotShareTheLimitsOfOneRequest(t *testing.T) {
+	t.Parallel()
+	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
+		s := connect(t, resp.Dialer{}, addr)
+		write := []string{`EVAL "return redis.call('SET', KEYS[1], ('x'):rep(1e6))" 1 n`, "OK"}
+		read := []string{`EVAL "return redis.call('GET', KEYS[1])" 1 n`, strings.Repeat("x", 1e6)}
+		s.expect(slices.Concat(write, read)...) // Scripts that have yet to be compiled go alone.
+		s.expect(slices.Repeat(write, 10)...)
+		s.expect(slices.Repeat(read, 17)...)
+	})
+}
