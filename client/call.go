@@ -234,7 +234,9 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		return
 	}
 	if r.kind != '-' {
-		if call.Batch != nil {
+		if r.flat != nil {
+			call.Batch.Reply, r.flat = *r.flat, nil
+		} else if call.Batch != nil {
 			r.appendTo(&call.Batch.Reply)
 		} else if err := call.read(&call.Command, r); err != nil {
 			call.maybe = true

@@ -69,6 +69,8 @@ type Options struct {
 	// questions a second on each busy connection. It is off because a client's own clock is what shows that all the
 	// nodes' are wrong together. Turn it on where this machine's time cannot be trusted. See journal/plain-address.md.
 	ClusterTime bool
+	// NoProxy refuses to connect to `tappet proxy`. The proxy itself sets it, so that no request goes in a circle.
+	NoProxy bool
 
 	// Direct keeps the client from using any plain address, even to get round a leader that it cannot reach. It gains nothing
 	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
+	typed "github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -80,6 +81,7 @@ type reply struct {
 	number int64
 	text   string
 	items  []reply
+	flat   *typed.Values // See readFlat.
 }
 
 const (
@@ -89,11 +91,50 @@ const (
 
 // read replaces r with the next reply, reusing its memory.
 func (r *reply) read(from *bufio.Reader, depth int) error {
+	if depth > replyDepthMax {
+		return errors.New("not a Tappet node: its answer is nested too deeply")
+	}
+	err := r.readHead(from)
+	for i := int64(0); err == nil && i < r.children(); i++ {
+		r.items = append(r.items, reply{})
+		err = r.items[i].read(from, depth+1)
+	}
+	return err
+}
+
+// readFlat is like read, but puts the whole reply into r.flat, where a short item takes only a few bytes.
+func (r *reply) readFlat(from *bufio.Reader) error {
+	flat := new(typed.Values)
+	for due := int64(1); due > 0; due += r.children() - 1 {
+		if err := r.readHead(from); err != nil {
+			return err
+		}
+		r.appendTo(flat)
+	}
+	*r = reply{kind: '*', flat: flat}
+	return nil
+}
+
+func hasItems(kind byte) bool { return kind == '*' || kind == '~' || kind == '%' }
+
+// children returns how many items follow the reply's head, not counting their own.
+func (r *reply) children() int64 {
+	switch {
+	case r.null || !hasItems(r.kind):
+		return 0
+	case r.kind == '%':
+		return 2 * r.number
+	}
+	return r.number
+}
+
+// readHead reads all of a reply but its items.
+func (r *reply) readHead(from *bufio.Reader) error {
 	line, err := from.ReadSlice('\n')
 	if err != nil {
 		return err
 	}
-	if len(line) < 3 || depth > replyDepthMax {
+	if len(line) < 3 {
 		return notRESP(line)
 	}
 	clear(r.items) // or their strings would stay alive
@@ -124,15 +165,6 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 		r.null = true
 	case r.kind == '$' || r.kind == '!' || r.kind == '=':
 		r.text, err = readString(from, int(r.number))
-	default:
-		count := int(r.number)
-		if r.kind == '%' {
-			count *= 2
-		}
-		for i := 0; i < count && err == nil; i++ {
-			r.items = append(r.items, reply{})
-			err = r.items[i].read(from, depth+1)
-		}
 	}
 	return err
 }

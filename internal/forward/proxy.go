@@ -45,6 +45,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 
 // meetCluster has p.Cluster name the cluster that it leads to now, so that no later client can end up at another.
 func (p *Proxy) meetCluster(ctx context.Context) (hasUsers bool, _ error) {
+	p.Cluster.NoProxy = true
 	c, err := client.Dial(ctx, p.Cluster)
 	if err != nil {
 		return false, err

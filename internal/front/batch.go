@@ -13,9 +13,6 @@ import (
 // runBatch submits a resp.Batch. It has no place in the connection's pipeline: the forwarder keeps each of its own
 // clients in order, and one client's setback must not turn away the requests of another.
 func (c *conn) runBatch(p *command.Parsed) error {
-	if c.server.isPlain() && !c.server.config.Plain.InNode {
-		return resp.ServerError("ERR one proxy cannot be put behind another; give it the addresses of nodes")
-	}
 	n, ok := resp.ParseInt(p.Args[2])
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
@@ -24,7 +21,13 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
 	k.Joined = mode&resp.Joined != 0
-	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, c.loop.add)
+	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
+		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.
+		if row.Flags&command.Scripted != 0 && b.First {
+			row = commands[row.Name].forRole(c.role).Row
+		}
+		return c.loop.add(b, row, args)
+	})
 	if needed := roleFor(k.Flags()); needed > c.role {
 		err = fmt.Errorf("NOPERM this command needs a user who is %s, and this one is %s", needed, c.role)
 	}

@@ -174,7 +174,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return r.Reply.Err.String()
 	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""
-	case r.Group == placement.Meta && r.Outcome != group.Done: // No client's request is for that group, so this one came before there was a map.
+	case r.Group == placement.Meta && r.Outcome != group.Done && r.Outcome != group.Busy: // No client's request is for that group, so this one came before there was a map.
 		return errNoCluster
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()

@@ -158,6 +158,9 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
 	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
+	if p.Row.Name == command.Forwarded {
+		needed = security.ReadOnly // It may have a token and yet only read. runBatch goes by its commands.
+	}
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -220,6 +223,9 @@ func (c *conn) unsupported(name []byte) {
 // submit hands a call's batch, which names so many keys, to the store.
 func (c *conn) submit(k *call, keys int) {
 	k.Denied = deniedTo(c.role)
+	if c.server.isPlain() {
+		k.bytes = k.SourceBytes() // The forwarder sends a copy of them.
+	}
 	switch {
 	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)

@@ -29,6 +29,14 @@ type localKeys struct {
 	bySlot bool
 }
 
+// keyspace is localKeys, except on a plain address.
+func (t task) keyspace(bySlot bool) (keyspace, error) {
+	if t.isPlain() {
+		return clusterKeys{t}, nil
+	}
+	return t.localKeys(bySlot)
+}
+
 func (t task) localKeys(bySlot bool) (localKeys, error) {
 	member := t.member.Load()
 	if member == nil {

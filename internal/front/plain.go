@@ -18,8 +18,6 @@ type Plain struct {
 	Cluster func() string
 	// Trouble returns the error that health checks are to get now, or "".
 	Trouble func() string
-	// InNode lets it take the batches of a proxy. A proxy takes none, and a node sends only to leaders, so no batch goes in a circle.
-	InNode bool
 	// Forward sends one step of a SCAN or its like, and waits for the reply.
 	Forward func(Credentials, *resp.Batch) error
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
@@ -67,6 +65,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	switch {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
+	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
 	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = resp.NoClusterSupport
 	case cmd.Name == "tappet":

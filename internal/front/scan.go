@@ -78,7 +78,7 @@ func scanSlots(t task, args [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	space, err := t.localKeys(true)
+	space, err := t.keyspace(true)
 	if err != nil {
 		return nil, err
 	}

@@ -90,3 +90,8 @@ func TestAPipelineKeepsItsOrderWhileScriptsAreCompiled(t *testing.T) {
 		u.expect(fmt.Sprint(i + 1))
 	}
 }
+
+func TestAScriptThatGetsNoTurnIsToldToTryAgain(t *testing.T) {
+	u := newRig(t, Config{}).dial()
+	compiler.run(func() { u.play(scripted("EVAL $SOURCE 1 k -> TRYAGAIN…")) })
+}

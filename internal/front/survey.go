@@ -17,10 +17,7 @@ type survey func(space keyspace, args [][]byte) ([]byte, error)
 
 // onNode makes a survey cover the slots that this node leads, or on a plain address all of them.
 func (s survey) onNode(t task, args [][]byte) ([]byte, error) {
-	if t.isPlain() {
-		return s(clusterKeys{t}, args)
-	}
-	space, err := t.localKeys(false)
+	space, err := t.keyspace(false)
 	if err != nil {
 		return nil, err
 	}
@@ -52,12 +49,12 @@ func (step tally) bySlot(t task, args [][]byte) ([]byte, error) {
 }
 
 // keysFrom is for a command that names a slot.
-func (t task) keysFrom(arg []byte) (localKeys, uint16, error) {
+func (t task) keysFrom(arg []byte) (keyspace, uint16, error) {
 	slot, ok := resp.ParseInt(arg)
 	if !ok || slot < 0 || slot >= placement.Slots {
-		return localKeys{}, 0, resp.ServerError("ERR Invalid slot")
+		return nil, 0, resp.ServerError("ERR Invalid slot")
 	}
-	space, err := t.localKeys(true)
+	space, err := t.keyspace(true)
 	return space, uint16(slot), err
 }
 
@@ -144,13 +141,13 @@ func randomKey(space keyspace, _ [][]byte) ([]byte, error) {
 	return nil, nil
 }
 
-// countKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`.
+// countKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`. A plain address does not run it.
 func countKeysInSlot(t task, args [][]byte) ([]byte, error) {
 	space, slot, err := t.keysFrom(args[2])
 	if err != nil {
 		return nil, err
 	}
-	reply, err := space.ask(slot, command.New(command.CountSlots, strconv.Itoa(int(slot))))
+	reply, err := space.(localKeys).ask(slot, command.New(command.CountSlots, strconv.Itoa(int(slot))))
 	if err != nil {
 		return nil, err
 	}

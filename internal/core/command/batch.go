@@ -16,8 +16,8 @@ type Batch struct {
 	Slot uint16
 	// Transaction makes the reply an array with a value for each command. Without it there is exactly one command.
 	Transaction bool
-	// Joined marks a transaction that a forwarder made of several requests. If one of its scripts is missing or finds no
-	// time left, the whole batch fails, so that they can be sent apart.
+	// Joined marks a transaction that a forwarder made of several requests. If one of its scripts is missing or passes
+	// a limit, the whole batch fails, so that they can be sent apart.
 	Joined bool
 	// Token, if it is not zero, makes a repeat of a batch that writes get the first reply and do nothing.
 	Token kv.Token

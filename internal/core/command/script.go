@@ -100,9 +100,10 @@ func eval(c *Call, args [][]byte) error {
 	e.ReadOnly, e.RESP3 = table[string(args[0])].Flags&Write == 0, false
 	before := c.work
 	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
+	passed := c.PassedLimit() != nil || c.Reply.TooLarge() || c.scriptTime+took >= c.Batch.ScriptTime
 	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
 	c.scriptTime += took
-	if err != nil && c.Batch.Joined && c.scriptTime >= c.Batch.ScriptTime {
+	if err != nil && c.Batch.Joined && passed { // Its neighbours may have used up what it lacked.
 		c.passed = errTooMuchWork
 	}
 	if err != nil {

@@ -134,3 +134,29 @@ func TestAThrowawayClusterNeedsOnePort(t *testing.T) {
 	e2e.AwaitLog(t, dev, "Starting the cluster")
 	connect(t, resp.Dialer{}, addr).expect("INCR n", "1")
 }
+
+func TestTheGoClientScansThroughAPlainAddress(t *testing.T) {
+	t.Parallel()
+	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
+		store, err := client.Dial(t.Context(), client.Options{Addrs: []string{addr}})
+		e2e.NoError(t, err)
+		defer store.Close()
+		var found []string
+		for _, key := range e2e.KeysOfGroups(6) {
+			connect(t, resp.Dialer{}, addr).expect("INCR "+key, "1")
+		}
+		for key, err := range store.Scan(t.Context(), "*") {
+			e2e.NoError(t, err)
+			found = append(found, key)
+		}
+		if len(found) != 6 {
+			t.Errorf("of six keys, the scan found %q", found)
+		}
+	})
+}
+
+func TestAProxyIsNotPutBehindAnother(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
+	e2e.Refuses(t, c, "is a proxy", "proxy", "--listen", "127.0.0.1:0", startProxy(t, c).Addr)
+}
