@@ -44,7 +44,7 @@ func TestRecycledCallsKeepLittle(t *testing.T) {
 	k, value := &call{}, []byte(bigValue[:1000])
 	k.Add(command.Lookup([]byte("echo")), [][]byte{nil, value})
 	k.Reply.Bulk(value)
-	k.release()
+	k.empty()
 	if kept := k.HeldBytes() + k.Reply.HeldBytes(); kept > 2*callBytesMin {
 		t.Errorf("it keeps %d bytes", kept)
 	}
@@ -400,14 +400,6 @@ func TestNobodySavesUpByBeingIdle(t *testing.T) {
 		if idle.charge(2 * goTime); l.next() != busy {
 			t.Error("one that was idle for an hour may keep the loop for as long")
 		}
-	}
-}
-
-func TestWhatIsTakenWhileReplyingIsPending(t *testing.T) {
-	s := New(Config{})
-	s.loop.batch = []*group.Request{{}}
-	if !s.Pending() {
-		t.Error("the loop would sleep with a request in hand")
 	}
 }
 

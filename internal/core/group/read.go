@@ -34,14 +34,15 @@ func (g *Group) answerFollowed() {
 	if g.reign == nil {
 		return
 	}
-	all := g.reign.unconfirmed
-	for g.reign.unconfirmed = (queue{}); all.head != nil; {
-		if req := all.pop(); req.after < g.state.Now() && req.followsDecided() {
+	reads, kept := &g.reign.unconfirmed, queue{}
+	for reads.head != nil && reads.head.after < g.state.Now() {
+		if req := reads.pop(); req.followsDecided() {
 			g.answer(req, Done)
 		} else {
-			g.reign.unconfirmed.push(req)
+			kept.push(req)
 		}
 	}
+	reads.prepend(kept)
 }
 
 // unconfirmed is empty between reigns.
