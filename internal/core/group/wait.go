@@ -61,6 +61,7 @@ func (g *Group) expireRequests() {
 	now := g.host.Now()
 	g.giveUp(now)
 	expire := func(req *Request) { g.answer(req, Unavailable) }
+	g.parked.takeOverdue(now, expire)
 	if g.waiting.overdue(now) {
 		g.waiting.takeOverdue(now, expire)
 	}

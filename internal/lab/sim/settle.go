@@ -15,6 +15,8 @@ import (
 func (s *simulation) awaitSettled() {
 	const limit, vouchAfter = 60 * sec, 8 * sec
 	start := s.now
+	s.settling = true
+	defer func() { s.settling = false }()
 	if !s.within(limit, 100*ms, func() bool {
 		if s.now-start > vouchAfter && s.needsOperator() {
 			s.vouch()
@@ -72,5 +74,5 @@ func (s *simulation) mapSettled(since time.Duration) bool {
 			}
 		}
 	}
-	return s.plan.Newcomers() == 0 && placement.NewView(s.plan, 0).Unsettled() == 0
+	return s.plan.Newcomers() == 0 && len(s.plan.Handoffs) == 0 && placement.NewView(s.plan, 0).Unsettled() == 0
 }

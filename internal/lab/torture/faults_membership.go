@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -121,4 +123,40 @@ func (a *attack) wakeReplaced() string {
 	a.must(a.victim.Wipe())
 	a.victim.Forgive()
 	return "the old machine ended itself"
+}
+
+// addGroups has nodes crash while new groups are founded, and while slots move to them.
+func (a *attack) addGroups() string {
+	const more = 6
+	operator, addr := admin.Admin{Dialer: a.victim.dialer}, a.victim.Addr
+	var groups int
+	var version uint64
+	begun := a.await(a.ctx, "the split to be accepted", func() error {
+		o, err := operator.Overview(a.ctx, addr)
+		if err == nil {
+			groups = cmp.Or(groups, min(len(o.Groups)-1+more, placement.GroupsMax))
+			_, version, err = operator.BeginSplit(a.ctx, addr, groups)
+		}
+		return err
+	})
+	for range 3 {
+		a.wait(a.between(0, 1500*time.Millisecond))
+		if a.random.IntN(4) == 0 {
+			a.killAll()
+		} else {
+			a.outage((*member).Kill, a.others[a.random.IntN(len(a.others))])
+		}
+	}
+	a.describe("%d groups", groups)
+	over := begun && a.await(a.ctx, "the split to end", func() error {
+		o, err := operator.Overview(a.ctx, addr)
+		if err == nil && (o.Version < version || o.Splitting.Slots > 0) {
+			err = errors.New(o.Splitting.String())
+		}
+		return err
+	})
+	if !over {
+		return ""
+	}
+	return "every new group got its slots"
 }
