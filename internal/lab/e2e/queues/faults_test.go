@@ -212,3 +212,30 @@ func TestNoClockMakesIDsGoBackAndOneWrongClockDatesNone(t *testing.T) {
 	s.leader().Kill()
 	add()
 }
+
+func TestNobodyIsLeftWaitingForASlotThatHasMoved(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	var forwarded, direct []func(string)
+	const keys = 16
+	for i := range keys {
+		forwarded = append(forwarded, s.start(s.over(s.proxy.Addr), fmt.Sprintf("XREAD BLOCK 0 STREAMS {%d}s $", i)))
+		pop, atLeader := fmt.Sprintf("BLPOP {%d}l 0", i), s.over(s.leader().Addr)
+		direct = append(direct, s.start(func(ctx context.Context, line string) (string, error) {
+			got, err := atLeader(ctx, line)
+			if err != nil && (strings.HasPrefix(err.Error(), "MOVED") || strings.HasPrefix(err.Error(), "TRYAGAIN")) {
+				return s.over(s.proxy.Addr)(ctx, line)
+			}
+			return got, err
+		}, pop))
+	}
+	s.awaitBlocked(2 * keys)
+	_, err := s.Tappet(t.Context(), "split", "--groups", "4", s.Nodes[0].Addr)
+	e2e.NoError(t, err)
+	for i := range keys {
+		s.ask(fmt.Sprintf("XADD {%d}s 1 f v", i))
+		s.ask(fmt.Sprintf("RPUSH {%d}l a", i))
+		forwarded[i](fmt.Sprintf("{%d}s 1-0 f v", i))
+		direct[i](fmt.Sprintf("{%d}l a", i))
+	}
+}
