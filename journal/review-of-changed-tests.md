@@ -16,6 +16,9 @@ It did not read the rewritten model and write tests of `core/command`, the tests
 
 Those 15 are mostly errors of the system that are passed on, or checks that repeat another. One drops `CommitAll`, and `e2e/salvage` kills it. `harmless.txt` still lists 33 mutants that are gone.
 
+That audit could also raise a false alarm, as it did on seed 815 of 1,000. It sorted the writes by when they ran, which put one that still waited ahead of its predecessor,
+and next time took that for the order of arrival. Each write now has its number. The 1,000 seeds pass, and the planted bug is still caught.
+
 ## What is as strict as before
 
 - **The deleted tests of founders, lineages, sole voters and strays, and their planted bugs.** They need a single node that grows, or a group of two. Both are refused, and the refusals have tests.
@@ -45,4 +48,5 @@ One trial sold a seat twice, which is [B160](bugs/160-a-directory-from-the-image
 - Thirty moves of one node under load, then a power cut; volumes attached at another path; and a `store` put back into a mount point.
 - A backup and a salvage under transactions on all four kinds of collection.
 - A second cluster at the same addresses, against the proxy, the plain and cluster addresses, and five commands.
+- Restarts of all nodes while the name server was silent or denied their names, and a name that moved to a new address.
 - 1,100 checks of the files of several recorders, with skewed clocks, stale reads and recorders that died.

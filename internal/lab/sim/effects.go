@@ -20,12 +20,14 @@ type effects struct {
 	keysAt uint64            // the index at which they last were
 	tokens map[kv.Token]bool // that have had a record
 
+	arrivals  int
 	writtenAt map[string]time.Duration // The stamp of each key's last write, since keysAt.
 }
 
 type sentWrite struct {
 	*group.Request
 	*call
+	arrival int // its place among all writes, which orderAsRun must not lose
 }
 
 type stored struct {
@@ -36,7 +38,8 @@ type stored struct {
 // expectWrite is called in the order in which a node is given its requests.
 func (s *simulation) expectWrite(req *group.Request, c *call) {
 	if l := &s.ledgers[req.Group]; req.Writes() && !c.roams() {
-		l.sent = append(l.sent, sentWrite{req, c})
+		l.arrivals++
+		l.sent = append(l.sent, sentWrite{req, c, l.arrivals})
 	}
 }
 
@@ -90,6 +93,7 @@ func (s *simulation) orderAsRun(l *ledger, term uint64) {
 		}
 		return []int64{int64(at), int64(w.Offset())}
 	}
+	slices.SortFunc(l.sent, func(a, b sentWrite) int { return a.arrival - b.arrival })
 	last := map[uint64][]int64{}
 	for _, w := range l.sent {
 		if at := ranAt(w); at != nil {
