@@ -48,6 +48,6 @@ a group that moves back to a node with an old replica is a case that the simulat
 ## Results
 
 Of 15 processes in three zones, with 180 groups, `replace-after 2s` and 1,000 checked requests a second, the leader of group 0 was killed five times in turn. The victims held
-61, 61, 78, 81 and 89 replicas, and exactly as many were copied, each time within 17 to 22 s of the kill. No request failed, and the history was valid:
+61, 61, 73, 61 and 81 replicas, and exactly as many were copied, each time within 17 to 23 s of the kill. No request failed, and the history was valid:
 
     go test ./internal/lab/e2e/repairs -run InTurn -v -nodes 15 -groups 180 -deaths 5
