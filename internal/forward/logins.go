@@ -22,8 +22,10 @@ import (
 const (
 	// A leader shares its time among connections. So up to this many clients of one user each get their own to it.
 	clientsApart = 32
+	// A slow script holds up all that follows it on its connection. So scripts are spread by their names over this many others.
+	scriptsApart = 8
 	// A step of a SCAN holds up its connection, so such steps have one more to themselves.
-	surveyor = clientsApart + 1
+	surveyor = clientsApart + scriptsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
 	recheckEvery = time.Second
 )

@@ -83,8 +83,18 @@ func (st *stream) sendNext() {
 	st.pack()
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()
-	st.call.Caller, st.call.Deadline = 1+caller%clientsApart, head.deadline
+	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.logins.start(*credentials, &st.call)
+}
+
+// connectionFor returns the number of the connection to the leader that a client's present batch is to take.
+func (st *stream) connectionFor(caller int) int {
+	for _, req := range st.queue[:st.sent] {
+		if scripts := req.Scripts(); len(scripts) > 0 {
+			return 1 + clientsApart + int(scripts[0].SHA()[0])%scriptsApart
+		}
+	}
+	return 1 + caller%clientsApart
 }
 
 // finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.

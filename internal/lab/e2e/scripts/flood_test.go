@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const endless = "while true do end"
@@ -83,4 +84,30 @@ func terms(t *testing.T, c *lab.Cluster) (terms []uint64) {
 		terms = append(terms, g.Term)
 	}
 	return terms
+}
+
+// slowIfAsked never ends if it has an argument.
+const slowIfAsked = "while ARGV[1] do end"
+
+// Replies come in order, so a request that shared the flood's connection to the leader would wait for all of it.
+func TestAFloodOfSlowScriptsFailsNoOtherCommandOfItsForwarder(t *testing.T) {
+	repeatBesideAFlood(t, "INCR", "k")
+}
+
+func TestAFloodOfSlowScriptsFailsNoQuickScriptOfItsForwarder(t *testing.T) {
+	known.Bug(t, 149, "UNCERTAIN|TRYAGAIN|CLUSTERDOWN")
+	repeatBesideAFlood(t, "EVAL", slowIfAsked, "1", "k")
+}
+
+func repeatBesideAFlood(t *testing.T, command ...string) {
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
+	addr, until := c.Nodes[0].Plain, time.Now().Add(4*time.Second)
+	other, err := resp.Dialer{}.Dial(t.Context(), addr)
+	e2e.NoError(t, err)
+	defer other.Close()
+	defer flood(t, addr, func(n int) []byte { return encode("EVAL", slowIfAsked, "1", fmt.Sprint(n%100), "slow") }, until)()
+	for time.Now().Before(until) {
+		_, err := other.Do(t.Context(), command...)
+		e2e.NoError(t, err)
+	}
 }
