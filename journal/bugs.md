@@ -187,6 +187,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B130](bugs/130-a-failed-sync-of-the-map.md) | A failed sync of the map's record did not end the process |
 | [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped (open) |
 | [B132](bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back |
+| [B140 to B149](bugs/140-reading-the-request-path.md) | A crash, a reordered write, an unguarded transaction and seven more, from a close reading of the request path |
 | [B160](bugs/160-a-directory-from-the-image.md) | A copy goes unnoticed in a directory that came with the machine's image |
 
 ## Wrong answers and lost data
