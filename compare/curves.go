@@ -62,7 +62,18 @@ func (s *session) curves(ctx context.Context, chosen []system) error {
 	fmt.Print("\n", table)
 	return errors.Join(append(errs,
 		os.WriteFile(filepath.Join(s.out, "curves.txt"), []byte(table), 0o644),
-		draw(curves, filepath.Join(s.out, "curves.svg")))...)
+		draw(tracesOf(curves), filepath.Join(s.out, "curves.svg")))...)
+}
+
+func tracesOf(curves []curve) (traces []trace) {
+	for _, c := range curves {
+		t := trace{c.title, map[float64][]float64{}}
+		for _, r := range c.results {
+			t.waits[r.Job.Plan.Rate] = append(t.waits[r.Job.Plan.Rate], float64(r.Summary().WriteP99))
+		}
+		traces = append(traces, t)
+	}
+	return traces
 }
 
 func tabulate(curves []curve) string {
