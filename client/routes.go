@@ -39,6 +39,7 @@ type node struct {
 	doubtedAt atomic.Pointer[time.Time]
 	asking    atomic.Bool
 	detour    detour
+	vigil     vigil
 	isPlain   atomic.Bool // it has been found to be a plain address
 	failed    atomic.Bool // as a way round some leader
 	mu        sync.Mutex  // for making links and lanes

@@ -53,6 +53,8 @@ type conn struct {
 	input
 	head, tail *call // taken and not yet replied to, oldest first
 
+	abandonWait func() // It is set while the tail may be blocked.
+
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
 
@@ -178,9 +180,12 @@ func (c *conn) hasRoom() bool {
 	return !c.mustReply() && c.mayAdd(smallWindow) && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
+// runsAlone reports whether the latest call is one that no other may follow yet.
+func (c *conn) runsAlone() bool { return c.tail != nil && c.tail.alone }
+
 // mustReply reports whether only writing replies can make room for more commands.
 func (c *conn) mustReply() bool {
-	return c.tail != nil && c.tail.alone || c.awaitsTail && c.head != nil ||
+	return c.runsAlone() || c.awaitsTail && c.head != nil ||
 		!c.mayAdd(calls) || c.held[calls] >= connCallBytesMax || c.replies.bytes() >= connReplyBytesMax/2
 }
 
@@ -190,6 +195,7 @@ func (c *conn) settle() {
 	if c.ended && !c.paused {
 		c.finish()
 	}
+	c.checkWait()
 	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 {
 		if c.ended {
 			c.close()
@@ -334,6 +340,7 @@ func (c *conn) close() {
 	l := c.loop
 	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
 	c.endTransaction()
+	c.checkWait()
 	for c.head != nil {
 		if k := c.pop(); k.done {
 			k.release()

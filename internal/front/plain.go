@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 
@@ -18,8 +19,6 @@ type Plain struct {
 	Cluster func() string
 	// Trouble returns the error that health checks are to get now, or "".
 	Trouble func() string
-	// InNode lets it take the batches of a proxy. A proxy takes none, and a node sends only to leaders, so no batch goes in a circle.
-	InNode bool
 	// Forward sends one step of a SCAN or its like, and waits for the reply.
 	Forward func(Credentials, *resp.Batch) error
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
@@ -37,6 +36,8 @@ type Sender interface {
 	Identity() (_ *Credentials, client int)
 	// MindsOrder is false after CLIENT UNORDERED, which lets the connection's requests run side by side.
 	MindsOrder() bool
+	// Context is for a request that may block, and ends if its client leaves.
+	Context() context.Context
 	// Refuse answers the request with an error of the store.
 	Refuse(why string)
 }
@@ -67,6 +68,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	switch {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
+	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
 	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = resp.NoClusterSupport
 	case cmd.Name == "tappet":

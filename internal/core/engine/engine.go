@@ -132,6 +132,7 @@ type hosted struct {
 	touched bool
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
+	handed  uint64           // likewise
 
 	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
@@ -247,6 +248,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		return
 	}
 	e.Map = m
+	e.makeRoomForGroups()
 	for id, g := range m.Groups {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)
@@ -295,6 +297,9 @@ func (e *Engine) Flush() {
 			}
 			h.leader, e.newLeaders = leader, e.newLeaders+1
 		}
+		if h.Handed() != h.handed {
+			h.handed, e.newLeaders = h.Handed(), e.newLeaders+1
+		}
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
@@ -321,6 +326,7 @@ func (e *Engine) tick() {
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
 	e.retireReplicas()
+	e.foundGroups()
 	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
@@ -348,7 +354,7 @@ func (e *Engine) retireReplicas() {
 	}
 }
 
-// NewLeaders counts the times that a group's leader has changed, as far as this node knows.
+// NewLeaders counts the times that the leader of a group or of some slots has changed, as far as this node knows.
 func (e *Engine) NewLeaders() int { return e.newLeaders }
 
 // Close answers every request that is still held.
@@ -382,6 +388,7 @@ type Status struct {
 	// AgreedWall is the Unix millisecond by most of the node's peers, or by itself if it knows none.
 	AgreedWall int64 `json:"-"`
 	AwaitsMap  bool  `json:"-"` // see Engine.AwaitsMap
+	NearlyFull bool  `json:"-"` // see Engine.nearlyFull
 }
 
 // Status describes the engine. The result shares no memory with it.
@@ -397,6 +404,7 @@ func (e *Engine) Status() *Status {
 			s.AgreedWall = h.AgreedWall()
 		}
 	}
+	s.NearlyFull = e.nearlyFull(s.Groups)
 	s.AgreedWall = cmp.Or(s.AgreedWall, e.now.Wall)
 	return s
 }
@@ -406,6 +414,7 @@ type host struct{ *Engine }
 
 func (h host) Self() placement.NodeID { return h.Config.Self }
 func (h host) Now() time.Duration     { return h.now.Monotonic }
+func (h host) MembersMin() int        { return h.Map.MembersMin() }
 func (h host) Ticks() int             { return h.ticks }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }

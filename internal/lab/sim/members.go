@@ -98,6 +98,9 @@ func (s *simulation) auditMap(m *placement.Map) {
 	if m.Version <= s.plan.Version {
 		return
 	}
+	for s.groups < len(m.Groups) {
+		s.addGroup()
+	}
 	for g, wanted := range m.Groups {
 		for _, id := range s.ledgers[g].countsOn() {
 			if !slices.Contains(wanted.Holders(), id.Node()) {
@@ -123,7 +126,7 @@ func (s *simulation) auditMap(m *placement.Map) {
 
 // publish makes a map the newest.
 func (s *simulation) publish(plan *placement.Map) {
-	for g, now := range plan.Groups {
+	for g, now := range plan.Groups[:len(s.plan.Groups)] {
 		was := s.plan.Groups[g].Members
 		switch {
 		case slices.Equal(now.Members, was):

@@ -23,7 +23,7 @@ func TestRandomRunsWithScripts(t *testing.T) {
 	for n := range *seeds / share {
 		t.Run(fmt.Sprint(*first+n), func(t *testing.T) {
 			t.Parallel()
-			result, err := runWith(*first+n, audience(), (*simulation).writeByScript)
+			result, err := runWith(*first+n, audience(), func(s *simulation) { s.startCalling((*simulation).writeByScript) })
 			if err != nil {
 				t.Error(err)
 			}

@@ -27,6 +27,7 @@ type word struct {
 func (s *simulation) watchSignals() {
 	words := make([]word, s.groups)
 	s.every(wordEvery, func() {
+		words = append(words, make([]word, s.groups-len(words))...)
 		for g := range words {
 			s.auditWord(g, &words[g])
 		}
@@ -51,7 +52,11 @@ func (s *simulation) auditWord(g int, w *word) {
 		s.violated("a false alarm: %v serves group %d promptly, and says %+v\n%s", leader, g, status.Margin, s.describe())
 	}
 	overdue := func(a *attempt) bool {
-		return a.group == g && a.Kind != history.Get && !a.answered && now-max(a.submitted, w.since) > wordLagMax
+		allowed := wordLagMax
+		if a.blocks > 0 { // It may be kept waiting once before it blocks, and once after.
+			allowed += a.blocks + wordLagMax
+		}
+		return a.group == g && a.Kind != history.Get && !a.answered && now-max(a.submitted, w.since) > allowed
 	}
 	if status.Margin.Commits && slices.ContainsFunc(p.outstanding, overdue) {
 		s.violated("false comfort: %v keeps a write to group %d waiting, and says %+v\n%s", leader, g, status.Margin, s.describe())
@@ -63,7 +68,7 @@ func (s *simulation) auditWord(g int, w *word) {
 
 // notePrompt is for a request that has just been served.
 func (s *simulation) notePrompt(a *attempt) {
-	switch l := &s.ledgers[a.group]; {
+	switch l := &s.ledgers[a.Group]; {
 	case a.to.clock.read(s.now).Monotonic-a.submitted >= promptly:
 	case a.Kind == history.Get:
 		l.promptReadAt = s.now

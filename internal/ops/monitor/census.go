@@ -62,20 +62,33 @@ func (c *census) healthOf(n cluster.NodeOverview) health {
 	return whole
 }
 
-// groups returns those that match, the group of the map included.
+// groups returns those that match, the group of the map included. No client needs one that is being founded.
 func (c *census) groups(matches func(group.Condition) bool) (ids []placement.GroupID) {
 	for _, g := range c.Groups {
-		if matches(g.Condition) {
+		if matches(g.Condition) && !g.Founding {
 			ids = append(ids, g.ID)
 		}
 	}
 	return ids
 }
 
+// stalledRepairs counts the nodes that are down, and whose replicas the cluster cannot rebuild by itself.
+func (c *census) stalledRepairs() (n int) {
+	for _, r := range c.Repairs {
+		if r.Stage.Stalled() {
+			n++
+		}
+	}
+	return n
+}
+
 // spare is how many more nodes the cluster could lose, whichever they are; -1 if some group cannot commit.
 func (c *census) spare() int {
 	least := len(c.Nodes)
 	for _, g := range c.Groups {
+		if g.Founding {
+			continue
+		}
 		if !g.Commits {
 			return -1
 		}
