@@ -226,7 +226,7 @@ func BenchmarkGroup(b *testing.B) {
 			s, _ := Load(bytes.NewReader(saved))
 			start := time.Now()
 			for ; s.Keys() > 0; steps++ {
-				s.advance(time.Second)
+				s.advance(max(time.Second, s.now+tickGapMin))
 			}
 			sweeping += time.Since(start)
 		}

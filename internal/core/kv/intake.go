@@ -1,8 +1,6 @@
 package kv
 
 import (
-	"slices"
-
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -68,23 +66,4 @@ func (s *State) retime(e *Effect) {
 		}
 		return later(left, MillisUp(s.now))
 	})
-}
-
-// retime replaces every expiry but Never. The function must keep their order.
-func (t *table) retime(replace func(expiry int64) int64) {
-	for _, p := range t.pages {
-		if p.soonest == Never {
-			continue
-		}
-		if p.frozen { // Only the entries change, so the data stays shared.
-			p.entries = slices.Clone(p.entries)
-		}
-		for i := range p.entries {
-			if e := &p.entries[i]; e.expiry != Never {
-				e.expiry = replace(e.expiry)
-			}
-		}
-		p.soonest = replace(p.soonest)
-	}
-	t.reschedule()
 }

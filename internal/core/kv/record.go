@@ -27,7 +27,9 @@ const indexBytes = 24
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 
-func recordSize(key, value []byte) int { return 1 + varintSize(uint64(len(key))) + len(key) + len(value) }
+func recordSize(key, value []byte) int {
+	return 1 + varintSize(uint64(len(key))) + len(key) + len(value)
+}
 
 // chargeFor is about what a key adds to the Size of a state.
 func chargeFor(key, value []byte) int { return indexBytes + recordSize(key, value) }

@@ -177,6 +177,25 @@ func (t *table) expired(by int64) int {
 	})
 }
 
+// retime replaces every expiry but Never. The function must keep their order.
+func (t *table) retime(replace func(expiry int64) int64) {
+	for _, p := range t.pages {
+		if p.soonest == Never {
+			continue
+		}
+		if p.frozen { // Only the cells change, so the data stays shared.
+			p.cells = slices.Clone(p.cells)
+		}
+		for i := range p.cells {
+			if c := &p.cells[i]; c.expiry != Never {
+				c.expiry = replace(c.expiry)
+			}
+		}
+		p.soonest = replace(p.soonest)
+	}
+	t.reschedule()
+}
+
 func (t *table) reschedule() {
 	if soonest := t.schedule.soonest(); soonest != t.soonest {
 		t.soonest = soonest
