@@ -38,50 +38,66 @@ func (c *Client) resume(call *Call, pending *reply) {
 
 func (call *Call) blocked() bool { return !call.blockedAt.IsZero() }
 
+// readingMax is how many replies to a forwarder's tries may be read, or wait for room, at one time. One write can wake thousands.
+const readingMax = 4
+
 // try makes one attempt of a blocked call.
 func (n *node) try(call *Call) {
-	c := n.client
 	ctx, end := n.vigil.begin(n, call)
 	conn, err := n.vigil.connection(ctx, n)
-	var r reply
-	if err == nil {
-		r, err = conn.try(ctx, call)
+	if err != nil {
+		end()
+		n.tryFailed(call, err)
+		return
+	}
+	disarm := context.AfterFunc(ctx, func() { conn.Close() }) // That is what ends the wait at the node.
+	r, done, err := n.client.sendTry(conn, call)
+	defer done()
+	if disarm() && err == nil && r.kind != '-' {
+		n.vigil.keep(n, conn)
+	} else {
+		conn.Close()
 	}
 	end()
-	switch {
-	case errors.Is(err, ErrDenied):
-		c.fail(call, err)
-	case err != nil:
-		if c.over(call, time.Now()) == nil {
-			c.routes.doubt(n)
-			n.vigil.closeIdle(time.Now())
-		}
-		c.retry(call, fmt.Errorf("waiting at %s: %w", n.addr, err))
-	case r.kind == '-':
-		conn.Close()
-		c.answered(call, n, &r)
-	default:
-		n.vigil.keep(n, conn)
-		c.answered(call, n, &r)
+	if err != nil {
+		call.maybe = true
+		n.tryFailed(call, err)
+		return
 	}
+	n.client.answered(call, n, &r)
 }
 
-// try closes the connection if it fails, or if ctx ends. That is what ends the wait at the node.
-func (conn *connection) try(ctx context.Context, call *Call) (r reply, err error) {
-	disarm := context.AfterFunc(ctx, func() { conn.Close() })
-	now := time.Now()
+// sendTry waits for the reply. The caller must call done once it has passed that on.
+func (c *Client) sendTry(conn *connection, call *Call) (r reply, done func(), err error) {
+	now, done := time.Now(), func() {}
 	call.request.setElapsed(now.Sub(call.blockedAt))
-	_, err = conn.Write(call.appendAttempt(nil, &conn.ticket, now, nil))
-	if err == nil {
+	if _, err := conn.Write(call.appendAttempt(nil, &conn.ticket, now, nil)); err != nil {
+		return r, done, err
+	}
+	kind, err := conn.from.Peek(1)
+	switch {
+	case err != nil:
+	case hasItems(kind[0]) && call.Batch != nil:
+		c.reading <- struct{}{}
+		done, err = func() { <-c.reading }, r.readFlat(conn.from)
+	default:
 		err = r.read(conn.from, 0)
 	}
 	if err == nil && r.endsConnection() {
 		err = errors.New(r.text)
 	}
-	conn.spent = !disarm()
-	if err != nil {
-		call.maybe = true
-		conn.Close()
+	return r, done, err
+}
+
+func (n *node) tryFailed(call *Call, err error) {
+	c := n.client
+	if errors.Is(err, ErrDenied) {
+		c.fail(call, err)
+		return
 	}
-	return r, err
+	if now := time.Now(); c.over(call, now) == nil {
+		c.routes.doubt(n)
+		n.vigil.closeIdle(now)
+	}
+	c.retry(call, fmt.Errorf("waiting at %s: %w", n.addr, err))
 }

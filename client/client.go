@@ -113,6 +113,7 @@ type Client struct {
 	admitted atomic.Int64  // the callers' calls that have no result yet
 	refused  atomic.Int64  // calls, ever, that an overloaded link did not take
 	busy     chan struct{} // wakes the patrol when pending leaves zero
+	reading  chan struct{} // see readingMax
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet
@@ -138,7 +139,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	}
 	looksUpHosts := options.Dial == nil
 	options.setDefaults()
-	c := &Client{options: options, busy: make(chan struct{}, 1), patrolDone: make(chan struct{})}
+	c := &Client{options: options, busy: make(chan struct{}, 1), reading: make(chan struct{}, readingMax), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.routes.init(c)
 	go c.patrol()

@@ -93,7 +93,7 @@ func (x collection) drop(name []byte) {
 }
 
 // rebuildIsBetter reports whether so many elements are to go that it is worth copying the others to a new collection.
-// That lets a command remove any number, if it keeps few. It is not for small ones, since a full node refuses a copy.
+// That lets a command remove any number, if it keeps few. It is not for small ones, since a copy logs the values too.
 func rebuildIsBetter(removed, kept int) bool { return kept == 0 || removed > max(kept, 4096) }
 
 // rebuild empties the collection, and hands add the elements that were in the given spans. The key keeps its expiry.
@@ -107,8 +107,10 @@ func (x collection) rebuild(add func(name, value []byte), kept ...span) {
 	}
 	_, expiry, _ := x.c.Get(x.key)
 	x.c.Delete(x.key)
-	for _, e := range elements {
-		add(e[0], e[1])
-	}
+	x.c.WithoutGrowth(func() {
+		for _, e := range elements {
+			add(e[0], e[1])
+		}
+	})
 	x.c.Expire(x.key, expiry)
 }

@@ -63,8 +63,8 @@ func (s stream) update(name, value []byte) {
 	old, present := s.get(name)
 	if !present {
 		s.put(name, value)
-	} else if !bytes.Equal(old, value) && s.c.spend(changeSteps, len(s.key)+len(name)) {
-		s.c.Elements(s.key).Overwrite(name, value)
+	} else if !bytes.Equal(old, value) {
+		s.c.WithoutGrowth(func() { s.put(name, value) })
 	}
 }
 

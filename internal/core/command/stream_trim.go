@@ -114,7 +114,7 @@ func (s stream) trim(t trimming) int {
 	}
 	n = min(n, cmp.Or(t.limit, math.MaxInt))
 	if t.roughly && n < all.len() && t.policy <= keepReferences {
-		n -= n % blockEntries
+		n = max(0, n-(n+int(s.header().removed%blockEntries))%blockEntries)
 	}
 	if n == 0 {
 		return 0

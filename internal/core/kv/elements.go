@@ -82,16 +82,18 @@ func (e Elements) All() iter.Seq2[[]byte, []byte] { return e.Range(0, math.MaxIn
 // Put adds or replaces an element. The key must hold a collection, which Tx.Create makes.
 func (e Elements) Put(name, value []byte) {
 	e.tx.draft.adds = true
-	e.Overwrite(name, value)
-}
-
-// Overwrite is Put for an element that is there, and gets no larger. The draft does not count as one that Adds.
-func (e Elements) Overwrite(name, value []byte) {
 	e.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
 }
 
 // Remove takes an element out of a collection, and logs that even if it was not there. The key stays when its last element goes.
 func (e Elements) Remove(name []byte) { e.write(Effect{Kind: RemoveElement, Key: e.key, Name: name}) }
+
+// WithoutGrowth runs writes that the caller knows to take no more memory than they free. They do not make the draft one that Adds.
+func (tx Tx) WithoutGrowth(write func()) {
+	adds := tx.draft.adds
+	write()
+	tx.draft.adds = adds
+}
 
 func (e Elements) write(edit Effect) {
 	if h, _ := e.tx.find(e.key); h.value.Type == String {

@@ -147,14 +147,14 @@ func ledAsPreferred(ctx context.Context, c *lab.Cluster) error {
 }
 
 // RequireTool skips the test if an outside program is missing, except in CI, where it fails.
-func RequireTool(t *testing.T, name string) {
+func RequireTool(t testing.TB, name string) {
 	t.Helper()
 	if _, err := exec.LookPath(name); err != nil {
 		Missing(t, err)
 	}
 }
 
-func Missing(t *testing.T, err error) {
+func Missing(t testing.TB, err error) {
 	t.Helper()
 	if os.Getenv("CI") != "" {
 		t.Fatal(err)
@@ -167,7 +167,7 @@ func StartRedis(t *testing.T, flags ...string) (addr string) {
 }
 
 // StartRedisAs starts a program that takes the flags of redis-server, such as Valkey.
-func StartRedisAs(t *testing.T, program string, flags ...string) (addr string) {
+func StartRedisAs(t testing.TB, program string, flags ...string) (addr string) {
 	RequireTool(t, program)
 	addr, err := lab.FreeAddr(0)
 	NoError(t, err)
