@@ -118,8 +118,10 @@ func (s stream) edge(of span, end kv.Direction) entryID {
 // lastID returns the highest id that the stream has given out.
 func (s stream) lastID() entryID {
 	floor := s.header().floor
-	if name, _ := s.at(s.elements() - 1); bytes.HasPrefix(name, allEntries) {
-		return later(floor, idAtEnd(name))
+	for name := range s.walk(span{0, s.elements()}.part(0, 1, kv.Descending), kv.Descending) {
+		if bytes.HasPrefix(name, allEntries) {
+			return later(floor, idAtEnd(name))
+		}
 	}
 	return floor
 }

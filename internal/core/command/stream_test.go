@@ -10,9 +10,9 @@ import (
 // withStream returns a leader whose stream s has the ids 1-0 to n-0, and a group g that has read nothing.
 func withStream(n int) *leader {
 	s := newLeader()
-	for first := 1; first <= n; first += 1000 {
+	for first := 1; first <= n; first += 10_000 {
 		var adds []Batch
-		for id := first; id <= min(n, first+999); id++ {
+		for id := first; id <= min(n, first+9_999); id++ {
 			adds = append(adds, cmd("xadd", "s", id, "f", "v"))
 		}
 		do(s, transaction(adds...))
