@@ -18,6 +18,8 @@ type Presence struct {
 	Addrs
 	Down   bool
 	NoRoom bool // some move waits for its memory
+	// NearlyFull means that one more replica could bring the node close to its memory limit.
+	NearlyFull bool
 }
 
 // NewView returns the view of a node that knows only the map.
