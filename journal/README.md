@@ -53,6 +53,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |
+| [one-thread-figures.md](one-thread-figures.md) | figures from when a node had one thread |
+| [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
 | Running a cluster | |

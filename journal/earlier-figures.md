@@ -24,7 +24,7 @@ Steal time was 0.8 to 2.5% for the first and 0.1 to 0.3% for the second.
 
 ## Wait against load
 
-![Write p99 against load for Tappet, Redis Cluster and etcd](../docs/img/curves.svg)
+![Write p99 against load for Tappet, Redis Cluster and etcd](img/curves.svg)
 
 `go run -C compare . curves --duration 8s`: write p99, and CPU an operation. It was stopped before etcd's last step, 70,000.
 
