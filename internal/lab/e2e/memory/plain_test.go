@@ -15,13 +15,19 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
+// connectAs connects from an address of the numbered client's own.
+func connectAs(t *testing.T, client byte, addr string) net.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+client)}}).Dial("tcp", addr)
+	e2e.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
 // crowd has so many clients each send the same bytes, and read for three seconds.
 func crowd(t *testing.T, addr string, clients byte, commands []byte) {
 	var all sync.WaitGroup
 	for i := range clients {
-		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+i)}}).Dial("tcp", addr)
-		e2e.NoError(t, err)
-		defer conn.Close()
+		conn := connectAs(t, i, addr)
 		e2e.NoError(t, conn.SetDeadline(time.Now().Add(3*time.Second)))
 		all.Go(func() { _, _ = conn.Write(commands) })
 		all.Go(func() { _, _ = io.Copy(io.Discard, conn) })
@@ -50,6 +56,13 @@ func TestForwardedRepliesOfManyItemsKeepToTheMemoryBound(t *testing.T) {
 	for range 60 {
 		e2e.AskLeader(t, c, append([]string{"RPUSH", "list"}, slices.Repeat([]string{"a"}, 15_000)...)...)
 	}
-	crowd(t, c.Nodes[0].Plain, 32, resp.AppendCommand(nil, "LRANGE", "list", "0", "-1"))
-	withinBound("32 reads of a long list")
+	read := resp.AppendCommand(nil, "LRANGE", "list", "0", "-1")
+	for i := range byte(10) { // Each has its own connection to the leader, which must keep nothing of the reply.
+		conn := connectAs(t, i, c.Nodes[0].Plain)
+		_, err := conn.Write(resp.AppendCommand(read, "QUIT"))
+		e2e.NoError(t, err)
+		_, _ = io.Copy(io.Discard, conn)
+	}
+	crowd(t, c.Nodes[0].Plain, 32, read)
+	withinBound("reads of a long list, in turn and at once")
 }
