@@ -2,10 +2,6 @@ package placement
 
 import "slices"
 
-// movesPerNodeMax bounds the groups that one node sends or receives at a time,
-// so that copying them leaves room for serving.
-const movesPerNodeMax = 2
-
 // A Sighting is what a group's leader last said of it.
 type Sighting struct {
 	// Arrived is the epoch of a move that the group's log shows to be over, or 0. That stays
@@ -39,25 +35,11 @@ func (m *Map) FinishMoves(seen []Sighting) {
 // StartMoves sends some groups to where they should be. It starts no move onto
 // a node that is down or has no room in v, or that needs a majority which is not up.
 func (m *Map) StartMoves(v *View) {
-	busy := make([]int, len(m.Nodes)+1)
-	occupy := func(g Group) {
-		// A move that waits for a node to come back, or to have room, must not hold up the others.
-		if arriving := without(g.Members, g.Former...); v.canTake(arriving) {
-			for _, id := range append(arriving, g.Former...) {
-				busy[id]++
-			}
-		}
-	}
-	for _, g := range m.Groups {
-		if g.Moving() {
-			occupy(g)
-		}
-	}
-	leaving := func(id NodeID) bool { return m.Node(id).State != Active }
-	full := func(id NodeID) bool { return busy[id] >= movesPerNodeMax }
+	busy := newTraffic(m, v)
+	leaving := func(id NodeID) bool { return !m.Node(id).wanted() }
 
 	l := newLayout(m, v)
-	for id := range GroupID(len(m.Groups)) {
+	for _, id := range m.repairsFirst() {
 		g, members := &m.Groups[id], l.suggest(id)
 		arriving := without(members, g.Members...)
 		if slices.Equal(g.Members, members) || !v.canTake(arriving) || !v.MajorityUp(members) {
@@ -76,10 +58,10 @@ func (m *Map) StartMoves(v *View) {
 				g.Former = g.Holders()
 				l.set(id, members)
 			}
-		} else if v.MajorityUp(g.Members) && !slices.ContainsFunc(append(arriving, g.Members...), full) {
+		} else if v.MajorityUp(g.Members) && busy.admits(g.Members, arriving) {
 			g.Former = g.Members
 			l.set(id, members)
-			occupy(*g)
+			busy.add(g)
 		}
 	}
 	m.appointLeaders()
@@ -87,17 +69,23 @@ func (m *Map) StartMoves(v *View) {
 
 // Unsettled counts the groups that are moving or have yet to.
 func (v *View) Unsettled() (groups int) {
-	after := v.Map.Next()
-	if after.Newcomers() > 0 { // otherwise they are arranged already, and arranging is quadratic
-		after.ArrangeCells()
-	}
-	after.finish(v)
+	after := v.goal()
 	for g, now := range v.Map.Groups {
 		if now.Moving() || !slices.Equal(now.Members, after.Groups[g].Members) {
 			groups++
 		}
 	}
 	return groups
+}
+
+// goal returns the map as it will be after all moves, if no node comes or goes.
+func (v *View) goal() *Map {
+	after := v.Map.Next()
+	if after.Newcomers() > 0 { // otherwise they are arranged already, and arranging is quadratic
+		after.ArrangeCells()
+	}
+	after.finish(v)
+	return after
 }
 
 // Moving counts the groups that are on their way.
