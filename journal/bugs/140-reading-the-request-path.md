@@ -16,7 +16,7 @@ B141 and B142 were shown against `front`'s test server, and the others on real p
 | B148 | A reader got `NOPERM` for `Send("HGETALL", …)` | The client gives each such call a token, and a token needed a writer. A `BATCH` is now judged only by its commands | `plain.TestAReaderCanUseSendAndEval` |
 | B149 | A flood of slow scripts gave the forwarder's other clients `UNCERTAIN` | See below | `scripts.TestAFloodOfSlowScriptsFailsNo…OfItsForwarder` |
 
-A script that had waited in vain for the compiler was also told that its node had no cluster. It now gets `TRYAGAIN`.
+A script that had waited in vain for the compiler was also told that its node had no cluster. It now gets `TRYAGAIN`. And `tappet torture --forwarded --scripts` crashed, since its stock client could not word a script.
 
 A reader's `Eval` is made read-only only on its first attempt. A read ignores its token, so a resend after a change of role could deny what the first attempt did.
 A reader's `Eval` whose first attempt is lost therefore ends as unknown.
@@ -31,6 +31,8 @@ would then no longer share packets. Neither choice was timed. A whole mend needs
 
 - Twelve clients sent 1.1 million pipelined commands, transactions and scripts through a proxy, while nodes were killed four times and paused three times.
   Scripts that renamed, changed and deleted collections and then raised an error were among them. Every reply matched Valkey's, errors by their code, and none was `UNCERTAIN`.
+- While 6 groups were split into 17 and nodes were paused, 10,858 watched transactions lost no update, and 51 scans each found all 20,000 keys once.
+- 4,000 random commands of the last release's manual got its replies. 25 very large writes in a row, of each of three kinds, got no error or redirection.
 - 83,000 commands with odd arguments crashed nothing.
 - Some 70 scripts aimed at the sandbox's time, memory, stack and shared tables. The slowest was answered in 121 ms, and none changed what is shared.
 - Of 60 transactions that each repeated a costly command up to 30,000 times, all but B143's were answered within 100 ms.

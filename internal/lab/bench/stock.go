@@ -118,8 +118,8 @@ func (s stock) write(ctx context.Context, call *client.Call) error {
 		return nil
 	}
 	if err == nil && reply.IsInt64() {
-		n, _ := reply.AsInt64()
-		call.Refused = n == 0
+		call.Reply.Int, _ = reply.AsInt64()
+		call.Refused = call.Reply.Int == 0
 	}
 	return err
 }
@@ -140,6 +140,8 @@ func plainDialect(c *client.Command) (before, after []string, repeatable bool) {
 // appendWrite appends a write in Tappet's own commands.
 func appendWrite(words []string, c *client.Command) []string {
 	switch count := strconv.Itoa(len(c.Keys)); {
+	case c.Kind == client.Eval:
+		return append(words, c.Script.Words(c.Keys, c.Args...)...)
 	case c.Kind == client.Del:
 		return append(append(append(words, "MDELIFEQ", count), c.Keys...), c.Expect)
 	case len(c.Keys) == 1:
