@@ -15,7 +15,7 @@ func init() {
 		Short: "Copy a serving cluster's data into a new directory",
 		Long: `Copies the data of the cluster at the URL, while it serves.
 
-The backup holds every write that was acknowledged before it began. Each group is copied as it
+The backup holds every write that was acknowledged before it began. Each slot is copied as it
 was at one instant, so no party is torn; different groups' instants differ by at most the time
 that the backup takes.`,
 		Args: needs(2, 2),

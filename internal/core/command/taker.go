@@ -6,10 +6,7 @@ import "github.com/harrowgate/tappet/internal/core/kv"
 func (x *Runner) CheckRoomWith(hasRoom func(bytes int64) bool) { x.call.hasRoom = hasRoom }
 
 // hasTaken reports whether the step's Take has been done, whatever has become of the slots since.
-func (c *Call) hasTaken(s Step) bool {
-	t := c.tenureIn(s)
-	return t.Version > s.Version || t.Version == s.Version && t.Stage != kv.Staged
-}
+func (c *Call) hasTaken(s Step) bool { return c.tenureIn(s).Version >= s.Version }
 
 // stages reports whether the step is of the copy that is arriving.
 func (c *Call) stages(s Step) bool {
@@ -37,7 +34,9 @@ func beginStaging(c *Call, s Step) Verdict {
 // awaitCopy empties the step's slots for the named copy, or with 0 for none.
 func (c *Call) awaitCopy(s Step, name uint64) {
 	for slot := range s.All() {
-		c.draft.Vacate(slot, kv.Tenure{Stage: kv.Staged, Version: s.Version, Partner: s.Group, Copy: name})
+		t := c.In(slot).Tenure()
+		t.Stage, t.Copy, t.Parts = kv.Staged, name, 0
+		c.draft.Vacate(slot, t)
 	}
 }
 

@@ -23,7 +23,8 @@ const (
 	Dropped       // The taker has the slot.
 )
 
-// A Tenure is a slot's Ownership attribute: the latest handoff of it in which the group has had a part.
+// A Tenure is a slot's Ownership attribute: the latest handoff of it in which the group has given or taken it.
+// Staging leaves the version and the partner as they were, so a group never forgets where it sent a slot until it has that back.
 type Tenure struct {
 	Stage   Stage
 	Version uint64            // Each handoff of a slot has a higher one than the last.
@@ -80,7 +81,7 @@ func (s *State) Handed() uint64 {
 	if s.handed == nil {
 		s.handed = new(uint64)
 		for tx := range s.Used() {
-			if t := tx.Tenure(); t.Stage == Taken || t.Stage == Dropped {
+			if t := tx.Tenure(); t.Stage != Given {
 				*s.handed = max(*s.handed, t.Version)
 			}
 		}

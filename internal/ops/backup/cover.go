@@ -81,7 +81,8 @@ func (c *cover) lacking() []placement.GroupID {
 	latest, takers := c.latest(), map[placement.GroupID]bool{}
 	for _, file := range c.files {
 		for _, s := range file {
-			handedOn := s.Stage == kv.Dropped || s.Stage == kv.Given && c.files[s.Partner] == nil
+			dropped := s.Stage == kv.Dropped || s.Stage == kv.Staged && s.Version > 0
+			handedOn := dropped || s.Stage == kv.Given && c.files[s.Partner] == nil
 			if handedOn && latest[s.slot] < recency(kv.Tenure{Stage: kv.Taken, Version: s.Version}) {
 				takers[s.Partner] = true
 			}

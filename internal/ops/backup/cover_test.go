@@ -17,12 +17,13 @@ func TestEachSlotIsRestoredFromItsLatestWholeCopy(t *testing.T) {
 		source  int64
 		lacking []placement.GroupID
 	}{
-		"being copied":           {[]kv.Tenure{{}, in(kv.Staged, 5, 1)}, 1, nil},
-		"given and not taken":    {[]kv.Tenure{in(kv.Given, 5, 2), in(kv.Staged, 5, 1)}, 1, nil},
+		"being copied":           {[]kv.Tenure{{}, in(kv.Staged, 0, 0)}, 1, nil},
+		"given and not taken":    {[]kv.Tenure{in(kv.Given, 5, 2), in(kv.Staged, 0, 0)}, 1, nil},
 		"taken and not dropped":  {[]kv.Tenure{in(kv.Given, 5, 2), in(kv.Taken, 5, 1)}, 2, nil},
 		"the giver copied first": {[]kv.Tenure{{}, in(kv.Taken, 5, 1)}, 2, nil},
-		"the taker copied first": {[]kv.Tenure{in(kv.Dropped, 5, 2), in(kv.Staged, 5, 1)}, 0, []placement.GroupID{2}},
+		"the taker copied first": {[]kv.Tenure{in(kv.Dropped, 5, 2), in(kv.Staged, 0, 0)}, 0, []placement.GroupID{2}},
 		"the taker not copied":   {[]kv.Tenure{in(kv.Given, 5, 2)}, 1, []placement.GroupID{2}},
+		"on its way back":        {[]kv.Tenure{in(kv.Staged, 5, 2), {Stage: kv.Staged}}, 0, []placement.GroupID{2}},
 		"handed on again":        {[]kv.Tenure{in(kv.Dropped, 5, 2), in(kv.Dropped, 9, 3), in(kv.Taken, 9, 2)}, 3, nil},
 	} {
 		c := cover{files: map[placement.GroupID][]slotInFile{}}

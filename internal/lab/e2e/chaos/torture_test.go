@@ -177,3 +177,10 @@ func TestTheDemoEndsWithAVerdictAndAPage(t *testing.T) {
 		t.Fatalf("%v, with a page of %d bytes:\n%s", err, len(page), out)
 	}
 }
+
+func TestASplitBesideCrashesAndLostReplies(t *testing.T) {
+	t.Parallel()
+	plan := planOf(t, "more-groups", "timeouts")
+	plan.Watching = 0.3
+	inBothReadModes(t, plan)
+}

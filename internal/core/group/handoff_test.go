@@ -1,0 +1,41 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// handOff submits a step of passing the rig's slot to group 9, on a connection of its own.
+func (r *rig) handOff(step string) *Request {
+	r.session = 2
+	defer func() { r.session = 0 }()
+	order := placement.Handoff{SlotRange: placement.SlotRange{First: slotOfK, Last: slotOfK, Group: 7}, To: 9, Version: 3}
+	return r.submit(command.Step{Name: step, Handoff: order}.Batch())
+}
+
+func TestRequestsBehindAGiveWaitAndHoldUpNoOtherSlot(t *testing.T) {
+	for name, tc := range map[string]struct {
+		then    func(*rig)
+		outcome Outcome
+		movedTo placement.GroupID
+	}{
+		"the taker has taken":   {func(r *rig) { r.handOff(command.Drop); r.Flush() }, Moved, 9},
+		"the leader is deposed": {(*rig).depose, Moved, 0},
+		"the taker is silent":   {func(r *rig) { r.now += Deadline; r.tick() }, Unavailable, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, false)
+			before, give, write, read := r.add(1), r.handOff(command.Give), r.add(1), r.get()
+			other := &Request{Batch: command.New("incr", "another slot"), Caller: make(Signal, 1)}
+			r.Submit(other)
+			r.commit()
+			r.ended(Done, before, give, other)
+			r.ended(0, write, read)
+			tc.then(r)
+			r.ended(tc.outcome, write, read)
+			r.expect(write.MovedTo == tc.movedTo, "the write was sent to group %d", write.MovedTo)
+		})
+	}
+}
