@@ -18,8 +18,8 @@ type Batch struct {
 	Slot uint16
 	// Transaction makes the reply an array with a value for each command. Without it there is exactly one command.
 	Transaction bool
-	// Joined marks a transaction that a forwarder made of several requests. If one of its scripts is missing or finds no
-	// time left, the whole batch fails, so that they can be sent apart.
+	// Joined marks a transaction that a forwarder made of several requests. If one of its scripts is missing or passes
+	// a limit, the whole batch fails, so that they can be sent apart.
 	Joined bool
 	// Token, if it is not zero, makes a repeat of a batch that writes get the first reply and do nothing.
 	Token kv.Token
@@ -32,9 +32,11 @@ type Batch struct {
 	Backup kv.BackupID
 	// ScriptTime is how long its scripts may run, all together. Attach sets it.
 	ScriptTime time.Duration
+	Blocking   Blocking
 
 	scripts []Script
 	flags   Flags // Those of all the rows together.
+	blocks  bool  // One of the commands asks to block.
 	rows    []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
@@ -79,6 +81,7 @@ func NewTransaction(commands ...Batch) Batch {
 // Add appends a copy of a command that has been Parsed, and whose row has a Run.
 func (b *Batch) Add(row *Row, args [][]byte) {
 	b.flags |= row.Flags
+	b.blocks = b.blocks || row.blocks != nil && row.blocks(args)
 	b.rows = append(b.rows, row)
 	b.args = binary.AppendUvarint(b.args, uint64(len(args)))
 	b.args = append(append(b.args, byte(len(row.Name))), row.Name...)

@@ -20,12 +20,14 @@ type effects struct {
 	keysAt uint64            // the index at which they last were
 	tokens map[kv.Token]bool // that have had a record
 
+	arrivals  int
 	writtenAt map[string]time.Duration // The stamp of each key's last write, since keysAt.
 }
 
 type sentWrite struct {
 	*group.Request
 	*call
+	arrival int // its place among all writes, which orderAsRun must not lose
 }
 
 type stored struct {
@@ -36,7 +38,8 @@ type stored struct {
 // expectWrite is called in the order in which a node is given its requests.
 func (s *simulation) expectWrite(req *group.Request, c *call) {
 	if l := &s.ledgers[req.Group]; req.Writes() && !c.roams() {
-		l.sent = append(l.sent, sentWrite{req, c})
+		l.arrivals++
+		l.sent = append(l.sent, sentWrite{req, c, l.arrivals})
 	}
 }
 
@@ -50,7 +53,7 @@ func (e *effects) takeKeysFrom(state *kv.State) {
 
 // auditEffects is given the committed entries in order.
 func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
-	if s.marks["script ran"] > 0 {
+	if s.marks["script ran"]+s.marks["blocking pop sent"] > 0 {
 		s.orderAsRun(l, term)
 	}
 	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), unaudited)
@@ -81,7 +84,7 @@ func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
 	}
 }
 
-// orderAsRun allows for slow scripts, which let other connections go first. No write may pass one of its own connection.
+// orderAsRun allows for slow scripts and blocked pops, which let other connections go first. No write may pass one of its own connection.
 func (s *simulation) orderAsRun(l *ledger, term uint64) {
 	ranAt := func(w sentWrite) []int64 {
 		in, at, ok := w.Logged()
@@ -90,6 +93,7 @@ func (s *simulation) orderAsRun(l *ledger, term uint64) {
 		}
 		return []int64{int64(at), int64(w.Offset())}
 	}
+	slices.SortFunc(l.sent, func(a, b sentWrite) int { return a.arrival - b.arrival })
 	last := map[uint64][]int64{}
 	for _, w := range l.sent {
 		if at := ranAt(w); at != nil {
