@@ -85,12 +85,17 @@ type courier struct {
 
 func (c *courier) Random() uint64 { return rand.Uint64() }
 
+// AskGiver waits for a busy node, since a step that it has turned away did not run. Otherwise no copy would outlast a rush.
 func (c *courier) AskGiver(step command.Step) handoff.Answer {
-	req := &group.Request{Group: step.Group, Batch: step.Batch()}
-	if c.submit(c.ctx, req) != nil {
-		return handoff.Answer{}
+	for {
+		req := &group.Request{Group: step.Group, Batch: step.Batch()}
+		if c.submit(c.ctx, req) != nil {
+			return handoff.Answer{}
+		}
+		if req.Outcome != group.Busy || !pause.For(c.ctx, stepPause) {
+			return handoff.AnswerTo(req)
+		}
 	}
-	return handoff.AnswerTo(req)
 }
 
 func (c *courier) AskTaker(step command.Step) command.Verdict {

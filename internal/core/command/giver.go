@@ -2,13 +2,14 @@ package command
 
 import "github.com/harrowgate/tappet/internal/core/kv"
 
-// backlogBytesMax bounds the changes that a giver gathers while a copy is on its way.
-const backlogBytesMax = 64 << 20
+// While a copy is on its way, its giver gathers at most this many bytes of changes, and half the size of the slots.
+const backlogBytes = 64 << 20
 
 // An export is a copy that this leader has begun. It ends with the leadership, and the next leader begins another.
 type export struct {
-	copy    uint64
-	backlog *kv.Backlog // It is nil once it has grown too long.
+	copy            uint64
+	backlog         *kv.Backlog // It is nil once it has grown too long.
+	backlogBytesMax int64
 }
 
 // Applied must be told of every entry that the leader applies.
@@ -18,7 +19,7 @@ func (x *Runner) Applied(entry []byte) {
 		return
 	}
 	out.backlog.Add(entry)
-	if out.backlog.Bytes() > backlogBytesMax {
+	if int64(out.backlog.Bytes()) > out.backlogBytesMax {
 		out.backlog = nil
 	}
 }
@@ -40,11 +41,15 @@ func survey(c *Call, s Step) Verdict {
 		return Past
 	}
 	c.export = export{}
-	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s)}
-	for slot := range s.All() {
-		c.Reply.Shipment.Bytes += c.In(slot).Bytes()
-	}
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: c.bytesIn(s)}
 	return Agreed
+}
+
+func (c *Call) bytesIn(s Step) (bytes int64) {
+	for slot := range s.All() {
+		bytes += c.In(slot).Bytes()
+	}
+	return bytes
 }
 
 // beginExport needs the committed view, which a leader lacks until it has committed an entry.
@@ -52,7 +57,7 @@ func beginExport(c *Call, s Step) Verdict {
 	if c.state == nil || !c.mayGive(s) && !c.hasGiven(s) {
 		return CopyLost
 	}
-	c.export = export{s.Copy, &kv.Backlog{Slots: s.SlotRange}}
+	c.export = export{s.Copy, &kv.Backlog{Slots: s.SlotRange}, backlogBytes + c.bytesIn(s)/2}
 	c.Reply.Shipment = &Shipment{Export: c.state.Export(s.SlotRange)}
 	return Agreed
 }

@@ -22,7 +22,10 @@ import (
 const PartBytes = 256 << 10
 
 // triesMax is how often in a row the taker may fail to answer before the copy is given up. It outlasts an election.
-const triesMax = 20
+const triesMax = 100
+
+// outrunsMax is how many copies in a row may fail to keep up with the writes. The next one stops them first.
+const outrunsMax = 2
 
 // The reasons for which a Run ends early.
 var (
@@ -80,7 +83,7 @@ type Mover struct {
 	PartBytes int
 
 	copy, parts uint64
-	outrun      bool // A copy could not keep up with the writes, so the next one stops them first.
+	outruns     int
 }
 
 // Run returns nil once the giver has dropped the slots. After an error it can be called again.
@@ -92,8 +95,12 @@ func (m *Mover) Run() error {
 	} else if err != nil {
 		return err
 	}
-	if err := m.deliver(slots); err != nil {
-		m.outrun = errors.Is(err, errOutrun)
+	switch err := m.deliver(slots); {
+	case errors.Is(err, errOutrun):
+		m.outruns++
+		return err
+	case err != nil:
+		m.outruns = 0
 		return err
 	}
 	_, err = m.askGiver(command.Drop)
@@ -112,7 +119,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 	} else if err != nil {
 		return err
 	}
-	if m.outrun {
+	if m.outruns >= outrunsMax {
 		if _, err := m.askGiver(command.Give); err != nil {
 			return err
 		}

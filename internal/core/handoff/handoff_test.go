@@ -234,8 +234,8 @@ func TestWritesThatOutrunACopyAreStoppedForTheNext(t *testing.T) {
 		}
 	}
 	m := p.mover()
-	if first, second := m.Run(), m.Run(); !errors.Is(first, errOutrun) || second != nil {
-		t.Fatal(first, second)
+	if first, second, third := m.Run(), m.Run(), m.Run(); !errors.Is(first, errOutrun) || !errors.Is(second, errOutrun) || third != nil {
+		t.Fatal(first, second, third)
 	}
 	want(t, p.taker.do("exists seat large"), "2")
 }

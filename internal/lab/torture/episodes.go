@@ -175,7 +175,7 @@ func (s *scene) whole(ctx context.Context) error {
 			return fmt.Errorf("%s leads no group", m.Name)
 		}
 	}
-	if want := len(s.groups) + 1; led != want { // the map has a group too
+	if want := max(len(s.groups), s.splitInto) + 1; led != want { // the map has a group too
 		return fmt.Errorf("%d of %d groups have a leader", led, want)
 	}
 	return nil

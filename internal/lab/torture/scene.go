@@ -21,6 +21,8 @@ import (
 // A scene is a cluster under attack: what the faults act on, and what the probes
 // need to know of them to tell a broken promise from a fair delay.
 type scene struct {
+	splitInto int // the number of groups that the latest split has asked for
+
 	cluster  *lab.Cluster
 	promises promises
 	router   router

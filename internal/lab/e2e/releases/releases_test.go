@@ -47,6 +47,11 @@ func TestDirectoriesOpenInPlace(t *testing.T) {
 		e2e.Restart(t, c)
 		f.wantWhole(t, c, f.AtKill)
 		intact()
+
+		// No earlier release marked the slots of a group, and they can be handed over all the same.
+		_, err := c.Tappet(t.Context(), "split", "--groups", "4", c.Nodes[0].Addr)
+		e2e.NoError(t, err)
+		f.wantWhole(t, c, f.AtKill)
 	}, "format-7", "format-7-single", "format-5", "format-5-single")
 }
 
