@@ -52,6 +52,7 @@ func (m *Map) Split(groups int, v *View) error {
 	}
 	m.addGroups(groups, v)
 	m.Handoffs = planHandoffs(m.Slots, groups)
+	m.Slots = m.Slots.cutFor(m.Handoffs)
 	return nil
 }
 
