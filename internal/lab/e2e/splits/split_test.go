@@ -106,3 +106,22 @@ func tagOf(slot uint16) string {
 		}
 	}
 }
+
+func TestASplitGoesOnOnceItsDeadNodeIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{5, 10} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 4})
+			plantTrains(t, c)
+			dead := c.Nodes[nodes-1]
+			dead.Kill()
+			beginSplit(t, c, 6)
+			_, err := c.Tappet(t.Context(), "node", "remove", c.URL(c.Nodes[0].Addr), dead.Name)
+			e2e.NoError(t, err)
+			awaitSlotsLeft(t, c, 6, 0)
+			split(t, c, 8)
+			wantTrains(t, c)
+		})
+	}
+}

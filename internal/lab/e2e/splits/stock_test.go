@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
@@ -62,4 +65,18 @@ func TestFlushAllDuringASplitLeavesNoKey(t *testing.T) {
 		return errors.Join(pipelinedCounting(ctx, plain, "counter", 200)(), plain.FlushAll(ctx).Err())
 	})()
 	split(t, c, 10)
+}
+
+func TestABlockedClientFollowsItsSlot(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 7})
+	ctx, store, queue := t.Context(), redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs()}), tagOf(placement.Slots-1)
+	defer store.Close()
+	popped := make(chan *redis.StringSliceCmd)
+	go func() { popped <- store.BLPop(ctx, time.Minute, queue) }()
+	split(t, c, 8)
+	e2e.NoError(t, store.RPush(ctx, queue, "job").Err())
+	if got := <-popped; !slices.Equal(got.Val(), []string{queue, "job"}) {
+		t.Error(got)
+	}
 }
