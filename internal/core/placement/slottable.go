@@ -93,6 +93,26 @@ func (t *SlotTable) Joined() (joined []SlotRange) {
 	return joined
 }
 
+// cutFor returns a table with the same owners, in which each handoff has a range of its own.
+// Clients take a redirection to be about a whole range, so it helps them to learn the new bounds early.
+func (t *SlotTable) cutFor(handoffs []Handoff) *SlotTable {
+	var begins [Slots + 1]bool
+	for _, r := range t.ranges {
+		begins[r.First] = true
+	}
+	for _, h := range handoffs {
+		begins[h.First], begins[h.Last+1] = true, true
+	}
+	cut := &SlotTable{owners: t.owners}
+	for slot := range uint16(Slots) {
+		if begins[slot] {
+			cut.ranges = append(cut.ranges, SlotRange{First: slot, Group: t.owners[slot]})
+		}
+		cut.ranges[len(cut.ranges)-1].Last = slot
+	}
+	return cut
+}
+
 // After returns the table in which the taker has the slots of a handoff, which must lie within one range.
 // They make a range of their own. Ranges are never joined, so all slots of one have had the same history.
 func (t *SlotTable) After(h Handoff) *SlotTable {
