@@ -86,8 +86,9 @@ func (s *State) remove(e *Effect) {
 
 func (s *State) renew(e *Effect) {
 	slot := s.openSlot(e.Slot)
-	v, _, _ := slot.get(e.Key)
-	slot.put(e.Key, s.borrow(v), s.expiryAfter(e.N))
+	rank := e.rankIn(slot)
+	v, _, _ := slot.keys.get(rank, e.Key)
+	slot.keys.put(rank, e.Key, s.borrow(v), s.expiryAfter(e.N))
 }
 
 func (s *State) rename(e *Effect) {
@@ -105,7 +106,8 @@ func (s *State) create(e *Effect) {
 // edit puts or removes an element.
 func (s *State) edit(e *Effect) {
 	slot := s.openSlot(e.Slot)
-	v, expiry, _ := slot.get(e.Key)
+	rank := e.rankIn(slot)
+	v, expiry, _ := slot.keys.get(rank, e.Key)
 	elements := s.borrow(v).elements()
 	inPlace := v.Large != nil && v.Large.epoch == s.epoch
 	if v.Large != nil && !inPlace {
@@ -121,7 +123,7 @@ func (s *State) edit(e *Effect) {
 		slot.keys.add(tally{bytes: int64(elements.Size() - v.Large.tree.Size())})
 		*v.Large.tree = elements
 	} else {
-		slot.put(e.Key, s.collection(v.Type, elements), expiry)
+		slot.keys.put(rank, e.Key, s.collection(v.Type, elements), expiry)
 	}
 }
 

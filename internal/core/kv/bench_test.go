@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -201,35 +202,43 @@ func BenchmarkOverlay(b *testing.B) {
 	}
 }
 
-// BenchmarkGroup times what handles a whole group: 300,000 holds, each with its retry record.
-func BenchmarkGroup(b *testing.B) {
-	s := holdSeats(300_000)
-	saved := snapshot(s.Freeze())
-	for _, c := range []struct {
-		name string
-		run  func()
-	}{
-		{"freeze", func() { s.Freeze() }},
-		{"save", func() { _, _ = s.Freeze().WriteTo(io.Discard) }},
-		{"load", func() { _, _ = Load(bytes.NewReader(saved)) }},
-	} {
-		b.Run(c.name, func(b *testing.B) {
-			for b.Loop() {
-				c.run()
-			}
-		})
-	}
-	b.Run("load, then sweep", func(b *testing.B) {
-		var sweeping time.Duration
-		var steps int
-		for b.Loop() {
-			s, _ := Load(bytes.NewReader(saved))
+// BenchmarkSnapshot times the handling of whole groups, for each seat.
+func BenchmarkSnapshot(b *testing.B) {
+	eachTraffic(b, func(b *testing.B, l *booking) {
+		took := map[string]time.Duration{}
+		timed := func(name string, run func()) {
 			start := time.Now()
-			for ; s.Keys() > 0; steps++ {
-				s.advance(max(time.Second, s.now+tickGapMin))
-			}
-			sweeping += time.Since(start)
+			run()
+			took[name] += time.Since(start)
 		}
-		b.ReportMetric(float64(sweeping)/float64(steps), "ns/stamp")
+		for b.Loop() {
+			for _, s := range l.states {
+				var f *Frozen
+				timed("freeze", func() { f = s.Freeze() })
+				timed("save", func() { _, _ = f.WriteTo(io.Discard) })
+				saved := snapshot(f)
+				timed("load", func() { _, _ = Load(bytes.NewReader(saved)) })
+			}
+		}
+		for name, d := range took {
+			b.ReportMetric(float64(d)/float64(b.N*l.seats), name+"-ns/seat")
+		}
 	})
+}
+
+// BenchmarkWave times the stamps after 300,000 holds of one group have expired at once, just after a snapshot.
+func BenchmarkWave(b *testing.B) {
+	var stamps []time.Duration
+	for b.Loop() {
+		s := holdSeats(300_000)
+		for s.Freeze(); s.Keys() > 0; {
+			start := time.Now()
+			s.advance(max(time.Second, s.now+tickGapMin))
+			stamps = append(stamps, time.Since(start))
+		}
+	}
+	slices.Sort(stamps)
+	b.ReportMetric(float64(stamps[len(stamps)/2]), "ns/op")
+	b.ReportMetric(float64(slices.Max(stamps)), "longest-ns")
+	b.ReportMetric(float64(len(stamps)/b.N), "stamps")
 }

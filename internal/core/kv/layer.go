@@ -13,10 +13,17 @@ import (
 // the latest change to the earliest, so a lookup finds a key's last, and dropping the oldest needs no unlinking.
 type layer struct {
 	changes []change
-	dropped int     // The number of the change before changes[0].
-	chains  []links // The latest change of each chain. There are at least as many as changes.
-	chunk   []byte  // Keys and small values share allocations.
-	bytes   int64   // What the changes would take in a table.
+	dropped int           // The number of the change before changes[0].
+	chains  []links       // The latest change of each chain. There are at least as many as changes.
+	chunk   []byte        // Keys and small values share allocations.
+	filled  []filledChunk // The oldest is first.
+	bytes   int64         // What the changes would take in a table.
+}
+
+// A filledChunk can be used again once the change with this number has been trimmed.
+type filledChunk struct {
+	chunk []byte
+	last  int
 }
 
 // A space keeps equal keys apart. It is a key's slot, or an element's collection.
@@ -50,6 +57,7 @@ type change struct {
 const (
 	changeOverheadBytes = 144 // What a change takes in a layer, beyond what it would in a table.
 	chunkBytes          = 4 << 10
+	filledChunksMax     = 64
 	chainsMin           = 8
 	idleChainsMax       = 1024 // An empty layer keeps no more.
 )
@@ -130,10 +138,23 @@ func (l *layer) keep(b []byte) []byte {
 		return slices.Clip(bytes.Clone(b))
 	}
 	if len(b) > cap(l.chunk)-len(l.chunk) {
-		l.chunk = make([]byte, 0, chunkBytes)
+		l.replaceChunk()
 	}
 	l.chunk = append(l.chunk, b...)
 	return slices.Clip(l.chunk[len(l.chunk)-len(b):])
+}
+
+// replaceChunk prefers an old one, which is likely to be in the cache, and makes no garbage.
+func (l *layer) replaceChunk() {
+	if l.chunk != nil && len(l.filled) < filledChunksMax {
+		l.filled = append(l.filled, filledChunk{l.chunk, l.last()})
+	}
+	if len(l.filled) > 0 && l.filled[0].last <= l.dropped {
+		l.chunk = l.filled[0].chunk[:0]
+		l.filled = slices.Delete(l.filled, 0, 1)
+	} else {
+		l.chunk = make([]byte, 0, chunkBytes)
+	}
 }
 
 // undo takes back the latest change, and returns it.
@@ -180,7 +201,7 @@ func (l *layer) shed() {
 	if len(l.changes) == 0 {
 		*l = layer{dropped: l.dropped}
 	} else if len(l.chains) > chainsMin*len(l.changes) {
-		l.changes = slices.Clone(l.changes)
+		l.changes, l.filled = slices.Clone(l.changes), nil
 		l.rehash()
 	}
 }

@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/harrowgate/tappet/internal/prefetch"
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/prefetch"
+)
 
 // A lookup is a chain of cache misses, each of which waits for the last: the index of slots, the slot, its list of pages, the page,
 // the cell and the record. A Prefetcher follows many chains a link at a time, so that their misses overlap, and the
@@ -8,7 +12,7 @@ import "github.com/harrowgate/tappet/internal/prefetch"
 type Prefetcher struct{ probes []probe }
 
 const (
-	// prefetchMax is about as many misses as a processor can have under way, twice over.
+	// prefetchMax is more misses than a processor can have under way, and few enough for all their lines to stay in its cache.
 	prefetchMax = 64
 	// cellsPrefetched covers nearly every search, and most of the cells that a new record displaces.
 	cellsPrefetched = 5
@@ -88,5 +92,12 @@ func (k *probe) loadRecord() {
 		prefetch.Start(k.page.bytes(c.extent))
 	} else {
 		prefetch.Start(k.page.nextRoom())
+	}
+}
+
+// prefetch loads all of a page's records. They are about to be read in an order that the processor cannot guess.
+func (c *contents) prefetch() {
+	for part := range slices.Chunk(c.data, 128) {
+		prefetch.Start(part)
 	}
 }

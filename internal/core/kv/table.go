@@ -150,6 +150,7 @@ func (t *table) view(frozen bool) view {
 func (v *view) all() iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for i := range v.pages {
+			v.pages[i].prefetch()
 			if !v.pages[i].each(0, &v.shelf, yield) {
 				return
 			}
