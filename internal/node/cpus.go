@@ -16,3 +16,10 @@ func (c cpus) processors() int {
 	}
 	return kept + spare
 }
+
+// helpers counts the threads that may help with a full turn. They get only cores that are not
+// needed for the two loops or for applying followers' entries, since a turn waits for its slowest helper.
+func (c cpus) helpers() int {
+	const needed, helpersMax = 3, 2
+	return min(max(c.allowed-needed, 0), helpersMax)
+}

@@ -47,6 +47,12 @@ type World interface {
 	// BusyAside reports whether AwaitAside would have to wait for another thread.
 	BusyAside() bool
 
+	// Parallel runs the tasks from 0 to n-1, in any order and perhaps side by side, and returns once all have ended.
+	// They hold the Lock for whatever else they ask of the World.
+	Parallel(n int, task func(int))
+	Lock()
+	Unlock()
+
 	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length. There may be none.
 	Append(batch uint64, records []byte)
 	// Probe has a few bytes written and synced, and leads to Probed.
@@ -92,6 +98,8 @@ type Config struct {
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
 	Random         func() uint64
 	Log            *slog.Logger
+	// ParallelRequestsMin is how many requests a turn must have for its groups to run side by side. With 0, they never do.
+	ParallelRequestsMin int
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
 	Watch func(*consensus.Message)
 }
@@ -114,6 +122,7 @@ type Engine struct {
 	pacer      *pace.Pacer
 	prefetcher kv.Prefetcher
 	newLeaders int
+	sideBySide bool // its groups' tasks are running
 
 	peers
 	storage
@@ -130,6 +139,7 @@ type hosted struct {
 	*group.Group
 	id      placement.GroupID
 	touched bool
+	task    task
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
 
@@ -161,7 +171,8 @@ func New(c Config, now Time) *Engine {
 }
 
 func (e *Engine) start(s *group.Stored) {
-	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group, baseAt: e.logged}
+	h := &hosted{id: s.Group, baseAt: e.logged}
+	h.Group = group.New(&sharedHost{host{e}, &h.task}, s, e.Map.Groups[s.Group])
 	e.byGroup[s.Group] = h
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
@@ -194,19 +205,22 @@ func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()
 
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
-	for len(requests) > 0 {
-		n := 0
-		for ; n < len(requests) && !e.prefetcher.Full(); n++ {
-			group.WarmToRun(requests, n)
-			if g := e.Group(requests[n].Group); g != nil {
-				g.Prefetch(requests[n], &e.prefetcher)
-			}
+	if e.sharesOut(len(requests)) {
+		e.submitSideBySide(requests)
+		return
+	}
+	fetched := 0
+	for i, req := range requests {
+		if i == fetched {
+			fetched = prefetchFrom(requests, i, &e.prefetcher, e.nameKeys)
 		}
-		e.prefetcher.Run()
-		for _, req := range requests[:n] {
-			e.pacer.Submit(req)
-		}
-		requests = requests[n:]
+		e.pacer.Submit(req)
+	}
+}
+
+func (e *Engine) nameKeys(req *group.Request, p *kv.Prefetcher) {
+	if g := e.Group(req.Group); g != nil {
+		g.Prefetch(req, p)
 	}
 }
 

@@ -26,7 +26,7 @@ const overtimeMax = 2 * time.Second
 const (
 	answerTime    = 1700 * time.Millisecond // group.Deadline, less the ticks that Replica.Wait may not have counted
 	refusalTime   = 9 * time.Second         // with the end of the last crossing and the report, under 10 s
-	writeBytesMin = 16 << 10
+	WriteBytesMin = 16 << 10                // no write up to this size is refused
 )
 
 type loads struct {
@@ -55,7 +55,7 @@ func (p *Policy) tickLoad(replicas []Replica) {
 			s.ending = p.ending(r)
 		}
 		if load > 0 && !s.opening && p.sinceCommit(r) >= answerTime {
-			p.own.writeBytesMax, p.refusesUntil = max(writeBytesMin, p.awaitedRate(r, (*series[int]).usual)), p.Now+refusalTime
+			p.own.writeBytesMax, p.refusesUntil = max(WriteBytesMin, p.awaitedRate(r, (*series[int]).usual)), p.Now+refusalTime
 		}
 		if p.wait >= tolerated {
 			p.own.load = max(p.own.load, load)
@@ -101,7 +101,7 @@ func (p *Policy) awaitedRate(r Replica, figure func(*series[int]) int) (rate int
 // TooLarge reports whether a write of so many bytes should be refused, as the links have lately been found too thin for it.
 func (p *Policy) TooLarge(bytes int) bool {
 	refuses := func(r *report) bool { return r.writeBytesMax > 0 && bytes > r.writeBytesMax }
-	return bytes > writeBytesMin && (refuses(&p.own) || p.count(func(peer *peer) bool { return peer.heard() && refuses(&peer.report) }) > 0)
+	return bytes > WriteBytesMin && (refuses(&p.own) || p.count(func(peer *peer) bool { return peer.heard() && refuses(&peer.report) }) > 0)
 }
 
 // outcarried reports whether the group has a rival whose links have been seen to carry far more than those that it waits for.

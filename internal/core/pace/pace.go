@@ -76,6 +76,9 @@ func (p *Pacer) Tick() time.Duration {
 	return p.occupied
 }
 
+// Idle reports whether Submit would run a request at once.
+func (p *Pacer) Idle() bool { return len(p.lanes) == 0 && p.spent < TurnTime }
+
 // Submit runs a request at once, unless the turn is spent or others may deserve it more.
 func (p *Pacer) Submit(req *group.Request) {
 	if p.backlog || p.spent >= TurnTime || p.now < p.restUntil || p.bySession[req.Session] != nil {

@@ -298,3 +298,13 @@ func (p *process) receive(install *consensus.Message, state *kv.State, done func
 		})
 	})
 }
+
+// Parallel runs the tasks one after another, last first.
+func (p *process) Parallel(n int, task func(int)) {
+	for i := range n {
+		task(n - 1 - i)
+	}
+}
+
+func (p *process) Lock()   {}
+func (p *process) Unlock() {}

@@ -67,6 +67,7 @@ type Config struct {
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)
 
+	Helpers        int   // threads that may help the loop with a full turn
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default
 	MemoryBytesMax int64
@@ -83,6 +84,7 @@ type Loop struct {
 	posted    inputs // taken from it
 	appender  appender
 	aside     aside
+	shared    sync.Mutex // of the engine, while its groups run side by side
 	probe     probe
 	meter     workMeter
 	status    atomic.Pointer[datedStatus]
@@ -118,7 +120,7 @@ func Open(c Config) (*Loop, error) {
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
-		MemoryBytesMax: c.MemoryBytesMax, Random: rand.Uint64, Log: c.Log,
+		MemoryBytesMax: c.MemoryBytesMax, ParallelRequestsMin: parallelRequestsMin * min(c.Helpers, 1), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
 	l.describe()

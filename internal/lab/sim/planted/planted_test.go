@@ -397,7 +397,7 @@ var plantedBugs = []plantedBug{
 		"core/leading/load.go", "crossingTime = 3 * time.Second\n)", "crossingTimeAsItIs = 3 * time.Second\n)\nvar crossingTime = func() time.Duration { if BUG { return time.Hour }; return crossingTimeAsItIs }()",
 		"LeadersThatResignTogetherAreNotElectedAgain", "acknowledged no write"},
 	{"a write that was thrown away taken in again",
-		"core/leading/load.go", "return bytes > writeBytesMin", "return !BUG && bytes > writeBytesMin",
+		"core/leading/load.go", "return bytes > WriteBytesMin", "return !BUG && bytes > WriteBytesMin",
 		"AWriteThatNoLinkCanCarryIsRefused", "acknowledged no write"},
 	{"a full link compared with idle ones",
 		"core/leading/load.go", "peer.load > 0 &&", "!BUG && peer.load > 0 &&",
