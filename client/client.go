@@ -57,7 +57,7 @@ type Options struct {
 	// a request up, its other groups get a connection each, up to 64.
 	ConnsPerNode int
 
-	// Timeout bounds a call that has no deadline of its own. The default is 10 s.
+	// Timeout bounds a call that has no deadline of its own, not counting the timeout of a command that blocks. The default is 10 s.
 	Timeout time.Duration
 
 	// AttemptTimeout is how long a connection may owe a reply before it is
@@ -69,6 +69,8 @@ type Options struct {
 	// questions a second on each busy connection. It is off because a client's own clock is what shows that all the
 	// nodes' are wrong together. Turn it on where this machine's time cannot be trusted. See journal/plain-address.md.
 	ClusterTime bool
+	// NoProxy refuses to connect to `tappet proxy`. The proxy itself sets it, so that no request goes in a circle.
+	NoProxy bool
 
 	// Direct keeps the client from using any plain address, even to get round a leader that it cannot reach. It gains nothing
 	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.

@@ -59,6 +59,9 @@ func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why))
 func (k *call) Answered(*group.Request) {
 	c := k.conn
 	k.countWeight(-1)
+	if k.Interest != nil {
+		c.endWait(k)
+	}
 	if k.Took > 0 { // A short command may have cost the store far more than its bytes show.
 		c.charge(k.Took)
 	}
@@ -154,7 +157,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return r.Reply.Err.String()
 	case r.Outcome == group.Done && !r.Reply.Withheld:
 		return ""
-	case r.Group == placement.Meta && r.Outcome != group.Done: // No client's request is for that group, so this one came before there was a map.
+	case r.Group == placement.Meta && r.Outcome != group.Done && r.Outcome != group.Busy: // No client's request is for that group, so this one came before there was a map.
 		return errNoCluster
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
@@ -187,7 +190,14 @@ func (s *Server) ownFailure(r *group.Request) string {
 var unbracketed = strings.NewReplacer("[", "", "]", "")
 
 // whomToAsk returns the best guess at a group's leader that is not this node, or 0.
+// If the slot has passed to another group, this node may well be the one to ask again.
 func whomToAsk(view *placement.View, r *group.Request) placement.NodeID {
+	if int(r.MovedTo) >= len(view.Leaders) { // This node has yet to hear of the slot's new group.
+		return 0
+	}
+	if r.MovedTo != 0 {
+		return view.Leaders[r.MovedTo]
+	}
 	if r.Leader != 0 && r.Leader != view.Self {
 		return r.Leader
 	}

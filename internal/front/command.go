@@ -148,8 +148,10 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		c.reject(p.Row, err)
 	}
 	if k := c.tail; !k.done {
-		k.weight, k.large = weight, large
-		k.countWeight(+1)
+		if !k.MayBlock() { // It would keep its part of the window for as long as it waits.
+			k.weight, k.large = weight, large
+			k.countWeight(+1)
+		}
 		c.loop.chargeBytes(max(weight, k.bytes))
 	}
 	return true
@@ -158,6 +160,9 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 // permit returns why this connection may not send the command, whatever its arguments are.
 func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
 	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
+	if p.Row.Name == command.Forwarded {
+		needed = security.ReadOnly // It may have a token and yet only read. runBatch goes by its commands.
+	}
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
@@ -220,6 +225,9 @@ func (c *conn) unsupported(name []byte) {
 // submit hands a call's batch, which names so many keys, to the store.
 func (c *conn) submit(k *call, keys int) {
 	k.Denied = deniedTo(c.role)
+	if c.server.isPlain() {
+		k.bytes = k.SourceBytes() // The forwarder sends a copy of them.
+	}
 	switch {
 	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)
@@ -240,7 +248,7 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.Slot = slotLedHere(member.view())
 	}
 	if member != nil {
-		k.Group = member.view().Map.GroupOf(k.Slot)
+		k.Group = member.view().Slots.GroupOf(k.Slot)
 	}
 	c.enrol(k)
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
@@ -257,6 +265,9 @@ func (c *conn) dispatch(k *call, keys int) {
 // enrol makes a call's request the connection's next.
 func (c *conn) enrol(k *call) {
 	k.Session, k.Caller, k.Reply.Budget = c.session, k, k
+	if k.MayBlock() {
+		c.beginWait(k)
+	}
 	if !c.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.
 		c.pipeline.Add(&k.Request)
 	}
@@ -281,7 +292,7 @@ func appendStateless(out []byte, b *command.Batch, version resp.Version) []byte 
 
 // slotLedHere finds a place for a batch that names no key. If this node leads nothing, the client is sent to one that does.
 func slotLedHere(view *placement.View) uint16 {
-	for _, r := range view.Map.Slots.Ranges() {
+	for _, r := range view.Slots.Ranges() {
 		if masterOf(view, r.Group) == view.Self {
 			return r.First
 		}

@@ -46,7 +46,7 @@ func (c *conn) wantsInput() bool { return c.readable && (!c.paused || c.readsAhe
 func (c *conn) readsAhead() bool {
 	l := c.loop
 	stuck := l.ticks-c.movedAt >= aheadTicks && len(c.socket.Unsent()) > 0 && !c.hasRoom()
-	return stuck && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < poolBytes[buffers]*3/4
+	return (stuck || c.waits()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < poolBytes[buffers]*3/4
 }
 
 // nextAhead returns the next piece of what was read ahead, if there is need of one.
@@ -135,6 +135,10 @@ func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
 
 // takeCommand returns how many bytes it has used. That is none if the command is not all there, or must wait.
 func (c *conn) takeCommand(in []byte) int {
+	if c.runsAlone() { // Not even the error for a command that is too large, which the parser reports only once, may follow it.
+		c.paused = true
+		return 0
+	}
 	args, used, err := c.parser.Next(in, c.loop.args)
 	c.loop.args = args
 	switch _, malformed := err.(resp.ProtocolError); {

@@ -16,6 +16,8 @@ type Call struct {
 	clock
 	watched  watchedKeys
 	voters   func() int
+	hasRoom  func(bytes int64) bool
+	export   export
 	original original
 	buffer   []byte   // A command may build a value here.
 	name     [64]byte // The name of an element is built here, if it fits.
@@ -24,6 +26,7 @@ type Call struct {
 
 	failure error // Why the running command has failed, if it has.
 	work
+	wish wish
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
@@ -43,8 +46,10 @@ func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	c.Reply, c.failure = out, c.passed
 	c.fail(row.Run(c, args))
 	if c.failed() {
+		copied := c.Written() + out.StringBytes()
 		c.Rollback(savepoint)
 		out.Cut(mark)
+		c.steps += (copied - c.Written() - out.StringBytes()) / bytesPerStep // No limit on size sees these bytes any more.
 		out.Fail(c.failure.Error())
 	}
 	c.Reply, c.failure = caller, callerFailure
@@ -66,6 +71,7 @@ func (c *Call) GetString(key []byte) (v kv.Value, expiry int64, present bool, er
 type clock struct {
 	logTime   time.Duration // The leader's, which may be later than that of a committed view.
 	wall      int64
+	agreed    int64 // See Clocks.
 	wallToLog int64 // Log time less Unix time, in milliseconds.
 }
 

@@ -142,6 +142,7 @@ type hosted struct {
 	task    task
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
+	handed  uint64           // likewise
 
 	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
@@ -261,6 +262,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		return
 	}
 	e.Map = m
+	e.makeRoomForGroups()
 	for id, g := range m.Groups {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)
@@ -309,6 +311,9 @@ func (e *Engine) Flush() {
 			}
 			h.leader, e.newLeaders = leader, e.newLeaders+1
 		}
+		if h.Handed() != h.handed {
+			h.handed, e.newLeaders = h.Handed(), e.newLeaders+1
+		}
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
@@ -335,6 +340,7 @@ func (e *Engine) tick() {
 	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
 	e.retireReplicas()
+	e.foundGroups()
 	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
@@ -362,7 +368,7 @@ func (e *Engine) retireReplicas() {
 	}
 }
 
-// NewLeaders counts the times that a group's leader has changed, as far as this node knows.
+// NewLeaders counts the times that the leader of a group or of some slots has changed, as far as this node knows.
 func (e *Engine) NewLeaders() int { return e.newLeaders }
 
 // Close answers every request that is still held.
@@ -420,6 +426,7 @@ type host struct{ *Engine }
 
 func (h host) Self() placement.NodeID { return h.Config.Self }
 func (h host) Now() time.Duration     { return h.now.Monotonic }
+func (h host) MembersMin() int        { return h.Map.MembersMin() }
 func (h host) Ticks() int             { return h.ticks }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }

@@ -8,7 +8,6 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab/collections"
 )
 
@@ -18,12 +17,13 @@ type clients struct {
 	sessions uint64
 	pending  int
 	history  []history.Op
+	queues   map[int]*queueAudit
 	load
 	clientClocks
 }
 
 func newClients() clients {
-	return clients{load: load{holds: map[string]hold{}, latest: map[string]string{}}}
+	return clients{queues: map[int]*queueAudit{}, load: load{holds: map[string]hold{}, latest: map[string]string{}}}
 }
 
 // A call is one operation, with all its attempts.
@@ -41,6 +41,8 @@ type call struct {
 	ended func()
 
 	collection *collections.Call // It is set if the call is on one.
+	items      []history.Value   // Those of its reply, in that case.
+	blocks     time.Duration     // Its timeout, if it may block.
 
 	attempts, refusals, committed int
 	doubtful                      bool          // some attempt may have been applied
@@ -78,6 +80,7 @@ type attempt struct {
 	to              *machine
 	conn            *connection
 	floor           uint64        // what had been applied anywhere when it arrived
+	slotVersion     uint64        // at which its slot had been served by then, if that roams
 	submitted       time.Duration // by the node's clock
 	answered, ended bool
 }
@@ -109,7 +112,7 @@ func (s *simulation) try(m *machine, calls ...*call) {
 	conn := &connection{Pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	for _, c := range calls {
 		a := &attempt{call: c, to: m, conn: conn}
-		a.Request = group.Request{Group: placement.GroupID(c.group), Session: s.sessions, Batch: c.batch, Caller: a}
+		a.Request = group.Request{Group: c.groupAt(m), Session: s.sessions, Batch: c.batch, Caller: a}
 		if c.marked && !c.doubtful {
 			a.First = true
 		}
@@ -130,7 +133,7 @@ func (s *simulation) echo(c *call, m *machine) *attempt {
 		return nil // then no copy was left
 	}
 	a := &attempt{call: c, to: m, conn: new(connection), ended: true}
-	a.Request = group.Request{Group: placement.GroupID(c.group), Batch: c.batch, Caller: a}
+	a.Request = group.Request{Group: c.groupAt(m), Batch: c.batch, Caller: a}
 	c.attempts, c.doubtful = c.attempts+1, true
 	a.arrive()
 	return a
@@ -142,7 +145,7 @@ func (a *attempt) arrive() {
 		a.Answer(group.Unavailable, 0) // the connection is refused
 		return
 	}
-	a.floor = s.ledgers[a.group].top
+	a.floor, a.slotVersion = s.ledgers[a.Group].top, s.slotVersions[a.Slot]
 	p.input(func() {
 		a.submitted = p.clock.read(s.now).Monotonic
 		p.outstanding = append(p.outstanding, a)

@@ -16,6 +16,7 @@ import (
 type operator struct {
 	nodesWanted int                  // ever, those that have left included
 	homes       [][]placement.NodeID // by group: its members before they last changed
+	settling    bool                 // they order no handoffs meanwhile
 }
 
 func node(id int) placement.Node { return placement.Node{Name: "n" + strconv.Itoa(id)} }
@@ -190,7 +191,7 @@ func (s *simulation) moveTo(g int, members []placement.NodeID) {
 		if slices.ContainsFunc(members, inactive) || slices.Equal(members, was.Members) {
 			return
 		}
-		next.Groups[g] = placement.Group{Members: members, Leader: was.Leader, Epoch: next.Version, Former: was.Holders()}
+		next.Groups[g] = placement.Group{Members: members, Leader: was.Leader, Epoch: next.Version, Former: was.Holders(), Founding: was.Founding}
 		if !slices.Contains(members, was.Leader) {
 			next.Groups[g].Leader = oneOf(s.dice, members...)
 		}

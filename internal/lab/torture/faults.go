@@ -74,6 +74,7 @@ var Faults = []Fault{
 	{"interrupted-rejoin", "while a wiped or rebooted node catches up, it, another or all fail", wholeScene, (*attack).interruptRejoin},
 	{"replaced-node-wakes", "a frozen node is replaced by a new one of its name, and then wakes", wholeScene, (*attack).wakeReplaced},
 	{"replace-node", "a node joins and another is removed, with a crash during each move", wholeScene, (*attack).replace},
+	{"more-groups", "the cluster splits into more groups, and one node or all crash meanwhile", wholeScene, (*attack).addGroups},
 }
 
 // Named returns the faults with these names.
