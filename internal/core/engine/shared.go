@@ -41,6 +41,10 @@ func (s *sharedHost) Logger() *slog.Logger                    { return s.node.Lo
 func (s *sharedHost) Zone(node placement.NodeID) string       { return s.node.Zone(node) }
 func (s *sharedHost) Full(id placement.GroupID) (bool, int64) { return s.node.Full(id) }
 
+func (s *sharedHost) HasRoom(id placement.GroupID, bytes int64) bool {
+	return s.node.HasRoom(id, bytes)
+}
+
 // These two are called for each request, and so they avoid the lock.
 
 func (s *sharedHost) Ended(req *group.Request) {
