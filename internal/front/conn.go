@@ -12,7 +12,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/prefetch"
 	"github.com/harrowgate/tappet/internal/script"
 )
 
@@ -254,7 +253,7 @@ func (c *conn) reply() error {
 	out, told := l.out[:0], c.pipeline.Told()
 	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
-		prefetch.Value(k.next)
+		k.warmNext()
 		out = k.appendReply(out)
 		if !k.unshown.More() {
 			l.observe(k)

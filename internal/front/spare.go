@@ -11,7 +11,7 @@ const (
 	// keptBytesMax bounds the buffers of a call that nothing counts.
 	keptBytesMax  = 2 * callBytesMin
 	spareCallsMax = 16 << 10
-	spareAhead    = 4 // The processor is asked for a spare call so many calls before it is used.
+	spareAhead    = 2 // The processor is asked for a spare call's buffer so many calls before it is used.
 )
 
 // spareCalls are a loop's calls that wait to be used again, the latest first.
@@ -24,7 +24,8 @@ func (s *spareCalls) get() *call {
 		k.Batch = command.NewIn(&k.row)
 		return k
 	}
-	prefetch.Value((*s)[max(0, last-spareAhead)])
+	prefetch.Value((*s)[max(0, last-2*spareAhead)])
+	(*s)[max(0, last-spareAhead)].Batch.Warm()
 	k := (*s)[last]
 	(*s)[last], *s = nil, (*s)[:last]
 	return k
@@ -32,6 +33,14 @@ func (s *spareCalls) get() *call {
 
 // shrink lets go of an eighth, so that a burst's calls do not stay for ever.
 func (s *spareCalls) shrink() { *s = slices.Delete(*s, 0, len(*s)/8) }
+
+// warmNext asks the processor for what the next two replies of the connection will need.
+func (k *call) warmNext() {
+	if next := k.next; next != nil && next.done {
+		next.WarmToReply()
+		prefetch.Value(next.next)
+	}
+}
 
 // release takes a call out of its connection's accounts, and keeps it to be used again.
 func (k *call) release() {

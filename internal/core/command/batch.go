@@ -3,7 +3,6 @@ package command
 import (
 	"encoding/binary"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -150,8 +149,8 @@ func (b *Batch) HeldBytes() int { return cap(b.args) + (cap(b.rows)+2*cap(b.scri
 
 const pointerBytes = 8
 
-// Warm asks for its arguments to be brought into the processor's cache.
-func (b *Batch) Warm() { prefetch.Start(slices.Clip(b.args)) }
+// Warm asks for its arguments, and the place for the next, to be brought into the processor's cache.
+func (b *Batch) Warm() { prefetch.Start(b.args[:0:min(len(b.args)+1, cap(b.args))]) }
 
 // NewIn returns an empty batch that keeps its first row in the given room, and so needs no allocation for that.
 func NewIn(room *[1]*Row) Batch { return Batch{rows: room[:0]} }

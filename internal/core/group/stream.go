@@ -3,7 +3,6 @@ package group
 import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // A stream is one connection's requests on one slot, which take effect in the order in which they were sent. Clients resend by
@@ -19,13 +18,15 @@ import (
 // The connection and the group each have their own half, so they need no lock even on different threads. What one
 // must know of the other travels in the requests. A request that has no stream, a nil one, is kept in no order.
 type stream struct {
+	id   streamID
+	next *stream // It is in the same chain of Streams.
+
 	sender senderHalf
 	store  *storeHalf // It lies apart, so that it stays in the cache of the store's core.
 }
 
 // Only the Pipeline uses the senderHalf.
 type senderHalf struct {
-	id                    streamID
 	group                 placement.GroupID
 	unanswered, unreplied int
 	barredAt              place  // The latest request that is known to have barred the stream.
@@ -93,47 +94,4 @@ func (req *Request) EndIfBarred() bool {
 		req.Outcome, req.Leader = Busy, 0
 	}
 	return barred
-}
-
-type streamID uint64
-
-// Streams has the open streams of any number of Pipelines on one thread, so that an idle connection holds no memory for them.
-// The zero value is ready.
-type Streams struct {
-	open  map[streamID]*stream
-	spare []*stream
-}
-
-const spareStreamsMax = 16 << 10
-
-// Len returns the number of open streams.
-func (all *Streams) Len() int { return len(all.open) }
-
-func (all *Streams) of(req *Request) *stream {
-	id := streamID(req.Session<<16 | uint64(req.Slot))
-	if s := all.open[id]; s != nil {
-		return s
-	}
-	if all.open == nil {
-		all.open = map[streamID]*stream{}
-	}
-	if len(all.spare) == 0 {
-		all.spare = append(all.spare, &stream{store: new(storeHalf)})
-	}
-	last := len(all.spare) - 1
-	s := all.spare[last]
-	prefetch.Value(all.spare[max(0, last-warmAhead)])
-	s.sender.id, all.open[id], all.spare = id, s, all.spare[:last]
-	return s
-}
-
-func (all *Streams) close(s *stream) {
-	delete(all.open, s.sender.id)
-	if s.sender.barredAt != 0 { // Otherwise the store has left nothing in its half.
-		*s.store = storeHalf{}
-	}
-	s.sender = senderHalf{}
-	if len(all.spare) < spareStreamsMax {
-		all.spare = append(all.spare, s)
-	}
 }

@@ -17,9 +17,14 @@ func WarmToRun(requests []*Request, next int) {
 
 func warmToDeliver(requests []*Request, next int) {
 	if req := warm(requests, next); req != nil {
-		req.Reply.Warm()
-		prefetch.Value(req.stream)
+		req.WarmToReply()
 	}
+}
+
+// WarmToReply asks for what the connection needs in order to reply to a request that has ended.
+func (req *Request) WarmToReply() {
+	req.Reply.Warm()
+	prefetch.Value(req.stream)
 }
 
 // warm asks for a request that is far ahead. It returns a nearer one, which has arrived by now, so that its pointers can be followed.

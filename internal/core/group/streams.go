@@ -1,0 +1,96 @@
+package group
+
+import (
+	"hash/maphash"
+	"math/bits"
+
+	"github.com/harrowgate/tappet/internal/prefetch"
+)
+
+type streamID uint64
+
+// Streams has the open streams of any number of Pipelines on one thread, so that an idle connection holds no memory for them.
+// The zero value is ready.
+//
+// Most requests open a stream and close it again. Go's map took a fifth of a busy thread for that, since it
+// never shrinks after a burst, and so falls out of the cache. This is a chained hash table that does shrink.
+type Streams struct {
+	chains []*stream
+	open   int
+	spare  []*stream
+}
+
+const (
+	chainsMin       = 16
+	spareStreamsMax = 16 << 10
+)
+
+// streamFactor is secret, so that no client can pick streams of one chain. No answer depends on it.
+var streamFactor = maphash.String(maphash.MakeSeed(), "streams") | 1
+
+// Len returns the number of open streams.
+func (all *Streams) Len() int { return all.open }
+
+// linkTo returns the link that leads to a stream, or else the one at the end of its chain.
+func (all *Streams) linkTo(id streamID) **stream {
+	hash := uint64(id) * streamFactor
+	chain, _ := bits.Mul64((hash^hash>>32)*streamFactor, uint64(len(all.chains)))
+	link := &all.chains[chain]
+	for *link != nil && (*link).id != id {
+		link = &(*link).next
+	}
+	return link
+}
+
+func (all *Streams) of(req *Request) *stream {
+	if 2*all.open >= len(all.chains) {
+		all.rehash()
+	}
+	id := streamID(req.Session<<16 | uint64(req.Slot))
+	link := all.linkTo(id)
+	if *link == nil {
+		*link = all.takeSpare()
+		(*link).id = id
+		all.open++
+	}
+	return *link
+}
+
+func (all *Streams) takeSpare() *stream {
+	last := len(all.spare) - 1
+	if last < 0 {
+		return &stream{store: new(storeHalf)}
+	}
+	prefetch.Value(all.spare[max(0, last-warmAhead)])
+	s := all.spare[last]
+	all.spare = all.spare[:last]
+	return s
+}
+
+func (all *Streams) close(s *stream) {
+	*all.linkTo(s.id) = s.next
+	if s.sender.barredAt != 0 { // Otherwise the store has left nothing in its half.
+		*s.store = storeHalf{}
+	}
+	*s = stream{store: s.store}
+	if len(all.spare) < spareStreamsMax {
+		all.spare = append(all.spare, s)
+	}
+	all.open--
+	if 32*(all.open+chainsMin) < len(all.chains) {
+		all.rehash()
+	}
+}
+
+// rehash leaves four chains for each stream.
+func (all *Streams) rehash() {
+	old := all.chains
+	all.chains = make([]*stream, max(chainsMin, 4*all.open))
+	for _, rest := range old {
+		for rest != nil {
+			s := rest
+			rest, s.next = s.next, nil
+			*all.linkTo(s.id) = s
+		}
+	}
+}
