@@ -36,3 +36,16 @@ func TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale(t *testing.T) {
 		t.Errorf("%d calls were redirected %d times", calls, redirected)
 	}
 }
+
+func TestSlotsThatAreBeingDividedAreFollowedOneByOne(t *testing.T) {
+	r := &routes{}
+	r.init(&Client{options: Options{Addrs: []string{"giver:1", "taker:1"}}})
+	giver, taker := r.nodes[0], r.nodes[1]
+	r.assign(giver, 0, 99, time.Now())
+	r.moved(giver, 99, "99 taker:1")
+	r.moved(taker, 0, "0 giver:1")
+	r.moved(giver, 99, "99 taker:1")
+	if r.leader(99) != taker || r.leader(1) != giver {
+		t.Errorf("slot 99 goes to %s, and slot 1 to %s", r.leader(99).addr, r.leader(1).addr)
+	}
+}

@@ -15,6 +15,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
+| [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
 | [one-or-three.md](one-or-three.md) | a cluster is one node for life, or at least three |
 | [witness.md](witness.md) | a model of the witness, and never writing over the only copy |
@@ -52,11 +53,14 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |
+| [one-thread-figures.md](one-thread-figures.md) | figures from when a node had one thread |
+| [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
 | Running a cluster | |
 |---|---|
 | [placement.md](placement.md) | deciding where groups go |
+| [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |
 | [packets.md](packets.md) | a client's packets in a large cluster |
 | [scale.md](scale.md) | what limits a cluster of each size |
