@@ -38,12 +38,8 @@ func (c *Client) resume(call *Call, pending *reply) {
 
 func (call *Call) blocked() bool { return !call.blockedAt.IsZero() }
 
-const (
-	// readingMax is how many large replies to a forwarder's tries may be read, or wait for room, at one time. One write can wake thousands.
-	readingMax = 4
-	// smallReplyBytesMax is less than a packet, so more than this of a large reply arrives at once.
-	smallReplyBytesMax = 1 << 10
-)
+// readingMax is how many replies to a forwarder's tries may be read, or wait for room, at one time. One write can wake thousands.
+const readingMax = 4
 
 // try makes one attempt of a blocked call.
 func (n *node) try(call *Call) {
@@ -81,7 +77,7 @@ func (c *Client) sendTry(conn *connection, call *Call) (r reply, done func(), er
 	kind, err := conn.from.Peek(1)
 	switch {
 	case err != nil:
-	case call.Batch != nil && kind[0] != '?' && kind[0] != '-' && conn.from.Buffered() > smallReplyBytesMax:
+	case hasItems(kind[0]) && call.Batch != nil:
 		c.reading <- struct{}{}
 		done, err = func() { <-c.reading }, r.readFlat(conn.from)
 	default:
