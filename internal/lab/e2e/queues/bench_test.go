@@ -116,7 +116,7 @@ func wake(b *testing.B, addr string, n int) {
 		for _, r := range readers {
 			r.send(read + id)
 		}
-		time.Sleep(20*time.Millisecond + time.Duration(n)*100*time.Microsecond)
+		time.Sleep(20*time.Millisecond + time.Duration(n)*400*time.Microsecond) // All must have blocked again.
 	}
 	slices.Sort(waits)
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "median-ms")
