@@ -114,12 +114,20 @@ func (s stream) trim(t trimming) int {
 	}
 	n = min(n, cmp.Or(t.limit, math.MaxInt))
 	if t.roughly && n < all.len() && t.policy <= keepReferences {
-		n = max(0, n-(n+int(s.header().removed%blockEntries))%blockEntries)
+		n = s.wholeBlocks(n, all.len())
 	}
 	if n == 0 {
 		return 0
 	}
 	return s.removing(func(*streamHeader) { s.dropOldest(n, candidates, t.policy) })
+}
+
+// wholeBlocks returns how many of the n oldest entries are in blocks that end among them. A short stream is one block.
+func (s stream) wholeBlocks(n, length int) int {
+	if length <= blockEntries {
+		return 0
+	}
+	return max(0, n-(n+int(s.header().removed%blockEntries))%blockEntries)
 }
 
 func (s stream) dropOldest(n int, candidates span, p referencePolicy) {
