@@ -44,8 +44,11 @@ func (c *client) perform(tag int, patience time.Duration, ops ...*op) {
 		if n == nil {
 			n = nodes[rand.IntN(len(nodes))]
 		}
-		next := c.attempt(n, ops)
-		c.leaders[tag].Store(next)
+		if len(c.forwarders) > 0 && rand.IntN(2) == 0 {
+			c.attempt(c.forwarders[rand.IntN(len(c.forwarders))], ops)
+		} else {
+			c.leaders[tag].Store(c.attempt(n, ops))
+		}
 		ops = slices.DeleteFunc(slices.Clone(ops), func(o *op) bool { return o.Return != 0 && o.Outcome != "failed" || o.Op != "get" && o.token == "" })
 		if len(ops) == 0 || time.Now().After(deadline) {
 			return

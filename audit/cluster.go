@@ -28,6 +28,7 @@ type cluster struct {
 	password                   string // the secret of the user app
 	id                         string // as a password names it; an older build has none
 	net                        network
+	forwarders                 []*node // the proxy and then the plain addresses, if it has them; they get half of the load
 
 	mu      sync.Mutex
 	members []*node
