@@ -98,7 +98,8 @@ func (c *caller) exchange(commands [][]string) (reply any, ok bool) {
 	if atProxy {
 		mayWait := slices.Contains([]string{"BLPOP", "XREAD", "XREADGROUP", "SCAN"}, commands[0][0])
 		took := time.Since(from)
-		forwarded.expect(err == nil && (mayWait || took < proxyLimit), "%v took %v: %v, %v", commands[0], took, reply, err)
+		redirected := strings.HasPrefix(fmt.Sprint(reply), "MOVED")
+		forwarded.expect(err == nil && !redirected && (mayWait || took < proxyLimit), "%v took %v: %v, %v", commands[0], took, reply, err)
 	}
 	if err != nil || c.direct && c.rng.IntN(20) == 0 {
 		c.hangUp()
