@@ -22,7 +22,7 @@ import (
 // One whose name ends in "leases" runs with --leases, "tls" with credentials, and "memory" with --memory-bytes.
 type cluster struct {
 	name, host, dir, witnesses string
-	flags, login               []string
+	flags, login, wrapper      []string
 	tls                        *tls.Config
 	leases                     bool
 	password                   string // the secret of the user app
@@ -152,7 +152,7 @@ func (c *cluster) add(flags ...string) *node {
 	defer c.mu.Unlock()
 	c.made++
 	port := func(base int) string { return fmt.Sprintf("%s:%d", c.host, base+c.made) }
-	n := &node{name: fmt.Sprint("n", c.made), addr: port(21000), peer: port(21100), http: port(21200)}
+	n := &node{name: fmt.Sprint("n", c.made), addr: port(21000), peer: port(21100), http: port(21200), wrapper: c.wrapper}
 	n.dir, n.witness = filepath.Join(c.dir, n.name), filepath.Join(c.witnesses, n.name)
 	c.net.proxy(n, port(21300))
 	// A short log makes nodes snapshot, and catch up from snapshots, many times in a run.

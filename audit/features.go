@@ -30,6 +30,7 @@ func featureCases() []trial {
 // forwardedCluster has three zones, a plain address on each node, and a proxy.
 func forwardedCluster(size int) *cluster {
 	c := emptyCluster("case")
+	c.wrapper = []string{"env", "GOMAXPROCS=5"} // with fewer cores, a busy node does not run its groups side by side
 	proxy := &node{name: "proxy", addr: c.host + ":21400", dir: filepath.Join(c.dir, "proxy"), witness: c.witnesses}
 	c.forwarders = []*node{proxy}
 	for i := range size {
