@@ -14,31 +14,48 @@ const errNewerEffect = "the log holds a kind of write that this version of Tappe
 	"its data is sound: start it with the newer version that the other nodes run"
 
 // windowMax bounds the effects that are decoded ahead, while their keys are fetched into the cache.
-const windowMax = 4 * prefetchMax
+const windowMax = prefetchMax
 
 // Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
 func (s *State) Apply(entries ...[]byte) {
 	for _, entry := range entries {
-		for e := range Effects(entry) {
+		for d := wire.NewDecoder(entry); d.More(); {
+			s.window = append(s.window, Effect{})
+			e := &s.window[len(s.window)-1]
+			e.decode(&d)
 			if e.Kind == 0 {
 				panic(errNewerEffect)
 			}
-			if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
-				s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
-			}
-			s.window = append(s.window, e)
-			if s.prefetcher.Full() || len(s.window) == windowMax {
+			if len(s.window) == windowMax || e.Kind == Seed { // The ranks of later keys depend on a seed.
 				s.applyWindow()
 			}
 		}
 	}
 	s.applyWindow()
 	s.keys.shed()
-	s.records.shed()
+}
+
+// prefetchWindow also gives the effects the ranks of their keys.
+func (s *State) prefetchWindow() {
+	var keyed [windowMax]uint8
+	for i := range s.window {
+		e := &s.window[i]
+		if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
+			keyed[len(s.prefetcher.probes)] = uint8(i)
+			s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
+		} else if e.Kind == Remember {
+			s.retries.prefetch(e.Key)
+		}
+	}
+	s.prefetcher.load()
+	for i, k := range s.prefetcher.probes {
+		s.window[keyed[i]].rank = k.rank
+	}
+	s.prefetcher.forget()
 }
 
 func (s *State) applyWindow() {
-	s.prefetcher.Run()
+	s.prefetchWindow()
 	for i := range s.window {
 		e := &s.window[i]
 		kinds[e.Kind].apply(s, e)
@@ -47,13 +64,25 @@ func (s *State) applyWindow() {
 	s.window = s.window[:0]
 }
 
+// rankIn returns the rank of the effect's key, without hashing that again if Apply already has.
+func (e *Effect) rankIn(s *slot) uint32 {
+	if e.rank == 0 {
+		return rankOf(s.seed, e.Key)
+	}
+	return e.rank
+}
+
 func (s *State) stamp(e *Effect) { s.advance(time.Duration(e.N)) }
 
 func (s *State) put(e *Effect) {
-	s.openSlot(e.Slot).put(e.Key, ValueOf(e.Value), s.expiryAfter(e.N))
+	slot := s.openSlot(e.Slot)
+	slot.keys.put(e.rankIn(slot), e.Key, ValueOf(e.Value), s.expiryAfter(e.N))
 }
 
-func (s *State) remove(e *Effect) { s.openSlot(e.Slot).remove(e.Key) }
+func (s *State) remove(e *Effect) {
+	slot := s.openSlot(e.Slot)
+	slot.keys.remove(e.rankIn(slot), e.Key)
+}
 
 func (s *State) renew(e *Effect) {
 	slot := s.openSlot(e.Slot)
@@ -128,7 +157,7 @@ func (s *State) describe(e *Effect) {
 
 func (s *State) remember(e *Effect) {
 	token, expiry := Token(e.Key), s.expiryAfter(e.N)
-	s.retries.put(token.rank(), e.Key, Value{Small: e.Value}, expiry)
+	s.retries.add(token, e.Value, expiry, s.clock)
 	s.ran.note(token.UnixMilli(), expiry)
 }
 
@@ -137,10 +166,7 @@ func (s *State) attach(e *Effect) {
 	if v.Large == nil { // The leader's version may call large what this one calls small.
 		v.Large = &Large{bytes: bytes.Clone(v.Small)}
 	}
-	rank := Token(e.Value).rank()
-	record, expiry, _ := s.retries.get(rank, e.Value)
-	record.Large = v.Large
-	s.retries.put(rank, e.Value, s.borrow(record), expiry)
+	s.retries.attach(Token(e.Value), v.Large, s.clock)
 }
 
 func (s *State) restore(e *Effect) {

@@ -18,17 +18,14 @@ func (t *tally) add(change tally) {
 	t.bytes += change.bytes
 }
 
-// A pool is a set of tables that are counted and swept together. A state has one for keys and one for retry records.
+// A pool is a set of tables that are counted and swept together.
 type pool struct {
 	tally
 	schedule schedule[*table]
 
-	// Any number of retry records may refer to one large value, which then counts once, and apart from the tally.
-	sharesLarges bool
-	sharedBytes  int64
-
 	pages   int
-	splits  int // The pages that were added since the last sweep.
+	written int64   // The bytes that were stored since the last sweep.
+	credit  float64 // So many pages may be swept now.
 	scratch []byte
 }
 
@@ -38,29 +35,22 @@ func (p *pool) adopt(t *table) {
 	heap.Push(&p.schedule, t)
 }
 
-// charge returns the change in a table's bytes when it gains a reference to a large value, or with a sign of -1 loses one.
-func (p *pool) charge(l *Large, sign int) int64 {
-	if !p.sharesLarges {
-		return int64(sign) * l.size()
-	}
-	if l.records == 0 || l.records+sign == 0 {
-		p.sharedBytes += int64(sign) * l.size()
-	}
-	l.records += sign
-	return 0
-}
-
+// A pool earns the right to sweep pages as it is written to, and as log time passes.
 const (
-	sweepTime     = 10 * time.Second // All of a pool's pages are swept within this time,
-	sweepPagesMax = 512              // unless that takes more than so many at once.
+	sweepBytes     = 2 << 10          // So many bytes of writes earn one page.
+	sweepTickPages = 8                // Each tickGapMin earns so many, and no more are saved up.
+	sweepTime      = 10 * time.Second // This much time also earns all of the pool's pages.
+	sweepPagesMax  = 256              // No stamp sweeps more.
 )
 
-// sweep frees some of what has expired: too little to cause a stall, but more than was added since the last call,
-// so that it keeps up with any rate of writes. Once those stop, it goes by the log time that has passed.
+// sweep frees some of what has expired: too little to cause a stall, but enough to keep up with any rate of writes.
+// When keys expire faster than pages are earned, they gather in their pages, and each visit frees several.
 func (p *pool) sweep(now clock, passed time.Duration) {
-	due := time.Duration(p.pages) * min(passed, 2*tickGapMin) / sweepTime
-	pages := 8 + 2*p.splits + min(int(due), sweepPagesMax)
-	for p.splits = 0; pages > 0 && now.expired(p.schedule.soonest()); pages-- {
+	const pagesPerNanosecond, sharePerNanosecond = sweepTickPages / float64(tickGapMin), 1 / float64(sweepTime)
+	elapsed := float64(min(passed, 2*tickGapMin))
+	p.credit = min(p.credit+elapsed*pagesPerNanosecond, sweepTickPages)
+	p.credit = min(p.credit+elapsed*sharePerNanosecond*float64(p.pages)+float64(p.written)/sweepBytes, sweepPagesMax)
+	for p.written = 0; p.credit >= 1 && now.expired(p.schedule.soonest()); p.credit-- {
 		p.schedule[0].sweep(now.now.Milliseconds())
 	}
 }
