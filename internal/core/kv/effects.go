@@ -13,6 +13,7 @@ import (
 type Effect struct {
 	Kind       Kind
 	Slot       uint16
+	rank       uint32 // This is Key's rank in its slot, or 0 if that is not known. It is not stored.
 	Key, Value []byte
 	Name       []byte // An element of the collection at Key.
 	N          uint64

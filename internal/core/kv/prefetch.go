@@ -1,27 +1,30 @@
 package kv
 
-// A lookup is a chain of about six cache misses, each of which waits for the last. A Prefetcher follows many chains
-// a link at a time, so that their misses overlap, and the lookups that come next find all in the cache.
-// It changes nothing. The zero value is ready.
-type Prefetcher struct {
-	probes []probe
-	sum    byte // of what was loaded, or the compiler would drop the loads
-}
+import "github.com/harrowgate/tappet/internal/prefetch"
 
-// prefetchMax is about as many misses as a processor can have under way, twice over.
-const prefetchMax = 32
+// A lookup is a chain of cache misses, each of which waits for the last: the index of slots, the slot, its list of pages, the page,
+// the cell and the record. A Prefetcher follows many chains a link at a time, so that their misses overlap, and the
+// lookups that come next find all in the cache. It changes nothing. The zero value is ready.
+type Prefetcher struct{ probes []probe }
+
+const (
+	// prefetchMax is about as many misses as a processor can have under way, twice over.
+	prefetchMax = 64
+	// cellsPrefetched covers nearly every search, and most of the cells that a new record displaces.
+	cellsPrefetched = 5
+)
 
 type probe struct {
-	table *table
-	rank  uint64
-	at, n int // the pages that are left, and then the entries
-	contents
+	slot *slot
+	key  []byte
+	rank uint32
+	page *page
 }
 
-// Fetch names a key that is about to be looked up. The state must not change before Run.
+// Fetch names a key that is about to be looked up. Neither the key nor the state may change before Run.
 func (p *Prefetcher) Fetch(tx Tx, key []byte) {
-	if s := tx.committed(); s.keys.records > 0 && !p.Full() {
-		p.probes = append(p.probes, probe{table: &s.keys, rank: hashOf(s.seed, key), n: len(s.keys.lows)})
+	if !p.Full() {
+		p.probes = append(p.probes, probe{slot: tx.committed(), key: key})
 	}
 }
 
@@ -30,31 +33,60 @@ func (p *Prefetcher) Full() bool { return len(p.probes) == prefetchMax }
 
 // Run loads what the lookups will read, and forgets them.
 func (p *Prefetcher) Run() {
+	p.load()
+	p.forget()
+}
+
+func (p *Prefetcher) forget() {
+	clear(p.probes)
+	p.probes = p.probes[:0]
+}
+
+func (p *Prefetcher) load() {
 	probes := p.probes
-	for widest := 2; widest > 1; {
-		widest = 1
-		for i := range probes {
-			k := &probes[i]
-			k.at, k.n = k.at+k.n/2*below(k.table.lows[k.at+k.n/2], k.rank+1), k.n-k.n/2
-			widest = max(widest, k.n)
-		}
+	for i := range probes {
+		prefetch.Value(probes[i].slot)
 	}
 	for i := range probes {
-		k := &probes[i]
-		k.contents = k.table.pages[k.at].contents
-		k.at, k.n = 0, len(k.entries)
-	}
-	for n := pageEntriesMax; n > 1; n /= 2 {
-		for i := range probes {
-			k := &probes[i]
-			k.at, k.n = k.bisect(k.rank, k.at, k.n)
-		}
+		probes[i].loadPageList()
 	}
 	for i := range probes {
-		k := &probes[i]
-		e := k.entries[min(k.at+1, len(k.entries)-1)]
-		p.sum += k.data[e.offset] + k.data[e.offset+e.size-1]
+		probes[i].loadPage()
 	}
-	clear(probes)
-	p.probes = probes[:0]
+	for i := range probes {
+		probes[i].loadCells()
+	}
+	for i := range probes {
+		probes[i].loadRecord()
+	}
+}
+
+func (k *probe) loadPageList() {
+	prefetch.Start(k.slot.keys.lows)
+	prefetch.Start(k.slot.keys.pages)
+	k.rank = rankOf(k.slot.seed, k.key)
+}
+
+// emptyPage stands in for the page of a slot that has none, and never changes.
+var emptyPage = newPage()
+
+func (k *probe) loadPage() {
+	k.page = emptyPage
+	if keys := &k.slot.keys; len(keys.pages) > 0 {
+		k.page = keys.pages[keys.lastPageOf(k.rank)]
+		prefetch.Value(k.page)
+	}
+}
+
+func (k *probe) loadCells() {
+	near := k.page.cells[k.page.homes.of(k.rank):]
+	prefetch.Start(near[:0:min(cellsPrefetched, len(near))])
+}
+
+func (k *probe) loadRecord() {
+	if c := k.page.cells[k.page.start(k.rank)]; c.rank == k.rank {
+		prefetch.Start(k.page.bytes(c.extent))
+	} else {
+		prefetch.Start(k.page.nextRoom())
+	}
 }
