@@ -133,13 +133,14 @@ func (req *Request) turnedAway() bool {
 // A queue holds requests, first in first out. A request is in one at a time.
 type queue struct {
 	head, tail *Request
+	soonest    time.Duration // No deadline in the queue is before this.
 }
 
 func (q *queue) push(req *Request) {
 	if q.head == nil {
-		q.head = req
+		q.head, q.soonest = req, req.deadline
 	} else {
-		q.tail.next = req
+		q.tail.next, q.soonest = req, min(q.soonest, req.deadline)
 	}
 	q.tail = req
 }
@@ -150,6 +151,7 @@ func (q *queue) prepend(first queue) {
 		*q = first
 	case first.head != nil:
 		first.tail.next, q.head = q.head, first.head
+		q.soonest = min(q.soonest, first.soonest)
 	}
 }
 
@@ -166,13 +168,20 @@ func (q *queue) pop() *Request {
 // submitted returns when the request reached its group.
 func (req *Request) submitted() time.Duration { return req.deadline - Deadline + req.Waited }
 
-// overdue reports whether any deadline has passed, in a queue that is in order of submission.
+// overdue reports whether any deadline has passed. Deadlines are in no order: a request that is woken
+// gets a new one, and may then be ahead of requests that have long waited for a leader.
 func (q *queue) overdue(now time.Duration) bool {
-	for req := q.head; req != nil && req.submitted()+Deadline-WaitedMax <= now; req = req.next {
+	if now < q.soonest {
+		return false
+	}
+	soonest := never
+	for req := q.head; req != nil; req = req.next {
 		if req.deadline <= now {
 			return true
 		}
+		soonest = min(soonest, req.deadline)
 	}
+	q.soonest = soonest
 	return false
 }
 
