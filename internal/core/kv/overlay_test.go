@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -177,5 +178,33 @@ func TestAnOverlayThatInheritsAnEntryShowsWhatItsMakerDoes(t *testing.T) {
 	d.Spend(1, 2)
 	if d.Admit(); heir.Inherit(maker.Seal()) {
 		t.Error("it has taken in what it cannot show")
+	}
+}
+
+func TestALayerThatNeverEmptiesReusesOnlyTheChunksOfTrimmedChanges(t *testing.T) {
+	const inFlight = 300
+	var l layer
+	var now time.Duration
+	text := make([]byte, 72)
+	textOf := func(stamp time.Duration) []byte {
+		for i := 0; i < len(text); i += 8 {
+			binary.BigEndian.PutUint64(text[i:], uint64(stamp))
+		}
+		return text
+	}
+	write := func() {
+		for range 10 * inFlight {
+			now++
+			l.add(0, textOf(now)[:8], holding{value: Value{Small: text}}, clock{now}, 0)
+			oldest := textOf(max(1, now-inFlight))
+			if c := l.get(0, oldest[:8]); c == nil || !bytes.Equal(c.value.Small, oldest) {
+				t.Fatalf("at %d the oldest change is %v", now, c)
+			}
+			l.trim(now - inFlight)
+		}
+	}
+	// Without reuse it would take some 60 chunks. The rest are for its list of changes.
+	if n := testing.AllocsPerRun(3, write); n > 20 {
+		t.Errorf("it allocated %v times", n)
 	}
 }
