@@ -14,7 +14,7 @@ It also encodes the frozen slots off the loop. The simulator runs the same code 
 ## Which slots a group owns
 
 Marking all 16,384 slots in every group would cost megabytes for each replica, and a migration of old directories. So only slots that have moved have a tenure, and the rest are served.
-The check is two lookups for each request. Its cost was not measured apart.
+The check is two lookups for each request. It takes 7 to 10 ns while the slot is in the cache (`BenchmarkServes` in `kv`).
 
 That left one hole. A forwarder computes the range of a `FLUSHALL` at one node, and sends it a moment later. If the first slot has moved by then, its new group would take the rest of the range for its own, and delete nothing there.
 So ranges of the table are never joined, and a command on a run of slots fails unless all of them are at the same stage.
@@ -56,4 +56,5 @@ Staging a slot overwrote the mark that its earlier Drop had left. A backup goes 
 
 - If the giver's leader fails between the Give and the Take, its successor copies the slots again, and their clients wait for that. Parts that are named by log position would let it carry on instead.
 - A handoff is bounded in slots and not in bytes. Each takes a round of the controller, at least 200 ms, and a node has four at a time. So a split into hundreds of groups on one cell takes minutes.
+  A split of 60 groups into 4,096 on three busy nodes founded them all, but had moved only 270 of 16,144 slots when it was stopped after 45 s.
 - An order is never withdrawn, and nothing splits or merges groups unasked.
