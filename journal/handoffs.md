@@ -36,6 +36,7 @@ Members therefore first save an empty replica, and the map then names those. Tha
 
 Waiting for the map would put group 0 and gossip into the pause. So a node's view applies a handoff as soon as its own replica, or gossip, shows the Take. The pause is then three commits: the Give, the last part and the Take.
 For a slot of 110 MB, the longest wait was 30, 32, 36 and 80 ms in four runs on a busy machine, where it was 14, 26, 16 and 51 ms without a move.
+With the later table of keys it was 31, 42, 49 and 91 ms.
 
 **A wrong guess:** that the Go client needed no change. It takes one `MOVED` to be about a whole range, which seemed to cost one more redirection at worst. But a range that is being divided then flaps between two nodes until the client
 has fresh bounds, and calls back off. Splitting 10 groups into 60 and then 120, at 30,000 requests a second:
