@@ -206,7 +206,7 @@ func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()
 
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
-	if e.sharesOut(len(requests)) {
+	if e.sharesOut(requests) {
 		e.submitSideBySide(requests)
 		return
 	}

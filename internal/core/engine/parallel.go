@@ -7,7 +7,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/pace"
 	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
@@ -18,32 +17,42 @@ import (
 type task struct {
 	requests   []*group.Request
 	begun      int // The rest are left to the pacer.
-	took       time.Duration
 	ended      []*group.Request
 	prefetcher kv.Prefetcher
 }
 
-// sharesOut reports whether so many requests are worth waking other threads for, and none needs the engine's own attention.
-func (e *Engine) sharesOut(requests int) bool {
-	return e.ParallelRequestsMin > 0 && requests >= e.ParallelRequestsMin && e.pacer.Idle() && !e.backedUp()
+// sharesOut reports whether the requests are worth waking other threads for, and none needs the engine's own attention.
+func (e *Engine) sharesOut(requests []*group.Request) bool {
+	many := e.ParallelRequestsMin > 0 && len(requests) >= e.ParallelRequestsMin
+	return many && e.pacer.Idle() && !e.backedUp() && seemSpread(requests)
+}
+
+// seemSpread tells by a sample whether the requests are for more than one group.
+func seemSpread(requests []*group.Request) bool {
+	const sample = 16
+	for i := 0; i < len(requests); i += 1 + len(requests)/sample {
+		if requests[i].Group != requests[0].Group {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Engine) submitSideBySide(requests []*group.Request) {
 	busy := e.shareOut(requests)
 	e.sideBySide = true
-	e.World.Parallel(len(busy), func(i int) { busy[i].runTask() })
+	e.World.Parallel(len(busy), func(i int) { e.runTask(busy[i]) })
 	e.sideBySide = false
 
 	for _, h := range busy {
 		t := &h.task
 		e.ended = append(e.ended, t.ended...)
-		e.pacer.Overran(t.took)
 		for _, req := range t.requests[t.begun:] {
 			e.pacer.Submit(req)
 		}
 		clear(t.requests)
 		clear(t.ended)
-		t.requests, t.ended, t.begun, t.took = t.requests[:0], t.ended[:0], 0, 0
+		t.requests, t.ended, t.begun = t.requests[:0], t.ended[:0], 0
 	}
 }
 
@@ -66,10 +75,14 @@ func (e *Engine) shareOut(requests []*group.Request) (busy []*hosted) {
 	return busy
 }
 
-// runTask may run on any thread. It touches only its own group, which reaches the engine only through a sharedHost.
-func (h *hosted) runTask() {
-	t := &h.task
-	for fetched := 0; t.begun < len(t.requests) && t.took < pace.TurnTime; t.begun++ {
+// untoldTimeMax is how much work a task may do before it tells the pacer, which takes the lock.
+const untoldTimeMax = 100 * time.Microsecond
+
+// runTask may run on any thread. Without the lock it touches only its own group, which reaches the engine
+// through a sharedHost. It stops at a script, or once all the tasks together have filled the turn.
+func (e *Engine) runTask(h *hosted) {
+	t, fetched, untold := &h.task, 0, time.Duration(0)
+	for hasTime := e.tellPacer(0, nil); hasTime && t.begun < len(t.requests); t.begun++ {
 		if t.begun == fetched {
 			fetched = prefetchFrom(t.requests, fetched, &t.prefetcher, h.Prefetch)
 		}
@@ -78,9 +91,24 @@ func (h *hosted) runTask() {
 			break
 		}
 		h.Submit(req)
-		t.took += req.Took
+		if untold+req.Took < untoldTimeMax {
+			untold += req.Took
+		} else {
+			hasTime, untold = e.tellPacer(untold, req), 0
+		}
 	}
 	h.Flush()
+}
+
+// tellPacer counts a task's latest request, if there is one, and the time of those before it.
+func (e *Engine) tellPacer(earlier time.Duration, latest *group.Request) (hasTime bool) {
+	e.World.Lock()
+	defer e.World.Unlock()
+	e.pacer.Overran(earlier)
+	if latest != nil {
+		e.pacer.Ran(latest)
+	}
+	return e.pacer.Idle()
 }
 
 // prefetchFrom brings in the keys of some requests, from the given one on, and returns where it has stopped.

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -13,8 +15,9 @@ import (
 // A threaded world gives each task a goroutine, so that the race detector sees whatever they share.
 type threaded struct {
 	World
-	mu    sync.Mutex
-	tasks int
+	mu        sync.Mutex
+	tasks     int
+	oneThread bool
 }
 
 func (w *threaded) Lock()   { w.mu.Lock() }
@@ -24,6 +27,9 @@ func (w *threaded) Parallel(n int, task func(int)) {
 	var running sync.WaitGroup
 	for i := range n {
 		running.Go(func() { task(i) })
+		if w.oneThread {
+			running.Wait()
+		}
 	}
 	running.Wait()
 	w.tasks += n
@@ -40,6 +46,9 @@ type sender struct {
 
 func newSender() *sender {
 	c := newCell(20)
+	for _, m := range c.members {
+		m.engine.Probed(cellTurn)
+	}
 	s := &sender{cell: c, engine: c.members[0].engine, pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	s.world = &threaded{World: s.engine.World}
 	s.engine.World, s.engine.ParallelRequestsMin = s.world, 2
@@ -91,30 +100,54 @@ func TestGroupsThatRunSideBySideKeepEachSlotInOrder(t *testing.T) {
 	}
 }
 
-func TestATaskLeavesCostlyRequestsToThePacer(t *testing.T) {
-	const members, reads = 1000, 500
-	s, slot := newSender(), uint16(0)
-	for !s.leads(slot) {
-		slot++
-	}
+// sets gives the key a set of so many members, in one slot of each group that the node leads.
+func (s *sender) sets(members int) (slots []uint16) {
+	args := []any{"k"}
 	for i := range members {
-		s.engine.Submit(s.request(slot, "sadd", "k", i))
+		args = append(args, i)
 	}
-	s.turns(200)
-
-	var requests []*group.Request
-	for range reads {
-		requests = append(requests, s.request(slot, "smembers", "k"))
+	for _, r := range s.plan.Slots.Ranges() {
+		if s.leads(r.First) {
+			slots = append(slots, r.First)
+			s.engine.Submit(s.request(r.First, "sadd", args...))
+			s.turns(1000) // The pacer rests after so slow a request.
+		}
 	}
 	s.answered = nil
-	s.engine.Submit(requests...)
-	if fit := int(pace.TurnTime/requests[0].Took) + 1; s.world.tasks != 1 || requests[fit].Took != 0 {
-		t.Errorf("more than the %d that fill a turn have run, in %d tasks", fit, s.world.tasks)
-	}
-	s.turns(200)
-	for i, req := range requests {
-		if s.answered[i] != req || req.Reply.First().Int != members {
-			t.Fatalf("read %d is out of order, or has the reply %v", i, req.Reply.First())
+	return slots
+}
+
+func TestAllTasksTogetherStopOnceTheTurnIsFull(t *testing.T) {
+	for members, each := range map[int]int{200: 200, 10_000: 2} {
+		s := newSender()
+		slots := s.sets(members)
+		s.world.oneThread = true
+		var requests []*group.Request
+		for _, slot := range slots {
+			for range each {
+				requests = append(requests, s.request(slot, "sort_ro", "k"))
+			}
+		}
+		s.engine.Submit(requests...)
+		var took time.Duration
+		for _, req := range requests {
+			took += req.Took
+		}
+		if s.world.tasks != len(slots) || took < pace.TurnTime || took > pace.TurnTime+requests[0].Took+untoldTimeMax {
+			t.Errorf("%d tasks ran requests of %v each for %v in one turn", s.world.tasks, requests[0].Took, took)
+		}
+
+		s.turns(4000)
+		if len(s.answered) != len(requests) {
+			t.Fatalf("%d requests of %d were answered", len(s.answered), len(requests))
+		}
+		last := map[uint16]int{}
+		for _, req := range s.answered {
+			place := slices.Index(requests, req)
+			if place < last[req.Slot] || req.Reply.First().Int != int64(members) {
+				t.Fatalf("request %d is out of order, or has the reply %v", place, req.Reply.First())
+			}
+			last[req.Slot] = place
 		}
 	}
 }

@@ -76,17 +76,23 @@ func (p *Pacer) Tick() time.Duration {
 	return p.occupied
 }
 
-// Idle reports whether Submit would run a request at once.
-func (p *Pacer) Idle() bool { return len(p.lanes) == 0 && p.spent < TurnTime }
+// Idle reports whether no request waits, and there is time for any that comes.
+func (p *Pacer) Idle() bool { return !p.backlog && p.spent < TurnTime && p.now >= p.restUntil }
 
 // Submit runs a request at once, unless the turn is spent or others may deserve it more.
 func (p *Pacer) Submit(req *group.Request) {
-	if p.backlog || p.spent >= TurnTime || p.now < p.restUntil || p.bySession[req.Session] != nil {
+	if !p.Idle() || p.bySession[req.Session] != nil {
 		l := p.laneOf(req)
 		l.waiting, p.backlog = append(l.waiting, waiter{req, p.now}), true
 		return
 	}
-	if p.run(req) {
+	p.host.Run(req)
+	p.Ran(req)
+}
+
+// Ran counts a request that has run without waiting in a lane.
+func (p *Pacer) Ran(req *group.Request) {
+	if p.count(req) {
 		p.laneOf(req).charge(req, p.now)
 	}
 }
@@ -148,13 +154,13 @@ func (p *Pacer) serve(l *lane) {
 	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
 		l.waiting[0].request.Waited = p.now - l.waiting[0].since
 		req := l.pop()
-		p.run(req)
+		p.host.Run(req)
+		p.count(req)
 		l.charge(req, p.now)
 	}
 }
 
-func (p *Pacer) run(req *group.Request) (slow bool) {
-	p.host.Run(req)
+func (p *Pacer) count(req *group.Request) (slow bool) {
 	p.spent += req.Took
 	slow = req.Took >= TurnTime
 	if slow {
