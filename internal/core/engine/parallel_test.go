@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/pace"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A threaded world gives each task a goroutine, so that the race detector sees whatever they share.
+type threaded struct {
+	World
+	mu        sync.Mutex
+	tasks     int
+	oneThread bool
+}
+
+func (w *threaded) Lock()   { w.mu.Lock() }
+func (w *threaded) Unlock() { w.mu.Unlock() }
+
+func (w *threaded) Parallel(n int, task func(int)) {
+	var running sync.WaitGroup
+	for i := range n {
+		running.Go(func() { task(i) })
+		if w.oneThread {
+			running.Wait()
+		}
+	}
+	running.Wait()
+	w.tasks += n
+}
+
+// A sender is one connection to the first node of a cell, which runs its groups side by side.
+type sender struct {
+	*cell
+	world    *threaded
+	engine   *Engine
+	pipeline group.Pipeline
+	answered []*group.Request
+}
+
+func newSender() *sender {
+	c := newCell(20)
+	for _, m := range c.members {
+		m.engine.Probed(cellTurn)
+	}
+	s := &sender{cell: c, engine: c.members[0].engine, pipeline: group.Pipeline{Streams: new(group.Streams)}}
+	s.world = &threaded{World: s.engine.World}
+	s.engine.World, s.engine.ParallelRequestsMin = s.world, 2
+	return s
+}
+
+func (s *sender) Answered(req *group.Request) { s.answered = append(s.answered, req) }
+
+func (s *sender) request(slot uint16, name string, args ...any) *group.Request {
+	req := &group.Request{Group: s.plan.GroupOf(slot), Batch: commandtest.Batch(name, args...), Caller: s}
+	req.Slot = slot
+	s.pipeline.Add(req)
+	return req
+}
+
+func (s *sender) leads(slot uint16) bool {
+	return s.engine.Group(s.plan.GroupOf(slot)).Replica().Leads()
+}
+
+func (s *sender) turns(n int) {
+	for range n {
+		s.turn(0, nil)
+	}
+}
+
+func TestGroupsThatRunSideBySideKeepEachSlotInOrder(t *testing.T) {
+	const turns, step = 50, 256
+	s, sent := newSender(), 0
+	for range turns {
+		var requests []*group.Request
+		for i := 0; i < 3*placement.Slots; i += step {
+			requests = append(requests, s.request(uint16(i%placement.Slots), "incr", "k"))
+		}
+		s.engine.Submit(requests...)
+		sent += len(requests)
+		s.turns(1)
+	}
+	s.turns(100)
+
+	if len(s.answered) != sent || s.world.tasks < 2*turns {
+		t.Fatalf("%d requests of %d were answered, by %d tasks", len(s.answered), sent, s.world.tasks)
+	}
+	counts := map[uint16]int64{}
+	for _, req := range s.answered {
+		counts[req.Slot]++
+		if s.leads(req.Slot) != (req.Outcome == group.Done) || req.Outcome == group.Done && req.Reply.First().Int != counts[req.Slot] {
+			t.Fatalf("increment %d of slot %d has outcome %v and reply %v", counts[req.Slot], req.Slot, req.Outcome, req.Reply.First())
+		}
+	}
+}
+
+// sets gives the key a set of so many members, in one slot of each group that the node leads.
+func (s *sender) sets(members int) (slots []uint16) {
+	args := []any{"k"}
+	for i := range members {
+		args = append(args, i)
+	}
+	for _, r := range s.plan.Slots.Ranges() {
+		if s.leads(r.First) {
+			slots = append(slots, r.First)
+			s.engine.Submit(s.request(r.First, "sadd", args...))
+			s.turns(1000) // The pacer rests after so slow a request.
+		}
+	}
+	s.answered = nil
+	return slots
+}
+
+func TestAllTasksTogetherStopOnceTheTurnIsFull(t *testing.T) {
+	for members, each := range map[int]int{200: 200, 10_000: 2} {
+		s := newSender()
+		slots := s.sets(members)
+		s.world.oneThread = true
+		var requests []*group.Request
+		for _, slot := range slots {
+			for range each {
+				requests = append(requests, s.request(slot, "sort_ro", "k"))
+			}
+		}
+		s.engine.Submit(requests...)
+		var took time.Duration
+		for _, req := range requests {
+			took += req.Took
+		}
+		if s.world.tasks != len(slots) || took < pace.TurnTime || took > pace.TurnTime+requests[0].Took+untoldTimeMax {
+			t.Errorf("%d tasks ran requests of %v each for %v in one turn", s.world.tasks, requests[0].Took, took)
+		}
+
+		s.turns(4000)
+		if len(s.answered) != len(requests) {
+			t.Fatalf("%d requests of %d were answered", len(s.answered), len(requests))
+		}
+		last := map[uint16]int{}
+		for _, req := range s.answered {
+			place := slices.Index(requests, req)
+			if place < last[req.Slot] || req.Reply.First().Int != int64(members) {
+				t.Fatalf("request %d is out of order, or has the reply %v", place, req.Reply.First())
+			}
+			last[req.Slot] = place
+		}
+	}
+}
