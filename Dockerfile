@@ -1,4 +1,4 @@
-# See docs/operating.md for how to run it.
+# See docs/service.md for how to run it.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -146,11 +146,15 @@ func eachSourceFile(t *testing.T, visit func(name, pkg string, file *ast.File)) 
 }
 
 func eachGoFile(t *testing.T, visit func(name string, text []byte)) {
+	eachFile(t, ".go", visit)
+}
+
+func eachFile(t *testing.T, suffix string, visit func(name string, text []byte)) {
 	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
 			return fs.SkipDir
 		}
-		if err != nil || !strings.HasSuffix(name, ".go") {
+		if err != nil || !strings.HasSuffix(name, suffix) {
 			return err
 		}
 		text, err := os.ReadFile(name)

@@ -17,7 +17,7 @@ import (
 //go:embed machine.sh
 var bootScript string
 
-// machineCases install nodes by the files in deploy/ and the commands in operating.md. They need root.
+// machineCases install nodes by the files in deploy/ and the commands in docs/service.md. They need root.
 func machineCases() (cases []trial) {
 	if *systemd {
 		cases = append(cases, trial{"P80 five machines under systemd", func() { installed(asService, "systemctl restart tappet") }})
@@ -28,10 +28,10 @@ func machineCases() (cases []trial) {
 	return cases
 }
 
-// documented returns the block of operating.md that begins so.
-func documented(beginning string) string {
+// documented returns the block of shell commands that begins so, in a page of the manual.
+func documented(page, beginning string) string {
 	block := regexp.MustCompile("(?s)```sh\n(" + regexp.QuoteMeta(beginning) + ".*?)```")
-	return string(block.FindSubmatch(must(os.ReadFile("../docs/operating.md")))[1])
+	return string(block.FindSubmatch(must(os.ReadFile("../docs/" + page)))[1])
 }
 
 func shell(dir, script string, args ...string) {
@@ -57,7 +57,7 @@ func asService(n *node) {
 func asContainer(n *node) {
 	var files syscall.Rlimit
 	check(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
-	_, steps, _ := strings.Cut(documented("docker build"), "\n")
+	_, steps, _ := strings.Cut(documented("service.md", "docker build"), "\n")
 	steps = strings.Replace(steps, "nofile=131072", fmt.Sprint("nofile=", min(files.Max, 131072)), 1)
 	shell(".", `cp -r ../deploy "$1"; cp "$2" "$1/image.tar"`, n.dir, *image)
 	shell(n.dir, `mkdir etc/docker etc/tmpfiles.d
@@ -163,7 +163,7 @@ func rollingRestart(nodes []*node, restart string) {
 		list += " " + n.http
 	}
 	before := pids()
-	shell(".", script+"esac; }\nNODES='"+list+"'\n"+documented("for node in"))
+	shell(".", script+"esac; }\nNODES='"+list+"'\n"+documented("nodes.md", "for node in"))
 	for i, pid := range pids() {
 		unaided.expect(!slices.Contains([]string{"", before[i]}, pid), "the rolling restart left out %s", nodes[i].name)
 	}

@@ -98,3 +98,4 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [audit.md](audit.md) | attacking the store from outside, and what that missed |
 | [audit-first-fixes.md](audit-first-fixes.md) | the same attack on the first fixes |
 | [leads.md](leads.md) | what was seen once, and what became of it |
+| [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

@@ -66,11 +66,11 @@ lead nothing, so each of its faults now waits until every node leads. A run on `
 | It passed an old-style log that was cut inside its last value, which looks like a missing newline | fixed by `5dacb2d`, which refuses such a log; now a case of the audit |
 | One token, used on keys of different groups, ran once in each, though the documents promised an error | [guarantees.md](../docs/guarantees.md) now says so |
 | At the memory limit, the repeat of an applied write got `OOM`, not its first reply | fixed; now a case of the audit |
-| After a restore, new tokens got `UNCERTAIN` until the time of the backup's newest token, which may be 30 s ahead | safe; [operating.md](../docs/operating.md#backups) now says so |
+| After a restore, new tokens got `UNCERTAIN` until the time of the backup's newest token, which may be 30 s ahead | safe; [the manual](../docs/backups.md) now says so |
 | With no fault, a node that a group has just left can hold a request for about 1 s before it says `MOVED`. It seems to wait until it learns that it was removed | fixed by `d840864`, with `TestANodeThatAGroupHasLeftRedirectsPromptly`. The slowest write while growing took 0.09 s and 0.79 s in the two runs since, and had taken 1.0 s |
 | A Go client whose `Addrs` are all on the small side of a split could lose sight of the majority: if every node in use was in doubt when the minority answered, they were all forgotten. With scripted nodes, a write was still going to the minority at its 6 s timeout | fixed by `9028477`, but only for a minute. It was then [fixed in the server](routes.md), and that minute removed |
 | The 5 s promise has gained two limits in [guarantees.md](../docs/guarantees.md): the time to read a disk, and round trips over 200 ms | both agree with [the journal's figures](recovery.md). The requirement is about splits, so the first matters only if a majority needs a node that is starting. The second does narrow it, and has no figure for `--leases` |
-| Each distrusted disk leaves a `store.set-aside-*` directory, which no document mentioned | [operating.md](../docs/operating.md) now says so |
+| Each distrusted disk leaves a `store.set-aside-*` directory, which no document mentioned | [the manual](../docs/recovery.md) now says so |
 
 The harness had three faults of its own. It first held counterexamples to a stricter meaning than [checker.md](../docs/checker.md) gives
 them. It once built a read from keys of two sets, which Porcupine's model then took for one. And in the first two runs it

@@ -3,7 +3,7 @@
 ## The problem
 
 One key with 200 clients and 5% unknown outcomes has to end in a verdict. Porcupine, a good Wing-Gong and Lowe search,
-stops finishing at about 20 clients ([figures](../docs/checker.md#beside-porcupine)). Two things make ours harder still.
+stops finishing at about 20 clients ([figures](../check/README.md#beside-porcupine)). Two things make ours harder still.
 An outage leaves thousands of operations pending on a hot key. And parties and coach reads tie 64 keys together, so keys
 cannot be checked one by one.
 

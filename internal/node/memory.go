@@ -14,7 +14,7 @@ import (
 
 // One number, the limit on data, decides all of a node's memory. The process may hold a multiple of it, for
 // room to grow, the log's tail, old pages that a snapshot still reads, and garbage; and a fixed amount
-// for its buffers and its clients'. docs/operating.md promises both figures.
+// for its buffers and its clients'. docs/limits.md promises both figures.
 const (
 	memoryFactor     = 3
 	memoryFixedBytes = 512 << 20

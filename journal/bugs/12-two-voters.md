@@ -20,7 +20,7 @@ A has an old log and no witness, and B the same log and a witness that vouches f
 **Tests.** `sim.TestAnOldDirectoryBesideOneDeceiverOfTwoVoters`, the original case, which is also a planted bug. The simulator's guard on every election and commit no longer allows two of two.
 
 **Cost.** In a cluster of two nodes, every reboot needs `tappet node vouch`. So does one in the moment of growing through two voters, or shrinking to them. A disk of two that really was rolled back
-no longer catches up by itself: see "A lost majority" in [the guide](../../docs/operating.md#a-lost-majority). Clusters that stay at three nodes or more are not affected.
+no longer catches up by itself: see "A lost majority" in [the guide](../../docs/recovery.md#a-lost-majority). Clusters that stay at three nodes or more are not affected.
 
 **Review.** An independent review found no hole in the rule, and that the simulator's judge and operator excuse only sets of one or two voters. But `tappet dev --nodes 2` no longer resumed
 after a reboot: it vouched for the pair until [B111](111-dev-vouched.md), and now says how to. And the guide's advice on the old one of two was unsafe for a

@@ -76,7 +76,7 @@ func TestAClientThatIsAheadClosesNoTimeThatOthersNeed(t *testing.T) {
 	}
 }
 
-// The way that docs/operating.md gives.
+// The way that docs/recovery.md gives.
 func TestClocksThatAreSetBackInSmallStepsCostNothing(t *testing.T) {
 	c := &steadyClient{leader: newLeader()}
 	for off := 5 * time.Minute; off >= 0; off -= 20 * time.Second {

@@ -34,7 +34,7 @@ func exposedGroups(m *Map) (groups int) {
 	return groups
 }
 
-// docs/operating.md: with three zones of nearly equal size, and no more than two fifths of the nodes in one,
+// docs/setup.md: with three zones of nearly equal size, and no more than two fifths of the nodes in one,
 // "a group then has at most two replicas in one, and outlives its loss".
 func TestZonesStayMixed(t *testing.T) {
 	t.Run("a machine is replaced in another zone", func(t *testing.T) {

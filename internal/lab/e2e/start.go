@@ -25,7 +25,7 @@ func Restart(t *testing.T, c *lab.Cluster) {
 	NoError(t, c.WaitServing(t.Context()))
 }
 
-// StartLimited returns a cluster, and a check of what docs/operating.md promises of its memory.
+// StartLimited returns a cluster, and a check of what docs/limits.md promises of its memory.
 func StartLimited(t *testing.T, limitBytes int64, config lab.Config) (_ *lab.Cluster, withinBound func(after string)) {
 	if testing.Short() {
 		t.Skip("-short leaves out the tests that fill a node's memory")

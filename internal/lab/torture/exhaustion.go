@@ -54,7 +54,7 @@ func dataBytesFor(plan *load.Plan) int64 {
 
 var dataLimitMetric = regexp.MustCompile(`(?m)^tappet_data_limit_bytes (\S+)$`)
 
-// watchBounds holds every node's memory, and its disk too, to what docs/operating.md allows a process.
+// watchBounds holds every node's memory, and its disk too, to what docs/limits.md allows a process.
 // It must not follow the store's own constants.
 func (s *scene) watchBounds(anyone *member) {
 	metrics, err := anyone.Fetch(s.probing, "/metrics")

@@ -39,7 +39,7 @@ func (a *attack) gaveWay(i imposition, symptom fault.Symptom, moved func() strin
 }
 
 const (
-	slowerBy     = 3               // than a majority, as docs/operating.md has it. It must not follow the store's own constant
+	slowerBy     = 3               // than a majority, as docs/monitoring.md has it. It must not follow the store's own constant
 	syncDelayMax = 2 * time.Second // such a disk is bad, however slow the others are
 )
 

@@ -57,7 +57,7 @@ func TestTheContainerIsStartedWithItsOwnWitnessAfterAReboot(t *testing.T) {
 		return match[1:]
 	}
 	user := find("Dockerfile", `USER (\d+):(\d+)`)
-	recipe := find("docs/operating.md", `(?s)(deploy/\S+) /etc/tmpfiles.d/.*docker run -d --restart unless-stopped .*?src=(/run/\S+),dst=/witness`)
+	recipe := find("docs/service.md", `(?s)(deploy/\S+) /etc/tmpfiles.d/.*docker run -d --restart unless-stopped .*?src=(/run/\S+),dst=/witness`)
 	find(recipe[0], fmt.Sprintf(`(?m)^d %s 0700 %s %s -$`, recipe[1], user[0], user[1]))
 }
 
@@ -83,7 +83,7 @@ func TestTheServiceLeavesARemovedNodeDown(t *testing.T) {
 // The later steps give the nodes no new users, so the new directory must have the ones that they know.
 func TestTheDocumentedMoveToANewAuthorityKeepsItsUsers(t *testing.T) {
 	t.Parallel()
-	doc, err := os.ReadFile("../../../../docs/operating.md")
+	doc, err := os.ReadFile("../../../../docs/security.md")
 	e2e.NoError(t, err)
 	step := regexp.MustCompile("(?s)To move to a new authority.*?`(.*?)`").FindSubmatch(doc)[1]
 	sh := exec.Command("sh", "-ec", `tappet() { "$0" "$@"; }; tappet credentials new secrets localhost

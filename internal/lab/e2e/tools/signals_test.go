@@ -155,9 +155,9 @@ func TestStatusFailsAtTheMemoryLimit(t *testing.T) {
 	c.statusSays(n, false, "--memory-bytes")
 }
 
-// rollingRestart is the script in docs/operating.md, word for word. Only ssh is a stand-in, with the given body.
+// rollingRestart is the script in docs/nodes.md, word for word. Only ssh is a stand-in, with the given body.
 func rollingRestart(t *testing.T, ssh string, addrs ...string) *exec.Cmd {
-	doc, err := os.ReadFile("../../../../docs/operating.md")
+	doc, err := os.ReadFile("../../../../docs/nodes.md")
 	e2e.NoError(t, err)
 	script := regexp.MustCompile("(?s)## A rolling restart.*?```sh\n(.*?)```").FindSubmatch(doc)[1]
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

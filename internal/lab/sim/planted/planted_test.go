@@ -269,7 +269,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/members.go", "c.Transition = pb.ConfChangeTransitionJointExplicit.Enum()", "if !BUG || change.Add != 0 { c.Transition = pb.ConfChangeTransitionJointExplicit.Enum() }",
 		"RollbackJustAfterAVoterWasRemoved/three", lost},
 
-	// These were once real: see docs/bugs.md.
+	// These were once real: see journal/bugs.md.
 	{"a promise broken by one's own pre-vote",
 		"core/consensus/votes.go", "!r.withdrawn && !r.promised()", "!r.withdrawn && (BUG && m.From == r.id || !r.promised())",
 		"OwnPreVoteDoesNotBreakAPromise", stale},
