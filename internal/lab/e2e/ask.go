@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,8 +40,9 @@ func DialStore(t testing.TB, c *lab.Cluster, options client.Options) *client.Cli
 	return store
 }
 
+// LeaderOf asks each node twice, since the group may be handed to one that has just been asked.
 func LeaderOf(t testing.TB, c *lab.Cluster, key string) *lab.Node {
-	for _, n := range c.Nodes {
+	for _, n := range slices.Repeat(c.Nodes, 2) {
 		if Attempt(t.Context(), resp.Dialer(c.Login), n.Addr, "EXISTS", key) == nil {
 			return n
 		}
