@@ -56,7 +56,10 @@ func (st *stream) pack() {
 func (st *stream) packBlocking() {
 	head, b := &st.queue[0], &st.batch
 	how := head.Blocking
-	b.Interest, b.Relayed = senderOf(head.Request).Context(), how.InTries
+	b.Relayed = how.InTries
+	if head.MayWait() {
+		b.Interest = senderOf(head.Request).Context()
+	}
 	if how.KeepsToken || head.HasToken() && !how.InTries {
 		b.Mode |= resp.KeepsToken
 	}

@@ -148,7 +148,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		c.reject(p.Row, err)
 	}
 	if k := c.tail; !k.done {
-		if !k.MayBlock() { // It would keep its part of the window for as long as it waits.
+		if !k.MayWait() { // It would keep its part of the window for as long as it waits.
 			k.weight, k.large = weight, large
 			k.countWeight(+1)
 		}
@@ -265,7 +265,7 @@ func (c *conn) dispatch(k *call, keys int) {
 // enrol makes a call's request the connection's next.
 func (c *conn) enrol(k *call) {
 	k.Session, k.Caller, k.Reply.Budget = c.session, k, k
-	if k.MayBlock() {
+	if k.MayWait() {
 		c.beginWait(k)
 	}
 	if !c.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.

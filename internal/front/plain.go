@@ -36,7 +36,7 @@ type Sender interface {
 	Identity() (_ *Credentials, client int)
 	// MindsOrder is false after CLIENT UNORDERED, which lets the connection's requests run side by side.
 	MindsOrder() bool
-	// Context is for a request that may block, and ends if its client leaves.
+	// Context is for a request that MayWait, and ends if its client leaves.
 	Context() context.Context
 	// Refuse answers the request with an error of the store.
 	Refuse(why string)

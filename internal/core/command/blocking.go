@@ -56,6 +56,11 @@ type wish struct {
 // MayBlock reports whether the batch is a lone command that blocks.
 func (b *Batch) MayBlock() bool { return b.blocks && !b.Transaction }
 
+// MayWait is MayBlock, except for a first attempt, whose try has no length. That shares its connection, and must hold up nothing.
+func (b *Batch) MayWait() bool {
+	return b.MayBlock() && (!b.Blocking.InTries || b.Blocking.TryUntil > 0)
+}
+
 // CountKeys returns how many keys its commands name.
 func (b *Batch) CountKeys() (n int) {
 	for row, args := range b.Commands(new([][]byte)) {
