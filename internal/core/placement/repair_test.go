@@ -204,3 +204,22 @@ func BenchmarkStartMovesWith10Of1000NodesDead(b *testing.B) {
 		m.Next().StartMoves(v)
 	}
 }
+
+// No node would start again with such a map, since R8 forbids a group of two.
+func TestADeathLeavesNoGroupWithTwoMembers(t *testing.T) {
+	split := withDead(t, found(t, 3, 1, 4), 3).Next()
+	if err := split.Split(8, viewWithDown(split, 3)); err != nil || split.TooSmall() {
+		t.Errorf("a split gave the groups %v, and the error %v", split.Groups, err)
+	}
+
+	shrunk := found(t, 6, 1, 12).Next()
+	for _, n := range shrunk.Nodes[:3] {
+		if err := shrunk.Retire(n.Name, viewWithDown(shrunk), allCommit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	shrunk = withDead(t, shrunk, 6)
+	if shrunk.TooSmall() {
+		t.Errorf("the removals gave the groups %v", shrunk.Groups)
+	}
+}

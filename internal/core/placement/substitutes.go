@@ -53,13 +53,23 @@ func (l *layout) substitute(g GroupID, offered []NodeID) []NodeID {
 			s.seated = append(s.seated, id)
 		}
 	}
-	dead := slices.DeleteFunc(slices.Clone(group.Members), func(id NodeID) bool { return !l.m.Node(id).Dead || l.m.Node(id).State != Active })
+	dead := l.deadCandidates(group)
 	// Only an operator's removal makes a group smaller.
-	size := max(min(Replicas, len(l.active)), min(len(group.Members), len(l.active)+len(dead)))
+	size := max(min(Replicas, len(l.active)), min(max(VotersMin, len(group.Members)), len(l.active)+len(dead)))
 	for len(s.seated) < size {
 		s.seated = append(s.seated, s.best(slices.Concat(l.active, dead)))
 	}
 	return s.seated
+}
+
+// deadCandidates returns the dead nodes that may have seats: the group's own, or any if the living are too few for a group (R8).
+func (l *layout) deadCandidates(g *Group) (dead []NodeID) {
+	for _, n := range l.m.Nodes {
+		if n.Dead && n.State == Active && (g.Has(n.ID) || len(l.active) < VotersMin) {
+			dead = append(dead, n.ID)
+		}
+	}
+	return dead
 }
 
 // best returns the one of the candidates that should have the next seat.
