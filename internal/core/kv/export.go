@@ -63,7 +63,7 @@ func (f *Frozen) exportRecords(slots placement.SlotRange, yield func(Effect) boo
 		slot  uint16
 		large *Large
 	}
-	temporary := map[shared][]byte{}
+	temporary, borrowed := map[shared][]byte{}, map[uint16]bool{}
 	for r := range f.retries.all() {
 		slot := slotOfRecord(r.value.Small)
 		if !slots.Has(slot) || f.expired(r.expiry) {
@@ -71,7 +71,7 @@ func (f *Frozen) exportRecords(slots placement.SlotRange, yield func(Effect) boo
 		}
 		value := shared{slot, r.value.Large}
 		if value.large != nil && temporary[value] == nil {
-			temporary[value] = []byte(strconv.Itoa(len(temporary)))
+			temporary[value], borrowed[slot] = []byte(strconv.Itoa(len(temporary))), true
 			if !yield(Effect{Kind: Put, Slot: slot, Key: temporary[value], Value: r.value.Bytes(), N: Never}) {
 				return false
 			}
@@ -83,12 +83,16 @@ func (f *Frozen) exportRecords(slots placement.SlotRange, yield func(Effect) boo
 			return false
 		}
 	}
+	for slot := range slots.All() {
+		if borrowed[slot] && !yield(Effect{Kind: Flush, Slot: slot}) {
+			return false
+		}
+	}
 	return true
 }
 
-// exportSlot begins by removing the temporary keys.
 func (f *Frozen) exportSlot(s *frozenSlot, yield func(Effect) bool) bool {
-	if !yield(Effect{Kind: Flush, Slot: s.number}) || !yield(Effect{Kind: Seed, Slot: s.number, N: s.seed}) {
+	if !yield(Effect{Kind: Seed, Slot: s.number, N: s.seed}) {
 		return false
 	}
 	for a := Ownership + 1; a < attributesEnd; a++ {
