@@ -34,7 +34,7 @@ func (m *Member) asTwin() twin {
 	if closed(m.running) {
 		v := m.View()
 		for _, r := range m.store.Status().Groups {
-			if v.Map.Groups[r.Group].Has(v.Self) {
+			if int(r.Group) < len(v.Map.Groups) && v.Map.Groups[r.Group].Has(v.Self) {
 				t.Groups = wire.Checksum(t.Groups, wire.AppendUints(nil, uint64(r.Group)))
 				t.Committed += r.Commit
 			}

@@ -4,6 +4,7 @@ package view
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
@@ -45,6 +46,7 @@ func NewWatcher(first *placement.View) *Watcher {
 // Look returns the view, which is the same pointer for as long as its content
 // is the same, and the claims that the node should report.
 func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Duration) (*placement.View, []news.Claim) {
+	replicas = inMap(replicas, latest.Map)
 	local := make([]localWord, len(replicas))
 	for i, r := range replicas {
 		local[i] = localWord{r.Leader, r.Handed}
@@ -55,6 +57,11 @@ func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Dura
 		w.view = w.nextView(replicas)
 	}
 	return w.view, w.claims(replicas, now)
+}
+
+// inMap leaves out the groups that a split has added since the map, which may be older than the node's disk. Replicas come in order of group.
+func inMap(replicas []group.Status, m *placement.Map) []group.Status {
+	return replicas[:sort.Search(len(replicas), func(i int) bool { return int(replicas[i].Group) >= len(m.Groups) })]
 }
 
 func (w *Watcher) nextView(replicas []group.Status) *placement.View {

@@ -139,11 +139,13 @@ type hosted struct {
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
 func New(c Config, now Time) *Engine {
-	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
+	e := &Engine{Config: c, now: now, nextTick: now.Monotonic}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
+	e.makeRoomFor(len(c.Map.Groups))
 	e.pacer = pace.New(host{e})
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	for _, s := range c.Stored {
+		e.makeRoomFor(int(s.Group) + 1)
 		e.start(s)
 		e.Group(s.Group).Restarted()
 	}
@@ -162,7 +164,7 @@ func New(c Config, now Time) *Engine {
 }
 
 func (e *Engine) start(s *group.Stored) {
-	h := &hosted{Group: group.New(host{e}, s, e.Map.Groups[s.Group]), id: s.Group, baseAt: e.logged}
+	h := &hosted{Group: group.New(host{e}, s, *e.planned(s.Group)), id: s.Group, baseAt: e.logged}
 	e.byGroup[s.Group] = h
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
@@ -248,7 +250,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		return
 	}
 	e.Map = m
-	e.makeRoomForGroups()
+	e.makeRoomFor(len(m.Groups))
 	for id, g := range m.Groups {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)

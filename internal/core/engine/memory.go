@@ -61,7 +61,7 @@ func (e *Engine) holdingsFor(p *peer) *holdings {
 	told := &holdings{limit: e.MemoryBytesMax, short: e.ShortOfMemory}
 	for _, h := range e.replicas {
 		leads := h.Replica().Leads() // it tells of any size, to overrule a follower that has missed the deletes
-		if (leads || h.Bytes() > e.MemoryBytesMax/int64(untoldParts*len(e.replicas))) && !e.Map.Groups[h.id].Has(p.id) {
+		if (leads || h.Bytes() > e.MemoryBytesMax/int64(untoldParts*len(e.replicas))) && !e.planned(h.id).Has(p.id) {
 			told.sizes = append(told.sizes, groupSize{h.id, h.Bytes(), leads})
 		}
 	}
@@ -121,7 +121,7 @@ func (e *Engine) hears(id placement.NodeID) bool {
 }
 
 func (e *Engine) chargeMembers(id placement.GroupID, bytes int64) {
-	for _, node := range e.Map.Groups[id].Members {
+	for _, node := range e.planned(id).Members {
 		if int(node) < len(e.known) && e.known[node] != nil {
 			e.known[node].heldBytes += bytes
 		}
@@ -151,7 +151,7 @@ func (w *weighed) takesNoMore() bool { return w.told.short && tooMuch(w.heldByte
 
 // noRoomAt returns the node that a group's move waits for, or 0.
 func (e *Engine) noRoomAt(id placement.GroupID) placement.NodeID {
-	g := &e.Map.Groups[id]
+	g := e.planned(id)
 	for _, p := range e.neighbours {
 		if g.Moving() && id != placement.Meta && p.takesNoMore() && g.Has(p.id) && !slices.Contains(g.Former, p.id) {
 			return p.id
@@ -164,5 +164,5 @@ func tooMuch(bytes, limit int64) bool { return bytes-limit >= limit/excessParts 
 
 // fullFor reports whether this node or another of the group's has no room for more.
 func (e *Engine) fullFor(id placement.GroupID) bool {
-	return e.full() || slices.ContainsFunc(e.overfull, e.Map.Groups[id].Has)
+	return e.full() || slices.ContainsFunc(e.overfull, e.planned(id).Has)
 }

@@ -79,7 +79,7 @@ func (e *Engine) findNeighbours() {
 	e.seats = nil
 	for _, h := range e.replicas {
 		e.seats = append(e.seats, seat{h.Replica(), h.Group})
-		g := &e.Map.Groups[h.id]
+		g := e.planned(h.id)
 		members, former = append(members, g.Members...), append(former, g.Former...)
 	}
 	neighbours := e.othersAmong(append(former, members...))
