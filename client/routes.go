@@ -22,6 +22,8 @@ const (
 	// A node stays in doubt this long after it last gave cause.
 	doubtLasts = 250 * time.Millisecond
 
+	// For this long after a wrong guess, each redirection in that group is taken to be about one slot.
+	guessLasts = time.Second
 	// If the node that was asked for routes is silent this long, another is asked too.
 	askPatience = 50 * time.Millisecond
 
@@ -100,10 +102,18 @@ type routes struct {
 	byAddr  map[string]*node
 	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
 	nextAsk time.Time
+	guesses map[uint16]guess // by the first slot of a group
+}
+
+// A guess is the latest time that a redirection was taken to be about all of a group's slots.
+type guess struct {
+	at     time.Time
+	from   *node
+	undoes bool // It took the guess before it back, so the slots are probably being divided between two groups.
 }
 
 func (r *routes) init(c *Client) {
-	r.client, r.byAddr = c, map[string]*node{}
+	r.client, r.byAddr, r.guesses = c, map[string]*node{}, map[uint16]guess{}
 	for _, addr := range c.options.Addrs {
 		r.nodes = append(r.nodes, r.node(addr))
 	}
@@ -131,7 +141,7 @@ func (r *routes) doubt(n *node) {
 	r.doubted.Store(true)
 }
 
-// moved follows a redirection, whose detail is "slot host:port". The rest of the group's slots have moved too.
+// moved follows a redirection, whose detail is "slot host:port". As a rule, the rest of the group's slots have moved too.
 // It casts no doubt on the sender, or a stale answer would undo its other routes, and each redirection would lead to more.
 func (r *routes) moved(from *node, slot uint16, detail string) {
 	r.doubted.Store(true) // there may be new nodes to learn of
@@ -146,6 +156,13 @@ func (r *routes) moved(from *node, slot uint16, detail string) {
 		return
 	}
 	to := r.node(from.neighbour(addr[:colon], addr[colon+1:]))
+	r.leaders[slot].Store(to)
+	last := r.guesses[r.group(slot)]
+	recent := time.Since(last.at) < guessLasts
+	if to == from || recent && last.undoes {
+		return
+	}
+	r.guesses[r.group(slot)] = guess{time.Now(), from, recent && last.from == to}
 	for s := r.group(slot); s < placement.Slots && r.group(s) == r.group(slot); s++ {
 		r.leaders[s].Store(to)
 	}
