@@ -75,18 +75,29 @@ func (c *cover) keys() (n int64) {
 	return n
 }
 
-// lacking returns the groups that may have later keys of some slot than any file has. A giver's
-// keys are the latest only if the taker's file shows that it had not taken them.
+// lacking returns the groups that may have later keys of some slot than any file has.
 func (c *cover) lacking() []placement.GroupID {
 	latest, takers := c.latest(), map[placement.GroupID]bool{}
+	for slot, handoff := range c.lastHandoffs() {
+		if latest[slot] < recency(kv.Tenure{Stage: kv.Taken, Version: handoff.Version}) {
+			takers[handoff.Partner] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(takers))
+}
+
+// lastHandoffs returns the tenure of each slot's last giver. The takers of earlier handoffs have passed the slot on.
+// A giver's own keys are the latest only if the taker's file shows that it had not taken them.
+func (c *cover) lastHandoffs() map[uint16]kv.Tenure {
+	last := map[uint16]kv.Tenure{}
 	for _, file := range c.files {
 		for _, s := range file {
 			dropped := s.Stage == kv.Dropped || s.Stage == kv.Staged && s.Version > 0
 			handedOn := dropped || s.Stage == kv.Given && c.files[s.Partner] == nil
-			if handedOn && latest[s.slot] < recency(kv.Tenure{Stage: kv.Taken, Version: s.Version}) {
-				takers[s.Partner] = true
+			if handedOn && s.Version > last[s.slot].Version {
+				last[s.slot] = s.Tenure
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(takers))
+	return last
 }

@@ -24,6 +24,7 @@ func TestEachSlotIsRestoredFromItsLatestWholeCopy(t *testing.T) {
 		"the taker copied first": {[]kv.Tenure{in(kv.Dropped, 5, 2), in(kv.Staged, 0, 0)}, 0, []placement.GroupID{2}},
 		"the taker not copied":   {[]kv.Tenure{in(kv.Given, 5, 2)}, 1, []placement.GroupID{2}},
 		"on its way back":        {[]kv.Tenure{in(kv.Staged, 5, 2), {Stage: kv.Staged}}, 0, []placement.GroupID{2}},
+		"handed on meanwhile":    {[]kv.Tenure{in(kv.Dropped, 5, 2), in(kv.Dropped, 9, 3)}, 0, []placement.GroupID{3}},
 		"handed on again":        {[]kv.Tenure{in(kv.Dropped, 5, 2), in(kv.Dropped, 9, 3), in(kv.Taken, 9, 2)}, 3, nil},
 	} {
 		c := cover{files: map[placement.GroupID][]slotInFile{}}
