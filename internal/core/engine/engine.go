@@ -47,6 +47,12 @@ type World interface {
 	// BusyAside reports whether AwaitAside would have to wait for another thread.
 	BusyAside() bool
 
+	// Parallel runs the tasks from 0 to n-1, in any order and perhaps side by side, and returns once all have ended.
+	// They hold the Lock for whatever else they ask of the World.
+	Parallel(n int, task func(int))
+	Lock()
+	Unlock()
+
 	// Append leads to Synced. Batches are numbered upwards, and each record is behind its length. There may be none.
 	Append(batch uint64, records []byte)
 	// Probe has a few bytes written and synced, and leads to Probed.
@@ -92,6 +98,8 @@ type Config struct {
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
 	Random         func() uint64
 	Log            *slog.Logger
+	// ParallelRequestsMin is how many requests a turn must have for its groups to run side by side. With 0, they never do.
+	ParallelRequestsMin int
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
 	Watch func(*consensus.Message)
 }
@@ -114,6 +122,7 @@ type Engine struct {
 	pacer      *pace.Pacer
 	prefetcher kv.Prefetcher
 	newLeaders int
+	sideBySide bool // its groups' tasks are running
 
 	peers
 	storage
@@ -130,6 +139,7 @@ type hosted struct {
 	*group.Group
 	id      placement.GroupID
 	touched bool
+	task    task
 	baseAt  int64            // what Engine.logged was at its last checkpoint
 	leader  placement.NodeID // as of the last Flush
 	handed  uint64           // likewise
@@ -164,10 +174,15 @@ func New(c Config, now Time) *Engine {
 }
 
 func (e *Engine) start(s *group.Stored) {
-	h := &hosted{Group: group.New(host{e}, s, *e.planned(s.Group)), id: s.Group, baseAt: e.logged}
+	h := &hosted{id: s.Group, baseAt: e.logged}
+	h.Group = group.New(&sharedHost{host{e}, &h.task}, s, *e.planned(s.Group))
 	e.byGroup[s.Group] = h
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
+}
+
+func (e *Engine) startEmpty(id placement.GroupID) {
+	e.start(group.Load(consensus.Empty(id, e.Self, e.Random()), kv.New()))
 }
 
 // touch returns the group's replica, if there is one, and has it flushed this turn.
@@ -197,19 +212,22 @@ func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()
 
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
-	for len(requests) > 0 {
-		n := 0
-		for ; n < len(requests) && !e.prefetcher.Full(); n++ {
-			group.WarmToRun(requests, n)
-			if g := e.Group(requests[n].Group); g != nil {
-				g.Prefetch(requests[n], &e.prefetcher)
-			}
+	if e.sharesOut(len(requests)) {
+		e.submitSideBySide(requests)
+		return
+	}
+	fetched := 0
+	for i, req := range requests {
+		if i == fetched {
+			fetched = prefetchFrom(requests, i, &e.prefetcher, e.nameKeys)
 		}
-		e.prefetcher.Run()
-		for _, req := range requests[:n] {
-			e.pacer.Submit(req)
-		}
-		requests = requests[n:]
+		e.pacer.Submit(req)
+	}
+}
+
+func (e *Engine) nameKeys(req *group.Request, p *kv.Prefetcher) {
+	if g := e.Group(req.Group); g != nil {
+		g.Prefetch(req, p)
 	}
 }
 
@@ -255,7 +273,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)
 		} else if g.Has(e.Self) {
-			e.start(group.Load(consensus.Empty(placement.GroupID(id), e.Self, e.Random()), kv.New()))
+			e.startEmpty(placement.GroupID(id))
 		}
 	}
 	e.findNeighbours()
@@ -336,10 +354,10 @@ func (e *Engine) tick() {
 	e.tickStorage()
 }
 
-// retireReplicas deletes those whose groups have moved off the node. A disk that is in doubt may have forgotten
+// retireReplicas deletes those whose groups have moved off the node, and replaces unfit founders. A disk that is in doubt may have forgotten
 // that a group has come back, so its replica is set aside, whole, until the node's map is known to be current (M3).
 func (e *Engine) retireReplicas() {
-	before := len(e.replicas)
+	var retired []*hosted
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
 		r := h.Replica()
 		informed := r.Standing() == recovery.Sound || e.mapIsCurrent()
@@ -347,11 +365,17 @@ func (e *Engine) retireReplicas() {
 			return false
 		}
 		h.Close()
-		e.Log.Info("the group has moved off this node", "group", h.id)
-		e.byGroup[h.id] = nil
+		e.byGroup[h.id], retired = nil, append(retired, h)
 		return true
 	})
-	if len(e.replicas) < before {
+	for _, h := range retired {
+		if h.Replica().MovedOff() {
+			e.Log.Info("the group has moved off this node", "group", h.id)
+		} else if e.planned(h.id).Has(e.Self) {
+			e.startEmpty(h.id)
+		}
+	}
+	if len(retired) > 0 {
 		e.findNeighbours()
 	}
 }
