@@ -106,9 +106,9 @@ func (r *Replica) aimAt(target membership.Target) {
 // MovedOff reports whether the group has left this node, by the newest target that the replica knows.
 func (r *Replica) MovedOff() bool { return r.dismissed && !r.target.Has(r.host.Self()) }
 
-// Retire gives up the data of a replica that has MovedOff, and reports whether it did. If so it must not be used again.
+// Retire gives up the data of a replica that has MovedOff or is UnfitToFound, and reports whether it did. If so it must not be used again.
 func (r *Replica) Retire() bool {
-	if !r.MovedOff() {
+	if !r.MovedOff() && !r.UnfitToFound() {
 		return false
 	}
 	if !r.provisional() { // or the record would also end a better replica that is out of sight

@@ -19,10 +19,15 @@ func (r *Replica) Volunteer() {
 
 func (r *Replica) blank() bool { return r.log.last() == Position{} }
 
+// UnfitToFound reports whether the replica should give way to a new one. It is empty, and would count only after
+// catching up from a leader, which a group of such voters could never elect.
+func (r *Replica) UnfitToFound() bool {
+	return r.wanted.SeeksVoters() && r.blank() && r.standing == recovery.Amnesiac
+}
+
 // volunteered returns the replica's id if that is on its disk and the map waits for it, and otherwise 0.
 func (r *Replica) volunteered() placement.ReplicaID {
-	saved := r.settled() && (!r.provisional() || r.standing == recovery.Amnesiac)
-	if saved && r.wanted.SeeksVoters() {
+	if r.wanted.SeeksVoters() && r.settled() && !r.provisional() && !r.UnfitToFound() {
 		return placement.ReplicaID(r.id)
 	}
 	return 0

@@ -163,8 +163,8 @@ func (e *Engine) MapShown(version uint64) { e.mapShown = version }
 
 // AwaitsMap reports whether the engine keeps some data only until MapShown is called.
 func (e *Engine) AwaitsMap() bool {
-	movedOff := func(h *hosted) bool { return h.Replica().MovedOff() }
-	return e.mapShown == 0 && (e.Incomplete || slices.ContainsFunc(e.replicas, movedOff))
+	useless := func(h *hosted) bool { return h.Replica().MovedOff() || h.Replica().UnfitToFound() }
+	return e.mapShown == 0 && (e.Incomplete || slices.ContainsFunc(e.replicas, useless))
 }
 
 // mapIsCurrent reports whether the node's map has every move that began before this process did.

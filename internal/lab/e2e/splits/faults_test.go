@@ -2,9 +2,11 @@ package splits
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
@@ -71,4 +74,40 @@ func TestANodeStartsWithAMapFromBeforeTheSplit(t *testing.T) {
 	e2e.NoError(t, c.Nodes[0].Start()) // The two are a majority only if it has kept its replica.
 	e2e.NoError(t, c.WaitServing(t.Context()))
 	wantTrains(t, c)
+}
+
+// A copied replica counts only once it has caught up from a leader, and a group that is being founded has none.
+func TestASplitEndsThoughMostNodesMovedWhileItWaited(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 5, Groups: 7, MustBeNamed: true})
+	plantTrains(t, c)
+	c.Nodes[4].Kill()
+	beginSplit(t, c, 8)
+	time.Sleep(time.Second) // The others volunteer meanwhile.
+	for _, n := range c.Nodes[1:4] {
+		n.Stop()
+		elsewhere := t.TempDir()
+		e2e.NoError(t, os.CopyFS(elsewhere, os.DirFS(n.Dir)))
+		e2e.SetFlag(n, "--dir", elsewhere)
+		e2e.NoError(t, n.Start())
+		e2e.Eventually(t, func() error { return n.Ready(t.Context()) })
+	}
+	e2e.NoError(t, c.Nodes[4].Start())
+	awaitSlotsLeft(t, c, 8, placement.Slots/8-1)
+	split(t, c, 8)
+	wantTrains(t, c)
+}
+
+// Each of four slots would fit twice, but not all of them at once.
+func TestASplitLeavesRoomForClients(t *testing.T) {
+	t.Parallel()
+	known.Sometimes(t, 205, "memory")
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 4, MemoryBytes: func(int) int64 { return 128 << 20 }})
+	store := e2e.DialStore(t, c, c.ClientOptions())
+	for _, r := range placement.EvenSlots(4).Ranges() {
+		tag := tagOf(r.Last)
+		sideBySide(t, 240, func(i int) error { return store.Set(t.Context(), fmt.Sprint(tag, i), strings.Repeat("v", 100<<10), 0) })
+	}
+	defer meanwhile(t, func() error { return store.Set(t.Context(), "seat", "held", 0) })()
+	split(t, c, 8)
 }
