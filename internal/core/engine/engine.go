@@ -181,10 +181,6 @@ func (e *Engine) start(s *group.Stored) {
 	e.replicas = slices.Insert(e.replicas, i, h)
 }
 
-func (e *Engine) startEmpty(id placement.GroupID) {
-	e.start(group.Load(consensus.Empty(id, e.Self, e.Random()), kv.New()))
-}
-
 // touch returns the group's replica, if there is one, and has it flushed this turn.
 func (e *Engine) touch(group placement.GroupID) *hosted {
 	if int(group) >= len(e.byGroup) || e.byGroup[group] == nil {
@@ -273,7 +269,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)
 		} else if g.Has(e.Self) {
-			e.startEmpty(placement.GroupID(id))
+			e.start(group.Load(consensus.Empty(placement.GroupID(id), e.Self, e.Random()), kv.New()))
 		}
 	}
 	e.findNeighbours()
@@ -372,7 +368,7 @@ func (e *Engine) retireReplicas() {
 		if h.Replica().MovedOff() {
 			e.Log.Info("the group has moved off this node", "group", h.id)
 		} else if e.planned(h.id).Has(e.Self) {
-			e.startEmpty(h.id)
+			e.start(group.Load(consensus.Empty(h.id, e.Self, e.Random()), kv.New()))
 		}
 	}
 	if len(retired) > 0 {
