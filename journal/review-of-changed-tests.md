@@ -40,6 +40,17 @@ and next time took that for the order of arrival. Each write now has its number.
 - **B9's test** now expects the resend that it used to mark as a bug. The promise is tested through the proxy. At a cluster address the fault remains, and the guide says so.
 - **B58's tests** cover the Go client and the proxy. A stock cluster client that cannot reach a leader used to have that leader give way, and now waits while an alert is raised.
 
+## Later changes
+
+Another model, which had written none of them, read these.
+
+- **`checkShape` in `placement`** must now allow short cells, and groups that cross cells, after a loss. But it excused them whenever the code under test had pinned the groups, and it no longer noticed a dead member.
+  It now also requires that a node has been lost, and that no member is dead. It is still weaker on purpose after a removal, where the tests of how much is copied and of a refilled cell take over.
+- **The order of arrival in the simulator's audit** is as strict. The check that no write passes one of its own connection had read a list that an earlier call had already sorted by another order.
+- **`TestAPlaceIsOnTheStoresOwnVolume`** replaces `TestAMountPointHasNoPlace`, whose rule was changed for B160. It guards against the same harm, a copy on another volume that counts. It is a little narrower, as it calls `lastingParent` and not `HomeOf`.
+- **The handoff's tests** are as strict. The planted "part of any copy" now breaks only the staging of a part, and the simulator delivers an old part at the worst moment. The test of outrun copies follows the new rule of two tries exactly.
+  The model's backup now checks the file that a restore would choose. Torture expects a leader for each group that a split has added. The simulator's clients follow a hint from the group that answered, which changes their routes and no check.
+
 ## Trials on real processes
 
 One trial sold a seat twice, which is [B160](bugs/160-a-directory-from-the-image.md). These found nothing:

@@ -72,6 +72,9 @@ func settle(t *testing.T, m *Map, down ...NodeID) (_ *Map, replicasMoved int) {
 
 func checkShape(t *testing.T, m *Map) {
 	t.Helper()
+	if m.pinned() && len(m.active()) == len(m.Nodes) {
+		t.Fatal("groups are pinned, though no node has been lost")
+	}
 	size := min(Replicas, len(m.active()))
 	for _, cell := range m.cells() {
 		if len(cell) < size && !m.pinned() || len(cell) > 9 {
@@ -83,7 +86,7 @@ func checkShape(t *testing.T, m *Map) {
 			t.Fatalf("group %d is %v", id, g)
 		}
 		for _, n := range g.Members {
-			if m.Node(n).State != Active || m.Node(n).Cell != m.Node(g.Leader).Cell && g.Cell == 0 {
+			if !m.Node(n).wanted() || m.Node(n).Cell != m.Node(g.Leader).Cell && g.Cell == 0 {
 				t.Fatalf("group %d is on %+v and %+v", id, m.Node(n), m.Node(g.Leader))
 			}
 		}
