@@ -39,7 +39,7 @@ func TestARecordOfASlotThatIsGoneLeavesNoKeyAtTheTaker(t *testing.T) {
 	}
 	draft.Admit()
 	taker.Apply(overlay.Seal())
-	if taker.Keys() != 0 || taker.records.records != 1 {
-		t.Errorf("the taker has %d keys and %d records", taker.Keys(), taker.records.records)
+	if taker.Keys() != 0 || taker.retries.records != 1 {
+		t.Errorf("the taker has %d keys and %d records", taker.Keys(), taker.retries.records)
 	}
 }
