@@ -17,7 +17,7 @@ const (
 	headroomTime     = 3 * time.Second // There is room for so much of the recent garbage,
 	headroomBytesMax = 512 << 20       // up to this.
 	headroomBytesMin = 64 << 20        // A smaller heap may double, as by default.
-	headroomParts    = 4               // A large one has this part of its size, so that collecting it stays cheap.
+	headroomParts    = 8               // A large one has this part of its size, so that collecting it stays cheap.
 )
 
 // A headroom decides the room for garbage.

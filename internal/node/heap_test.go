@@ -15,7 +15,7 @@ func TestTheRoomForGarbageFollowsHowFastItIsMade(t *testing.T) {
 		least, most     int
 	}{
 		{"small and idle", 10 * mib, 0, time.Second, 100, 100},
-		{"large and idle", 8000 * mib, 0, time.Second, 25, 25},
+		{"large and idle", 8000 * mib, 0, time.Second, 12, 12},
 		{"a rush begins", 300 * mib, 100 * mib, 3 * time.Second, 90, 100},
 		{"it pauses", 300 * mib, 0, 3 * time.Second, 85, 100},
 		{"a flood", 256 * mib, 4000 * mib, 3 * time.Second, 200, 200},
