@@ -82,6 +82,6 @@ func Keep[T any](n int, old, assigned T) T {
 }
 
 // Add leaves out a step of one, up or down.
-func Add[T ~int | ~int32 | ~int64 | ~uint16 | ~uint32 | ~uint64](n int, a T, step int) T {
+func Add[T ~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](n int, a T, step int) T {
 	return Keep(n, a, a+T(step))
 }
