@@ -38,7 +38,7 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 }
 
 // recordExpiry outlasts the token's own window, so that a client whose clock is ahead closes no time that others
-// have yet to use. It is a whole second, so that records leave whole pages at a time.
+// have yet to use. It is a whole second, so that records leave together.
 func recordExpiry(d *kv.Draft, aheadMillis int64) int64 {
 	return (kv.MillisUp(d.Now()) + max(0, aheadMillis) + kv.RetryWindowMillis + 999) / 1000 * 1000
 }

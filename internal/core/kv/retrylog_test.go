@@ -83,3 +83,30 @@ func TestATrickleOfRecordsDoesNotKeepThoseOfABurst(t *testing.T) {
 		t.Errorf("%d records are left", s.retries.records)
 	}
 }
+
+func TestASegmentStaysWithinItsIndexAndItsOffsets(t *testing.T) {
+	for _, smallBytes := range []int{0, RecordBytesMax} {
+		log := retryLog{bytes: 1 << 30}
+		for i := uint64(0); len(log.segments) < 2; i++ {
+			log.add(tokenAt(today, i), make([]byte, smallBytes), 1, clock{})
+			if s := log.segments[0]; len(s.data) > segmentBytesMax || s.records == len(s.index) {
+				t.Fatalf("it has %d records in %d bytes", s.records, len(s.data))
+			}
+		}
+		for range log.view().all() {
+			break // An export does so at an error.
+		}
+	}
+}
+
+func TestALargeValueIsAttachedOnlyToARecordThatHasNone(t *testing.T) {
+	var log retryLog
+	token, value := tokenAt(today, 0), &Large{bytes: large}
+	log.attach(token, value, clock{})
+	log.add(token, nil, 1, clock{})
+	log.attach(token, value, clock{})
+	log.attach(token, value, clock{})
+	if value.records != 1 {
+		t.Errorf("%d records refer to it", value.records)
+	}
+}

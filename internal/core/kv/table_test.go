@@ -84,6 +84,9 @@ func checkShape(t *testing.T, table *table, records int) {
 	if table.records != records || table.expiring != records || table.bytes != size {
 		t.Fatalf("counted %d records, %d expiring, %d bytes; want %d and %d bytes", table.records, table.expiring, table.bytes, records, size)
 	}
+	if n := len(table.pages); table.pool.pages != n || n > 0 && table.lows[0] != 0 || max(cap(table.pages), cap(table.lows), cap(table.schedule)) > 8*n {
+		t.Fatalf("its pool counts %d pages, and they start at %v, with room for %d", table.pool.pages, table.lows, cap(table.pages))
+	}
 	for i, p := range table.pages {
 		checkPage(t, p)
 		if p.soonest < table.soonest || table.schedule[p.place] != p || table.lows[i] != p.low {
@@ -199,7 +202,11 @@ func TestABuilderTakesRecordsInAnyOrder(t *testing.T) {
 		key := fmt.Appendf(nil, "%0*d", pick(random, 1, 1, 1, 127, 128, 1+i/4000*(KeyBytesMax-1)), i)
 		rank := uint32(pick(random, i, i, i, i+1, random.IntN(i+1)))
 		all = append(all, record{rank, key, ValueOf(large[:pick(random, 0, 9, len(large))]), int64(1 + i)})
-		b.add(all[i])
+		lent := all[i] // A snapshot's reader reuses its buffers.
+		lent.key, lent.value.Small = bytes.Clone(key), bytes.Clone(lent.value.Small)
+		b.add(lent)
+		clear(lent.key)
+		copy(lent.value.Small, "reused")
 	}
 	b.finish()
 	checkShape(t, table, len(all))
@@ -207,5 +214,36 @@ func TestABuilderTakesRecordsInAnyOrder(t *testing.T) {
 		if v, expiry, _ := table.get(r.rank, r.key); expiry != r.expiry || !bytes.Equal(v.Bytes(), r.value.Bytes()) {
 			t.Fatalf("%s is wrong", r.key)
 		}
+	}
+}
+
+func TestRetimingReschedulesAndLeavesWhatIsFrozenAlone(t *testing.T) {
+	s := New()
+	table := &s.openSlot(0).keys
+	table.put(1, nil, Value{}, 100)
+	table.put(2, nil, Value{}, Never)
+	frozen := s.Freeze()
+	want := snapshot(frozen)
+	table.retime(func(expiry int64) int64 { return expiry / 2 })
+	if _, expiry, _ := table.get(2, nil); expiry != Never || s.keys.schedule.soonest() != 50 || !bytes.Equal(snapshot(frozen), want) {
+		t.Errorf("the snapshot changed, or they expire at %d and %d", s.keys.schedule.soonest(), expiry)
+	}
+}
+
+func TestATableThatLosesItsFirstPagesTakesLowRanksAgain(t *testing.T) {
+	const records, kept = 20 * pageRecordsMax, pageRecordsMax
+	table := &New().openSlot(0).keys
+	for range 2 {
+		for i := range uint32(records) {
+			table.put(i, nil, Value{}, 1)
+		}
+		checkShape(t, table, records)
+		for i := range uint32(records - kept) {
+			table.remove(i, nil)
+		}
+		checkShape(t, table, kept)
+	}
+	if table.clear(); table.pool.pages != 0 {
+		t.Errorf("its pool counts %d pages", table.pool.pages)
 	}
 }
