@@ -49,6 +49,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
+| [hashed-pages.md](hashed-pages.md) | making a write cheap to apply, and a seat small |
 | [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [streams.md](streams.md) | how a stream and its groups are encoded |

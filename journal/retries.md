@@ -84,5 +84,6 @@ that all nodes are wrong together. Its price is that one client with a wrong clo
 They share the keys' table, ranked by the token's own time instead of a hash. New records land on the last page, which
 is in the cache, and they expire as keys do, a second's worth at a time, with no queue beside them. A record is 78 bytes
 with its index: the token, its slot, a [fingerprint](bugs/06-token-fingerprint.md) of the command (to refuse the same token with other arguments), and the reply.
+They have since moved to [a log of their own](hashed-pages.md#retry-records).
 
 Records are for each group. The same token on keys of two groups is two writes, and nobody notices the reuse.

@@ -1,5 +1,7 @@
 # How a group keeps its keys
 
+The inside of a page has changed since: see [hashed-pages.md](hashed-pages.md).
+
 ## The problem
 
 One goroutine applies every write of a node's 60 groups. At the peak it holds 2M keys and 1.35M retry records (45,000
