@@ -105,10 +105,13 @@ func (a *attack) edges() {
 
 	w := a.leader("{e}")
 	defer w.Close()
-	w.do("MULTI")
-	w.do("SET", "{e}multi", "x")
-	w.do("EXEC")
-	commands.expect(a.ask("EXISTS", "{e}multi") == "0", "a write ran after a refused MULTI")
+	for _, refused := range [][]string{{"NOSUCHCOMMAND"}, {"SET", "{another slot}", "x"}} {
+		w.do("MULTI")
+		w.do("SET", "{e}multi", "x")
+		w.do(refused...)
+		got := fmt.Sprint(w.do("EXEC"))
+		commands.expect(strings.HasPrefix(got, "EXECABORT") && a.ask("EXISTS", "{e}multi") == "0", "a transaction with %v got %s, or ran", refused, got)
+	}
 	if a.tls != nil {
 		w.do("AUTH", "reader", a.secret("reader", "password"))
 		for _, args := range [][]string{{"DEL", "{e}a"}, {"GETDEL", "{e}a"}, {"ONCE", "{e}a", newToken(), "DEL", "{e}a"}, {"TAPPET", "status"}} {
