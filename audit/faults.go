@@ -20,6 +20,7 @@ type attack struct {
 	rng     *rand.Rand
 	doing   string
 	struck  int64
+	cells   int // the most that it has had the nodes for
 	slowest time.Duration
 }
 

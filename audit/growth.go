@@ -13,7 +13,7 @@ import (
 )
 
 // growthFaults takes one cluster from five nodes to ten, nine, eleven, ten and nine, so its order is fixed.
-// Each step between nine and ten or more forms or dissolves a cell, which moves half the groups.
+// The first step forms a cell, which moves half the groups.
 func (a *attack) growthFaults() []fault {
 	slow := func(n []*node) { a.net.set(n, n, 100*time.Millisecond); time.Sleep(2 * time.Second) }
 	faults := []fault{
@@ -120,8 +120,10 @@ func (a *attack) join(count int) (fresh []*node) {
 	return fresh
 }
 
-// moved requires that every group ends up with five voters, and that the cells are as many as the nodes allow.
+// moved requires that every group ends up with five voters, and that the cells are as many as the nodes have ever allowed.
+// A cell that loses a node is not dissolved, since its groups take substitutes.
 func (a *attack) moved() {
+	a.cells = max(a.cells, len(a.nodes())/5)
 	from := time.Now()
 	a.await("moves to end", func(s status) bool {
 		cells := map[int]bool{}
@@ -133,7 +135,7 @@ func (a *attack) moved() {
 				return false
 			}
 		}
-		return s.Unsettled == 0 && len(s.Nodes) == len(a.nodes()) && len(cells) == len(s.Nodes)/5
+		return s.Unsettled == 0 && len(s.Nodes) == len(a.nodes()) && len(cells) == a.cells
 	})
 	membership.ops.Add(1)
 	log.Printf("%s: %d nodes, settled after another %v", a.doing, len(a.nodes()), time.Since(from).Round(time.Millisecond))
