@@ -9,7 +9,7 @@ func init() {
 	)
 }
 
-// CountVotersWith tells the runner how to learn the size of the cluster's smallest group. Until then, it takes the leader to be alone.
+// CountVotersWith tells the runner how to learn the size of its group. Until then, it takes the leader to be alone.
 func (x *Runner) CountVotersWith(voters func() int) { x.call.voters = voters }
 
 func wait(c *Call, args [][]byte) error {
@@ -17,7 +17,8 @@ func wait(c *Call, args [][]byte) error {
 	c.require(c.integer(args[2]) >= 0, "ERR timeout is negative")
 	followers := 0
 	if c.voters != nil {
-		followers = (c.voters() - 1) / 2 // Of four, it counts on only one, since a group may have shrunk to three before this node has heard.
+		// The client's writes may have gone to any group, which may have shrunk to three voters before this node has heard.
+		followers = min(c.voters()/2, 1)
 	}
 	c.Reply.Count(followers)
 	return nil

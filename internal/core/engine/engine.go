@@ -428,7 +428,6 @@ type host struct{ *Engine }
 
 func (h host) Self() placement.NodeID { return h.Config.Self }
 func (h host) Now() time.Duration     { return h.now.Monotonic }
-func (h host) MembersMin() int        { return h.Map.MembersMin() }
 func (h host) Ticks() int             { return h.ticks }
 func (h host) Random() uint64         { return h.Config.Random() }
 func (h host) Logger() *slog.Logger   { return h.Log }

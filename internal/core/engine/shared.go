@@ -35,7 +35,6 @@ func (s *sharedHost) unlock() {
 func (s *sharedHost) Self() placement.NodeID                  { return s.node.Self() }
 func (s *sharedHost) Now() time.Duration                      { return s.node.Now() }
 func (s *sharedHost) Ticks() int                              { return s.node.Ticks() }
-func (s *sharedHost) MembersMin() int                         { return s.node.MembersMin() }
 func (s *sharedHost) Synced() uint64                          { return s.node.Synced() }
 func (s *sharedHost) LogBytesMin() int64                      { return s.node.LogBytesMin() }
 func (s *sharedHost) Logger() *slog.Logger                    { return s.node.Logger() }

@@ -28,8 +28,6 @@ type Host interface {
 	AwaitAside()
 	// Ended takes back a request that has its outcome, to be delivered later.
 	Ended(*Request)
-	// MembersMin is the size of the smallest group in the node's map.
-	MembersMin() int
 	// LogBytesMin is how much of its applied log a replica keeps at least.
 	LogBytesMin() int64
 	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
@@ -208,7 +206,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, overranAt: never}
 	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
-	g.reign.runner.CountVotersWith(func() int { return min(len(g.replica.Config().Voters), g.host.MembersMin()) })
+	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
 

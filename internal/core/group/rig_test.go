@@ -78,8 +78,6 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
-func (r *rig) MembersMin() int { return len(plan.Members) }
-
 func (r *rig) Zone(placement.NodeID) string { return "" }
 
 func (r *rig) Health(node placement.NodeID) consensus.Health {

@@ -115,18 +115,6 @@ func (g *Group) awaits(id NodeID) bool { return g.Moving() && !slices.Contains(g
 // Holders returns the nodes that have, or may still have, a replica.
 func (g *Group) Holders() []NodeID { return append(without(g.Former, g.Members...), g.Members...) }
 
-// MembersMin returns the fewest members that any group has, or may have while it moves.
-func (m *Map) MembersMin() int {
-	fewest := Replicas
-	for _, g := range m.Groups {
-		fewest = min(fewest, len(g.Members))
-		if g.Moving() {
-			fewest = min(fewest, len(g.Former))
-		}
-	}
-	return fewest
-}
-
 // Node returns the node with the ID, or nil if this version has none.
 func (m *Map) Node(id NodeID) *Node {
 	if id == 0 || int(id) > len(m.Nodes) {

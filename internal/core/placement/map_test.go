@@ -33,13 +33,3 @@ func TestDecodeRefusesDamage(t *testing.T) {
 		t.Error("a map with an unknown node was accepted")
 	}
 }
-
-func TestAGroupThatIsGrowingCountsAsSmall(t *testing.T) {
-	three, five := []NodeID{1, 2, 3}, []NodeID{1, 2, 3, 4, 5}
-	for _, last := range []Group{{Members: three}, {Members: five, Former: three}, {Members: three, Former: five}} {
-		m := Map{Groups: []Group{{Members: five}, {Members: five}, last}}
-		if got := m.MembersMin(); got != 3 {
-			t.Errorf("beside %+v, the fewest members are %d", last, got)
-		}
-	}
-}

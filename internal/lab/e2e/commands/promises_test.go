@@ -194,13 +194,16 @@ func TestCollectionsKeepToTheBoundOnMemory(t *testing.T) {
 	}
 }
 
-func TestWaitCountsTheFollowersInAMajority(t *testing.T) {
+// Five nodes promise no more than three do, since the node that answers may have missed two removals.
+func TestWaitCountsTheFollowersInTheSmallestMajority(t *testing.T) {
 	t.Parallel()
-	leader := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 5, Groups: 1, Plain: true}), "k")
-	for _, addr := range []string{leader.Addr, leader.Plain} {
-		got := converse(t, addr, 0, [][]string{{"WAIT", "4", "0"}, {"WAITAOF", "1", "4", "0"}})
-		if fmt.Sprint(got) != `[:"2" *[:"1" :"2"]]` {
-			t.Errorf("the replies are %v", got)
+	for nodes, want := range map[int]string{1: `[:"0" *[:"1" :"0"]]`, 5: `[:"1" *[:"1" :"1"]]`} {
+		leader := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: nodes, Groups: 1, Plain: true}), "k")
+		for _, addr := range []string{leader.Addr, leader.Plain} {
+			got := converse(t, addr, 0, [][]string{{"WAIT", "4", "0"}, {"WAITAOF", "1", "4", "0"}})
+			if fmt.Sprint(got) != want {
+				t.Errorf("%d nodes reply %v, want %s", nodes, got, want)
+			}
 		}
 	}
 }
