@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +24,7 @@ func info(c *conn, args [][]byte, b []byte) []byte {
 		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:%s process_id:%d uptime_in_seconds:%.0f",
 			redisVersion, s.mode(), os.Getpid(), time.Since(s.started).Seconds())},
 		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d blocked_clients:%d", stats.Connections, s.config.ConnectionsMax, s.blocked.Load())},
-		{"Memory", fmt.Sprintf("%s maxmemory:%d maxmemory_policy:noeviction", residentMemory(), s.config.MemoryBytesMax)},
+		{"Memory", fmt.Sprintf("used_memory:%d %s maxmemory:%d maxmemory_policy:noeviction", usedMemory(), residentMemory(), s.config.MemoryBytesMax)},
 		{"Persistence", "loading:0"},
 		{"Stats", fmt.Sprintf("total_connections_received:%d total_commands_processed:%d rejected_connections:%d acl_access_denied_auth:%d",
 			s.sessions.Load(), stats.Commands, stats.Dropped, stats.LoginsFailed)},
@@ -56,6 +57,13 @@ func (s *Server) keyspace() string {
 		return ""
 	}
 	return fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=0", all, expiring)
+}
+
+// usedMemory counts the garbage that has not been collected yet too.
+func usedMemory() uint64 {
+	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 // residentMemory gives no field where there is no /proc to tell.
