@@ -1,11 +1,15 @@
 package front
 
-import "testing"
+import (
+	"regexp"
+	"testing"
+)
 
 // redis-cli --stat shows this field, and takes its absence for no memory at all.
 func TestInfoSaysHowMuchMemoryIsUsed(t *testing.T) {
-	newRig(t, Config{}).dial().play(`INFO memory -> "# Memory\r\nused_memory:…`)
-	if usedMemory() == 0 {
-		t.Error("the heap is said to be empty")
+	u := newRig(t, Config{}).dial()
+	u.send("INFO memory\r\n")
+	if got := u.reply(); !regexp.MustCompile(`\nused_memory:[1-9]\d*\r`).MatchString(got) {
+		t.Error(got)
 	}
 }
