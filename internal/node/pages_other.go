@@ -2,4 +2,4 @@
 
 package node
 
-func preferHugePages(int64) {}
+func PreferHugePages(int64) {}

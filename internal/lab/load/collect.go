@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	collectEvery     = 50 * time.Millisecond
-	rowsPerWatermark = 10_000
+	// The collector works in short bursts, since a pacer may have to wait for its core.
+	collectEvery      = time.Millisecond
+	waitsPerWatermark = 50
+	rowsPerWatermark  = 10_000
 )
 
 // Record makes the run audit itself, and write its history to w as it goes, with watermarks. Call it
@@ -50,7 +52,8 @@ func (run *Run) recordAll(p *page, record func(*request)) {
 // due, which gives the watermark. Once paced is closed, no more will end.
 func (run *Run) collect(at **page, paced <-chan struct{}) {
 	run.elapsed = run.plan.Duration
-	for over, rows := false, 0; *at != nil; *at = run.after(*at, !over) {
+	ticks := time.Tick(collectEvery)
+	for over, rows, waits := false, 0, 0; *at != nil; *at = run.after(*at, !over) {
 		p := *at
 		for i := range p.requests {
 			r := &p.requests[i]
@@ -58,11 +61,13 @@ func (run *Run) collect(at **page, paced <-chan struct{}) {
 				run.watermark(min(run.start+r.due, run.now()))
 			}
 			for !over && !p.ended[i].Load() {
-				run.watermark(min(run.start+r.due, run.now()))
+				if waits++; waits%waitsPerWatermark == 0 {
+					run.watermark(min(run.start+r.due, run.now()))
+				}
 				select {
 				case <-paced:
 					over = true
-				case <-time.After(collectEvery):
+				case <-ticks:
 				}
 			}
 			if !p.ended[i].Load() {
@@ -75,6 +80,7 @@ func (run *Run) collect(at **page, paced <-chan struct{}) {
 				run.audit(p, r)
 			}
 		}
+		run.schedule.reuse(p)
 	}
 	run.watermark(run.now())
 }

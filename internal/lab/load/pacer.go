@@ -23,6 +23,8 @@ const (
 	stretchRequests = 16
 	// A pacer that is behind still sends its requests, and takes their answers, after so many.
 	unsentMax = 512
+	// A pacer with a line makes so many customers beforehand, or a stall of the store would slow the pacer too.
+	customersAhead = 16 << 10
 )
 
 var errNeverSent = errors.New("not sent in time: every client was busy, or the generator was behind")
@@ -59,6 +61,11 @@ func (run *Run) makePacers() {
 	}
 	for i := range clients {
 		run.pacers[i%len(lines)].idle <- uint32(i + 1)
+	}
+	for _, p := range run.pacers {
+		for p.line != nil && len(p.idle) > 0 && len(p.spare) < customersAhead {
+			p.spare = append(p.spare, p.wakeClient())
+		}
 	}
 }
 
@@ -139,9 +146,13 @@ func (p *pacer) takeCustomer() (c *customer, waited bool) {
 		return c, waited
 	}
 	waited = waited || len(p.idle) == 0
-	c = p.run.customers.Get().(*customer)
+	return p.wakeClient(), waited
+}
+
+func (p *pacer) wakeClient() *customer {
+	c := p.run.customers.Get().(*customer)
 	c.Caller, c.pacer = int(<-p.idle), p
-	return c, waited
+	return c
 }
 
 func (p *pacer) takeBack(c *customer) {

@@ -84,9 +84,9 @@ func Prepare(ctx context.Context, plan Plan, store Store) (*Run, error) {
 
 // getReady makes what Drive needs.
 func (run *Run) getReady() {
+	run.customers.New = run.newCustomer
 	run.makePacers()
 	run.reached = slices.Repeat([]*page{run.beginSchedule()}, len(run.pacers)+1)
-	run.customers.New = run.newCustomer
 }
 
 // A Series is runs that follow one another on the same seats. Their plans may differ only in
