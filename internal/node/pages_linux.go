@@ -13,11 +13,11 @@ const (
 	hugePagesBytesMax = 8 << 30  // Go's own records of each GiB take 1 MiB at once.
 )
 
-// PreferHugePages has up to so much of the heap use huge pages as it grows, which makes lookups quicker.
+// preferHugePages has up to so much of the heap use huge pages as it grows, which makes lookups quicker.
 //
 // Go has no setting for that. But it never unmaps its heap, and it fills the lowest addresses first. So it is enough to
 // allocate the memory once, give the kernel the advice, and free it. None of it is touched, so none is really taken.
-func PreferHugePages(bytes int64) {
+func preferHugePages(bytes int64) {
 	pieces := make([][]byte, min(bytes, hugePagesBytesMax)/pieceBytes)
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)

@@ -2,4 +2,4 @@
 
 package node
 
-func PreferHugePages(int64) {}
+func preferHugePages(int64) {}

@@ -3,12 +3,10 @@ package bench
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/lean"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/node"
 )
 
 // A leanStore carries the load over lean lines, and leaves the preload and the sweep to a real client.
@@ -17,11 +15,7 @@ type leanStore struct {
 	lines []*lean.Line
 }
 
-// Most of what a lean generator does is to miss the cache, which huge pages make cheaper.
-var preferHugePages = sync.OnceFunc(func() { node.PreferHugePages(2 << 30) })
-
 func dialLean(ctx context.Context, job Job, dial Dial, access resp.Dialer) (Store, error) {
-	preferHugePages()
 	job.Driver = DriverFor(ctx, job.Addrs[0], access)
 	ordinary, err := Driver(access)(ctx, job, dial)
 	if err != nil {

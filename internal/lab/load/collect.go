@@ -80,7 +80,9 @@ func (run *Run) collect(at **page, paced <-chan struct{}) {
 				run.audit(p, r)
 			}
 		}
-		run.schedule.reuse(p)
+		if !over && len(p.requests) > 0 {
+			run.schedule.reuse(p)
+		}
 	}
 	run.watermark(run.now())
 }
