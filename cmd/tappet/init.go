@@ -19,6 +19,9 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
+// groupsPerNode lets each of a failed node's peers take over one of its groups.
+const groupsPerNode = placement.Replicas - 1
+
 func init() {
 	var founding admin.Founding
 	var timeout time.Duration
@@ -38,13 +41,16 @@ of the first cluster get errors, and never an empty store.
 In a script that may run again, give --id-file on a disk that outlasts the nodes. Once that file
 exists, init founds nothing. It prints the same URL if the cluster serves, and fails otherwise.
 
-Choose about 12 groups for each node. 'tappet split' can raise their number later, but nothing
-lowers it.`,
+By default there are 4 groups for each node, and at least 20. More cost CPU, and fewer share out a
+failed node's load unevenly. 'tappet split' can raise their number later, but nothing lowers it.`,
 		Args: needs(1, -1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			addrs, err := readAddresses(args)
 			if err != nil {
 				return err
+			}
+			if !cmd.Flags().Changed("groups") {
+				founding.Groups = min(groupsPerNode*max(len(addrs), placement.Replicas), placement.GroupsMax)
 			}
 			if founding.Groups < 1 || founding.Groups > placement.GroupsMax {
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
@@ -66,7 +72,7 @@ lowers it.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&founding.Groups, "groups", 60, "number of Raft groups that share the keys")
+	flags.IntVar(&founding.Groups, "groups", 0, "number of Raft groups that share the keys (default 4 a node, and at least 20)")
 	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the groups")
 	flags.StringVar((*string)(&file), "id-file", "", "keep the cluster's id in this file; if it exists, found nothing")
 	// This lets 'redis-cli -c' in with no password; there is no gain to measure. It is off because such a cluster also serves
