@@ -56,3 +56,19 @@ func paceCollector(ctx context.Context) {
 		}
 	}
 }
+
+// prepareHeap keeps as much memory ready as the heap could grow by in two intervals, until ctx ends.
+func prepareHeap(ctx context.Context, pages *heapPages) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	value := func(i int) uint64 { return samples[i].Value.Uint64() }
+	metrics.Read(samples)
+	for pause.Until(ctx, pause.Beat(memoryInterval)) {
+		before := value(0)
+		metrics.Read(samples)
+		recent, goal, objects, gaps, free := value(0)-before, value(1), value(2), value(3), value(4)
+		pages.prepare(gaps + max(objects+free, min(objects+2*recent, goal)))
+	}
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"runtime"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,18 +14,41 @@ const (
 	hugePagesBytesMax = 8 << 30  // Go's own records of each GiB take 1 MiB at once.
 )
 
-// preferHugePages has up to so much of the heap use huge pages as it grows, which makes lookups quicker.
+// heapPages are the addresses into which the heap will grow.
+type heapPages struct {
+	pieces []uintptr
+	ready  int // So many have memory behind them.
+}
+
+// reserveHeap has up to so much of the heap use huge pages as it grows, which makes lookups quicker.
 //
 // Go has no setting for that. But it never unmaps its heap, and it fills the lowest addresses first. So it is enough to
 // allocate the memory once, give the kernel the advice, and free it. None of it is touched, so none is really taken.
-func preferHugePages(bytes int64) {
-	pieces := make([][]byte, min(bytes, hugePagesBytesMax)/pieceBytes)
-	for i := range pieces {
-		pieces[i] = make([]byte, pieceBytes)
+func reserveHeap(bytes int64) *heapPages {
+	pages, held := new(heapPages), make([][]byte, min(bytes, hugePagesBytesMax)/pieceBytes)
+	for i := range held {
+		held[i] = make([]byte, pieceBytes)
 		if i*pieceBytes >= smallPagesBytes {
-			_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // It is only advice.
+			piece := uintptr(unsafe.Pointer(&held[i][0]))
+			advise(piece, unix.MADV_HUGEPAGE)
+			pages.pieces = append(pages.pieces, piece)
 		}
 	}
-	runtime.KeepAlive(pieces)
+	runtime.KeepAlive(held)
 	debug.FreeOSMemory()
+	return pages
+}
+
+// prepare has the kernel supply the memory for a heap of so many bytes, which changes none of its contents.
+// On a virtual machine, a new huge page can take 10 ms, and otherwise one of the loops would wait for it.
+func (p *heapPages) prepare(bytes uint64) {
+	wanted := min(max(int(bytes/pieceBytes)-smallPagesBytes/pieceBytes, 0), len(p.pieces))
+	for p.ready = min(p.ready, wanted); p.ready < wanted; p.ready++ {
+		advise(p.pieces[p.ready], unix.MADV_POPULATE_WRITE)
+	}
+}
+
+// advise ignores a kernel that does not know the advice.
+func advise(piece, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, piece, pieceBytes, advice)
 }

@@ -2,4 +2,8 @@
 
 package node
 
-func preferHugePages(int64) {}
+// Only Linux lets the heap's pages be prepared.
+type heapPages struct{}
+
+func reserveHeap(int64) *heapPages { return nil }
+func (*heapPages) prepare(uint64)  {}
