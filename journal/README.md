@@ -43,6 +43,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [earlier-figures.md](earlier-figures.md) | figures of a data path that has been replaced |
 | [speed.md](speed.md) | what each change to it gained |
 | [loop.md](loop.md) | one loop for clients, peers and the engine |
+| [cores.md](cores.md) | a thread for the clients, groups side by side, and huge pages |
 | [tail.md](tail.md) | where the last milliseconds are: threads, cache misses, and wrong guesses |
 | [sharing.md](sharing.md) | sharing that loop without throttling anyone |
 | [overload.md](overload.md) | more load than a node can take |
