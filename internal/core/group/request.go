@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // Deadline is how long a request may wait. It is long enough to sit out an
@@ -38,7 +39,6 @@ type Request struct {
 	deadline time.Duration
 	round    uint64 // of confirmation, that it waits for
 	next     *Request
-	ahead    *Request // a later one of its queue, to be prefetched
 
 	// For one that the leader has run.
 	term   uint64
@@ -128,4 +128,62 @@ func (req *Request) turnedAway() bool {
 		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Writes()
 	}
 	return false
+}
+
+// A queue holds requests, first in first out. A request is in one at a time.
+type queue struct {
+	head, tail *Request
+}
+
+func (q *queue) push(req *Request) {
+	if q.head == nil {
+		q.head = req
+	} else {
+		q.tail.next = req
+	}
+	q.tail = req
+}
+
+func (q *queue) prepend(first queue) {
+	switch {
+	case q.head == nil:
+		*q = first
+	case first.head != nil:
+		first.tail.next, q.head = q.head, first.head
+	}
+}
+
+func (q *queue) pop() *Request {
+	req := q.head
+	if q.head, req.next = req.next, nil; q.head == nil {
+		q.tail = nil // or it would keep the request alive, and its reply
+	} else {
+		prefetch.Value(q.head.next)
+	}
+	return req
+}
+
+// submitted returns when the request reached its group.
+func (req *Request) submitted() time.Duration { return req.deadline - Deadline + req.Waited }
+
+// overdue reports whether any deadline has passed, in a queue that is in order of submission.
+func (q *queue) overdue(now time.Duration) bool {
+	for req := q.head; req != nil && req.submitted()+Deadline-WaitedMax <= now; req = req.next {
+		if req.deadline <= now {
+			return true
+		}
+	}
+	return false
+}
+
+// takeOverdue removes the requests whose deadlines have passed, and yields them. Those of one stream come due in order.
+func (q *queue) takeOverdue(now time.Duration, yield func(*Request)) {
+	all := *q
+	for *q = (queue{}); all.head != nil; {
+		if req := all.pop(); req.deadline <= now {
+			yield(req)
+		} else {
+			q.push(req)
+		}
+	}
 }
