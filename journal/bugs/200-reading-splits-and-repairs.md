@@ -18,3 +18,5 @@ Most lie where a new mechanism meets an older one. None is in the steps of a han
 - A single node that was rebooted and vouched for at four moments of a founding.
 - A watch, blocked pops, the largest value and the longest expiry across a move, at a cluster address and a plain one.
 - Two runs of torture, with splits among 74 faults and 985,000 operations: one with leases, wipes and rollbacks, and one with TLS through the proxy.
+- Three splits each of 4, 7 and 10 nodes under load, with `replace-after` at 1 s and a node frozen for 8 s during each. No request failed.
+- Three nodes that the last release had founded and filled were upgraded, split, backed up meanwhile and restarted. All 3,000 keys kept their values and expiries.
