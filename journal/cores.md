@@ -59,7 +59,7 @@ The keys were 43% of the engine's loop, and [their new table](state-layout.md) t
 
 ## The heap
 
-The room for garbage is a quarter of the live heap, or three seconds of recent allocation if that is more. It is for the memory of large nodes, and we did not time it by itself.
+The room for garbage is a quarter of the live heap, or three seconds of recent allocation if that is more. It is for the memory of large nodes, and we did not time it by itself. The quarter has since become [an eighth](hashed-pages.md#resident-memory).
 A busy node still allocates about 140 MB a second, among it the log in memory and the Raft library's messages, and so collects every three seconds.
 
 | 10 groups | 1.4M | 2.0M |

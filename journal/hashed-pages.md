@@ -97,3 +97,12 @@ The policy of checkpoints is unchanged, on reading and not on a measurement. Spa
 cold start, which is bound by reading the disk, already takes up to 3.4 of its 5 s ([recovery.md](recovery.md)).
 
 Loading now builds whole pages, with no search. Prefetching each page while saving was not measured alone, and saving costs what it did.
+
+## What the tests found
+
+The new table made some of the simulator's seeds play out differently. One of them then showed a fault in blocking commands: a woken request, with its new deadline,
+hid an overdue one behind it in a queue, which was answered late. A queue now assumes no order of deadlines.
+
+We tried 720 of 721 mutants of the table, the retry log and the tree, against only the tests of `kv`, `tree` and `handoff`. 93 survived, of which 10 are the tree's, where there had been 31.
+Most cost only time. About twenty mattered, such as retiming a frozen page in place and a segment that outgrows its offsets. Those now have tests, but the mutants
+were not run again, and the rest are not yet listed in `harmless.txt`.
