@@ -35,7 +35,7 @@ At 2.5M it is 66 to 77% busy, much of that in system calls that get fewer as it 
 
 Couriers remain for a turn that writes to over 16 connections. Giving them all writes but the first, with slower turns, gained nothing: at 2.5M the p99 was 18, 24 and 111\*, against 20, 8.4 and 11.
 
-**Two threads each took about two thirds of what one had.** We put that down to the dozen cache lines that follow a request from core to core.
+**Each of the two threads took well over half of what one had.** We put that down to the dozen cache lines that follow a request from core to core.
 So we built *parcels* (commit `5564a4c9`): the gist of each simple request crossed in a packed buffer, and the engine ran a stand-in of its own.
 
 | 1.4M | | The engine's time to take and run requests | The clients' loop |
@@ -52,8 +52,9 @@ The guess was half right. The clients' loop gained, but the engine's was the ful
 | Measuring and checkpoints wait for a turn in which nothing is being applied aside | The longest flush at 1.5M fell from 3 to 19 ms to under 2 to 10. The p99 showed no gain, as the loop was then full |
 | The halves of a stream in separate cache lines; a list of spare calls; a commit no longer walks all unconfirmed reads | Nothing that we could tell from noise at 1.4M |
 | A table of streams that shrinks, in place of Go's map; prefetching for replies | The map took 15% of a full clients' loop. With both, that loop fell from 70 to 80% busy to 57 to 63% at 2.0M, on another machine |
+| Each request of a group's queues points eight ahead, to be prefetched (commit `ffadc12b`) | Nothing. On one train, flushing took 24% of the loop against 24 to 27. Not kept |
 | Half as much work may wait in the exchange | Nothing to go on, as steal time reached 57%. Not kept |
-| Fewer calls of the Raft library for each entry | Not built. It is a quarter of a turn's fixed cost on 60 groups, but 4 to 6% of a full loop on 10 |
+| Fewer calls of the Raft library for each entry | Not built. The library is about a quarter of `BenchmarkCell`, on 60 groups, but under a tenth of a full loop on 10 |
 
 The keys were 43% of the engine's loop, and [their new table](state-layout.md) took 1.4M from 17 and more to 7 to 10 ms. All that follows includes it.
 
@@ -68,7 +69,8 @@ A busy node still allocates about 140 MB a second, among it the log in memory an
 | Huge pages | 9.0, 7.4, 10.5 | 135, 36, 35, 9.5, 23, 37\* |
 
 [tail.md](tail.md) had found no gain in huge pages, at a load where lookups hardly count. It was right that making them stalls a node: on a fresh virtual machine,
-a loop stood for up to 18 ms at a time while the heap grew. So a goroutine now has the kernel supply them ahead.
+a loop stood for up to 18 ms at a time while the heap grew. So a goroutine now has the kernel supply them ahead, which takes about 40 MB more.
+The one fresh machine that we then tried had over 20% steal time, so the gain in p99 is not proved.
 
 ## Groups side by side
 
@@ -90,3 +92,25 @@ only 285,000 on one train. We did not build them again.
 ## How many groups
 
 `init` makes four for each node. With fewer, a failed node's groups cannot be spread over its four peers. Ten groups were not timed beside twenty on one machine.
+
+## Where that leaves it
+
+These are from the quietest machine on which each load ran. [performance.md](../docs/performance.md) has longer runs.
+
+| Load | Write p99, ms | µs of CPU an operation | What bounds it |
+|---|---|---|---|
+| 2.0M, on 20 groups | 54, 49 (a fresh machine), 8.7, 8.1, 8.3, 9.0 | 5.1 to 5.5 | |
+| 2.5M | 20, 8.4, 11 | 4.4 to 4.9 | The engine's loop is 93% busy, most of that in or waiting for the groups' tasks |
+| 1.5M with tokens | 14, 13 | 7.2 | The same |
+| 1.5M on 60 groups | 14, 15 | 7.2 | The same, and peers' messages take 19% of the loop where they take 10 on 20 groups |
+| 600,000 on one train | 19, 8.4, 9.0, 26, 7.7, 20 | 5.5 to 5.8 | One group has one thread, which is 85 to 92% busy |
+| 600,000 on one key | 9.3, 28, 9.7, 35, 10.5, 9.2 | 5.4 to 5.9 | The same, at 79 to 86% |
+
+| The peak of 150,000, on 60 groups | Write p99, ms | µs of CPU an operation |
+|---|---|---|
+| Before all this | 8.4, 6.3\*, 3.8 | 37.1, 35.5, 34.7 |
+| After | 4.0, 4.0, 3.7 | 38.4, 38.5, 34.7 |
+| Before, with 18,000 connections | 19\*, 6.0, 6.8 | 49.5, 46.8, 47.6 |
+| After | 4.9, 137\*, 4.9 | 45.7, 49.8, 47.7 |
+
+At 2.0M the p99.9 is about 20 ms, even in steps in which the busiest node has no long turn. We did not find the cause. Collections and the shared disk are the suspects.
