@@ -50,6 +50,7 @@ type Want struct{ Key, What string }
 type wish struct {
 	wants    []Want
 	timeout  time.Duration
+	expiry   int64         // This is when the first key expires that the command cannot wait without.
 	patience time.Duration // This is how soon it must run again, even if nothing changes.
 }
 
@@ -81,6 +82,13 @@ func (c *Call) want(key []byte, what string, timeout time.Duration) {
 	}
 }
 
+// needs is for a key whose expiry ends the wait. No write marks that moment.
+func (c *Call) needs(key []byte) {
+	if _, expiry, present := c.Get(key); present {
+		c.wish.expiry = min(c.wish.expiry, expiry)
+	}
+}
+
 // offers reports whether a key holds the given type. Another type is an error at first, but does not end a wait.
 func (c *Call) offers(key []byte, kind kv.Type) bool {
 	v, _, present := c.Get(key)
@@ -102,7 +110,7 @@ func (c *Call) block(start kv.Savepoint, r *Reply) {
 		r.NullArray()
 		return
 	case inTry > 0:
-		r.Err, c.wish.patience = Blocked, min(left, inTry)
+		r.Err, c.wish.patience = Blocked, min(left, inTry, c.timeUntil(c.wish.expiry))
 	case b.Writes():
 		r.Add(reply.NextTry{Left: left}.Item())
 	default: // A read may have pinned its arguments.
@@ -125,6 +133,11 @@ func (c *Call) timeLeft() (left, inTry time.Duration) {
 		left = min(left, forToken)
 	}
 	return left, inTry
+}
+
+// timeUntil is for an expiry that is yet to come.
+func (c *Call) timeUntil(expiry int64) time.Duration {
+	return time.Duration(min(expiry-c.logTime.Milliseconds(), reply.Forever.Milliseconds())) * time.Millisecond
 }
 
 // pin gives a read that is about to block the arguments for its later runs.

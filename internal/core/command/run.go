@@ -67,7 +67,7 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{}
-	x.call.wish.wants = x.call.wish.wants[:0]
+	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	r.Reset()
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)

@@ -184,6 +184,7 @@ func xreadgroup(c *Call, args [][]byte) error {
 	if found == nil {
 		for _, key := range r.keys {
 			c.want(key, "group "+string(r.group), r.timeout)
+			c.needs(key)
 		}
 	}
 	return nil

@@ -53,8 +53,11 @@ func (g *Group) wakeDue() {
 			return
 		case now < next.until && !next.request.abandoned():
 			g.reign.blocked.postpone(next, now)
-		case !g.rerun(next):
-			return
+		default:
+			g.reign.blocked.stirLines(next.lines) // It may be due because a key has expired, which those behind it need not know.
+			if !g.rerun(next) {
+				return
+			}
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // send submits a command that is in no stream.
@@ -147,4 +148,41 @@ func TestAPushRunsOnlyOneRequestInVain(t *testing.T) {
 	r.settle()
 	r.settle()
 	r.got(readers[2], "NOGROUP No such key 'k' or consumer group 'g' in XREADGROUP with GROUP option")
+}
+
+func TestConsumersAreWokenWhenTheirStreamExpires(t *testing.T) {
+	r := newRig(t, false)
+	r.send("xgroup create k g 0 mkstream")
+	first, second := r.send("xreadgroup group g a block 0 streams k >"), r.send("xreadgroup group g b block 0 streams k >")
+	r.send("expire k 10")
+	r.settle()
+	r.pass(9 * time.Second)
+	r.settle()
+	r.ended(0, first, second)
+	r.pass(2 * time.Second)
+	r.settle()
+	for _, consumer := range []*Request{first, second} {
+		r.got(consumer, "NOGROUP No such key 'k' or consumer group 'g' in XREADGROUP with GROUP option")
+	}
+}
+
+func TestWokenRequestsDoNotLiftTheBoundOnUnansweredOnes(t *testing.T) {
+	r := newRig(t, false)
+	r.send("blpop k 0")
+	for range requestsMax - 1 {
+		r.send("llen k")
+	}
+	r.send("rpush k a")
+	r.ended(Busy, r.send("llen k"))
+}
+
+func TestAnAcknowledgementRunsNoBlockedConsumerAgain(t *testing.T) {
+	known.Bug(t, 222, "was run again")
+	r := newRig(t, false)
+	r.send("xadd k 1 f v")
+	r.send("xgroup create k g 0")
+	r.send("xreadgroup group g a streams k >")
+	consumer := r.send("xreadgroup group g b block 0 streams k >")
+	r.send("xack k g 1")
+	r.expect(!consumer.Blocking.Woken, "the consumer was run again")
 }

@@ -92,7 +92,7 @@ func (g *Group) Replica() *consensus.Replica { return g.replica }
 
 // Submit takes in a request, which is answered within Deadline, not counting any time for which it is blocked.
 func (g *Group) Submit(req *Request) {
-	if g.unanswered == requestsMax {
+	if g.unanswered >= requestsMax { // Blocked requests may pass it when they are woken.
 		req.End(Busy, 0)
 		g.host.Ended(req)
 		return
