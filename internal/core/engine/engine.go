@@ -149,11 +149,13 @@ type hosted struct {
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
 func New(c Config, now Time) *Engine {
-	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, byGroup: make([]*hosted, len(c.Map.Groups))}
+	e := &Engine{Config: c, now: now, nextTick: now.Monotonic}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
+	e.makeRoomFor(len(c.Map.Groups))
 	e.pacer = pace.New(host{e})
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	for _, s := range c.Stored {
+		e.makeRoomFor(int(s.Group) + 1)
 		e.start(s)
 		e.Group(s.Group).Restarted()
 	}
@@ -173,7 +175,7 @@ func New(c Config, now Time) *Engine {
 
 func (e *Engine) start(s *group.Stored) {
 	h := &hosted{id: s.Group, baseAt: e.logged}
-	h.Group = group.New(&sharedHost{host{e}, &h.task}, s, e.Map.Groups[s.Group])
+	h.Group = group.New(&sharedHost{host{e}, &h.task}, s, *e.planned(s.Group))
 	e.byGroup[s.Group] = h
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
@@ -262,7 +264,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		return
 	}
 	e.Map = m
-	e.makeRoomForGroups()
+	e.makeRoomFor(len(m.Groups))
 	for id, g := range m.Groups {
 		if h := e.byGroup[id]; h != nil {
 			h.Replica().Want(g)
@@ -348,10 +350,10 @@ func (e *Engine) tick() {
 	e.tickStorage()
 }
 
-// retireReplicas deletes those whose groups have moved off the node. A disk that is in doubt may have forgotten
+// retireReplicas deletes those whose groups have moved off the node, and replaces unfit founders. A disk that is in doubt may have forgotten
 // that a group has come back, so its replica is set aside, whole, until the node's map is known to be current (M3).
 func (e *Engine) retireReplicas() {
-	before := len(e.replicas)
+	var retired []*hosted
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
 		r := h.Replica()
 		informed := r.Standing() == recovery.Sound || e.mapIsCurrent()
@@ -359,11 +361,17 @@ func (e *Engine) retireReplicas() {
 			return false
 		}
 		h.Close()
-		e.Log.Info("the group has moved off this node", "group", h.id)
-		e.byGroup[h.id] = nil
+		e.byGroup[h.id], retired = nil, append(retired, h)
 		return true
 	})
-	if len(e.replicas) < before {
+	for _, h := range retired {
+		if h.Replica().MovedOff() {
+			e.Log.Info("the group has moved off this node", "group", h.id)
+		} else if e.planned(h.id).Has(e.Self) {
+			e.start(group.Load(consensus.Empty(h.id, e.Self, e.Random()), kv.New()))
+		}
+	}
+	if len(retired) > 0 {
 		e.findNeighbours()
 	}
 }
