@@ -11,6 +11,10 @@ and then tried its guesses.
 | B223 | A group could hold more unanswered requests than its bound. | The count was compared for equality, and woken requests could step past it. | Mended. `group.TestWokenRequestsDoNotLiftTheBoundOnUnansweredOnes` |
 | B224 | In a full turn, each group could run a request of 100 ms, which together could bring on an election. It was found by reading; one try on real processes did not show it. | Each group's task had a whole turn's time to itself. | Mended: the tasks tell the pacer what they spend. |
 
+With B221's fix, seed 80 of `sim.TestRandomRunsWithBlockingPops` reported a reordered write. The check was wrong: it told connections apart by `Session`,
+which is 0 both for an echo of a pop and for the controller's write of the map. The echo was blocked, and the map passed it. The check now goes by
+the connection itself. The load and the seeds are unchanged.
+
 ## What held
 
 - Three nodes and a proxy were built with `-race`, and ran their groups side by side from 4 requests on. They were killed, paused, cut off and split

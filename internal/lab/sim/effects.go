@@ -94,16 +94,24 @@ func (s *simulation) orderAsRun(l *ledger, term uint64) {
 		return []int64{int64(at), int64(w.Offset())}
 	}
 	slices.SortFunc(l.sent, func(a, b sentWrite) int { return a.arrival - b.arrival })
-	last := map[uint64][]int64{}
+	last := map[*connection][]int64{}
 	for _, w := range l.sent {
 		if at := ranAt(w); at != nil {
-			if slices.Compare(at, last[w.Session]) < 0 {
+			if slices.Compare(at, last[w.connection()]) < 0 {
 				s.violated("pipelined calls took effect out of order: %v ran too soon", w.call)
 			}
-			last[w.Session] = at
+			last[w.connection()] = at
 		}
 	}
 	slices.SortStableFunc(l.sent, func(a, b sentWrite) int { return slices.Compare(ranAt(a), ranAt(b)) })
+}
+
+// connection is nil for all that nodes write themselves. An echo has the same Session as those, but a connection of its own.
+func (w sentWrite) connection() *connection {
+	if a, ok := w.Caller.(*attempt); ok {
+		return a.conn
+	}
+	return nil
 }
 
 // Of a record, only the slot is known here.
