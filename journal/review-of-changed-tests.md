@@ -61,3 +61,45 @@ One trial sold a seat twice, which is [B160](bugs/160-a-directory-from-the-image
 - A second cluster at the same addresses, against the proxy, the plain and cluster addresses, and five commands.
 - Restarts of all nodes while the name server was silent or denied their names, and a name that moved to a new address.
 - 1,100 checks of the files of several recorders, with skewed clocks, stale reads and recorders that died.
+
+## A second review, up to `0040e608`
+
+Another model, which wrote none of these changes, read the differences from `fb299617` on, with most changes to tests that were new in that stretch.
+From `55a66d8d` on it also read those in the simulator's audits, in the tests of front's own thread, and in how the load is recorded.
+It did not read the benchmarks, or the lean driver. No check for lost data or a wrong answer that the last release had is weaker, now that the first row below is mended.
+
+### Where strictness was lost
+
+| Test | What was lost | What was done |
+|---|---|---|
+| The simulator's audit of effects | To allow for handoffs, every run ignored the effect that spends a stretch of tokens | Only runs with handoffs now do |
+| `TestStreamsAndTheirReadersKeepToTheBoundOnMemory` | After it had failed, its readers were made to resend on `TRYAGAIN` and `CLUSTERDOWN`, with no limit. It still checks memory, but not that a woken reader is answered | Open. The manual says that such readers must ask again, but no marked test holds the fault |
+| `TestNobodyIsLeftWaitingAtALostLeader`, cut off | It had to wait for the cut to begin, but waits until the leader has noticed it. So it no longer writes while the old leader is unaware, and its 8 s start later | Open. `TestEveryItemIsTakenOnceThroughFaults` writes throughout, but sets no such limit on a wait |
+| `TestLittleMoreIsCopiedThanWasLost` and `TestFaultsWhileNodesAreReplaced` | One commit changed the planner, took 40 other seeds for the first test's 120, and halved the second's 50 | The old 120 and 50 were run once, and pass. The tests keep the smaller numbers |
+| `TestRepliesOfScriptsWithNoKeysKeepToTheMemoryBound` | It was deleted because it was slow and had found nothing | Open |
+
+The second and third were changed before they were first committed, so their earlier forms are known only from their author's report.
+
+### New allowances, which leave new features less well checked
+
+- **The simulator never runs groups side by side.** It has a `Parallel`, but leaves `ParallelRequestsMin` at 0. Only the engine's tests, and real nodes with full turns, reach that code.
+- **A blocking pop** may take its timeout and two deadlines, and the audit of health allows it twice the usual lag. A null that came 3 s late would pass. Other requests keep their bounds, even behind a pop.
+- **Order between connections** is taken from the leader once a run has sent a blocking pop, as after a script. Order within one is still audited.
+- **Effects on the three roaming slots** are not worked out afresh. The history, the digests, `auditOwner` and the planted bugs cover them, and no group's own tag lies in those slots.
+- **The comparison with Valkey** forgives 10 s in the times of `XINFO` and `XPENDING`, and in effect any count of radix tree nodes. It would miss an idle or seen time that was not renewed.
+  It still catches a wrong -1, and an `IDLE` or `TIME` that was ignored. Other commands have no new allowance.
+
+### What is as strict
+
+- **`e2e.LeaderOf`** only finds a node, and still fails if none serves the key.
+- **BullMQ's cluster client gets all addresses,** as the examples advise. The proxy, which had the same trouble with one address, was mended.
+- **The audit of order goes by connection,** and not by session. They are one to one, except for echoes, which are single requests.
+- **The tests of the new table** bound a page's spare room more tightly, and have more cases. That of `Due` now requires the new 5 s for retry records exactly, and that of the heap its new headroom.
+- **The engine's test of costly requests** now bounds all tasks together. Front's test of `Pending` went with that method.
+- **The load** records and audits everything, unless `--sample` is given or rates are only being compared. The result of a sampled run says so.
+- **The model of handoffs** has the same invariants, and checks the file that a restore would choose. Torture still requires an exact number of leaders, and the test of outrun copies an exact number of tries.
+- **Placement's `checkShape`** allows small cells and borrowed members only after a node is lost, as the design now does.
+- **The two replaced checks in `audit/`** require exact outcomes, and that of transactions has more cases.
+
+This reviewer changed one test itself, and so cannot vouch for it. `WAIT` now answers 1 on five nodes, since a node that had missed two removals could overstate.
+Its test requires that, and 0 on a single node. The test of `MembersMin` went with that function.
