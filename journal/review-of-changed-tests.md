@@ -103,3 +103,11 @@ The second and third were changed before they were first committed, so their ear
 
 This reviewer changed one test itself, and so cannot vouch for it. `WAIT` now answers 1 on five nodes, since a node that had missed two removals could overstate.
 Its test requires that, and 0 on a single node. The test of `MembersMin` went with that function.
+
+## What followed
+
+The placement test has its first 120 seeds again beside the later 40, the simulation of repairs has its 50 runs again, and the memory test of scripts with no keys is back.
+The two points about `e2e/queues` are still open.
+
+The comparison of Lua with Valkey failed on `XINFO GROUPS`, since a Lua table keeps its pairs in no order. Sorting a script's maps did not help, since RESP2 shows them as arrays. Scripts now send `XREAD` and `XREADGROUP` only in RESP2.
+It already sent directly those commands whose replies hold times, and `XINFO` and `XPENDING` have joined that list. The same seed then showed a real difference, in the error for an unknown subcommand, which was fixed in the store.

@@ -62,6 +62,8 @@ func (e *Eval) check(args [][]byte) (slot uint16, err error) {
 	switch {
 	case row == nil:
 		return 0, errScriptUnknown
+	case len(args) > 1 && row.lacksSubcommand(args[1]):
+		return 0, row.checkSubcommand(args)
 	case row.checkArity(args) != nil:
 		return 0, errScriptArity
 	case row.Run == nil || row.Flags&(NoScript|WholeGroup) != 0:

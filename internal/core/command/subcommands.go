@@ -47,6 +47,10 @@ func (r *Row) checkSubcommand(args [][]byte) error {
 	return failuref("ERR unknown subcommand '%.128s'. Try %s HELP.", args[1], strings.ToUpper(r.Name))
 }
 
+func (r *Row) lacksSubcommand(word []byte) bool {
+	return r.subcommands != nil && r.subcommands[lower(word)] == nil
+}
+
 func errSubcommandSyntax(args [][]byte) error {
 	return failuref("ERR unknown subcommand or wrong number of arguments for '%s'. Try %s HELP.", args[1], strings.ToUpper(string(args[0])))
 }

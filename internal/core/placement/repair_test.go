@@ -21,8 +21,10 @@ func TestLittleMoreIsCopiedThanWasLost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			allLost, allCopied, worst := 0, 0, 0.0
-			// These seeds include four with which evening out a cell would copy too much.
-			for seed := uint64(2595); seed < 2635; seed++ {
+			for seed := range uint64(160) {
+				if seed >= 120 { // From 2595 on there are four with which evening out a cell would copy too much.
+					seed += 2595 - 120
+				}
 				r := rand.New(rand.NewPCG(seed, 0))
 				nodes, zones := 6+r.IntN(25), 1+r.IntN(5)
 				m, down := found(t, nodes, zones, 1+r.IntN(12*nodes)), []NodeID{}

@@ -11,7 +11,7 @@ import (
 // amid any other fault. At the end one dies for good, and nobody steps in.
 func TestFaultsWhileNodesAreReplaced(t *testing.T) {
 	t.Parallel()
-	runs, marks := *seeds/40, map[string]int{}
+	runs, marks := *seeds/20, map[string]int{}
 	for seed := *first; seed < *first+runs; seed++ {
 		d := newDice(seed)
 		s := newSimulation(d, settings{

@@ -45,7 +45,7 @@ func TestLuaGivesTheSameRepliesAsInValkey(t *testing.T) {
 }
 
 // leftOpen matches the commands whose replies sameReply has to interpret, or that no script may send.
-var leftOpen = regexp.MustCompile(`^(MULTI|EXEC|DISCARD|.*WATCH|DBSIZE|.?SCAN|P?TTL|P?EXPIRETIME|HKEYS|HVALS|HGETALL|.RAND.*|S(MEMBERS|UNION|INTER|DIFF|POP|ORT.*))$`)
+var leftOpen = regexp.MustCompile(`^(MULTI|EXEC|DISCARD|.*WATCH|DBSIZE|.?SCAN|P?TTL|P?EXPIRETIME|XINFO|XPENDING|HKEYS|HVALS|HGETALL|.RAND.*|S(MEMBERS|UNION|INTER|DIFF|POP|ORT.*))$`)
 
 // throughLua has scripts send the commands, in each version of the protocol by turns.
 func throughLua(commands [][]string) [][]string {
@@ -56,8 +56,12 @@ func throughLua(commands [][]string) [][]string {
 		end
 		return unsigned(redis.pcall(unpack(ARGV)))`
 	for i, command := range commands {
+		version := 2 + i%2
+		if strings.HasPrefix(command[0], "XREAD") {
+			version = 2 // In RESP3 the reply is a map, whose order a Lua table does not keep.
+		}
 		if !leftOpen.MatchString(command[0]) {
-			commands[i] = append([]string{"EVAL", fmt.Sprintf(source, 2+i%2), "1", "{t}a"}, command...)
+			commands[i] = append([]string{"EVAL", fmt.Sprintf(source, version), "1", "{t}a"}, command...)
 		}
 	}
 	return commands

@@ -66,3 +66,14 @@ func TestForwardedRepliesOfManyItemsKeepToTheMemoryBound(t *testing.T) {
 	crowd(t, c.Nodes[0].Plain, 32, read)
 	withinBound("reads of a long list, in turn and at once")
 }
+
+func TestRepliesOfScriptsWithNoKeysKeepToTheMemoryBound(t *testing.T) {
+	c, withinBound := e2e.StartLimited(t, smallLimitBytes, lab.Config{Nodes: 1, Groups: 2})
+	command := resp.AppendCommand(nil, "EVAL", "local s, t = ('x'):rep(1e6), {} for i = 1, 16 do t[i] = s end return t", "0")
+	for range 300 {
+		_, err := e2e.Connect(t, c.Nodes[0].Addr).Write(command)
+		e2e.NoError(t, err)
+		time.Sleep(10 * time.Millisecond)
+	}
+	withinBound("300 replies that nobody reads")
+}
