@@ -99,5 +99,6 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [starved.md](starved.md) | two fault tests that failed on an overloaded machine |
 | [audit.md](audit.md) | attacking the store from outside, and what that missed |
 | [audit-first-fixes.md](audit-first-fixes.md) | the same attack on the first fixes |
+| [audit-new-features.md](audit-new-features.md) | the audit of types, scripts, queues, the proxy and splits |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |
