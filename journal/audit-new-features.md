@@ -46,8 +46,6 @@ The first pass was on `7a0c507a`, `cae92f8d` and `5114a3c6`, while features were
 | Seeds of the simulator, of which none failed | 46,632 | 7,007 |
 | Its runs with collections, transactions, scripts, pops or handoffs | 1,500; two failed | 1,500 |
 
-FINAL
-
 ## What failed
 
 The repeat ran too much at once on 24 cores, and so starved itself. The whole machine was also frozen six times, for 13 to 119 s. Each freeze moved the wall clock on, and not the monotonic one.
