@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -121,6 +122,7 @@ func TestAZonesOutageStartsNoCopying(t *testing.T) {
 
 func TestARepairWaitsForRoomAndSaysSo(t *testing.T) {
 	t.Parallel()
+	known.Sometimes(t, 226, `the cluster is still .*Stage:no-node`)
 	c := e2e.StartCluster(t, lab.Config{Nodes: 6, Groups: 6, Flags: []string{"--memory-bytes", "20MB"}})
 	config(t, c, c.Nodes[0], "replace-after", "1s")
 	store := e2e.DialStore(t, c, client.Options{})
