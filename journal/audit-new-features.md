@@ -2,7 +2,7 @@
 
 A model that wrote none of the store made this audit, and all its verdicts are model-made. No person or outside firm has reviewed it.
 
-**No run lost data or gave a wrong answer.** Several missed a time limit, and [each is listed](#what-failed). The promises are numbered in [audit/promises.md](../audit/promises.md).
+**No run lost data or gave a wrong answer.** One seed left a group with two voters (B181). Several runs missed a time limit, and [each is listed](#what-failed). The promises are numbered in [audit/promises.md](../audit/promises.md).
 
 ## Method
 
@@ -46,12 +46,18 @@ The first pass was on `7a0c507a`, `cae92f8d` and `5114a3c6`, while features were
 | Seeds of the simulator, of which none failed | 46,632 | 7,007 |
 | Its runs with collections, transactions, scripts, pops or handoffs | 1,500; two failed | 1,500 |
 
+A last repeat of three minutes ran on `eb88ed22`, with a load average of about 40 and no freeze. Five cases held, with 247,192 operations on strings, 154,210 replies compared with Redis
+and 16,174,347 increments. B67 was among them. The run of torture and the run with leases that had met a freeze were repeated once, with their seeds, and held: 183,008 requests and 1,202,943 operations.
+Of 19,550 more seeds, one failed. That makes 73,189 seeds, where 100,000 were planned.
+
 ## What failed
 
 The repeat ran too much at once on 24 cores, and so starved itself. The whole machine was also frozen six times, for 13 to 119 s. Each freeze moved the wall clock on, and not the monotonic one.
 
 | Failure | Evidence | Verdict |
 |---|---|---|
+| Seed 918501179 on `eb88ed22`: a group has two voters | The map moved group 1 from five members to two, while group 0 had five. The run ends there, so it does not show what follows | Real, and open (B181) |
+| B225, with its marks ignored: leaders changed in two floods of seven | They ran beside the last repeat, and not on an idle machine | A known issue |
 | P39, both passes: a single node waits after a reboot | The manual says so | Real, and by design |
 | P34, both passes: a slow leader took 4.5 s to give way | It ran beside `cd4e996`, a fixed number of times. Starved, five pairs took 1 to 30 s and 10 to 30 s. With a load average of about 25, two pairs all took 0.8 to 0.9 s | Starvation, and not new |
 | B65, both passes: 8.8 s and 5.5 s | In the same pairs, starved: 4.6 to 5.2 s, and 4.4 to 5.1 s for `cd4e996`. Otherwise 3.9 s and 3.8 s | A known issue, made worse by starvation. Nothing came near the 8.8 s again, which is unexplained |
@@ -76,8 +82,8 @@ The second auditor saw go-redis reorder a few pipelines at the cluster addresses
 |---|---|
 | Held | P1 to P6, P8 to P19, P21 to P27, P29 to P33, P35, P37, P42 to P44, P46, P47, P49, P50, P53 to P58, P61, P64 to P68, P72, P74, P75, P78, P79, P83 to P85, P88, P92, P94, P96, P99 |
 | Broken in these runs, in time only | P7 (B65); P34, when all nodes are starved; P38 to P40, for a single node after a reboot |
-| Held in these runs, but broken by a known issue | P20 (B119); P28 and P41 (B124); P36 (B39); P45 and P48 (B97); P51 (B103, B131); P52 (B46); P60 (B30); P62 (B104, B106); P63 (B31) |
-| Not tried, and broken by a known issue | P87 (B225) |
+| Held in these runs, but broken by a known issue | P20 (B119); P28 (B124); P36 (B39); P45 and P48 (B97); P51 (B103, B131); P52 (B46); P60 (B30); P62 (B104, B106); P63 (B31) |
+| Broken in the simulator, or in the project's own test | P41 (B181); P87 (B225) |
 | Unchecked | P70, P80, P82, P86, P101 |
 
 These were partly checked:
