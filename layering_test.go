@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"front/resp", "script/rewrite"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
-	{"format", "glob", "prefetch", "typed"},
+	{"format", "glob", "prefetch", "release", "typed"},
 }
 
 // A package of one of these sets imports none of ours from outside it.

@@ -129,7 +129,7 @@ func (m *Member) screen(h *hello) error {
 		return errNoCluster
 	}
 	ours := m.admission.Map.Cluster
-	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.Remove == "" && h.Change.Groups == 0 && h.Challenger == twin{}
+	newcomer := h.Cluster == "" && h.Purpose == forChange && h.Change.OnlyJoins() && h.Challenger == twin{}
 	if h.Cluster != ours && !newcomer {
 		m.strangers.Do(func() {
 			m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "its", h.Cluster, "ours", ours)

@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/release"
 )
 
 // This file is what a member answers to `TAPPET <verb> [json]` on its client
@@ -16,9 +17,15 @@ import (
 
 // Identity is the answer to "identify".
 type Identity struct {
-	placement.Node              // with a Nonce only if its directory is empty
-	Cluster        string       `json:"cluster,omitempty"` // that it belongs to
-	Levels         format.Range `json:"levels"`            // that its build speaks
+	placement.Node        // with a Nonce only if its directory is empty
+	Cluster        string `json:"cluster,omitempty"` // that it belongs to
+	Build
+}
+
+// A Build is the program that a node runs.
+type Build struct {
+	Release string       `json:"release,omitempty"`
+	Levels  format.Range `json:"levels,omitzero"` // that it speaks
 }
 
 // Overview is the answer to "overview": the cluster, as far as one node has heard.
@@ -99,6 +106,7 @@ func (m *Member) Verbs() map[string]verb {
 		"remove":   running(withArg(m.remove)),
 		"config":   running(withArg(m.configure)),
 		"split":    running(withArg(m.split)),
+		"upgrade":  running(withArg(m.upgrade)),
 		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
 		"vouch":    running(withArg(m.vouch)),
 	}
@@ -189,7 +197,7 @@ func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) ver
 }
 
 func (m *Member) identity() Identity {
-	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}, Levels: format.Spoken}
+	id := Identity{Node: placement.Node{Name: m.config.Name, Zone: m.config.Zone, Addrs: m.config.Addrs}, Build: Build{release.Version(), format.Spoken}}
 	if v := m.View(); v != nil {
 		id.ID, id.Cluster = v.Self, v.Map.Cluster
 	} else if !m.config.HasData {

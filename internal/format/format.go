@@ -2,6 +2,11 @@
 //
 // A cluster has one level, which its map holds. A build speaks a range of levels, and writes only at the level of its cluster.
 // So neighbouring releases can serve side by side, and a node can go back to the earlier one until the level is raised.
+//
+// To change a format, add a level to Spoken, and write the new form only where the map has that level. That includes new fields of
+// the map, which an older controller would drop. Read both forms at any level, since the map reaches the nodes at different times,
+// and make the new one something that an older build refuses. Leave the number in a directory's identity and in a stream's hello
+// as it is, unless the older build could misread what follows it.
 package format
 
 import "fmt"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // R8 of spec/README.md.
@@ -24,8 +25,15 @@ type Change struct {
 	// Groups is the number of data groups into which the cluster is to split.
 	Groups int         `json:"groups,omitempty"`
 	Set    *Assignment `json:"set,omitempty"`
+	// Level is the format level to which the cluster is to be raised.
+	Level format.Level `json:"level,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
+}
+
+// OnlyJoins reports whether the change is one that a node may ask for before it belongs to the cluster.
+func (c Change) OnlyJoins() bool {
+	return c == Change{Join: c.Join, Replaces: c.Replaces, Read: c.Read}
 }
 
 // Request returns the update that carries out the change.
@@ -39,6 +47,9 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	}
 	if c.Set != nil {
 		return c.Set.apply(next)
+	}
+	if c.Level != 0 {
+		return raiseLevel(next, c.Level)
 	}
 	if c.Groups != 0 {
 		if slices.ContainsFunc(heard.Leads(), func(l news.Lead) bool { return l.Restoring }) {

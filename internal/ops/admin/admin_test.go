@@ -48,7 +48,7 @@ func TestRemoveDoesNotTakeAnOldMapForTheEnd(t *testing.T) {
 func TestInitFoundsNothingOnMixedBuilds(t *testing.T) {
 	var addrs []string
 	for i, levels := range []format.Range{format.Spoken, format.Spoken, {}} {
-		addrs = append(addrs, nodeThatSays(t, cluster.Identity{Node: placement.Node{Name: fmt.Sprint("n", i), Nonce: "empty"}, Levels: levels}))
+		addrs = append(addrs, nodeThatSays(t, cluster.Identity{Node: placement.Node{Name: fmt.Sprint("n", i), Nonce: "empty"}, Build: cluster.Build{Levels: levels}}))
 	}
 	if _, err := (Admin{}).founders(t.Context(), addrs); err == nil || !strings.Contains(err.Error(), "run one version") {
 		t.Error(err)

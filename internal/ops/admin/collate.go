@@ -8,9 +8,10 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// A nodeAnswer is what a node says of its replicas, or why it could not be asked.
+// A nodeAnswer is what a node says of its replicas and its build, or why it could not be asked.
 type nodeAnswer struct {
 	replicas []group.Status
+	build    cluster.Build
 	err      error
 }
 
@@ -22,7 +23,7 @@ type heldReplica struct {
 
 // collate fills in an overview with the answers of its nodes, which come in the same order.
 func collate(o *cluster.Overview, answers []nodeAnswer) *Status {
-	s := &Status{Cluster: o.Cluster, Version: o.Version, Unsettled: o.Unsettled, Splitting: o.Splitting, Repairs: o.Repairs}
+	s := &Status{Cluster: o.Cluster, Version: o.Version, Level: o.Level, Unsettled: o.Unsettled, Splitting: o.Splitting, Repairs: o.Repairs}
 	replicas, silent := map[placement.GroupID][]heldReplica{}, map[placement.NodeID]bool{}
 	for i, n := range o.Nodes {
 		s.Nodes = append(s.Nodes, nodeStatus(n, answers[i], o.Groups))
@@ -67,7 +68,7 @@ func nodeStatus(heard cluster.NodeOverview, answer nodeAnswer, groups []cluster.
 	if answer.err != nil {
 		return NodeStatus{NodeOverview: heard, Error: answer.err.Error()}
 	}
-	n := NodeStatus{NodeOverview: heard, Bytes: new(int64)}
+	n := NodeStatus{NodeOverview: heard, Build: answer.build, Bytes: new(int64)}
 	for _, r := range answer.replicas {
 		*n.Bytes += r.Bytes
 		if r.Waiting == "" || int(r.Group) >= len(groups) {

@@ -28,6 +28,7 @@ func (s *Status) Print(out io.Writer) {
 		fmt.Fprintln(out, r.Text)
 	}
 	s.printGroupProblems(out)
+	fmt.Fprint(out, s.upgradeNote())
 	up := count(s.Nodes, func(n NodeStatus) bool { return n.Up })
 	serving := fmt.Sprint(count(s.Groups, func(g GroupStatus) bool { return g.Serves() && g.ID != placement.Meta }))
 	if slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return g.Unknown && g.ID != placement.Meta }) {
@@ -95,7 +96,7 @@ func (g *GroupStatus) spare() string {
 }
 
 func (s *Status) printNodes(table io.Writer) {
-	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tCELL\tSTATE\tREPLICAS\tLEADS\tLAG\tMB\tOPS/S")
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tCELL\tSTATE\tREPLICAS\tLEADS\tLAG\tMB\tOPS/S\tRELEASE")
 	for _, n := range s.Nodes {
 		state, megabytes := "down", unknown
 		if n.Up {
@@ -110,8 +111,8 @@ func (s *Status) printNodes(table io.Writer) {
 		if n.Bytes != nil {
 			megabytes = fmt.Sprintf("%.1f", float64(*n.Bytes)/1e6)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d\t%d\t%s\t%s\t%s\n",
-			n.Name, n.Client, cmp.Or(n.Zone, "-"), n.Cell, state, n.Replicas, n.Leads, figure(n.Lag), megabytes, figure(n.Load.Figure()))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n",
+			n.Name, n.Client, cmp.Or(n.Zone, "-"), n.Cell, state, n.Replicas, n.Leads, figure(n.Lag), megabytes, figure(n.Load.Figure()), cmp.Or(n.Release, unknown))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // detailTimeout keeps one node that hangs from holding up the whole picture.
@@ -16,6 +17,7 @@ const detailTimeout = 2 * time.Second
 type Status struct {
 	Cluster   string             `json:"cluster"`
 	Version   uint64             `json:"version"`
+	Level     format.Level       `json:"level"`
 	Unsettled int                `json:"unsettled"` // groups that are moving, or have yet to
 	Splitting cluster.Splitting  `json:"splitting,omitzero"`
 	Repairs   []placement.Repair `json:"repairs,omitempty"`
@@ -26,6 +28,7 @@ type Status struct {
 // NodeStatus is a node.
 type NodeStatus struct {
 	cluster.NodeOverview
+	cluster.Build
 	Lag   *uint64 `json:"lag"`   // the most committed entries that any of its replicas lacks
 	Bytes *int64  `json:"bytes"` // of live data, in all its replicas
 	// Waiting lists the groups in which it takes no part yet, by what they wait for.
@@ -86,8 +89,10 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 	answers := make([]nodeAnswer, len(o.Nodes))
 	a.Timeout = detailTimeout
 	_ = each(len(o.Nodes), func(i int) error {
-		to := cluster.Addressee{Cluster: o.Cluster, Node: o.Nodes[i].ID}
-		answers[i].err = a.Call(ctx, o.Nodes[i].Client, "replicas", to, &answers[i].replicas)
+		n, answer := o.Nodes[i], &answers[i]
+		if answer.err = a.Call(ctx, n.Client, "replicas", cluster.Addressee{Cluster: o.Cluster, Node: n.ID}, &answer.replicas); answer.err == nil {
+			answer.err = a.Call(ctx, n.Client, "identify", nil, &answer.build)
+		}
 		return nil
 	})
 	return collate(o, answers), ctx.Err()

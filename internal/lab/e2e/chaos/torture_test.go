@@ -86,24 +86,10 @@ func TestBookingsByScript(t *testing.T) {
 // A checker that followed would stop the run before either, and leave the audit nothing to find.
 func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 	t.Parallel()
-	const sound, planted = `soldPrefix = "held:", "sold:"`, `soldPrefix = "sold:", "sold:"`
-	file, err := filepath.Abs("../../../../client/booking/claim.go")
-	e2e.NoError(t, err)
-	text, err := os.ReadFile(file)
-	e2e.NoError(t, err)
-	if !strings.Contains(string(text), sound) {
-		t.Fatalf("%s has changed: plant the bug anew", file)
-	}
-	dir := t.TempDir()
-	altered, overlay, tappet := filepath.Join(dir, "claim.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tappet")
-	e2e.NoError(t, os.WriteFile(altered, []byte(strings.Replace(string(text), sound, planted, 1)), 0o600))
-	e2e.NoError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, altered), 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", tappet, "../../../../cmd/tappet").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	tappet := e2e.BuildAltered(t, e2e.Alteration{File: "client/booking/claim.go", Old: `soldPrefix = "held:", "sold:"`, New: `soldPrefix = "sold:", "sold:"`})
 	run := exec.CommandContext(t.Context(), tappet, strings.Fields(
 		"torture --faults late-delivery,late-delivery --duration 0 --overlap=false --impatient=false --seats 500 --rate 3000 --dir run --check-afterwards")...)
-	run.Dir = dir
+	run.Dir = t.TempDir()
 	if out, _ := run.CombinedOutput(); !regexp.MustCompile(`BROKEN +No seat is sold twice.*\n.* was sold:`).Match(out) {
 		t.Fatalf("not caught:\n%s", out)
 	}
