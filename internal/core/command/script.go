@@ -100,6 +100,7 @@ func eval(c *Call, args [][]byte) error {
 	e.ReadOnly, e.RESP3 = table[string(args[0])].Flags&Write == 0, false
 	before := c.work
 	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
+	took = max(took, c.took()-before.took()) // The interpreter takes a long command for a stall, and leaves most of it out.
 	passed := c.PassedLimit() != nil || c.Reply.TooLarge() || c.scriptTime+took >= c.Batch.ScriptTime
 	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
 	c.scriptTime += took

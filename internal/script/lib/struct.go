@@ -45,7 +45,8 @@ func fields(f lua.Frame, function string) iter.Seq[field] {
 		return n
 	}
 	return func(yield func(field) bool) {
-		for next := (field{alignment: 1}); format != "" && f.Context().Err() == nil; {
+		for next := (field{alignment: 1}); format != ""; {
+			sandbox.Poll(f)
 			next.kind, format = format[0], format[1:]
 			switch next.kind {
 			case ' ':

@@ -24,9 +24,11 @@ var (
 )
 
 // These serve guards.lua. They leave arguments of the wrong type for Lunar to refuse.
-var guardNatives = Natives{
-	"guard": guard, "checkRep": checkRep, "checkFormat": checkFormat, "checkNumerals": checkNumerals,
-	"checkEstimate": checkEstimate, "checkPattern": checkPattern, "checkShift": checkShift, "measure": measure,
+func (s *Sandbox) guardNatives() Natives {
+	return Natives{
+		"guard": guard, "checkRep": checkRep, "checkFormat": checkFormat, "checkNumerals": checkNumerals,
+		"checkEstimate": checkEstimate, "checkPattern": s.checkPattern, "checkShift": checkShift, "measure": measure,
+	}
 }
 
 // guard is the function that rewritten scripts call.
@@ -50,7 +52,10 @@ func stopIf(f lua.Frame, exceeded bool, err error) lua.Outcome {
 func checkRep(f lua.Frame) lua.Outcome {
 	s, _ := f.CoerceString(0)
 	n, _ := f.CoerceNumber(1)
-	return stopIf(f, float64(len(s))*math.Trunc(n) > StringBytesMax, ErrString)
+	if bytes := float64(len(s)) * math.Trunc(n); bytes > 0 {
+		CheckLength(f, int(min(bytes, StringBytesMax+1)))
+	}
+	return f.ReturnArguments()
 }
 
 func checkEstimate(f lua.Frame) lua.Outcome {
@@ -58,10 +63,32 @@ func checkEstimate(f lua.Frame) lua.Outcome {
 	return stopIf(f, bytes > estimateBytesMax, ErrString)
 }
 
-// checkPattern takes the arguments of a search, of which the pattern is the second.
-func checkPattern(f lua.Frame) lua.Outcome {
+// checkPattern takes the arguments of a search that is about to begin or go on: the text, the pattern and any others.
+func (s *Sandbox) checkPattern(f lua.Frame) lua.Outcome {
+	text, _ := f.CoerceString(0)
 	pattern, _ := f.String(1)
-	return stopIf(f, len(pattern) > patternBytesMax, errPattern)
+	if len(pattern) > patternBytesMax {
+		Stop(f, errPattern)
+	}
+	if !isBriefSearch(len(text), pattern) {
+		s.watch.beginSearch()
+	}
+	return f.ReturnArguments()
+}
+
+// isBriefSearch goes by the worst case, in which the pattern is tried at each byte of the text, with every length for each repetition.
+func isBriefSearch(textBytes int, pattern string) bool {
+	const stepsMax = 1 << 19 // That is a few milliseconds.
+	steps := (textBytes + 1) * len(pattern)
+	for i := 0; i < len(pattern) && steps <= stepsMax; i++ {
+		switch c := pattern[i]; {
+		case c == '*' || c == '+' || c == '-' || c == 'b' && i > 0 && pattern[i-1] == '%':
+			steps *= textBytes + 1
+		case c == '?':
+			steps *= 2
+		}
+	}
+	return steps <= stepsMax
 }
 
 // checkShift takes a table's length, and the position from which its elements are to move.

@@ -15,7 +15,14 @@ function string.rep(...) return rep(checkRep(...)) end
 function string.format(...) return guard(format(checkFormat(...))) end
 function string.find(...) return find(checkPattern(...)) end
 function string.match(...) return match(checkPattern(...)) end
-function string.gmatch(...) return gmatch(checkPattern(...)) end
+function string.gmatch(...)
+  local s, pattern = ...
+  local nextMatch = gmatch(checkPattern(...))
+  return function()
+    checkPattern(s, pattern)
+    return nextMatch()
+  end
+end
 string.gfind = string.gmatch
 
 -- These parse any number of strings as numbers.
@@ -42,12 +49,13 @@ function table.concat(t, separator, first, last)
 end
 
 -- This adds up what a function or a table gives gsub.
-local function metered(replacement, isTable)
+local function metered(s, pattern, replacement, isTable)
   local bytes = 0
   return function(...)
     local v
     if isTable then v = replacement[(...)] else v = replacement(...) end
     bytes = measure(bytes, "", v) or bytes
+    checkPattern(s, pattern)
     return v
   end
 end
@@ -60,19 +68,18 @@ local function estimate(template, matches, matched)
 end
 
 function string.gsub(s, pattern, replacement, ...)
-  checkPattern(s, pattern)
   if type(s) == "number" then s = s .. "" end
   local kind = type(replacement)
   if kind == "function" or kind == "table" then
-    replacement = metered(replacement, kind == "table")
+    replacement = metered(s, pattern, replacement, kind == "table")
   elseif (kind == "string" or kind == "number") and type(s) == "string" then
     replacement = replacement .. ""
     if estimate(replacement, #s + 1, #s) > estimateMax then
-      local rest, matches = gsub(s, pattern, "", ...)
+      local rest, matches = gsub(checkPattern(s, pattern, "", ...))
       checkEstimate(estimate(replacement, matches, #s - #rest))
     end
   end
-  return guard(gsub(s, pattern, replacement, ...))
+  return guard(gsub(checkPattern(s, pattern, replacement, ...)))
 end
 
 -- Without a function to call, sort never polls.

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -13,14 +12,28 @@ import (
 
 // Stop ends the run with an error that the script cannot catch. It does not return.
 func Stop(f lua.Frame, err error) {
-	f.Context().Value(stopKey{}).(context.CancelCauseFunc)(err)
+	watchdogOf(f).stop(err)
 	f.ThrowError(err)
 }
+
+// Poll ends the run if its time is up. It is for a native whose own loop may be long.
+func Poll(f lua.Frame) {
+	watchdogOf(f).poll()
+	if err := f.Context().Err(); err != nil {
+		f.ThrowError(err)
+	}
+}
+
+type watchdogKey struct{}
+
+func watchdogOf(f lua.Frame) *watchdog { return f.Context().Value(watchdogKey{}).(*watchdog) }
 
 // CheckLength ends the run if a string of so many bytes is too large.
 func CheckLength(f lua.Frame, bytes int) {
 	if bytes > StringBytesMax {
 		Stop(f, ErrString)
+	} else if bytes > longStringBytes {
+		watchdogOf(f).noteLongString()
 	}
 }
 
@@ -50,9 +63,7 @@ func Number(f lua.Frame, function string, i int) float64 {
 	if n, ok := f.Number(i); ok {
 		return n
 	}
-	if err := f.Context().Err(); err != nil { // The caller may have thousands of long numerals to parse.
-		f.ThrowError(err)
-	}
+	Poll(f) // The caller may have thousands of long numerals to parse.
 	n, ok := f.CoerceNumber(i)
 	if !ok {
 		failType(f, function, i, lua.NumberKind)

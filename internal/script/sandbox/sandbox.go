@@ -1,7 +1,7 @@
 // Package sandbox runs Lua 5.1 on an unpatched Lunar, within bounds on time and memory, and with
 // nothing left over from one run for the next.
 //
-// Lunar enforces its limits whenever Lua calls Go. Package rewrite makes scripts do that often, guards.lua checks
+// The limits are enforced whenever Lua calls Go. Package rewrite makes scripts do that often, guards.lua checks
 // the standard functions that could do too much in one call, and seal.lua makes everything that scripts share read-only.
 //
 // Every function that a library adds must follow two rules:
@@ -68,8 +68,6 @@ type Sandbox struct {
 // Natives are the Go functions of a library.
 type Natives = map[string]lua.NativeFunc
 
-type stopKey struct{}
-
 // New returns a sandbox with the harmless parts of Lua's standard library.
 func New() *Sandbox {
 	state := must(lua.New(lua.Options{
@@ -81,16 +79,22 @@ func New() *Sandbox {
 	ctx, stop := context.WithCancelCause(context.Background())
 	s := &Sandbox{state: state, ctx: ctx, watch: newWatchdog(stop), loaded: map[*Program]lua.Value{}}
 	s.box = must(state.NewTableFrom(map[string]any{"null": must(state.NewUserData(nil)).Value(), "estimateMax": estimateBytesMax}))
-	check(state.SetContext(context.WithValue(ctx, stopKey{}, stop)))
-	s.Install(guards, guardNatives)
+	check(state.SetContext(context.WithValue(ctx, watchdogKey{}, s.watch)))
+	s.Install(guards, s.guardNatives())
 	s.Install(seal, s.standardNatives())
 	return s
 }
 
-// Install runs a library, with a table of its natives and the box as arguments, and returns its result.
+// Install runs a library, with a table of its natives and the box as arguments, and returns its result. Each call of a native is a poll.
 func (s *Sandbox) Install(library Library, natives Natives) lua.Value {
 	table := must(s.state.NewTable())
-	check(s.state.SetFunctions(table, natives))
+	for name, native := range natives {
+		polling := must(s.state.NewNativeFunction(func(f lua.Frame) lua.Outcome {
+			s.watch.poll()
+			return native(f)
+		}))
+		check(table.RawSetString(name, polling.Value()))
+	}
 	return must(s.state.CallOne(must(s.state.LoadPrototype(library())).Value(), table.Value(), s.box.Value()))
 }
 
@@ -103,7 +107,7 @@ func (s *Sandbox) Run(driver lua.Value, p *Program, allowed time.Duration) (took
 	if err == nil {
 		err = s.state.CallDiscard(driver, main)
 	}
-	took = allowed - s.watch.end()
+	took = allowed - s.watch.settle()
 
 	if failure, ok := errors.AsType[*lua.Error](err); ok && failure.Category() == lua.LimitError {
 		s.watch.stop(ErrMemory)

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"math"
 	"strings"
-	"time"
 
 	lua "github.com/mmcdole/lunar"
 )
@@ -14,7 +13,7 @@ func (s *Sandbox) standardNatives() Natives {
 		"random":     s.random.draw,
 		"randomseed": s.random.seed,
 		"strtod":     strtod,
-		"clock":      func(f lua.Frame) lua.Outcome { return f.ReturnNumber(time.Since(s.watch.startedAt).Seconds()) },
+		"clock":      func(f lua.Frame) lua.Outcome { return f.ReturnNumber((s.watch.clock() - s.watch.startedAt).Seconds()) },
 		"where":      func(f lua.Frame) lua.Outcome { return f.ReturnString(where(f)) },
 	}
 }
