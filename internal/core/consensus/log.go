@@ -24,7 +24,6 @@ type entry struct {
 
 const (
 	entryBytesOverhead = 40
-	chunkBytesMax      = 32 << 10
 	noLimit            = math.MaxUint64
 )
 
@@ -36,7 +35,7 @@ type log struct {
 	base    Position // of the entry before entries[0]
 	entries []entry
 	bytes   int64
-	chunk   []byte // entries share allocations, which spares the garbage collector
+	chunks
 }
 
 func (l *log) last() Position {
@@ -73,21 +72,15 @@ func (l *log) append(entries []*pb.Entry) error {
 	clear(l.entries[kept:])
 	l.entries = l.entries[:kept]
 	for _, e := range entries {
-		if len(e.Data) > cap(l.chunk)-len(l.chunk) {
-			l.chunk = make([]byte, 0, max(len(e.Data), int(min(l.bytes, chunkBytesMax))))
-		}
-		l.chunk = append(l.chunk, e.Data...)
-		added := entry{e.GetTerm(), e.GetType(), l.chunk[len(l.chunk)-len(e.Data):]}
+		added := entry{e.GetTerm(), e.GetType(), l.keep(e.GetIndex(), e.Data)}
 		l.entries, l.bytes = append(l.entries, added), l.bytes+added.size()
-	}
-	if len(l.chunk) == cap(l.chunk) { // or it would outlast its entries
-		l.chunk = nil
 	}
 	return nil
 }
 
 // trim forgets the oldest entries, none past the index, until the rest fit.
 func (l *log) trim(index uint64, bytesMax int64) {
+	l.shedChunks()
 	for l.bytes > bytesMax && l.base.Index < index {
 		l.base, l.bytes = Position{l.entries[0].term, l.base.Index + 1}, l.bytes-l.entries[0].size()
 		l.entries[0] = entry{}

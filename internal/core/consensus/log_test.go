@@ -71,7 +71,7 @@ func TestEntriesShareChunksOfBoundedSize(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if cap(l.chunk) != chunkBytesMax {
-		t.Errorf("the latest chunk has %d bytes", cap(l.chunk))
+	if cap(l.open.data) != chunkBytesMax {
+		t.Errorf("the latest chunk has %d bytes", cap(l.open.data))
 	}
 }

@@ -48,7 +48,7 @@ type checkpoints struct {
 type Snapshot struct {
 	Group placement.GroupID
 	*consensus.Checkpoint
-	State *kv.Frozen
+	State *kv.Loan
 
 	of     *hosted
 	logged int64 // as it was taken
@@ -120,7 +120,7 @@ func (e *Engine) checkpoint(h *hosted) {
 		h.baseAt = e.logged
 		return
 	}
-	s := &Snapshot{h.id, at, h.State().Freeze(), h, e.logged}
+	s := &Snapshot{h.id, at, h.State().Lend(), h, e.logged}
 	e.saving = append(e.saving, s)
 	e.spareAt = max(e.spareAt, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond))
 	e.World.Save(s)
@@ -136,6 +136,7 @@ func (e *Engine) payForRestating(since int) {
 // Saved ends what World.Save began.
 func (e *Engine) Saved(s *Snapshot, ok bool) {
 	e.saving = slices.DeleteFunc(e.saving, func(other *Snapshot) bool { return other == s })
+	s.of.EndLoan(s.State)
 	if ok {
 		s.of.baseAt, e.retryAt = s.logged, 0
 	} else {

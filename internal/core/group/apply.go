@@ -31,6 +31,7 @@ type Contents struct {
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
+	g.replica.Finished()
 	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed()}
 }
 
@@ -41,6 +42,15 @@ func (g *Group) State() *kv.State {
 		g.aside = false
 	}
 	return g.state
+}
+
+// EndLoan is for a loan of the group's state, or of one that it has had.
+func (g *Group) EndLoan(loan *kv.Loan) {
+	if g.aside {
+		g.host.Aside(loan.End)
+	} else {
+		loan.End()
+	}
 }
 
 // Bytes is about the size of the state, with the effects that are on their way to it.

@@ -48,6 +48,8 @@ type Group struct {
 	reign      *reign // nil unless the replica leads
 	triedEarly bool   // to begin one, in this leadership
 
+	tickedAt consensus.Position // where the log ended at the last tick
+
 	waiting queue // for a leader that can serve them
 	decided queue // in order; they outlast the reign that decided them
 	bounced queue // certainly not applied; they wait only to learn where to go
@@ -160,7 +162,18 @@ func (g *Group) Tick() {
 	g.expireRequests()
 	// Entries are kept for followers that lag, up to the point where a snapshot would be as cheap to send.
 	g.replica.TrimLog(max(g.host.LogBytesMin(), g.Bytes()/4))
-	// A node may have thousands of groups, so none keeps a buffer for longer than a tick.
+	g.shed()
+}
+
+// shedTicks is how long a busy group keeps its buffers.
+const shedTicks = 50
+
+// shed lets go of buffers. A node may have thousands of groups, so one that is idle keeps none for longer than a tick.
+func (g *Group) shed() {
+	busy := g.replica.LogEnd() != g.tickedAt
+	if g.tickedAt = g.replica.LogEnd(); busy && g.host.Ticks()%shedTicks != 0 {
+		return
+	}
 	if g.replica.Shed(); g.reign != nil {
 		g.reign.runner.Shed()
 		g.reign.overlay.Shed()

@@ -12,7 +12,8 @@ import (
 // A layer is a list of uncommitted changes, numbered from 1, with a chained hash table over it. Each chain runs from
 // the latest change to the earliest, so a lookup finds a key's last, and dropping the oldest needs no unlinking.
 type layer struct {
-	changes []change
+	changes []change // They lie in memory.
+	memory  []change
 	dropped int           // The number of the change before changes[0].
 	chains  []links       // The latest change of each chain. There are at least as many as changes.
 	chunk   []byte        // Keys and small values share allocations.
@@ -106,6 +107,9 @@ func (l *layer) all(in space, after int) iter.Seq[*change] {
 
 // add copies the change's key and small value. The change will add so many bytes to the state.
 func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
+	if len(l.changes) == cap(l.changes) {
+		l.makeRoom()
+	}
 	l.changes = append(l.changes, change{})
 	c := l.at(l.last())
 	h.value.Small = l.keep(h.value.Small)
@@ -117,6 +121,16 @@ func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
 	} else {
 		l.link(c)
 	}
+}
+
+// makeRoom moves the changes to the start of their memory, which grows unless that leaves most of it free.
+func (l *layer) makeRoom() {
+	if n := len(l.changes); 2*n >= len(l.memory) {
+		l.memory = make([]change, 3*n+1)
+	}
+	moved := l.memory[:copy(l.memory, l.changes)]
+	clear(l.changes)
+	l.changes = moved
 }
 
 func (l *layer) rehash() {
@@ -182,12 +196,8 @@ func (l *layer) trim(stamp time.Duration) {
 		l.bytes -= l.changes[i].bytes
 	}
 	l.dropped += n
-	if 4*n >= len(l.changes) { // Moving the rest is cheap enough, and keeps the memory.
-		l.changes = slices.Delete(l.changes, 0, n)
-	} else {
-		clear(l.changes[:n])
-		l.changes = l.changes[n:]
-	}
+	clear(l.changes[:n])
+	l.changes = l.changes[n:]
 	if len(l.changes) == 0 {
 		l.chunk = l.chunk[:0]
 		if len(l.chains) > idleChainsMax {
@@ -201,7 +211,8 @@ func (l *layer) shed() {
 	if len(l.changes) == 0 {
 		*l = layer{dropped: l.dropped}
 	} else if len(l.chains) > chainsMin*len(l.changes) {
-		l.changes, l.filled = slices.Clone(l.changes), nil
+		l.memory, l.filled = nil, nil
+		l.makeRoom()
 		l.rehash()
 	}
 }

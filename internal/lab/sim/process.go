@@ -193,7 +193,7 @@ func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, 
 }
 
 func (p *process) Save(s *engine.Snapshot) {
-	p.save(s.Group, s.Index, s.State, p.saveTime, func(err error) {
+	p.save(s.Group, s.Index, s.State.Frozen, p.saveTime, func(err error) {
 		p.sim.marks["snapshot saved"]++
 		p.input(func() { p.engine.Saved(s, err == nil) })
 	})
