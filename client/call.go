@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -95,7 +96,7 @@ func (c *Client) admit(call *Call) error {
 // prepare finds the call's slot, and encodes it.
 func (call *Call) prepare() (err error) {
 	if call.Batch != nil {
-		call.slot, call.blockedAt, call.ctx = call.Batch.Slot, call.Batch.BlockedAt, nil
+		call.slot, call.blockedAt, call.ctx = placement.Home(call.Batch.Slot), call.Batch.BlockedAt, nil
 		if call.blocked() {
 			call.ctx = call.Batch.Interest
 		}

@@ -32,7 +32,10 @@ var slotKeys = sync.OnceValue(func() *[placement.Slots]string {
 })
 
 func encodeBatch(b *resp.Batch, r *request) {
-	key := slotKeys()[b.Slot]
+	key, mode := slotKeys()[placement.Home(b.Slot)], b.Mode
+	if placement.DatabaseOf(b.Slot) != 0 {
+		mode |= resp.InDatabase
+	}
 	r.reset()
 	if b.Read != nil {
 		r.word(b.Read...)
@@ -43,7 +46,7 @@ func encodeBatch(b *resp.Batch, r *request) {
 		r.leaveRoomForToken()
 		r.setToken(b.Token)
 	}
-	r.batch(key, b.Mode, b.Commands)
+	r.batch(key, mode, b.Commands)
 }
 
 func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }

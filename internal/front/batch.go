@@ -26,6 +26,9 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	mode, k := resp.BatchMode(n), c.newCall()
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
+	if mode&resp.InDatabase != 0 {
+		k.Slot = placement.DatabaseAt(k.Slot).Slot(p.Keys[0])
+	}
 	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.

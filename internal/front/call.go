@@ -162,7 +162,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case r.Outcome == group.Moved || r.Outcome == group.CutOff:
 		view := s.member.Load().view()
 		if addr := view.ClientAddr(whomToAsk(view, r)); addr != "" {
-			return fmt.Sprintf("MOVED %d %s", r.Slot, unbracketed.Replace(addr))
+			return fmt.Sprintf("MOVED %d %s", placement.Home(r.Slot), unbracketed.Replace(addr))
 		}
 	}
 	switch r.Outcome {

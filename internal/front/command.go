@@ -25,6 +25,7 @@ type row struct {
 	slow func(t task, args [][]byte) ([]byte, error)
 
 	subcommands map[string]*row // Only those that need rows of their own.
+	inDatabase  *row            // If it is set, it takes this one's place in a numbered database.
 }
 
 // runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
@@ -39,6 +40,7 @@ func init() {
 	commands["multi"].local = multi
 	commands["discard"].local = discard
 	commands["unwatch"].local = unwatch
+	commands["select"].local = selectDatabase
 
 	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
 	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
@@ -47,8 +49,8 @@ func init() {
 		{Row: named("dbsize", 1), role: reader, slow: survey(dbsize).onNode, weight: surveyWeight},
 		{Row: named("keys", 2), role: reader, slow: survey(matchingKeys).onNode, weight: listBytesMax},
 		{Row: named("randomkey", 1), role: reader, slow: survey(randomKey).onNode, weight: surveyWeight},
-		{Row: named("flushall", -1), role: admin, slow: survey(flushAll).onNode, weight: surveyWeight},
-		{Row: named("flushdb", -1), role: admin, slow: survey(flushAll).onNode, weight: surveyWeight},
+		{Row: named("flushall", -1), role: admin, slow: flushAll, weight: surveyWeight},
+		{Row: named("flushdb", -1), role: admin, slow: survey(flushKeyspace).onNode, weight: surveyWeight},
 		{Row: named("tappet", -2), role: admin, slow: administer},
 
 		{Row: named("hello", -1), role: anyone, local: hello},
@@ -62,7 +64,7 @@ func init() {
 		{Row: named("config", -2), role: reader, local: config},
 		{Row: named("cluster", -2), role: reader, local: cluster},
 	} {
-		commands[c.Name] = &c
+		c.inDatabase, commands[c.Name] = commands[c.Name], &c
 	}
 	commands["cluster"].subcommands = map[string]*row{
 		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
@@ -114,7 +116,7 @@ const (
 
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
-	cmd := rowOf(args)
+	cmd := rowOf(args).in(c.database)
 	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
 	if c.awaitsTail {
 		return false
@@ -196,7 +198,7 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	case cmd.slow != nil:
 		c.spawn(cmd, p.Args)
 	default:
-		slot, err := p.Slot()
+		slot, err := p.Slot(c.database)
 		if err != nil {
 			return err
 		}

@@ -72,6 +72,7 @@ type conn struct {
 	role    security.Role
 	txn     *transaction // It is nil until WATCH or MULTI.
 
+	database        placement.Database
 	credentials     *Credentials // Only a plain address keeps them.
 	unordered       bool         // It has sent CLIENT UNORDERED.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.

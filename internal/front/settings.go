@@ -37,7 +37,7 @@ func (s *Server) settings() []setting {
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
 		{"cluster-require-full-coverage", "no"},
-		{"databases", "1"},
+		{"databases", strconv.Itoa(s.databases())},
 		{"maxclients", strconv.Itoa(s.config.ConnectionsMax)},
 		{"maxmemory", strconv.FormatInt(s.config.MemoryBytesMax, 10)},
 		{"maxmemory-policy", "noeviction"},

@@ -63,19 +63,22 @@ func dbsize(space keyspace, _ [][]byte) ([]byte, error) {
 	return resp.AppendInt(nil, keys), err
 }
 
-// flushAll is also FLUSHDB. Memory is always given back in the background, so SYNC and ASYNC are the same.
-func flushAll(space keyspace, args [][]byte) ([]byte, error) {
-	for i, arg := range args[1:] {
-		var w command.Word
-		if mode := string(w.Of(arg)); i > 0 || mode != "sync" && mode != "async" {
-			return nil, command.ErrSyntax
-		}
+// flushKeyspace is FLUSHDB.
+func flushKeyspace(space keyspace, args [][]byte) ([]byte, error) {
+	if err := command.CheckFlush(args); err != nil {
+		return nil, err
 	}
-	if _, err := tally(keyspace.flush).sum(space); err != nil {
-		code, _, _ := strings.Cut(err.Error(), " ")
-		return nil, fmt.Errorf("UNCERTAIN one group answered %s or changed its leader, so some keys may be left; send it again", code)
+	_, err := tally(keyspace.flush).sum(space)
+	return []byte(ok), flushFailed(err)
+}
+
+// flushFailed turns the error of one step of a flush, if there is one, into that of the whole.
+func flushFailed(err error) error {
+	if err == nil {
+		return nil
 	}
-	return []byte(ok), nil
+	code, _, _ := strings.Cut(err.Error(), " ")
+	return fmt.Errorf("UNCERTAIN one group answered %s or changed its leader, so some keys may be left; send it again", code)
 }
 
 // pages yields the matching keys from a cursor on, until it meets an error.

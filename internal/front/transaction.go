@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -70,8 +71,10 @@ func (c *conn) queue(p *command.Parsed) error {
 		return fmt.Errorf("ERR Command '%s' not allowed inside a transaction", p.Row.Name)
 	case p.Token != kv.Token{}:
 		return errTransactionToken
+	case c.leavesDatabase(p):
+		return command.ErrOtherDatabase
 	}
-	if err := t.addKeys(p); err != nil {
+	if err := t.addKeys(p, c.database); err != nil {
 		return err
 	}
 	if !t.doomed {
@@ -88,19 +91,19 @@ func (c *conn) queue(p *command.Parsed) error {
 }
 
 // slotFor holds the transaction to the slot of its first key.
-func (t *transaction) slotFor(p *command.Parsed) (uint16, error) {
-	if len(p.Keys) == 0 {
+func (t *transaction) slotFor(p *command.Parsed, in placement.Database) (uint16, error) {
+	if len(p.Keys) == 0 && in == 0 {
 		return t.Slot, nil
 	}
-	slot, err := p.Slot()
+	slot, err := p.Slot(in)
 	if err == nil && t.keys > 0 && slot != t.Slot {
 		err = command.ErrCrossSlot
 	}
 	return slot, err
 }
 
-func (t *transaction) addKeys(p *command.Parsed) error {
-	slot, err := t.slotFor(p)
+func (t *transaction) addKeys(p *command.Parsed, in placement.Database) error {
+	slot, err := t.slotFor(p, in)
 	if err == nil {
 		t.Slot, t.keys = slot, t.keys+len(p.Keys)
 	}
@@ -117,7 +120,7 @@ func (c *conn) exec(p *command.Parsed) error {
 	if t.doomed {
 		return errDoomed
 	}
-	if err := t.addKeys(p); err != nil {
+	if err := t.addKeys(p, c.database); err != nil {
 		return err
 	}
 	k := c.newCall()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -14,7 +15,7 @@ var watchTicket, watchSince = command.Lookup([]byte(command.WatchTicket)), comma
 
 // watchKeys is WATCH, which asks the store for a ticket. The connection takes nothing more until it has that.
 func (c *conn) watchKeys(p *command.Parsed) error {
-	slot, err := c.transaction().checkWatch(p)
+	slot, err := c.transaction().checkWatch(p, c.database)
 	if err != nil {
 		return err
 	}
@@ -27,7 +28,7 @@ func (c *conn) watchKeys(p *command.Parsed) error {
 
 // watchKeysSince is WATCHSINCE, for a ticket that the client holds.
 func (c *conn) watchKeysSince(p *command.Parsed) error {
-	slot, err := c.transaction().checkWatch(p)
+	slot, err := c.transaction().checkWatch(p, c.database)
 	if err != nil {
 		return err
 	}
@@ -42,12 +43,12 @@ func unwatch(c *conn, _ [][]byte, b []byte) []byte {
 }
 
 // checkWatch returns the slot of the keys, if the transaction may watch them.
-func (t *transaction) checkWatch(p *command.Parsed) (slot uint16, err error) {
+func (t *transaction) checkWatch(p *command.Parsed, in placement.Database) (slot uint16, err error) {
 	bytes := t.Bytes()
 	for _, arg := range p.Args {
 		bytes += len(arg)
 	}
-	slot, err = t.slotFor(p)
+	slot, err = t.slotFor(p, in)
 	switch {
 	case t.keys+len(p.Keys) > command.WatchedKeysMax:
 		err = command.ErrWatchesTooMany

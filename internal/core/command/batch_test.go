@@ -82,7 +82,7 @@ func hotPath(line string) func() {
 		_ = p.Parse(Lookup(args[0]), args)
 		b = b.Emptied()
 		b.Token = p.Token
-		b.Slot, _ = p.Slot()
+		b.Slot, _ = p.Slot(0)
 		b.Add(p.Row, p.Args)
 		if b.Writes() {
 			draft := overlay.Draft(time.Millisecond)

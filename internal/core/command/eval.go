@@ -80,7 +80,7 @@ func (e *Eval) check(args [][]byte) (slot uint16, err error) {
 	if e.parsed.Token != (kv.Token{}) {
 		return 0, errScriptToken
 	}
-	return e.parsed.Slot()
+	return e.parsed.Slot(e.call.Batch.Database())
 }
 
 // Permits reports whether the script's user may run a command.

@@ -97,7 +97,7 @@ func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	if p.Token != (kv.Token{}) {
 		return errNotABatch
 	}
-	slot, err := p.Slot()
+	slot, err := p.Slot(b.Database())
 	if err != nil || len(p.Keys) > 0 && slot != b.Slot {
 		return ErrCrossSlot
 	}

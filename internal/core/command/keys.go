@@ -57,7 +57,7 @@ func copyKey(c *Call, args [][]byte) error {
 		case o.take("replace", 0):
 			replaces = true
 		case o.take("db", 1):
-			c.require(c.integer(o.next()) == 0, "ERR DB index is out of range")
+			c.requireOwnDatabase(o.next())
 		default:
 			return ErrSyntax
 		}

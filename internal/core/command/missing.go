@@ -14,7 +14,8 @@ var missing = []struct{ names, advice string }{
 	{"pfadd pfcount pfmerge", "Tappet has no HyperLogLog; a set counts exactly"},
 	{"geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore",
 		"Tappet has no geo commands"},
-	{"dump restore migrate move", "copy data with 'tappet backup' and 'tappet restore'"},
+	{"move swapdb", "each database is in a group of its own, so read the keys from one and write them to the other"},
+	{"dump restore migrate", "copy data with 'tappet backup' and 'tappet restore'"},
 }
 
 // ErrUnknown returns the error for a name that no command has.

@@ -132,8 +132,11 @@ func (p *Parsed) setToken(text []byte) (err error) {
 	return nil
 }
 
-// Slot returns the one slot of the keys, or 0 if there are none.
-func (p *Parsed) Slot() (slot uint16, err error) {
+// Slot returns the one slot that the keys have in a database. In database 0, that is 0 if there are none.
+func (p *Parsed) Slot(in placement.Database) (slot uint16, err error) {
+	if in != 0 {
+		return in.Slot(nil), nil
+	}
 	for i, key := range p.Keys {
 		own := placement.Slot(key)
 		if i > 0 && own != slot {

@@ -18,33 +18,42 @@ const (
 	scanWholeMax = 128
 )
 
-const errPatternSize Failure = "ERR a pattern may be at most 256 bytes"
+const (
+	errPatternSize Failure = "ERR a pattern may be at most 256 bytes"
+	errCursor      Failure = "ERR invalid cursor"
+)
 
 // scanMembers is HSCAN, SSCAN and ZSCAN. A cursor is a hash, so it means the same on every replica and after any change.
 // A member that is present throughout a scan is therefore found exactly once.
 func scanMembers(kind kv.Type) function {
 	return func(c *Call, args [][]byte) error {
 		cursor, err := strconv.ParseUint(string(args[2]), 10, 64)
-		c.require(err == nil, "ERR invalid cursor")
+		c.require(err == nil, errCursor)
 		d := c.dictionary(args[1], kind)
 		var found [][]byte
 		var next uint32
 		if !d.empty() {
 			found, next = d.scan(uint32(min(cursor, math.MaxUint32))|firstCursor, c.parseScan(kind, args[3:]))
 		}
-		c.Reply.Array(2)
-		c.Reply.Bulk(strconv.AppendUint(c.name[:0], uint64(next), 10))
-		c.Reply.Bulks(found)
+		c.replyToScan(next, found)
 		return nil
 	}
+}
+
+func (c *Call) replyToScan(next uint32, found [][]byte) {
+	c.Reply.Array(2)
+	c.Reply.Bulk(strconv.AppendUint(c.name[:0], uint64(next), 10))
+	c.Reply.Bulks(found)
 }
 
 type scanOptions struct {
 	count      int
 	pattern    []byte
 	withValues bool
+	typeName   []byte // It is nil for any type.
 }
 
+// parseScan takes the kind kv.String for a scan of keys.
 func (c *Call) parseScan(kind kv.Type, o options) scanOptions {
 	scan := scanOptions{count: 10, pattern: []byte("*"), withValues: kind != kv.Set}
 	for len(o) > 0 && !c.failed() {
@@ -55,6 +64,8 @@ func (c *Call) parseScan(kind kv.Type, o options) scanOptions {
 		case o.take("match", 1):
 			scan.pattern = o.next()
 			c.require(len(scan.pattern) <= glob.PatternBytesMax, errPatternSize)
+		case kind == kv.String && o.take("type", 1):
+			scan.typeName = append([]byte{}, o.next()...)
 		case o.take("novalues", 0):
 			c.require(kind == kv.Hash, "ERR NOVALUES option can only be used in HSCAN")
 			scan.withValues = false

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // SORT orders the items of a list, a set or a sorted set, and may look up other keys of the slot for each.
@@ -85,7 +84,7 @@ func (c *Call) requireOwnSlot(option Failure, pattern []byte) {
 	fixed, _, _ := bytes.Cut(pattern, []byte("*"))
 	_, afterBrace, _ := bytes.Cut(fixed, []byte("{"))
 	tagged := bytes.IndexByte(afterBrace, '}') > 0
-	c.require(bytes.Equal(pattern, itself) || tagged && placement.Slot(fixed) == c.Slot(),
+	c.require(bytes.Equal(pattern, itself) || c.Batch.Database() != 0 || tagged && c.InSlot(fixed),
 		"ERR "+option+" option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots.")
 }
 

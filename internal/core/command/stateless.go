@@ -7,7 +7,6 @@ func init() {
 	register(
 		Row{Name: "ping", Arity: -1, Run: ping},
 		Row{Name: "echo", Arity: 2, Run: ping},
-		Row{Name: "select", Arity: 2, Run: selectDatabase},
 		Row{Name: "time", Arity: 1, Run: tellTime},
 	)
 }
@@ -21,14 +20,6 @@ func ping(c *Call, args [][]byte) error {
 	default:
 		return ErrArity("ping")
 	}
-	return nil
-}
-
-func selectDatabase(c *Call, args [][]byte) error {
-	if string(args[1]) != "0" {
-		return Failure("ERR SELECT is not allowed in cluster mode")
-	}
-	c.Reply.OK()
 	return nil
 }
 

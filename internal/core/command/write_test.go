@@ -94,7 +94,7 @@ func FuzzCommand(f *testing.F) {
 			return
 		}
 		b := Batch{Token: p.Token, First: true}
-		b.Slot, _ = p.Slot()
+		b.Slot, _ = p.Slot(0)
 		b.Add(p.Row, p.Args)
 		s, r := holdSeats(2), new(Reply)
 		do(s, cmd("set", "k", "v"))

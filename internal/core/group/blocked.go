@@ -29,6 +29,10 @@ func (g *Group) noteChanges(req *Request, draft *kv.Draft) {
 		blocked.stirAll()
 	default:
 		for change := range draft.Changed() {
+			if change.All {
+				blocked.stirAll()
+				return
+			}
 			blocked.stir(change.Key)
 		}
 	}

@@ -107,6 +107,14 @@ func (o *Overlay) records(slot uint16, from uint32) (all []record) {
 	return all
 }
 
+// Uncommitted returns the number of changes that each Scan and Count has to pass over.
+func (tx Tx) Uncommitted() int {
+	if tx.draft == nil {
+		return 0
+	}
+	return len(tx.draft.over.keys.changes)
+}
+
 // Count returns the number of keys in the slot.
 func (tx Tx) Count() int {
 	committedTime := tx.state.now.Milliseconds()

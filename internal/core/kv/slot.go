@@ -9,7 +9,7 @@ import (
 )
 
 // Slots is the number of slots: those to which keys hash, and then one for each of the databases 1 to 15.
-const Slots = placement.Slots + 15
+const Slots = placement.AllSlots
 
 // An Attribute is a few bytes that are replicated with a slot, and that outlast its keys. What they mean is up to
 // the package that sets them. Attributes are stored in logs and snapshots: never renumber them.

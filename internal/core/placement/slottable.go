@@ -19,13 +19,16 @@ type SlotRange struct {
 // Len returns the number of slots in the range.
 func (r SlotRange) Len() int { return int(r.Last-r.First) + 1 }
 
-// Has reports whether the slot is in the range.
-func (r SlotRange) Has(slot uint16) bool { return r.First <= slot && slot <= r.Last }
+// Has reports whether the slot's Home is in the range.
+func (r SlotRange) Has(slot uint16) bool { return r.First <= Home(slot) && Home(slot) <= r.Last }
 
-// All yields the slots of the range.
+// All yields the slots of the range, each followed by that of the database whose home it is, if any.
 func (r SlotRange) All() iter.Seq[uint16] {
 	return func(yield func(uint16) bool) {
 		for slot := r.First; slot <= r.Last && yield(slot); slot++ {
+			if d := DatabaseAt(slot); d != 0 && !yield(d.Slot(nil)) {
+				return
+			}
 		}
 	}
 }
@@ -36,7 +39,7 @@ func (r SlotRange) String() string { return fmt.Sprint(r.First, "-", r.Last) }
 // A table never changes, so the versions of a map can share one.
 type SlotTable struct {
 	ranges []SlotRange
-	owners [Slots]GroupID // the same, in a form that routes a request with one load
+	owners [AllSlots]GroupID // the same, in a form that routes a request with one load
 }
 
 // NewSlotTable makes a table from ranges that cover every slot once, in ascending order.
@@ -46,9 +49,10 @@ func NewSlotTable(ranges []SlotRange) (*SlotTable, error) {
 		if int(r.First) != next || r.Last < r.First || r.Last >= Slots || r.Group == Meta {
 			return nil, fmt.Errorf("the table of slots cannot go on from slot %d with slots %v of group %d", next, r, r.Group)
 		}
-		for ; next <= int(r.Last); next++ {
-			t.owners[next] = r.Group
+		for slot := range r.All() {
+			t.owners[slot] = r.Group
 		}
+		next = int(r.Last) + 1
 	}
 	if next != Slots {
 		return nil, errors.New("the table of slots ends too soon")
@@ -75,7 +79,7 @@ func (t *SlotTable) GroupOf(slot uint16) GroupID { return t.owners[slot] }
 
 // RangeOf returns the range that the slot is in.
 func (t *SlotTable) RangeOf(slot uint16) SlotRange {
-	return t.ranges[sort.Search(len(t.ranges), func(i int) bool { return t.ranges[i].Last >= slot })]
+	return t.ranges[sort.Search(len(t.ranges), func(i int) bool { return t.ranges[i].Last >= Home(slot) })]
 }
 
 // Ranges returns all ranges in ascending order. The caller must not change them.

@@ -44,8 +44,9 @@ const (
 	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
 	Joined                              // The transaction is made of several requests. See command.Batch.
 	KeepsToken                          // Every try of a command that blocks has the same token.
+	InDatabase                          // The slot is not the key's, but that of the database whose home that is. Package client sets this.
 
-	BatchModeMax = AsTransaction | ForRESP3 | Joined | KeepsToken
+	BatchModeMax = AsTransaction | ForRESP3 | Joined | KeepsToken | InDatabase
 )
 
 // Exact is the version in which a Batch is answered. It is RESP3, but keeps two things that the forwarder needs. A null array
