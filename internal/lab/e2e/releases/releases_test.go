@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/client"
@@ -28,7 +29,7 @@ func eachFixture(t *testing.T, test func(*testing.T, fixture), names ...string) 
 
 func TestDirectoriesOpenInPlace(t *testing.T) {
 	eachFixture(t, func(t *testing.T, f fixture) {
-		c := e2e.StartCluster(t, lab.Config{Nodes: len(f.dirs), Groups: 3, Flags: []string{"--log-bytes", "1MiB"}})
+		c := e2e.StartCluster(t, lab.Config{Nodes: len(f.dirs), Groups: 3, Plain: true, Flags: []string{"--log-bytes", "1MiB"}})
 		c.Each((*lab.Node).Kill)
 		c.SetID("") // its programs name no cluster
 		for i, n := range c.Nodes {
@@ -42,7 +43,7 @@ func TestDirectoriesOpenInPlace(t *testing.T) {
 		f.wantWhole(t, c, f.AtKill)
 
 		// The next start finds this release's records on top of the old ones.
-		intact := e2e.PlantKeys(t, c)
+		intact, databasesIntact := e2e.PlantKeys(t, c), plantDatabases(t, c)
 		c.Each((*lab.Node).Kill)
 		e2e.Restart(t, c)
 		f.wantWhole(t, c, f.AtKill)
@@ -52,7 +53,29 @@ func TestDirectoriesOpenInPlace(t *testing.T) {
 		_, err := c.Tappet(t.Context(), "split", "--groups", "4", c.Nodes[0].Addr)
 		e2e.NoError(t, err)
 		f.wantWhole(t, c, f.AtKill)
+		databasesIntact()
 	}, "format-7", "format-7-single", "format-5", "format-5-single")
+}
+
+// plantDatabases writes to each numbered database, which no earlier release had, and returns a test that all of it is still there.
+func plantDatabases(t *testing.T, c *lab.Cluster) (intact func()) {
+	each := func(do func(db *redis.Client, name string) error) {
+		for d := 1; d <= 15; d++ {
+			db := redis.NewClient(&redis.Options{Addr: c.Nodes[0].Plain, DB: d})
+			e2e.Eventually(t, func() error { return do(db, fmt.Sprint(d)) })
+			e2e.NoError(t, db.Close())
+		}
+	}
+	each(func(db *redis.Client, name string) error { return db.MSet(t.Context(), "a", name, "b", name).Err() })
+	return func() {
+		each(func(db *redis.Client, name string) error {
+			got, err := db.MGet(t.Context(), "a", "b").Result()
+			if err == nil && (got[0] != name || got[1] != name) {
+				t.Errorf("database %s has %v", name, got)
+			}
+			return err
+		})
+	}
 }
 
 func TestDirectoriesAreSalvaged(t *testing.T) {
